@@ -1,0 +1,1 @@
+//! Holds what readers recorded against the promises.

@@ -1,0 +1,3 @@
+//! Reads verdicts from a cluster.
+
+pub mod cli;

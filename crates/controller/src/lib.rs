@@ -1,0 +1,3 @@
+//! Turns verdicts into scrubbing actions.
+
+pub mod cli;

@@ -1,0 +1,1 @@
+//! Baselines, scores and the rules that judge a cell.

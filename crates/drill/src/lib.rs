@@ -1,0 +1,3 @@
+//! Plays a scenario on a real cluster.
+
+pub mod cli;

@@ -1,0 +1,3 @@
+//! Measures the detector in virtual time.
+
+pub mod cli;

@@ -1,0 +1,1 @@
+//! The leaderless ledger of verdicts, and its store.

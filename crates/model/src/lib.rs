@@ -1,0 +1,13 @@
+//! The words and formats that every part shares. Nothing here does I/O or reads a clock.
+
+pub mod counters;
+pub mod finding;
+pub mod keys;
+pub mod names;
+mod placement;
+pub mod status;
+pub mod target;
+pub mod time;
+pub mod topology;
+pub mod verdict;
+pub mod view;

@@ -1,0 +1,45 @@
+//! What a region reads now, and the other bodies of the HTTP API's answers.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::names::RegionName;
+use crate::time::{Epoch, UnixMs};
+use crate::verdict::Verdict;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Status {
+    Attack,
+    Clear,
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+pub struct RegionStatus {
+    pub region: RegionName,
+    pub status: Status,
+    /// Why the status is unknown; otherwise null.
+    pub reason: Option<String>,
+    /// Of the latest verdict. Null when there is none, or the server cannot confirm which it is.
+    pub seq: Option<u64>,
+    pub epoch: Option<Epoch>,
+    /// Whether the latest verdict is an attack. Never false when the server cannot confirm it.
+    pub alarm_open: Option<bool>,
+    /// After this the region is unknown.
+    pub valid_until_ms: Option<UnixMs>,
+}
+
+/// The answer to `GET /v1/regions`, and the data of a `status` event.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Statuses {
+    pub regions: Vec<RegionStatus>,
+    /// The server's clock when it wrote this, for readers that cannot trust their own.
+    pub now_ms: UnixMs,
+}
+
+/// A page of a region's history, oldest first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct VerdictPage {
+    pub verdicts: Vec<Verdict>,
+}

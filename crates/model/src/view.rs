@@ -1,0 +1,61 @@
+//! What operators are shown besides verdicts. Nothing here decides anything.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::names::{CellName, ClusterName, RegionName, ServerName, VantageId};
+use crate::verdict::{Deviations, Evidence};
+
+/// The most suspects that one view lists.
+pub const MAX_SUSPECTS: usize = 32;
+
+/// One judge's gauges for one cell. `calm`, `anomalous`, `late` and `silent` add up to `roster`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+pub struct CellView {
+    pub region: RegionName,
+    pub cell: CellName,
+    pub roster: u32,
+    pub calm: u32,
+    pub anomalous: u32,
+    pub late: u32,
+    pub silent: u32,
+    pub witnesses: u32,
+    pub witnesses_needed: u32,
+    pub clear_quorum: u32,
+    pub distance: Deviations,
+    /// Null while too few are heard for the distance test.
+    pub distance_threshold: Option<Deviations>,
+    /// An advisory: a flood with too few witnesses to be told from a lie. Never scrub on it.
+    pub unconfirmed: Option<Evidence>,
+    /// How many vantages persistently contradict their cell.
+    pub suspect_count: u32,
+    /// The first `MAX_SUSPECTS` of them.
+    pub suspects: Vec<VantageId>,
+}
+
+/// The answer to `GET /v1/regions/NAME`: for each cell, the view of the judge that hears the most.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RegionView {
+    pub region: RegionName,
+    pub cells: Vec<CellView>,
+}
+
+/// The answer to `GET /v1/cluster`: the cluster as one server sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ClusterView {
+    pub cluster: ClusterName,
+    /// The server that answers.
+    pub server: ServerName,
+    pub servers: Vec<ServerView>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ServerView {
+    pub name: ServerName,
+    /// The base URL of its API.
+    pub api: String,
+    pub member: bool,
+    pub reachable: bool,
+    /// Whether it has caught up.
+    pub ready: bool,
+}

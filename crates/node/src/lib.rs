@@ -1,0 +1,1 @@
+//! A server's logic: findings in, verdicts and statuses out.

@@ -1,0 +1,1 @@
+//! The operators' page, embedded in the binary.

@@ -1,0 +1,3 @@
+//! The server daemon: sockets, threads and HTTP around a node.
+
+pub mod cli;

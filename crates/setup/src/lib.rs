@@ -1,0 +1,3 @@
+//! Writes and checks a deployment.
+
+pub mod cli;

@@ -1,0 +1,1 @@
+//! Scenarios, synthetic traffic and liars.

@@ -1,0 +1,3 @@
+//! The vantage daemon and its traffic sources.
+
+pub mod cli;
