@@ -1,0 +1,86 @@
+//! Where a server is reached.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::str::FromStr;
+use std::{fmt, io};
+
+use serde::{Deserialize, Serialize};
+use url::{Host, Url};
+
+/// `host:port`, where the host is a name, an IPv4 address, or an IPv6 address in brackets.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Address {
+    pub host: Host,
+    pub port: u16,
+}
+
+impl Address {
+    pub fn of_url(url: &Url) -> Option<Self> {
+        Some(Self { host: url.host()?.to_owned(), port: url.port_or_known_default()? })
+    }
+
+    /// Looks the name up, which blocks. A name's IPv4 address comes first, as `listen` binds IPv4.
+    pub fn resolve(&self) -> io::Result<SocketAddr> {
+        let found = self.to_string().to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
+        found.ok_or_else(|| io::Error::other(format!("{self} has no address")))
+    }
+
+    /// What a server that is reached here binds, unless told otherwise. A host's own name often
+    /// resolves to loopback on that host, so a name means every interface.
+    pub fn listen(&self) -> SocketAddr {
+        let ip: IpAddr = match &self.host {
+            Host::Ipv4(ip) => (*ip).into(),
+            Host::Ipv6(ip) => (*ip).into(),
+            Host::Domain(name) if name == "localhost" => Ipv4Addr::LOCALHOST.into(),
+            Host::Domain(_) => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        SocketAddr::new(ip, self.port)
+    }
+
+    pub fn is_loopback(&self) -> bool {
+        self.listen().ip().is_loopback()
+    }
+}
+
+impl From<SocketAddr> for Address {
+    fn from(address: SocketAddr) -> Self {
+        let host = match address.ip() {
+            IpAddr::V4(ip) => Host::Ipv4(ip),
+            IpAddr::V6(ip) => Host::Ipv6(ip),
+        };
+        Self { host, port: address.port() }
+    }
+}
+
+impl FromStr for Address {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let parsed = text.trim().rsplit_once(':').and_then(|(host, port)| {
+            Some(Self { host: Host::parse(host).ok()?, port: port.parse().ok().filter(|&port| port != 0)? })
+        });
+        parsed
+            .ok_or_else(|| format!("{text:?} is not host:port, such as 192.0.2.1:7400 or [2001:db8::1]:7400"))
+    }
+}
+
+impl TryFrom<String> for Address {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl From<Address> for String {
+    fn from(address: Address) -> Self {
+        address.to_string()
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}", self.host, self.port)
+    }
+}

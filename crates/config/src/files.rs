@@ -1,0 +1,91 @@
+//! Reads and writes the small files that Floodwatch keeps.
+
+use std::fs::File;
+use std::io::{Read, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+
+const MAX_FILE_MIB: u64 = 16;
+
+/// The `version` key of a configuration file. A file without one is version 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "u32", into = "u32")]
+pub struct Version;
+
+impl TryFrom<u32> for Version {
+    type Error = String;
+
+    fn try_from(version: u32) -> Result<Self, String> {
+        match version {
+            1 => Ok(Self),
+            _ => Err(format!("this Floodwatch reads version 1, not {version}: upgrade Floodwatch")),
+        }
+    }
+}
+
+impl From<Version> for u32 {
+    fn from(_: Version) -> Self {
+        1
+    }
+}
+
+/// Reads a UTF-8 file of at most 16 MiB.
+pub fn read_text(path: &Path) -> Result<String> {
+    let mut bytes = Vec::new();
+    File::open(path)
+        .and_then(|file| file.take((MAX_FILE_MIB << 20) + 1).read_to_end(&mut bytes))
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    ensure!(
+        bytes.len() as u64 <= MAX_FILE_MIB << 20,
+        "{} is over the limit of {MAX_FILE_MIB} MiB",
+        path.display()
+    );
+    String::from_utf8(bytes)
+        .with_context(|| format!("{} is not UTF-8 text: save it as UTF-8", path.display()))
+}
+
+/// An error names the key and its line.
+pub fn parse_toml<T: DeserializeOwned>(text: &str) -> Result<T> {
+    Ok(toml::from_str(text)?)
+}
+
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    parse_toml(&read_text(path)?).with_context(|| format!("in {}", path.display()))
+}
+
+/// Writes as `replace` does.
+pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
+    replace(path, toml::to_string(value)?.as_bytes())
+}
+
+/// Replaces a file atomically. Only its owner may read the new one.
+pub fn replace(path: &Path, contents: &[u8]) -> Result<()> {
+    let replace = || Ok(staged(path, contents)?.persist(path).map(drop)?);
+    (replace() as Result<()>).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Like `replace`, and after a power loss the file is whole: the new one, once this has returned.
+pub fn replace_durably(path: &Path, contents: &[u8]) -> Result<()> {
+    let replace = || {
+        let file = staged(path, contents)?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        Ok(File::open(folder_of(path))?.sync_all()?)
+    };
+    (replace() as Result<()>).with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn staged(path: &Path, contents: &[u8]) -> Result<NamedTempFile> {
+    let mut file = NamedTempFile::new_in(folder_of(path))?;
+    file.write_all(contents)?;
+    Ok(file)
+}
+
+/// The folder against which a file's relative paths are read.
+pub(crate) fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
