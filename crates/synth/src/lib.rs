@@ -1,1 +1,16 @@
 //! Scenarios, synthetic traffic and liars.
+//!
+//! A [`Scenario`] is a file. A [`World`] is what follows from its seed: cells, rosters, and the truth
+//! about its floods. A [`Fleet`] plays any range of that world's vantages through the real reporter,
+//! and hands back datagrams. Nothing here opens a socket or reads a clock.
+
+mod draw;
+mod fleet;
+pub mod scenario;
+mod schedule;
+mod world;
+
+pub use fleet::{Datagram, Fleet};
+pub use scenario::Scenario;
+pub use schedule::{Schedule, Spell};
+pub use world::{TrueFlood, World};

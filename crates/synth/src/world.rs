@@ -1,0 +1,138 @@
+//! What follows from a scenario and its seed: who sits where, and the truth about the floods.
+
+use std::net::Ipv4Addr;
+use std::ops::Range;
+use std::sync::Arc;
+
+use floodwatch_model::names::{CellName, RegionName, VantageId};
+use floodwatch_model::topology::{Cell, Seat, Server, Topology, TopologyError};
+use ipnet::IpNet;
+use rand::Rng;
+
+use crate::draw::{Purpose, stream};
+use crate::scenario::{Expect, Flood, Kind, Scenario};
+use crate::schedule::Spell;
+
+/// Vantages are numbered from 0, cell after cell and region after region.
+#[derive(Clone, Debug)]
+pub struct World {
+    scenario: Arc<Scenario>,
+    pub(crate) sites: Vec<Site>,
+    /// For each `[[flood]]` table.
+    pub(crate) targets: Vec<Vec<IpNet>>,
+}
+
+/// One cell's place in the world.
+#[derive(Clone, Debug)]
+pub(crate) struct Site {
+    pub region: usize,
+    /// Within the region.
+    pub number: usize,
+    pub vantages: Range<usize>,
+}
+
+impl Site {
+    pub fn is_hit_by(&self, flood: &Flood) -> bool {
+        flood.regions.contains(self.region) && flood.cells.as_ref().is_none_or(|c| c.contains(&self.number))
+    }
+
+    fn name(&self) -> CellName {
+        format!("r{}-c{}", self.region, self.number).parse().expect("a valid name")
+    }
+}
+
+/// One flood in one region, as it really happens.
+#[derive(Clone, Debug, PartialEq)]
+pub struct TrueFlood {
+    pub region: RegionName,
+    pub cells: Vec<CellName>,
+    pub spell: Spell,
+    pub ramp_s: f64,
+    pub expect: Expect,
+    pub kind: Kind,
+    pub targets: Vec<IpNet>,
+}
+
+impl World {
+    pub fn new(scenario: &Scenario) -> Self {
+        let cells = scenario.fleet.cells_per_region;
+        let mut sites = Vec::new();
+        let mut first = 0;
+        for (region, size) in scenario.fleet.region_sizes().into_iter().enumerate() {
+            let edge = |number: usize| first + size * number / cells;
+            sites.extend((0..cells).map(|k| Site { region, number: k, vantages: edge(k)..edge(k + 1) }));
+            first += size;
+        }
+        let targets = (scenario.floods.iter().enumerate())
+            .map(|(k, flood)| flood.targets.clone().unwrap_or_else(|| draw_targets(scenario.seed, k, flood)))
+            .collect();
+        Self { scenario: Arc::new(scenario.clone()), sites, targets }
+    }
+
+    pub fn scenario(&self) -> &Scenario {
+        &self.scenario
+    }
+
+    /// `r0`, `r1`, ...
+    pub fn region_name(region: usize) -> RegionName {
+        format!("r{region}").parse().expect("a valid name")
+    }
+
+    /// `r0-c0`, `r0-c1`, ..., with no judges yet.
+    pub fn cells(&self) -> Vec<Cell> {
+        let cell = |site: &Site| Cell {
+            name: site.name(),
+            region: Self::region_name(site.region),
+            roster: site.vantages.clone().map(|k| Seat::new(VantageId(k as u32))).collect(),
+            judges: Vec::new(),
+        };
+        self.sites.iter().map(cell).collect()
+    }
+
+    /// The cells, placed on servers `s0`, `s1`, ..., of which the first `members` vote in the ledger.
+    pub fn topology(&self, members: usize) -> Result<Topology, TopologyError> {
+        let fleet = &self.scenario.fleet;
+        let server = |k| {
+            let name = format!("s{k}");
+            Server { name: name.parse().expect("a valid name"), domain: name, member: k < members }
+        };
+        let cluster = "drill".parse().expect("a valid name");
+        Topology::new(
+            cluster,
+            1,
+            fleet.tolerated_liars,
+            (0..fleet.servers).map(server).collect(),
+            self.cells(),
+        )
+    }
+
+    /// Every spell of every flood in every region that it hits, table by table.
+    pub fn floods(&self) -> impl Iterator<Item = TrueFlood> {
+        let regions = self.sites.chunks(self.scenario.fleet.cells_per_region);
+        self.scenario.floods.iter().zip(&self.targets).flat_map(move |(flood, targets)| {
+            regions.clone().filter(|sites| flood.regions.contains(sites[0].region)).flat_map(move |sites| {
+                flood.schedule(self.scenario.duration_s).spells().map(move |spell| TrueFlood {
+                    region: Self::region_name(sites[0].region),
+                    cells: sites.iter().filter(|site| site.is_hit_by(flood)).map(Site::name).collect(),
+                    spell,
+                    ramp_s: flood.ramp_s,
+                    expect: flood.expect,
+                    kind: flood.kind,
+                    targets: targets.clone(),
+                })
+            })
+        })
+    }
+}
+
+/// From 198.18.0.0/15, which is set aside for benchmarks. A carpet covers whole /20s.
+fn draw_targets(seed: u64, table: usize, flood: &Flood) -> Vec<IpNet> {
+    let mut rng = stream(seed, Purpose::Targets, [table, 0]);
+    let length = if flood.kind == Kind::Carpet { 20 } else { 24 };
+    let mut targets: Vec<_> = (0..rng.random_range(1..=2))
+        .map(|_| Ipv4Addr::from_bits(Ipv4Addr::new(198, 18, 0, 0).to_bits() + rng.random_range(0..1 << 17)))
+        .map(|address| IpNet::new_assert(address.into(), length).trunc())
+        .collect();
+    targets.dedup();
+    targets
+}
