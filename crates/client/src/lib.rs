@@ -1,3 +1,19 @@
 //! Reads verdicts from a cluster.
+//!
+//! [`Client`] makes single requests. A [`Subscription`] follows two servers and merges what they say
+//! in a [`Board`], which is pure. [`table`] draws a board.
 
+mod board;
 pub mod cli;
+pub mod clock;
+mod error;
+mod http;
+mod lane;
+mod stream_clock;
+mod subscription;
+pub mod table;
+
+pub use board::Board;
+pub use error::Error;
+pub use http::Client;
+pub use subscription::{Arrival, Event, Subscription};

@@ -1,0 +1,34 @@
+//! Why a request or a stream failed.
+
+use reqwest::StatusCode;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The addresses, token or certificate cannot be used.
+    #[error("{0}")]
+    Settings(String),
+    /// The server understood and said no, so asking again will not help.
+    #[error("{server} answered {status}: {message}")]
+    Refused { server: String, status: StatusCode, message: String },
+    /// No usable answer, this time.
+    #[error("{server}: {why}")]
+    Unavailable { server: String, why: String },
+    #[error("no server could answer:{}", .0.iter().map(|error| format!("\n  {error}")).collect::<String>())]
+    AllFailed(Vec<Error>),
+}
+
+impl Error {
+    pub(crate) fn unavailable(server: &str, why: impl Into<anyhow::Error>) -> Self {
+        // The outer layers only repeat the address; the root says "connection refused".
+        Self::Unavailable { server: server.to_owned(), why: why.into().root_cause().to_string() }
+    }
+
+    /// Whether the same request may succeed later.
+    pub fn is_transient(&self) -> bool {
+        match self {
+            Self::Settings(_) | Self::Refused { .. } => false,
+            Self::Unavailable { .. } => true,
+            Self::AllFailed(errors) => errors.iter().all(Self::is_transient),
+        }
+    }
+}

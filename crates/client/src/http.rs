@@ -1,0 +1,193 @@
+//! Single requests to a cluster.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use anyhow::anyhow;
+use floodwatch_model::names::RegionName;
+use floodwatch_model::status::{Statuses, VerdictPage};
+use floodwatch_model::verdict::Verdict;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
+use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
+use serde::de::DeserializeOwned;
+
+use crate::Error;
+
+/// The largest answer or event that a reader takes.
+pub(crate) const MAX_BODY_BYTES: usize = 16 << 20;
+/// Servers answer within a second.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long one server has to itself before the next is asked as well.
+const HEAD_START: Duration = Duration::from_millis(200);
+const PAGE_LEN: usize = 1_000;
+
+/// The way to a cluster. Clones share their connections.
+#[derive(Clone, Debug)]
+pub struct Client {
+    http: reqwest::Client,
+    servers: Arc<[String]>,
+    /// The server that answered last, which is asked first.
+    preferred: Arc<AtomicUsize>,
+}
+
+impl Client {
+    /// `servers` are base URLs. With `ca_pem`, only that authority is trusted; without, the system's.
+    pub fn new(servers: &[String], token: Option<&str>, ca_pem: Option<&[u8]>) -> Result<Self, Error> {
+        let servers = checked_servers(servers, token.is_some())?;
+        let system_roots = ca_pem.is_none() && servers.iter().any(|url| url.starts_with("https:"));
+        // A proxy from the environment would see the token, and may buffer the stream.
+        let mut builder = reqwest::Client::builder()
+            .no_proxy()
+            .redirect(reqwest::redirect::Policy::none())
+            .tls_built_in_root_certs(system_roots)
+            .default_headers(token.map(bearer).transpose()?.unwrap_or_default());
+        for certificate in ca_pem.map(certificates).transpose()?.unwrap_or_default() {
+            builder = builder.add_root_certificate(certificate);
+        }
+        let http = builder.build().map_err(|error| Error::Settings(format!("{:#}", anyhow!(error))))?;
+        Ok(Self { http, servers, preferred: Arc::default() })
+    }
+
+    /// A client of only these of its servers, in this order. Far cheaper than `new`.
+    ///
+    /// # Panics
+    /// If `servers` is empty or an index is out of range.
+    pub fn only(&self, servers: &[usize]) -> Self {
+        assert!(!servers.is_empty(), "a client needs a server");
+        let servers = servers.iter().map(|&server| self.servers[server].clone()).collect();
+        Self { http: self.http.clone(), servers, preferred: Arc::default() }
+    }
+
+    pub fn servers(&self) -> &[String] {
+        &self.servers
+    }
+
+    /// One server's answer to `GET /v1/regions`.
+    pub async fn statuses_of(&self, server: usize) -> Result<Statuses, Error> {
+        self.get(server, "/v1/regions").await
+    }
+
+    /// The page of a region's history that follows `after`, from any server. Only the end is empty.
+    pub async fn verdicts(&self, region: &RegionName, after: u64) -> Result<Vec<Verdict>, Error> {
+        let path = &format!("/v1/regions/{region}/verdicts?after={after}&limit={PAGE_LEN}");
+        self.any(|server| async move {
+            let VerdictPage { verdicts } = self.get(server, path).await?;
+            let follows = |(verdict, k): (&Verdict, u64)| {
+                verdict.region == *region && Some(verdict.seq) == after.checked_add(k)
+            };
+            if verdicts.iter().zip(1..).all(follows) {
+                Ok(verdicts)
+            } else {
+                Err(Error::unavailable(&self.servers[server], anyhow!("its history has a gap")))
+            }
+        })
+        .await
+    }
+
+    /// The first success of `ask`. A slow server costs `HEAD_START`, and a dead one nothing.
+    pub(crate) async fn any<T, F>(&self, ask: impl Fn(usize) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let (first, count) = (self.preferred.load(Ordering::Relaxed), self.servers.len());
+        let mut unasked = (first..first + count).map(|server| server % count);
+        let mut asked = FuturesUnordered::new();
+        let mut errors = Vec::new();
+        loop {
+            asked.extend(unasked.next().map(|server| {
+                let answer = ask(server);
+                async move { (server, answer.await) }
+            }));
+            match tokio::time::timeout(HEAD_START, asked.next()).await {
+                Ok(Some((server, Ok(answer)))) => {
+                    self.preferred.store(server, Ordering::Relaxed);
+                    return Ok(answer);
+                }
+                Ok(Some((_, Err(error)))) => errors.push(error),
+                Ok(None) => return Err(Error::AllFailed(errors)),
+                Err(_) => {}
+            }
+        }
+    }
+
+    pub(crate) async fn get<T: DeserializeOwned>(&self, server: usize, path: &str) -> Result<T, Error> {
+        self.json(server, self.request(server, Method::GET, path)).await
+    }
+
+    pub(crate) fn request(&self, server: usize, method: Method, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("{}{path}", self.servers[server]))
+    }
+
+    async fn json<T: DeserializeOwned>(&self, server: usize, request: RequestBuilder) -> Result<T, Error> {
+        let response = self.send(server, request.timeout(REQUEST_TIMEOUT)).await?;
+        let parsed = async { Ok(serde_json::from_slice(&bounded_body(response).await?)?) };
+        parsed.await.map_err(|error: anyhow::Error| Error::unavailable(&self.servers[server], error))
+    }
+
+    /// Turns any answer but a success into an error that quotes the server.
+    pub(crate) async fn send(&self, server: usize, request: RequestBuilder) -> Result<Response, Error> {
+        let server = &self.servers[server];
+        let response = request.send().await.map_err(|error| Error::unavailable(server, error))?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        let message = quoted(&bounded_body(response).await.unwrap_or_default());
+        if status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS {
+            return Err(Error::unavailable(server, anyhow!("{status}: {message}")));
+        }
+        Err(Error::Refused { server: server.clone(), status, message })
+    }
+}
+
+async fn bounded_body(mut response: Response) -> anyhow::Result<Vec<u8>> {
+    let mut body = Vec::new();
+    while let Some(chunk) = response.chunk().await? {
+        body.extend_from_slice(&chunk);
+        anyhow::ensure!(body.len() <= MAX_BODY_BYTES, "the answer is over {} MiB", MAX_BODY_BYTES >> 20);
+    }
+    Ok(body)
+}
+
+/// An error's text, made short and safe for a terminal.
+fn quoted(body: &[u8]) -> String {
+    let json = serde_json::from_slice::<serde_json::Value>(body).unwrap_or_default();
+    let text = json["error"].as_str().map_or_else(|| String::from_utf8_lossy(body), Into::into);
+    crate::table::printable(text.trim()).chars().take(300).collect()
+}
+
+fn bearer(token: &str) -> Result<HeaderMap, Error> {
+    let mut value = HeaderValue::try_from(format!("Bearer {token}"))
+        .map_err(|_| Error::Settings("the token must be one line of printable text".into()))?;
+    value.set_sensitive(true);
+    Ok(HeaderMap::from_iter([(AUTHORIZATION, value)]))
+}
+
+fn certificates(pem: &[u8]) -> Result<Vec<Certificate>, Error> {
+    let found = Certificate::from_pem_bundle(pem).ok().filter(|found| !found.is_empty());
+    found.ok_or_else(|| Error::Settings("the CA file holds no PEM certificate".into()))
+}
+
+fn checked_servers(servers: &[String], with_token: bool) -> Result<Arc<[String]>, Error> {
+    if servers.is_empty() {
+        return Err(Error::Settings("no server is named".into()));
+    }
+    servers.iter().map(|server| checked_server(server, with_token)).collect()
+}
+
+fn checked_server(server: &str, with_token: bool) -> Result<String, Error> {
+    let url = Url::parse(server)
+        .ok()
+        .filter(|url| matches!(url.scheme(), "http" | "https") && url.query().or(url.fragment()).is_none())
+        .ok_or_else(|| Error::Settings(format!("{server:?} is not a URL like https://host:7400")))?;
+    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+    let loopback = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+    if with_token && url.scheme() == "http" && !loopback {
+        return Err(Error::Settings(format!("{server} would get the token unencrypted: use https")));
+    }
+    Ok(url.as_str().trim_end_matches('/').to_owned())
+}
