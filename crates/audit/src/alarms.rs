@@ -1,0 +1,162 @@
+//! "Liars can neither raise nor suppress an alarm. A real attack is flagged within 3 ticks plus
+//! network delay."
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use floodwatch_model::status::Status;
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, TICK};
+use floodwatch_model::verdict::Ruling;
+use ipnet::IpNet;
+
+use crate::case::{Case, Shown};
+use crate::report::Promise::{Deadline, NoFalseAlarm};
+use crate::report::{Onset, Report};
+use crate::time::{Span, UnixUs};
+use crate::truth::{Expect, Flood, RECOVERY, spans_of};
+
+/// An alarm may name a prefix this many bits shorter than a flood's target.
+const WIDER_BITS: u8 = 4;
+
+pub(crate) fn check(case: &Case, report: &mut Report) {
+    for shown in case.shown.iter().flat_map(BTreeMap::values) {
+        if shown.verdict.status == Ruling::Attack {
+            alarm_has_a_flood(case, shown, report);
+        }
+    }
+    alarms_end(case, report);
+    let arrivals = Arrivals::new(case);
+    for flood in case.truth.floods.iter().filter(|flood| flood.expect != Expect::NotClear) {
+        flood_has_an_alarm(case, &arrivals, flood, report);
+    }
+}
+
+/// `span`, stretched to the end of every excuse that starts within it.
+fn stretched(span: Span, excuses: impl Iterator<Item = Span>) -> Span {
+    crate::time::union(excuses).into_iter().fold(span, |span, excuse| match excuse.overlaps(span) {
+        true => Span { end: span.end.max(excuse.end), ..span },
+        false => span,
+    })
+}
+
+fn alarm_has_a_flood(case: &Case, &Shown { verdict, at }: &Shown, report: &mut Report) {
+    let truth = case.truth;
+    let decided = UnixUs::from(verdict.epoch.start()) + TICK + truth.clock_error();
+    let (name, seq, when) = (&verdict.region, verdict.seq, case.when(at));
+    // An outage may hold back an alarm that was decided in time, and the clear that ends one.
+    let lasting = |flood: &Flood| stretched(flood.span.extended(RECOVERY), truth.excuses());
+    let explains =
+        |flood: &Flood| lasting(flood).contains(at + truth.reader_skew) && lasting(flood).contains(decided);
+    if !truth.floods_in(name).any(explains) {
+        return report.breach(NoFalseAlarm, format_args!("{name} #{seq} at {when} had no flood"));
+    }
+    // While an alarm is open its targets only grow, so it may still name those of an earlier flood.
+    let opened = case.number(name).map_or(at, |region| {
+        let alarm = case.shown[region].range(..=seq).rev();
+        let alarm = alarm.take_while(|(_, shown)| shown.verdict.status == Ruling::Attack);
+        alarm.map(|(_, shown)| shown.at).fold(at, UnixUs::min)
+    });
+    let alarm = Span::new(opened, at + truth.clock_error());
+    let floods = || truth.floods_in(name).filter(|flood| lasting(flood).overlaps(alarm));
+    for named in &verdict.evidence.targets {
+        if !floods().flat_map(|flood| &flood.targets).any(|target| fits(named, target)) {
+            report.breach(NoFalseAlarm, format_args!("{name} #{seq} at {when} named the innocent {named}"));
+        }
+    }
+}
+
+fn fits(named: &IpNet, target: &IpNet) -> bool {
+    target.contains(named) || named.contains(target) && target.prefix_len() - named.prefix_len() <= WIDER_BITS
+}
+
+/// A region does not go on reading attack once it is calm.
+fn alarms_end(case: &Case, report: &mut Report) {
+    let truth = case.truth;
+    let may_read_attack: Vec<Vec<Span>> = (truth.regions.iter())
+        .map(|region| {
+            let hindered = || spans_of(&truth.hindered, region).map(|span| span.extended(RECOVERY));
+            let lasting =
+                |flood: &Flood| stretched(flood.span.extended(RECOVERY), truth.excuses().chain(hindered()));
+            truth.floods_in(region).map(|flood| lasting(flood).extended(CALM_BEFORE_CLEAR)).collect()
+        })
+        .collect();
+    for (seen, region, status) in case.statuses().filter(|(.., status)| status.status == Status::Attack) {
+        let live = status.valid_until_ms.is_some_and(|until| UnixUs::from(until) > seen.at);
+        if live && !may_read_attack[region].iter().any(|span| span.contains(seen.at + truth.reader_skew)) {
+            let (name, server, when) = (&status.region, seen.server, case.when(seen.at));
+            report.breach(NoFalseAlarm, format_args!("server {server} said attack in calm {name} at {when}"));
+        }
+    }
+}
+
+/// For each reader and region, the attack verdicts that either stream carried, as (arrival, seq).
+struct Arrivals(Vec<Vec<Vec<(UnixUs, u64)>>>);
+
+impl Arrivals {
+    fn new(case: &Case) -> Self {
+        let of_reader = |streams: Vec<&[_]>| {
+            let mut arrivals = vec![Vec::new(); case.truth.regions.len()];
+            for event in streams.into_iter().flatten() {
+                if let Some((region, verdict)) =
+                    case.verdict(event).filter(|(_, v)| v.status == Ruling::Attack)
+                {
+                    arrivals[region].push((event.at, verdict.seq));
+                }
+            }
+            arrivals
+        };
+        Self(case.readers().into_values().map(of_reader).collect())
+    }
+
+    /// When the last reader first had an alarm numbered after `seq`. `None` if one never did.
+    fn slowest(&self, region: usize, seq: u64) -> Option<UnixUs> {
+        let first = |reader: &Vec<Vec<(UnixUs, u64)>>| {
+            reader[region].iter().filter(|arrival| arrival.1 > seq).map(|arrival| arrival.0).min()
+        };
+        self.0.iter().map(first).collect::<Option<Vec<_>>>()?.into_iter().max()
+    }
+}
+
+fn flood_has_an_alarm(case: &Case, arrivals: &Arrivals, flood: &Flood, report: &mut Report) {
+    let (truth, name, onset) = (case.truth, &flood.region, flood.span.start);
+    let Some(region) = case.number(name) else { return };
+    let timed = flood.expect == Expect::Deadline;
+    let limit = if timed { 3 * TICK } else { flood.span.length() } + truth.network_delay;
+    let before = case.highest_before(region, onset - truth.reader_skew);
+    let open = case.shown[region].get(&before).is_some_and(|shown| shown.verdict.status == Ruling::Attack);
+    let excused = truth.excuses().any(|excuse| excuse.overlaps(Span::new(onset, onset + limit)));
+    if open {
+        report.untimed_onsets += usize::from(timed);
+        return;
+    }
+    // An alarm that was decided after the flood was long over belongs to a later flood.
+    let during = flood.span.extended(Duration::from_secs(1));
+    let alarms: Vec<_> = (case.shown[region].values().map(|shown| shown.verdict))
+        .filter(|verdict| verdict.seq > before && verdict.status == Ruling::Attack)
+        .take_while(|verdict| UnixUs::from(verdict.epoch.start()) < during.end)
+        .collect();
+    let took = arrivals.slowest(region, before).filter(|_| !alarms.is_empty()).map(|at| at.since(onset));
+    let took_ms = took.map_or(f64::INFINITY, |took| took.as_secs_f64() * 1e3);
+    if timed {
+        report.onsets.push(Onset {
+            region: name.clone(),
+            at_s: onset.seconds_from(truth.run.start),
+            took_ms,
+        });
+    }
+    if excused {
+        return;
+    }
+    let when = case.when(onset);
+    if took.is_none_or(|took| took > limit + truth.reader_skew) {
+        report.breach(
+            Deadline,
+            format_args!("the flood in {name} at {when} took {took_ms:.0} ms, not {limit:?}"),
+        );
+    } else if timed
+        && !flood.targets.is_empty()
+        && alarms.iter().all(|alarm| alarm.evidence.targets.is_empty())
+    {
+        report.breach(Deadline, format_args!("no alarm named a target of the flood in {name} at {when}"));
+    }
+}
