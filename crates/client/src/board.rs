@@ -57,8 +57,10 @@ impl Board {
         }
         stream.clock.observe(now.mono, statuses);
         stream.heard = now.mono;
+        // What a server said long ago would keep a region listed after the cluster has dropped it.
+        let recent = |other: usize| now.mono.since(self.streams[&other].heard) < 2 * LEASE;
         for region in self.regions.values_mut() {
-            region.said.remove(&server);
+            region.said.retain(|&other, _| other != server && recent(other));
         }
         for status in &statuses.regions {
             let region = self.regions.entry(status.region.clone()).or_default();

@@ -35,10 +35,10 @@ pub struct Client {
 }
 
 impl Client {
-    /// `servers` are base URLs. With `ca_pem`, only that authority is trusted; without, the system's.
+    /// `servers` are base URLs. `ca_pem` is an authority to trust besides the system's.
     pub fn new(servers: &[String], token: Option<&str>, ca_pem: Option<&[u8]>) -> Result<Self, Error> {
         let servers = checked_servers(servers, token.is_some())?;
-        let system_roots = ca_pem.is_none() && servers.iter().any(|url| url.starts_with("https:"));
+        let system_roots = servers.iter().any(|url| url.starts_with("https:"));
         // A proxy from the environment would see the token, and may buffer the stream.
         let mut builder = reqwest::Client::builder()
             .no_proxy()
@@ -122,7 +122,11 @@ impl Client {
         self.http.request(method, format!("{}{path}", self.servers[server]))
     }
 
-    async fn json<T: DeserializeOwned>(&self, server: usize, request: RequestBuilder) -> Result<T, Error> {
+    pub(crate) async fn json<T: DeserializeOwned>(
+        &self,
+        server: usize,
+        request: RequestBuilder,
+    ) -> Result<T, Error> {
         let response = self.send(server, request.timeout(REQUEST_TIMEOUT)).await?;
         let parsed = async { Ok(serde_json::from_slice(&bounded_body(response).await?)?) };
         parsed.await.map_err(|error: anyhow::Error| Error::unavailable(&self.servers[server], error))

@@ -1,12 +1,14 @@
 //! Reads verdicts from a cluster.
 //!
 //! [`Client`] makes single requests. A [`Subscription`] follows two servers and merges what they say
-//! in a [`Board`], which is pure. [`table`] draws a board.
+//! in a [`Board`], which is pure. A [`Feed`] adds every verdict once and in order. [`table`] draws a board.
 
 mod board;
 pub mod cli;
 pub mod clock;
 mod error;
+mod feed;
+mod follower;
 mod http;
 mod lane;
 mod stream_clock;
@@ -15,5 +17,7 @@ pub mod table;
 
 pub use board::Board;
 pub use error::Error;
+pub use feed::{Feed, Update};
+pub use follower::{Follower, RawEvent};
 pub use http::Client;
 pub use subscription::{Arrival, Event, Subscription};

@@ -49,7 +49,7 @@ impl Subscription {
         let (sender, arrivals) = mpsc::channel(QUEUE_LEN);
         let seats = Arc::new(Seats::new(client.servers().len()));
         let lanes = (0..client.servers().len().min(2))
-            .map(|lane| Lane::new(lane, client.clone(), seats.clone(), sender.clone()).run())
+            .map(|lane| Lane::new(lane, client.clone(), seats.clone()).run(sender.clone()))
             .collect();
         Self { arrivals, board: Board::default(), _lanes: lanes }
     }
@@ -64,6 +64,11 @@ impl Subscription {
             Event::Lost(_) => {}
         }
         arrival
+    }
+
+    /// Tells the board of a verdict that was read from the history.
+    pub(crate) fn learn(&mut self, verdict: &Verdict) {
+        self.board.on_verdict(verdict);
     }
 
     /// Read it with [`crate::clock::now`].

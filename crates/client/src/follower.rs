@@ -1,0 +1,139 @@
+//! One server's event stream, unparsed. It reconnects with its cursor, so it has no gap and no repeat.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use floodwatch_model::time::{LEASE, Mono, Now};
+use futures_util::StreamExt;
+use futures_util::stream::BoxStream;
+use reqwest::{Method, Response, StatusCode};
+use sse_stream::{Sse, SseByteStream};
+use tokio::time::{sleep, timeout};
+
+use crate::http::MAX_BODY_BYTES;
+use crate::{Client, Error, clock};
+
+/// For the handshakes, and again for the first event.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Four missed status events.
+const MAX_SILENCE: Duration = LEASE;
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+const LONGEST_PAUSE: Duration = Duration::from_millis(320);
+
+#[derive(Debug)]
+pub enum RawEvent {
+    /// The server accepted a stream that was requested at this time.
+    Connected(Mono),
+    /// A `Verdict` in JSON.
+    Verdict(String),
+    /// `Statuses` in JSON.
+    Statuses(String),
+}
+
+pub struct Follower {
+    client: Client,
+    server: usize,
+    cursor: Option<String>,
+    connection: Option<Connection>,
+    /// Before the next attempt to connect.
+    pause: Duration,
+}
+
+impl Follower {
+    /// `server` is an index into [`Client::servers`].
+    pub fn new(client: Client, server: usize) -> Self {
+        Self { client, server, cursor: None, connection: None, pause: Duration::ZERO }
+    }
+
+    pub fn server(&self) -> usize {
+        self.server
+    }
+
+    /// Hangs up. The next call resumes on `server`.
+    pub fn move_to(&mut self, server: usize) {
+        self.connection = None;
+        self.server = server;
+    }
+
+    /// The next event, and when it came. After an error, the next call pauses briefly and reconnects.
+    /// Cancelling loses no event, but starts the wait for a stalled server again.
+    pub async fn next(&mut self) -> Result<(Now, RawEvent), Error> {
+        let event = match &mut self.connection {
+            None => self.connect().await,
+            Some(connection) => {
+                let event = connection.next(&mut self.cursor).await;
+                self.pause = if event.is_ok() { FIRST_PAUSE } else { self.pause };
+                event.map_err(|why| self.unavailable(why))
+            }
+        };
+        if let Err(error) = &event {
+            self.connection = None;
+            // Such a cursor would be refused for ever. Dropping it leaves a gap, which `Feed` fills.
+            if matches!(error, Error::Refused { status: StatusCode::BAD_REQUEST, .. }) {
+                self.cursor = None;
+            }
+        }
+        event.map(|event| (clock::now(), event))
+    }
+
+    pub(crate) fn unavailable(&self, why: anyhow::Error) -> Error {
+        Error::unavailable(&self.client.servers()[self.server], why)
+    }
+
+    async fn connect(&mut self) -> Result<RawEvent, Error> {
+        sleep(self.pause).await;
+        self.pause = (2 * self.pause).clamp(FIRST_PAUSE, LONGEST_PAUSE);
+        let mut request = self.client.request(self.server, Method::GET, "/v1/stream");
+        if let Some(cursor) = &self.cursor {
+            request = request.header("Last-Event-ID", cursor);
+        }
+        let asked = clock::now().mono;
+        let response = timeout(CONNECT_TIMEOUT, self.client.send(self.server, request)).await;
+        let response = response.map_err(|_| self.unavailable(anyhow!("no answer")))??;
+        self.connection = Some(Connection::new(response));
+        Ok(RawEvent::Connected(asked))
+    }
+}
+
+struct Connection {
+    events: BoxStream<'static, Result<Sse, sse_stream::Error>>,
+    /// The parser buffers without limit, so the bytes that it is given between events are counted.
+    unparsed_bytes: Arc<AtomicUsize>,
+    patience: Duration,
+}
+
+impl Connection {
+    fn new(response: Response) -> Self {
+        let unparsed_bytes = Arc::new(AtomicUsize::new(0));
+        let counter = unparsed_bytes.clone();
+        let chunks = response.bytes_stream().map(move |chunk| {
+            let chunk = chunk.map_err(io::Error::other)?;
+            if counter.fetch_add(chunk.len(), Ordering::Relaxed) > MAX_BODY_BYTES {
+                return Err(io::Error::other("an event is too large"));
+            }
+            Ok(chunk)
+        });
+        Self { events: SseByteStream::new(chunks).boxed(), unparsed_bytes, patience: CONNECT_TIMEOUT }
+    }
+
+    async fn next(&mut self, cursor: &mut Option<String>) -> anyhow::Result<RawEvent> {
+        loop {
+            let next = timeout(self.patience, self.events.next()).await.ok().context("the stream stalled")?;
+            let Sse { event, data, id, .. } = next.context("the stream ended")??;
+            self.unparsed_bytes.store(0, Ordering::Relaxed);
+            self.patience = MAX_SILENCE;
+            if let Some(id) = id {
+                *cursor = Some(id).filter(|id| !id.is_empty() && !id.contains(char::is_control));
+            }
+            match (event.as_deref(), data) {
+                (Some("verdict"), Some(data)) => return Ok(RawEvent::Verdict(data)),
+                (Some("status"), Some(data)) => return Ok(RawEvent::Statuses(data)),
+                // A later version may add kinds of event.
+                _ => {}
+            }
+        }
+    }
+}
