@@ -27,4 +27,7 @@ pub struct Counters {
     pub sources: u64,
     /// The busiest destination prefixes with their packets, busiest first.
     pub top: [Option<(Target, u64)>; TOP_TARGETS],
+    /// For carpet floods: the two busiest prefixes one step wider (see [`Target::parent`]), then the two
+    /// busiest of those two steps wider, with their packets.
+    pub wide: [Option<(Target, u64)>; TOP_TARGETS],
 }

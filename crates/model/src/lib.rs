@@ -1,10 +1,13 @@
 //! The words and formats that every part shares. Nothing here does I/O or reads a clock.
 
 pub mod counters;
+mod datagram;
 pub mod finding;
 pub mod keys;
 pub mod names;
+pub mod note;
 mod placement;
+pub mod report;
 pub mod status;
 pub mod target;
 pub mod time;

@@ -28,6 +28,17 @@ impl Target {
         Self::masked(self.0, self.0 & V6, self.prefix_len().saturating_sub(bits).max(1))
     }
 
+    /// The next wider prefix that is counted: /24, /20, /16 in IPv4, and /48, /40, /32 in IPv6.
+    pub fn parent(self) -> Option<Self> {
+        let (step, widest) = if self.0 & V6 == 0 { (4, 16) } else { (8, 32) };
+        (self.prefix_len() > widest).then(|| self.widened(step))
+    }
+
+    /// Whether it is wider than what `of` gives.
+    pub fn is_wide(self) -> bool {
+        self.prefix_len() < if self.0 & V6 == 0 { Self::V4_LEN } else { Self::V6_LEN }
+    }
+
     pub fn prefix_len(self) -> u8 {
         (self.0 & LEN) as u8
     }

@@ -1,0 +1,79 @@
+//! The thin way back: what a judge tells one vantage. See `docs/reports.md`.
+
+use crate::datagram::{self, DropReason, Envelope, OVERHEAD};
+use crate::keys::VantageKey;
+use crate::names::VantageId;
+use crate::time::UnixMs;
+
+/// The first bytes of every note; the last of them is the version.
+pub const MAGIC: [u8; 4] = *b"FWN\x01";
+/// The length of every note.
+pub const LEN: usize = OVERHEAD + 10;
+
+/// How well the judge hears the vantage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hearing {
+    Enough,
+    /// Fewer repeats would do.
+    Plenty,
+    /// Some reports in a row did not come.
+    Gaps,
+    /// Nothing has come for most of a lease.
+    Nothing,
+    /// The judge is dropping datagrams itself, so repeats would do harm.
+    Overloaded,
+}
+
+/// Whether the vantage may take its present traffic as normal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Relearn {
+    No,
+    /// The cell is clear and within its budget: yes, if the traffic has long been settled.
+    IfSettled,
+    /// An operator said so.
+    Now,
+}
+
+const HEARINGS: [Hearing; 5] =
+    [Hearing::Enough, Hearing::Plenty, Hearing::Gaps, Hearing::Nothing, Hearing::Overloaded];
+const RELEARNS: [Relearn; 3] = [Relearn::No, Relearn::IfSettled, Relearn::Now];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Note {
+    pub vantage: VantageId,
+    /// Of the key that the vantage last used.
+    pub generation: u16,
+    /// The stamp of the newest report that the judge has. It dates the note by the vantage's own clock.
+    pub newest: UnixMs,
+    pub hearing: Hearing,
+    pub relearn: Relearn,
+}
+
+impl Note {
+    pub(crate) fn seal(&self, key: &VantageKey) -> [u8; LEN] {
+        datagram::seal(MAGIC, key, |body| {
+            body.put(self.newest.0.to_le_bytes());
+            body.put([self.hearing as u8, self.relearn as u8]);
+        })
+    }
+
+    /// Whom a datagram claims to be for, so that a process with many vantages can pick the key.
+    pub fn addressee(datagram: &[u8]) -> Result<VantageId, DropReason> {
+        Ok(Envelope::parse(datagram, MAGIC, LEN)?.vantage)
+    }
+
+    pub fn open(datagram: &[u8], key: &VantageKey) -> Result<Self, DropReason> {
+        let envelope = Envelope::parse(datagram, MAGIC, LEN)?;
+        if (envelope.vantage, envelope.generation) != (key.vantage, key.generation) {
+            return Err(DropReason::UnknownKey);
+        }
+        let mut body = envelope.open(&key.secret)?;
+        Ok(Self {
+            vantage: key.vantage,
+            generation: key.generation,
+            newest: UnixMs(u64::from_le_bytes(body.take())),
+            hearing: body.choice(&HEARINGS)?,
+            relearn: body.choice(&RELEARNS)?,
+        })
+    }
+}
