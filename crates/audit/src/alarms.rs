@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use floodwatch_model::status::Status;
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, TICK};
-use floodwatch_model::verdict::Ruling;
+use floodwatch_model::verdict::{Ruling, Verdict};
 use ipnet::IpNet;
 
 use crate::case::{Case, Shown};
 use crate::report::Promise::{Deadline, NoFalseAlarm};
 use crate::report::{Onset, Report};
-use crate::time::{Span, UnixUs};
+use crate::time::{Span, UnixUs, union};
 use crate::truth::{Expect, Flood, RECOVERY, spans_of};
 
 /// An alarm may name a prefix this many bits shorter than a flood's target.
@@ -33,31 +33,34 @@ pub(crate) fn check(case: &Case, report: &mut Report) {
 
 /// `span`, stretched to the end of every excuse that starts within it.
 fn stretched(span: Span, excuses: impl Iterator<Item = Span>) -> Span {
-    crate::time::union(excuses).into_iter().fold(span, |span, excuse| match excuse.overlaps(span) {
+    union(excuses).into_iter().fold(span, |span, excuse| match excuse.overlaps(span) {
         true => Span { end: span.end.max(excuse.end), ..span },
         false => span,
     })
 }
 
+/// The latest true time that a verdict's epoch can stand for.
+fn decided(case: &Case, verdict: &Verdict) -> UnixUs {
+    UnixUs::from(verdict.epoch.start()) + TICK + case.truth.clock_error()
+}
+
 fn alarm_has_a_flood(case: &Case, &Shown { verdict, at }: &Shown, report: &mut Report) {
     let truth = case.truth;
-    let decided = UnixUs::from(verdict.epoch.start()) + TICK + truth.clock_error();
     let (name, seq, when) = (&verdict.region, verdict.seq, case.when(at));
-    // An outage may hold back an alarm that was decided in time, and the clear that ends one.
-    let lasting = |flood: &Flood| stretched(flood.span.extended(RECOVERY), truth.excuses());
-    let explains =
-        |flood: &Flood| lasting(flood).contains(at + truth.reader_skew) && lasting(flood).contains(decided);
+    // An outage may hold back an alarm, but only one that was decided during a flood.
+    let explains = |flood: &Flood| {
+        let lasting = flood.span.extended(RECOVERY);
+        lasting.contains(decided(case, verdict))
+            && stretched(lasting, truth.excuses()).contains(at + truth.reader_skew)
+    };
     if !truth.floods_in(name).any(explains) {
         return report.breach(NoFalseAlarm, format_args!("{name} #{seq} at {when} had no flood"));
     }
     // While an alarm is open its targets only grow, so it may still name those of an earlier flood.
-    let opened = case.number(name).map_or(at, |region| {
-        let alarm = case.shown[region].range(..=seq).rev();
-        let alarm = alarm.take_while(|(_, shown)| shown.verdict.status == Ruling::Attack);
-        alarm.map(|(_, shown)| shown.at).fold(at, UnixUs::min)
-    });
-    let alarm = Span::new(opened, at + truth.clock_error());
-    let floods = || truth.floods_in(name).filter(|flood| lasting(flood).overlaps(alarm));
+    let earlier = case.number(name).into_iter().flat_map(|region| case.shown[region].range(..seq).rev());
+    let opened = earlier.map(|(_, shown)| shown.verdict).take_while(|v| v.status == Ruling::Attack).last();
+    let alarm = Span::new(decided(case, opened.unwrap_or(verdict)), decided(case, verdict) + TICK);
+    let floods = || truth.floods_in(name).filter(|flood| flood.span.extended(RECOVERY).overlaps(alarm));
     for named in &verdict.evidence.targets {
         if !floods().flat_map(|flood| &flood.targets).any(|target| fits(named, target)) {
             report.breach(NoFalseAlarm, format_args!("{name} #{seq} at {when} named the innocent {named}"));

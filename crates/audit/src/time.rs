@@ -4,6 +4,7 @@ use std::ops::{Add, Sub};
 use std::time::{Duration, SystemTime};
 
 use floodwatch_model::time::UnixMs;
+use floodwatch_synth::Spell;
 use serde::{Deserialize, Serialize};
 
 /// Microseconds of Unix time. Arithmetic saturates.
@@ -25,6 +26,12 @@ impl UnixUs {
 impl From<UnixMs> for UnixUs {
     fn from(time: UnixMs) -> Self {
         Self(time.0.saturating_mul(1000))
+    }
+}
+
+impl From<UnixUs> for UnixMs {
+    fn from(time: UnixUs) -> Self {
+        Self(time.0 / 1000)
     }
 }
 
@@ -60,6 +67,12 @@ pub struct Span {
 impl Span {
     pub fn new(start: impl Into<UnixUs>, end: impl Into<UnixUs>) -> Self {
         Self { start: start.into(), end: end.into() }
+    }
+
+    /// A spell of a scenario, in true time.
+    pub fn of(spell: Spell, t0: UnixUs) -> Self {
+        let time = |s: f64| UnixUs(t0.0.saturating_add_signed((s * 1e6).round() as i64));
+        Self { start: time(spell.start_s), end: time(spell.end_s) }
     }
 
     pub fn contains(self, time: UnixUs) -> bool {

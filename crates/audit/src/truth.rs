@@ -4,23 +4,16 @@ use std::time::Duration;
 
 use floodwatch_model::counters::SLOT;
 use floodwatch_model::names::RegionName;
+use floodwatch_model::time::LEASE;
+use floodwatch_synth::World;
+use floodwatch_synth::scenario::Action;
+pub use floodwatch_synth::scenario::Expect;
 use ipnet::IpNet;
 
-use crate::time::Span;
+use crate::time::{Span, UnixUs};
 
 /// How long the cluster may take to catch up once a flood or an outage is over.
 pub(crate) const RECOVERY: Duration = Duration::from_secs(3);
-
-/// What a flood is owed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Expect {
-    /// An alarm within three ticks plus the network delay.
-    Deadline,
-    /// An alarm before it ends.
-    Eventually,
-    /// Attack or unknown, from a lease after its onset.
-    NotClear,
-}
 
 /// One flood in one region.
 #[derive(Clone, Debug)]
@@ -60,6 +53,46 @@ pub struct Truth {
 }
 
 impl Truth {
+    /// All that a scenario does to its traffic and its vantages. Faults of servers are left to the caller.
+    pub fn of(world: &World, t0: UnixUs) -> Self {
+        let scenario = world.scenario();
+        let seconds = Duration::from_secs_f64;
+        let flood = |flood: floodwatch_synth::TrueFlood| Flood {
+            region: flood.region,
+            span: Span::of(flood.spell, t0),
+            ramp: seconds(flood.ramp_s),
+            expect: flood.expect,
+            targets: flood.targets,
+        };
+        let mut truth = Self {
+            run: Span::new(t0, t0 + seconds(scenario.duration_s)),
+            regions: (0..scenario.fleet.regions).map(World::region_name).collect(),
+            floods: world.floods().map(flood).collect(),
+            network_delay: seconds((10.0 + 4.0 * scenario.network.rtt_ms) / 1e3),
+            vantage_skew: seconds(scenario.traffic.clock_skew_ms / 1e3),
+            ..Self::default()
+        };
+        for (region, name) in truth.regions.iter().enumerate() {
+            let named = |spell| (name.clone(), Span::of(spell, t0));
+            for drowning in scenario.drowning.iter().filter(|drowning| drowning.regions.contains(region)) {
+                let spans = || drowning.schedule(scenario.duration_s).spells().map(named);
+                truth.hindered.extend(spans());
+                // Liars and the rest of the honest vantages together are then under half of the roster.
+                let left = scenario.liars.iter().map(|liars| liars.fraction).fold(0.0, f64::max);
+                let left = left + (1.0 - left) * (1.0 - drowning.fraction);
+                if left < 0.5 && (drowning.loss >= 1.0 || seconds(drowning.delay_ms[0] / 1e3) > LEASE) {
+                    truth.blind.extend(spans());
+                }
+            }
+            for fault in scenario.faults.iter().filter(|fault| fault.action == Action::RestartVantages) {
+                if fault.regions.as_ref().is_some_and(|regions| regions.contains(region)) {
+                    truth.hindered.extend(fault.schedule(scenario.duration_s).spells().map(named));
+                }
+            }
+        }
+        truth
+    }
+
     /// How far a time stamped by a vantage may be from the same time as a reader recorded it.
     /// Stamps are rounded to a slot.
     pub(crate) fn clock_error(&self) -> Duration {
