@@ -1,13 +1,28 @@
-//! Independent random streams, so that no draw depends on which process makes it, or in what order.
+//! Random draws. Each subject has its own stream, so that no draw depends on which process makes it.
 
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
-use rand::{RngCore, SeedableRng};
+use rand::{Rng, RngCore, SeedableRng};
+use rand_distr::StandardNormal;
+
+/// From this mean up, a count is drawn from a normal curve corrected for skew. The exact samplers of
+/// `rand_distr` need a set-up for each new mean, and every draw here has a new one.
+const LARGE_MEAN: f32 = 10.0;
 
 /// What a stream is for.
 #[derive(Clone, Copy)]
 pub(crate) enum Purpose {
     Targets,
+    FloodPath,
+    SurgePath,
+    Liars,
+    Drowning,
+    Weather,
+    Peak,
+    Popular,
+    Link,
+    Clock,
+    Luck,
 }
 
 /// The stream for one purpose and one subject, such as a table and a cell.
@@ -19,9 +34,114 @@ pub(crate) fn stream(seed: u64, purpose: Purpose, subject: [usize; 2]) -> SmallR
 }
 
 /// A random rank for each of `count` things. Those ranked below k are a fair draw of k.
-#[allow(dead_code)]
 pub(crate) fn ranks(count: usize, mut rng: SmallRng) -> Vec<usize> {
     let mut ranks: Vec<_> = (0..count).collect();
     ranks.shuffle(&mut rng);
     ranks
+}
+
+pub(crate) trait Draw: Rng {
+    fn normal(&mut self) -> f32 {
+        self.sample::<f64, _>(StandardNormal) as f32
+    }
+
+    /// Mean 0 and deviation 1, with tails that fall as x^-4: one draw in 1,000 lies beyond 5.
+    fn heavy(&mut self) -> f32 {
+        let calm = 1.0 - self.random::<f32>();
+        self.normal() / (2.0 * calm.sqrt()).sqrt()
+    }
+
+    /// Its logarithm is uniform.
+    fn between(&mut self, least: f32, most: f32) -> f32 {
+        least * (most / least).powf(self.random())
+    }
+
+    fn poisson(&mut self, mean: f32) -> u64 {
+        if mean >= LARGE_MEAN {
+            return skewed(self.normal(), mean, mean, 1.0);
+        }
+        invert(self.random(), (-mean).exp(), |k| mean / (k + 1.0))
+    }
+
+    fn binomial(&mut self, trials: u64, chance: f32) -> u64 {
+        let (n, flipped) = (trials as f32, chance > 0.5);
+        let p = if flipped { 1.0 - chance } else { chance };
+        let count = if trials == 0 || p <= 0.0 {
+            0
+        } else if n * p >= LARGE_MEAN {
+            skewed(self.normal(), n * p, n * p * (1.0 - p), 1.0 - 2.0 * p)
+        } else {
+            let none = if trials < 64 { (1.0 - p).powi(trials as i32) } else { (n * (-p).ln_1p()).exp() };
+            let odds = p / (1.0 - p);
+            invert(self.random(), none, |k| (n - k) * odds / (k + 1.0))
+        };
+        if flipped { trials.saturating_sub(count) } else { count.min(trials) }
+    }
+}
+
+impl<R: Rng> Draw for R {}
+
+/// The Cornish-Fisher expansion. `lean` is the third cumulant over the variance. Rounding to a
+/// whole number adds a twelfth to the variance.
+fn skewed(z: f32, mean: f32, variance: f32, lean: f32) -> u64 {
+    (mean + (variance - 1.0 / 12.0).sqrt() * z + lean * (z * z - 1.0) / 6.0 + 0.5) as u64
+}
+
+/// Walks up a distribution, given the chance of 0 and the ratio of each chance to the one before.
+fn invert(mut left: f32, mut chance: f32, ratio: impl Fn(f32) -> f32) -> u64 {
+    let mut count = 0.0;
+    // Rounding can leave the chances' sum just short of the draw.
+    while left >= chance && chance > 1e-9 {
+        left -= chance;
+        chance *= ratio(count);
+        count += 1.0;
+    }
+    count as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DRAWS: usize = 400_000;
+
+    fn sample(mut draw: impl FnMut(&mut SmallRng) -> f64) -> Vec<f64> {
+        let mut rng = SmallRng::seed_from_u64(1);
+        (0..DRAWS).map(|_| draw(&mut rng)).collect()
+    }
+
+    fn share_above(sample: &[f64], limit: f64) -> f64 {
+        sample.iter().filter(|&&x| x > limit).count() as f64 / DRAWS as f64
+    }
+
+    /// The upper tail matters most: it is what makes a calm vantage look anomalous.
+    fn assert_alike(ours: &[f64], exact: &[f64], mean: f64, deviation: f64) {
+        for z in [-2.0, -1.0, 0.0, 1.0, 2.0, 3.0] {
+            let [ours, exact] = [ours, exact].map(|sample| share_above(sample, mean + z * deviation));
+            let allowed = 0.1 * exact.min(1.0 - exact) + 0.0003;
+            assert!((ours - exact).abs() < allowed, "mean {mean}, z {z}: {ours} against {exact}");
+        }
+    }
+
+    #[test]
+    fn counts_match_the_exact_samplers() {
+        for mean in [0.2, 2.0, 9.9, 10.0, 40.0, 2000.0] {
+            let ours = sample(|rng| rng.poisson(mean as f32) as f64);
+            let exact = rand_distr::Poisson::new(mean).unwrap();
+            assert_alike(&ours, &sample(|rng| rng.sample(exact)), mean, f64::sqrt(mean));
+        }
+        for (n, p) in [(1, 0.3), (7, 0.9), (20, 0.5), (500, 0.01), (1000, 0.01), (1_000_000, 0.8)] {
+            let ours = sample(|rng| rng.binomial(n, p as f32) as f64);
+            let (exact, mean) = (rand_distr::Binomial::new(n, p).unwrap(), n as f64 * p);
+            assert_alike(&ours, &sample(|rng| rng.sample(exact) as f64), mean, (mean * (1.0 - p)).sqrt());
+        }
+    }
+
+    #[test]
+    fn heavy_noise_has_unit_variance_and_a_long_tail() {
+        let sizes = sample(|rng| rng.heavy().abs().into());
+        let variance = sizes.iter().map(|x| x * x).sum::<f64>() / DRAWS as f64;
+        assert!((variance - 1.0).abs() < 0.03, "{variance}");
+        assert!((0.001..0.0015).contains(&share_above(&sizes, 5.0)));
+    }
 }

@@ -8,6 +8,8 @@ mod draw;
 mod fleet;
 pub mod scenario;
 mod schedule;
+mod script;
+mod traffic;
 mod world;
 
 pub use fleet::{Datagram, Fleet};

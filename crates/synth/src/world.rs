@@ -10,8 +10,9 @@ use ipnet::IpNet;
 use rand::Rng;
 
 use crate::draw::{Purpose, stream};
-use crate::scenario::{Expect, Flood, Kind, Scenario};
+use crate::scenario::{Expect, Flood, Kind, Scenario, Servers};
 use crate::schedule::Spell;
+use crate::traffic::customers;
 
 /// Vantages are numbered from 0, cell after cell and region after region.
 #[derive(Clone, Debug)]
@@ -106,6 +107,29 @@ impl World {
         )
     }
 
+    /// The servers, by index, that a fault or junk hits during `spell`. The busiest is the ledger member
+    /// that judges most vantages in flooded cells then, or failing that most vantages.
+    pub fn servers_hit(&self, servers: &Servers, spell: Spell, topology: &Topology) -> Vec<usize> {
+        let flooded = |site: &Site| {
+            let mut floods = self.scenario.floods.iter().filter(|flood| site.is_hit_by(flood));
+            floods.any(|flood| flood.schedule(self.scenario.duration_s).during(spell).next().is_some())
+        };
+        let harm = |server: &Server| {
+            let judged =
+                self.sites.iter().zip(topology.cells()).filter(|(_, c)| c.judges.contains(&server.name));
+            let sizes = judged.map(|(site, _)| (flooded(site), site.vantages.len()));
+            let (hit, all) =
+                sizes.fold((0, 0), |(hit, all), (flooded, n)| (hit + n * usize::from(flooded), all + n));
+            (server.member, hit, all)
+        };
+        let all = 0..topology.servers().len();
+        match servers {
+            Servers::All => all.collect(),
+            Servers::Listed(listed) => listed.clone(),
+            Servers::Busiest => all.rev().max_by_key(|&k| harm(&topology.servers()[k])).into_iter().collect(),
+        }
+    }
+
     /// Every spell of every flood in every region that it hits, table by table.
     pub fn floods(&self) -> impl Iterator<Item = TrueFlood> {
         let regions = self.sites.chunks(self.scenario.fleet.cells_per_region);
@@ -126,7 +150,11 @@ impl World {
 }
 
 /// From 198.18.0.0/15, which is set aside for benchmarks. A carpet covers whole /20s.
+/// A mimic goes where normal traffic goes, so that not even its destinations give it away.
 fn draw_targets(seed: u64, table: usize, flood: &Flood) -> Vec<IpNet> {
+    if flood.kind == Kind::Mimic {
+        return customers().to_vec();
+    }
     let mut rng = stream(seed, Purpose::Targets, [table, 0]);
     let length = if flood.kind == Kind::Carpet { 20 } else { 24 };
     let mut targets: Vec<_> = (0..rng.random_range(1..=2))

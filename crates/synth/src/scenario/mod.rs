@@ -5,6 +5,7 @@ mod selection;
 
 use std::path::Path;
 
+use anyhow::Context;
 use ipnet::IpNet;
 use serde::Deserialize;
 
@@ -39,12 +40,12 @@ pub struct Scenario {
 
 impl Scenario {
     pub fn load(path: &Path) -> anyhow::Result<Self> {
-        Self::parse(&std::fs::read_to_string(path)?)
+        Self::parse(&floodwatch_config::read_text(path)?).with_context(|| format!("in {}", path.display()))
     }
 
     /// Refuses unknown keys and impossible values, naming the key and its line.
     pub fn parse(text: &str) -> anyhow::Result<Self> {
-        let scenario: Self = toml::from_str(text)?;
+        let scenario: Self = floodwatch_config::parse_toml(text)?;
         check::check(&scenario).map_err(|problem| problem.located_in(text))?;
         Ok(scenario)
     }
@@ -220,6 +221,13 @@ pub struct Liars {
     pub at_s: f64,
     #[serde(default = "forever")]
     pub for_s: f64,
+}
+
+impl Liars {
+    /// How many lie in a cell of `seats`. The nudge keeps 0.29 of 100 from being 28.
+    pub fn count_of(&self, seats: usize) -> usize {
+        (seats as f64 * self.fraction + 1e-9) as usize
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]

@@ -1,0 +1,90 @@
+//! What each kind of flood sends, and where.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
+use floodwatch_model::target::Target;
+use ipnet::IpNet;
+use rand::Rng;
+use rand::rngs::SmallRng;
+
+use super::tally::{Mix, Tally};
+use crate::draw::Draw;
+use crate::scenario::Kind;
+
+/// Up to this many of a carpet's prefixes are counted in each slot. The others are no busier.
+const CARPET_PREFIXES: u64 = 16;
+
+/// The prefixes, of the length that counters use, inside a wider one.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Block(pub IpNet);
+
+impl Block {
+    pub fn len(self) -> u64 {
+        let full = if self.0.addr().is_ipv4() { Target::V4_LEN } else { Target::V6_LEN };
+        1 << full.saturating_sub(self.0.prefix_len())
+    }
+
+    /// Wraps around.
+    pub fn nth(self, number: u64) -> Target {
+        let number = number & (self.len() - 1);
+        Target::of(match self.0.network() {
+            IpAddr::V4(first) => Ipv4Addr::from_bits(first.to_bits() | (number as u32) << 8).into(),
+            IpAddr::V6(first) => Ipv6Addr::from_bits(first.to_bits() | u128::from(number) << 80).into(),
+        })
+    }
+}
+
+/// One `[[flood]]` table's packets.
+#[derive(Clone, Debug)]
+pub(crate) struct Attack {
+    kind: Kind,
+    /// They get equal shares. With none, the packets go where normal traffic goes.
+    blocks: Vec<Block>,
+}
+
+impl Attack {
+    /// Any kind but a carpet picks one victim inside each target.
+    pub fn new(kind: Kind, targets: &[IpNet], rng: &mut SmallRng) -> Self {
+        let narrowed = |&target| match kind {
+            Kind::Carpet => Block(target),
+            _ => Block(Block(target).nth(rng.random()).into()),
+        };
+        Self { kind, blocks: targets.iter().map(narrowed).collect() }
+    }
+
+    pub(super) fn is_aimed(&self) -> bool {
+        !self.blocks.is_empty()
+    }
+
+    /// `packets` is how many it sends in the slot, before sampling.
+    pub(super) fn mix(&self, packets: f32, normal: Mix) -> Mix {
+        let udp = |mean_bytes, bytes_deviation, senders| Mix {
+            mean_bytes,
+            bytes_deviation,
+            senders,
+            ..Mix::default()
+        };
+        match self.kind {
+            Kind::Udp | Kind::Carpet => udp(100.0, 25.0, packets / 8.0),
+            Kind::Syn => Mix { tcp: 1.0, syn: 1.0, ..udp(64.0, 4.0, f32::INFINITY) },
+            Kind::Amplification => Mix { reflected: 1.0, ..udp(1250.0, 350.0, packets / 20.0) },
+            Kind::Mimic => normal,
+        }
+    }
+
+    pub(super) fn aim(&self, mut samples: u64, tally: &mut Tally, rng: &mut SmallRng) {
+        for (k, block) in self.blocks.iter().enumerate() {
+            let mut left = rng.binomial(samples, 1.0 / (self.blocks.len() - k) as f32);
+            samples -= left;
+            let first = u64::from(rng.random::<u32>());
+            let counted = block.len().min(CARPET_PREFIXES);
+            // Where most prefixes go uncounted, those counted stand for the ones that got a packet.
+            let least = u64::from(block.len() > counted);
+            for k in 0..counted {
+                let count = rng.binomial(left, 1.0 / (block.len() - k) as f32).max(least).min(left);
+                tally.add_destination(block.nth(first + k), count);
+                left -= count;
+            }
+        }
+    }
+}

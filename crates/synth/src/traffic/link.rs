@@ -1,0 +1,148 @@
+//! The traffic that one vantage watches.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
+use floodwatch_model::counters::{Counters, SLOT, TOP_TARGETS};
+use floodwatch_model::target::Target;
+use floodwatch_model::time::TICK;
+use ipnet::IpNet;
+use rand::Rng;
+use rand::rngs::SmallRng;
+
+use super::attack::{Attack, Block};
+use super::tally::{Mix, Tally};
+use super::{Wander, Weather};
+use crate::draw::{Draw, Purpose, stream};
+use crate::scenario::Scenario;
+
+const SLOTS_PER_TICK: u8 = (TICK.as_millis() / SLOT.as_millis()) as u8;
+/// Half of a tick's variance comes from a level that holds for a tick, which a short confirmation
+/// cannot average away. A tick straddles two levels, which leaves 0.68 of their variance.
+const HELD_GAIN: f32 = 0.857;
+/// The other half comes anew with each slot, and five slots leave a fifth of its variance.
+const SLOT_GAIN: f32 = 1.581;
+
+/// In one stream and slot. It keeps the sums of the wildest scenario inside 64 bits.
+const MOST_PACKETS: f32 = 1e12;
+
+/// Where normal traffic goes.
+pub(crate) fn customers() -> [IpNet; 2] {
+    [
+        IpNet::new_assert(IpAddr::V4(Ipv4Addr::new(100, 64, 0, 0)), 10),
+        IpNet::new_assert(IpAddr::V6(Ipv6Addr::new(0x3fff, 0, 0, 0, 0, 0, 0, 0)), 32),
+    ]
+}
+
+fn any_customer(rng: &mut SmallRng) -> Target {
+    let draw: u64 = rng.random();
+    Block(customers()[usize::from(draw >> 62 == 0)]).nth(draw)
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Link {
+    /// In one slot.
+    packets: f32,
+    mix: Mix,
+    /// Each with its share of what those before it leave.
+    busy: [(Target, f32); TOP_TARGETS],
+    noise: f32,
+    sampling: u32,
+    held: Wander,
+    slots_held: u8,
+    rng: SmallRng,
+}
+
+impl Link {
+    pub fn new(scenario: &Scenario, region: usize, vantage: usize) -> Self {
+        let traffic = &scenario.traffic;
+        let mut rng = stream(scenario.seed, Purpose::Link, [vantage, 0]);
+        let size = (traffic.size_sigma as f32 * rng.normal()).exp();
+        let packets = traffic.median_pps as f32 * size * SLOT.as_secs_f32();
+        let mix = Mix {
+            tcp: rng.random_range(0.45..0.92),
+            icmp: rng.between(0.005, 0.05),
+            syn: rng.between(0.008, 0.08),
+            reflected: rng.between(0.01, 0.2),
+            mean_bytes: rng.random_range(400.0..1100.0),
+            bytes_deviation: 600.0,
+            senders: packets / rng.between(2.0, 20.0),
+        };
+        // A region has a few prefixes that are busy at many of its vantages, as a cache's or a cloud's are.
+        let busiest = rng.between(0.03, 0.4);
+        let busy = std::array::from_fn(|rank| {
+            let mut popular = stream(scenario.seed, Purpose::Popular, [region, rank]);
+            let target = any_customer(if rng.random_bool(0.6) { &mut popular } else { &mut rng });
+            (target, busiest / (rank + 1) as f32)
+        });
+        Self {
+            packets,
+            mix,
+            busy,
+            noise: traffic.noise as f32,
+            sampling: traffic.sampling,
+            held: Wander::from_fn(|| 1.0),
+            slots_held: rng.random_range(0..SLOTS_PER_TICK),
+            rng,
+        }
+    }
+
+    /// The next slot. `surge` and each attack's level are multiples of the normal rate.
+    pub fn slot<'a>(
+        &mut self,
+        weather: &Weather,
+        surge: f32,
+        attacks: impl Iterator<Item = (&'a Attack, f32)>,
+    ) -> Counters {
+        self.slots_held = (self.slots_held + 1) % SLOTS_PER_TICK;
+        if self.slots_held == 0 {
+            self.held = Wander::from_fn(|| 1.0 + HELD_GAIN * self.noise * self.rng.heavy());
+        }
+        let wander = self.held.zip(weather.now, |own, shared| own * shared);
+        let normal_packets = self.packets * weather.now.rate;
+        let mut tally = Tally::default();
+        let mut crowd = 1.0 + surge;
+        for (attack, level) in attacks {
+            if attack.is_aimed() {
+                let samples = self.sample(normal_packets * level);
+                let mix = attack.mix(normal_packets * level, self.mix(&wander, weather.now.rate * level));
+                tally.add(samples, &mix, &mut self.rng);
+                attack.aim(samples, &mut tally, &mut self.rng);
+            } else {
+                crowd += level;
+            }
+        }
+        let samples = self.sample(self.packets * wander.rate * crowd);
+        tally.add(samples, &self.mix(&wander, weather.now.rate * crowd), &mut self.rng);
+        self.spread(samples, wander.busiest, &mut tally);
+        tally.scaled(self.sampling.into())
+    }
+
+    fn sample(&mut self, packets: f32) -> u64 {
+        let jitter = (1.0 + SLOT_GAIN * self.noise * self.rng.heavy()).max(0.0);
+        self.rng.poisson((packets * jitter).min(MOST_PACKETS) / self.sampling as f32)
+    }
+
+    /// More legitimate traffic comes from more senders.
+    fn mix(&self, wander: &Wander, crowd: f32) -> Mix {
+        Mix {
+            syn: self.mix.syn * wander.syn,
+            reflected: self.mix.reflected * wander.reflected,
+            mean_bytes: self.mix.mean_bytes * wander.size,
+            senders: self.mix.senders * wander.sources * crowd,
+            ..self.mix
+        }
+    }
+
+    /// What the busy prefixes leave is spread so thinly that no other gets two samples.
+    fn spread(&mut self, mut samples: u64, mut factor: f32, tally: &mut Tally) {
+        for (target, share) in self.busy {
+            let count = self.rng.binomial(samples, share * std::mem::replace(&mut factor, 1.0));
+            tally.add_destination(target, count);
+            samples -= count;
+        }
+        while samples > 0 && tally.has_room_for(1) {
+            tally.add_destination(any_customer(&mut self.rng), 1);
+            samples -= 1;
+        }
+    }
+}

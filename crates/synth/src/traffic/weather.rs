@@ -1,0 +1,63 @@
+//! What a whole region's traffic shares: common noise and the daily curve.
+
+use std::f64::consts::TAU;
+
+use floodwatch_model::time::UnixMs;
+use rand::Rng;
+
+use super::Wander;
+use crate::draw::{Draw, Purpose, stream};
+use crate::scenario::Scenario;
+
+const DAY_S: f64 = 86_400.0;
+/// A line between two independent values has, on average, two thirds of their variance.
+const LINE_GAIN: f32 = 1.224_745;
+
+/// A line through values drawn for each second of Unix time. It is a function of the seed, the region
+/// and the time alone, so fleets in different processes have the same weather.
+#[derive(Clone, Debug)]
+pub(crate) struct Weather {
+    seed: u64,
+    region: usize,
+    noise: f32,
+    swing: f64,
+    peak_s: f64,
+    second: Option<u64>,
+    ends: [Wander; 2],
+    pub(super) now: Wander,
+}
+
+impl Weather {
+    pub fn new(scenario: &Scenario, region: usize) -> Self {
+        Self {
+            seed: scenario.seed,
+            region,
+            noise: scenario.traffic.common_noise as f32 * LINE_GAIN,
+            swing: scenario.traffic.daily_swing,
+            peak_s: stream(scenario.seed, Purpose::Peak, [region, 0]).random::<f64>() * DAY_S,
+            second: None,
+            ends: Default::default(),
+            now: Wander::default(),
+        }
+    }
+
+    pub fn move_to(&mut self, time: UnixMs) {
+        let second = time.0 / 1000;
+        if self.second.replace(second) != Some(second) {
+            self.ends = [self.at(second), self.at(second + 1)];
+        }
+        let along = (time.0 % 1000) as f32 / 1000.0;
+        self.now = self.ends[0].zip(self.ends[1], |from, to| from + (to - from) * along);
+    }
+
+    fn at(&self, second: u64) -> Wander {
+        let mut rng = stream(self.seed, Purpose::Weather, [self.region, second as usize]);
+        let mut wander = Wander::from_fn(|| 1.0 + self.noise * rng.heavy());
+        let daily = self.swing * ((second as f64 - self.peak_s) / DAY_S * TAU).cos();
+        wander.rate *= (1.0 + daily) as f32;
+        // The evening's traffic is not only more: it is also more video, and fewer new connections.
+        wander.size *= (1.0 + daily / 5.0) as f32;
+        wander.syn *= (1.0 - daily / 2.0) as f32;
+        wander
+    }
+}
