@@ -1,15 +1,20 @@
 //! A range of vantages, stepped through time.
-#![allow(unused_variables, clippy::todo)]
 
 use std::ops::Range;
 use std::time::Duration;
 
+use floodwatch_model::counters::SLOT;
 use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::names::VantageId;
+use floodwatch_model::note::Note;
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::topology::Topology;
 
+use crate::crew::{Crew, Moment, SLOT_MS};
 use crate::world::World;
+
+/// Stands for the time from t0 while t0 is unknown: long before it.
+const WARMING_UP_S: f64 = -1e6;
 
 /// One report on its way to one judge. Those that drowning loses are never handed out.
 #[derive(Clone, Copy, Debug)]
@@ -26,10 +31,16 @@ pub struct Datagram<'a> {
 
 /// What each vantage sends follows from the seed, `start`, t0 and the notes that it gets, however
 /// the world is split into fleets.
-pub struct Fleet {}
+#[derive(Clone, Debug)]
+pub struct Fleet {
+    crews: Vec<Crew>,
+    /// The first millisecond not yet played.
+    next: UnixMs,
+    t0: Option<UnixMs>,
+}
 
 impl Fleet {
-    /// The vantages start at `start` with no baseline. `topology` must hold the world's cells.
+    /// The vantages start at `start` with no baseline. `topology` must hold the world's cells, in order.
     pub fn new(
         world: &World,
         topology: &Topology,
@@ -37,22 +48,45 @@ impl Fleet {
         vantages: Range<usize>,
         start: UnixMs,
     ) -> Self {
-        todo!()
+        let crews = (world.sites.iter().zip(topology.cells()))
+            .filter(|(site, _)| site.vantages.start < vantages.end && vantages.start < site.vantages.end)
+            .map(|(site, cell)| Crew::new(world, site, cell, topology, secret, &vantages));
+        Self { crews: crews.collect(), next: start, t0: None }
     }
 
-    /// Fixes the scenario's t0. Until then, and before it, the fleet is warming up.
+    /// Fixes the scenario's t0. Until then, and before it, the fleet is warming up. After the
+    /// scenario's end its vantages are honest and its traffic is calm.
     pub fn set_t0(&mut self, t0: UnixMs) {
-        todo!()
+        self.t0 = Some(t0);
     }
 
     /// Plays every millisecond up to and including `now`, in true time, and hands out what is sent.
     /// A `start` in the past warms the baselines up faster than real time.
-    pub fn step(&mut self, now: UnixMs, send: impl FnMut(Datagram<'_>)) {
-        todo!()
+    pub fn step(&mut self, now: UnixMs, mut send: impl FnMut(Datagram<'_>)) {
+        while self.next <= now {
+            let at_s = self.t0.map_or(WARMING_UP_S, |t0| (self.next.0 as i64 - t0.0 as i64) as f64 / 1000.0);
+            for crew in &mut self.crews {
+                crew.step(Moment { time: self.next, at_s }, &mut send);
+            }
+            self.next.0 += 1;
+        }
+    }
+
+    /// When a vantage's slot next ends. There is nothing to step until then.
+    pub fn next_due(&self) -> UnixMs {
+        let coming = (0..SLOT_MS).map(|ahead| UnixMs(self.next.0 + ahead));
+        coming
+            .into_iter()
+            .find(|&time| self.crews.iter().any(|crew| crew.is_due(time)))
+            .unwrap_or(self.next + SLOT)
     }
 
     /// Delivers a note from `server`. One that is forged, or for another fleet's vantage, is dropped.
     pub fn on_note(&mut self, server: usize, bytes: &[u8]) {
-        todo!()
+        let Ok(vantage) = Note::addressee(bytes) else { return };
+        let crew = self.crews.partition_point(|crew| crew.vantages.end <= vantage.0 as usize);
+        if let Some(crew) = self.crews.get_mut(crew) {
+            crew.on_note(vantage, server, bytes);
+        }
     }
 }

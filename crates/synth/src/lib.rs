@@ -4,13 +4,17 @@
 //! about its floods. A [`Fleet`] plays any range of that world's vantages through the real reporter,
 //! and hands back datagrams. Nothing here opens a socket or reads a clock.
 
+mod crew;
 mod draw;
 mod fleet;
+mod liar;
 pub mod scenario;
 mod schedule;
 mod script;
 mod traffic;
 mod world;
+
+pub use floodwatch_detect::WARM_UP;
 
 pub use fleet::{Datagram, Fleet};
 pub use scenario::Scenario;

@@ -7,7 +7,7 @@ use ipnet::IpNet;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use super::tally::{Mix, Tally};
+use super::tally::{Mix, Tally, lineage};
 use crate::draw::Draw;
 use crate::scenario::Kind;
 
@@ -31,6 +31,25 @@ impl Block {
             IpAddr::V4(first) => Ipv4Addr::from_bits(first.to_bits() | (number as u32) << 8).into(),
             IpAddr::V6(first) => Ipv6Addr::from_bits(first.to_bits() | u128::from(number) << 80).into(),
         })
+    }
+
+    /// Spreads samples evenly over the block, at each width that is counted.
+    fn cover(self, samples: u64, tally: &mut Tally, rng: &mut SmallRng) {
+        let first = u64::from(rng.random::<u32>());
+        let widths = lineage(self.nth(0)).map(Target::prefix_len);
+        for (level, width) in widths.into_iter().enumerate() {
+            let stride = 1 << (widths[0] - width);
+            let prefixes = self.len().div_ceil(stride);
+            let counted = prefixes.min(CARPET_PREFIXES);
+            // Where most prefixes go uncounted, those counted stand for the ones that got a packet.
+            let least = u64::from(prefixes > counted);
+            let mut left = samples;
+            for k in 0..counted {
+                let count = rng.binomial(left, 1.0 / (prefixes - k) as f32).max(least).min(left);
+                tally.add_prefix(level, lineage(self.nth(first + k * stride))[level], count);
+                left -= count;
+            }
+        }
     }
 }
 
@@ -74,17 +93,9 @@ impl Attack {
 
     pub(super) fn aim(&self, mut samples: u64, tally: &mut Tally, rng: &mut SmallRng) {
         for (k, block) in self.blocks.iter().enumerate() {
-            let mut left = rng.binomial(samples, 1.0 / (self.blocks.len() - k) as f32);
-            samples -= left;
-            let first = u64::from(rng.random::<u32>());
-            let counted = block.len().min(CARPET_PREFIXES);
-            // Where most prefixes go uncounted, those counted stand for the ones that got a packet.
-            let least = u64::from(block.len() > counted);
-            for k in 0..counted {
-                let count = rng.binomial(left, 1.0 / (block.len() - k) as f32).max(least).min(left);
-                tally.add_destination(block.nth(first + k), count);
-                left -= count;
-            }
+            let share = rng.binomial(samples, 1.0 / (self.blocks.len() - k) as f32);
+            block.cover(share, tally, rng);
+            samples -= share;
         }
     }
 }

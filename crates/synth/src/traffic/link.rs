@@ -10,7 +10,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 
 use super::attack::{Attack, Block};
-use super::tally::{Mix, Tally};
+use super::tally::{Lineage, Mix, Tally, lineage};
 use super::{Wander, Weather};
 use crate::draw::{Draw, Purpose, stream};
 use crate::scenario::Scenario;
@@ -44,7 +44,9 @@ pub(crate) struct Link {
     packets: f32,
     mix: Mix,
     /// Each with its share of what those before it leave.
-    busy: [(Target, f32); TOP_TARGETS],
+    busy: [(Lineage, f32); TOP_TARGETS],
+    /// The share of the rest that each wider prefix around the busiest one takes.
+    neighbours: f32,
     noise: f32,
     sampling: u32,
     held: Wander,
@@ -72,12 +74,13 @@ impl Link {
         let busy = std::array::from_fn(|rank| {
             let mut popular = stream(scenario.seed, Purpose::Popular, [region, rank]);
             let target = any_customer(if rng.random_bool(0.6) { &mut popular } else { &mut rng });
-            (target, busiest / (rank + 1) as f32)
+            (lineage(target), busiest / (rank + 1) as f32)
         });
         Self {
             packets,
             mix,
             busy,
+            neighbours: rng.between(0.02, 0.4),
             noise: traffic.noise as f32,
             sampling: traffic.sampling,
             held: Wander::from_fn(|| 1.0),
@@ -133,16 +136,28 @@ impl Link {
         }
     }
 
-    /// What the busy prefixes leave is spread so thinly that no other gets two samples.
+    /// What the busy prefixes and their neighbours leave is spread too thinly for any to get two samples.
     fn spread(&mut self, mut samples: u64, mut factor: f32, tally: &mut Tally) {
-        for (target, share) in self.busy {
+        let counts = self.busy.map(|(prefixes, share)| {
             let count = self.rng.binomial(samples, share * std::mem::replace(&mut factor, 1.0));
-            tally.add_destination(target, count);
+            tally.add_prefix(0, prefixes[0], count);
             samples -= count;
+            count
+        });
+        let mut scattered = samples;
+        for (rank, ((prefixes, _), mut count)) in self.busy.into_iter().zip(counts).enumerate() {
+            for level in [1, 2] {
+                let neighbours = if rank == 0 { self.rng.binomial(samples, self.neighbours) } else { 0 };
+                (count, samples) = (count + neighbours, samples - neighbours);
+                tally.add_prefix(level, prefixes[level], count);
+            }
         }
-        while samples > 0 && tally.has_room_for(1) {
-            tally.add_destination(any_customer(&mut self.rng), 1);
-            samples -= 1;
+        while scattered > 0 && tally.has_room() {
+            let levels = if scattered <= samples { 3 } else { 1 };
+            for (level, prefix) in lineage(any_customer(&mut self.rng)).into_iter().enumerate().take(levels) {
+                tally.add_prefix(level, prefix, 1);
+            }
+            scattered -= 1;
         }
     }
 }

@@ -9,6 +9,14 @@ use crate::draw::Draw;
 /// The error of a real vantage's sketch of distinct sources.
 const SKETCH_ERROR: f32 = 0.03;
 
+/// A prefix at each width that is counted, narrowest first.
+pub(super) type Lineage = [Target; 3];
+
+pub(super) fn lineage(target: Target) -> Lineage {
+    let wider = |target: Target| target.parent().unwrap_or(target);
+    [target, wider(target), wider(wider(target))]
+}
+
 /// What a stream's packets are made of. Each share is of the packets that those above it leave.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Mix {
@@ -50,29 +58,24 @@ impl Tally {
         sum.sources += 1 + rng.binomial(samples - 1, new_source);
     }
 
-    pub fn has_room_for(&self, samples: u64) -> bool {
-        self.0.top.last().is_some_and(|last| last.is_none_or(|(_, least)| samples > least))
+    /// Whether a prefix with a single sample would be named.
+    pub fn has_room(&self) -> bool {
+        self.0.top.contains(&None)
     }
 
-    /// Adds to the prefix's count, if it is among the busiest.
-    pub fn add_destination(&mut self, target: Target, samples: u64) {
-        let top = &mut self.0.top;
-        let known = top.iter().position(|entry| entry.is_some_and(|(listed, _)| listed == target));
-        let count = |entry: Option<(Target, u64)>| entry.map_or(0, |(_, count)| count);
-        let samples = samples + known.map_or(0, |place| count(top[place]));
-        let mut place = known.unwrap_or(top.len() - 1);
-        if samples <= count(top[place]) {
-            return;
-        }
-        while place > 0 && count(top[place - 1]) < samples {
-            top[place] = top[place - 1];
-            place -= 1;
-        }
-        top[place] = Some((target, samples));
+    /// Adds samples to a prefix of the width `level`, and to that level alone.
+    pub fn add_prefix(&mut self, level: usize, target: Target, samples: u64) {
+        let busiest = match level {
+            0 => &mut self.0.top[..],
+            1 => &mut self.0.wide[..2],
+            _ => &mut self.0.wide[2..],
+        };
+        rank(busiest, target, samples);
     }
 
     pub fn scaled(self, sampling: u64) -> Counters {
         let Self(sum) = self;
+        let scale = |entry: Option<_>| entry.map(|(target, samples): (_, u64)| (target, samples * sampling));
         Counters {
             packets: sum.samples * sampling,
             bytes: sum.bytes * sampling,
@@ -81,8 +84,25 @@ impl Tally {
             icmp: sum.icmp * sampling,
             syn: sum.syn * sampling,
             reflected: sum.reflected * sampling,
-            top: sum.top.map(|entry| entry.map(|(target, samples)| (target, samples * sampling))),
+            top: sum.top.map(scale),
+            wide: sum.wide.map(scale),
             ..sum
         }
     }
+}
+
+/// Adds to a prefix's count, if that makes it one of the busiest.
+fn rank(busiest: &mut [Option<(Target, u64)>], target: Target, samples: u64) {
+    let known = busiest.iter().position(|entry| entry.is_some_and(|(listed, _)| listed == target));
+    let count = |entry: Option<(Target, u64)>| entry.map_or(0, |(_, count)| count);
+    let samples = samples + known.map_or(0, |place| count(busiest[place]));
+    let mut place = known.unwrap_or(busiest.len() - 1);
+    if samples <= count(busiest[place]) {
+        return;
+    }
+    while place > 0 && count(busiest[place - 1]) < samples {
+        busiest[place] = busiest[place - 1];
+        place -= 1;
+    }
+    busiest[place] = Some((target, samples));
 }

@@ -1,0 +1,193 @@
+//! One cell's vantages: each measures its link through the real reporter, and then speaks, lies or drowns.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use floodwatch_detect::{Bounds, Outgoing, Reporter, phase_of};
+use floodwatch_model::counters::SLOT;
+use floodwatch_model::keys::{FleetSecret, VantageKey};
+use floodwatch_model::names::{ServerName, VantageId};
+use floodwatch_model::note::Note;
+use floodwatch_model::time::UnixMs;
+use floodwatch_model::topology::{Cell, Topology};
+use rand::Rng;
+use rand::rngs::SmallRng;
+
+use crate::draw::{Purpose, stream};
+use crate::fleet::Datagram;
+use crate::liar::{Liar, Situation};
+use crate::scenario::Scenario;
+use crate::script::Script;
+use crate::traffic::{Link, Weather};
+use crate::world::{Site, World};
+
+pub(crate) const SLOT_MS: u64 = SLOT.as_millis() as u64;
+
+/// One millisecond of true time.
+#[derive(Clone, Copy)]
+pub(crate) struct Moment {
+    pub time: UnixMs,
+    /// From t0.
+    pub at_s: f64,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Crew {
+    /// Those of the cell that this fleet plays.
+    pub vantages: Range<usize>,
+    /// Grouped by the millisecond in which their slots end, which is the order that they are visited in.
+    by_phase: [Vec<Vantage>; SLOT_MS as usize],
+    /// Where each of `vantages` is in `by_phase`.
+    places: Vec<(usize, usize)>,
+    /// The cell's judges, as indices into the topology's servers.
+    judges: Vec<usize>,
+    bounds: Bounds,
+    script: Script,
+    weather: Weather,
+}
+
+#[derive(Clone, Debug)]
+struct Vantage {
+    seat: usize,
+    key: VantageKey,
+    skew_ms: i64,
+    link: Link,
+    reporter: Reporter,
+    down: bool,
+    liar: Option<Box<Liar>>,
+    /// Decides which datagrams drown. Notes change how many there are, so traffic has its own stream.
+    luck: SmallRng,
+}
+
+impl Vantage {
+    fn new(scenario: &Scenario, site: &Site, number: usize, secret: &FleetSecret, judges: usize) -> Self {
+        let id = VantageId(number as u32);
+        let most_ms = scenario.traffic.clock_skew_ms as i64;
+        Self {
+            seat: number - site.vantages.start,
+            key: secret.key(id, 0),
+            skew_ms: stream(scenario.seed, Purpose::Clock, [number, 0]).random_range(-most_ms..=most_ms),
+            link: Link::new(scenario, site.region, number),
+            reporter: Reporter::new(id, judges, phase_of(id), None),
+            down: false,
+            liar: None,
+            luck: stream(scenario.seed, Purpose::Luck, [number, 0]),
+        }
+    }
+
+    /// Its slots end on its phase by its own clock. This is where that falls in true time.
+    fn true_phase(&self) -> usize {
+        (phase_of(self.key.vantage).as_millis() as i64 - self.skew_ms).rem_euclid(SLOT_MS as i64) as usize
+    }
+
+    /// Like the daemon, it comes back knowing nothing but the baseline that it saved.
+    fn set_down(&mut self, down: bool, judges: usize) {
+        if down && !self.down {
+            let id = self.key.vantage;
+            self.reporter = Reporter::new(id, judges, phase_of(id), self.reporter.baseline());
+        }
+        self.down = down;
+    }
+
+    /// How late one of its datagrams is, or None if it is lost.
+    fn delay(&mut self, script: &Script, at_s: f64) -> Option<Duration> {
+        script.drowning(self.seat, at_s).try_fold(Duration::ZERO, |delay, drowning| {
+            let [least, most] = drowning.delay_ms;
+            let late = Duration::from_secs_f64(self.luck.random_range(least..=most) / 1000.0);
+            (!self.luck.random_bool(drowning.loss)).then_some(delay + late)
+        })
+    }
+}
+
+impl Crew {
+    pub fn new(
+        world: &World,
+        site: &Site,
+        cell: &Cell,
+        topology: &Topology,
+        secret: &FleetSecret,
+        wanted: &Range<usize>,
+    ) -> Self {
+        let index = |name: &ServerName| topology.servers().iter().position(|server| server.name == *name);
+        let judges: Vec<_> = cell.judges.iter().filter_map(index).collect();
+        let vantages = site.vantages.start.max(wanted.start)..site.vantages.end.min(wanted.end);
+        let mut by_phase: [Vec<_>; SLOT_MS as usize] = Default::default();
+        let place = |number| {
+            let vantage = Vantage::new(world.scenario(), site, number, secret, judges.len());
+            let phase = vantage.true_phase();
+            by_phase[phase].push(vantage);
+            (phase, by_phase[phase].len() - 1)
+        };
+        Self {
+            places: vantages.clone().map(place).collect(),
+            vantages,
+            by_phase,
+            judges,
+            bounds: Bounds::new(cell.roster.len(), topology.tolerated_liars()),
+            script: Script::new(world, site),
+            weather: Weather::new(world.scenario(), site.region),
+        }
+    }
+
+    pub fn is_due(&self, time: UnixMs) -> bool {
+        !self.by_phase[(time.0 % SLOT_MS) as usize].is_empty()
+    }
+
+    pub fn step(&mut self, Moment { time, at_s }: Moment, send: &mut impl FnMut(Datagram<'_>)) {
+        if !self.is_due(time) {
+            return;
+        }
+        let Self { script, judges, bounds, weather, .. } = self;
+        weather.move_to(time);
+        let down = script.is_down(at_s);
+        // Liars see a flood coming, and change their story in time for its first packet.
+        let flooded = script.is_flooded(at_s) || script.is_flooded(at_s + SLOT.as_secs_f64());
+        for vantage in &mut self.by_phase[(time.0 % SLOT_MS) as usize] {
+            vantage.set_down(down, judges.len());
+            if down {
+                continue;
+            }
+            let seat = vantage.seat;
+            let counters = vantage.link.slot(weather, script.surge(seat, at_s), script.floods(seat, at_s));
+            let end = UnixMs(time.0.saturating_add_signed(vantage.skew_ms));
+            let honest = vantage.reporter.on_slot(end, Some(&counters));
+            let from = vantage.key.vantage;
+            if let Some(lie) = script.lie(seat, at_s) {
+                let lying_s = if at_s < 0.0 { 0.0 } else { at_s - lie.at_s.max(0.0) };
+                let situation =
+                    Situation { end, flooded, lying_s, bounds, honest: honest.map(|it| it.report) };
+                vantage.liar.get_or_insert_default().speak(lie.strategy, &situation, |outgoing| {
+                    let bytes = outgoing.report.seal(&vantage.key);
+                    for server in recipients(&outgoing, judges) {
+                        send(Datagram { from, server, bytes: &bytes, sent: time, delay: Duration::ZERO });
+                    }
+                });
+            } else if let Some(outgoing) = honest {
+                let bytes = outgoing.report.seal(&vantage.key);
+                for server in recipients(&outgoing, judges) {
+                    if let Some(delay) = vantage.delay(script, at_s) {
+                        send(Datagram { from, server, bytes: &bytes, sent: time, delay });
+                    }
+                }
+            }
+        }
+    }
+
+    pub fn on_note(&mut self, id: VantageId, server: usize, bytes: &[u8]) {
+        let place = (id.0 as usize).checked_sub(self.vantages.start).and_then(|k| self.places.get(k));
+        let judge = self.judges.iter().position(|&judge| judge == server);
+        let (Some(&(phase, k)), Some(judge)) = (place, judge) else { return };
+        let vantage = &mut self.by_phase[phase][k];
+        if let (false, Ok(note)) = (vantage.down, Note::open(bytes, &vantage.key)) {
+            vantage.reporter.on_note(judge, &note);
+        }
+    }
+}
+
+/// The server that each copy goes to.
+fn recipients(outgoing: &Outgoing, judges: &[usize]) -> impl Iterator<Item = usize> {
+    judges
+        .iter()
+        .zip(outgoing.copies)
+        .flat_map(|(&server, copies)| std::iter::repeat_n(server, copies.into()))
+}
