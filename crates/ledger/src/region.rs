@@ -1,0 +1,140 @@
+//! Single-decree Paxos for a region's open slot.
+//!
+//! It departs from the paper in having no proposer. A ballot names its verdict, and each member sends
+//! its synced slot to every server, where it serves as prepare, promise, accept and vote alike. Whoever
+//! sees a majority promise a ballot may vote for it, and whoever sees a majority vote has learned. So
+//! a member that dies in mid-round leaves nothing for the others to wait on.
+//!
+//! The paper's argument still holds, as it needs only two things. A ballot has one verdict: here, by
+//! construction. And a ballot gets votes only if a majority promised it, and the highest earlier vote
+//! among them, if any, was for the same verdict. Where the paper's proposer would swap its verdict for
+//! that vote's, a member here opens the next round with it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use floodwatch_model::names::ServerName;
+use floodwatch_model::verdict::{Ruling, Verdict};
+
+use crate::planted::{Bug, Planted};
+use crate::roles::Roles;
+use crate::slot::{Ballot, Slot, Tip, Vote};
+
+/// Rounds up to this one are left at once when they cannot succeed. Each later one is held a tick
+/// longer, until every live member has seen the same votes, and so opens the same next round.
+const EAGER_ROUNDS: u32 = 4;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Region {
+    /// May be ahead of the disk.
+    pub tip: Tip,
+    /// The synced slots of running members, ours included.
+    heard: BTreeMap<ServerName, Slot>,
+    /// What this member would like the slot to hold.
+    wish: Option<Arc<Verdict>>,
+    ticks_to_hold: u32,
+}
+
+impl Region {
+    pub fn new(tip: Tip) -> Self {
+        Self { tip, ..Self::default() }
+    }
+
+    pub fn wish(&mut self, verdict: Option<Verdict>) {
+        self.wish = verdict.filter(|verdict| self.tip.is_followed_by(verdict)).map(Arc::new);
+    }
+
+    pub fn hear(&mut self, member: &ServerName, slot: Slot) {
+        if slot.promised.is_some() && self.heard.get(member).is_none_or(|known| *known < slot) {
+            self.heard.insert(member.clone(), slot);
+        }
+    }
+
+    /// What a member said in a former life, it may no longer know.
+    pub fn forget(&mut self, member: &ServerName) {
+        self.heard.remove(member);
+    }
+
+    pub fn on_tick(&mut self) {
+        self.ticks_to_hold = self.ticks_to_hold.saturating_sub(1);
+    }
+
+    /// The verdict for which a majority has synced votes in one ballot.
+    pub fn chosen(&self, majority: usize) -> Option<Arc<Verdict>> {
+        let votes = || self.heard.values().filter_map(|slot| slot.vote.as_ref()).filter(|vote| vote.cast);
+        let vote = votes().find(|vote| votes().filter(|other| other == vote).count() >= majority)?;
+        Some(vote.ballot.verdict.clone())
+    }
+
+    /// Promises and votes as far as what was heard allows. Returns whether the slot changed.
+    pub fn advance(&mut self, roles: &Roles, planted: Planted) -> bool {
+        let before = self.tip.slot.clone();
+        if planted.has(Bug::OwnedBallot) && roles.members[0] == roles.me && before.promised.is_none() {
+            let ballot = self.wish.clone().map(|verdict| Ballot { round: 0, verdict });
+            self.tip.slot =
+                Slot { promised: ballot.clone(), vote: ballot.map(|ballot| Vote { ballot, cast: true }) };
+        }
+        let offered = self.heard.values().filter_map(|slot| slot.promised.as_ref());
+        let best = offered.filter(|ballot| self.supports(ballot)).max().cloned();
+        if let Some(ballot) = self.bid(best.as_ref()).max(best) {
+            self.promise(ballot);
+        }
+        self.vote(roles);
+        self.tip.slot != before
+    }
+
+    fn highest_vote(&self) -> Option<&Ballot> {
+        self.heard.values().chain([&self.tip.slot]).filter_map(|slot| Some(&slot.vote.as_ref()?.ballot)).max()
+    }
+
+    /// One member's attack is enough, but a clear needs a majority that wants one. Once anyone has
+    /// voted, the slot may have been decided, and must be finished whatever we want.
+    fn supports(&self, ballot: &Ballot) -> bool {
+        ballot.is_attack()
+            || ballot.round > 1
+            || self.highest_vote().is_some()
+            || self.wish.as_ref().is_some_and(|wish| wish.status == Ruling::Clear)
+    }
+
+    /// An attack under way is joined rather than outbid. A clear is outbid once, since it may have
+    /// waited through a partition, and the latest epoch should win.
+    fn bid(&self, offered: Option<&Ballot>) -> Option<Ballot> {
+        let bid = Ballot { round: 1, verdict: self.wish.clone()? };
+        let promised = self.tip.slot.promised.as_ref();
+        let needed = match bid.verdict.status {
+            Ruling::Attack => !promised.max(offered).is_some_and(Ballot::is_attack),
+            Ruling::Clear => promised.is_none(),
+        };
+        (needed && self.highest_vote().is_none()).then_some(bid)
+    }
+
+    fn promise(&mut self, ballot: Ballot) {
+        if self.tip.slot.promised.as_ref() < Some(&ballot) {
+            self.ticks_to_hold = ballot.round.saturating_sub(EAGER_ROUNDS);
+            self.tip.slot.promised = Some(ballot);
+        }
+    }
+
+    fn vote(&mut self, roles: &Roles) {
+        let Some(ballot) = self.tip.slot.promised.clone().filter(|ballot| self.supports(ballot)) else {
+            return;
+        };
+        let highest = self.highest_vote();
+        // Our own promise counts before it is synced, because the vote cannot reach the disk without it.
+        let others = roles.other_members().filter_map(|member| self.heard.get(member));
+        let promises = 1 + others.filter(|slot| slot.promised.as_ref() == Some(&ballot)).count();
+        if promises < roles.majority() && highest != Some(&ballot) {
+            return;
+        }
+        match highest.filter(|vote| vote.verdict != ballot.verdict) {
+            None => self.tip.slot.vote = Some(Vote { ballot, cast: true }),
+            Some(rival) if self.ticks_to_hold == 0 => {
+                self.promise(Ballot {
+                    round: ballot.round.saturating_add(1),
+                    verdict: rival.verdict.clone(),
+                });
+            }
+            Some(_) => {}
+        }
+    }
+}

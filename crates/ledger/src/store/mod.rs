@@ -1,0 +1,186 @@
+//! The ledger's file. One thread writes batches to it, while any others read history.
+
+mod backup;
+mod error;
+mod tables;
+
+use std::collections::BTreeSet;
+use std::fs::{self, File, TryLockError};
+use std::mem;
+use std::path::Path;
+use std::sync::Arc;
+
+use floodwatch_model::names::{ClusterName, RegionName, ServerName};
+use floodwatch_model::topology::Topology;
+use floodwatch_model::verdict::Verdict;
+use redb::backends::FileBackend;
+use redb::{Database, ReadableDatabase, StorageBackend};
+
+pub use self::error::StoreError;
+use self::tables::Owner;
+use crate::catch_up::WINDOW;
+use crate::durable::{Batch, Stored};
+use crate::slot::{Slot, Tip};
+
+const FILE_NAME: &str = "ledger.redb";
+const LOCK_NAME: &str = "ledger.lock";
+/// The kernel's cache holds the rest, so memory does not grow with the history.
+const CACHE_BYTES: usize = 8 << 20;
+
+#[derive(Clone, Debug)]
+pub struct Store(Arc<Opened>);
+
+#[derive(Debug)]
+struct Opened {
+    database: Database,
+    cluster: ClusterName,
+    /// Our own lock, as a wrapped backend may not pass on redb's.
+    _lock: File,
+}
+
+impl Store {
+    /// Opens or creates the ledger in `dir`, and checks every page of it. A corrupt file is renamed, and
+    /// an empty one takes its place. `disk` is `redb::backends::FileBackend::new`, unless faults are wanted.
+    pub fn open<B: StorageBackend>(
+        dir: &Path,
+        topology: &Topology,
+        disk: impl Fn(File) -> B,
+    ) -> Result<(Self, Stored), StoreError> {
+        let wanted = Owner::of(topology);
+        let (store, found, stored) = match Self::open_as_found(dir, &wanted, &disk) {
+            Err(StoreError::Corrupt(why)) => {
+                set_aside(dir, &why)?;
+                Self::open_as_found(dir, &wanted, &disk)?
+            }
+            opened => opened?,
+        };
+        if found != wanted {
+            // Majorities of two different sets need not overlap. A disk that never voted binds nobody.
+            if stored.tenure.joined {
+                return Err(StoreError::OtherMembers {
+                    found: list(&found.members),
+                    wanted: list(&wanted.members),
+                });
+            }
+            store.rewrite(&wanted, &stored)?;
+        }
+        Ok((store, stored))
+    }
+
+    fn open_as_found<B: StorageBackend>(
+        dir: &Path,
+        wanted: &Owner,
+        disk: impl Fn(File) -> B,
+    ) -> Result<(Self, Owner, Stored), StoreError> {
+        let lock = lock(dir)?;
+        let database = Database::builder()
+            .set_cache_size(CACHE_BYTES)
+            .set_check_integrity_on_open(true)
+            .create_with_backend(disk(open_file(&dir.join(FILE_NAME))?))?;
+        let found = tables::get_stored(&database.begin_read()?)?;
+        let store = Self(Arc::new(Opened { database, cluster: wanted.cluster.clone(), _lock: lock }));
+        let Some((owner, stored)) = found else {
+            store.rewrite(wanted, &Stored::default())?;
+            File::open(dir)?.sync_all()?;
+            return Ok((store, wanted.clone(), Stored::default()));
+        };
+        store.check_cluster(&owner.cluster)?;
+        Ok((store, owner, stored))
+    }
+
+    /// Returns once the batch is synced. After an error the process must stop, since nobody knows what
+    /// the disk holds.
+    pub fn write(&self, batch: &Batch) -> Result<(), StoreError> {
+        let txn = self.0.database.begin_write()?;
+        tables::put_batch(&txn, batch)?;
+        Ok(txn.commit()?)
+    }
+
+    /// The synced verdicts after `after`, oldest first. It may be short, but is empty only at the end.
+    pub fn page(&self, region: &RegionName, after: u64, limit: usize) -> Result<Vec<Verdict>, StoreError> {
+        tables::get_page(&self.0.database.begin_read()?, region, after, limit)
+    }
+
+    fn stored(&self) -> Result<Stored, StoreError> {
+        Ok(tables::get_stored(&self.0.database.begin_read()?)?.map(|(_, stored)| stored).unwrap_or_default())
+    }
+
+    fn rewrite(&self, owner: &Owner, stored: &Stored) -> Result<(), StoreError> {
+        let txn = self.0.database.begin_write()?;
+        tables::put_owner(&txn, owner)?;
+        tables::put_batch(&txn, &Batch { changes: stored.clone(), verdicts: Vec::new() })?;
+        Ok(txn.commit()?)
+    }
+
+    /// Adds chosen verdicts to a store that no ledger is running on. Each must be its region's next.
+    fn append(&self, verdicts: impl Iterator<Item = Result<Verdict, StoreError>>) -> Result<(), StoreError> {
+        let mut batch = Batch { changes: self.stored()?, verdicts: Vec::new() };
+        for verdict in verdicts {
+            let verdict = Arc::new(verdict?);
+            let tip = batch.changes.regions.entry(verdict.region.clone()).or_default();
+            if !tip.is_followed_by(&verdict) {
+                return Err(StoreError::Misfit { region: verdict.region.clone(), seq: verdict.seq });
+            }
+            *tip = Tip { head: Some(verdict.clone()), slot: Slot::default() };
+            batch.verdicts.push(verdict);
+            if batch.verdicts.len() == WINDOW {
+                self.write(&Batch {
+                    changes: batch.changes.clone(),
+                    verdicts: mem::take(&mut batch.verdicts),
+                })?;
+            }
+        }
+        self.write(&batch)
+    }
+
+    fn check_cluster(&self, found: &ClusterName) -> Result<(), StoreError> {
+        if *found == self.0.cluster {
+            return Ok(());
+        }
+        Err(StoreError::OtherCluster { found: found.clone(), wanted: self.0.cluster.clone() })
+    }
+}
+
+/// Gives a stopped server a history, as if it had been there when it was made. Every member must be
+/// given the same one. Regions may be interleaved; within each, seqs count from 1 and epochs rise.
+pub fn preload(
+    dir: &Path,
+    topology: &Topology,
+    verdicts: impl Iterator<Item = Verdict>,
+) -> Result<(), StoreError> {
+    let (store, mut stored) = Store::open(dir, topology, FileBackend::new)?;
+    stored.tenure.joined = true;
+    store.rewrite(&Owner::of(topology), &stored)?;
+    store.append(verdicts.map(Ok))
+}
+
+fn open_file(path: &Path) -> Result<File, StoreError> {
+    Ok(File::options().read(true).write(true).create(true).truncate(false).open(path)?)
+}
+
+fn lock(dir: &Path) -> Result<File, StoreError> {
+    fs::create_dir_all(dir)?;
+    let file = open_file(&dir.join(LOCK_NAME))?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => Err(StoreError::InUse(dir.into())),
+        Err(TryLockError::Error(error)) => Err(error.into()),
+    }
+}
+
+fn set_aside(dir: &Path, why: &str) -> Result<(), StoreError> {
+    let _lock = lock(dir)?;
+    let mut names = (1..).map(|n| dir.join(format!("{FILE_NAME}.corrupt-{n}")));
+    let aside = names.find(|name| !name.exists()).expect("an endless list has a free name");
+    fs::rename(dir.join(FILE_NAME), &aside)?;
+    tracing::error!(
+        "THE LEDGER IS CORRUPT ({why}). It was moved to {}. This server starts empty, and fetches the history \
+         from the ledger's other members.",
+        aside.display()
+    );
+    Ok(())
+}
+
+fn list(servers: &BTreeSet<ServerName>) -> String {
+    servers.iter().map(ServerName::as_str).collect::<Vec<_>>().join(", ")
+}

@@ -1,0 +1,114 @@
+//! The stored format: postcard records in redb tables.
+
+use std::collections::BTreeSet;
+
+use floodwatch_model::names::{ClusterName, RegionName, ServerName};
+use floodwatch_model::topology::Topology;
+use floodwatch_model::verdict::Verdict;
+use redb::{ReadTransaction, ReadableTable, TableDefinition, TableError, WriteTransaction};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::StoreError;
+use crate::durable::{Batch, Stored};
+
+const FORMAT: u32 = 1;
+/// Holds `format`, `owner` and `tenure`.
+const META: TableDefinition<&str, &[u8]> = TableDefinition::new("meta");
+const TIPS: TableDefinition<&str, &[u8]> = TableDefinition::new("tips");
+/// A page ends at about this size, so that it holds up no link for long.
+const PAGE_BYTES: usize = 512 << 10;
+
+/// Whose ledger a store holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner {
+    pub cluster: ClusterName,
+    pub members: BTreeSet<ServerName>,
+}
+
+impl Owner {
+    pub fn of(topology: &Topology) -> Self {
+        Self { cluster: topology.cluster().clone(), members: topology.members().cloned().collect() }
+    }
+}
+
+/// Each region has a table of its own, keyed by seq, so that every insert is an append.
+fn history_name(region: &RegionName) -> String {
+    format!("history/{region}")
+}
+
+fn history(name: &str) -> TableDefinition<'_, u64, &'static [u8]> {
+    TableDefinition::new(name)
+}
+
+fn put_meta(txn: &WriteTransaction, key: &str, value: &impl Serialize) -> Result<(), StoreError> {
+    txn.open_table(META)?.insert(key, postcard::to_stdvec(value)?.as_slice())?;
+    Ok(())
+}
+
+fn get_meta<T: DeserializeOwned>(txn: &ReadTransaction, key: &str) -> Result<T, StoreError> {
+    let table = txn.open_table(META)?;
+    let bytes = table.get(key)?.ok_or_else(|| StoreError::Corrupt(format!("it has no {key}")))?;
+    Ok(postcard::from_bytes(bytes.value())?)
+}
+
+pub fn put_owner(txn: &WriteTransaction, owner: &Owner) -> Result<(), StoreError> {
+    put_meta(txn, "format", &FORMAT)?;
+    put_meta(txn, "owner", owner)
+}
+
+pub fn put_batch(txn: &WriteTransaction, batch: &Batch) -> Result<(), StoreError> {
+    put_meta(txn, "tenure", &batch.changes.tenure)?;
+    let mut tips = txn.open_table(TIPS)?;
+    for (region, tip) in &batch.changes.regions {
+        tips.insert(region.as_str(), postcard::to_stdvec(tip)?.as_slice())?;
+        let mut verdicts = batch.verdicts.iter().filter(|verdict| verdict.region == *region).peekable();
+        if verdicts.peek().is_some() {
+            let mut table = txn.open_table(history(&history_name(region)))?;
+            for verdict in verdicts {
+                table.insert(verdict.seq, postcard::to_stdvec(verdict)?.as_slice())?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Nothing, if the store is new.
+pub fn get_stored(txn: &ReadTransaction) -> Result<Option<(Owner, Stored)>, StoreError> {
+    if txn.list_tables()?.next().is_none() {
+        return Ok(None);
+    }
+    match get_meta(txn, "format")? {
+        FORMAT => {}
+        other => return Err(StoreError::Format(other)),
+    }
+    let mut stored = Stored { tenure: get_meta(txn, "tenure")?, ..Stored::default() };
+    for entry in txn.open_table(TIPS)?.iter()? {
+        let (region, tip) = entry?;
+        let region = region.value().parse().map_err(|error| StoreError::Corrupt(format!("{error}")))?;
+        stored.regions.insert(region, postcard::from_bytes(tip.value())?);
+    }
+    Ok(Some((get_meta(txn, "owner")?, stored)))
+}
+
+pub fn get_page(
+    txn: &ReadTransaction,
+    region: &RegionName,
+    after: u64,
+    limit: usize,
+) -> Result<Vec<Verdict>, StoreError> {
+    let table = match txn.open_table(history(&history_name(region))) {
+        Err(TableError::TableDoesNotExist(_)) => return Ok(Vec::new()),
+        table => table?,
+    };
+    let (mut page, mut bytes) = (Vec::new(), 0);
+    for entry in table.range(after.saturating_add(1)..)?.take(limit) {
+        let (_, record) = entry?;
+        page.push(postcard::from_bytes(record.value())?);
+        bytes += record.value().len();
+        if bytes >= PAGE_BYTES {
+            break;
+        }
+    }
+    Ok(page)
+}
