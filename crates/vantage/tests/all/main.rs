@@ -1,0 +1,8 @@
+//! Tests through the crate's public interface.
+
+mod build;
+mod files;
+mod meter;
+mod packets;
+mod sflow;
+mod timeline;

@@ -1,0 +1,165 @@
+//! Exporters that batch, lose, repeat and stop, in virtual time.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use floodwatch_model::time::Mono;
+use floodwatch_vantage::source::Exporter;
+use floodwatch_vantage::timeline::Timeline;
+use proptest::prelude::*;
+
+use crate::build::{damaged, datagram, plain_sample};
+
+/// When it arrives, in milliseconds, and the datagram.
+type Arrival = (u64, Vec<u8>);
+
+#[derive(Debug)]
+struct Given {
+    end_ms: u64,
+    at_ms: u64,
+    packets: Option<u64>,
+}
+
+fn at(ms: u64) -> Mono {
+    Mono(Duration::from_millis(ms))
+}
+
+/// An agent that takes one sample each millisecond, and sends what it has every `period_ms`.
+fn agent(sub_agent: u32, rate: u32, period_ms: usize, span_ms: Range<u64>) -> Vec<Arrival> {
+    let times = span_ms.step_by(period_ms).flat_map(|ms| vec![ms; period_ms.div_ceil(5)]);
+    let samples = vec![plain_sample(rate); period_ms.min(5)];
+    times.zip(1..).map(|(ms, sequence)| (ms, datagram(sub_agent, sequence, &samples))).collect()
+}
+
+fn play(mut arrivals: Vec<Arrival>, until_ms: u64) -> Vec<Given> {
+    arrivals.sort_by_key(|(ms, _)| *ms);
+    let mut arrivals = arrivals.into_iter().peekable();
+    let (mut timeline, mut exporter, mut given) = (Timeline::new(at(0)), Exporter::default(), Vec::new());
+    for at_ms in 0..until_ms {
+        while let Some((_, bytes)) = arrivals.next_if(|(ms, _)| *ms == at_ms) {
+            exporter.on_datagram(at(at_ms), &bytes, &mut timeline);
+        }
+        while let Some(slot) = timeline.next_slot(at(at_ms)) {
+            let packets = slot.counters.map(|counters| counters.packets);
+            given.push(Given { end_ms: slot.end.0.as_millis() as u64, at_ms, packets });
+        }
+    }
+    assert!(given.iter().zip(1..).all(|(slot, n)| slot.end_ms == 10 * n && slot.end_ms <= slot.at_ms));
+    given
+}
+
+#[track_caller]
+fn within(given: &[Given], span_ms: Range<u64>) -> &[Given] {
+    &given[span_ms.start as usize / 10..span_ms.end as usize / 10]
+}
+
+/// Allows for one sample more or less.
+#[track_caller]
+fn assert_steady(slots: &[Given], packets: u64) {
+    for slot in slots {
+        assert!(slot.packets.is_some_and(|counted| counted.abs_diff(packets) <= packets / 10), "{slot:?}");
+    }
+}
+
+#[track_caller]
+fn assert_unknown(slots: &[Given]) {
+    assert!(slots.iter().all(|slot| slot.packets.is_none()), "{slots:?}");
+}
+
+#[test]
+fn lumps_of_any_size_read_as_the_steady_traffic_that_they_hold() {
+    for period_ms in [1, 5, 35, 300, 1000] {
+        let given = play(agent(0, 100, period_ms, 503..8000), 8000);
+        assert_unknown(within(&given, 0..500));
+        assert_steady(within(&given, 600..6000), 1000);
+        assert!(given.iter().all(|slot| slot.at_ms - slot.end_ms <= period_ms as u64 + 25));
+    }
+}
+
+#[test]
+fn a_dense_stream_is_not_delayed() {
+    let given = play(agent(0, 100, 1, 0..1000), 1000);
+    assert!(within(&given, 100..900).iter().all(|slot| slot.at_ms - slot.end_ms <= 1));
+}
+
+#[test]
+fn the_silence_of_a_dead_exporter_is_unknown_and_its_return_is_no_flood() {
+    let given = play([agent(0, 100, 300, 0..1801), agent(0, 100, 300, 5000..8000)].concat(), 8000);
+    assert_steady(within(&given, 100..1800), 1000);
+    assert_unknown(within(&given, 1800..5000));
+    assert_steady(within(&given, 5000..7000), 1000);
+}
+
+#[test]
+fn an_exporter_that_restarts_its_numbering_is_unknown_for_a_while() {
+    let given = play([agent(0, 100, 5, 0..3001), agent(0, 100, 5, 3100..6000)].concat(), 6000);
+    assert_unknown(within(&given, 3000..4200));
+    assert_steady(within(&given, 4300..5900), 1000);
+}
+
+#[test]
+fn datagrams_without_flow_samples_vouch_for_an_idle_link() {
+    let given = play((0..6).map(|n| (500 * n, datagram(0, n as u32, &[]))).collect(), 3000);
+    assert_steady(within(&given, 100..2500), 0);
+}
+
+#[test]
+fn malformed_datagrams_vouch_for_nothing() {
+    let given = play((0..300).map(|n| (10 * n, datagram(0, n as u32, &[plain_sample(0)]))).collect(), 3000);
+    assert_unknown(&given);
+}
+
+#[test]
+fn lost_datagrams_are_made_up_for_and_repeats_count_once() {
+    let survivors: Vec<_> = agent(0, 100, 1, 0..2000).into_iter().step_by(2).collect();
+    let given = play([survivors.clone(), survivors].concat(), 2000);
+    assert_steady(within(&given, 100..1900), 1000);
+}
+
+#[test]
+fn an_outage_on_the_way_is_unknown() {
+    let mut arrivals = agent(0, 100, 5, 0..3000);
+    arrivals.retain(|(ms, _)| !(1001..1500).contains(ms) && !(1501..1530).contains(ms));
+    let given = play(arrivals, 3000);
+    assert_unknown(within(&given, 1000..1500));
+    assert_steady(within(&given, 1600..2900), 1000);
+}
+
+#[test]
+fn a_lumpy_line_card_does_not_spike_beside_a_smooth_one() {
+    let given = play([agent(0, 100, 1, 0..6000), agent(1, 100, 500, 0..6000)].concat(), 6000);
+    assert_steady(within(&given, 1100..5000), 2000);
+}
+
+#[test]
+fn a_quiet_line_card_does_not_delay_a_busy_one() {
+    let given = play([agent(0, 1000, 1, 0..6000), agent(1, 10, 1000, 0..6000)].concat(), 6000);
+    assert_steady(within(&given, 1100..5000), 10_100);
+    assert!(within(&given, 100..5000).iter().all(|slot| slot.at_ms - slot.end_ms <= 1));
+}
+
+#[test]
+fn a_long_pause_is_skipped() {
+    let mut timeline = Timeline::new(at(0));
+    timeline.deliver(at(0), 0, &[], 0);
+    assert_eq!(timeline.next_slot(at(3_600_000)), None);
+    let slot = timeline.next_slot(at(3_600_010)).unwrap();
+    assert_eq!((slot.end, slot.counters), (at(3_600_010), None));
+}
+
+proptest! {
+    /// `play` checks that every slot is given out once, in order, and not before its end.
+    #[test]
+    fn any_arrivals_keep_the_slots_coming(
+        arrivals in prop::collection::vec(
+            (0..4000u64, (0..3u32, 0..200u32).prop_flat_map(|(agent, sequence)| {
+                let valid = datagram(agent, sequence, &[plain_sample(u32::MAX), plain_sample(1)]);
+                prop_oneof![Just(valid.clone()), damaged(valid)]
+            })),
+            0..60,
+        )
+    ) {
+        let given = play(arrivals, 6000);
+        prop_assert!(given.len() == 599 && given.iter().all(|slot| slot.at_ms - slot.end_ms <= 1300));
+    }
+}
