@@ -60,7 +60,8 @@ pub fn inspect(file: impl Read, sflow: bool) -> anyhow::Result<Summary> {
             bail!("none of its {frames} frames holds sFlow version 5: leave out --sflow for plain traffic");
         }
     }
-    let Counters { samples, packets, bytes, tcp, udp, icmp, syn, reflected, sources, top } = meter.take();
+    let Counters { samples, packets, bytes, tcp, udp, icmp, syn, reflected, sources, top, .. } =
+        meter.counters();
     let top = top.iter().flatten().map(|&(target, packets)| Destination { prefix: target.into(), packets });
     let top = top.collect();
     Ok(Summary { packets, bytes, tcp, udp, icmp, syn, reflected, samples, sources, ignored, malformed, top })

@@ -5,9 +5,14 @@
 
 pub mod capture_file;
 pub mod cli;
+mod clock;
+mod daemon;
+mod health;
 pub mod inspect;
+mod judges;
 pub mod meter;
 pub mod packet;
 pub mod sflow;
 pub mod source;
+pub mod state;
 pub mod timeline;

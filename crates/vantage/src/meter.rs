@@ -1,4 +1,4 @@
-//! Adds packets up to `Counters`, in three kilobytes whatever the traffic.
+//! Adds packets up to `Counters`, in seven kilobytes whatever the traffic.
 
 use std::hash::BuildHasher;
 
@@ -12,7 +12,8 @@ use crate::packet::{Packet, Protocol};
 pub struct Meter {
     sums: Counters,
     sources: Distinct,
-    targets: Busiest,
+    /// Destination prefixes, their parents, and their parents.
+    targets: [Busiest; 3],
     /// Seeded at random, so that an attacker cannot choose addresses that collide.
     hasher: RandomState,
 }
@@ -34,17 +35,17 @@ impl Meter {
         count(&mut sums.reflected, headers.reflected);
         if let Some((source, target)) = headers.addresses {
             self.sources.add(self.hasher.hash_one(source));
-            self.targets.add(self.hasher.hash_one(target), target, weight);
+            let widths = std::iter::successors(Some(target), |target| target.parent());
+            for (table, target) in self.targets.iter_mut().zip(widths) {
+                table.add(self.hasher.hash_one(target), target, weight);
+            }
         }
     }
 
-    /// Gives what was added since the last call.
-    pub fn take(&mut self) -> Counters {
-        if self.sums.samples == 0 {
-            return Counters::default();
-        }
-        let Self { sums, sources, targets, .. } = std::mem::take(self);
-        Counters { sources: sources.estimate().min(sums.samples), top: targets.top(), ..sums }
+    pub fn counters(&self) -> Counters {
+        let [top, wide, widest] = self.targets.each_ref().map(Busiest::top);
+        let sources = self.sources.estimate().min(self.sums.samples);
+        Counters { sources, top, wide: [wide[0], wide[1], widest[0], widest[1]], ..self.sums }
     }
 }
 

@@ -5,6 +5,7 @@
 //! the lump before, in order, so it is spread evenly over that time. A slot is given out only once a later
 //! delivery has vouched for it, and is unknown if none does.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use floodwatch_model::counters::{Counters, SLOT};
@@ -36,8 +37,8 @@ pub struct Slot {
 
 pub struct Timeline {
     senders: Vec<Sender>,
-    /// A ring of the slots from `next` on.
-    meters: Vec<Meter>,
+    /// The slots from `next` on, as far as any has traffic.
+    meters: VecDeque<Meter>,
     next: u64,
     /// Slots that begin earlier are unknown.
     known_from: Mono,
@@ -65,8 +66,7 @@ impl Sender {
 
 impl Timeline {
     pub fn new(now: Mono) -> Self {
-        let meters = (0..OPEN_SLOTS).map(|_| Meter::default()).collect();
-        Self { senders: Vec::new(), meters, next: slot_of(now), known_from: now }
+        Self { senders: Vec::new(), meters: VecDeque::new(), next: slot_of(now), known_from: now }
     }
 
     /// Takes what a sender saw since its last delivery, besides `lost` samples that did not get here.
@@ -124,7 +124,7 @@ impl Timeline {
         if end > settled.unwrap_or(now) {
             return None;
         }
-        let counters = self.meter(self.next).take();
+        let counters = self.meters.pop_front().map(|meter| meter.counters()).unwrap_or_default();
         self.next += 1;
         Some(Slot { end, counters: (settled.is_some() && start >= self.known_from).then_some(counters) })
     }
@@ -170,16 +170,19 @@ impl Timeline {
         for slot in slot_of(from).min(last_slot)..last_slot {
             let share = start_of(slot + 1).since(from).div_duration_f64(span);
             let due = (packets.len() as f64 * share) as usize;
-            let meter = self.meter(slot);
-            packets[done..due].iter().for_each(|packet| meter.add(packet));
+            self.count(slot, &packets[done..due]);
             done = due;
         }
-        let meter = self.meter(last_slot);
-        packets[done..].iter().for_each(|packet| meter.add(packet));
+        self.count(last_slot, &packets[done..]);
     }
 
-    fn meter(&mut self, slot: u64) -> &mut Meter {
-        &mut self.meters[(slot % OPEN_SLOTS) as usize]
+    fn count(&mut self, slot: u64, packets: &[Packet]) {
+        let index = (slot - self.next) as usize;
+        if !packets.is_empty() {
+            self.meters.resize_with(self.meters.len().max(index + 1), Meter::default);
+            let meter = &mut self.meters[index];
+            packets.iter().for_each(|packet| meter.add(packet));
+        }
     }
 }
 

@@ -102,6 +102,7 @@ impl SflowListener {
     pub fn bind(listen: SocketAddr, exporter: IpAddr) -> anyhow::Result<Self> {
         let socket =
             UdpSocket::bind(listen).with_context(|| format!("cannot listen for sFlow on {listen}"))?;
+        tracing::info!("listening on {} for sFlow from {exporter}", socket.local_addr()?);
         let inbox = Inbox::new(socket.into(), MAX_DATAGRAM_BYTES)?;
         Ok(Self { inbox, address: exporter.to_canonical(), exporter: Exporter::default() })
     }

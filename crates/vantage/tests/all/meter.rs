@@ -15,9 +15,7 @@ fn count(packets: impl Iterator<Item = (u32, u32)>) -> Counters {
         let headers = Headers { addresses: Some((source.into(), target(prefix))), ..Headers::default() };
         meter.add(&Packet { weight: 10, length: 100, headers });
     }
-    let counters = meter.take();
-    assert_eq!(meter.take(), Counters::default());
-    counters
+    meter.counters()
 }
 
 #[test]
@@ -43,9 +41,16 @@ fn names_the_busiest_prefixes_among_a_million_others() {
 }
 
 #[test]
+fn names_a_carpet_by_its_wider_prefixes() {
+    let wide = count((0..2560).map(|n| (n, 0x0a_0100 + n % 256))).wide;
+    assert_eq!(wide[0].map(|(target, packets)| (target.prefix_len(), packets)), Some((20, 1600)));
+    assert_eq!(wide[2..], [Some((target(0x0a_0100).widened(8), 25_600)), None]);
+}
+
+#[test]
 fn absurd_rates_saturate() {
     let mut meter = Meter::default();
     (0..3)
         .for_each(|_| meter.add(&Packet { weight: u32::MAX, length: u32::MAX, headers: Headers::default() }));
-    assert_eq!(meter.take().bytes, u64::MAX);
+    assert_eq!(meter.counters().bytes, u64::MAX);
 }
