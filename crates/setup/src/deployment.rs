@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_config::{
-    ClientFile, ClusterFile, Secret, ServerEntry, ServerFile, VantageFile, Version, read_toml, replace,
-    replace_durably, write_toml,
+    CellEntry, ClientFile, ClusterFile, Secret, ServerEntry, ServerFile, VantageFile, Version, read_toml,
+    replace, replace_durably, write_toml,
 };
 use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::names::{ServerName, VantageId};
@@ -67,6 +67,21 @@ impl Deployment {
         Ok(Self { dir: dir.into(), cluster, topology, secrets: read_toml(&dir.join(SECRETS))? })
     }
 
+    /// Rewrites `cluster.toml` as the next revision, with other cells. A cell keeps its pinned judges.
+    pub fn with_cells(mut self, mut cells: Vec<CellEntry>) -> Result<Self> {
+        for cell in &mut cells {
+            let old = self.cluster.cells.iter().find(|old| old.name == cell.name);
+            cell.judges = old.map(|old| old.judges.clone()).unwrap_or_default();
+        }
+        if cells != self.cluster.cells {
+            self.cluster.cells = cells;
+            self.cluster.revision += 1;
+            self.topology = self.cluster.topology()?;
+            replace_durably(&self.dir.join(CLUSTER), toml::to_string(&self.cluster)?.as_bytes())?;
+        }
+        Ok(self)
+    }
+
     pub fn cluster(&self) -> &ClusterFile {
         &self.cluster
     }
@@ -80,7 +95,7 @@ impl Deployment {
     }
 
     pub fn server_path(&self, name: &ServerName) -> PathBuf {
-        self.dir.join(format!("server-{name}.toml"))
+        server_path(&self.dir, name)
     }
 
     pub fn vantage_path(&self, vantage: VantageId) -> PathBuf {
@@ -169,6 +184,10 @@ impl Deployment {
         }
         Ok(written)
     }
+}
+
+pub(crate) fn server_path(dir: &Path, name: &ServerName) -> PathBuf {
+    dir.join(format!("server-{name}.toml"))
 }
 
 fn make_private_folder(dir: &Path) -> Result<()> {
