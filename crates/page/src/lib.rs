@@ -1,1 +1,27 @@
 //! The operators' page, embedded in the binary.
+
+pub struct Asset {
+    pub content_type: &'static str,
+    pub body: &'static str,
+}
+
+/// The file at a request's path, such as `/` or `/main.js`.
+pub fn asset(path: &str) -> Option<Asset> {
+    const SCRIPT: &str = "text/javascript; charset=utf-8";
+    let (content_type, body) = match path {
+        "/" => ("text/html; charset=utf-8", include_str!("../assets/index.html")),
+        "/style.css" => ("text/css; charset=utf-8", include_str!("../assets/style.css")),
+        "/icon.svg" => ("image/svg+xml", include_str!("../assets/icon.svg")),
+        "/board.js" => (SCRIPT, include_str!("../assets/board.js")),
+        "/chart.js" => (SCRIPT, include_str!("../assets/chart.js")),
+        "/clock.js" => (SCRIPT, include_str!("../assets/clock.js")),
+        "/cluster.js" => (SCRIPT, include_str!("../assets/cluster.js")),
+        "/dom.js" => (SCRIPT, include_str!("../assets/dom.js")),
+        "/main.js" => (SCRIPT, include_str!("../assets/main.js")),
+        "/region.js" => (SCRIPT, include_str!("../assets/region.js")),
+        "/wall.js" => (SCRIPT, include_str!("../assets/wall.js")),
+        "/words.js" => (SCRIPT, include_str!("../assets/words.js")),
+        _ => return None,
+    };
+    Some(Asset { content_type, body })
+}

@@ -1,0 +1,108 @@
+// The page against scripted servers, with the browser's clocks under the test's control.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { readFile } from "node:fs/promises";
+import { createServer } from "node:http";
+import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { draw, launch, readsNow, tile } from "./browser.js";
+
+const TYPES = { js: "text/javascript", css: "text/css", svg: "image/svg+xml", html: "text/html" };
+const SERVER_TIME = 1_800_000_000_000;
+const browser = await launch();
+after(() => browser.close());
+
+/** Two servers that say only what the test tells them to, and a page whose clocks stand still. */
+async function open(t, { token, browserTime = SERVER_TIME } = {}) {
+  const streams = [];
+  let serverTime = SERVER_TIME;
+  const servers = [0, 1].map((index) =>
+    createServer(async (request, response) => {
+      response.setHeader("Access-Control-Allow-Origin", "*").setHeader("Access-Control-Allow-Headers", "Authorization");
+      if (!request.url.startsWith("/v1/")) {
+        const file = request.url === "/" ? "/index.html" : request.url;
+        const body = await readFile(new URL(`../assets${file}`, import.meta.url));
+        return response.setHeader("Content-Type", TYPES[file.split(".").pop()]).end(body);
+      }
+      if (request.method === "OPTIONS") return response.end();
+      if (token && request.headers.authorization !== `Bearer ${token}`) return response.writeHead(401).end();
+      if (request.url === "/v1/stream") return (streams[index] = response).flushHeaders();
+      const views = servers.map((_, k) => ({ name: `s${k}`, api: base(k), member: true, reachable: true, ready: true }));
+      const answer = { cluster: "test", server: `s${index}`, servers: views, now_ms: serverTime, verdicts: [], cells: [] };
+      response.end(JSON.stringify(answer));
+    }).listen(0, "127.0.0.1"),
+  );
+  const base = (index) => `http://127.0.0.1:${servers[index].address().port}`;
+  await Promise.all(servers.map((server) => once(server, "listening")));
+  const page = await browser.newPage();
+  t.after(async () => {
+    await page.close();
+    for (const server of servers) server.close().closeAllConnections();
+  });
+  await page.clock.install({ time: browserTime - 60_000 });
+  await page.clock.pauseAt(browserTime);
+  await page.goto(base(0));
+
+  let marker = 0;
+  /** Returns once the page has taken the status in, which a marker region sent along with it shows. */
+  async function say(index, status, seq, { lease = 1000, ...more } = {}) {
+    const region = { region: "eu", status, seq, reason: null, alarm_open: status === "attack", valid_until_ms: serverTime + lease, ...more };
+    const mark = { ...region, region: `marker${++marker}` };
+    streams[index].write(`event: status\ndata: ${JSON.stringify({ regions: [region, mark], now_ms: serverTime })}\n\n`);
+    do await draw(page);
+    while (!(await tile(page, mark.region).count()));
+  }
+  async function connected() {
+    while (!streams[0] || !streams[1]) {
+      await Promise.all([page.clock.runFor(20), sleep(30)]);
+      serverTime += 20;
+    }
+  }
+  return { page, say, connected };
+}
+
+const limit = { timeout: 120_000 };
+
+test("never steps back to an older clear from the other server", limit, async (t) => {
+  const { page, say, connected } = await open(t);
+  await connected();
+  await say(1, "attack", 5);
+  await say(0, "clear", 4);
+  assert.equal(await readsNow(page, "eu"), "attack");
+  await say(1, "unknown", null, { reason: "no quorum", alarm_open: null, valid_until_ms: null });
+  assert.equal(await readsNow(page, "eu"), "unknown");
+  assert.match(await tile(page, "eu").innerText(), /alarm open\s+no quorum/);
+});
+
+for (const [name, hours] of [["right", 0], ["an hour behind", -1], ["an hour ahead", 1]]) {
+  test(`a lease lasts at most 1 s when the browser's clock is ${name}`, limit, async (t) => {
+    const { page, say, connected } = await open(t, { browserTime: SERVER_TIME + hours * 3_600_000 });
+    await connected();
+    await say(1, "clear", 2, { lease: 60_000 });
+    assert.equal(await readsNow(page, "eu"), "clear");
+    await page.clock.runFor(1000);
+    assert.equal(await tile(page, "eu").getAttribute("class"), "tile unknown");
+  });
+}
+
+test("after a sleep, neither the old status nor one that waited in a buffer reads clear", limit, async (t) => {
+  const { page, say, connected } = await open(t);
+  await connected();
+  await say(1, "clear", 2);
+  assert.equal(await readsNow(page, "eu"), "clear");
+  // A suspended machine: the wall clock moves on, and the monotonic one does not.
+  await page.clock.setSystemTime(SERVER_TIME + 600_000);
+  assert.equal(await readsNow(page, "eu"), "unknown");
+  await say(1, "clear", 2);
+  assert.equal(await readsNow(page, "eu"), "unknown");
+});
+
+test("asks for the token, and shows a server's words as text", limit, async (t) => {
+  const { page, say, connected } = await open(t, { token: "a-token-for-the-test" });
+  await page.fill("#token", " a-token-for-the-test ");
+  await page.keyboard.press("Enter");
+  await connected();
+  await say(1, "unknown", 2, { reason: "<img src=x>" });
+  assert.match(await tile(page, "eu").innerText(), /<img src=x>/);
+});
