@@ -12,7 +12,7 @@ pub const MAX_NAME_LEN: usize = 48;
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "{0:?} is not a valid name: use 1 to {MAX_NAME_LEN} ASCII letters, digits, '-', '_' or '.', \
-     starting with a letter or digit"
+     starting and ending with a letter or digit"
 )]
 pub struct BadName(String);
 
@@ -20,6 +20,7 @@ pub struct BadName(String);
 fn checked(text: SmolStr) -> Result<SmolStr, BadName> {
     let valid = text.len() <= MAX_NAME_LEN
         && text.starts_with(|c: char| c.is_ascii_alphanumeric())
+        && text.ends_with(|c: char| c.is_ascii_alphanumeric())
         && text.bytes().all(|b| b.is_ascii_alphanumeric() || b"-_.".contains(&b));
     if valid { Ok(text) } else { Err(BadName(text.chars().take(2 * MAX_NAME_LEN).collect())) }
 }

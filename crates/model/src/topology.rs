@@ -55,7 +55,7 @@ pub enum TopologyError {
     Members(usize),
     #[error("there are {count} {what}: use between 1 and {most}")]
     Count { what: &'static str, count: usize, most: usize },
-    #[error("{what} {name} is listed twice: remove or rename one")]
+    #[error("{what} {name} is listed twice, or in two letter cases: remove or rename one")]
     Twice { what: &'static str, name: String },
     #[error("cell {0} has no vantages: add some, or remove the cell")]
     EmptyCell(CellName),
@@ -88,9 +88,9 @@ impl Topology {
         let mut seen = HashSet::new();
         let regions: Vec<_> =
             cells.iter().map(|c| c.region.clone()).filter(|r| seen.insert(r.clone())).collect();
-        distinct("server", "servers", MAX_SERVERS, servers.iter().map(|s| &s.name))?;
-        distinct("cell", "cells", MAX_CELLS, cells.iter().map(|c| &c.name))?;
-        distinct("region", "regions", MAX_REGIONS, regions.iter())?;
+        distinct("server", "servers", MAX_SERVERS, servers.iter().map(|s| s.name.as_str().to_lowercase()))?;
+        distinct("cell", "cells", MAX_CELLS, cells.iter().map(|c| c.name.as_str().to_lowercase()))?;
+        distinct("region", "regions", MAX_REGIONS, regions.iter().map(|r| r.as_str().to_lowercase()))?;
         for cell in &mut cells {
             cell.roster.sort_by_key(|seat| seat.vantage);
             check_cell(cell, &servers)?;
@@ -180,7 +180,7 @@ fn check_cell(cell: &Cell, servers: &[Server]) -> Result<(), TopologyError> {
     Ok(())
 }
 
-fn distinct<T: Copy + Eq + Hash + ToString>(
+fn distinct<T: Eq + Hash + ToString>(
     one: &'static str,
     many: &'static str,
     most: usize,
@@ -188,8 +188,8 @@ fn distinct<T: Copy + Eq + Hash + ToString>(
 ) -> Result<(), TopologyError> {
     let mut seen = HashSet::new();
     for item in items {
-        if !seen.insert(item) {
-            return Err(TopologyError::Twice { what: one, name: item.to_string() });
+        if let Some(twin) = seen.replace(item) {
+            return Err(TopologyError::Twice { what: one, name: twin.to_string() });
         }
     }
     match seen.len() {

@@ -37,6 +37,8 @@ impl Columns {
         let field = |index| row.get(index).unwrap_or_default();
         let (vantage, region) = (field(self.vantage), field(self.region));
         let id = vantage
+            .strip_suffix(".0")
+            .unwrap_or(vantage)
             .parse()
             .with_context(|| format!("vantage is {vantage:?}: write digits only, such as 1250"))?;
         let cell = self.cell.map(field).filter(|cell| !cell.is_empty()).unwrap_or(region);
@@ -48,7 +50,7 @@ impl Columns {
 pub fn import(text: &str) -> Result<Vec<CellEntry>> {
     for delimiter in DELIMITERS {
         let mut builder = ReaderBuilder::new();
-        builder.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All).comment(Some(b'#'));
+        builder.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All);
         let mut rows = builder.from_reader(text.as_bytes()).into_records();
         for _ in 0..HEADER_WITHIN_ROWS {
             if let Some(columns) = Columns::find(&rows.next().transpose()?.unwrap_or_default())? {
@@ -75,12 +77,11 @@ fn gather(
         if let Some(first) = row_of.insert(vantage, number) {
             bail!("rows {first} and {number} both list vantage {vantage}: remove one");
         }
-        let index = *cell_index.entry(cell.as_str().to_lowercase()).or_insert(cells.len());
+        let index = *cell_index.entry(cell.clone()).or_insert(cells.len());
         if index == cells.len() {
             cells.push((cell.clone(), region.clone(), Vec::new()));
         }
-        let (name, home, roster) = &mut cells[index];
-        ensure!(*name == cell, "row {number}: {cell} differs from {name} only by case: use one spelling");
+        let (_, home, roster) = &mut cells[index];
         ensure!(*home == region, "row {number}: cell {cell} is in both {home} and {region}: rename one cell");
         roster.push(vantage);
     }
@@ -122,7 +123,7 @@ mod tests {
             ("vantage,region\n1.250,eu\n", "row 2: vantage is \"1.250\""),
             ("vantage,region\n1,250,eu\n", "row 2: it has more fields"),
             ("vantage,region\n1,\n", "row 2: region"),
-            ("vantage,region\n1,eu\n2,EU\n", "only by case"),
+            ("vantage,region\n1,eu\n#N/A,eu\n", "row 3: vantage is \"#N/A\""),
             ("vantage,region,cell\n1,eu,a\n2,us,a\n", "cell a is in both eu and us"),
         ] {
             let error = format!("{:#}", import(text).unwrap_err());
