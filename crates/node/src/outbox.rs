@@ -1,0 +1,50 @@
+//! Gathers what this server's judges say into one message a tick, and hurries what is new.
+
+use std::collections::BTreeMap;
+
+use floodwatch_model::finding::Finding;
+use floodwatch_model::names::CellName;
+use floodwatch_model::verdict::Ruling;
+use floodwatch_model::view::CellView;
+
+use crate::message::Message;
+
+#[derive(Debug, Default)]
+pub(crate) struct Outbox {
+    findings: Vec<Finding>,
+    views: Vec<CellView>,
+    /// For each cell whose last finding was an attack, how many targets it named.
+    attacks: BTreeMap<CellName, usize>,
+    urgent: bool,
+}
+
+impl Outbox {
+    /// Only the start of a flood and its first targets are worth a message of their own.
+    pub(crate) fn add_finding(&mut self, finding: Finding) {
+        if finding.ruling == Ruling::Attack {
+            let targets = finding.evidence.targets.len();
+            let before = self.attacks.insert(finding.cell.clone(), targets);
+            self.urgent |= before.is_none_or(|before| before == 0 && targets > 0);
+        } else {
+            self.attacks.remove(&finding.cell);
+        }
+        self.findings.push(finding);
+    }
+
+    pub(crate) fn add_view(&mut self, view: CellView) {
+        self.views.push(view);
+    }
+
+    pub(crate) fn is_urgent(&self) -> bool {
+        self.urgent
+    }
+
+    pub(crate) fn take(&mut self, ready: bool) -> Message {
+        self.urgent = false;
+        Message::News {
+            ready,
+            findings: std::mem::take(&mut self.findings),
+            views: std::mem::take(&mut self.views),
+        }
+    }
+}

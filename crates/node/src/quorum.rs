@@ -1,0 +1,71 @@
+//! Reads, and the lease that a finished read gives on the ledger's heads.
+//!
+//! The lease counts from the moment that the read began, by the monotonic clock, so a server that
+//! loses its majority stops vouching within a second whatever its wall clock or its links do.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use floodwatch_ledger::ReadId;
+use floodwatch_model::time::Mono;
+
+/// Short of a second by more than the vantages' clocks may be ahead.
+const QUORUM_LEASE: Duration = Duration::from_millis(900);
+/// Leaves time to send "unknown" within the second that an answer may take.
+const READ_TIMEOUT: Duration = Duration::from_millis(700);
+
+/// Stands for one read. Tickets rise, and are answered in order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(u64);
+
+#[derive(Debug)]
+struct Read {
+    id: ReadId,
+    began: Mono,
+    /// None for the node's own heartbeat.
+    ticket: Option<Ticket>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Quorum {
+    reads: VecDeque<Read>,
+    last_ticket: Ticket,
+    lease_ends: Mono,
+}
+
+impl Quorum {
+    pub(crate) fn begin_heartbeat(&mut self, id: ReadId, now: Mono) {
+        self.reads.push_back(Read { id, began: now, ticket: None });
+    }
+
+    pub(crate) fn begin_read(&mut self, id: ReadId, now: Mono) -> Ticket {
+        self.last_ticket.0 += 1;
+        self.reads.push_back(Read { id, began: now, ticket: Some(self.last_ticket) });
+        self.last_ticket
+    }
+
+    /// Returns the last ticket that can now be answered.
+    pub(crate) fn on_done(&mut self, id: ReadId) -> Option<Ticket> {
+        let mut answered = None;
+        while let Some(read) = self.reads.pop_front_if(|read| read.id <= id) {
+            self.lease_ends = read.began + QUORUM_LEASE;
+            answered = read.ticket.or(answered);
+        }
+        answered
+    }
+
+    /// Returns the last ticket that has waited too long. The lease ends with it: it is older than that
+    /// read, so neither the answer nor a stream that starts from it may lean on it.
+    pub(crate) fn time_out(&mut self, now: Mono) -> Option<Ticket> {
+        let mut failed = None;
+        while let Some(read) = self.reads.pop_front_if(|read| now.since(read.began) >= READ_TIMEOUT) {
+            failed = read.ticket.or(failed);
+        }
+        failed.inspect(|_| self.lease_ends = Mono::default())
+    }
+
+    /// What is left of the lease.
+    pub(crate) fn confirmed_for(&self, now: Mono) -> Option<Duration> {
+        (now < self.lease_ends).then(|| self.lease_ends.since(now))
+    }
+}

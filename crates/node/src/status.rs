@@ -1,0 +1,80 @@
+//! What a region reads, and the words for why it is unknown.
+
+use std::fmt;
+
+use floodwatch_model::names::{CellName, RegionName};
+use floodwatch_model::status::{RegionStatus, Status};
+use floodwatch_model::time::UnixMs;
+use floodwatch_model::verdict::{Ruling, Verdict};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Reason {
+    NoQuorum,
+    CatchingUp,
+    /// In the ledger's own words.
+    Ledger(String),
+    NoVerdict,
+    AlarmPending,
+    NoJudge(CellName),
+    TooFewHeard(CellName),
+    TooFewCalm(CellName),
+}
+
+impl fmt::Display for Reason {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::NoQuorum => f.write_str("this server cannot reach a majority of the ledger"),
+            Self::CatchingUp => f.write_str("this server is catching up with the ledger"),
+            Self::Ledger(words) => f.write_str(words),
+            Self::NoVerdict => f.write_str("the region's first verdict is not recorded yet"),
+            Self::AlarmPending => f.write_str("a flood was seen, and its alarm is not recorded yet"),
+            Self::NoJudge(cell) => write!(f, "no judge of cell {cell} heard"),
+            Self::TooFewHeard(cell) => write!(f, "too few vantages heard in cell {cell}"),
+            Self::TooFewCalm(cell) => {
+                write!(f, "too few calm vantages in cell {cell}, and too few witnesses")
+            }
+        }
+    }
+}
+
+/// Until when the region's latest verdict is also its status, or why it is not.
+pub(crate) type Lease = Result<UnixMs, Reason>;
+
+/// The status of a region whose latest verdict is known to be `head`.
+pub(crate) fn confirmed(region: &RegionName, head: Option<&Verdict>, lease: &Lease) -> RegionStatus {
+    let status = match lease {
+        Ok(_) if is_alarm(head) => Status::Attack,
+        Ok(_) => Status::Clear,
+        Err(_) => Status::Unknown,
+    };
+    RegionStatus {
+        region: region.clone(),
+        status,
+        reason: lease.as_ref().err().map(Reason::to_string),
+        seq: head.map(|head| head.seq),
+        epoch: head.map(|head| head.epoch),
+        alarm_open: Some(is_alarm(head)),
+        valid_until_ms: lease.as_ref().ok().copied(),
+    }
+}
+
+/// The status of a region that may have verdicts after `last_known`.
+pub(crate) fn unconfirmed(
+    region: &RegionName,
+    last_known: Option<&Verdict>,
+    reason: &Reason,
+) -> RegionStatus {
+    RegionStatus {
+        region: region.clone(),
+        status: Status::Unknown,
+        reason: Some(reason.to_string()),
+        seq: None,
+        epoch: None,
+        alarm_open: is_alarm(last_known).then_some(true),
+        valid_until_ms: None,
+    }
+}
+
+pub(crate) fn is_alarm(head: Option<&Verdict>) -> bool {
+    head.is_some_and(|head| head.status == Ruling::Attack)
+}
