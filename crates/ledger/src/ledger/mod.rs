@@ -169,6 +169,11 @@ impl Ledger {
         self.regions.get(region)?.tip.head.as_deref()
     }
 
+    /// Of every region that has a verdict, configured or not.
+    pub fn heads(&self) -> impl Iterator<Item = &Verdict> {
+        self.regions.values().filter_map(|region| region.tip.head.as_deref())
+    }
+
     pub fn standing(&self) -> Standing {
         match &self.phase {
             Phase::Running => Standing::Ready,
