@@ -3,8 +3,9 @@
 //! The streams are only the quick way. Whenever a status or a verdict shows that a region is further on
 //! than what was handed out, the rest is read from the history, so no fault of a stream leaves a gap.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use floodwatch_model::names::RegionName;
 use floodwatch_model::verdict::Verdict;
@@ -13,6 +14,8 @@ use tokio::task::JoinSet;
 use crate::{Arrival, Board, Client, Error, Event, Subscription};
 
 const PAUSE_AFTER_FAILED_READ: Duration = Duration::from_millis(200);
+/// A dead server is tried several times a second, but the same trouble is told only this often.
+const QUIET_AFTER_TROUBLE: Duration = Duration::from_secs(60);
 
 #[derive(Debug)]
 pub enum Update {
@@ -31,6 +34,7 @@ pub struct Feed {
     ready: VecDeque<Verdict>,
     reading: BTreeSet<RegionName>,
     reads: JoinSet<(RegionName, Result<Vec<Verdict>, Error>)>,
+    told: BTreeMap<String, Instant>,
 }
 
 struct Progress {
@@ -53,6 +57,7 @@ impl Feed {
             ready: VecDeque::new(),
             reading: BTreeSet::new(),
             reads: JoinSet::new(),
+            told: BTreeMap::new(),
         }
     }
 
@@ -82,7 +87,7 @@ impl Feed {
     fn on_arrival(&mut self, arrival: Arrival) -> Option<Update> {
         match arrival.event {
             Event::Connected(_) => None,
-            Event::Lost(error) => Some(Update::Trouble(error)),
+            Event::Lost(error) => self.trouble(error),
             Event::Verdict(verdict) => {
                 self.offer(verdict);
                 None
@@ -101,7 +106,7 @@ impl Feed {
     fn on_read(&mut self, (region, page): (RegionName, Result<Vec<Verdict>, Error>)) -> Option<Update> {
         self.reading.remove(&region);
         match page {
-            Err(error) => Some(Update::Trouble(error)),
+            Err(error) => self.trouble(error),
             Ok(page) => {
                 for verdict in page {
                     self.subscription.learn(&verdict);
@@ -110,6 +115,13 @@ impl Feed {
                 None
             }
         }
+    }
+
+    fn trouble(&mut self, error: Error) -> Option<Update> {
+        self.told.retain(|_, told| told.elapsed() < QUIET_AFTER_TROUBLE);
+        let Entry::Vacant(untold) = self.told.entry(error.to_string()) else { return None };
+        untold.insert(Instant::now());
+        Some(Update::Trouble(error))
     }
 
     fn offer(&mut self, verdict: Verdict) {

@@ -72,7 +72,8 @@ impl Follower {
         if let Err(error) = &event {
             self.connection = None;
             // Such a cursor would be refused for ever. Dropping it leaves a gap, which `Feed` fills.
-            if matches!(error, Error::Refused { status: StatusCode::BAD_REQUEST, .. }) {
+            if matches!(error, Error::Refused { status: StatusCode::BAD_REQUEST | StatusCode::CONFLICT, .. })
+            {
                 self.cursor = None;
             }
         }

@@ -1,5 +1,6 @@
 //! Single requests to a cluster.
 
+use std::future::ready;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -7,15 +8,16 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use floodwatch_model::names::RegionName;
-use floodwatch_model::status::{Statuses, VerdictPage};
+use floodwatch_model::status::{Status, Statuses, VerdictPage};
 use floodwatch_model::verdict::Verdict;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
+use tokio::time::timeout;
 
-use crate::Error;
+use crate::{Board, Error, clock};
 
 /// The largest answer or event that a reader takes.
 pub(crate) const MAX_BODY_BYTES: usize = 16 << 20;
@@ -71,6 +73,38 @@ impl Client {
         self.get(server, "/v1/regions").await
     }
 
+    /// What the cluster says now. The first answer is enough unless it leaves a region unknown; then
+    /// the other servers have `HEAD_START` to do better.
+    pub async fn board(&self) -> Result<Board, Error> {
+        let ask = |server| async move {
+            let asked = clock::now().mono;
+            self.statuses_of(server).await.map(|statuses| (server, asked, statuses))
+        };
+        let mut board = Board::default();
+        let mut settles = |(server, asked, statuses)| {
+            let now = clock::now();
+            board.on_connected(server, asked);
+            board.on_statuses(now, server, &statuses);
+            board.statuses(now).iter().all(|region| region.status != Status::Unknown)
+        };
+        let answer = self.any(ask).await?;
+        let first = answer.0;
+        if !settles(answer) {
+            let others = (0..self.servers.len()).filter(|&server| server != first);
+            let answers = others.map(ask).collect::<FuturesUnordered<_>>();
+            _ = timeout(HEAD_START, answers.any(|answer| ready(answer.is_ok_and(&mut settles)))).await;
+        }
+        Ok(board)
+    }
+
+    /// Fails if the cluster turns this client away. A cluster that is merely down may come back.
+    pub async fn check_access(&self) -> Result<(), Error> {
+        match self.any(|server| self.statuses_of(server)).await {
+            Err(error) if !error.is_transient() => Err(error),
+            _ => Ok(()),
+        }
+    }
+
     /// The page of a region's history that follows `after`, from any server. Only the end is empty.
     pub async fn verdicts(&self, region: &RegionName, after: u64) -> Result<Vec<Verdict>, Error> {
         let path = &format!("/v1/regions/{region}/verdicts?after={after}&limit={PAGE_LEN}");
@@ -89,7 +123,7 @@ impl Client {
     }
 
     /// The first success of `ask`. A slow server costs `HEAD_START`, and a dead one nothing.
-    pub(crate) async fn any<T, F>(&self, ask: impl Fn(usize) -> F) -> Result<T, Error>
+    async fn any<T, F>(&self, ask: impl Fn(usize) -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<T, Error>>,
     {
@@ -102,7 +136,7 @@ impl Client {
                 let answer = ask(server);
                 async move { (server, answer.await) }
             }));
-            match tokio::time::timeout(HEAD_START, asked.next()).await {
+            match timeout(HEAD_START, asked.next()).await {
                 Ok(Some((server, Ok(answer)))) => {
                     self.preferred.store(server, Ordering::Relaxed);
                     return Ok(answer);
@@ -114,20 +148,13 @@ impl Client {
         }
     }
 
-    pub(crate) async fn get<T: DeserializeOwned>(&self, server: usize, path: &str) -> Result<T, Error> {
-        self.json(server, self.request(server, Method::GET, path)).await
-    }
-
     pub(crate) fn request(&self, server: usize, method: Method, path: &str) -> RequestBuilder {
         self.http.request(method, format!("{}{path}", self.servers[server]))
     }
 
-    pub(crate) async fn json<T: DeserializeOwned>(
-        &self,
-        server: usize,
-        request: RequestBuilder,
-    ) -> Result<T, Error> {
-        let response = self.send(server, request.timeout(REQUEST_TIMEOUT)).await?;
+    async fn get<T: DeserializeOwned>(&self, server: usize, path: &str) -> Result<T, Error> {
+        let request = self.request(server, Method::GET, path).timeout(REQUEST_TIMEOUT);
+        let response = self.send(server, request).await?;
         let parsed = async { Ok(serde_json::from_slice(&bounded_body(response).await?)?) };
         parsed.await.map_err(|error: anyhow::Error| Error::unavailable(&self.servers[server], error))
     }

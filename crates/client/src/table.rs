@@ -12,7 +12,10 @@ const TARGETS_IN_A_ROW: usize = 2;
 
 /// A heading and a line for each region, each ending in a newline. Statuses differ without colour too.
 pub fn render(board: &Board, now: Now, colour: bool) -> String {
-    let mut statuses = board.statuses(now);
+    render_some(board, board.statuses(now), colour)
+}
+
+pub(crate) fn render_some(board: &Board, mut statuses: Vec<RegionStatus>, colour: bool) -> String {
     statuses.sort_by_cached_key(|status| natural_order(status.region.as_str()));
     let width = statuses.iter().map(|status| status.region.as_str().len()).fold("REGION".len(), usize::max);
     let mut table = format!("{:width$}  {:8} {:>6}  {:20}  DETAIL\n", "REGION", "STATUS", "SEQ", "DECIDED");

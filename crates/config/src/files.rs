@@ -86,6 +86,6 @@ fn staged(path: &Path, contents: &[u8]) -> Result<NamedTempFile> {
 }
 
 /// The folder against which a file's relative paths are read.
-pub(crate) fn folder_of(path: &Path) -> &Path {
+pub fn folder_of(path: &Path) -> &Path {
     path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

@@ -1,0 +1,45 @@
+//! The options that point a command at a cluster.
+
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use floodwatch_config::{ClientFile, read_text};
+
+use crate::Client;
+
+/// There is no `--token`, since every user of a machine can read a command line.
+pub const TOKEN_VARIABLE: &str = "FLOODWATCH_TOKEN";
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Cluster")]
+pub struct ClusterArgs {
+    /// A client file, such as the reader.toml that `init` writes. The options below override it
+    #[arg(long, value_name = "FILE", env = "FLOODWATCH_CONFIG")]
+    config: Option<PathBuf>,
+    /// A server's API; repeat it for each server
+    #[arg(long = "server", value_name = "URL", env = "FLOODWATCH_SERVERS", value_delimiter = ',')]
+    servers: Vec<String>,
+    /// A file that holds the token [default: $FLOODWATCH_TOKEN, then the client file's]
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// A private authority's certificate, in PEM
+    #[arg(long, value_name = "FILE")]
+    ca: Option<PathBuf>,
+}
+
+impl ClusterArgs {
+    pub fn client(&self) -> anyhow::Result<Client> {
+        let file = self.config.as_deref().map(ClientFile::load).transpose()?.unwrap_or_default();
+        let servers = match self.servers.is_empty() {
+            true => file.servers.iter().map(ToString::to_string).collect(),
+            false => self.servers.clone(),
+        };
+        ensure!(!servers.is_empty(), "name the cluster with --config FILE or --server URL");
+        let token = (self.token_file.as_deref().map(read_text).transpose()?)
+            .or_else(|| std::env::var(TOKEN_VARIABLE).ok().filter(|token| !token.is_empty()))
+            .or_else(|| file.token.map(|token| token.expose().to_owned()));
+        let token = token.as_deref().map(|token| token.trim_start_matches('\u{feff}').trim());
+        let ca = self.ca.as_deref().map(read_text).transpose()?.or(file.ca);
+        Ok(Client::new(&servers, token, ca.as_deref().map(str::as_bytes))?)
+    }
+}

@@ -1,0 +1,98 @@
+//! The readers' and administrators' subcommands.
+
+mod admin;
+mod cluster;
+mod history;
+mod status;
+mod watch;
+
+use std::io::{self, IsTerminal, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+pub use cluster::{ClusterArgs, TOKEN_VARIABLE};
+use floodwatch_model::names::CellName;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Print what each region reads now
+    #[command(after_help = "\
+Exit codes:
+  0  every region is clear
+  1  an alarm is open
+  2  bad input, or no server answered
+  3  no alarm is known to be open, but a region is unknown
+
+Examples:
+  floodwatch status --config reader.toml
+  floodwatch status --server http://127.0.0.1:7400 r3 --json")]
+    Status(status::Args),
+    /// Follow two servers, and show each change
+    #[command(after_help = "\
+On a terminal it draws a live table. Otherwise it prints a line for each verdict and each change of status.
+
+Examples:
+  floodwatch watch --config reader.toml
+  floodwatch watch --config reader.toml --json | jq 'select(.event == \"verdict\")'")]
+    Watch(watch::Args),
+    /// Print recorded verdicts, oldest first
+    #[command(after_help = "\
+Exits 0 only if it printed the history to its end.
+
+Examples:
+  floodwatch history --config reader.toml r3 --last 10
+  floodwatch history --config reader.toml --json > verdicts.jsonl")]
+    History(history::Args),
+    /// Tell a cell's vantages that their present traffic is normal (needs the admin token)
+    #[command(after_help = "\
+Use it after a lasting, legitimate change, such as a rerouted link. A flood in progress is learned too.
+
+Example:
+  floodwatch relearn --config admin.toml r3")]
+    Relearn {
+        /// The cell's name
+        cell: CellName,
+        #[command(flatten)]
+        cluster: ClusterArgs,
+    },
+    /// Copy a running server's ledger to a new file (needs the admin token)
+    #[command(after_help = "Example:\n  floodwatch backup --config admin.toml ledger-2027-01-05.backup")]
+    Backup {
+        /// Where to write it; it must not exist yet
+        file: PathBuf,
+        #[command(flatten)]
+        cluster: ClusterArgs,
+    },
+}
+
+pub fn run(command: Command) -> anyhow::Result<ExitCode> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = runtime.block_on(async {
+        match command {
+            Command::Status(args) => return status::run(args).await,
+            Command::Watch(args) => watch::run(args).await?,
+            Command::History(args) => history::run(args).await?,
+            Command::Relearn { cell, cluster } => admin::relearn(&cluster.client()?, &cell).await?,
+            Command::Backup { file, cluster } => admin::backup(&cluster.client()?, &file).await?,
+        }
+        Ok(ExitCode::SUCCESS)
+    });
+    // A name lookup that hangs must not hold up the exit.
+    runtime.shutdown_background();
+    match outcome {
+        // As in `floodwatch history | head`: the exit code of a process that SIGPIPE ended.
+        Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => {
+            Ok(ExitCode::from(141))
+        }
+        outcome => outcome,
+    }
+}
+
+fn colour() -> bool {
+    io::stdout().is_terminal() && std::env::var_os("NO_COLOR").is_none_or(|value| value.is_empty())
+}
+
+fn write_json_line(out: &mut impl Write, value: &impl serde::Serialize) -> io::Result<()> {
+    serde_json::to_writer(&mut *out, value)?;
+    writeln!(out)
+}

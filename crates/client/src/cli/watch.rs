@@ -1,0 +1,151 @@
+//! `floodwatch watch`.
+
+use std::collections::BTreeMap;
+use std::io::{self, IsTerminal, Write};
+use std::time::Duration;
+
+use floodwatch_model::names::RegionName;
+use floodwatch_model::status::RegionStatus;
+use floodwatch_model::time::UnixMs;
+use floodwatch_model::verdict::Verdict;
+use serde::Serialize;
+use tokio::time::{MissedTickBehavior, interval};
+
+use super::{ClusterArgs, colour, write_json_line};
+use crate::{Board, Error, Feed, Update, clock, table};
+
+/// How often the board is read, which is how a lease that runs out is noticed.
+const REFRESH: Duration = Duration::from_millis(20);
+
+#[derive(clap::Args)]
+#[group(id = "watch")]
+pub struct Args {
+    /// Print one JSON object a line
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let client = args.cluster.client()?;
+    client.check_access().await?;
+    let feed = Feed::new(&client, []);
+    if io::stdout().is_terminal() && !args.json {
+        follow(feed, Screen::default()).await
+    } else {
+        follow(feed, Lines { json: args.json, shown: BTreeMap::new() }).await
+    }
+}
+
+trait View {
+    fn verdict(&mut self, verdict: &Verdict) -> io::Result<()>;
+    fn trouble(&mut self, error: &Error);
+    fn refresh(&mut self, board: &Board) -> io::Result<()>;
+}
+
+async fn follow(mut feed: Feed, mut view: impl View) -> anyhow::Result<()> {
+    let mut refresh = interval(REFRESH);
+    refresh.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut postponed = false;
+    loop {
+        tokio::select! {
+            _ = refresh.tick() => {
+                view.refresh(feed.board())?;
+                postponed = false;
+            }
+            update = feed.next() => match update {
+                Update::Verdict(verdict) => {
+                    view.verdict(&verdict)?;
+                    // The verdict's status is right behind it. Without this the region would blink unknown.
+                    if !std::mem::replace(&mut postponed, true) {
+                        refresh.reset();
+                    }
+                }
+                Update::Trouble(error) => view.trouble(&error),
+                Update::Statuses => {}
+            },
+        }
+    }
+}
+
+struct Lines {
+    json: bool,
+    shown: BTreeMap<RegionName, RegionStatus>,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "event", rename_all = "lowercase")]
+enum Line<'a> {
+    Verdict(&'a Verdict),
+    Status {
+        at_ms: UnixMs,
+        #[serde(flatten)]
+        status: &'a RegionStatus,
+    },
+}
+
+impl Lines {
+    fn print(&self, line: Line) -> io::Result<()> {
+        let mut out = io::stdout().lock();
+        match line {
+            _ if self.json => write_json_line(&mut out, &line),
+            Line::Verdict(verdict) => writeln!(out, "{}", table::verdict_line(verdict)),
+            Line::Status { at_ms, status } => writeln!(out, "{}", table::status_line(at_ms, status)),
+        }
+    }
+}
+
+impl View for Lines {
+    fn verdict(&mut self, verdict: &Verdict) -> io::Result<()> {
+        self.print(Line::Verdict(verdict))
+    }
+
+    fn trouble(&mut self, error: &Error) {
+        _ = writeln!(io::stderr(), "warning: {error}");
+    }
+
+    fn refresh(&mut self, board: &Board) -> io::Result<()> {
+        let now = clock::now();
+        let gist = |status: &RegionStatus| (status.status, status.seq, status.alarm_open);
+        for status in board.statuses(now) {
+            if self.shown.get(&status.region).map(gist) != Some(gist(&status)) {
+                self.print(Line::Status { at_ms: now.wall, status: &status })?;
+                self.shown.insert(status.region.clone(), status);
+            }
+        }
+        Ok(())
+    }
+}
+
+#[derive(Default)]
+struct Screen {
+    drawn: String,
+    last_trouble: String,
+}
+
+impl View for Screen {
+    fn verdict(&mut self, _: &Verdict) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn trouble(&mut self, error: &Error) {
+        self.last_trouble =
+            format!("\nlast trouble, at {:.0}: {error}\n", table::timestamp(clock::now().wall));
+    }
+
+    fn refresh(&mut self, board: &Board) -> io::Result<()> {
+        let now = clock::now();
+        // The ticking time tells a calm network from a frozen terminal.
+        let time = table::timestamp(now.wall);
+        let frame = format!("{}\n{time:.0}\n{}", table::render(board, now, colour()), self.last_trouble);
+        if frame != self.drawn {
+            // Home, each line with the rest of it erased, then the rest of the screen erased: no flicker.
+            let mut out = io::stdout().lock();
+            write!(out, "\x1b[H{}\x1b[J", frame.replace('\n', "\x1b[K\n"))?;
+            out.flush()?;
+            self.drawn = frame;
+        }
+        Ok(())
+    }
+}
