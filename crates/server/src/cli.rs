@@ -1,10 +1,30 @@
-//! This crate's subcommands.
+//! The `server` subcommand.
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-#[derive(clap::Subcommand)]
-pub enum Command {}
+use floodwatch_config::ServerConfig;
 
-pub fn run(command: Command) -> anyhow::Result<ExitCode> {
-    match command {}
+use crate::SystemHost;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run a server: judge cells, keep the ledger and serve the API
+    #[command(after_help = "Example:\n  floodwatch init cluster\n  \
+                            floodwatch server --config cluster/server-s0.toml")]
+    Server {
+        /// This server's file, as `floodwatch init` wrote it
+        #[arg(long, env = "FLOODWATCH_CONFIG", value_name = "FILE")]
+        config: PathBuf,
+        /// Keep the ledger here, instead of in the file's data_dir
+        #[arg(long, env = "FLOODWATCH_DATA_DIR", value_name = "DIR")]
+        data_dir: Option<PathBuf>,
+    },
+}
+
+pub fn run(Command::Server { config, data_dir }: Command) -> anyhow::Result<ExitCode> {
+    let mut config = ServerConfig::load(&config)?;
+    config.data_dir = data_dir.unwrap_or(config.data_dir);
+    crate::run(config, SystemHost::default())?;
+    Ok(ExitCode::SUCCESS)
 }

@@ -1,6 +1,7 @@
 //! The machine under a server: its clocks and its disk.
 
 use std::fs::File;
+use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
 use floodwatch_model::time::{Mono, Now};
@@ -39,5 +40,19 @@ impl Host for SystemHost {
 
     fn disk(&self, file: File) -> FileBackend {
         FileBackend::new(file)
+    }
+}
+
+/// A host's clocks, for the threads that need nothing else of it.
+#[derive(Clone)]
+pub(crate) struct Clock(Arc<dyn Fn() -> Now + Send + Sync>);
+
+impl Clock {
+    pub fn of(host: Arc<impl Host>) -> Self {
+        Self(Arc::new(move || host.now()))
+    }
+
+    pub fn now(&self) -> Now {
+        self.0()
     }
 }

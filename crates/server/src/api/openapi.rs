@@ -1,0 +1,33 @@
+//! The OpenAPI document, made from the handlers' own descriptions.
+
+use axum::Json;
+use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+
+use super::{admin, regions, state, stream};
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Floodwatch", description = "Which regions are under flood attack. Every server answers for all."),
+    security(("read" = [])),
+    paths(
+        regions::statuses,
+        regions::view,
+        regions::verdicts,
+        stream::stream,
+        state::cluster,
+        state::metrics,
+        state::healthz,
+        state::readyz,
+        admin::relearn,
+        admin::backup,
+    )
+)]
+struct Document;
+
+pub async fn document() -> Json<utoipa::openapi::OpenApi> {
+    let mut document = Document::openapi();
+    let bearer = |name| (name, SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer)));
+    document.components.get_or_insert_default().add_security_schemes_from_iter(["read", "admin"].map(bearer));
+    Json(document)
+}

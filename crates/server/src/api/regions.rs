@@ -1,0 +1,85 @@
+//! Statuses, views and histories.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use floodwatch_model::names::RegionName;
+use floodwatch_model::status::{Statuses, VerdictPage};
+use floodwatch_model::verdict::Verdict;
+use floodwatch_model::view::RegionView;
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::Api;
+use super::error::{Answer, Refusal};
+
+const MAX_PAGE: usize = 1000;
+
+type Region = Result<Path<RegionName>, PathRejection>;
+
+/// Every region's status
+///
+/// Never behind a verdict that any server showed before the request began. Without a quorum the
+/// regions read unknown. Answers within 1 s.
+#[utoipa::path(get, path = "/v1/regions", responses((status = 200, description = "The statuses", body = Statuses)))]
+pub async fn statuses(State(api): State<Arc<Api>>) -> Answer<impl IntoResponse> {
+    Ok(([(header::CONTENT_TYPE, "application/json")], api.read().await?.statuses().json().to_owned()))
+}
+
+/// What the judges see in a region's cells
+#[utoipa::path(get, path = "/v1/regions/{region}", params(("region" = String, Path)), responses(
+    (status = 200, description = "A cell whose judges are all out of reach is left out", body = RegionView),
+    (status = 404, description = "No such region", body = Refusal),
+))]
+pub async fn view(State(api): State<Arc<Api>>, region: Region) -> Answer<Json<RegionView>> {
+    let Path(region) = region?;
+    api.call(move |node, now| node.region_view(now, &region).map(Json).ok_or_else(|| no_such(&region)))
+        .await?
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Range {
+    /// Start after this `seq`. By default, at the first verdict.
+    after: Option<u64>,
+    /// At most this many, and never over 1,000.
+    #[param(value_type = Option<u64>, minimum = 1)]
+    limit: Option<std::num::NonZeroUsize>,
+}
+
+/// A page of a region's verdicts, oldest first
+///
+/// A page may be shorter than `limit`. Only the end of the history gives an empty one.
+#[utoipa::path(get, path = "/v1/regions/{region}/verdicts", params(("region" = String, Path), Range), responses(
+    (status = 200, description = "The page", body = VerdictPage),
+    (status = 400, description = "A bad parameter", body = Refusal),
+    (status = 404, description = "No such region", body = Refusal),
+    (status = 503, description = "This server cannot vouch that the page is complete", body = Refusal),
+))]
+pub async fn verdicts(
+    State(api): State<Arc<Api>>,
+    region: Region,
+    range: Result<Query<Range>, QueryRejection>,
+) -> Answer<Json<VerdictPage>> {
+    let (Path(region), Query(range)) = (region?, range?);
+    let (after, limit) = (range.after.unwrap_or(0), range.limit.map_or(MAX_PAGE, |n| n.get().min(MAX_PAGE)));
+    let feed = api.confirmed_read().await?;
+    // A region that has left the configuration keeps its history.
+    if feed.head(&region) == 0 && !api.regions.contains(&region) {
+        return Err(no_such(&region));
+    }
+    let verdicts = match feed.verdicts_after(&region, after) {
+        Some(recent) => recent.iter().take(limit).map(|verdict| Verdict::clone(verdict)).collect(),
+        None => api.stored_page(&region, after, limit).await?,
+    };
+    Ok(Json(VerdictPage { verdicts }))
+}
+
+fn no_such(region: &RegionName) -> Refusal {
+    Refusal::new(StatusCode::NOT_FOUND, format!("there is no region named {region}"))
+}

@@ -1,0 +1,50 @@
+//! How this server and its cluster are doing.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use floodwatch_model::view::ClusterView;
+
+use super::Api;
+use super::error::{Answer, Refusal};
+
+/// The servers, as this one sees them
+#[utoipa::path(get, path = "/v1/cluster", responses((status = 200, description = "The cluster", body = ClusterView)))]
+pub async fn cluster(State(api): State<Arc<Api>>) -> Answer<Json<ClusterView>> {
+    let shared = api.clone();
+    api.call(move |node, now| Json(node.cluster_view(now, |server| shared.urls[server].clone()))).await
+}
+
+/// Metrics for Prometheus
+#[utoipa::path(get, path = "/metrics", responses((status = 200, description = "Prometheus text", body = String)))]
+pub async fn metrics(State(api): State<Arc<Api>>) -> impl IntoResponse {
+    let feed = api.node.feeds.borrow().clone();
+    if let Some(feed) = feed {
+        api.metrics.set_statuses(feed.statuses());
+    }
+    ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], api.metrics.text())
+}
+
+/// Whether the server is alive
+#[utoipa::path(get, path = "/healthz", security(()), responses(
+    (status = 200, description = "Its main loop runs", body = String),
+    (status = 503, description = "It is stalled", body = Refusal),
+))]
+pub async fn healthz(State(api): State<Arc<Api>>) -> Answer<&'static str> {
+    api.call(|_, _| "ok\n").await
+}
+
+/// Whether the server has caught up
+#[utoipa::path(get, path = "/readyz", security(()), responses(
+    (status = 200, description = "It has caught up, and a majority of the ledger answers it", body = String),
+    (status = 503, description = "It is catching up, or has no quorum", body = Refusal),
+))]
+pub async fn readyz(State(api): State<Arc<Api>>) -> Answer<&'static str> {
+    match api.call(|node, now| node.is_ready(now)).await? {
+        true => Ok("ready\n"),
+        false => Err(Refusal::unavailable("catching up, or without a quorum: /v1/regions gives the reason")),
+    }
+}

@@ -1,0 +1,162 @@
+//! The loop that feeds the node and carries out its actions. It never waits for a disk, a peer or a reader.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use anyhow::{Error, Result};
+use floodwatch_model::finding::Finding;
+use floodwatch_model::names::ServerName;
+use floodwatch_model::time::Now;
+use floodwatch_model::verdict::Verdict;
+use floodwatch_model::view::CellView;
+use floodwatch_node::{Action, Feed, Message, Node, Ticket};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{Instant, sleep_until};
+use tracing::info;
+
+use crate::disk::{Disk, Load};
+use crate::host::Clock;
+use crate::ingest::Ingest;
+use crate::metrics::Metrics;
+use crate::peers::Peers;
+
+pub const QUEUE: usize = 4096;
+/// How many inputs of each kind are taken between two rounds of actions.
+const BURST: usize = 64;
+
+/// From the judges, the peers and the disk.
+pub enum Input {
+    Finding(Finding),
+    View(CellView),
+    Message(ServerName, Message),
+    Synced,
+    DiskFailed(Error),
+    /// A page that the node wanted sent to a peer.
+    History(ServerName, Vec<Verdict>),
+}
+
+/// From the API. Requests have their own queue, so that no number of readers can crowd out an input.
+pub enum Request {
+    Read(oneshot::Sender<Arc<Feed>>),
+    Call(Call),
+}
+
+type Call = Box<dyn FnOnce(&mut Node, Now) + Send>;
+
+/// The API's way to the node. Each call gives none once the server is stopping.
+pub struct NodeHandle {
+    pub requests: mpsc::Sender<Request>,
+    /// Empty only before the node's first tick.
+    pub feeds: watch::Receiver<Option<Arc<Feed>>>,
+}
+
+impl NodeHandle {
+    /// A linearizable read.
+    pub async fn read(&self) -> Option<Arc<Feed>> {
+        let (reply, answer) = oneshot::channel();
+        self.requests.send(Request::Read(reply)).await.ok()?;
+        answer.await.ok()
+    }
+
+    pub async fn call<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&mut Node, Now) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (reply, answer) = oneshot::channel();
+        let call = Box::new(|node: &mut Node, now| _ = reply.send(call(node, now)));
+        self.requests.send(Request::Call(call)).await.ok()?;
+        answer.await.ok()
+    }
+}
+
+pub struct Driver {
+    pub node: Node,
+    pub clock: Clock,
+    pub peers: Peers,
+    pub disk: Disk,
+    pub ingest: Arc<Ingest>,
+    pub metrics: Arc<Metrics>,
+    pub feeds: watch::Sender<Option<Arc<Feed>>>,
+    pub reads: VecDeque<(Ticket, oneshot::Sender<Arc<Feed>>)>,
+}
+
+impl Driver {
+    /// Ends only when the disk fails.
+    pub async fn run(
+        mut self,
+        mut inputs: mpsc::Receiver<Input>,
+        mut requests: mpsc::Receiver<Request>,
+    ) -> Error {
+        let (mut taken, mut asked) = (Vec::new(), Vec::new());
+        let mut timer = std::pin::pin!(sleep_until(Instant::now()));
+        loop {
+            tokio::select! {
+                _ = inputs.recv_many(&mut taken, BURST) => {}
+                _ = requests.recv_many(&mut asked, BURST) => {}
+                () = &mut timer => {}
+            }
+            if let Err(error) = taken.drain(..).try_for_each(|input| self.take(input)) {
+                return error;
+            }
+            asked.drain(..).for_each(|request| self.serve(request));
+            // The clock is read for each action, so that a pause in between cannot stretch a lease.
+            while let Some(action) = self.node.poll(self.clock.now()) {
+                self.act(action);
+            }
+            timer.as_mut().reset(Instant::now() + self.node.next_timer().since(self.clock.now().mono));
+            // The links run on this thread. Let them send before the next burst.
+            tokio::task::yield_now().await;
+        }
+    }
+
+    fn take(&mut self, input: Input) -> Result<()> {
+        let now = self.clock.now();
+        match input {
+            Input::Finding(finding) => self.node.on_finding(now, finding),
+            Input::View(view) => {
+                self.metrics.set_view(&view);
+                self.node.on_view(now, view);
+            }
+            Input::Message(from, message) => self.node.on_message(now, &from, message),
+            Input::Synced => self.node.on_synced(),
+            Input::DiskFailed(error) => return Err(error),
+            Input::History(to, page) => {
+                self.peers.send(&to, Message::Ledger(floodwatch_ledger::Message::history(page)));
+            }
+        }
+        Ok(())
+    }
+
+    fn serve(&mut self, request: Request) {
+        match request {
+            Request::Read(reply) => self.reads.push_back((self.node.read(self.clock.now()), reply)),
+            Request::Call(call) => call(&mut self.node, self.clock.now()),
+        }
+    }
+
+    fn act(&mut self, action: Action) {
+        match action {
+            Action::Send { to, message } => self.peers.send(&to, message),
+            Action::Broadcast(message) => self.peers.broadcast(&message),
+            Action::Write(batch) => self.disk.write(batch),
+            Action::SendHistory { to, region, after, limit } => {
+                self.disk.load(Load { to, region, after, limit })
+            }
+            Action::Publish(feed) => {
+                if self.metrics.ready.set(feed.is_confirmed().into()) != i64::from(feed.is_confirmed()) {
+                    info!(ready = feed.is_confirmed(), "the ledger's standing changed");
+                }
+                self.feeds.send_replace(Some(feed));
+            }
+            Action::Answer { up_to, feed } => {
+                while let Some((_, reply)) = self.reads.pop_front_if(|(ticket, _)| *ticket <= up_to) {
+                    _ = reply.send(feed.clone());
+                }
+            }
+            Action::Relearn(cell) => {
+                info!("an operator has told cell {cell} to relearn");
+                self.ingest.relearn(&cell);
+            }
+        }
+    }
+}

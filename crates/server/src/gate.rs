@@ -1,0 +1,113 @@
+//! A TCP listener that bounds its connections, in all and for each address.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+const BACKLOG: u32 = 4096;
+/// How long to wait when the process is out of files or memory.
+const RETRY: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Default)]
+pub struct GateMetrics {
+    pub open: Gauge,
+    pub refused: Counter,
+}
+
+pub struct Gate {
+    listener: TcpListener,
+    most: usize,
+    occupancy: Arc<Occupancy>,
+}
+
+struct Occupancy {
+    by_source: Mutex<HashMap<IpAddr, usize>>,
+    metrics: GateMetrics,
+}
+
+/// One connection's place. Dropping it frees the place.
+pub struct Pass {
+    pub from: SocketAddr,
+    occupancy: Arc<Occupancy>,
+}
+
+impl Gate {
+    /// Must be called inside the runtime that will accept.
+    pub fn bind(address: SocketAddr, most: usize, metrics: GateMetrics) -> io::Result<Self> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.set_nodelay(true)?;
+        socket.bind(address)?;
+        let occupancy = Arc::new(Occupancy { by_source: Mutex::default(), metrics });
+        Ok(Self { listener: socket.listen(BACKLOG)?, most, occupancy })
+    }
+
+    /// The next connection within the limits. Others are closed at once.
+    pub async fn accept(&self) -> (TcpStream, Pass) {
+        loop {
+            match self.listener.accept().await {
+                Ok((stream, from)) => match self.admit(from) {
+                    Some(pass) => return (stream, pass),
+                    None => _ = self.occupancy.metrics.refused.inc(),
+                },
+                Err(_) => tokio::time::sleep(RETRY).await,
+            }
+        }
+    }
+
+    /// One source may take a quarter of the places. Loopback, where a proxy may stand for all, is exempt.
+    fn admit(&self, from: SocketAddr) -> Option<Pass> {
+        let Occupancy { by_source, metrics } = &*self.occupancy;
+        let (source, mut by_source) = (source(from), by_source.lock());
+        let held = by_source.get(&source).copied().unwrap_or(0);
+        if metrics.open.get() as usize >= self.most || (held >= self.most / 4 && !source.is_loopback()) {
+            return None;
+        }
+        by_source.insert(source, held + 1);
+        metrics.open.inc();
+        Some(Pass { from, occupancy: self.occupancy.clone() })
+    }
+}
+
+impl Drop for Pass {
+    fn drop(&mut self) {
+        let (source, mut by_source) = (source(self.from), self.occupancy.by_source.lock());
+        if let Some(held @ 2..) = by_source.remove(&source) {
+            by_source.insert(source, held - 1);
+        }
+        self.occupancy.metrics.open.dec();
+    }
+}
+
+/// An IPv6 host can use any address of its /64.
+fn source(from: SocketAddr) -> IpAddr {
+    match from.ip().to_canonical() {
+        IpAddr::V6(ip) if !ip.is_loopback() => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
+        ip => ip,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn one_source_cannot_take_every_place() {
+        let gate = Gate::bind("127.0.0.1:0".parse().unwrap(), 8, GateMetrics::default()).unwrap();
+        let admit = |from: &str| gate.admit(from.parse().unwrap());
+        let mut held = vec![admit("[2001:db8::1]:1").unwrap(), admit("[2001:db8::2]:1").unwrap()];
+        assert!(admit("[2001:db8::3]:1").is_none());
+        held.extend((0..6).map(|_| admit("127.0.0.1:1").unwrap()));
+        assert!(admit("192.0.2.1:1").is_none());
+        held.clear();
+        assert!(gate.occupancy.by_source.lock().is_empty());
+        assert!(admit("[2001:db8::3]:1").is_some());
+    }
+}

@@ -1,0 +1,164 @@
+//! Everything that `/metrics` shows. `docs/api.md` lists the same names.
+
+use floodwatch_config::ServerConfig;
+use floodwatch_model::names::ServerName;
+use floodwatch_model::report::DropReason;
+use floodwatch_model::status::{Status, Statuses};
+use floodwatch_model::view::CellView;
+use prometheus_client::encoding::prometheus_text;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::{Metric, Registry};
+
+use crate::gate::GateMetrics;
+
+type Labelled<M> = Family<Vec<(&'static str, String)>, M>;
+
+pub struct Metrics {
+    registry: Registry,
+    pub ingest: IngestMetrics,
+    pub disk: DiskMetrics,
+    pub peer_gate: GateMetrics,
+    pub api_gate: GateMetrics,
+    pub subscribers: Gauge,
+    pub ready: Gauge,
+    link_up: Labelled<Gauge>,
+    link_conflict: Labelled<Gauge>,
+    link_dropped: Labelled<Counter>,
+    region_status: Labelled<Gauge>,
+    region_alarm_open: Labelled<Gauge>,
+    region_seq: Labelled<Gauge>,
+    cell_vantages: Labelled<Gauge>,
+    cell_suspects: Labelled<Gauge>,
+    cell_unconfirmed: Labelled<Gauge>,
+}
+
+#[derive(Clone)]
+pub struct IngestMetrics {
+    pub accepted: Counter,
+    /// Indexed by `DropReason`.
+    pub dropped: [Counter; DropReason::ALL.len()],
+    pub overflowed: Counter,
+    pub notes: Counter,
+    all_dropped: Labelled<Counter>,
+}
+
+#[derive(Clone)]
+pub struct DiskMetrics {
+    pub write_seconds: Histogram,
+    pub full: Gauge,
+}
+
+#[derive(Clone)]
+pub struct LinkMetrics {
+    pub up: Gauge,
+    pub conflict: Gauge,
+    pub dropped: Counter,
+}
+
+impl Metrics {
+    pub fn new(config: &ServerConfig) -> Self {
+        let mut registry = Registry::with_prefix("floodwatch");
+        let r = &mut registry;
+        add::<Gauge>(r, "config_revision", "The revision of cluster.toml in use")
+            .set(config.topology.revision() as i64);
+        let write_seconds = Histogram::new(exponential_buckets(0.00025, 4.0, 8));
+        r.register("disk_write_seconds", "Time to write and sync one batch", write_seconds.clone());
+        let open = add(r, "connections", "Open incoming TCP connections");
+        let refused = add(r, "connections_refused", "Connections closed at once for being over a limit");
+        let gate = |port| GateMetrics {
+            open: get(&open, &[("port", port)]),
+            refused: get(&refused, &[("port", port)]),
+        };
+        Self {
+            ingest: IngestMetrics::new(r),
+            disk: DiskMetrics { write_seconds, full: add(r, "disk_full", "1 while a write waits for space") },
+            peer_gate: gate("peer"),
+            api_gate: gate("api"),
+            subscribers: add(r, "subscribers", "Open event streams"),
+            ready: add(r, "ready", "1 if caught up and backed by a majority of the ledger"),
+            link_up: add(r, "link_up", "1 if the link to the peer is up"),
+            link_conflict: add(r, "link_conflict", "1 if the peer's configuration conflicts with this one"),
+            link_dropped: add(r, "link_messages_dropped", "Messages lost to a link that was down or full"),
+            region_status: add(r, "region_status", "1 for the region's status, 0 for the others"),
+            region_alarm_open: add(r, "region_alarm_open", "1 if the newest known verdict is an attack"),
+            region_seq: add(r, "region_seq", "The seq of the newest confirmed verdict"),
+            cell_vantages: add(r, "cell_vantages", "Vantages in each state, by this server's judge"),
+            cell_suspects: add(r, "cell_suspects", "Vantages that persistently contradict their cell"),
+            cell_unconfirmed: add(r, "cell_unconfirmed", "1 during a flood with too few witnesses"),
+            registry,
+        }
+    }
+
+    pub fn link(&self, peer: &ServerName) -> LinkMetrics {
+        let labels = [("peer", peer.as_str())];
+        LinkMetrics {
+            up: get(&self.link_up, &labels),
+            conflict: get(&self.link_conflict, &labels),
+            dropped: get(&self.link_dropped, &labels),
+        }
+    }
+
+    pub fn set_statuses(&self, statuses: &Statuses) {
+        for status in &statuses.regions {
+            let region = ("region", status.region.as_str());
+            for (name, one) in
+                [("attack", Status::Attack), ("clear", Status::Clear), ("unknown", Status::Unknown)]
+            {
+                get(&self.region_status, &[region, ("status", name)]).set((status.status == one).into());
+            }
+            get(&self.region_alarm_open, &[region]).set((status.alarm_open == Some(true)).into());
+            if let Some(seq) = status.seq {
+                get(&self.region_seq, &[region]).set(seq as i64);
+            }
+        }
+    }
+
+    pub fn set_view(&self, view: &CellView) {
+        let (region, cell) = (("region", view.region.as_str()), ("cell", view.cell.as_str()));
+        for (state, count) in
+            [("calm", view.calm), ("anomalous", view.anomalous), ("late", view.late), ("silent", view.silent)]
+        {
+            get(&self.cell_vantages, &[region, cell, ("state", state)]).set(count.into());
+        }
+        get(&self.cell_suspects, &[region, cell]).set(view.suspect_count.into());
+        get(&self.cell_unconfirmed, &[region, cell]).set(view.unconfirmed.is_some().into());
+    }
+
+    pub fn text(&self) -> String {
+        let mut text = String::new();
+        prometheus_text::encode(&mut text, &self.registry).expect("writing to a string cannot fail");
+        text
+    }
+}
+
+impl IngestMetrics {
+    fn new(r: &mut Registry) -> Self {
+        let all_dropped =
+            add(r, "reports_dropped", "Datagrams that counted for nothing, and who dropped them");
+        Self {
+            accepted: add(r, "reports_accepted", "Reports that a judge counted"),
+            dropped: DropReason::ALL
+                .map(|why| get(&all_dropped, &[("reason", why.label()), ("by", "server")])),
+            overflowed: get(&all_dropped, &[("reason", "overflow"), ("by", "kernel")]),
+            notes: add(r, "notes_sent", "Notes sent back to vantages"),
+            all_dropped,
+        }
+    }
+
+    pub fn filtered(&self, reason: DropReason) -> Counter {
+        get(&self.all_dropped, &[("reason", reason.label()), ("by", "kernel")])
+    }
+}
+
+fn add<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
+    let metric = M::default();
+    registry.register(name, help, metric.clone());
+    metric
+}
+
+fn get<M: Clone + Default>(family: &Labelled<M>, labels: &[(&'static str, &str)]) -> M {
+    family.get_or_create_owned(&labels.iter().map(|&(key, value)| (key, value.to_owned())).collect())
+}

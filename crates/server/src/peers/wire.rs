@@ -1,0 +1,92 @@
+//! One connection between two servers.
+//!
+//! A frame is a big-endian 32-bit length and that many bytes. The first frame each way is a `Hello`.
+//! After it, the server that dialled sends messages in postcard, and both send empty frames when idle.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use floodwatch_model::names::ServerName;
+use floodwatch_node::Message;
+use futures_util::{SinkExt, StreamExt};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+use tokio_util::codec::{Framed, LengthDelimitedCodec};
+
+use super::hello::Hello;
+use crate::driver::Input;
+use crate::tls::Stream;
+
+const HEARTBEAT: Duration = Duration::from_millis(250);
+/// After this much silence, a new connection is quicker than TCP's own backoff.
+const SILENCE: Duration = Duration::from_secs(1);
+const MAX_HELLO_BYTES: usize = 32 << 10;
+const MAX_FRAME_BYTES: usize = 16 << 20;
+
+pub struct Wire(Framed<Stream, LengthDelimitedCodec>);
+
+/// Bounds one step that waits for a peer.
+pub async fn promptly<T, E: Into<anyhow::Error>>(step: impl Future<Output = Result<T, E>>) -> Result<T> {
+    timeout(SILENCE, step).await.ok().context("it does not answer")?.map_err(Into::into)
+}
+
+impl Wire {
+    /// Exchanges greetings. Each end sends its own before it judges, so both can log a conflict.
+    pub async fn greet(stream: Stream, ours: &Hello) -> Result<(Self, Hello)> {
+        let mut framed = LengthDelimitedCodec::builder().max_frame_length(MAX_HELLO_BYTES).new_framed(stream);
+        promptly(framed.send(Bytes::from(serde_json::to_vec(ours)?))).await?;
+        let frame = promptly(async { framed.next().await.context("it closed the connection") }).await?;
+        const STRANGER: &str = "it sent no greeting: is it a server's peer port, with the same use of TLS?";
+        let theirs = serde_json::from_slice(&frame.context(STRANGER)?).context(STRANGER)?;
+        framed.codec_mut().set_max_frame_length(MAX_FRAME_BYTES);
+        Ok((Self(framed), theirs))
+    }
+
+    /// Sends the queue's messages until the connection fails.
+    pub async fn send_all(self, queue: &mut mpsc::Receiver<Message>) -> Result<()> {
+        let (mut sink, mut frames) = self.0.split();
+        let send = async {
+            loop {
+                let mut next = timeout(HEARTBEAT, queue.recv()).await.ok().flatten();
+                if next.is_none() {
+                    sink.feed(Bytes::new()).await?;
+                }
+                while let Some(message) = next {
+                    sink.feed(postcard::to_stdvec(&message)?.into()).await?;
+                    next = queue.try_recv().ok();
+                }
+                sink.flush().await?;
+            }
+        };
+        let listen = async {
+            loop {
+                promptly(async { frames.next().await.context("it closed the connection") }).await??;
+            }
+        };
+        tokio::select! { failed = send => failed, failed = listen => failed }
+    }
+
+    /// Hands on each message until the connection ends. While `inputs` is full, TCP holds the sender back.
+    pub async fn receive_all(self, from: &ServerName, inputs: &mpsc::Sender<Input>) -> Result<()> {
+        let (mut sink, mut frames) = self.0.split();
+        let beat = async {
+            loop {
+                sleep(HEARTBEAT).await;
+                // A broken connection shows on the receiving side, after the messages that did arrive.
+                _ = sink.send(Bytes::new()).await;
+            }
+        };
+        let receive = async {
+            // The dialler decides when to give up. This only frees the place of one that has vanished.
+            while let Ok(Some(Ok(frame))) = timeout(10 * SILENCE, frames.next()).await {
+                if !frame.is_empty() {
+                    let message = postcard::from_bytes(&frame).context("it sent a malformed message")?;
+                    _ = inputs.send(Input::Message(from.clone(), message)).await;
+                }
+            }
+            Ok(())
+        };
+        tokio::select! { ended = receive => ended, never = beat => never }
+    }
+}
