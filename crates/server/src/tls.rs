@@ -23,7 +23,8 @@ pub trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
 
 pub fn api_acceptor(identity: &Identity) -> Result<TlsAcceptor> {
-    let config = ServerConfig::builder()
+    let config = ServerConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_single_cert(certificates(&identity.chain)?, private_key(identity)?)?;
     Ok(Arc::new(config).into())
@@ -43,11 +44,13 @@ impl MutualTls {
         }
         let roots = Arc::new(roots);
         let (chain, key) = (certificates(&identity.chain)?, private_key(identity)?);
-        let verifier = WebPkiClientVerifier::builder(roots.clone()).build()?;
-        let server = ServerConfig::builder_with_protocol_versions(&[&TLS13])
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider()).build()?;
+        let server = ServerConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(chain.clone(), key.clone_key())?;
-        let client = ClientConfig::builder_with_protocol_versions(&[&TLS13])
+        let client = ClientConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&TLS13])?
             .with_root_certificates(roots)
             .with_client_auth_cert(chain, key)?;
         Ok(Self { acceptor: Arc::new(server).into(), connector: Arc::new(client).into() })
@@ -74,6 +77,11 @@ impl Credential {
         verify_server_name(&ParsedCertificate::try_from(&self.0)?, &tls_name(server)?)
             .with_context(|| format!("its certificate is not that of {server}"))
     }
+}
+
+#[allow(deprecated, reason = "ring lacks post-quantum key exchange, as the threat model says")]
+fn provider() -> Arc<rustls::crypto::CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
 }
 
 fn tls_name(server: &ServerName) -> Result<pki_types::ServerName<'static>> {
