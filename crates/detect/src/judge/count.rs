@@ -1,0 +1,60 @@
+//! Counts a roster's fresh reports. Every count is against the roster, never against those heard.
+
+use floodwatch_model::report::{AXES, Axes, Stance};
+use floodwatch_model::time::UnixMs;
+
+use super::seat::{Seat, Vote};
+use crate::Bounds;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Count {
+    pub calm: usize,
+    pub anomalous: usize,
+    /// The axis with the most witnesses, and how many it has.
+    pub axis: usize,
+    pub witnesses: usize,
+    /// Voters whose scores lie outside the honest radius.
+    pub outlying: usize,
+    pub settled: usize,
+}
+
+impl Count {
+    /// Also sets each seat's vote.
+    pub fn of(seats: &mut [Seat], bounds: &Bounds, now: UnixMs) -> Self {
+        let mut count = Self::default();
+        let mut witnesses = [0; AXES];
+        let radius = bounds.honest_radius();
+        for seat in seats {
+            seat.vote = match seat.report.stance {
+                _ if !seat.is_fresh(now) => Vote::None,
+                Stance::Abstaining => Vote::None,
+                Stance::Voting if seat.report.anomalous.is_empty() => Vote::Calm,
+                Stance::Voting => Vote::Witness(seat.report.anomalous),
+                Stance::Settled => {
+                    count.settled += 1;
+                    if count.settled <= bounds.relearn_budget {
+                        Vote::Calm
+                    } else {
+                        Vote::Witness(Axes::VOLUME)
+                    }
+                }
+            };
+            match seat.vote {
+                Vote::None => continue,
+                Vote::Calm => count.calm += 1,
+                Vote::Witness(axes) => {
+                    count.anomalous += 1;
+                    (0..AXES).for_each(|axis| witnesses[axis] += usize::from(axes.has(axis)));
+                }
+            }
+            count.outlying += usize::from(seat.distance > radius);
+        }
+        count.axis = (0..AXES).max_by_key(|&axis| witnesses[axis]).unwrap_or_default();
+        count.witnesses = witnesses[count.axis];
+        count
+    }
+
+    pub fn heard(&self) -> usize {
+        self.calm + self.anomalous
+    }
+}

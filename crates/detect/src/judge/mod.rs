@@ -1,0 +1,311 @@
+//! The judge of one cell. It keeps nothing worth saving: a new one has caught up after three ticks.
+//!
+//! Why liars cannot move it, with f liars and a margin of e:
+//! - The witness test needs f + e + 1 reports on one axis, so more than e honest ones. Liars cannot
+//!   take an honest report away, so that many honest witnesses always pass it.
+//! - The distance test passes only if f + e + 1 reports lie outside the honest radius.
+//! - A clear quorum is larger than f and no larger than the honest part of the roster.
+
+mod count;
+mod evidence;
+mod notes;
+mod seat;
+
+use std::time::Duration;
+
+use floodwatch_model::finding::Finding;
+use floodwatch_model::names::{CellName, RegionName};
+use floodwatch_model::note::{Hearing, Note, Relearn};
+use floodwatch_model::report::{DropReason, Verified};
+use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
+use floodwatch_model::topology::Cell;
+use floodwatch_model::verdict::{Evidence, FloodKind, Ruling};
+use floodwatch_model::view::{CellView, MAX_SUSPECTS};
+
+use self::count::Count;
+use self::evidence::Bench;
+use self::notes::ROUTINE_BEATS;
+use self::seat::{Seat, Vote};
+use crate::Bounds;
+
+/// How far ahead of a judge's clock a report may be stamped.
+pub const MAX_CLOCK_SKEW: Duration = Duration::from_millis(100);
+/// Liars can bring an alarm forward while withholding its kind and targets. It waits this long for
+/// honest reports to supply them, which is no later than it would have come had the liars kept quiet.
+const EVIDENCE_WAIT: Duration = Duration::from_millis(60);
+/// How long an operator's command is passed on, so that lost notes do not matter.
+const RELEARN_FOR: Duration = Duration::from_secs(2);
+/// Ticks of net dissent that make a suspect. Twice as many are remembered.
+const SUSPECT_TICKS: u8 = 100;
+
+/// An unbroken series of findings with one ruling.
+#[derive(Clone, Copy, Debug)]
+struct Run {
+    ruling: Ruling,
+    since: UnixMs,
+    valid_until: UnixMs,
+}
+
+/// The rule that holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Ground {
+    Witnesses,
+    Distance,
+    Quorum,
+}
+
+/// Turns one cell's reports into findings, views and notes.
+#[derive(Clone, Debug)]
+pub struct Judge {
+    region: RegionName,
+    cell: CellName,
+    bounds: Bounds,
+    seats: Vec<Seat>,
+    bench: Bench,
+    count: Count,
+    /// Anomalous reports since the last count that may have added a witness.
+    news: usize,
+    next_tick: Mono,
+    /// Set while an alarm waits for its evidence.
+    wait_until: Option<Mono>,
+    run: Option<Run>,
+    heard_since_beat: bool,
+    next_beat: Mono,
+    beats: usize,
+    relearn_until: Mono,
+}
+
+impl Judge {
+    pub fn new(cell: &Cell, tolerated_liars: f64) -> Self {
+        Self {
+            region: cell.region.clone(),
+            cell: cell.name.clone(),
+            bounds: Bounds::new(cell.roster.len(), tolerated_liars),
+            seats: cell.roster.iter().map(|seat| Seat::new(seat.vantage)).collect(),
+            bench: Bench::default(),
+            count: Count::default(),
+            news: 0,
+            next_tick: Mono::default(),
+            wait_until: None,
+            run: None,
+            heard_since_beat: false,
+            next_beat: Mono::default(),
+            beats: 0,
+            relearn_until: Mono::default(),
+        }
+    }
+
+    /// `verified` must be for this judge's cell.
+    pub fn on_report(&mut self, now: Now, verified: &Verified) -> Result<(), DropReason> {
+        let seat = &mut self.seats[verified.seat()];
+        seat.take(now.wall, verified)?;
+        self.heard_since_beat = true;
+        let axes = seat.report.anomalous;
+        if !axes.is_empty() && (seat.vote != Vote::Witness(axes) || self.wait_until.is_some()) {
+            self.news += 1;
+        }
+        Ok(())
+    }
+
+    /// Call after each batch of reports, and at [`Self::next_poll`]. Gives a finding in each tick in
+    /// which a rule holds, and at once when an alarm begins. Between those it costs next to nothing.
+    pub fn poll(&mut self, now: Now) -> Option<Finding> {
+        let is_tick = now.mono >= self.next_tick;
+        let may_alarm = self.news > 0
+            && self.ruling() != Some(Ruling::Attack)
+            && self.count.witnesses + self.news >= self.bounds.witnesses_needed;
+        if now.mono < self.next_poll() && !may_alarm {
+            return None;
+        }
+        self.count = Count::of(&mut self.seats, &self.bounds, now.wall);
+        self.news = 0;
+        self.run = self.run.filter(|run| now.wall < run.valid_until);
+        let finding = match self.ground() {
+            Some(Ground::Quorum) if !is_tick => {
+                self.wait_until = None;
+                return None;
+            }
+            ground => self.find(ground, now),
+        };
+        self.run =
+            finding.as_ref().map(|f| Run { ruling: f.ruling, since: f.since, valid_until: f.valid_until });
+        if is_tick {
+            self.next_tick = next_tick(self.next_tick, now.mono);
+            self.mark_dissent();
+        }
+        finding
+    }
+
+    /// When `poll` has work even if no report comes.
+    pub fn next_poll(&self) -> Mono {
+        self.wait_until.map_or(self.next_tick, |until| until.min(self.next_tick))
+    }
+
+    fn ruling(&self) -> Option<Ruling> {
+        self.run.map(|run| run.ruling)
+    }
+
+    fn ground(&mut self) -> Option<Ground> {
+        let Self { count, bounds, .. } = *self;
+        if count.witnesses >= bounds.witnesses_needed {
+            Some(Ground::Witnesses)
+        } else if count.outlying >= bounds.witnesses_needed
+            && bounds
+                .distance_threshold(count.heard())
+                .is_some_and(|most| self.bench.distance(&self.seats) > most)
+        {
+            Some(Ground::Distance)
+        } else {
+            (count.calm >= bounds.clear_quorum).then_some(Ground::Quorum)
+        }
+    }
+
+    fn find(&mut self, ground: Option<Ground>, now: Now) -> Option<Finding> {
+        let waiting = self.wait_until.take();
+        let ground = ground?;
+        let Bounds { liars, witnesses_needed, clear_quorum, .. } = self.bounds;
+        let (ruling, needed, evidence) = match ground {
+            Ground::Quorum => (Ruling::Clear, clear_quorum, self.head_count()),
+            _ => (Ruling::Attack, witnesses_needed, self.evidence(witnesses_needed)),
+        };
+        let run = self.run.filter(|run| run.ruling == ruling);
+        if ruling == Ruling::Attack && run.is_none() && self.may_learn_more(&evidence) {
+            let until = waiting.unwrap_or(now.mono + EVIDENCE_WAIT);
+            if now.mono < until {
+                self.wait_until = Some(until);
+                return None;
+            }
+        }
+        let (axis, radius) = (self.count.axis, self.bounds.honest_radius());
+        let supports = |seat: &Seat| match ground {
+            Ground::Witnesses => matches!(seat.vote, Vote::Witness(axes) if axes.has(axis)),
+            Ground::Distance => seat.distance > radius,
+            Ground::Quorum => seat.vote == Vote::Calm,
+        };
+        let [seen, oldest] = self.bench.stamps(&self.seats, supports, [liars + 1, needed]);
+        let distance = f64::from(self.bench.distance(&self.seats)).into();
+        Some(Finding {
+            region: self.region.clone(),
+            cell: self.cell.clone(),
+            ruling,
+            since: run.map_or(seen, |run| run.since.min(seen)),
+            seen,
+            valid_until: oldest + LEASE,
+            evidence: Evidence { distance, ..evidence },
+        })
+    }
+
+    /// Whether the evidence has gaps, and the witnesses may still be mostly liars.
+    fn may_learn_more(&self, evidence: &Evidence) -> bool {
+        (evidence.targets.is_empty() || evidence.kind == Some(FloodKind::Volume))
+            && self.count.witnesses < self.bounds.witnesses_needed + self.bounds.liars
+    }
+
+    fn head_count(&self) -> Evidence {
+        Evidence {
+            witnesses: self.count.witnesses as u32,
+            heard: self.count.heard() as u32,
+            roster: self.bounds.roster as u32,
+            ..Evidence::default()
+        }
+    }
+
+    /// With the kind and the targets that `needed` voters name.
+    fn evidence(&mut self, needed: usize) -> Evidence {
+        let agreed = self.bench.targets(&self.seats, needed);
+        let kind = match evidence::kind(&self.seats, needed) {
+            Some(FloodKind::Udp) if agreed.iter().any(|target| target.is_wide()) => FloodKind::Carpet,
+            kind => kind.unwrap_or(FloodKind::Volume),
+        };
+        let mut targets: Vec<_> = agreed.into_iter().map(Into::into).collect();
+        targets.sort_unstable();
+        Evidence {
+            kind: Some(kind),
+            targets,
+            pps: self.bench.lower_bound(&self.seats, self.bounds.liars, |report| report.excess_pps),
+            bps: self.bench.lower_bound(&self.seats, self.bounds.liars, |report| report.excess_kbps) * 1000,
+            ..self.head_count()
+        }
+    }
+
+    /// A vantage off a flood's path is honestly calm, so calm is dissent only against most of the cell.
+    fn mark_dissent(&mut self) {
+        let majority_is_calm = match self.ruling() {
+            Some(Ruling::Clear) => true,
+            Some(Ruling::Attack) if self.count.witnesses >= self.bounds.clear_quorum => false,
+            _ => return,
+        };
+        for seat in &mut self.seats {
+            let dissents = seat.vote != Vote::None && (seat.vote == Vote::Calm) != majority_is_calm;
+            seat.dissent = if dissents {
+                (seat.dissent + 1).min(2 * SUSPECT_TICKS)
+            } else {
+                seat.dissent.saturating_sub(1)
+            };
+        }
+    }
+
+    /// The gauges as of the last poll.
+    pub fn view(&mut self, now: Now) -> CellView {
+        let Self { count, bounds, .. } = *self;
+        let distance = f64::from(self.bench.distance(&self.seats)).into();
+        let is_unconfirmed = count.witnesses > bounds.margin && self.ruling() != Some(Ruling::Attack);
+        let unconfirmed = is_unconfirmed.then(|| Evidence { distance, ..self.evidence(bounds.margin + 1) });
+        let late = self.seats.iter().filter(|seat| seat.vote == Vote::None && seat.is_late(now.wall)).count();
+        let suspects =
+            self.seats.iter().filter(|seat| seat.dissent >= SUSPECT_TICKS).map(|seat| seat.vantage);
+        CellView {
+            region: self.region.clone(),
+            cell: self.cell.clone(),
+            roster: bounds.roster as u32,
+            calm: count.calm as u32,
+            anomalous: count.anomalous as u32,
+            late: late as u32,
+            silent: (bounds.roster - count.heard() - late) as u32,
+            witnesses: count.witnesses as u32,
+            witnesses_needed: bounds.witnesses_needed as u32,
+            clear_quorum: bounds.clear_quorum as u32,
+            distance,
+            distance_threshold: bounds.distance_threshold(count.heard()).map(|most| f64::from(most).into()),
+            unconfirmed,
+            suspect_count: suspects.clone().count() as u32,
+            suspects: suspects.take(MAX_SUSPECTS).collect(),
+        }
+    }
+
+    /// Hands out the notes that are due, each with its seat. It works at most once a tick, so call it
+    /// at least that often. `overloaded` says that this server has lately dropped datagrams itself.
+    pub fn notes(&mut self, now: Now, overloaded: bool, mut send: impl FnMut(usize, Note)) {
+        if now.mono < self.next_beat || !std::mem::take(&mut self.heard_since_beat) {
+            return;
+        }
+        self.next_beat = next_tick(self.next_beat, now.mono);
+        self.beats += 1;
+        let relearn = if now.mono < self.relearn_until {
+            Relearn::Now
+        } else if self.ruling() == Some(Ruling::Clear) && self.count.settled <= self.bounds.relearn_budget {
+            Relearn::IfSettled
+        } else {
+            Relearn::No
+        };
+        let period = if relearn == Relearn::Now { 4 } else { ROUTINE_BEATS };
+        for (index, seat) in self.seats.iter_mut().enumerate() {
+            let is_routine = (index + self.beats).is_multiple_of(period) && seat.line.is_up();
+            let urgent = seat.line.on_beat(seat.report.repeating, overloaded);
+            if let Some(hearing) = urgent.or(is_routine.then_some(Hearing::Enough)) {
+                let Seat { vantage, generation, .. } = *seat;
+                send(index, Note { vantage, generation, newest: seat.report.end, hearing, relearn });
+            }
+        }
+    }
+
+    /// The operator's command: every vantage that is anomalous now takes its traffic as normal.
+    pub fn relearn(&mut self, now: Now) {
+        self.relearn_until = now.mono + RELEARN_FOR;
+    }
+}
+
+/// Keeps the rhythm when called a little late, but does not catch up on ticks that were missed.
+fn next_tick(last: Mono, now: Mono) -> Mono {
+    if now < last + TICK { last + TICK } else { now + TICK }
+}

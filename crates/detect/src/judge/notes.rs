@@ -1,0 +1,63 @@
+//! Decides which vantages get a note: those heard too little or too much, and now and then each.
+//!
+//! Time is counted in beats: ticks in which the judge ran and heard somebody. A judge that is paused
+//! or deaf therefore misses nobody, and does not call down a storm of repeats when it comes back.
+
+use floodwatch_model::note::Hearing;
+
+/// A vantage that sends in turn is due every third tick. This is two such reports missed.
+const GAPS_BEATS: u8 = 7;
+const NOTHING_BEATS: u8 = 11;
+/// Asking stops after this long, since the vantage is probably down.
+const GIVE_UP_BEATS: u8 = 80;
+/// Repetition is checked after this many reports. At about one a tick, a third as many would do.
+const PLENTY_REPORTS: u8 = 16;
+const PLENTY_BEATS: u8 = 18;
+/// A vantage that is heard well gets a note this often. A send costs as much as five receives.
+pub(super) const ROUTINE_BEATS: usize = 120;
+
+/// How well one vantage is heard.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Line {
+    silent_beats: u8,
+    reports: u8,
+    /// Since `reports` was last reset.
+    beats: u8,
+}
+
+impl Default for Line {
+    /// A vantage that was never heard has no address to write to.
+    fn default() -> Self {
+        Self { silent_beats: u8::MAX, reports: 0, beats: 0 }
+    }
+}
+
+impl Line {
+    pub fn on_report(&mut self) {
+        self.silent_beats = 0;
+        self.reports = self.reports.saturating_add(1);
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.silent_beats < GIVE_UP_BEATS
+    }
+
+    /// What the vantage needs to be told in this beat, if anything.
+    pub fn on_beat(&mut self, repeating: bool, overloaded: bool) -> Option<Hearing> {
+        // Reports that the judge dropped itself are not missed.
+        self.silent_beats = self.silent_beats.saturating_add((!overloaded).into());
+        self.beats = self.beats.saturating_add(1);
+        if self.reports >= PLENTY_REPORTS || overloaded && self.reports >= PLENTY_REPORTS / 4 {
+            let often = self.beats <= self.reports + (PLENTY_BEATS - PLENTY_REPORTS).min(!self.reports);
+            (self.reports, self.beats) = (0, 0);
+            let hearing = if overloaded { Hearing::Overloaded } else { Hearing::Plenty };
+            return (repeating && (often || overloaded)).then_some(hearing);
+        }
+        match self.silent_beats {
+            _ if overloaded => None,
+            GAPS_BEATS => Some(Hearing::Gaps),
+            beats @ NOTHING_BEATS..GIVE_UP_BEATS if beats % 2 == 1 => Some(Hearing::Nothing),
+            _ => None,
+        }
+    }
+}

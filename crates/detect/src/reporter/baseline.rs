@@ -1,0 +1,161 @@
+//! What a vantage takes as normal, and how slowly that may change.
+//!
+//! Learning has two stages. `seen` is a plain average of the last minute's calm seconds, so it has no
+//! bias however few samples they hold. `normal` follows it at a bounded speed: fast enough for a daily
+//! curve, too slow for a ramp. A young baseline may also move by a few of its own standard errors.
+
+use std::time::Duration;
+
+use floodwatch_model::report::{AXES, Axis};
+use floodwatch_model::time::UnixMs;
+use serde::{Deserialize, Serialize};
+use wide::f32x8;
+
+use super::gauge::Gauge;
+use super::prefixes::Prefixes;
+use super::slow::BLOCK_SLOTS;
+use super::traffic::{Traffic, VOLUME};
+
+/// How long a vantage with no baseline abstains.
+pub const WARM_UP: Duration = Duration::from_secs(3);
+/// A lesson lasts one second.
+pub(super) const LESSON_SLOTS: f32 = 100.0;
+const MEMORY_LESSONS: u32 = 60;
+/// The daily curve has moved on from a baseline that was saved longer ago.
+const SHELF_LIFE: Duration = Duration::from_secs(2 * 3600);
+
+/// Speeds are rises in a second. This one is 2.4% of the volume in a minute.
+const VOLUME_SPEED: f32 = 2e-4;
+/// This one takes SYNs from 3% to 12% in an hour.
+const MIX_SPEED: f32 = 5e-5;
+const SPREAD_SPEED: f32 = 2e-4;
+/// Below this share of normal, traffic is taken to be an outage, and is followed ten times slower.
+const OUTAGE: f32 = 0.5;
+/// Standard errors by which the baseline is taken to be too low.
+const DOUBT: f32 = 1.5;
+/// An idle link counts as 100 small packets a second, so that a handful is not a flood.
+const LEAST: f32x8 = f32x8::new([1.0, 100.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0]);
+/// A Gaussian's deviation over the mean of its positive part.
+const DEVIATIONS_PER_RISE: f32 = 2.5;
+
+/// One second of traffic, with the summed positive rises of its slots and of its blocks.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Lesson {
+    pub traffic: Traffic,
+    pub slot_rises: f32x8,
+    pub block_rises: f32x8,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Profile {
+    /// In `seen`, a slot's counts. In `normal`, the classes are shares instead.
+    levels: [f32; AXES],
+    /// The deviation of a slot's rise.
+    slot_spread: [f32; AXES],
+    block_spread: [f32; AXES],
+}
+
+/// All that a vantage should keep across a restart, so that it does not learn a flood as normal.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Baseline {
+    pub(super) saved_at: UnixMs,
+    lessons: u32,
+    /// In a slot.
+    samples: f32,
+    seen: Profile,
+    normal: Profile,
+    pub(super) prefixes: Prefixes,
+}
+
+impl Baseline {
+    pub(super) fn is_warm(&self) -> bool {
+        u64::from(self.lessons) >= WARM_UP.as_secs()
+    }
+
+    /// Whether a saved baseline can be used at `now`.
+    pub(super) fn is_usable(&self, now: UnixMs) -> bool {
+        let profiles = [&self.seen, &self.normal].map(|p| [&p.levels, &p.slot_spread, &p.block_spread]);
+        let mut numbers = profiles.into_iter().flatten().flatten().chain(self.prefixes.numbers());
+        self.is_warm()
+            && now.since(self.saved_at) < SHELF_LIFE
+            && self.samples >= 0.0
+            && numbers.all(|number| (0.0..1e30).contains(number))
+    }
+
+    pub(super) fn slot_spread(&self) -> f32x8 {
+        self.normal.slot_spread.into()
+    }
+
+    pub(super) fn block_spread(&self) -> f32x8 {
+        self.normal.block_spread.into()
+    }
+
+    pub(super) fn gauge(&self) -> Gauge {
+        let weight =
+            (self.seen.levels[Axis::Packets as usize] / self.samples.max(f32::MIN_POSITIVE)).max(1.0);
+        Gauge::new(f32x8::new(self.normal.levels).max(LEAST), weight, self.standard_error() * DOUBT)
+    }
+
+    pub(super) fn learn(&mut self, lesson: &Lesson) {
+        let was_warm = self.is_warm();
+        self.lessons = self.lessons.saturating_add(1);
+        self.average(lesson);
+        let seen = f32x8::new(self.seen.levels);
+        let packets = self.seen.levels[Axis::Packets as usize].max(f32::MIN_POSITIVE);
+        let levels = (seen / (VOLUME + (f32x8::ONE - VOLUME) * packets)).max(LEAST);
+        if was_warm {
+            self.follow(levels);
+        } else {
+            self.normal = Profile { levels: levels.into(), ..self.seen };
+        }
+    }
+
+    fn average(&mut self, lesson: &Lesson) {
+        let blend = |mean: &mut [f32; AXES], new: f32x8, gain: f32| {
+            *mean = (f32x8::new(*mean) * (1.0 - gain) + new * gain).into();
+        };
+        let gain = |lessons: u32| (lessons.clamp(1, MEMORY_LESSONS) as f32).recip();
+        let slot = lesson.traffic.scaled(lesson.traffic.slots.recip());
+        blend(&mut self.seen.levels, slot.counts, gain(self.lessons));
+        self.samples += (slot.samples - self.samples) * gain(self.lessons);
+        self.prefixes.fade(1.0 - gain(MEMORY_LESSONS));
+        // The first lesson had no level to rise above.
+        if self.lessons > 1 {
+            let scale = DEVIATIONS_PER_RISE / lesson.traffic.slots;
+            blend(&mut self.seen.slot_spread, lesson.slot_rises * scale, gain(self.lessons - 1));
+            blend(
+                &mut self.seen.block_spread,
+                lesson.block_rises * scale * BLOCK_SLOTS,
+                gain(self.lessons - 1),
+            );
+        }
+    }
+
+    fn follow(&mut self, levels: f32x8) {
+        let youth = self.standard_error() * 2.0 / self.lessons as f32;
+        let root = f32x8::new(self.normal.levels).sqrt();
+        let packets = Axis::Packets as usize;
+        let outage = self.seen.levels[packets] < OUTAGE * self.normal.levels[packets];
+        let volume_speed = if outage { VOLUME_SPEED / 10.0 } else { VOLUME_SPEED };
+        let speed = VOLUME * root * (youth + volume_speed) + (f32x8::ONE - VOLUME) * (youth + MIX_SPEED);
+        let root = towards(root, levels.sqrt(), speed);
+        self.normal = Profile {
+            levels: (root * root).into(),
+            slot_spread: towards(self.slot_spread(), self.seen.slot_spread.into(), youth + SPREAD_SPEED)
+                .into(),
+            block_spread: towards(self.block_spread(), self.seen.block_spread.into(), youth + SPREAD_SPEED)
+                .into(),
+        };
+    }
+
+    /// Of the levels, as a rise.
+    fn standard_error(&self) -> f32x8 {
+        let slots = self.lessons.clamp(1, MEMORY_LESSONS) as f32 * LESSON_SLOTS;
+        let sampling = 0.5 / (self.samples * slots + 1.0).sqrt();
+        (self.block_spread() * (BLOCK_SLOTS / slots).sqrt()).max(sampling.into())
+    }
+}
+
+fn towards(from: f32x8, to: f32x8, most: f32x8) -> f32x8 {
+    to.min(from + most).max(from - most)
+}

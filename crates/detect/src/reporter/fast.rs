@@ -1,0 +1,67 @@
+//! Confirmation in slots: an anomaly that no single burst explains.
+//!
+//! Each slot gives evidence for or against a flood, as in a CUSUM. An axis is confirmed when some run
+//! of the latest slots still holds enough evidence after the best six adjacent slots are taken out.
+//! A burst of 50 ms touches at most six, so whatever its size and phase, only ordinary noise is left
+//! to confirm it. A strong flood is confirmed by its seventh slot, and a sparsely sampled one as soon
+//! as its samples allow. The vantage's clock is not involved, so skew cannot stretch a burst.
+
+use floodwatch_model::report::Axes;
+use wide::f32x8;
+
+use super::gauge::Reading;
+use super::traffic::reaching;
+
+/// The most slots that a burst of one tick touches.
+const BURST_SLOTS: usize = 6;
+/// Evidence older than the deadline is left to the slow view.
+const WINDOW: usize = 16;
+/// The least rise that is evidence: 2.2 times the volume, or SYNs up from 3% to 16% of normal packets.
+const LEAST_RISE: f32 = 0.22;
+/// Sampling deviations that a slot must rise by to be evidence.
+const REFERENCE: f32 = 0.8;
+/// Deviations of evidence that confirm. No slot counts for more, either way.
+const ENOUGH: f32 = 3.5;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct FastView {
+    evidence: [f32x8; WINDOW],
+    newest: usize,
+    /// A plain CUSUM. While it is low, as it nearly always is, the window need not be searched.
+    run: f32x8,
+}
+
+impl FastView {
+    /// Takes one slot, and gives the confirmed axes.
+    pub fn push(&mut self, reading: &Reading, spread: f32x8) -> Axes {
+        let boundary = (reading.sampling * REFERENCE + reading.lasting(spread)).fast_max(LEAST_RISE.into());
+        let deviations = (reading.rise - reading.excused - boundary) / reading.sampling.fast_max(spread);
+        let evidence = deviations.fast_min(ENOUGH.into()).fast_max((-ENOUGH).into());
+        self.newest = (self.newest + 1) % WINDOW;
+        self.evidence[self.newest] = evidence;
+        self.run = (self.run + evidence).fast_max(f32x8::ZERO).fast_min((ENOUGH * WINDOW as f32).into());
+        if self.is_stirred() { self.confirmed() } else { Axes::NONE }
+    }
+
+    /// Whether a flood or a burst may have begun.
+    pub fn is_stirred(&self) -> bool {
+        !reaching(self.run, ENOUGH).is_empty()
+    }
+
+    fn confirmed(&mut self) -> Axes {
+        // `sums[age]` is the evidence of the `age` newest slots.
+        let mut sums = [f32x8::ZERO; WINDOW + 1];
+        let (mut burst, mut beyond_burst, mut run) = (f32x8::ZERO, f32x8::ZERO, f32x8::ZERO);
+        for age in 1..=WINDOW {
+            sums[age] = sums[age - 1] + self.evidence[(self.newest + WINDOW + 1 - age) % WINDOW];
+            for &newer in &sums[age.saturating_sub(BURST_SLOTS)..age] {
+                burst = burst.fast_max(sums[age] - newer);
+            }
+            beyond_burst = beyond_burst.fast_max(sums[age] - burst);
+            run = run.fast_max(sums[age]);
+        }
+        self.run = run;
+        // Seven full slots must confirm in spite of rounding.
+        reaching(beyond_burst, ENOUGH * 0.999)
+    }
+}

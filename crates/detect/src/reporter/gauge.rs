@@ -1,0 +1,87 @@
+//! How far traffic lies above the baseline, and how much of that could be chance.
+//!
+//! Everything is measured in square roots of counts, where sampling noise is the same at every rate
+//! and its upper tail is thinner than a Gaussian's, even at less than one sample a slot.
+//!
+//! A volume axis rises by `sqrt(count / usual) - 1`. A class of packets with the usual share `s` rises
+//! by `sqrt((1 - s) class) - sqrt(s others)`, over the root of the usual packets. That is zero for any
+//! amount of traffic with the normal mix. `others` counts as no less than usual, so a class does not
+//! rise because the rest of the traffic went away.
+
+use floodwatch_model::report::Axis;
+use wide::f32x8;
+
+use super::traffic::{Traffic, VOLUME};
+
+/// The rise of a legitimate crowd of 60%, which the volume axes allow on top of any noise.
+const CROWD: f32 = 0.265;
+/// No class counts as rarer than this, so that a trickle of a new kind of packet is not a flood.
+const LEAST_SHARE: f32 = 0.02;
+/// Variation beyond that of sampling may last for many slots, so it never averages out: a rise must
+/// clear this many of its deviations outright.
+const LASTING_DEVIATIONS: f32 = 3.0;
+
+/// The baseline, in the form that each slot needs.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Gauge {
+    /// Packets in a slot.
+    pub packets: f32,
+    /// The usual counts in a slot.
+    pub usual: f32x8,
+    /// The packets that one sample stands for.
+    pub weight: f32,
+    /// How far the baseline itself may be too low, as a rise.
+    pub doubt: f32x8,
+    own: f32x8,
+    other: f32x8,
+    usual_others: f32x8,
+}
+
+/// Traffic held against the gauge.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Reading {
+    pub rise: f32x8,
+    /// The deviation of `rise` that sampling causes.
+    pub sampling: f32x8,
+    /// The part of `rise` that a crowd or an error in the baseline explains.
+    pub excused: f32x8,
+}
+
+impl Gauge {
+    /// `normal` holds a slot's packets and bytes, then each class's share.
+    pub fn new(normal: f32x8, weight: f32, doubt: f32x8) -> Self {
+        let [packets, bytes, ..] = normal.to_array();
+        let class = f32x8::ONE - VOLUME;
+        let share = class * normal.max(LEAST_SHARE.into()).min(f32x8::ONE);
+        let mut own = (f32x8::ONE - share).sqrt().to_array();
+        own[Axis::Bits as usize] = (packets / bytes).sqrt();
+        Self {
+            packets,
+            usual: normal * (VOLUME + class * packets),
+            weight,
+            doubt,
+            own: own.into(),
+            other: (share + VOLUME).sqrt(),
+            usual_others: (f32x8::ONE - share) * packets,
+        }
+    }
+
+    pub fn read(&self, traffic: &Traffic) -> Reading {
+        let per_slot = traffic.slots.recip();
+        let counts = traffic.counts * per_slot;
+        let others = (f32x8::ONE - VOLUME) * (traffic.on(Axis::Packets) * per_slot - counts);
+        let unit = f32x8::ONE / others.fast_max(self.packets.into()).sqrt();
+        Reading {
+            rise: (self.own * counts.sqrt() - self.other * others.fast_max(self.usual_others).sqrt()) * unit,
+            sampling: unit * 0.5 * (self.weight.max(traffic.weight()) * per_slot).sqrt(),
+            excused: VOLUME * CROWD + self.doubt,
+        }
+    }
+}
+
+impl Reading {
+    /// The rise that normal traffic with the learned deviation `spread` can keep up for a while.
+    pub fn lasting(&self, spread: f32x8) -> f32x8 {
+        (spread - self.sampling).fast_max(f32x8::ZERO) * LASTING_DEVIATIONS
+    }
+}

@@ -1,0 +1,122 @@
+//! The vantage's side of detection.
+
+mod baseline;
+mod excess;
+mod fast;
+mod gauge;
+mod pace;
+mod plateau;
+mod prefixes;
+mod scorer;
+mod slow;
+mod traffic;
+
+use std::time::Duration;
+
+use floodwatch_model::counters::{Counters, SLOT};
+use floodwatch_model::names::VantageId;
+use floodwatch_model::note::{Note, Relearn};
+use floodwatch_model::report::{Report, Stance};
+use floodwatch_model::time::{TICK, UnixMs};
+use floodwatch_model::topology::JUDGES_PER_CELL;
+
+pub use self::baseline::{Baseline, WARM_UP};
+use self::pace::Pace;
+use self::scorer::Scorer;
+pub use self::slow::WITNESS_SCORE;
+
+const TICK_MS: u64 = TICK.as_millis() as u64;
+const SLOT_MS: u64 = SLOT.as_millis() as u64;
+/// A note about an older report than this is taken to be a replay.
+pub(crate) const NOTE_LIFE: Duration = Duration::from_secs(5);
+
+/// Where in the tick a vantage reports, in whole milliseconds. Any run of ids is spread evenly.
+pub fn phase_of(vantage: VantageId) -> Duration {
+    let turn = u64::from(vantage.0.wrapping_mul(0x9e37_79b9));
+    Duration::from_millis((turn * TICK_MS) >> 32)
+}
+
+/// A report to seal and send.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Outgoing {
+    pub report: Report,
+    /// How many datagrams each judge gets, in the order of the cell's judges.
+    pub copies: [u8; JUDGES_PER_CELL],
+}
+
+/// One vantage: counters and notes go in, reports come out.
+#[derive(Clone, Debug)]
+pub struct Reporter {
+    phase_ms: u64,
+    /// The end of the last slot; None before the first.
+    end: Option<UnixMs>,
+    was_witness: bool,
+    pace: Pace,
+    scorer: Scorer,
+}
+
+impl Reporter {
+    /// `phase` is normally [`phase_of`] the vantage. A saved baseline that is damaged or hours old is
+    /// dropped at the first slot.
+    pub fn new(vantage: VantageId, judges: usize, phase: Duration, saved: Option<Baseline>) -> Self {
+        Self {
+            phase_ms: phase.as_millis() as u64 % TICK_MS,
+            end: None,
+            was_witness: false,
+            pace: Pace::new(judges, vantage.0 as usize % JUDGES_PER_CELL),
+            scorer: Scorer::new(saved.unwrap_or_default()),
+        }
+    }
+
+    /// Call for every slot, in order; `counters` is None while the traffic source is dead.
+    /// Alarms come soonest if slots end at the vantage's phase, give or take whole slots.
+    pub fn on_slot(&mut self, end: UnixMs, counters: Option<&Counters>) -> Option<Outgoing> {
+        if self.end.replace(end).is_none() && !self.scorer.baseline.is_usable(end) {
+            self.start_afresh();
+        }
+        match counters {
+            Some(counters) => self.scorer.on_slot(counters),
+            None => self.scorer.on_gap(),
+        }
+        let is_witness = self.scorer.is_anomalous() && self.scorer.stance() == Stance::Voting;
+        if is_witness && !self.was_witness {
+            self.pace.on_news();
+        }
+        self.was_witness = is_witness;
+        let slot = (end.0 % TICK_MS + TICK_MS - self.phase_ms) % TICK_MS / SLOT_MS;
+        let copies = self.pace.on_slot(slot as usize, is_witness);
+        (copies != [0; JUDGES_PER_CELL]).then(|| Outgoing {
+            report: Report { end, repeating: self.pace.is_repeating(), ..self.scorer.report() },
+            copies,
+        })
+    }
+
+    /// `judge` is the sender's place among the cell's judges.
+    pub fn on_note(&mut self, judge: usize, note: &Note) {
+        if self.end.is_none_or(|end| end.since(note.newest) > NOTE_LIFE) {
+            return;
+        }
+        self.pace.on_note(judge, note.hearing);
+        let relearn = match note.relearn {
+            Relearn::No => false,
+            Relearn::IfSettled => self.scorer.plateau.may_be_adopted(),
+            Relearn::Now => self.scorer.is_suspicious(),
+        };
+        if relearn {
+            self.start_afresh();
+        }
+    }
+
+    /// What to save, every few seconds. None during warm-up.
+    pub fn baseline(&self) -> Option<Baseline> {
+        self.scorer.baseline.is_warm().then(|| {
+            let mut baseline = self.scorer.baseline.clone();
+            baseline.saved_at = self.end.unwrap_or(baseline.saved_at);
+            baseline
+        })
+    }
+
+    fn start_afresh(&mut self) {
+        self.scorer = Scorer::new(Baseline::default());
+    }
+}

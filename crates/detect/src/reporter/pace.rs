@@ -1,0 +1,80 @@
+//! When a report goes out, and to which judges.
+//!
+//! A calm vantage sends each tick's report to one judge in turn, and a witness sends it to all. News
+//! does not wait for the tick. A judge that misses reports asks for more, up to a fixed limit. Repeats
+//! are fresh reports in further slots where possible, since losses come in runs.
+
+use floodwatch_model::note::Hearing;
+use floodwatch_model::topology::JUDGES_PER_CELL;
+
+const TICK_SLOTS: usize = 5;
+/// The copies that a judge gets in each slot of a tick, at each level of repetition. Each level sends
+/// about three times as many as the one before; level 0 sends only in the judge's turn.
+const COPIES: [[u8; TICK_SLOTS]; 4] = [[0; TICK_SLOTS], [1, 0, 0, 0, 0], [1, 0, 1, 0, 1], [2; TICK_SLOTS]];
+const TOP_LEVEL: u8 = COPIES.len() as u8 - 1;
+/// Slots after news in which it is sent to all, since a flood may bring loss before any judge can tell.
+const NEWS_SLOTS: [u8; 3] = [0, 2, 4];
+/// A vantage that no judge has written to for this many slots may be cut off by loss both ways.
+const UNANSWERED_SLOTS: u32 = 1000;
+
+#[derive(Clone, Debug)]
+pub(super) struct Pace {
+    judges: usize,
+    turn: usize,
+    levels: [u8; JUDGES_PER_CELL],
+    slots_since_news: u8,
+    slots_since_note: u32,
+}
+
+impl Pace {
+    pub fn new(judges: usize, first_turn: usize) -> Self {
+        Self {
+            judges: judges.clamp(1, JUDGES_PER_CELL),
+            turn: first_turn,
+            levels: [0; JUDGES_PER_CELL],
+            slots_since_news: u8::MAX,
+            slots_since_note: 0,
+        }
+    }
+
+    /// The vantage has just become a witness.
+    pub fn on_news(&mut self) {
+        // A vantage that hovers at the threshold has news at most a few times a second.
+        if self.slots_since_news > 20 {
+            self.slots_since_news = 0;
+        }
+    }
+
+    pub fn on_note(&mut self, judge: usize, hearing: Hearing) {
+        self.slots_since_note = 0;
+        let Some(level) = self.levels[..self.judges].get_mut(judge) else { return };
+        *level = match hearing {
+            Hearing::Enough => *level,
+            Hearing::Plenty => level.saturating_sub(1),
+            Hearing::Gaps => (*level + 1).clamp(2, TOP_LEVEL),
+            Hearing::Nothing => TOP_LEVEL,
+            Hearing::Overloaded => 0,
+        };
+    }
+
+    pub fn is_repeating(&self) -> bool {
+        self.levels != [0; JUDGES_PER_CELL]
+    }
+
+    /// The copies for each judge in this slot, which is number `slot` of the vantage's tick.
+    pub fn on_slot(&mut self, slot: usize, is_witness: bool) -> [u8; JUDGES_PER_CELL] {
+        self.slots_since_note = self.slots_since_note.saturating_add(1);
+        if self.slots_since_note == UNANSWERED_SLOTS {
+            self.levels[..self.judges].iter_mut().for_each(|level| *level = (*level).max(1));
+        }
+        let news = is_witness && NEWS_SLOTS.contains(&self.slots_since_news);
+        self.slots_since_news = self.slots_since_news.saturating_add(1);
+        if slot == 0 {
+            self.turn = (self.turn + 1) % self.judges;
+        }
+        std::array::from_fn(|judge| {
+            let due = judge < self.judges && (news || slot == 0 && (is_witness || judge == self.turn));
+            COPIES[usize::from(self.levels[judge])][slot].max(due.into())
+        })
+    }
+}

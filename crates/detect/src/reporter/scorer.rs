@@ -1,0 +1,136 @@
+//! From counters to what a report says: runs both views against the baseline, and feeds the baseline.
+
+use floodwatch_model::counters::Counters;
+use floodwatch_model::report::{Axes, Axis, Report, Score, Stance};
+use wide::f32x8;
+
+use super::baseline::{Baseline, LESSON_SLOTS, Lesson};
+use super::excess::Excess;
+use super::fast::FastView;
+use super::gauge::Gauge;
+use super::plateau::Plateau;
+use super::slow::{BLOCK_SLOTS, SlowView, WITNESS_SCORE};
+use super::traffic::{Traffic, VOLUME, reaching};
+
+/// From this score on a vantage gathers evidence, since its cell's merged distance may raise an alarm.
+const STIRRED_SCORE: f32 = 1.0;
+/// From this score on it stops learning.
+const SUSPICIOUS_SCORE: f32 = 3.0;
+/// No slot or block teaches a larger rise, so that a rare spike does not deafen the vantage.
+const MOST_LEARNED_RISE: f32 = 1.0;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Scorer {
+    gauge: Gauge,
+    anomalous: Axes,
+    block: Traffic,
+    lesson: Lesson,
+    lesson_is_spoiled: bool,
+    fast: FastView,
+    slow: SlowView,
+    pub plateau: Plateau,
+    excess: Option<Excess>,
+    pub baseline: Baseline,
+}
+
+impl Scorer {
+    pub fn new(baseline: Baseline) -> Self {
+        Self { gauge: baseline.gauge(), baseline, ..Self::default() }
+    }
+
+    /// The source is dead, so the views no longer tell what is happening now.
+    pub fn on_gap(&mut self) {
+        if self.block.slots > 0.0 || self.lesson.traffic.slots > 0.0 || self.slow.is_full() {
+            *self = Self::new(std::mem::take(&mut self.baseline));
+        }
+    }
+
+    pub fn on_slot(&mut self, counters: &Counters) {
+        let traffic = Traffic::of(counters);
+        let reading = self.gauge.read(&traffic);
+        self.lesson.slot_rises += learnable(reading.rise);
+        self.block += traffic;
+        if self.baseline.is_warm() {
+            let confirmed = self.fast.push(&reading, self.baseline.slot_spread());
+            self.anomalous = Axes(confirmed.0 | self.slowly_reaching(WITNESS_SCORE).0);
+            self.lesson_is_spoiled |= !self.anomalous.is_empty();
+            if self.fast.is_stirred() || !self.slowly_reaching(STIRRED_SCORE).is_empty() {
+                self.excess.get_or_insert_default().add(traffic, counters);
+            } else {
+                self.excess = None;
+            }
+        }
+        // One slot of each block is enough to keep up with the busy prefixes.
+        if !self.baseline.is_warm() || self.block.slots == BLOCK_SLOTS && self.excess.is_none() {
+            self.baseline.prefixes.add(counters);
+        }
+        if self.block.slots == BLOCK_SLOTS {
+            self.on_block();
+        }
+    }
+
+    fn on_block(&mut self) {
+        let block = std::mem::take(&mut self.block);
+        let reading = self.gauge.read(&block);
+        self.lesson.block_rises += learnable(reading.rise);
+        self.lesson.traffic += block;
+        if self.baseline.is_warm() {
+            self.slow.push(&reading, self.baseline.block_spread());
+            self.lesson_is_spoiled |= !self.slowly_reaching(SUSPICIOUS_SCORE).is_empty();
+        }
+        if self.lesson.traffic.slots == LESSON_SLOTS {
+            self.on_second();
+        }
+    }
+
+    fn on_second(&mut self) {
+        let lesson = std::mem::take(&mut self.lesson);
+        self.plateau.on_second(self.slowly_reaching(WITNESS_SCORE), lesson.traffic.on(Axis::Packets));
+        if std::mem::take(&mut self.lesson_is_spoiled) || !self.slow.is_full() && self.baseline.is_warm() {
+            return;
+        }
+        if !self.baseline.is_warm() {
+            self.slow = SlowView::calm();
+        }
+        self.baseline.learn(&lesson);
+        self.gauge = self.baseline.gauge();
+    }
+
+    fn slowly_reaching(&self, score: f32) -> Axes {
+        reaching(self.slow.scores(), score)
+    }
+
+    pub fn is_anomalous(&self) -> bool {
+        !self.anomalous.is_empty()
+    }
+
+    /// Whether the vantage may be part of the reason for an alarm, by either test.
+    pub fn is_suspicious(&self) -> bool {
+        self.is_anomalous() || !self.slowly_reaching(STIRRED_SCORE).is_empty()
+    }
+
+    pub fn stance(&self) -> Stance {
+        match self.is_anomalous() {
+            true if self.plateau.explains(self.anomalous) => Stance::Settled,
+            false if !self.baseline.is_warm() || !self.slow.is_full() => Stance::Abstaining,
+            _ => Stance::Voting,
+        }
+    }
+
+    /// Everything but the stamp and the pace.
+    pub fn report(&self) -> Report {
+        let stance = self.stance();
+        // A settled vantage is counted against the budget, so it must not move the median as well.
+        let kept = if self.plateau.explains(self.anomalous) { f32x8::ONE - VOLUME } else { f32x8::ONE };
+        let scores = (self.slow.scores() * kept).to_array().map(Score::new);
+        let mut report = Report { stance, anomalous: self.anomalous, scores, ..Report::default() };
+        if let Some(excess) = &self.excess {
+            excess.describe(&self.gauge, &self.baseline.prefixes, &mut report);
+        }
+        report
+    }
+}
+
+fn learnable(rise: f32x8) -> f32x8 {
+    rise.fast_max(f32x8::ZERO).fast_min(MOST_LEARNED_RISE.into())
+}
