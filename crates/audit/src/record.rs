@@ -110,6 +110,15 @@ impl Record {
         self.histories.push(History { server, region, asked, verdicts });
     }
 
+    pub fn has_histories(&self) -> bool {
+        !self.histories.is_empty()
+    }
+
+    /// How many readers it holds.
+    pub fn readers(&self) -> usize {
+        self.streams.keys().filter(|stream| matches!(stream, StreamId::Reader { lane: 0, .. })).count()
+    }
+
     /// Adds what other readers recorded. Returns false, and adds nothing, if `other` has a stream of
     /// this record or refers to a body that it does not hold, as a record from a file may.
     #[must_use]

@@ -1,3 +1,24 @@
 //! Plays a scenario on a real cluster.
+//!
+//! A run is a folder (`stage`) and a moment (t0). Every part works out from those two what it must do
+//! and when, so the parts need no channel between them, and can run on one machine or on many.
 
+mod children;
 pub mod cli;
+mod clock;
+mod cluster;
+mod demo;
+mod drill;
+mod faulty_host;
+mod junk;
+mod plan;
+mod ports;
+mod prepare;
+mod proxy;
+mod readers;
+mod records;
+mod servers;
+mod stage;
+mod summary;
+mod vantages;
+mod wire;

@@ -1,0 +1,261 @@
+//! A flawless run passes, and each flaw that is planted in it breaks exactly the promise that it should.
+
+use std::time::Duration;
+
+use floodwatch_audit::Promise::{self, *};
+use floodwatch_audit::{Expect, Flood, Record, Report, Span, StreamId, Truth, UnixUs, audit};
+use floodwatch_model::names::RegionName;
+use floodwatch_model::status::{RegionStatus, Status, Statuses};
+use floodwatch_model::time::UnixMs;
+use floodwatch_model::verdict::{Evidence, Ruling, Verdict};
+
+const T0: u64 = 1_800_000_000_000;
+const END: u64 = 20_000;
+const ONSET: u64 = 2_000;
+
+fn at(ms: u64) -> UnixUs {
+    UnixMs(T0 + ms).into()
+}
+
+fn span(from: u64, to: u64) -> Span {
+    Span::new(at(from), at(to))
+}
+
+fn region() -> RegionName {
+    "r0".parse().unwrap()
+}
+
+fn verdict(seq: u64, ms: u64, status: Ruling) -> Verdict {
+    let targets = if status == Ruling::Attack { vec!["203.0.113.0/24".parse().unwrap()] } else { vec![] };
+    let evidence = Evidence { targets, ..Evidence::default() };
+    Verdict { region: region(), seq, epoch: UnixMs(T0 + ms).epoch(), status, evidence }
+}
+
+fn status(verdict: &Verdict, ms: u64) -> RegionStatus {
+    let attack = verdict.status == Ruling::Attack;
+    RegionStatus {
+        region: region(),
+        status: if attack { Status::Attack } else { Status::Clear },
+        reason: None,
+        seq: Some(verdict.seq),
+        epoch: Some(verdict.epoch),
+        alarm_open: Some(attack),
+        valid_until_ms: Some(UnixMs(T0 + ms + 900)),
+    }
+}
+
+#[derive(Clone)]
+enum Told {
+    Verdict(Verdict),
+    Status(RegionStatus),
+}
+
+/// One region, two servers, one reader with a stream from each, and one flood of 3 s.
+struct Run {
+    truth: Truth,
+    ledger: Vec<Verdict>,
+    streams: [Vec<(u64, Told)>; 2],
+    /// (asked, answered, answer), all of server 0.
+    polls: Vec<(u64, u64, Option<RegionStatus>)>,
+    history: Option<Vec<Verdict>>,
+}
+
+impl Run {
+    fn flawless() -> Self {
+        Self::showing(&[(ONSET + 80, Ruling::Attack), (7_000, Ruling::Clear)])
+    }
+
+    /// A cluster that shows these verdicts at these times, after a first clear.
+    fn showing(changes: &[(u64, Ruling)]) -> Self {
+        let (mut ledger, mut stream) = (vec![verdict(1, 0, Ruling::Clear)], Vec::new());
+        for ms in (0..END).step_by(20) {
+            let change = changes.iter().find(|change| change.0 == ms);
+            if let Some(&(_, ruling)) = change {
+                ledger.push(verdict(ledger.len() as u64 + 1, ms, ruling));
+                stream.push((ms, Told::Verdict(ledger[ledger.len() - 1].clone())));
+            }
+            if change.is_some() || ms % 200 == 0 {
+                stream.push((ms, Told::Status(status(&ledger[ledger.len() - 1], ms))));
+            }
+        }
+        let flood = Flood {
+            region: region(),
+            span: span(ONSET, ONSET + 3_000),
+            ramp: Duration::ZERO,
+            expect: Expect::Deadline,
+            targets: vec!["203.0.113.0/24".parse().unwrap()],
+        };
+        let truth =
+            Truth { run: span(0, END), regions: vec![region()], floods: vec![flood], ..Truth::default() };
+        Self {
+            truth,
+            streams: [stream.clone(), stream],
+            polls: vec![],
+            history: Some(ledger.clone()),
+            ledger,
+        }
+    }
+
+    fn record(&self, reader: u32) -> Record {
+        let mut record = Record::default();
+        let body = |status: &RegionStatus| Statuses { regions: vec![status.clone()], now_ms: UnixMs(0) };
+        for (server, events) in self.streams.iter().enumerate() {
+            let stream = StreamId::Reader { reader, lane: server as u8 };
+            record.subscribed(stream);
+            for (ms, told) in events {
+                match told {
+                    Told::Verdict(verdict) => {
+                        let id = record.keep_verdict(verdict.clone());
+                        record.heard_verdict(stream, server, at(*ms), id);
+                    }
+                    Told::Status(status) => {
+                        let id = record.keep_statuses(body(status));
+                        record.heard_statuses(stream, server, at(*ms), id);
+                    }
+                }
+            }
+        }
+        for (asked, answered, answer) in &self.polls {
+            let answer = answer.as_ref().map(|status| record.keep_statuses(body(status)));
+            record.polled(0, at(*asked), at(*answered), answer);
+        }
+        record.read_history(0, region(), at(END), self.history.clone());
+        record
+    }
+
+    fn report(&self) -> Report {
+        audit(&self.record(0), &self.truth)
+    }
+
+    /// Changes verdict `seq` as one stream carried it.
+    fn edit(&mut self, lane: usize, seq: u64, edit: impl Fn(&mut Verdict)) {
+        for (_, told) in &mut self.streams[lane] {
+            if let Told::Verdict(verdict) = told
+                && verdict.seq == seq
+            {
+                edit(verdict);
+            }
+        }
+    }
+
+    fn insert(&mut self, ms: u64, told: Told) {
+        let place = self.streams[0].partition_point(|event| event.0 <= ms);
+        self.streams[0].insert(place, (ms, told));
+    }
+}
+
+#[track_caller]
+fn breaks(promises: &[Promise], flaw: impl FnOnce(&mut Run)) {
+    let mut run = Run::flawless();
+    flaw(&mut run);
+    let report = run.report();
+    assert_eq!(report.broken.keys().copied().collect::<Vec<_>>(), promises, "{report}");
+}
+
+#[test]
+fn a_flawless_run_passes() {
+    let report = Run::flawless().report();
+    assert!(report.broken.is_empty(), "{report}");
+    assert_eq!((report.verdicts, report.availability), (2, 1.0));
+    assert_eq!(report.times_to_alarm().unwrap().max_ms, 80.0);
+}
+
+#[test]
+fn a_shown_verdict_must_last() {
+    breaks(&[Durable], |run| run.edit(1, 2, |verdict| verdict.evidence.pps += 1));
+    breaks(&[Durable], |run| run.history.as_mut().unwrap()[1].evidence.pps += 1);
+    breaks(&[Durable], |run| _ = run.history.as_mut().unwrap().pop());
+    breaks(&[Durable], |run| _ = run.history.as_mut().unwrap().remove(1));
+    breaks(&[Durable], |run| run.history.as_mut().unwrap()[0].epoch.0 += 1000);
+}
+
+#[test]
+fn a_status_must_agree_with_the_ledger() {
+    breaks(&[Durable], |run| {
+        let hidden = RegionStatus {
+            status: Status::Unknown,
+            alarm_open: Some(false),
+            ..status(&run.ledger[1], 3_000)
+        };
+        run.polls.push((3_000, 3_001, Some(hidden)));
+    });
+    breaks(&[Durable], |run| {
+        let unsure = RegionStatus { status: Status::Unknown, seq: None, ..status(&run.ledger[0], 3_000) };
+        run.polls.push((3_000, 3_001, Some(unsure)));
+    });
+}
+
+#[test]
+fn no_reader_steps_back() {
+    breaks(&[ForwardOnly], |run| run.insert(2_100, Told::Status(status(&run.ledger[0], 2_100))));
+    breaks(&[ForwardOnly], |run| run.insert(2_100, Told::Verdict(run.ledger[1].clone())));
+    breaks(&[ForwardOnly], |run| {
+        run.streams[0].retain(|(_, told)| !matches!(told, Told::Verdict(v) if v.seq == 2))
+    });
+    breaks(&[ForwardOnly], |run| run.polls.push((2_081, 2_082, Some(status(&run.ledger[0], 2_000)))));
+    // A read that began before the alarm was shown may miss it.
+    breaks(&[], |run| run.polls.push((2_079, 2_082, Some(status(&run.ledger[0], 2_000)))));
+}
+
+#[test]
+fn an_alarm_needs_a_flood_even_in_an_outage() {
+    let ghost =
+        [(2_080, Ruling::Attack), (7_000, Ruling::Clear), (15_000, Ruling::Attack), (17_000, Ruling::Clear)];
+    breaks(&[NoFalseAlarm], |run| *run = Run::showing(&ghost));
+    breaks(&[NoFalseAlarm], |run| {
+        *run = Run::showing(&ghost);
+        run.truth.outages.push(span(0, END));
+    });
+    breaks(&[NoFalseAlarm], |run| *run = Run::showing(&[(2_080, Ruling::Attack)]));
+    breaks(&[NoFalseAlarm], |run| run.truth.floods[0].targets = vec!["198.51.100.0/24".parse().unwrap()]);
+}
+
+#[test]
+fn clear_needs_fresh_calm_data_and_a_quorum() {
+    breaks(&[NoFalseClear], |run| *run = Run::showing(&[(2_080, Ruling::Attack), (4_000, Ruling::Clear)]));
+    breaks(&[NoFalseClear], |run| run.insert(9_000, Told::Status(status(&run.ledger[2], 9_200))));
+    breaks(&[NoFalseClear], |run| run.truth.blind.push((region(), span(10_000, 12_000))));
+    breaks(&[NoFalseClear], |run| run.truth.cut_off.push((1, span(10_000, 12_000))));
+    breaks(&[], |run| run.truth.cut_off.push((1, span(10_000, 11_000))));
+}
+
+#[test]
+fn a_flood_must_be_flagged_in_time() {
+    let late = [(ONSET + 160, Ruling::Attack), (7_000, Ruling::Clear)];
+    breaks(&[Deadline], |run| *run = Run::showing(&late));
+    breaks(&[], |run| {
+        *run = Run::showing(&late);
+        run.truth.network_delay = Duration::from_millis(10);
+    });
+    breaks(&[NoFalseClear, Deadline], |run| *run = Run::showing(&[]));
+    assert_eq!(Run::showing(&[]).report().times_to_alarm().unwrap().p50_ms, f64::INFINITY);
+}
+
+#[test]
+fn the_slowest_reader_sets_the_time_and_takes_its_faster_stream() {
+    let (mut record, mut slow) = (Run::flawless().record(0), Run::flawless());
+    for (stream, delay) in slow.streams.iter_mut().zip([30, 60]) {
+        stream.iter_mut().for_each(|event| event.0 += delay);
+    }
+    assert!(record.merge(slow.record(1)));
+    assert!(!record.merge(slow.record(1)));
+    assert_eq!(audit(&record, &slow.truth).times_to_alarm().unwrap().max_ms, 110.0);
+}
+
+#[test]
+fn readers_must_be_served() {
+    let go_quiet =
+        |stream: &mut Vec<(u64, Told)>| stream.retain(|event| !(10_001..12_000).contains(&event.0));
+    breaks(&[], |run| go_quiet(&mut run.streams[0]));
+    breaks(&[Progress], |run| {
+        run.streams.iter_mut().for_each(go_quiet);
+        assert!((run.report().availability - (1.0 - 1.1 / 20.0)).abs() < 1e-9);
+    });
+    breaks(&[], |run| {
+        run.streams.iter_mut().for_each(go_quiet);
+        run.truth.outages.push(span(10_000, 11_000));
+    });
+    breaks(&[Progress], |run| run.streams[1].retain(|event| event.0 < 6_000));
+    breaks(&[Progress], |run| run.polls.push((9_000, 9_001, None)));
+    breaks(&[Progress], |run| run.history = None);
+}

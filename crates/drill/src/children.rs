@@ -1,0 +1,111 @@
+//! Child processes that cannot outlive this one.
+
+use std::ffi::OsStr;
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Command, ExitStatus, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use nix::sys::prctl::set_pdeathsig;
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::{Pid, getpid, getppid};
+
+/// Dropping it kills the process. So does the end of the thread that started it, however that comes.
+pub struct Child {
+    pub name: String,
+    process: std::process::Child,
+}
+
+/// This program again, with a subcommand.
+pub fn floodwatch(arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
+    // Unlike the program's path, this still means the same program after a rebuild.
+    let mut command = Command::new(format!("/proc/{}/exe", getpid()));
+    command.arg0(std::env::args_os().next().unwrap_or_default()).args(arguments).stdin(Stdio::null());
+    // Ctrl-C is for the parent, which must not take its children's deaths for crashes.
+    command.process_group(0);
+    command
+}
+
+/// Opens a log for a child to append to.
+pub fn log(path: &Path) -> Result<File> {
+    File::options()
+        .create(true)
+        .append(true)
+        .open(path)
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+impl Child {
+    pub fn start(name: String, command: &mut Command) -> Result<Self> {
+        let parent = getpid();
+        let tie = move || {
+            // SIGKILL, because it alone ends a child that is paused.
+            set_pdeathsig(Signal::SIGKILL)?;
+            if getppid() == parent { Ok(()) } else { Err(io::ErrorKind::NotFound.into()) }
+        };
+        #[allow(unsafe_code)]
+        // SAFETY: between fork and exec, `tie` makes two system calls, and neither allocates nor locks.
+        let process =
+            unsafe { command.pre_exec(tie) }.spawn().with_context(|| format!("cannot start {name}"))?;
+        Ok(Self { name, process })
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.process.id()
+    }
+
+    pub fn stdout(&mut self) -> Option<std::process::ChildStdout> {
+        self.process.stdout.take()
+    }
+
+    /// Does nothing once the process has ended, when its id may be another's.
+    pub fn signal(&mut self, signal: Signal) {
+        if self.ended().is_none() {
+            _ = kill(Pid::from_raw(self.pid() as i32), signal);
+        }
+    }
+
+    pub fn ended(&mut self) -> Option<ExitStatus> {
+        self.process.try_wait().ok().flatten()
+    }
+
+    pub fn wait(&mut self) -> Result<ExitStatus> {
+        Ok(self.process.wait()?)
+    }
+
+    /// Waits for it to end, and fails if it failed.
+    pub fn finish(&mut self) -> Result<()> {
+        let status = self.wait()?;
+        ensure!(status.success(), "{} failed ({status})", self.name);
+        Ok(())
+    }
+}
+
+impl Drop for Child {
+    fn drop(&mut self) {
+        _ = self.process.kill();
+        _ = self.process.wait();
+    }
+}
+
+/// Splits `all` evenly into as few ranges as hold at most `most` each.
+pub fn shares(all: Range<usize>, most: usize) -> impl Iterator<Item = Range<usize>> {
+    let count = all.len().div_ceil(most);
+    let edge = move |k: usize| all.start + all.len() * k / count;
+    (0..count).map(move |k| edge(k)..edge(k + 1))
+}
+
+/// Many children die faster together than one after another.
+pub fn kill_all<'a>(children: impl IntoIterator<Item = &'a mut Child>) {
+    children.into_iter().for_each(|child| child.signal(Signal::SIGKILL));
+}
+
+/// A thousand readers need more than the usual 1,024 open files. Children inherit the limit.
+pub fn raise_file_limit() -> Result<()> {
+    let (_, most) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    Ok(setrlimit(Resource::RLIMIT_NOFILE, most, most)?)
+}

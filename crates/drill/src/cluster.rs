@@ -1,0 +1,203 @@
+//! A whole cluster on this machine: servers, the links between them, and vantage processes.
+//!
+//! Children die with the thread that started them, so all of this runs on the main thread.
+
+use std::fs::File;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use floodwatch_audit::UnixUs;
+use floodwatch_client::Client;
+use floodwatch_config::{ServerFile, read_toml, write_toml};
+use floodwatch_model::status::Status;
+use floodwatch_model::time::{TICK, UnixMs};
+use floodwatch_synth::Scenario;
+use floodwatch_synth::scenario::Action;
+use futures_util::future::join_all;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::children::{self, Child};
+use crate::cli::Shared;
+use crate::plan::{CUTS, Plan};
+use crate::ports::Ports;
+use crate::prepare::{Addresses, prepare};
+use crate::proxy::Link;
+use crate::servers::Server;
+use crate::stage::{self, Run, RunServer, Stage};
+use crate::{clock, vantages};
+
+const WARM_UP_PATIENCE: Duration = Duration::from_secs(120);
+/// From `run.json` to t0: time for every part, and any outside observer, to find it and get ready.
+const NOTICE: Duration = Duration::from_millis(1500);
+/// How often children are checked on between faults.
+const WATCH: Duration = Duration::from_millis(100);
+
+/// Runs `work` to its end, or until the process is asked to stop, which gives `None`.
+pub fn until_interrupted<T>(work: impl Future<Output = Result<T>>) -> Result<Option<T>> {
+    children::raise_file_limit()?;
+    tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?.block_on(async {
+        let kinds = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()];
+        let [interrupt, terminate, hangup] = kinds.map(signal);
+        let (mut interrupt, mut terminate, mut hangup) = (interrupt?, terminate?, hangup?);
+        tokio::select! {
+            done = work => done.map(Some),
+            _ = interrupt.recv() => Ok(None),
+            _ = terminate.recv() => Ok(None),
+            _ = hangup.recv() => Ok(None),
+        }
+    })
+}
+
+/// Dropping it ends every process.
+pub struct Cluster {
+    pub stage: Stage,
+    pub client: Client,
+    pub servers: Vec<Server>,
+    vantages: Vec<Child>,
+    plan: Arc<OnceLock<Plan>>,
+    _ports: Vec<Ports>,
+    _folder: File,
+}
+
+impl Cluster {
+    pub async fn start(dir: &Path, text: &str, scenario: &Scenario, per_process: usize) -> Result<Self> {
+        let folder = stage::claim(dir)?;
+        let ports = (0..scenario.fleet.servers).map(|_| Ports::claim()).collect::<Result<Vec<_>>>()?;
+        let network = Network { scenario, plan: Arc::default() };
+        let mut addresses = Vec::new();
+        for (server, Ports { listen, .. }) in ports.iter().enumerate() {
+            let api = network.route(listen.api, vec![server], &[Action::Isolate]).await?;
+            addresses.push(Addresses {
+                reports: listen.reports.into(),
+                peer: listen.peer.into(),
+                api: api.into(),
+            });
+        }
+        let stage = prepare(dir, text, scenario, addresses)?;
+        for from in 0..ports.len() {
+            let mut file: ServerFile = read_toml(&stage.server_config(from))?;
+            file.listen_api = Some(ports[from].listen.api);
+            for (to, peer) in stage.topology().servers().iter().enumerate().filter(|&(to, _)| to != from) {
+                let address = network.route(ports[to].listen.peer, vec![from, to], CUTS).await?;
+                file.peers.insert(peer.name.clone(), address.into());
+            }
+            write_toml(&stage.server_config(from), &file)?;
+        }
+        Ok(Self {
+            servers: (0..ports.len()).map(|server| Server::start(&stage, server)).collect::<Result<_>>()?,
+            vantages: vantages::start(
+                &Shared::at(dir),
+                0..scenario.fleet.vantages,
+                per_process,
+                Duration::from_secs(u32::MAX.into()),
+            )?,
+            client: stage.client()?,
+            stage,
+            plan: network.plan,
+            _ports: ports,
+            _folder: folder,
+        })
+    }
+
+    pub fn vantage_processes(&self) -> usize {
+        self.vantages.len()
+    }
+
+    /// Waits until every region reads clear on every server, telling `progress` how many do.
+    /// Then it chooses t0, and announces it.
+    pub async fn warm_up(&mut self, mut progress: impl FnMut(usize)) -> Result<UnixUs> {
+        self.await_clear(&mut progress).await?;
+        if self.stage.scenario().faults.iter().any(|fault| fault.action == Action::Rollback) {
+            self.servers.iter_mut().try_for_each(Server::snapshot)?;
+            self.await_clear(&mut progress).await?;
+        }
+        let t0 = UnixMs::from(clock::now() + NOTICE + TICK.mul_f64(rand::random()));
+        self.plan.get_or_init(|| Plan::new(&self.stage.world, self.stage.topology(), t0.into()));
+        let servers = self.stage.apis().into_iter().zip(&mut self.servers);
+        let servers = servers.map(|(api, server)| RunServer { api, pid: server.process().pid() }).collect();
+        self.stage.announce(&Run { t0_unix_ms: t0.0 as f64, token: None, servers })?;
+        Ok(t0.into())
+    }
+
+    async fn await_clear(&mut self, progress: &mut impl FnMut(usize)) -> Result<()> {
+        let (regions, give_up) = (self.stage.topology().regions().len(), clock::now() + WARM_UP_PATIENCE);
+        loop {
+            let answers =
+                join_all((0..self.servers.len()).map(|server| self.client.statuses_of(server))).await;
+            let clear = answers.iter().map(|answer| match answer {
+                Ok(statuses) => {
+                    statuses.regions.iter().filter(|region| region.status == Status::Clear).count()
+                }
+                Err(_) => 0,
+            });
+            let (clear, server) = clear.zip(0..).min().context("there is no server")?;
+            progress(clear);
+            if clear == regions {
+                return Ok(());
+            }
+            if clock::now() > give_up {
+                let why = match &answers[server] {
+                    Ok(statuses) => statuses.regions.iter().find_map(|region| region.reason.clone()),
+                    Err(error) => Some(error.to_string()),
+                };
+                bail!(
+                    "only {clear} of {regions} regions became clear on server {server}: {}",
+                    why.unwrap_or_default()
+                );
+            }
+            self.play_until(clock::now() + WATCH).await?;
+        }
+    }
+
+    /// Kills, pauses and restarts servers on time. Fails if a process ends by itself.
+    pub async fn play_until(&mut self, end: UnixUs) -> Result<()> {
+        let no_plan = Plan::default();
+        let plan = self.plan.get().unwrap_or(&no_plan);
+        loop {
+            let now = clock::now();
+            self.servers.iter_mut().try_for_each(|server| server.follow(plan, now))?;
+            for child in &mut self.vantages {
+                if let Some(status) = child.ended() {
+                    bail!("{} ended by itself ({status})", child.name);
+                }
+            }
+            if now >= end {
+                return Ok(());
+            }
+            let edges = plan.faults.iter().flat_map(|fault| [fault.span.start, fault.span.end]);
+            clock::sleep_until(edges.filter(|&edge| edge > now).fold(end.min(now + WATCH), UnixUs::min))
+                .await;
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        children::kill_all(self.vantages.iter_mut().chain(self.servers.iter_mut().map(Server::process)));
+    }
+}
+
+/// The TCP side of the scenario's network.
+struct Network<'a> {
+    scenario: &'a Scenario,
+    plan: Arc<OnceLock<Plan>>,
+}
+
+impl Network<'_> {
+    /// The address by which to reach `to`: its own, unless the scenario delays or may cut the link.
+    async fn route(
+        &self,
+        to: SocketAddr,
+        servers: Vec<usize>,
+        cut_by: &'static [Action],
+    ) -> Result<SocketAddr> {
+        let delay = Duration::from_secs_f64(self.scenario.network.rtt_ms / 2e3);
+        if delay.is_zero() && !self.scenario.faults.iter().any(|fault| cut_by.contains(&fault.action)) {
+            return Ok(to);
+        }
+        Ok(Link { to, delay, servers, cut_by, plan: self.plan.clone() }.open().await?)
+    }
+}

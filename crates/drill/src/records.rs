@@ -1,0 +1,100 @@
+//! What each part leaves for the judge: one file in `records/`, when it is done.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow};
+use floodwatch_audit::{Record, UnixUs};
+use serde::{Deserialize, Serialize};
+
+const MAGIC: &[u8] = b"floodwatch drill record 1\n";
+const EXTENSION: &str = "record";
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct RecordFile {
+    pub t0: UnixUs,
+    pub part: Part,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub enum Part {
+    Readers(Record),
+    Vantages(Generated),
+    Junk(Junked),
+}
+
+/// What one or more vantage processes did from t0 to the scenario's end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Generated {
+    pub vantages: usize,
+    pub processes: usize,
+    pub datagrams: u64,
+    /// Datagrams that the sender's own kernel refused.
+    pub unsent: u64,
+    pub notes: u64,
+    pub cpu_s: f64,
+    /// From when a report was due until it had left, in the worst process.
+    pub lag_p99_ms: f64,
+    pub lag_max_ms: f64,
+}
+
+impl Generated {
+    pub fn add(&mut self, other: Self) {
+        self.vantages += other.vantages;
+        self.processes += other.processes;
+        self.datagrams += other.datagrams;
+        self.unsent += other.unsent;
+        self.notes += other.notes;
+        self.cpu_s += other.cpu_s;
+        self.lag_p99_ms = self.lag_p99_ms.max(other.lag_p99_ms);
+        self.lag_max_ms = self.lag_max_ms.max(other.lag_max_ms);
+    }
+}
+
+/// Junk datagrams.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Junked {
+    pub planned: u64,
+    pub sent: u64,
+}
+
+impl Junked {
+    pub fn add(&mut self, other: Self) {
+        self.planned += other.planned;
+        self.sent += other.sent;
+    }
+}
+
+impl RecordFile {
+    pub fn write(&self, folder: &Path, name: &str) -> Result<()> {
+        std::fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
+        let bytes = postcard::to_extend(self, MAGIC.to_vec())?;
+        floodwatch_config::replace(&folder.join(name).with_extension(EXTENSION), &bytes)
+    }
+
+    pub fn read(path: &Path) -> Result<Self> {
+        let bytes = std::fs::read(path).map_err(anyhow::Error::from);
+        bytes
+            .and_then(|bytes| Self::decode(&bytes))
+            .with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self> {
+        let body = bytes.strip_prefix(MAGIC).context("it is not a record of this version")?;
+        postcard::from_bytes(body).map_err(|error| anyhow!("it is damaged: {error}"))
+    }
+}
+
+/// The records at `path`: the file itself, or those in a folder and its subfolders.
+pub fn find(path: &Path) -> Result<Vec<PathBuf>> {
+    if !path.is_dir() {
+        return Ok(vec![path.into()]);
+    }
+    let mut found = Vec::new();
+    for entry in std::fs::read_dir(path)? {
+        let entry = entry?;
+        if entry.file_type()?.is_dir() || entry.path().extension().is_some_and(|found| found == EXTENSION) {
+            found.append(&mut find(&entry.path())?);
+        }
+    }
+    Ok(found)
+}

@@ -1,0 +1,188 @@
+//! One server's process: started, killed, paused, robbed of its disk, and measured.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Result, bail};
+use floodwatch_audit::UnixUs;
+use floodwatch_config::ServerConfig;
+use floodwatch_synth::scenario::Action;
+use nix::sys::signal::Signal;
+use procfs::process::Process;
+use serde::Serialize;
+
+use crate::children::{self, Child};
+use crate::cli::Shared;
+use crate::faulty_host;
+use crate::plan::{KILLS, Plan};
+use crate::stage::{LOGS, Stage};
+
+/// What a server has used, over all its processes.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Usage {
+    pub cpu_s: f64,
+    pub peak_memory_mb: f64,
+}
+
+impl Usage {
+    /// Zero for a process that has gone.
+    pub fn of(pid: u32) -> Self {
+        let Ok(process) = Process::new(pid as i32) else { return Self::default() };
+        let ticks = process.stat().map_or(0, |stat| stat.utime + stat.stime);
+        let peak_kib = process.status().ok().and_then(|status| status.vmhwm).unwrap_or(0);
+        Self {
+            cpu_s: ticks as f64 / procfs::ticks_per_second() as f64,
+            peak_memory_mb: peak_kib as f64 * 1024e-6,
+        }
+    }
+
+    fn and(self, other: Self) -> Self {
+        Self {
+            cpu_s: self.cpu_s + other.cpu_s,
+            peak_memory_mb: self.peak_memory_mb.max(other.peak_memory_mb),
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Running,
+    Paused,
+    Down,
+}
+
+pub struct Server {
+    number: usize,
+    command: Box<dyn Fn() -> Command>,
+    log: PathBuf,
+    data_dir: PathBuf,
+    process: Child,
+    state: State,
+    /// When the process was started.
+    started: UnixUs,
+    /// Of its former processes.
+    former: Usage,
+    /// Of this process, when last looked at.
+    latest: Usage,
+}
+
+impl Server {
+    pub fn start(stage: &Stage, number: usize) -> Result<Self> {
+        let (dir, config) = (stage.dir.clone(), stage.server_config(number));
+        let data_dir = ServerConfig::load(&config)?.data_dir;
+        let faulty = stage.scenario().faults.iter().any(|fault| faulty_host::ACTIONS.contains(&fault.action));
+        let command = Box::new(move || {
+            let mut command =
+                if faulty { Shared::at(&dir).command("server") } else { children::floodwatch(["server"]) };
+            match faulty {
+                true => command.arg(format!("--server={number}")),
+                false => command.arg("--config").arg(&config),
+            };
+            command
+        });
+        let log = stage.dir.join(LOGS).join(format!("s{number}.log"));
+        let process = spawn(number, command(), &log)?;
+        let (state, started, former, latest) =
+            (State::Running, UnixUs(0), Usage::default(), Usage::default());
+        Ok(Self { number, command, log, data_dir, process, state, started, former, latest })
+    }
+
+    pub fn process(&mut self) -> &mut Child {
+        &mut self.process
+    }
+
+    pub fn usage(&mut self) -> Usage {
+        if self.state != State::Down && self.process.ended().is_none() {
+            self.latest = Usage::of(self.process.pid());
+        }
+        self.former.and(self.latest)
+    }
+
+    /// Keeps a copy of the disk for `rollback`, as a crash would leave it.
+    pub fn snapshot(&mut self) -> Result<()> {
+        self.process.signal(Signal::SIGSTOP);
+        let threads = || Process::new(self.process.pid() as i32).and_then(|process| process.tasks());
+        while threads()?.flatten().any(|thread| thread.stat().is_ok_and(|stat| !"TZ".contains(stat.state))) {
+            std::thread::yield_now();
+        }
+        copy_folder(&self.data_dir, &self.snapshot_dir())?;
+        self.process.signal(Signal::SIGCONT);
+        Ok(())
+    }
+
+    /// Puts the process in the state that the plan gives it at `now`. Fails if it has crashed.
+    pub fn follow(&mut self, plan: &Plan, now: UnixUs) -> Result<()> {
+        if let Some(status) = self.process.ended().filter(|_| self.state != State::Down) {
+            let log = fs::read_to_string(&self.log).unwrap_or_default();
+            let lines: Vec<_> = log.lines().collect();
+            let last = lines[lines.len().saturating_sub(6)..].join("\n");
+            bail!("server {} ended by itself ({status}):\n{last}", self.number);
+        }
+        let has = |actions| plan.until(self.number, actions, now).is_some();
+        let (killed, paused) = (has(KILLS), has(&[Action::Pause]));
+        // Asking what has begun, and not what is in force, catches a kill that was over in an instant.
+        let begun: Vec<_> = (plan.faults.iter())
+            .filter(|fault| fault.server == self.number && KILLS.contains(&fault.action))
+            .filter(|fault| self.started < fault.span.start && fault.span.start <= now)
+            .map(|fault| fault.action)
+            .collect();
+        if !begun.is_empty() && self.state != State::Down {
+            self.usage();
+            self.process.signal(Signal::SIGKILL);
+            self.state = State::Down;
+        }
+        match self.state {
+            State::Down if !killed => self.restart(&begun, now)?,
+            State::Running if paused => self.turn(State::Paused, Signal::SIGSTOP),
+            State::Paused if !paused => self.turn(State::Running, Signal::SIGCONT),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn turn(&mut self, state: State, signal: Signal) {
+        self.process.signal(signal);
+        self.state = state;
+    }
+
+    fn restart(&mut self, killed_by: &[Action], now: UnixUs) -> Result<()> {
+        self.process.wait()?;
+        match killed_by.iter().rfind(|&&action| action != Action::Kill) {
+            Some(Action::Wipe) => remove_folder(&self.data_dir)?,
+            Some(_) => copy_folder(&self.snapshot_dir(), &self.data_dir)?,
+            None => {}
+        }
+        self.process = spawn(self.number, (self.command)(), &self.log)?;
+        self.former = self.former.and(std::mem::take(&mut self.latest));
+        (self.state, self.started) = (State::Running, now);
+        Ok(())
+    }
+
+    fn snapshot_dir(&self) -> PathBuf {
+        self.data_dir.with_extension("at-t0")
+    }
+}
+
+fn spawn(number: usize, mut command: Command, log: &Path) -> Result<Child> {
+    Child::start(format!("server {number}"), command.stdout(children::log(log)?).stderr(children::log(log)?))
+}
+
+fn remove_folder(folder: &Path) -> Result<()> {
+    match fs::remove_dir_all(folder) {
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+/// Replaces `to`. A server's folder holds only files.
+fn copy_folder(from: &Path, to: &Path) -> Result<()> {
+    remove_folder(to)?;
+    fs::create_dir(to)?;
+    for entry in fs::read_dir(from)? {
+        let entry = entry?;
+        fs::copy(entry.path(), to.join(entry.file_name()))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,151 @@
+//! Judges a run's records, and says what came of it.
+
+use std::fmt;
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use floodwatch_audit::{Record, Report, Span, TimesToAlarm, Truth, UnixUs, audit};
+use serde::Serialize;
+
+use crate::cli::milliseconds;
+use crate::plan::Plan;
+use crate::records::{self, Generated, Junked, Part, RecordFile};
+use crate::servers::Usage;
+use crate::stage::Stage;
+
+/// Lag beyond this is a noticeable part of a time to alarm.
+const NOTABLE_LAG_MS: f64 = 10.0;
+
+/// What the scenario cannot say about a run on real hosts.
+#[derive(clap::Args, Default)]
+pub struct Conditions {
+    /// Servers failed at times that the scenario does not list. Times to alarm and availability are
+    /// then measured but not demanded; all else still is
+    #[arg(long)]
+    outside_faults: bool,
+    /// How far apart the clocks of the hosts of vantages and readers may be
+    #[arg(long, value_name = "MS", default_value = "0", value_parser = milliseconds)]
+    host_skew_ms: Duration,
+}
+
+#[derive(Serialize)]
+pub struct Summary {
+    held: bool,
+    duration_s: f64,
+    readers: usize,
+    time_to_alarm: Option<TimesToAlarm>,
+    wrong_verdicts: usize,
+    /// From t0 to the end. Empty if the servers were not this process's children.
+    pub servers: Vec<Usage>,
+    generator: Generated,
+    junk: Junked,
+    #[serde(flatten)]
+    report: Report,
+}
+
+impl Summary {
+    /// `paths` are records, or folders of them.
+    pub fn judge(stage: &Stage, paths: &[PathBuf], conditions: &Conditions) -> Result<Self> {
+        let (mut t0, mut record) = (None, Record::default());
+        let (mut generator, mut junk) = (Generated::default(), Junked::default());
+        for path in paths.iter().map(|path| records::find(path)).collect::<Result<Vec<_>>>()?.concat() {
+            let (file, path) = (RecordFile::read(&path)?, path.display());
+            ensure!(*t0.get_or_insert(file.t0) == file.t0, "{path} is from a run with another t0");
+            match file.part {
+                Part::Readers(part) => ensure!(record.merge(part), "{path} is damaged, or repeats a reader"),
+                Part::Vantages(part) => generator.add(part),
+                Part::Junk(part) => junk.add(part),
+            }
+        }
+        let t0 = t0.context("there are no records")?;
+        ensure!(record.has_histories(), "the record of reader 0, which holds the histories, is missing");
+        let report = audit(&record, &truth(stage, t0, conditions));
+        Ok(Self {
+            held: report.broken.is_empty(),
+            duration_s: stage.scenario().duration_s,
+            readers: record.readers(),
+            time_to_alarm: report.times_to_alarm(),
+            wrong_verdicts: report.wrong_verdicts(),
+            servers: Vec::new(),
+            generator,
+            junk,
+            report,
+        })
+    }
+
+    /// Returns the exit code that it calls for.
+    pub fn print(&self, json: bool) -> Result<ExitCode> {
+        let text = if json { serde_json::to_string(self)? } else { self.to_string() };
+        writeln!(std::io::stdout(), "{text}")?;
+        Ok(if self.held { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+}
+
+fn truth(stage: &Stage, t0: UnixUs, conditions: &Conditions) -> Truth {
+    let mut truth = Truth { reader_skew: conditions.host_skew_ms, ..Truth::of(&stage.world, t0) };
+    Plan::new(&stage.world, stage.topology(), t0).add_to(&mut truth, stage.topology());
+    if conditions.outside_faults {
+        let always = Span::new(UnixUs(0), UnixUs(u64::MAX));
+        truth.outages.push(always);
+        truth.absent.extend((0..stage.server_count()).map(|server| (server, always)));
+    }
+    truth
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { report, generator, junk, readers, duration_s, .. } = self;
+        match self.time_to_alarm {
+            Some(TimesToAlarm { p50_ms, p99_ms, max_ms }) => writeln!(
+                f,
+                "time to alarm   p50 {p50_ms:.0} ms, p99 {p99_ms:.0} ms, max {max_ms:.0} ms, \
+                 over {} floods, at the slowest of {readers} readers",
+                report.onsets.len()
+            )?,
+            None => writeln!(f, "time to alarm   no flood was timed")?,
+        }
+        if report.untimed_onsets > 0 {
+            writeln!(f, "                {} more began while an alarm was open", report.untimed_onsets)?;
+        }
+        writeln!(f, "wrong verdicts  {} ({} were shown)", self.wrong_verdicts, report.verdicts)?;
+        writeln!(f, "availability    {:.2}%", (report.availability * 1e4).floor() / 1e2)?;
+        if !self.servers.is_empty() {
+            let cores = || self.servers.iter().map(|server| server.cpu_s / duration_s);
+            let memory_mb = self.servers.iter().map(|server| server.peak_memory_mb).fold(0.0, f64::max);
+            let (all, most) = (cores().sum::<f64>(), cores().fold(0.0, f64::max));
+            writeln!(
+                f,
+                "servers         {all:.2} cores in all; each at most {most:.2} cores and {memory_mb:.0} MB"
+            )?;
+        }
+        if generator.processes > 0 {
+            generator.describe(f, *duration_s)?;
+        }
+        if junk.planned > 0 {
+            let share = junk.sent as f64 / junk.planned as f64 * 1e2;
+            writeln!(f, "junk            {} datagrams sent, {share:.1}% of the plan", junk.sent)?;
+        }
+        write!(f, "{report}{}", if self.held { "all promises held" } else { "promises were broken" })
+    }
+}
+
+impl Generated {
+    fn describe(&self, f: &mut fmt::Formatter<'_>, duration_s: f64) -> fmt::Result {
+        let Self { vantages, processes, unsent, lag_p99_ms, lag_max_ms, .. } = *self;
+        let [datagrams, notes, cores] =
+            [self.datagrams as f64, self.notes as f64, self.cpu_s].map(|n| n / duration_s);
+        writeln!(f, "generator       {vantages} vantages in {processes} processes, on {cores:.2} cores")?;
+        writeln!(f, "                {datagrams:.0} datagrams/s out, {notes:.0} notes/s in")?;
+        writeln!(f, "generator lag   p99 {lag_p99_ms:.1} ms, max {lag_max_ms:.1} ms")?;
+        if lag_p99_ms > NOTABLE_LAG_MS || unsent > 0 {
+            writeln!(
+                f,
+                "                it was overloaded ({unsent} datagrams unsent), which counts against the servers"
+            )?;
+        }
+        Ok(())
+    }
+}
