@@ -13,6 +13,8 @@ use tokio::task::JoinSet;
 
 use crate::{Arrival, Board, Client, Error, Event, Subscription};
 
+/// What does not fit is read from the history when there is room.
+const MAX_READY: usize = 4_000;
 const PAUSE_AFTER_FAILED_READ: Duration = Duration::from_millis(200);
 /// A dead server is tried several times a second, but the same trouble is told only this often.
 const QUIET_AFTER_TROUBLE: Duration = Duration::from_secs(60);
@@ -32,6 +34,11 @@ pub struct Feed {
     subscription: Subscription,
     regions: BTreeMap<RegionName, Progress>,
     ready: VecDeque<Verdict>,
+    /// Whether each stream has sent a status since it connected.
+    live: [bool; 2],
+    /// A resumed stream sends what was missed before it says how things stand. Until it has, `ready`
+    /// waits, or a flood that is long over would look like the present.
+    replaying: bool,
     reading: BTreeSet<RegionName>,
     reads: JoinSet<(RegionName, Result<Vec<Verdict>, Error>)>,
     told: BTreeMap<String, Instant>,
@@ -55,6 +62,8 @@ impl Feed {
                 .map(|(name, seq)| (name, Progress { queued: seq, head: seq }))
                 .collect(),
             ready: VecDeque::new(),
+            live: [false; 2],
+            replaying: false,
             reading: BTreeSet::new(),
             reads: JoinSet::new(),
             told: BTreeMap::new(),
@@ -64,17 +73,20 @@ impl Feed {
     /// Safe to cancel.
     pub async fn next(&mut self) -> Update {
         loop {
-            if let Some(verdict) = self.ready.pop_front() {
+            if let Some(verdict) = self.ready.pop_front_if(|_| !self.replaying) {
                 return Update::Verdict(verdict);
             }
-            let update = tokio::select! {
-                biased;
-                arrival = self.subscription.next() => self.on_arrival(arrival),
-                Some(read) = self.reads.join_next() => self.on_read(read.expect("a read does not panic")),
-            };
-            self.read_what_is_missing();
-            if let Some(update) = update {
+            if let Some(update) = self.step().await {
                 return update;
+            }
+        }
+    }
+
+    /// Keeps the board current for a caller that is not ready for the next verdict. Safe to cancel.
+    pub async fn next_trouble(&mut self) -> Error {
+        loop {
+            if let Some(Update::Trouble(error)) = self.step().await {
+                return error;
             }
         }
     }
@@ -84,15 +96,28 @@ impl Feed {
         self.subscription.board()
     }
 
-    fn on_arrival(&mut self, arrival: Arrival) -> Option<Update> {
-        match arrival.event {
+    async fn step(&mut self) -> Option<Update> {
+        self.read_what_is_missing();
+        tokio::select! {
+            biased;
+            arrival = self.subscription.next() => self.on_arrival(arrival),
+            Some(read) = self.reads.join_next() => self.on_read(read.expect("a read does not panic")),
+        }
+    }
+
+    fn on_arrival(&mut self, Arrival { lane, event, .. }: Arrival) -> Option<Update> {
+        match event {
             Event::Connected(_) => None,
-            Event::Lost(error) => self.trouble(error),
+            Event::Lost(error) => {
+                (self.live[lane], self.replaying) = (false, false);
+                self.trouble(error)
+            }
             Event::Verdict(verdict) => {
-                self.offer(verdict);
+                self.replaying |= self.offer(verdict) && !self.live[lane];
                 None
             }
             Event::Statuses(statuses) => {
+                (self.live[lane], self.replaying) = (true, false);
                 for status in &statuses.regions {
                     if let Some(seq) = status.seq {
                         self.progress(&status.region, seq);
@@ -124,12 +149,16 @@ impl Feed {
         Some(Update::Trouble(error))
     }
 
-    fn offer(&mut self, verdict: Verdict) {
+    /// Queues the verdict if it is its region's next, and returns whether it did.
+    fn offer(&mut self, verdict: Verdict) -> bool {
+        let has_room = self.ready.len() < MAX_READY;
         let progress = self.progress(&verdict.region, verdict.seq);
-        if progress.queued.checked_add(1) == Some(verdict.seq) {
+        let taken = has_room && progress.queued.checked_add(1) == Some(verdict.seq);
+        if taken {
             progress.queued = verdict.seq;
             self.ready.push_back(verdict);
         }
+        taken
     }
 
     /// Notes that verdict `seq` exists.
@@ -142,7 +171,7 @@ impl Feed {
 
     fn read_what_is_missing(&mut self) {
         for (region, &Progress { queued, head }) in &self.regions {
-            if queued < head && self.reading.insert(region.clone()) {
+            if queued < head && self.ready.len() < MAX_READY / 2 && self.reading.insert(region.clone()) {
                 let (client, region) = (self.client.clone(), region.clone());
                 self.reads.spawn(async move {
                     let page = client.verdicts(&region, queued).await;

@@ -1,7 +1,6 @@
 //! Single requests to a cluster.
 
 use std::future::ready;
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -12,12 +11,11 @@ use floodwatch_model::status::{Status, Statuses, VerdictPage};
 use floodwatch_model::verdict::Verdict;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
-use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
+use reqwest::{Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
-use crate::{Board, Error, clock};
+use crate::{Board, Error, clock, connector};
 
 /// The largest answer or event that a reader takes.
 pub(crate) const MAX_BODY_BYTES: usize = 16 << 20;
@@ -39,18 +37,12 @@ pub struct Client {
 impl Client {
     /// `servers` are base URLs. `ca_pem` is an authority to trust besides the system's.
     pub fn new(servers: &[String], token: Option<&str>, ca_pem: Option<&[u8]>) -> Result<Self, Error> {
-        let servers = checked_servers(servers, token.is_some())?;
-        let system_roots = servers.iter().any(|url| url.starts_with("https:"));
-        // A proxy from the environment would see the token, and may buffer the stream.
-        let mut builder = reqwest::Client::builder()
-            .no_proxy()
-            .redirect(reqwest::redirect::Policy::none())
-            .tls_built_in_root_certs(system_roots)
-            .default_headers(token.map(bearer).transpose()?.unwrap_or_default());
-        for certificate in ca_pem.map(certificates).transpose()?.unwrap_or_default() {
-            builder = builder.add_root_certificate(certificate);
+        if servers.is_empty() {
+            return Err(Error::Settings("no server is named".into()));
         }
-        let http = builder.build().map_err(|error| Error::Settings(format!("{:#}", anyhow!(error))))?;
+        let urls = servers.iter().map(|server| base_url(server)).collect::<Result<Vec<_>, _>>()?;
+        let http = connector(&urls, token, ca_pem)?;
+        let servers = urls.iter().map(|url| url.as_str().trim_end_matches('/').to_owned()).collect();
         Ok(Self { http, servers, preferred: Arc::default() })
     }
 
@@ -191,34 +183,8 @@ fn quoted(body: &[u8]) -> String {
     crate::table::printable(text.trim()).chars().take(300).collect()
 }
 
-fn bearer(token: &str) -> Result<HeaderMap, Error> {
-    let mut value = HeaderValue::try_from(format!("Bearer {token}"))
-        .map_err(|_| Error::Settings("the token must be one line of printable text".into()))?;
-    value.set_sensitive(true);
-    Ok(HeaderMap::from_iter([(AUTHORIZATION, value)]))
-}
-
-fn certificates(pem: &[u8]) -> Result<Vec<Certificate>, Error> {
-    let found = Certificate::from_pem_bundle(pem).ok().filter(|found| !found.is_empty());
-    found.ok_or_else(|| Error::Settings("the CA file holds no PEM certificate".into()))
-}
-
-fn checked_servers(servers: &[String], with_token: bool) -> Result<Arc<[String]>, Error> {
-    if servers.is_empty() {
-        return Err(Error::Settings("no server is named".into()));
-    }
-    servers.iter().map(|server| checked_server(server, with_token)).collect()
-}
-
-fn checked_server(server: &str, with_token: bool) -> Result<String, Error> {
-    let url = Url::parse(server)
-        .ok()
-        .filter(|url| matches!(url.scheme(), "http" | "https") && url.query().or(url.fragment()).is_none())
-        .ok_or_else(|| Error::Settings(format!("{server:?} is not a URL like https://host:7400")))?;
-    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
-    let loopback = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
-    if with_token && url.scheme() == "http" && !loopback {
-        return Err(Error::Settings(format!("{server} would get the token unencrypted: use https")));
-    }
-    Ok(url.as_str().trim_end_matches('/').to_owned())
+fn base_url(server: &str) -> Result<Url, Error> {
+    let url =
+        Url::parse(server).ok().filter(|url| url.has_host() && url.query().or(url.fragment()).is_none());
+    url.ok_or_else(|| Error::Settings(format!("{server:?} is not a URL like https://host:7400")))
 }

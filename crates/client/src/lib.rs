@@ -6,6 +6,7 @@
 mod board;
 pub mod cli;
 pub mod clock;
+mod connector;
 mod error;
 mod feed;
 mod follower;
@@ -16,6 +17,7 @@ mod subscription;
 pub mod table;
 
 pub use board::Board;
+pub use connector::connector;
 pub use error::Error;
 pub use feed::{Feed, Update};
 pub use follower::{Follower, RawEvent};

@@ -38,8 +38,7 @@ impl ClusterArgs {
         let token = (self.token_file.as_deref().map(read_text).transpose()?)
             .or_else(|| std::env::var(TOKEN_VARIABLE).ok().filter(|token| !token.is_empty()))
             .or_else(|| file.token.map(|token| token.expose().to_owned()));
-        let token = token.as_deref().map(|token| token.trim_start_matches('\u{feff}').trim());
         let ca = self.ca.as_deref().map(read_text).transpose()?.or(file.ca);
-        Ok(Client::new(&servers, token, ca.as_deref().map(str::as_bytes))?)
+        Ok(Client::new(&servers, token.as_deref(), ca.as_deref().map(str::as_bytes))?)
     }
 }

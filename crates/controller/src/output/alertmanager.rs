@@ -1,0 +1,46 @@
+//! One alert for each region, firing while its alarm is open.
+//!
+//! Alertmanager knows an alert by its labels, so all that changes during a flood is an annotation. It
+//! keeps alerts in memory only, so the plan's reminders are what brings them back after its restart.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use floodwatch_client::clock;
+use floodwatch_client::table::{summary, timestamp};
+use floodwatch_model::verdict::Ruling;
+use serde_json::json;
+
+use super::webhook::{Webhook, WebhookEntry};
+use crate::event::{Action, Event};
+
+/// With no end of its own, an alert would read "resolved" five minutes after the controller died.
+const FIRES_FOR: Duration = Duration::from_hours(7 * 24);
+const TARGETS_IN_SUMMARY: usize = 8;
+
+pub fn new(mut entry: WebhookEntry, folder: &Path) -> Result<Webhook> {
+    (entry.url.path_segments_mut().map_err(|()| anyhow!("url must start with http:// or https://"))?)
+        .pop_if_empty()
+        .extend(["api", "v2", "alerts"]);
+    Webhook::new(entry, folder)
+}
+
+pub async fn deliver(webhook: &Webhook, event: &Event) -> Result<()> {
+    let Action::Verdict(verdict) = &event.action else { return Ok(()) };
+    let (region, decided) = (&verdict.region, verdict.epoch.start());
+    let (ends, text) = match verdict.status {
+        Ruling::Attack => (
+            clock::now().wall.max(decided) + FIRES_FOR,
+            format!("{region} is under attack: {}", summary(&verdict.evidence, TARGETS_IN_SUMMARY)),
+        ),
+        Ruling::Clear => (decided, format!("{region} is clear")),
+    };
+    let alerts = json!([{
+        "labels": {"alertname": "FloodAttack", "region": region, "severity": "critical"},
+        "annotations": {"summary": text, "seq": verdict.seq.to_string()},
+        "startsAt": timestamp(decided).to_string(),
+        "endsAt": timestamp(ends).to_string(),
+    }]);
+    webhook.post(&alerts, &event.key).await
+}

@@ -1,0 +1,244 @@
+//! Decides what one output must be told next. It does no I/O and reads no clock.
+//!
+//! It works from what should be in force, not from a queue of past decisions, so each retry is decided
+//! afresh: a release that failed is dropped if the flood has come back meanwhile.
+//!
+//! No orphan: every prefix that an attack names becomes a claim, and a claim ends only with an
+//! acknowledged release. No miss: the cursor holds each region's last verdict, claims follow from it, and
+//! all that are diverted are sent again after a restart.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use floodwatch_model::names::RegionName;
+use floodwatch_model::status::{RegionStatus, Status};
+use floodwatch_model::time::{LEASE, Mono};
+use floodwatch_model::verdict::{Ruling, Verdict};
+use ipnet::IpNet;
+
+use crate::event::{Action, Cause, Event, Route};
+use crate::limits::{Limits, Refusal, overlap};
+use crate::state::{Claim, Cursor, State};
+
+#[derive(Debug)]
+pub struct Plan {
+    limits: Limits,
+    state: State,
+    /// The routes that each region's last verdict asks for.
+    wanted: BTreeMap<RegionName, BTreeSet<IpNet>>,
+    progress: BTreeMap<IpNet, Progress>,
+    /// When the output last acknowledged each region's verdict.
+    reported: BTreeMap<RegionName, Mono>,
+    reviewed: Option<Mono>,
+}
+
+/// What a crash forgets about a claim. Forgetting errs towards scrubbing: it is sent and held anew.
+#[derive(Debug, Default)]
+struct Progress {
+    /// When the output last acknowledged the diversion, and for which cause.
+    told: Option<(Mono, Cause)>,
+    unharmed_now: bool,
+    unharmed_for: Duration,
+    over_cap: bool,
+}
+
+impl Plan {
+    pub fn new(limits: Limits, state: State) -> Self {
+        let progress = state.claims.keys().map(|&prefix| (prefix, Progress::default())).collect();
+        let verdicts: Vec<_> = state.cursors.values().map(|cursor| cursor.verdict.clone()).collect();
+        let mut plan = Self {
+            limits,
+            state,
+            wanted: BTreeMap::new(),
+            progress,
+            reported: BTreeMap::new(),
+            reviewed: None,
+        };
+        // The limits may have changed since these were taken in.
+        verdicts.iter().for_each(|verdict| plan.claim(verdict));
+        plan
+    }
+
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// False until the last verdict has been delivered.
+    pub fn wants_verdict(&self) -> bool {
+        self.state.cursors.values().all(|cursor| cursor.delivered)
+    }
+
+    pub fn on_verdict(&mut self, verdict: Verdict) {
+        self.claim(&verdict);
+        self.state.cursors.insert(verdict.region.clone(), Cursor { verdict, delivered: false });
+    }
+
+    /// The ledger no longer holds this region's cursor. Its claims stay until the region is seen calm.
+    pub fn on_rewound(&mut self, region: &RegionName) {
+        self.state.cursors.remove(region);
+        self.wanted.remove(region);
+    }
+
+    /// The output has lost what it was told.
+    pub fn on_output_reset(&mut self) {
+        self.progress.values_mut().for_each(|progress| progress.told = None);
+    }
+
+    pub fn on_delivered(&mut self, now: Mono, event: Event) {
+        match event.action {
+            Action::Verdict(verdict) => {
+                self.state.cursors.entry(verdict.region.clone()).and_modify(|cursor| cursor.delivered = true);
+                self.reported.insert(verdict.region, now);
+            }
+            Action::Divert(route) => {
+                self.progress.entry(route.prefix).or_default().told = Some((now, route.cause))
+            }
+            Action::Release(route) => {
+                self.state.claims.remove(&route.prefix);
+                self.progress.remove(&route.prefix);
+            }
+        }
+    }
+
+    /// The most pressing thing to send, given what the regions read at `now`. Call it at least once a
+    /// second for the hold to run at full speed.
+    pub fn next(&mut self, now: Mono, statuses: &[RegionStatus]) -> Option<Event> {
+        self.admit(statuses);
+        self.run_holds(now, statuses);
+        (self.new_diversion())
+            .or_else(|| self.new_verdict())
+            .or_else(|| self.release())
+            .or_else(|| self.reminder(now, statuses))
+    }
+
+    fn claim(&mut self, verdict: &Verdict) {
+        let Verdict { region, seq, .. } = verdict;
+        let mut wanted = BTreeSet::new();
+        if verdict.status == Ruling::Attack && !self.limits.allow.is_empty() {
+            for &target in &verdict.evidence.targets {
+                match self.limits.routes(target) {
+                    Ok(routes) => wanted.extend(routes),
+                    Err(Refusal::TooShort) => {
+                        tracing::warn!("{region} #{seq}: {target} is too short to divert")
+                    }
+                    Err(Refusal::NotAllowed) => {
+                        tracing::warn!("{region} #{seq}: {target} is outside the allow list")
+                    }
+                }
+            }
+        }
+        for &prefix in &wanted {
+            let new = || Claim { cause: verdict.into(), regions: BTreeSet::new(), diverted: false };
+            let claim = self.state.claims.entry(prefix).or_insert_with(new);
+            claim.cause = Cause::from(verdict).max(claim.cause.clone());
+            claim.regions.insert(region.clone());
+            self.progress.entry(prefix).or_default().unharmed_for = Duration::ZERO;
+        }
+        self.wanted.insert(region.clone(), wanted);
+    }
+
+    /// Diverts for alarms that are open, even in an unknown region, but not for those met in catching up.
+    fn admit(&mut self, statuses: &[RegionStatus]) {
+        let mut diverted = self.state.claims.values().filter(|claim| claim.diverted).count();
+        let cursors = &self.state.cursors;
+        let caught_up =
+            |status: &&RegionStatus| cursors.get(&status.region).is_some_and(|at| at.is_at(status));
+        for status in statuses.iter().filter(caught_up) {
+            for prefix in self.wanted.get(&status.region).into_iter().flatten() {
+                let Some(claim) = self.state.claims.get_mut(prefix).filter(|claim| !claim.diverted) else {
+                    continue;
+                };
+                if diverted < self.limits.max_routes {
+                    claim.diverted = true;
+                    diverted += 1;
+                } else if !std::mem::replace(&mut self.progress.entry(*prefix).or_default().over_cap, true) {
+                    tracing::error!("{prefix} is under attack, but must wait: max_routes are in use");
+                }
+            }
+        }
+    }
+
+    /// Only time between two sights of calm counts, and no more of it than a lease vouches for.
+    fn run_holds(&mut self, now: Mono, statuses: &[RegionStatus]) {
+        let passed = self.reviewed.replace(now).map_or(Duration::ZERO, |then| now.since(then).min(LEASE));
+        for (&prefix, claim) in &self.state.claims {
+            let unharmed = claim.regions.iter().all(|region| spares(&self.state, statuses, region, prefix));
+            let progress = self.progress.entry(prefix).or_default();
+            if unharmed && progress.unharmed_now {
+                progress.unharmed_for += passed;
+            }
+            progress.unharmed_now = unharmed;
+        }
+    }
+
+    fn claims(&self) -> impl Iterator<Item = (IpNet, &Claim, &Progress)> {
+        self.state.claims.iter().map(|(prefix, claim)| (*prefix, claim, &self.progress[prefix]))
+    }
+
+    /// The newest first, so that a fresh flood does not wait behind what a restart sends again.
+    fn new_diversion(&self) -> Option<Event> {
+        let (prefix, claim, _) = (self.claims())
+            .filter(|&(prefix, claim, progress)| {
+                claim.diverted && progress.told.is_none() && self.limits.permits(prefix)
+            })
+            .max_by_key(|&(prefix, claim, _)| (claim.cause.epoch, std::cmp::Reverse(prefix)))?;
+        Some(Event::new(Action::Divert(Route { prefix, cause: claim.cause.clone() }), false))
+    }
+
+    fn new_verdict(&self) -> Option<Event> {
+        let cursor = self.state.cursors.values().find(|cursor| !cursor.delivered)?;
+        Some(Event::new(Action::Verdict(cursor.verdict.clone()), false))
+    }
+
+    /// A claim that was never diverted is released too, because a second controller may have diverted it.
+    fn release(&self) -> Option<Event> {
+        let (prefix, claim, _) = self.claims().find(|&(prefix, _, progress)| {
+            (progress.unharmed_now && progress.unharmed_for >= self.limits.hold)
+                || !self.limits.permits(prefix)
+        })?;
+        Some(Event::new(Action::Release(Route { prefix, cause: claim.cause.clone() }), false))
+    }
+
+    /// The longest unsaid of the diversions and open alarms, if it is due. A new cause is due at once.
+    fn reminder(&self, now: Mono, statuses: &[RegionStatus]) -> Option<Event> {
+        let due = |told: Option<Mono>| told.is_none_or(|told| now.since(told) >= self.limits.repeat);
+        let routes = self.claims().filter_map(|(prefix, claim, progress)| {
+            let (at, cause) = progress.told.as_ref()?;
+            let told = (*cause == claim.cause).then_some(*at);
+            due(told).then(|| (told, Action::Divert(Route { prefix, cause: claim.cause.clone() })))
+        });
+        let alarms = self.state.cursors.iter().filter_map(|(region, Cursor { verdict, .. })| {
+            let told = self.reported.get(region).copied();
+            (verdict.status == Ruling::Attack && due(told) && !dropped(statuses, region))
+                .then(|| (told, Action::Verdict(verdict.clone())))
+        });
+        routes.chain(alarms).min_by_key(|&(told, _)| told).map(|(_, action)| Event::new(action, true))
+    }
+}
+
+/// Whether `region` is known, right now, not to be flooding `prefix`.
+fn spares(state: &State, statuses: &[RegionStatus], region: &RegionName, prefix: IpNet) -> bool {
+    let Some(status) = statuses.iter().find(|status| status.region == *region) else {
+        return dropped(statuses, region);
+    };
+    let Some(cursor) = state.cursors.get(region).filter(|cursor| known(status) && cursor.is_at(status))
+    else {
+        return false;
+    };
+    let targets = &cursor.verdict.evidence.targets;
+    // An attack that names no target yet may be on any.
+    cursor.verdict.status == Ruling::Clear
+        || !(targets.is_empty() || targets.iter().any(|&target| overlap(target, prefix).is_some()))
+}
+
+/// A working cluster that does not list a region will never call it clear.
+fn dropped(statuses: &[RegionStatus], region: &RegionName) -> bool {
+    statuses.iter().any(known) && statuses.iter().all(|status| status.region != *region)
+}
+
+fn known(status: &RegionStatus) -> bool {
+    status.status != Status::Unknown
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,111 @@
+//! What a worker remembers through a crash, and the folder that holds it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use floodwatch_config::{Version, read_text, replace_durably};
+use floodwatch_model::names::RegionName;
+use floodwatch_model::status::RegionStatus;
+use floodwatch_model::verdict::Verdict;
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+use crate::event::Cause;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct State {
+    pub version: Version,
+    pub cursors: BTreeMap<RegionName, Cursor>,
+    pub claims: BTreeMap<IpNet, Claim>,
+}
+
+/// The last verdict of a region that was taken in. Every earlier one has been delivered.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    pub verdict: Verdict,
+    pub delivered: bool,
+}
+
+impl Cursor {
+    /// Whether `status` rests on this very verdict.
+    pub fn is_at(&self, status: &RegionStatus) -> bool {
+        (status.seq, status.epoch) == (Some(self.verdict.seq), Some(self.verdict.epoch))
+    }
+}
+
+/// A prefix that an attack named, and that has not been released since.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    pub cause: Cause,
+    /// All of these must be seen to leave it alone before it is released.
+    pub regions: BTreeSet<RegionName>,
+    /// Set before the output is told, so it may be true of a route that is not in force, never the reverse.
+    pub diverted: bool,
+}
+
+impl State {
+    /// No file is a first start. A damaged file is an error, since it may list routes that are in force.
+    pub fn load(path: &Path) -> Result<Self> {
+        if !path.try_exists().with_context(|| format!("cannot read {}", path.display()))? {
+            return Ok(Self::default());
+        }
+        serde_json::from_str(&read_text(path)?).with_context(|| {
+            format!("cannot use {}; to start afresh, withdraw its routes and delete it", path.display())
+        })
+    }
+
+    pub fn save(&self, path: &Path) -> Result<()> {
+        replace_durably(path, &serde_json::to_vec(self)?)
+    }
+}
+
+/// Held by one controller at a time.
+pub struct StateDir {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl StateDir {
+    /// Waits while another controller has the folder, which makes this one its standby.
+    pub fn lock(path: &Path) -> Result<Self> {
+        let open = || {
+            DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+            let lock = File::create(path.join("lock"))?;
+            match lock.try_lock() {
+                Err(TryLockError::WouldBlock) => {
+                    tracing::info!("another controller is using {}; standing by", path.display());
+                    lock.lock()?;
+                }
+                other => other?,
+            }
+            std::io::Result::Ok(lock)
+        };
+        let lock = open().with_context(|| format!("cannot use {}", path.display()))?;
+        Ok(Self { path: path.to_owned(), _lock: lock })
+    }
+
+    pub fn file(&self, output: &str) -> PathBuf {
+        self.path.join(format!("{output}.json"))
+    }
+
+    /// Renaming or removing an output must not strand its routes.
+    pub fn check_no_orphans<'a>(&self, outputs: impl Iterator<Item = &'a String>) -> Result<()> {
+        let in_use: Vec<_> = outputs.map(|name| self.file(name)).collect();
+        for entry in fs::read_dir(&self.path)? {
+            let path = entry?.path();
+            if path.extension().is_some_and(|extension| extension == "json") && !in_use.contains(&path) {
+                let diverted = State::load(&path)?.claims.values().filter(|claim| claim.diverted).count();
+                ensure!(
+                    diverted == 0,
+                    "{} lists {diverted} diverted prefixes, but no output has that name: put the output back, \
+                     or rename the file with it, or withdraw the routes yourself and delete the file",
+                    path.display()
+                );
+            }
+        }
+        Ok(())
+    }
+}
