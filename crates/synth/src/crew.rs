@@ -18,6 +18,7 @@ use crate::fleet::Datagram;
 use crate::liar::{Liar, Situation};
 use crate::scenario::Scenario;
 use crate::script::Script;
+use crate::search::Coalition;
 use crate::traffic::{Link, Weather};
 use crate::world::{Site, World};
 
@@ -31,19 +32,21 @@ pub(crate) struct Moment {
     pub at_s: f64,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub(crate) struct Crew {
-    /// Those of the cell that this fleet plays.
+    /// Those of the cell that this fleet speaks for. It plays the rest too if liars must overhear them.
     pub vantages: Range<usize>,
+    first_played: usize,
     /// Grouped by the millisecond in which their slots end, which is the order that they are visited in.
     by_phase: [Vec<Vantage>; SLOT_MS as usize],
-    /// Where each of `vantages` is in `by_phase`.
+    /// Where each that is played is in `by_phase`.
     places: Vec<(usize, usize)>,
     /// The cell's judges, as indices into the topology's servers.
     judges: Vec<usize>,
     bounds: Bounds,
     script: Script,
     weather: Weather,
+    coalition: Option<Box<Coalition>>,
 }
 
 #[derive(Clone, Debug)]
@@ -111,6 +114,13 @@ impl Crew {
         let index = |name: &ServerName| topology.servers().iter().position(|server| server.name == *name);
         let judges: Vec<_> = cell.judges.iter().filter_map(index).collect();
         let vantages = site.vantages.start.max(wanted.start)..site.vantages.end.min(wanted.end);
+        let script = Script::new(world, site);
+        let coalition = script.has_search().then(|| {
+            let victims = world.floods().filter(|flood| flood.cells.contains(&cell.name)).collect();
+            let rng = stream(world.scenario().seed, Purpose::Search, [site.vantages.start, 0]);
+            Box::new(Coalition::new(cell, topology.tolerated_liars(), secret, victims, rng))
+        });
+        let played = if coalition.is_some() { site.vantages.clone() } else { vantages.clone() };
         let mut by_phase: [Vec<_>; SLOT_MS as usize] = Default::default();
         let place = |number| {
             let vantage = Vantage::new(world.scenario(), site, number, secret, judges.len());
@@ -119,24 +129,63 @@ impl Crew {
             (phase, by_phase[phase].len() - 1)
         };
         Self {
-            places: vantages.clone().map(place).collect(),
+            first_played: played.start,
+            places: played.map(place).collect(),
             vantages,
             by_phase,
             judges,
             bounds: Bounds::new(cell.roster.len(), topology.tolerated_liars()),
-            script: Script::new(world, site),
+            script,
+            coalition,
             weather: Weather::new(world.scenario(), site.region),
         }
     }
 
     pub fn is_due(&self, time: UnixMs) -> bool {
-        !self.by_phase[(time.0 % SLOT_MS) as usize].is_empty()
+        let phase = (time.0 % SLOT_MS) as usize;
+        !self.by_phase[phase].is_empty() || phase == 0 && self.coalition.is_some()
     }
 
-    pub fn step(&mut self, Moment { time, at_s }: Moment, send: &mut impl FnMut(Datagram<'_>)) {
-        if !self.is_due(time) {
+    pub fn step(&mut self, moment: Moment, send: &mut impl FnMut(Datagram<'_>)) {
+        if !self.is_due(moment.time) {
             return;
         }
+        let Some(mut coalition) = self.coalition.take() else { return self.play(moment, send) };
+        let (own, first_judge) = (self.vantages.clone(), self.judges[0]);
+        let mut send_own = |datagram: Datagram<'_>| {
+            if own.contains(&(datagram.from.0 as usize)) {
+                send(datagram);
+            }
+        };
+        self.play(moment, &mut |datagram| {
+            if datagram.server == first_judge {
+                coalition.overhear(datagram.sent + datagram.delay, datagram.bytes);
+            }
+            send_own(datagram);
+        });
+        if moment.time.0.is_multiple_of(SLOT_MS) {
+            coalition.follow(moment.time);
+            self.conspire(&mut coalition, moment, send_own);
+        }
+        self.coalition = Some(coalition);
+    }
+
+    fn conspire(&self, coalition: &mut Coalition, moment: Moment, mut send: impl FnMut(Datagram<'_>)) {
+        let Moment { time, at_s } = moment;
+        let (goals, keys): (Vec<_>, Vec<_>) = (self.by_phase.iter().flatten())
+            .filter(|vantage| !vantage.down)
+            .filter_map(|vantage| Some((self.script.lie(vantage.seat, at_s)?.goal?, &vantage.key)))
+            .unzip();
+        let Some(&goal) = goals.first() else { return };
+        for (bytes, key) in coalition.speak(goal, time, &keys).iter().zip(keys) {
+            for &server in &self.judges {
+                send(Datagram { from: key.vantage, server, bytes, sent: time, delay: Duration::ZERO });
+            }
+        }
+    }
+
+    /// Ends a slot for the vantages whose phase this is.
+    fn play(&mut self, Moment { time, at_s }: Moment, send: &mut impl FnMut(Datagram<'_>)) {
         let Self { script, judges, bounds, weather, .. } = self;
         weather.move_to(time);
         let down = script.is_down(at_s);
@@ -174,7 +223,7 @@ impl Crew {
     }
 
     pub fn on_note(&mut self, id: VantageId, server: usize, bytes: &[u8]) {
-        let place = (id.0 as usize).checked_sub(self.vantages.start).and_then(|k| self.places.get(k));
+        let place = (id.0 as usize).checked_sub(self.first_played).and_then(|k| self.places.get(k));
         let judge = self.judges.iter().position(|&judge| judge == server);
         let (Some(&(phase, k)), Some(judge)) = (place, judge) else { return };
         let vantage = &mut self.by_phase[phase][k];

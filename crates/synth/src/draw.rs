@@ -23,6 +23,7 @@ pub(crate) enum Purpose {
     Link,
     Clock,
     Luck,
+    Search,
 }
 
 /// The stream for one purpose and one subject, such as a table and a cell.

@@ -30,8 +30,9 @@ pub struct Datagram<'a> {
 }
 
 /// What each vantage sends follows from the seed, `start`, t0 and the notes that it gets, however
-/// the world is split into fleets.
-#[derive(Clone, Debug)]
+/// the world is split into fleets. The searching liars are the exception: each fleet that has one
+/// replays its whole cell for them to overhear, but hears only its own vantages' notes.
+#[derive(Clone)]
 pub struct Fleet {
     crews: Vec<Crew>,
     /// The first millisecond not yet played.

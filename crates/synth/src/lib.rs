@@ -11,6 +11,7 @@ mod liar;
 pub mod scenario;
 mod schedule;
 mod script;
+mod search;
 mod traffic;
 mod world;
 
@@ -19,4 +20,6 @@ pub use floodwatch_detect::WARM_UP;
 pub use fleet::{Datagram, Fleet};
 pub use scenario::Scenario;
 pub use schedule::{Schedule, Spell};
-pub use world::{TrueFlood, World};
+pub use script::share_of;
+pub use search::now as true_clocks;
+pub use world::{TrueFlood, World, fits};

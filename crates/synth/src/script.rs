@@ -41,8 +41,9 @@ impl Load {
     }
 }
 
-fn share_of(count: usize, share: f64) -> usize {
-    (count as f64 * share).round() as usize
+/// Rounded down. The nudge keeps 0.29 of 100 from being 28.
+pub fn share_of(count: usize, share: f64) -> usize {
+    (count as f64 * share + 1e-9) as usize
 }
 
 /// The tables that concern a site, with their numbers.
@@ -79,7 +80,7 @@ impl Script {
             lags_s: lags(Purpose::SurgePath, k, surge.seen_by, 1, 0.0),
         });
         let liars: Vec<_> = those(&scenario.liars, |liars| liars.regions.contains(region))
-            .map(|(_, liars)| (liars.schedule(until_s), liars.clone(), liars.count_of(seats)))
+            .map(|(_, liars)| (liars.schedule(until_s), liars.clone(), share_of(seats, liars.fraction)))
             .collect();
         let liar_ranks = draw(Purpose::Liars, 0, seats);
         let ever_lying = liars.iter().map(|&(_, _, count)| count).max().unwrap_or(0);
@@ -124,6 +125,10 @@ impl Script {
             self.liar_ranks[seat] < *count && (warming_up || schedule.is_on(at_s))
         };
         self.liars.iter().rev().find(in_force).map(|(_, liars, _)| liars)
+    }
+
+    pub fn has_search(&self) -> bool {
+        self.liars.iter().any(|(_, liars, _)| liars.goal.is_some())
     }
 
     pub fn drowning(&self, seat: usize, at_s: f64) -> impl Iterator<Item = &Drowning> {

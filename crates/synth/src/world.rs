@@ -12,7 +12,8 @@ use rand::Rng;
 use crate::draw::{Purpose, stream};
 use crate::scenario::{Expect, Flood, Kind, Scenario, Servers};
 use crate::schedule::Spell;
-use crate::traffic::customers;
+use crate::script::Script;
+use crate::traffic::{Link, customers};
 
 /// Vantages are numbered from 0, cell after cell and region after region.
 #[derive(Clone, Debug)]
@@ -52,6 +53,11 @@ pub struct TrueFlood {
     pub expect: Expect,
     pub kind: Kind,
     pub targets: Vec<IpNet>,
+}
+
+/// Whether an alarm may name a prefix for a flood on `target`: it lies inside, or is at most 4 bits wider.
+pub fn fits(named: &IpNet, target: &IpNet) -> bool {
+    target.contains(named) || named.contains(target) && target.prefix_len() - named.prefix_len() <= 4
 }
 
 impl World {
@@ -128,6 +134,20 @@ impl World {
             Servers::Listed(listed) => listed.clone(),
             Servers::Busiest => all.rev().max_by_key(|&k| harm(&topology.servers()[k])).into_iter().collect(),
         }
+    }
+
+    /// The sum of a cell's vantages' normal packet rates.
+    pub fn normal_pps(&self, cell: usize) -> f64 {
+        let site = &self.sites[cell];
+        site.vantages.clone().map(|k| Link::new(&self.scenario, site.region, k).normal_pps()).sum()
+    }
+
+    /// The vantages of a cell that are lying at `at_s`.
+    pub fn liars(&self, cell: usize, at_s: f64) -> Vec<VantageId> {
+        let Site { vantages, .. } = &self.sites[cell];
+        let script = Script::new(self, &self.sites[cell]);
+        let lying = vantages.clone().filter(|k| script.lie(k - vantages.start, at_s).is_some());
+        lying.map(|k| VantageId(k as u32)).collect()
     }
 
     /// Every spell of every flood in every region that it hits, table by table.

@@ -6,6 +6,7 @@ mod selection;
 use std::path::Path;
 
 use anyhow::Context;
+use floodwatch_model::verdict::FloodKind;
 use ipnet::IpNet;
 use serde::Deserialize;
 
@@ -189,6 +190,19 @@ pub enum Kind {
     Mimic,
 }
 
+impl From<Kind> for FloodKind {
+    /// What an alarm should call it.
+    fn from(kind: Kind) -> Self {
+        match kind {
+            Kind::Udp => Self::Udp,
+            Kind::Syn => Self::Syn,
+            Kind::Amplification => Self::Amplification,
+            Kind::Carpet => Self::Carpet,
+            Kind::Mimic => Self::Volume,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Surge {
@@ -221,13 +235,6 @@ pub struct Liars {
     pub at_s: f64,
     #[serde(default = "forever")]
     pub for_s: f64,
-}
-
-impl Liars {
-    /// How many lie in a cell of `seats`. The nudge keeps 0.29 of 100 from being 28.
-    pub fn count_of(&self, seats: usize) -> usize {
-        (seats as f64 * self.fraction + 1e-9) as usize
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]

@@ -89,6 +89,10 @@ impl Link {
         }
     }
 
+    pub fn normal_pps(&self) -> f64 {
+        f64::from(self.packets) / SLOT.as_secs_f64()
+    }
+
     /// The next slot. `surge` and each attack's level are multiples of the normal rate.
     pub fn slot<'a>(
         &mut self,
