@@ -1,3 +1,11 @@
-//! Measures the detector in virtual time.
+//! Measures the detector in virtual time: the real reporters and judges, joined in memory.
+//!
+//! Every trial is an ordinary scenario file, so any miss can be saved and played again.
 
+mod case;
 pub mod cli;
+mod review;
+mod rig;
+mod studies;
+mod table;
+mod trace;

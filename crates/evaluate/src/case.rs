@@ -1,0 +1,102 @@
+//! Writes the scenario files of the trials.
+
+use std::fmt;
+
+use floodwatch_synth::Scenario;
+
+use crate::rig::Rig;
+
+/// How many may lie, and how many of the honest must then be able to fall silent.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Threat {
+    pub name: &'static str,
+    pub liars: f64,
+    pub silent: f64,
+}
+
+pub const QUARTER: Threat = Threat { name: "25%", liars: 0.25, silent: 0.5 };
+pub const THIRD: Threat = Threat { name: "1/3", liars: 1.0 / 3.0, silent: 0.25 };
+
+/// Regions of one cell each, with the default traffic unless said otherwise.
+#[derive(Clone, Debug)]
+pub struct Case {
+    pub seed: u64,
+    pub duration_s: f64,
+    pub regions: usize,
+    pub roster: usize,
+    pub threat: Threat,
+    pub sampling: u32,
+    pub daily_swing: f64,
+    tables: String,
+}
+
+impl Case {
+    pub fn new(roster: usize, threat: Threat, seed: u64) -> Self {
+        let tables = String::new();
+        Self { seed, duration_s: 10.0, regions: 1, roster, threat, sampling: 1, daily_swing: 0.0, tables }
+    }
+
+    /// Adds a table. `keys` are its lines, joined by semicolons; `regions` defaults to all.
+    pub fn with(mut self, table: &str, keys: impl fmt::Display) -> Self {
+        let keys = keys.to_string().replace("; ", "\n");
+        let regions = if keys.contains("regions") { "" } else { "regions = 'all'\n" };
+        self.tables += &format!("\n[[{table}]]\n{regions}{keys}\n");
+        self
+    }
+
+    pub fn lasting(self, duration_s: f64) -> Self {
+        Self { duration_s, ..self }
+    }
+
+    pub fn sampled(self, sampling: u32) -> Self {
+        Self { sampling, ..self }
+    }
+
+    pub fn across(self, regions: usize) -> Self {
+        Self { regions, ..self }
+    }
+
+    /// With a day's peak three times its trough.
+    pub fn with_daily_curve(self) -> Self {
+        Self { daily_swing: 0.5, ..self }
+    }
+
+    /// As many liars as are tolerated.
+    pub fn liars(self, strategy: &str) -> Self {
+        let fraction = self.threat.liars;
+        self.share_of_liars(fraction, strategy)
+    }
+
+    /// "search delay" is the searching liar with that goal.
+    pub fn share_of_liars(self, fraction: f64, strategy: &str) -> Self {
+        let strategy = strategy.replace(' ', "'; goal = '");
+        self.with("liars", format_args!("fraction = {fraction}; strategy = '{strategy}'"))
+    }
+
+    pub fn flood(self, kind: &str, intensity: f64, keys: impl fmt::Display) -> Self {
+        self.with("flood", format_args!("kind = '{kind}'; intensity = {intensity}; {keys}"))
+    }
+
+    /// Silences a share of the honest vantages.
+    pub fn silent(self, fraction: f64, at_s: f64, for_s: f64) -> Self {
+        self.with("drowning", format_args!("fraction = {fraction}; loss = 1; at_s = {at_s}; for_s = {for_s}"))
+    }
+
+    pub fn scenario(&self) -> Scenario {
+        Scenario::parse(&self.to_string()).expect("the studies write valid scenarios")
+    }
+
+    pub fn play(&self) -> Rig {
+        Rig::play(&self.scenario())
+    }
+}
+
+impl fmt::Display for Case {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { seed, duration_s, regions, roster, threat, sampling, daily_swing, tables } = self;
+        writeln!(f, "seed = {seed}\nduration_s = {duration_s}\n")?;
+        writeln!(f, "[fleet]\nregions = {regions}\nvantages = {}", regions * roster)?;
+        writeln!(f, "tolerated_liars = {}\n", threat.liars)?;
+        write!(f, "[traffic]\nsampling = {sampling}\ndaily_swing = {daily_swing}\n{tables}")
+    }
+}

@@ -1,0 +1,174 @@
+//! Holds what the judges found against what the generator did.
+
+use std::iter::Sum;
+
+use floodwatch_model::status::Status;
+use floodwatch_model::time::CALM_BEFORE_CLEAR;
+use floodwatch_model::verdict::FloodKind;
+use floodwatch_synth::scenario::{Expect, Kind};
+use floodwatch_synth::{Spell, TrueFlood, fits};
+
+use crate::rig::Rig;
+use crate::trace::{Alarm, Trace};
+
+/// A clear may outlive a flood's onset by its lease, and a little clock skew.
+const STALE_S: f64 = 1.05;
+/// An attack finding this long after a flood's end is still that flood's.
+const AFTERMATH_S: f64 = 3.0;
+
+/// The faults and times of any number of runs.
+#[derive(Clone, Debug, Default)]
+pub struct Review {
+    /// From each onset to the first attack finding. Infinite for a flood that was missed.
+    pub times_ms: Vec<f64>,
+    pub false_alarms: usize,
+    /// Floods during which the cell read clear when it must not.
+    pub false_clears: usize,
+    /// Floods whose alarm closed and opened again.
+    pub flaps: usize,
+    /// The longest that attack findings went on after a flood.
+    pub lingered_s: f64,
+    /// Alarms that named a prefix that was not attacked.
+    pub framings: usize,
+    /// Alarms that left out one of their flood's targets.
+    pub unnamed: usize,
+    /// Alarms that gave a wrong kind, or never the right one.
+    pub misnamed: usize,
+    /// The largest rate that an alarm gave, as a share of the true one.
+    pub rate_share: f64,
+    pub unknown_s: f64,
+    pub played_s: f64,
+}
+
+impl Review {
+    pub fn of(rig: &Rig) -> Self {
+        (0..rig.courts.len()).map(|cell| Self::of_cell(rig, cell)).sum()
+    }
+
+    pub fn of_cell(rig: &Rig, cell: usize) -> Self {
+        let (trace, name) = (&rig.courts[cell].trace, &rig.world.cells()[cell].name);
+        let floods: Vec<_> = rig.world.floods().filter(|flood| flood.cells.contains(name)).collect();
+        let played = Spell { start_s: 0.0, end_s: rig.world.scenario().duration_s };
+        let is_false = |alarm: &&Alarm| !floods.iter().any(|flood| explains(flood, alarm.start_s));
+        let frames = |alarm: &&Alarm| {
+            let meets = |flood: &&TrueFlood| flood.spell.start_s <= alarm.end_s;
+            let targets = || floods.iter().filter(meets).flat_map(|flood| &flood.targets);
+            alarm.targets.iter().any(|named| !targets().any(|target| fits(named, target)))
+        };
+        let own = Self {
+            false_alarms: trace.alarms.iter().filter(is_false).count(),
+            framings: trace.alarms.iter().filter(|alarm| !is_false(alarm)).filter(frames).count(),
+            unknown_s: trace.seconds_of(Status::Unknown, played),
+            played_s: played.end_s,
+            ..Self::default()
+        };
+        let normal_pps = rig.world.normal_pps(cell);
+        floods.iter().map(|flood| Self::of_flood(flood, trace, normal_pps)).chain([own]).sum()
+    }
+
+    fn of_flood(flood: &TrueFlood, trace: &Trace, normal_pps: f64) -> Self {
+        let Spell { start_s, end_s } = flood.spell;
+        let meets = |alarm: &&Alarm| alarm.end_s >= start_s && explains(flood, alarm.start_s.max(start_s));
+        let alarms: Vec<_> = trace.alarms.iter().filter(meets).collect();
+        let flagged_s = alarms.first().map_or(f64::INFINITY, |alarm| alarm.start_s);
+        let due_s = if flood.expect == Expect::Eventually { f64::INFINITY } else { start_s + flood.ramp_s };
+        let barred = Spell { start_s: due_s.min(flagged_s) + STALE_S, end_s };
+        let closed_between = |pair: &[&Alarm]| {
+            let mut clear =
+                trace.stretches(Status::Clear, Spell { start_s: pair[0].end_s, end_s: pair[1].start_s });
+            clear.any(|stretch| stretch.end_s - stretch.start_s >= CALM_BEFORE_CLEAR.as_secs_f64())
+        };
+        // A flood that starts during another's alarm has no time of its own.
+        let timed = flood.expect != Expect::NotClear && flagged_s >= start_s;
+        let most_pps = alarms.iter().map(|alarm| alarm.most_pps).max().unwrap_or(0);
+        Self {
+            times_ms: timed.then_some((flagged_s - start_s) * 1000.0).into_iter().collect(),
+            false_clears: usize::from(trace.seconds_of(Status::Clear, barred) > 0.0),
+            flaps: alarms.windows(2).filter(|pair| closed_between(pair)).count(),
+            lingered_s: alarms.last().map_or(0.0, |alarm| alarm.end_s - end_s),
+            unnamed: usize::from(!alarms.is_empty() && !names_every_target(flood, &alarms)),
+            misnamed: usize::from(!alarms.is_empty() && !names_the_kind(flood, &alarms)),
+            rate_share: most_pps as f64 / (normal_pps * flood.intensity),
+            ..Self::default()
+        }
+    }
+
+    /// Zero if there was no flood.
+    pub fn slowest_ms(&self) -> f64 {
+        self.times_ms.iter().copied().fold(0.0, f64::max)
+    }
+
+    pub fn availability(&self) -> f64 {
+        1.0 - self.unknown_s / self.played_s
+    }
+
+    /// What went wrong, in words. Every flood should have been flagged within `limit_ms`.
+    pub fn faults(&self, limit_ms: f64) -> Vec<String> {
+        let missed = self.times_ms.iter().filter(|took| took.is_infinite()).count();
+        let late = self.times_ms.iter().filter(|&&took| took.is_finite() && took > limit_ms).count();
+        let of_all = |what| format!("of {} {what}", self.times_ms.len());
+        counted([
+            (self.false_alarms, "false alarms".into()),
+            (self.false_clears, "false clears".into()),
+            (missed, of_all("missed")),
+            (late, of_all("late")),
+            (self.flaps, "flaps".into()),
+            (self.framings, "with innocent targets".into()),
+        ])
+    }
+
+    /// Where the evidence was incomplete or untrue.
+    pub fn evidence_faults(&self) -> Vec<String> {
+        counted([
+            (self.unnamed, "with targets left out".into()),
+            (self.misnamed, "of the wrong kind".into()),
+            (usize::from(self.rate_share > 1.0), "rate overstated".into()),
+        ])
+    }
+}
+
+fn counted<const N: usize>(counts: [(usize, String); N]) -> Vec<String> {
+    counts
+        .into_iter()
+        .filter(|(count, _)| *count > 0)
+        .map(|(count, what)| format!("{count} {what}"))
+        .collect()
+}
+
+fn explains(flood: &TrueFlood, at_s: f64) -> bool {
+    (flood.spell.start_s..=flood.spell.end_s + AFTERMATH_S).contains(&at_s)
+}
+
+fn names_every_target(flood: &TrueFlood, alarms: &[&Alarm]) -> bool {
+    let named = || alarms.iter().flat_map(|alarm| &alarm.targets);
+    flood.kind == Kind::Mimic || flood.targets.iter().all(|target| named().any(|named| fits(named, target)))
+}
+
+/// Until enough witnesses agree on a kind, an alarm may say no more than that there is volume.
+fn names_the_kind(flood: &TrueFlood, alarms: &[&Alarm]) -> bool {
+    let (right, kinds) = (FloodKind::from(flood.kind), || alarms.iter().flat_map(|alarm| &alarm.kinds));
+    let partly_right =
+        |kind| kind == FloodKind::Volume || (right, kind) == (FloodKind::Carpet, FloodKind::Udp);
+    kinds().any(|&kind| kind == right) && kinds().all(|&kind| kind == right || partly_right(kind))
+}
+
+impl Sum for Review {
+    fn sum<I: Iterator<Item = Self>>(reviews: I) -> Self {
+        reviews.fold(Self::default(), |mut sum, other| {
+            sum.times_ms.extend(other.times_ms);
+            Self {
+                times_ms: sum.times_ms,
+                false_alarms: sum.false_alarms + other.false_alarms,
+                false_clears: sum.false_clears + other.false_clears,
+                flaps: sum.flaps + other.flaps,
+                lingered_s: sum.lingered_s.max(other.lingered_s),
+                framings: sum.framings + other.framings,
+                unnamed: sum.unnamed + other.unnamed,
+                misnamed: sum.misnamed + other.misnamed,
+                rate_share: sum.rate_share.max(other.rate_share),
+                unknown_s: sum.unknown_s + other.unknown_s,
+                played_s: sum.played_s + other.played_s,
+            }
+        })
+    }
+}
