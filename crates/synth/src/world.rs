@@ -115,7 +115,7 @@ impl World {
     }
 
     /// The servers, by index, that a fault or junk hits during `spell`. The busiest is the ledger member
-    /// that judges most vantages in flooded cells then, or failing that most vantages.
+    /// that judges most vantages in flooded cells then, or failing that most vantages. Equals take turns.
     pub fn servers_hit(&self, servers: &Servers, spell: Spell, topology: &Topology) -> Vec<usize> {
         let flooded = |site: &Site| {
             let mut floods = self.scenario.floods.iter().filter(|flood| site.is_hit_by(flood));
@@ -133,7 +133,14 @@ impl World {
         match servers {
             Servers::All => all.collect(),
             Servers::Listed(listed) => listed.clone(),
-            Servers::Busiest => all.rev().max_by_key(|&k| harm(&topology.servers()[k])).into_iter().collect(),
+            Servers::Busiest => {
+                let harms: Vec<_> = topology.servers().iter().map(harm).collect();
+                let equals: Vec<_> = all.filter(|&k| harms.iter().all(|other| harms[k] >= *other)).collect();
+                let faults =
+                    self.scenario.faults.iter().filter(|fault| fault.servers.as_ref() == Some(servers));
+                let earlier = faults.flat_map(|fault| fault.schedule(spell.start_s).spells()).count();
+                vec![equals[earlier % equals.len()]]
+            }
         }
     }
 
