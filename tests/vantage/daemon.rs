@@ -1,0 +1,165 @@
+//! One vantage between a mock router and a mock judge.
+
+use std::io::{BufRead, BufReader};
+use std::net::{SocketAddr, UdpSocket};
+use std::process::Stdio;
+use std::time::{Duration, Instant, SystemTime};
+
+use floodwatch_config::{VantageFile, write_toml};
+use floodwatch_model::report::{Authenticator, Report, Stance};
+use floodwatch_model::time::UnixMs;
+use nix::sys::signal::Signal;
+use tempfile::TempDir;
+
+use crate::{Process, floodwatch, init, wait_for};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Traffic {
+    Calm,
+    Flood,
+    /// Calm, from an address that is not the exporter's.
+    Foreign,
+}
+
+struct Bench {
+    dir: TempDir,
+    judge: UdpSocket,
+    authenticator: Authenticator,
+    vantage: Process,
+    sflow: SocketAddr,
+    /// The router takes one sample of each kind a millisecond, counted from here.
+    began: Instant,
+}
+
+impl Bench {
+    fn new() -> Self {
+        let (dir, deployment) = init("--regions 1");
+        let judge = UdpSocket::bind("127.0.0.1:0").unwrap();
+        judge.set_nonblocking(true).unwrap();
+        let id = deployment.topology().cells()[0].roster[0].vantage;
+        let mut file = VantageFile::load(&deployment.vantage_path(id)).unwrap();
+        file.judges = vec![judge.local_addr().unwrap().to_string().try_into().unwrap()];
+        write_toml(&dir.path().join("lone.toml"), &file).unwrap();
+        let authenticator = Authenticator::new(deployment.topology().cells(), deployment.fleet_secret());
+        let (vantage, sflow) = start(&dir);
+        Self { dir, judge, authenticator, vantage, sflow, began: Instant::now() }
+    }
+
+    /// Plays the traffic until a report about it is `wanted`.
+    fn play_until(&self, traffic: Traffic, what: &str, mut wanted: impl FnMut(&Report) -> bool) -> Report {
+        let router = if traffic == Traffic::Foreign { "127.0.0.2:0" } else { "127.0.0.1:0" };
+        let router = UdpSocket::bind(router).unwrap();
+        let (from, mut sent) = (UnixMs::from(SystemTime::now()), self.began.elapsed().as_millis() as u32);
+        wait_for(what, || {
+            let due = self.began.elapsed().as_millis() as u32;
+            for sequence in sent..due {
+                router.send_to(&datagram(sequence, traffic == Traffic::Flood), self.sflow).unwrap();
+            }
+            sent = due;
+            let mut buffer = [0; 256];
+            let reports = std::iter::from_fn(|| {
+                let len = self.judge.recv(&mut buffer).ok()?;
+                Some(*self.authenticator.open(&buffer[..len]).unwrap().report())
+            });
+            reports.filter(|report| report.end > from).find(&mut wanted)
+        })
+    }
+}
+
+fn start(dir: &TempDir) -> (Process, SocketAddr) {
+    let mut command = floodwatch(dir.path(), "vantage --config lone.toml --sflow 127.0.0.1:0");
+    let mut vantage = Process::start(command.stderr(Stdio::piped()));
+    let line = BufReader::new(vantage.0.stderr.as_mut().unwrap()).lines().next().unwrap().unwrap();
+    (vantage, line.split(' ').find_map(|word| word.parse().ok()).expect(&line))
+}
+
+/// A TCP packet to some customer and, in a flood, ten times as many SYNs to 203.0.113.7, as decoded records.
+fn datagram(sequence: u32, flood: bool) -> Vec<u8> {
+    let sample = |rate, size, destination, flags| {
+        [
+            1,
+            72,
+            sequence,
+            1,
+            rate,
+            0,
+            0,
+            1,
+            2,
+            1,
+            3,
+            32,
+            size,
+            6,
+            sequence,
+            destination,
+            40_000,
+            443,
+            flags,
+            0,
+        ]
+    };
+    let mut words = vec![5, 1, 1, 0, sequence, 0, if flood { 11 } else { 1 }];
+    words.extend(sample(100, 1000, 0xc612_0000 | (sequence % 256) << 8, 0x10));
+    words.extend(sample(100, 40, 0xcb00_7107, 0x02).repeat(if flood { 10 } else { 0 }));
+    words.into_iter().flat_map(u32::to_be_bytes).collect()
+}
+
+fn votes(report: &Report) -> bool {
+    report.stance == Stance::Voting
+}
+
+fn is_calm(report: &Report) -> bool {
+    votes(report) && report.anomalous.is_empty()
+}
+
+#[test]
+fn a_restart_in_mid_flood_does_not_learn_the_flood() {
+    let mut bench = Bench::new();
+    bench.play_until(Traffic::Calm, "a calm report", is_calm);
+    bench.play_until(Traffic::Flood, "a witness", |report| !report.anomalous.is_empty());
+    assert!(bench.vantage.stop());
+    (bench.vantage, bench.sflow) = start(&bench.dir);
+    assert!(!is_calm(&bench.play_until(Traffic::Flood, "a vote", votes)));
+}
+
+#[test]
+fn a_vantage_that_hears_only_strangers_abstains() {
+    let bench = Bench::new();
+    bench.play_until(Traffic::Calm, "a calm report", is_calm);
+    let mut reports = 0;
+    bench.play_until(Traffic::Foreign, "some reports", |report| {
+        assert_eq!(report.stance, Stance::Abstaining);
+        reports += 1;
+        reports == 20
+    });
+    bench.play_until(Traffic::Calm, "a calm report again", is_calm);
+}
+
+#[test]
+fn the_backlog_after_a_pause_is_no_flood() {
+    let bench = Bench::new();
+    bench.play_until(Traffic::Calm, "a calm report", is_calm);
+    bench.vantage.signal(Signal::SIGSTOP);
+    let until = UnixMs::from(SystemTime::now()) + Duration::from_secs(3);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            std::thread::sleep(Duration::from_millis(700));
+            bench.vantage.signal(Signal::SIGCONT);
+        });
+        bench.play_until(Traffic::Calm, "calm after the pause", |report| {
+            assert!(report.anomalous.is_empty(), "{report:?}");
+            report.end > until && is_calm(report)
+        });
+    });
+}
+
+#[test]
+fn listening_to_the_network_needs_an_exporter() {
+    let (dir, deployment) = init("--regions 1");
+    let id = deployment.topology().cells()[0].roster[0].vantage;
+    let arguments = format!("vantage --config vantages/{id}.toml --sflow 0.0.0.0:0");
+    let output = floodwatch(dir.path(), &arguments).output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("name the router with --exporter"));
+}
