@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use floodwatch_config::{Address, VantageFile};
 use floodwatch_detect::{Reporter, phase_of};
+use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{LEASE, Mono};
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, ppoll};
@@ -37,7 +38,7 @@ struct Daemon<S> {
     reporter: Reporter,
     judges: Judges,
     addresses: Receiver<(usize, SocketAddr)>,
-    saved: Saved,
+    vantage: VantageId,
     saver: SyncSender<Saved>,
     next_save: Mono,
     next_chores: Mono,
@@ -53,7 +54,7 @@ pub fn run(file: VantageFile, state: PathBuf, source: impl Source) -> Result<()>
 
     let (vantage, judges) = (file.key.vantage, file.judges.len());
     let clock = Clock::new(phase_of(vantage));
-    let saved = Saved::load(&state, vantage, clock.stamp(clock.now()))?;
+    let saved = Saved::load(&state, vantage)?;
     saved.save(&state).context("the baseline needs a writable place: set one with --state")?;
     let (saver, saver_thread) = spawn_saver(state);
     let now = clock.now();
@@ -61,10 +62,10 @@ pub fn run(file: VantageFile, state: PathBuf, source: impl Source) -> Result<()>
         source,
         clock,
         timeline: Timeline::new(now),
-        reporter: Reporter::new(vantage, judges, phase_of(vantage), saved.baseline.clone()),
+        reporter: Reporter::new(vantage, judges, phase_of(vantage), saved.baseline),
         judges: Judges::new(file.key, judges),
         addresses: spawn_resolvers(file.judges),
-        saved,
+        vantage,
         saver,
         next_save: now,
         next_chores: now + CHORES_EVERY,
@@ -104,9 +105,6 @@ impl<S: Source> Daemon<S> {
         while let Some(slot) = self.timeline.next_slot(now) {
             self.health.on_slot(now, &slot);
             let end = self.clock.stamp(slot.end);
-            if slot.counters.is_some() {
-                self.saved.measured = end;
-            }
             let outgoing = self.reporter.on_slot(end, slot.counters.as_ref());
             if let Some(outgoing) = outgoing.filter(|_| now.since(slot.end) < LEASE) {
                 self.judges.send(&outgoing);
@@ -125,7 +123,7 @@ impl<S: Source> Daemon<S> {
     }
 
     fn to_save(&self) -> Saved {
-        Saved { baseline: self.reporter.baseline(), ..self.saved }
+        Saved { vantage: self.vantage, baseline: self.reporter.baseline() }
     }
 
     /// Sleeps until there is traffic or a slot may be complete, and takes notes meanwhile.

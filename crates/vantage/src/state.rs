@@ -5,33 +5,27 @@
 use std::fs::{self, File};
 use std::io::{ErrorKind, Read};
 use std::path::Path;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_detect::Baseline;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::time::UnixMs;
 use serde::{Deserialize, Serialize};
 
 /// The last byte is the version.
 const MAGIC: [u8; 4] = *b"FWB\x01";
 const MAX_FILE_BYTES: u64 = 1 << 16;
-/// In a longer absence the daily curve can double the traffic, which would look like a flood.
-const MAX_AGE: Duration = Duration::from_hours(2);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Saved {
     pub vantage: VantageId,
-    /// When the vantage last saw traffic.
-    pub measured: UnixMs,
     pub baseline: Option<Baseline>,
 }
 
 impl Saved {
-    /// Gives no baseline if the file is missing, damaged or old. Refuses a file that is not this vantage's
+    /// Gives no baseline if the file is missing or damaged. Refuses a file that is not this vantage's
     /// to overwrite.
-    pub fn load(path: &Path, vantage: VantageId, now: UnixMs) -> Result<Self> {
-        let empty = Self { vantage, measured: now, baseline: None };
+    pub fn load(path: &Path, vantage: VantageId) -> Result<Self> {
+        let empty = Self { vantage, baseline: None };
         let (name, mut bytes) = (path.display(), Vec::new());
         match File::open(path).and_then(|file| file.take(MAX_FILE_BYTES).read_to_end(&mut bytes)) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(empty),
@@ -53,10 +47,6 @@ impl Saved {
             "{name} belongs to vantage {}: give --state another path",
             saved.vantage
         );
-        if now.since(saved.measured) > MAX_AGE {
-            tracing::warn!("the baseline in {name} is too old to use");
-            return Ok(empty);
-        }
         Ok(saved)
     }
 
