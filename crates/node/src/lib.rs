@@ -11,6 +11,8 @@ mod floods;
 mod message;
 mod node;
 mod outbox;
+#[cfg(feature = "planted")]
+mod planted;
 mod publisher;
 mod quorum;
 mod region;
@@ -23,5 +25,7 @@ pub use feed::{Feed, Shared};
 pub use floods::MAX_TARGETS;
 pub use message::Message;
 pub use node::{Action, Node, UnknownCell};
+#[cfg(feature = "planted")]
+pub use planted::Bug;
 pub use quorum::Ticket;
 pub use subscriber::{Step, Subscriber};

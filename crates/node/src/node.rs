@@ -67,6 +67,8 @@ pub struct Node {
     actions: VecDeque<Action>,
     ticks: u64,
     next_tick: Mono,
+    #[cfg(feature = "planted")]
+    bug: Option<crate::Bug>,
 }
 
 impl Node {
@@ -93,7 +95,18 @@ impl Node {
             actions: VecDeque::new(),
             ticks: 0,
             next_tick: Mono::default(),
+            #[cfg(feature = "planted")]
+            bug: None,
         }
+    }
+
+    /// Call it before the first input.
+    #[cfg(feature = "planted")]
+    pub fn plant(&mut self, bug: crate::Bug) {
+        if let crate::Bug::Ledger(bug) = bug {
+            self.ledger.plant(bug);
+        }
+        self.bug = Some(bug);
     }
 
     /// Takes a finding of one of this server's own judges.
@@ -212,6 +225,8 @@ impl Node {
     }
 
     fn take_finding(&mut self, now: Now, finding: &Finding) {
+        #[cfg(feature = "planted")]
+        let finding = &*crate::planted::bend(self.bug, finding);
         if let Some(region) = self.region_of(finding) {
             region.on_finding(now, finding);
         }

@@ -1,0 +1,118 @@
+//! The checks that need to see inside a server or a client. The audit makes the rest, from outside.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use floodwatch_audit::{Promise, UnixUs};
+use floodwatch_model::finding::Finding;
+use floodwatch_model::names::RegionName;
+use floodwatch_model::status::RegionStatus;
+use floodwatch_model::time::{TICK, UnixMs};
+use floodwatch_model::verdict::{Ruling, Verdict};
+use floodwatch_node::Feed;
+
+use crate::Breach;
+use crate::readers::Reader;
+use crate::time::{T0, unix_ms};
+
+#[derive(Default)]
+pub struct Insider {
+    pub breaches: Vec<Breach>,
+    /// Every verdict that any server offered to its readers, whether or not one was listening.
+    offered: BTreeMap<(RegionName, u64), Verdict>,
+    /// When each server's judges last saw each region flooded, in its present life.
+    floods: BTreeMap<(usize, RegionName), UnixMs>,
+    /// The highest seq that each reader's board has shown.
+    boards: BTreeMap<(usize, RegionName), Option<u64>>,
+}
+
+impl Insider {
+    pub fn breach(&mut self, promise: Promise, at: UnixUs, what: fmt::Arguments<'_>) {
+        if !self.breaches.iter().any(|breach| breach.promise == promise) {
+            self.breaches.push(Breach { promise, what: format!("{what}, at {:.3} s", at.seconds_from(T0)) });
+        }
+    }
+
+    pub fn on_finding(&mut self, server: usize, finding: &Finding) {
+        if finding.ruling == Ruling::Attack {
+            let seen = self.floods.entry((server, finding.region.clone())).or_default();
+            *seen = finding.seen.max(*seen);
+        }
+    }
+
+    /// Findings live in memory.
+    pub fn on_crash(&mut self, server: usize) {
+        self.floods.retain(|(judge, _), _| *judge != server);
+    }
+
+    /// Returns whether the feed holds a verdict that none held before.
+    pub fn on_feed(&mut self, at: UnixUs, server: usize, clock_is_right: bool, feed: &Feed) -> bool {
+        let before = self.offered.len();
+        for status in &feed.statuses().regions {
+            if clock_is_right && has_run_out(status, unix_ms(at)) {
+                self.breach(
+                    Promise::NoFalseClear,
+                    at,
+                    format_args!("server {server} vouched past the end of {status:?}"),
+                );
+            }
+            let head = feed.verdicts_after(&status.region, feed.head(&status.region).saturating_sub(1));
+            let Some([head]) = head else { continue };
+            let first =
+                self.offered.entry((head.region.clone(), head.seq)).or_insert_with(|| Verdict::clone(head));
+            if *first != ***head {
+                self.breach(
+                    Promise::Durable,
+                    at,
+                    format_args!("server {server} holds another {} #{}", head.region, head.seq),
+                );
+            }
+        }
+        self.offered.len() > before
+    }
+
+    /// What a reader's screen shows must not step back, nor outlast its lease. A reader whose clock is
+    /// wrong knows the time only as well as its servers tell it, so `doubt` is granted to that one.
+    pub fn on_screen(&mut self, at: UnixUs, number: usize, reader: &Reader, doubt: std::time::Duration) {
+        let time = if reader.clock_error_ms == 0 { unix_ms(at) } else { unix_ms(at - doubt) };
+        for status in reader.board.statuses(reader.now(at)) {
+            if has_run_out(&status, time) {
+                self.breach(
+                    Promise::NoFalseClear,
+                    at,
+                    format_args!("reader {number} still showed {status:?}"),
+                );
+            }
+            if self.boards.insert((number, status.region.clone()), status.seq).flatten() > status.seq {
+                self.breach(
+                    Promise::ForwardOnly,
+                    at,
+                    format_args!("reader {number} went back to {status:?}"),
+                );
+            }
+        }
+    }
+
+    /// After the healing, every verdict is in `history`, and it is closed by a clear that came after
+    /// every flood that a surviving judge saw.
+    pub fn on_history(&mut self, at: UnixUs, region: &RegionName, history: &[Verdict]) {
+        let mut offered = self.offered.values().filter(|verdict| verdict.region == *region);
+        if let Some(seq) = offered.find(|verdict| !history.contains(verdict)).map(|verdict| verdict.seq) {
+            self.breach(Promise::Durable, at, format_args!("{region} #{seq} is gone"));
+        }
+        let seen =
+            self.floods.iter().filter(|((_, flooded), _)| flooded == region).map(|(_, &seen)| seen).max();
+        let closed = history.last().map(|last| last.epoch.start() + TICK);
+        if seen > closed {
+            self.breach(
+                Promise::Deadline,
+                at,
+                format_args!("a flood that was seen in {region} was never recorded"),
+            );
+        }
+    }
+}
+
+fn has_run_out(status: &RegionStatus, time: UnixMs) -> bool {
+    status.valid_until_ms.is_some_and(|until| until <= time)
+}

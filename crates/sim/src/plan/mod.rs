@@ -1,0 +1,181 @@
+//! Everything that a seed decides before the run: the cluster, its traffic and its faults.
+
+mod change;
+mod traffic;
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwatch_audit::{Span, Truth};
+use floodwatch_model::topology::Topology;
+use floodwatch_synth::{Scenario, World};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use self::change::Change;
+use crate::fault::{self, Fault, Harm, REJOIN};
+use crate::time::{T0, draw_ms, ms};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Weather {
+    /// One server suffers at a time, often from a flood's very onset. Every promise binds.
+    Fair,
+    /// The servers are restarted one by one into a new configuration. Every promise binds.
+    Change(Change),
+    /// Any faults at once, and more at the moments when the ledger writes. Only safety binds, until
+    /// the healing.
+    Storm,
+}
+
+/// The sizes that the scenario and the configuration must agree on.
+#[derive(Clone, Copy, Debug)]
+struct Shape {
+    members: usize,
+    servers: usize,
+    regions: usize,
+    cells_per_region: usize,
+    roster: usize,
+    duration: Duration,
+}
+
+pub struct Plan {
+    pub weather: Weather,
+    /// In the drill's own format.
+    scenario: String,
+    pub world: World,
+    /// Every server, cell and vantage that any revision has.
+    pub topology: Arc<Topology>,
+    /// What a server runs before and after its upgrade.
+    pub revisions: [Arc<Topology>; 2],
+    pub faults: Vec<Fault>,
+    /// From t0 until every fault is undone and the traffic is calm.
+    pub run: Span,
+}
+
+impl Plan {
+    pub fn draw(rng: &mut impl Rng) -> Self {
+        let weather = match rng.random_range(0..10) {
+            0..3 => Weather::Fair,
+            3 => Weather::Change(Change::draw(rng)),
+            _ => Weather::Storm,
+        };
+        let shape = Shape::draw(weather, rng);
+        let scenario = traffic::draw(shape, weather, rng);
+        let world = World::new(&Scenario::parse(&scenario).expect("a valid scenario"));
+        let topology = Arc::new(world.topology(shape.members).expect("a valid topology"));
+        let revisions = [topology.clone(), topology.clone()];
+        let run = Span::new(T0, T0 + shape.duration);
+        let mut plan = Self { weather, scenario, world, topology, revisions, faults: Vec::new(), run };
+        match weather {
+            Weather::Fair => plan.add_faults_in_turn(rng),
+            Weather::Change(change) => change.add_to(&mut plan, rng),
+            Weather::Storm => plan.add_faults_at_once(rng),
+        }
+        plan
+    }
+
+    /// One way, between any two machines.
+    pub fn delay(&self) -> Duration {
+        Duration::from_secs_f64(self.world.scenario().network.rtt_ms / 2e3)
+    }
+
+    /// A fault of this run, cut off at its end.
+    pub fn fault(&self, server: usize, harm: Harm, span: Span) -> Fault {
+        Fault { server, harm, span: span.overlap(self.run) }
+    }
+
+    /// `faults` are those that were planned, and those that a storm added.
+    pub fn truth(&self, faults: &[Fault]) -> Truth {
+        let mut truth = Truth::of(&self.world, T0);
+        fault::add_to_truth(faults, &self.topology, &mut truth);
+        if let Weather::Change(change) = self.weather {
+            change.add_to_truth(self, &mut truth);
+        }
+        truth
+    }
+
+    fn add_faults_in_turn(&mut self, rng: &mut impl Rng) {
+        let onsets: Vec<_> = self.world.floods().map(|flood| Span::of(flood.spell, T0).start).collect();
+        let mut free = T0;
+        while free < self.run.end {
+            let onset = onsets.iter().filter(|&&onset| onset >= free).min().filter(|_| rng.random());
+            let start = onset.map_or(free + draw_ms(rng, 0..800), |&onset| onset + draw_ms(rng, 0..120));
+            let span = Span::new(start, start + draw_ms(rng, 1..2500));
+            self.add_fault(span, rng);
+            free = span.end + REJOIN;
+        }
+    }
+
+    fn add_faults_at_once(&mut self, rng: &mut impl Rng) {
+        for _ in 0..rng.random_range(0..8) {
+            let start = T0 + self.run.length().mul_f64(rng.random());
+            self.add_fault(Span::new(start, start + draw_ms(rng, 1..2500)), rng);
+        }
+        // Slow, uneven links hold each step of a commit open long enough for a fault to land in it.
+        let rough = Harm::Rough { loss: rng.random_range(0..40), delay: draw_ms(rng, 0..150) };
+        if rng.random() {
+            self.faults.extend((0..self.topology.servers().len()).map(|server| Fault {
+                server,
+                harm: rough,
+                span: self.run,
+            }));
+        }
+    }
+
+    fn add_fault(&mut self, span: Span, rng: &mut impl Rng) {
+        let server = rng.random_range(0..self.topology.servers().len());
+        self.faults
+            .extend(Some(self.fault(server, Harm::draw(rng), span)).filter(|_| span.overlaps(self.run)));
+    }
+}
+
+impl Shape {
+    /// Mostly the smallest that has every kind of part, since the cost of a run is in its vantages.
+    fn draw(weather: Weather, rng: &mut impl Rng) -> Self {
+        let mut pick = |choices: &[(usize, usize)]| *choices.choose(rng).expect("not empty");
+        let (members, servers) = match weather {
+            Weather::Change(change) => pick(change.servers()),
+            _ => pick(&[
+                (3, 3),
+                (3, 3),
+                (3, 3),
+                (3, 3),
+                (3, 3),
+                (3, 4),
+                (3, 4),
+                (5, 5),
+                (5, 5),
+                (5, 6),
+                (1, 2),
+            ]),
+        };
+        let (regions, cells_per_region) = match weather {
+            Weather::Change(change) => pick(change.cells()),
+            _ => pick(&[(1, 1), (1, 1), (1, 1), (2, 1), (1, 2)]),
+        };
+        let roster =
+            if rng.random_ratio(1, 50) { rng.random_range(12..25) | 1 } else { rng.random_range(5..8) };
+        let duration = match weather {
+            Weather::Change(_) => change::STEP * servers as u32 + ms(500),
+            _ => ms(rng.random_range(1500..4500)),
+        };
+        Self { members, servers, regions, cells_per_region, roster, duration }
+    }
+}
+
+impl fmt::Display for Plan {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(
+            f,
+            "{:?}, with {} ledger members\n{}",
+            self.weather,
+            self.topology.members().count(),
+            self.scenario
+        )?;
+        self.topology
+            .cells()
+            .iter()
+            .try_for_each(|cell| writeln!(f, "{} is judged by {:?}", cell.name, cell.judges))
+    }
+}

@@ -1,0 +1,80 @@
+//! Draws the floods, liars and drowning, as the text of a scenario file.
+
+use std::ops::Range;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use super::change::{Change, STEP};
+use super::{Shape, Weather};
+
+const KINDS: &[&str] = &["udp", "syn", "amplification", "carpet"];
+const STRATEGIES: &[&str] =
+    &["raise", "suppress", "invert", "invert", "edge", "creep", "equivocate", "replay", "future", "silent"];
+/// How long after their trouble vantages may still hold back an alarm.
+const AFTERMATH_S: f64 = 2.0;
+
+pub(super) fn draw(shape: Shape, weather: Weather, rng: &mut impl Rng) -> String {
+    let Shape { servers, regions, cells_per_region, roster, duration, .. } = shape;
+    let (duration_s, vantages) = (duration.as_secs_f64(), regions * cells_per_region * roster);
+    let (seed, skew_ms) = (rng.random::<u32>(), pick(rng, &[0, 2, 10]));
+    let rtt_ms = pick(rng, &[0.2, 2.0, 20.0, 65.0]);
+    let mut text = format!(
+        "seed = {seed}\nduration_s = {duration_s}\n\
+         [fleet]\nservers = {servers}\nregions = {regions}\ncells_per_region = {cells_per_region}\n\
+         vantages = {vantages}\n[traffic]\nclock_skew_ms = {skew_ms}\n[network]\nrtt_ms = {rtt_ms}\n"
+    );
+    if rng.random_ratio(3, 4) {
+        let strategy = if rng.random_ratio(1, 100) { "spam" } else { pick(rng, STRATEGIES) };
+        text += &format!("[[liars]]\nregions = 'all'\nfraction = 0.25\nstrategy = '{strategy}'\n");
+    }
+    let troubled = !matches!(weather, Weather::Change(_)) && rng.random_ratio(1, 4);
+    let trouble = troubled.then(|| add_trouble(&mut text, duration_s, rng));
+    for _ in 0..rng.random_range(1..=3) {
+        add_flood(&mut text, shape, weather, trouble.clone(), rng);
+    }
+    text
+}
+
+fn pick<T: Copy>(rng: &mut impl Rng, choices: &[T]) -> T {
+    *choices.choose(rng).expect("not empty")
+}
+
+/// Drowns or restarts the honest vantages. Returns when no deadline can be asked of them.
+fn add_trouble(text: &mut String, duration_s: f64, rng: &mut impl Rng) -> Range<f64> {
+    let (at_s, for_s) = (rng.random_range(0.0..duration_s - 0.5), rng.random_range(0.3..2.5));
+    let (from_ms, loss) = (rng.random_range(0..1000), rng.random_range(0.3..0.95));
+    *text += &match rng.random_range(0..6) {
+        0 | 1 => "[[drowning]]\nfraction = 1\nloss = 1\n".to_owned(),
+        2 => "[[drowning]]\nfraction = 1\ndelay_ms = [1001, 1600]\n".to_owned(),
+        3 => format!("[[drowning]]\nfraction = 1\ndelay_ms = [{from_ms}, {}]\n", from_ms + 300),
+        4 => format!("[[drowning]]\nfraction = 1\nloss = {loss:.2}\n"),
+        _ => "[[fault]]\naction = 'restart-vantages'\n".to_owned(),
+    };
+    *text += &format!("regions = 'all'\nat_s = {at_s:.4}\nfor_s = {for_s:.4}\n");
+    at_s - 0.5..at_s + for_s + AFTERMATH_S
+}
+
+fn add_flood(
+    text: &mut String,
+    shape: Shape,
+    weather: Weather,
+    trouble: Option<Range<f64>>,
+    rng: &mut impl Rng,
+) {
+    // A cell can be asked to see a flood only while one of its judges has it.
+    let earliest_s = if weather == Weather::Change(Change::AddCell) { STEP.as_secs_f64() } else { 0.0 };
+    let cells = if weather == Weather::Change(Change::RemoveCell) { 1 } else { shape.cells_per_region };
+    let latest_s = shape.duration.as_secs_f64() - 0.3;
+    // Early floods leave time for a clear, and for another alarm after it.
+    let at_s = earliest_s + (latest_s - earliest_s) * rng.random::<f64>().powi(2);
+    let for_s = if rng.random_ratio(1, 4) { rng.random_range(1.0..3.0) } else { rng.random_range(0.3..0.6) };
+    let expect =
+        if trouble.is_some_and(|trouble| trouble.contains(&at_s)) { "not-clear" } else { "deadline" };
+    let (region, cell) = (rng.random_range(0..shape.regions), rng.random_range(0..cells));
+    let (kind, intensity) = (pick(rng, KINDS), rng.random_range(4..20));
+    *text += &format!(
+        "[[flood]]\nregions = ['r{region}']\ncells = [{cell}]\nat_s = {at_s:.4}\nfor_s = {for_s:.4}\n\
+         kind = '{kind}'\nintensity = {intensity}\nexpect = '{expect}'\n"
+    );
+}
