@@ -25,7 +25,8 @@ impl CatchUp {
     pub fn on_ahead(&mut self, member: &ServerName, region: &RegionName, seq: u64) {
         let sources = &mut self.0.entry(region.clone()).or_default().sources;
         match sources.iter_mut().find(|(source, _)| source == member) {
-            Some((_, known)) => *known = seq,
+            // An overtaken message must not talk us out of a verdict that recovery is waiting for.
+            Some((_, known)) => *known = seq.max(*known),
             None => sources.push_back((member.clone(), seq)),
         }
     }

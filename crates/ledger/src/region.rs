@@ -20,9 +20,8 @@ use crate::planted::{Bug, Planted};
 use crate::roles::Roles;
 use crate::slot::{Ballot, Slot, Tip, Vote};
 
-/// Rounds up to this one are left at once when they cannot succeed. Each later one is held a tick
-/// longer, until every live member has seen the same votes, and so opens the same next round.
-const EAGER_ROUNDS: u32 = 4;
+/// How long, besides one tick for each round, a ballot may wait for a member that could still carry it.
+const PATIENCE_TICKS: u32 = 2;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Region {
@@ -84,7 +83,7 @@ impl Region {
     }
 
     fn highest_vote(&self) -> Option<&Ballot> {
-        self.heard.values().chain([&self.tip.slot]).filter_map(|slot| Some(&slot.vote.as_ref()?.ballot)).max()
+        self.heard.values().chain([&self.tip.slot]).filter_map(Slot::voted).max()
     }
 
     /// One member's attack is enough, but a clear needs a majority that wants one. Once anyone has
@@ -110,7 +109,7 @@ impl Region {
 
     fn promise(&mut self, ballot: Ballot) {
         if self.tip.slot.promised.as_ref() < Some(&ballot) {
-            self.ticks_to_hold = ballot.round.saturating_sub(EAGER_ROUNDS);
+            self.ticks_to_hold = ballot.round.saturating_add(PATIENCE_TICKS);
             self.tip.slot.promised = Some(ballot);
         }
     }
@@ -119,22 +118,27 @@ impl Region {
         let Some(ballot) = self.tip.slot.promised.clone().filter(|ballot| self.supports(ballot)) else {
             return;
         };
-        let highest = self.highest_vote();
         // Our own promise counts before it is synced, because the vote cannot reach the disk without it.
-        let others = roles.other_members().filter_map(|member| self.heard.get(member));
-        let promises = 1 + others.filter(|slot| slot.promised.as_ref() == Some(&ballot)).count();
-        if promises < roles.majority() && highest != Some(&ballot) {
+        let slots =
+            || roles.other_members().filter_map(|member| self.heard.get(member)).chain([&self.tip.slot]);
+        let promised = |slot: &&Slot| slot.promised.as_ref() == Some(&ballot);
+        // A vote proves that nothing else was, or will be, chosen below it.
+        let proven = slots().filter_map(Slot::voted).filter(|vote| vote.verdict == ballot.verdict).max();
+        let allowing = || slots().filter(|slot| slot.voted() <= proven);
+        let majority = roles.majority();
+        if proven == Some(&ballot) || allowing().filter(promised).count() >= majority {
+            self.tip.slot.vote = Some(Vote { ballot, cast: true });
             return;
         }
-        match highest.filter(|vote| vote.verdict != ballot.verdict) {
-            None => self.tip.slot.vote = Some(Vote { ballot, cast: true }),
-            Some(rival) if self.ticks_to_hold == 0 => {
-                self.promise(Ballot {
-                    round: ballot.round.saturating_add(1),
-                    verdict: rival.verdict.clone(),
-                });
-            }
-            Some(_) => {}
+        // Leaving a ballot that others may yet carry is how duels start, so we leave it only if they
+        // cannot. But with one promise missing its member may be dead, and then those who have not voted
+        // go ahead: if it lives, the voters follow its vote before they hear from us.
+        let promises = slots().filter(promised).count();
+        let hopeless = allowing().count() < majority || self.ticks_to_hold == 0;
+        let impatient = promises + 1 >= roles.members.len() && self.tip.slot.vote.is_none();
+        let rival = self.highest_vote().filter(|vote| vote.verdict != ballot.verdict);
+        if let Some(rival) = rival.filter(|_| promises >= majority && (hopeless || impatient)) {
+            self.promise(Ballot { round: ballot.round.saturating_add(1), verdict: rival.verdict.clone() });
         }
     }
 }

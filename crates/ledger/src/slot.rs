@@ -50,6 +50,10 @@ pub struct Slot {
 }
 
 impl Slot {
+    pub fn voted(&self) -> Option<&Ballot> {
+        self.vote.as_ref().map(|vote| &vote.ballot)
+    }
+
     /// Takes over the obligations of `other`.
     pub fn merge(&mut self, other: &Self, cast: bool) {
         let inherited = other.vote.as_ref().map(|vote| Vote { ballot: vote.ballot.clone(), cast });

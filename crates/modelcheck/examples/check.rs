@@ -1,0 +1,82 @@
+//! The ledger's long checks: `cargo run --release -p floodwatch-modelcheck --example check -- --help`.
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use floodwatch_ledger::Bug;
+use floodwatch_modelcheck::latency::{Trouble, commit_time};
+use floodwatch_modelcheck::search;
+use floodwatch_modelcheck::server::Shape;
+use rayon::prelude::*;
+
+/// RAYON_NUM_THREADS limits the cores used.
+#[derive(Parser)]
+enum Command {
+    /// Play random runs with one learner, and list the first seeds that break each promise
+    Search {
+        #[arg(long, default_value_t = 5)]
+        members: usize,
+        #[arg(long, default_value_t = 100_000)]
+        seeds: u64,
+        /// Break one rule on purpose, such as NoPurge
+        #[arg(long, value_parser = bug)]
+        plant: Option<Bug>,
+    },
+    /// Print commit times in virtual time
+    Latency {
+        #[arg(long, default_value_t = 65.0)]
+        rtt_ms: f64,
+        #[arg(long, default_value_t = 20_000)]
+        seeds: u64,
+    },
+}
+
+fn bug(name: &str) -> Result<Bug, String> {
+    Bug::ALL.into_iter().find(|bug| format!("{bug:?}") == name).ok_or(format!("use one of {:?}", Bug::ALL))
+}
+
+fn main() -> ExitCode {
+    let started = Instant::now();
+    let held = match Command::parse() {
+        Command::Search { members, seeds, plant } => {
+            random(Shape { members, learners: 1, bug: plant }, seeds)
+        }
+        Command::Latency { rtt_ms, seeds } => {
+            latency(Duration::from_secs_f64(rtt_ms / 1000.0), seeds);
+            true
+        }
+    };
+    println!("took {:.0?}", started.elapsed());
+    ExitCode::from(u8::from(!held))
+}
+
+fn random(shape: Shape, seeds: u64) -> bool {
+    let outcomes: Vec<_> = (0..seeds).into_par_iter().map(|seed| search::run(shape, seed)).collect();
+    let mut broken = BTreeMap::<_, Vec<_>>::new();
+    for (seed, breach) in
+        outcomes.iter().enumerate().filter_map(|(seed, outcome)| Some((seed, outcome.err()?)))
+    {
+        broken.entry(format!("{breach:?}")).or_default().push(seed);
+    }
+    println!("{seeds} runs; the sound ones showed {} verdicts", outcomes.iter().flatten().sum::<usize>());
+    for (breach, seeds) in &broken {
+        println!("{breach} in {} runs, such as {:?}", seeds.len(), &seeds[..seeds.len().min(5)]);
+    }
+    broken.is_empty()
+}
+
+fn latency(rtt: Duration, seeds: u64) {
+    println!("members  trouble      p50    p99    max  (round trips)");
+    for members in [3, 5] {
+        for trouble in Trouble::ALL {
+            let mut times: Vec<_> =
+                (0..seeds).into_par_iter().map(|seed| commit_time(members, rtt, trouble, seed)).collect();
+            times.sort();
+            let [p50, p99, max] = [0.5, 0.99, 1.0]
+                .map(|q| times[((times.len() - 1) as f64 * q) as usize].div_duration_f64(rtt));
+            println!("{members:<8} {:<10} {p50:>5.2}  {p99:>5.2}  {max:>5.2}", format!("{trouble:?}"));
+        }
+    }
+}
