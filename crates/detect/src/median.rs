@@ -37,7 +37,7 @@ pub fn geometric_median(points: &mut [[f32; AXES]]) -> [f32; AXES] {
     median.to_array()
 }
 
-pub(crate) fn length(vector: [f32; AXES]) -> f32 {
+pub fn length(vector: [f32; AXES]) -> f32 {
     let vector = f32x8::new(vector);
     (vector * vector).reduce_add().sqrt()
 }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use floodwatch_synth::Scenario;
 use floodwatch_synth::scenario::{Action, Expect};
@@ -42,12 +42,21 @@ pub struct Options {
     /// Draw other cells and other traffic
     #[arg(long, default_value_t = 1)]
     seed: u32,
+    /// Cell-days of calm traffic; each costs about a minute of one core [default: 1, or 0.01 if quick]
+    #[arg(long, value_parser = days)]
+    days: Option<f64>,
     /// How many threads to use [default: one for each core]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
     /// Play one scenario to its judges, and print what they found
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["studies", "out", "quick", "seed"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["studies", "out", "quick", "seed", "days"])]
     scenario: Option<PathBuf>,
+}
+
+fn days(text: &str) -> Result<f64> {
+    let days = text.parse()?;
+    ensure!((0.001..=3650.0).contains(&days), "use 0.001 to 3650");
+    Ok(days)
 }
 
 pub fn run(Command::Evaluate(options): Command) -> Result<ExitCode> {
@@ -61,7 +70,7 @@ pub fn run(Command::Evaluate(options): Command) -> Result<ExitCode> {
 
 fn study(options: &Options) -> Result<bool> {
     let effort = if options.quick { Effort::QUICK } else { Effort::FULL };
-    let effort = Effort { seed: options.seed.into(), ..effort };
+    let effort = Effort { seed: options.seed.into(), days: options.days.unwrap_or(effort.days), ..effort };
     if let Some(out) = &options.out {
         fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
     }
@@ -98,7 +107,7 @@ fn play(scenario: &Scenario) -> bool {
     }
     let rig = Rig::play(scenario);
     let in_a_hurry = scenario.floods.iter().all(|flood| flood.expect != Expect::Eventually);
-    let limit_ms = if in_a_hurry { DEADLINE_MS + scenario.network.rtt_ms / 2.0 } else { f64::INFINITY };
+    let limit_ms = if in_a_hurry { DEADLINE_MS + scenario.network.rtt_ms / 2.0 } else { f64::MAX };
     let mut results = Results::default();
     let rows = rig.world.cells().into_iter().enumerate().map(|(k, cell)| {
         let review = Review::of_cell(&rig, k);

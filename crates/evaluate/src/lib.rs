@@ -4,8 +4,10 @@
 
 mod case;
 pub mod cli;
+mod plot;
 mod review;
 mod rig;
+mod rivals;
 mod studies;
 mod table;
 mod trace;

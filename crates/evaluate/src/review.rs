@@ -102,7 +102,7 @@ impl Review {
         1.0 - self.unknown_s / self.played_s
     }
 
-    /// What went wrong, in words. Every flood should have been flagged within `limit_ms`.
+    /// What went wrong, in words. Every flood should have been flagged within `limit_ms`, if finite.
     pub fn faults(&self, limit_ms: f64) -> Vec<String> {
         let missed = self.times_ms.iter().filter(|took| took.is_infinite()).count();
         let late = self.times_ms.iter().filter(|&&took| took.is_finite() && took > limit_ms).count();
@@ -110,7 +110,7 @@ impl Review {
         counted([
             (self.false_alarms, "false alarms".into()),
             (self.false_clears, "false clears".into()),
-            (missed, of_all("missed")),
+            (if limit_ms.is_finite() { missed } else { 0 }, of_all("missed")),
             (late, of_all("late")),
             (self.flaps, "flaps".into()),
             (self.framings, "with innocent targets".into()),

@@ -52,11 +52,14 @@ impl Court {
 }
 
 impl Rig {
+    /// How long before t0 the vantages start.
+    pub const LEAD: Duration = WARM_UP.saturating_add(LEASE);
+
     pub fn new(scenario: &Scenario) -> Self {
         let world = World::new(scenario);
         let topology = world.topology(1).expect("a checked scenario has a valid topology");
         let start = UnixMs(FIRST_START.0 + scenario.seed % 100_000 * START_STRIDE_MS);
-        let t0 = start + WARM_UP + LEASE;
+        let t0 = start + Self::LEAD;
         let mut fleet = Fleet::new(&world, &topology, &SECRET, 0..scenario.fleet.vantages, start);
         fleet.set_t0(t0);
         let courts = topology.cells().iter().map(|cell| {

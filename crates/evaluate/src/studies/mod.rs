@@ -1,19 +1,36 @@
 //! The questions that the evaluation answers, one to a file.
 
+mod breakdown;
+mod calm;
 mod grid;
 mod liars;
+mod life;
+mod loss;
+mod smallest;
 mod targets;
-
-use crate::table::Results;
+mod traps;
 
 pub use self::grid::DEADLINE_MS;
+use crate::table::Results;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Study {
+    /// Three ways in which the textbook method fails
+    Traps,
+    /// Six methods, over shares of liars and of silent vantages
+    Breakdown,
     /// Deadlines, weak floods, bursts and crowds
     Targets,
     /// Every liar strategy, against verdicts and evidence
     Liars,
+    /// Up to 95% of the datagrams lost
+    Loss,
+    /// Warm-up, restarts, long floods and rerouted links
+    Life,
+    /// The smallest flood that is caught
+    Smallest,
+    /// False alarms over days of calm
+    Calm,
 }
 
 /// How much to try.
@@ -23,18 +40,33 @@ pub struct Effort {
     pub cells: &'static [(usize, u64)],
     /// For each kind of abrupt flood.
     pub onsets: usize,
+    /// How long an hour of a baseline's life is played for.
+    pub hour_s: f64,
+    pub days: f64,
 }
 
 impl Effort {
-    pub const FULL: Self = Self { seed: 1, cells: &[(12, 20), (100, 4), (1250, 1)], onsets: 13 };
-    pub const QUICK: Self = Self { seed: 1, cells: &[(12, 2), (100, 1)], onsets: 2 };
+    pub const FULL: Self =
+        Self { seed: 1, cells: &[(12, 20), (100, 4), (1250, 1)], onsets: 13, hour_s: 3600.0, days: 1.0 };
+    pub const QUICK: Self =
+        Self { cells: &[(12, 2), (100, 1)], onsets: 2, hour_s: 600.0, days: 0.01, ..Self::FULL };
+
+    fn largest_cell(&self) -> usize {
+        self.cells.last().expect("there is a size").0
+    }
 }
 
 impl Study {
     pub fn run(self, effort: &Effort) -> Results {
         match self {
+            Self::Traps => traps::run(effort),
+            Self::Breakdown => breakdown::run(effort),
             Self::Targets => targets::run(effort),
             Self::Liars => liars::run(effort),
+            Self::Loss => loss::run(effort),
+            Self::Life => life::run(effort),
+            Self::Smallest => smallest::run(effort),
+            Self::Calm => calm::run(effort),
         }
     }
 }

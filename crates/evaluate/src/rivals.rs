@@ -1,0 +1,90 @@
+//! The textbook ways to merge a cell, read from the same reports that the real judges get.
+//!
+//! Each is given the fair threshold: the one that our distance test uses when everyone is heard.
+
+use floodwatch_detect::{Bounds, geometric_median, length};
+use floodwatch_model::report::{AXES, Score, Stance};
+use floodwatch_model::status::Status;
+
+use crate::rig::Rig;
+
+pub type Vector = [f32; AXES];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Method {
+    Mean,
+    CoordinateMedian,
+    /// Drops the tolerated share of those heard from each end of each axis.
+    TrimmedMean,
+    GeometricMedian,
+    /// A cell's geometric median, against the geometric median of all the cells.
+    Minimax,
+    Ours,
+}
+
+impl Method {
+    pub const ALL: [Self; 6] = [
+        Self::Mean,
+        Self::CoordinateMedian,
+        Self::TrimmedMean,
+        Self::GeometricMedian,
+        Self::Minimax,
+        Self::Ours,
+    ];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Mean => "mean",
+            Self::CoordinateMedian => "coordinate median",
+            Self::TrimmedMean => "trimmed mean",
+            Self::GeometricMedian => "geometric median alone",
+            Self::Minimax => "cross-cell minimax",
+            Self::Ours => "Floodwatch's rules",
+        }
+    }
+
+    /// What each cell reads now.
+    pub fn read(self, rig: &Rig) -> Vec<Status> {
+        let fleet = &rig.world.scenario().fleet;
+        let each = |merge: &dyn Fn(&mut [Vector]) -> Vector| -> Vec<_> {
+            (0..rig.courts.len()).map(|cell| merge(&mut votes(rig, cell))).collect()
+        };
+        let merged = match self {
+            Self::Ours => return rig.courts.iter().map(|court| court.trace.status()).collect(),
+            Self::Mean => each(&|points| trimmed_mean(points, 0.0)),
+            Self::CoordinateMedian => each(&|points| trimmed_mean(points, 0.5)),
+            Self::TrimmedMean => each(&|points| trimmed_mean(points, fleet.tolerated_liars)),
+            Self::GeometricMedian => each(&geometric_median),
+            Self::Minimax => {
+                let cells = each(&geometric_median);
+                let typical = geometric_median(&mut cells.clone());
+                cells.into_iter().map(|cell| difference(cell, typical)).collect()
+            }
+        };
+        let roster = fleet.vantages / merged.len();
+        let threshold = Bounds::new(roster, fleet.tolerated_liars).distance_threshold(roster);
+        let is_far = |vector| length(vector) > threshold.expect("a whole roster is enough");
+        merged.into_iter().map(|vector| if is_far(vector) { Status::Attack } else { Status::Clear }).collect()
+    }
+}
+
+/// The score vectors of a cell's fresh reports.
+pub fn votes(rig: &Rig, cell: usize) -> Vec<Vector> {
+    let voting = rig.fresh(cell).filter(|report| report.stance != Stance::Abstaining);
+    voting.map(|report| report.scores.map(Score::deviations)).collect()
+}
+
+pub fn difference(a: Vector, b: Vector) -> Vector {
+    std::array::from_fn(|axis| a[axis] - b[axis])
+}
+
+/// Trimming one half leaves the median.
+pub fn trimmed_mean(points: &mut [Vector], trim: f64) -> Vector {
+    let count = points.len();
+    let dropped = ((count as f64 * trim) as usize).min(count.saturating_sub(1) / 2);
+    std::array::from_fn(|axis| {
+        points.sort_unstable_by(|a, b| a[axis].total_cmp(&b[axis]));
+        let kept = &points[dropped..count - dropped];
+        kept.iter().map(|point| point[axis]).sum::<f32>() / kept.len().max(1) as f32
+    })
+}
