@@ -1,0 +1,47 @@
+# promtool test rules alerts.test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: a server that is cut off speaks for no region
+    interval: 1m
+    input_series:
+      - {series: 'floodwatch_ready{instance="a"}', values: 1+0x10}
+      - {series: 'floodwatch_ready{instance="b"}', values: 0+0x10}
+      - {series: 'floodwatch_region_alarm_open{instance="a",region="r0"}', values: 0+0x10}
+      - {series: 'floodwatch_region_alarm_open{instance="b",region="r0"}', values: 1+0x10}
+      - {series: 'floodwatch_region_alarm_open{instance="a",region="r1"}', values: 1+0x10}
+      - {series: 'floodwatch_region_status{instance="a",region="r0",status="unknown"}', values: 0+0x10}
+      - {series: 'floodwatch_region_status{instance="b",region="r0",status="unknown"}', values: 1+0x10}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: FloodwatchRegionUnknown}
+      - {eval_time: 5m, alertname: FloodwatchNoServerReady}
+      - eval_time: 5m
+        alertname: FloodwatchAlarmOpen
+        exp_alerts:
+          - exp_labels: {severity: critical, region: r1}
+            exp_annotations: {summary: Region r1 has an open alarm}
+      - eval_time: 5m
+        alertname: FloodwatchServerDown
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: b}
+            exp_annotations: {summary: "b is down, cut off or still catching up"}
+  - name: no metrics at all is not a quiet network
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: FloodwatchNoServerReady
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No server has a ledger quorum, so no alarm can be raised"}
+  - name: vantages are missing only if the best judge misses them
+    interval: 1m
+    input_series:
+      - {series: 'floodwatch_cell_vantages{instance="a",region="r0",cell="c0",state="calm"}', values: 100+0x10}
+      - {series: 'floodwatch_cell_vantages{instance="a",region="r0",cell="c0",state="silent"}', values: 0+0x10}
+      - {series: 'floodwatch_cell_vantages{instance="b",region="r0",cell="c0",state="silent"}', values: 100+0x10}
+      - {series: 'floodwatch_cell_vantages{instance="a",region="r1",cell="c1",state="calm"}', values: 80+0x10}
+      - {series: 'floodwatch_cell_vantages{instance="a",region="r1",cell="c1",state="late"}', values: 20+0x10}
+    alert_rule_test:
+      - eval_time: 8m
+        alertname: FloodwatchVantagesMissing
+        exp_alerts:
+          - exp_labels: {severity: warning, region: r1, cell: c1}
+            exp_annotations: {summary: "Over a tenth of cell c1 is unheard, so its liars could deny it a clear"}

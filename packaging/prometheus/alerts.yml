@@ -1,0 +1,90 @@
+# Alert rules for servers scraped under job="floodwatch". They watch the watcher: a scrape is far too
+# slow to act on a flood, which is the controller's job.
+groups:
+  - name: floodwatch
+    rules:
+      - alert: FloodwatchAlarmOpen
+        expr: max by (region) (floodwatch_region_alarm_open and on (instance) floodwatch_ready == 1) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Region {{ $labels.region }} has an open alarm"
+      - alert: FloodwatchRegionUnknown
+        expr: min by (region) (floodwatch_region_status{status="unknown"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No server can tell whether region {{ $labels.region }} is under attack"
+      - alert: FloodwatchNoServerReady
+        expr: absent(floodwatch_ready == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No server has a ledger quorum, so no alarm can be raised"
+      - alert: FloodwatchServerDown
+        expr: up{job="floodwatch"} == 0 or floodwatch_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down, cut off or still catching up"
+      - alert: FloodwatchLinkDown
+        expr: floodwatch_link_up == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has no link to {{ $labels.peer }}: its log says why"
+      - alert: FloodwatchConfigurationConflict
+        expr: floodwatch_link_conflict == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} and {{ $labels.peer }} refuse each other: their logs name the fix"
+      - alert: FloodwatchRevisionsDiffer
+        expr: max(floodwatch_config_revision) != min(floodwatch_config_revision)
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "A rolling change of the configuration has not been finished"
+      - alert: FloodwatchDiskFull
+        expr: floodwatch_disk_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot vote until its disk has space"
+      - alert: FloodwatchDiskSlow
+        expr: rate(floodwatch_disk_write_seconds_sum[30m]) / rate(floodwatch_disk_write_seconds_count[30m]) > 0.02
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} takes over 20 ms to sync the ledger, which delays alarms"
+      - alert: FloodwatchReportsOverflow
+        expr: rate(floodwatch_reports_dropped_total{reason="overflow"}[2m]) > 100
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} gets more datagrams than it can read"
+      - alert: FloodwatchReportsUntimely
+        expr: >
+          sum by (instance) (rate(floodwatch_reports_dropped_total{reason=~"late|future"}[2m]))
+          > 0.1 * sum by (instance) (rate(floodwatch_reports_accepted_total[2m]))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Many reports reach {{ $labels.instance }} late or early: check the clocks"
+      - alert: FloodwatchVantagesMissing
+        expr: >
+          min by (region, cell) (
+            sum without (state) (floodwatch_cell_vantages{state=~"late|silent"})
+            / sum without (state) (floodwatch_cell_vantages)
+          ) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over a tenth of cell {{ $labels.cell }} is unheard, so its liars could deny it a clear"
+      - alert: FloodwatchSuspectVantages
+        expr: max by (region, cell) (floodwatch_cell_suspects) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some vantages keep contradicting cell {{ $labels.cell }}: the page lists them"
+      - alert: FloodwatchConnectionsRefused
+        expr: increase(floodwatch_connections_refused_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is at its limit of connections on the {{ $labels.port }} port"

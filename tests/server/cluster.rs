@@ -1,0 +1,202 @@
+//! Three servers with two regions, each test on a loopback address of its own.
+
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::process::{Child, Command};
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::time::{Duration, Instant};
+
+use floodwatch_config::{ClusterFile, ServerFile, parse_toml, read_toml, write_toml};
+use floodwatch_model::status::{RegionStatus, Status, Statuses};
+use floodwatch_model::verdict::Verdict;
+use floodwatch_setup::Deployment;
+use reqwest::blocking::{Client, RequestBuilder};
+use tempfile::TempDir;
+
+pub const SERVERS: std::ops::Range<usize> = 0..3;
+
+pub struct Cluster {
+    pub deployment: Deployment,
+    pub http: Client,
+    servers: [Option<Child>; 3],
+    dir: TempDir,
+}
+
+pub fn wait_for(what: &str, mut holds: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !holds() {
+        assert!(began.elapsed() < Duration::from_secs(60), "gave up waiting for {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+fn layout(scheme: &str) -> ClusterFile {
+    static CLUSTERS: AtomicU8 = AtomicU8::new(2);
+    let [low, high, ..] = std::process::id().to_le_bytes();
+    let ip = Ipv4Addr::new(127, high, low, CLUSTERS.fetch_add(1, Ordering::Relaxed));
+    let servers = SERVERS.map(|k| {
+        format!(
+            "[[server]]\nname = 's{k}'\nmember = true\n\
+             reports = '{ip}:1740{k}'\npeer = '{ip}:1741{k}'\napi = '{scheme}://{ip}:1742{k}'\n"
+        )
+    });
+    let cells = [(0, "1-20"), (1, "21-40")]
+        .map(|(k, vantages)| format!("[[cell]]\nname = 'c{k}'\nregion = 'r{k}'\nvantages = '{vantages}'\n"));
+    parse_toml(&format!("name = 'test'\nrevision = 1\n{}{}", servers.collect::<String>(), cells.concat()))
+        .unwrap()
+}
+
+impl Cluster {
+    /// Written but not started. With "https" it has TLS everywhere, and tokens.
+    pub fn write(scheme: &str) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let deployment = Deployment::create(dir.path(), layout(scheme)).unwrap();
+        deployment.write_servers_and_clients().unwrap();
+        let mut http = Client::builder().no_proxy().timeout(Duration::from_secs(60));
+        if let Some(ca) = deployment.reader_file().ca {
+            http = http.add_root_certificate(reqwest::Certificate::from_pem(ca.as_bytes()).unwrap());
+        }
+        Self { deployment, http: http.build().unwrap(), servers: Default::default(), dir }
+    }
+
+    pub fn running() -> Self {
+        Self::write("http").started()
+    }
+
+    pub fn started(mut self) -> Self {
+        SERVERS.for_each(|k| self.restart(k));
+        SERVERS.for_each(|k| self.wait_until_ready(k));
+        self
+    }
+
+    pub fn command(&self, server: usize) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_floodwatch"));
+        command.arg("server").arg("--config").arg(self.file_of(server));
+        command
+    }
+
+    pub fn restart(&mut self, server: usize) {
+        self.kill(server);
+        let log = File::create(self.path(&format!("{server}.log"))).unwrap();
+        self.servers[server] = Some(self.command(server).stderr(log).spawn().unwrap());
+    }
+
+    pub fn kill(&mut self, server: usize) {
+        if let Some(mut child) = self.servers[server].take() {
+            _ = (child.kill(), child.wait());
+        }
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    pub fn file_of(&self, server: usize) -> PathBuf {
+        self.deployment.server_path(&self.deployment.cluster().servers[server].name)
+    }
+
+    pub fn edit_server(&self, server: usize, edit: impl FnOnce(&mut ServerFile)) {
+        let mut file = read_toml(&self.file_of(server)).unwrap();
+        edit(&mut file);
+        write_toml(&self.file_of(server), &file).unwrap();
+    }
+
+    /// Servers see the change when they next start.
+    pub fn edit_cluster(&self, edit: impl FnOnce(&mut ClusterFile)) {
+        let mut file = read_toml(&self.path("cluster.toml")).unwrap();
+        edit(&mut file);
+        write_toml(&self.path("cluster.toml"), &file).unwrap();
+    }
+
+    /// Gives every stopped server this many verdicts in r0, ending with a clear.
+    pub fn preload(&self, count: u64) {
+        use floodwatch_model::time::Epoch;
+        use floodwatch_model::verdict::Ruling;
+        let verdict = |seq| Verdict {
+            region: "r0".parse().unwrap(),
+            seq,
+            epoch: Epoch(seq),
+            status: if seq % 2 == count % 2 { Ruling::Clear } else { Ruling::Attack },
+            evidence: Default::default(),
+        };
+        for k in SERVERS {
+            let dir = self.path(&format!("data/s{k}"));
+            floodwatch_ledger::preload(&dir, self.deployment.topology(), (1..=count).map(verdict)).unwrap();
+        }
+    }
+
+    pub fn api_address(&self, server: usize) -> SocketAddr {
+        self.deployment.cluster().servers[server].api_address().unwrap().listen()
+    }
+
+    pub fn url(&self, server: usize, path: &str) -> String {
+        format!("{}{}", self.deployment.cluster().servers[server].api, &path[1..])
+    }
+
+    /// With the read token, if there is one.
+    pub fn get(&self, server: usize, path: &str) -> RequestBuilder {
+        let request = self.http.get(self.url(server, path));
+        match self.deployment.reader_file().token {
+            Some(token) => request.bearer_auth(token.expose()),
+            None => request,
+        }
+    }
+
+    pub fn admin(&self, server: usize, path: &str) -> RequestBuilder {
+        self.http
+            .post(self.url(server, path))
+            .bearer_auth(self.deployment.admin_file().token.unwrap().expose())
+    }
+
+    pub fn is_ready(&self, server: usize) -> bool {
+        self.get(server, "/readyz").send().is_ok_and(|answer| answer.status().is_success())
+    }
+
+    pub fn wait_until_ready(&self, server: usize) {
+        wait_for("a server to be ready", || self.is_ready(server));
+    }
+
+    /// Of r0.
+    pub fn status(&self, server: usize) -> Option<RegionStatus> {
+        self.get(server, "/v1/regions").send().ok()?.json::<Statuses>().ok()?.regions.into_iter().next()
+    }
+
+    /// Until r0 reads so on every server that runs.
+    pub fn wait_until_reading(&self, wanted: Status) {
+        for k in SERVERS.filter(|&k| self.servers[k].is_some()) {
+            wait_for(&format!("{wanted:?} on s{k}"), || self.status(k).is_some_and(|s| s.status == wanted));
+        }
+    }
+
+    pub fn wait_until_logged(&self, server: usize, text: &str) {
+        wait_for(&format!("s{server} to log {text:?}"), || self.log(server).contains(text));
+    }
+
+    fn log(&self, server: usize) -> String {
+        fs::read_to_string(self.path(&format!("{server}.log"))).unwrap_or_default()
+    }
+
+    /// `series` is a name without its prefix, with its labels.
+    pub fn metric(&self, server: usize, series: &str) -> f64 {
+        let text = self.get(server, "/metrics").send().unwrap().text().unwrap();
+        let value = text.lines().find_map(|line| line.strip_prefix(&format!("floodwatch_{series} ")));
+        value.map_or(0.0, |value| value.parse().unwrap())
+    }
+
+    pub fn resident_kib(&self, server: usize) -> u64 {
+        let pid = self.servers[server].as_ref().unwrap().id();
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+        let line = status.lines().find(|line| line.starts_with("RssAnon:")).unwrap();
+        line.split_whitespace().nth(1).unwrap().parse().unwrap()
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for k in SERVERS {
+            self.kill(k);
+            eprintln!("--- s{k}\n{}", self.log(k));
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! Single requests: histories, backups, refusals and limits.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::process::Command;
+use std::time::Duration;
+
+use floodwatch_model::status::{Status, VerdictPage};
+use serde_json::Value;
+
+use crate::cluster::{Cluster, wait_for};
+use crate::fleet::Fleet;
+
+/// Sends the bytes, and returns all that comes back until the server hangs up.
+fn exchange(cluster: &Cluster, request: &[u8]) -> String {
+    let mut tcp = TcpStream::connect(cluster.api_address(0)).unwrap();
+    tcp.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    _ = tcp.write_all(request);
+    let mut answer = String::new();
+    if let Err(error) = tcp.read_to_string(&mut answer) {
+        assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
+    }
+    answer
+}
+
+#[test]
+fn a_history_is_paged_whole_or_refused() {
+    let cluster = Cluster::write("http");
+    cluster.preload(2500);
+    let mut cluster = cluster.started();
+    let seqs = |query: &str| -> Vec<u64> {
+        let answer = cluster.get(0, &format!("/v1/regions/r0/verdicts{query}")).send().unwrap();
+        answer.json::<VerdictPage>().unwrap().verdicts.iter().map(|verdict| verdict.seq).collect()
+    };
+    assert_eq!(seqs(""), Vec::from_iter(1..=1000));
+    assert_eq!(seqs("?after=2000&limit=99999"), Vec::from_iter(2001..=2500));
+    assert_eq!(seqs("?after=7&limit=2"), [8, 9]);
+    assert!(seqs("?after=2500").is_empty() && seqs(&format!("?after={}", u64::MAX)).is_empty());
+    let backup = cluster.admin(0, "/v1/admin/backup").send().unwrap().text().unwrap();
+    assert_eq!(backup.lines().filter(|line| line.contains("\"seq\"")).count(), 2500);
+
+    (1..3).for_each(|k| cluster.kill(k));
+    assert_eq!(cluster.get(0, "/v1/regions/r0/verdicts?after=2500").send().unwrap().status(), 503);
+    assert_eq!(cluster.admin(0, "/v1/admin/backup").send().unwrap().status(), 503);
+    let status = cluster.status(0).unwrap();
+    assert_eq!((status.status, status.seq, status.alarm_open), (Status::Unknown, None, None));
+    wait_for("/readyz to fail", || !cluster.is_ready(0));
+    assert_eq!(cluster.get(0, "/healthz").send().unwrap().status(), 200);
+}
+
+#[test]
+fn bad_requests_get_a_reason() {
+    let cluster = Cluster::running();
+    let get = |path| cluster.get(0, path);
+    let cases = [
+        (get("/v2/regions"), 404, "no such path"),
+        (get("/v1/regions/r9"), 404, "no region named r9"),
+        (get("/v1/regions/r9/verdicts"), 404, "no region named r9"),
+        (get("/v1/regions/%3Cb%3E/verdicts"), 400, "not a valid name"),
+        (get("/v1/regions/%ff"), 400, "UTF-8"),
+        (get("/v1/regions/r0/verdicts?after=-1"), 400, "after"),
+        (get("/v1/regions/r0/verdicts?limit=0"), 400, "limit"),
+        (get("/v1/regions/r0/verdicts?afer=1"), 400, "afer"),
+        (get("/v1/stream").header("last-event-id", "nonsense"), 400, "cursor"),
+        (get("/v1/regions").header("host", "rebound.example"), 403, "localhost"),
+        (get("/v1/regions").body(vec![0; 2000]), 413, "body"),
+        (cluster.admin(0, "/v1/regions"), 405, "method"),
+        (cluster.http.post(cluster.url(0, "/v1/admin/backup")), 401, "admin token"),
+    ];
+    for (request, status, reason) in cases {
+        let answer = request.send().unwrap();
+        assert_eq!(answer.status(), status, "{reason}");
+        let error = answer.json::<Value>().unwrap()["error"].to_string();
+        assert!(error.contains(reason), "{error} lacks {reason}");
+    }
+}
+
+#[test]
+fn oversized_and_unfinished_requests_are_cut_off() {
+    let cluster = Cluster::running();
+    let padded = |bytes| format!("GET /healthz HTTP/1.0\r\nx: {}\r\n\r\n", "x".repeat(bytes));
+    assert!(exchange(&cluster, padded(60_000).as_bytes()).contains(" 200 "));
+    assert!(!exchange(&cluster, padded(200_000).as_bytes()).contains(" 200 "));
+    assert!(exchange(&cluster, b"\x00\xff\r\n\r\n").contains(" 400 "));
+    assert_eq!(exchange(&cluster, b"GET /healthz HT"), "");
+}
+
+#[test]
+fn without_a_token_only_local_pages_may_read() {
+    let cluster = Cluster::running();
+    let allows = |origin: &str| {
+        let answer = cluster.get(0, "/v1/regions").header("origin", origin).send().unwrap();
+        answer.headers().contains_key("access-control-allow-origin")
+    };
+    assert!(["http://localhost:7401", "http://127.0.0.1:9", "http://[::1]:7401"].into_iter().all(allows));
+    assert!(!["https://example.com", "http://localhost.example.com", "null"].into_iter().any(allows));
+}
+
+#[test]
+fn every_documented_path_answers_as_documented() {
+    let cluster = Cluster::running();
+    let document: Value = cluster.get(0, "/openapi.json").send().unwrap().json().unwrap();
+    let paths = document["paths"].as_object().unwrap();
+    assert_eq!(paths.len(), 10);
+    for (path, methods) in paths {
+        let path = path.replace("{region}", "r0").replace("{cell}", "c0");
+        let (request, described) = match methods.get("get") {
+            Some(get) => (cluster.get(0, &path), get),
+            None => (cluster.admin(0, &path), &methods["post"]),
+        };
+        let answer = request.send().unwrap().error_for_status().unwrap();
+        let kind = answer.headers()["content-type"].to_str().unwrap().split(';').next().unwrap();
+        assert!(described["responses"][answer.status().as_str()]["content"].get(kind).is_some(), "{path}");
+    }
+    for reference in document.to_string().split("#/components/schemas/").skip(1) {
+        let name = reference.split('"').next().unwrap();
+        assert!(document["components"]["schemas"].get(name).is_some(), "{name} is not defined");
+    }
+}
+
+#[test]
+fn the_docs_and_the_alert_rules_name_real_metrics() {
+    let cluster = Cluster::running();
+    let _fleet = Fleet::start(&cluster);
+    wait_for("a view", || cluster.metric(0, r#"cell_vantages{region="r0",cell="c0",state="calm"}"#) == 20.0);
+    cluster.wait_until_reading(Status::Clear);
+    wait_for("a verdict", || cluster.metric(0, r#"region_seq{region="r0"}"#) == 1.0);
+    let text = cluster.get(0, "/metrics").send().unwrap().text().unwrap();
+    let words = |text: &'static str| text.split(|c: char| !c.is_alphanumeric() && c != '_');
+    let (docs, rules) =
+        (include_str!("../../docs/api.md"), include_str!("../../packaging/prometheus/alerts.yml"));
+    for name in words(rules).filter(|word| word.starts_with("floodwatch_")) {
+        assert!(text.contains(name), "the rules use {name}, which is not served");
+    }
+    for name in text.lines().filter_map(|line| line.strip_prefix("# TYPE floodwatch_")?.split(' ').next()) {
+        assert!(words(docs).any(|word| word == name), "docs/api.md lacks {name}");
+    }
+}
+
+#[test]
+#[ignore = "needs promtool"]
+fn promtool_accepts_the_metrics_and_the_alert_rules() {
+    let cluster = Cluster::running();
+    std::fs::write(cluster.path("metrics"), cluster.get(0, "/metrics").send().unwrap().text().unwrap())
+        .unwrap();
+    for arguments in ["check metrics", "check rules alerts.yml", "test rules alerts.test.yml"] {
+        let mut promtool = Command::new("promtool");
+        promtool.args(arguments.split(' ')).current_dir("packaging/prometheus");
+        let ended = promtool.stdin(std::fs::File::open(cluster.path("metrics")).unwrap()).status().unwrap();
+        assert!(ended.success(), "promtool {arguments}");
+    }
+}

@@ -1,0 +1,9 @@
+//! Real servers on loopback, tried through their ports as vantages, readers and operators use them.
+
+mod cluster;
+mod fleet;
+mod http;
+mod reports;
+mod revisions;
+mod security;
+mod stream;
