@@ -48,3 +48,21 @@ fn certificates(pem: &[u8]) -> Result<Vec<Certificate>, Error> {
     let found = Certificate::from_pem_bundle(pem).ok().filter(|found| !found.is_empty());
     found.ok_or_else(|| Error::Settings("the CA file holds no PEM certificate".into()))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_token_travels_in_clear_only_on_loopback() {
+        let allowed = |url: &str| check(&url.parse().unwrap(), true).is_ok();
+        assert!(
+            ["http://127.0.0.1:1", "http://[::1]:1", "http://localhost", "https://a.invalid"]
+                .into_iter()
+                .all(allowed)
+        );
+        assert!(
+            !["http://192.0.2.1", "http://localhost.invalid", "ftp://localhost"].into_iter().any(allowed)
+        );
+    }
+}

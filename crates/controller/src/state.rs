@@ -109,3 +109,32 @@ impl StateDir {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const VERSION_1: &str = include_str!("../tests/fixtures/state-v1.json");
+
+    #[test]
+    fn opens_and_writes_version_1() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("bgp.json");
+        fs::write(&path, VERSION_1).unwrap();
+        let state = State::load(&path).unwrap();
+        assert!(state.claims[&"203.0.113.0/24".parse().unwrap()].diverted);
+        state.save(&path).unwrap();
+        assert_eq!(fs::read_to_string(&path).unwrap(), VERSION_1.trim_end());
+    }
+
+    proptest! {
+        #[test]
+        fn a_cut_off_file_is_never_taken_for_an_empty_one(len in 0..VERSION_1.trim_end().len()) {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            fs::write(&file, &VERSION_1[..len]).unwrap();
+            prop_assert!(State::load(file.path()).is_err());
+        }
+    }
+}

@@ -140,3 +140,21 @@ impl fmt::Display for Community {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_community_cannot_carry_words_to_exabgp(text in "[0-9+]{0,6}(:[0-9]{0,11}){0,3}(\\PC|\n){0,2}") {
+            if let Ok(community) = Community::try_from(text) {
+                let sent = community.to_string();
+                prop_assert!(sent.bytes().all(|byte| byte.is_ascii_digit() || byte == b':'));
+                prop_assert_eq!(Community::try_from(sent).unwrap(), community);
+            }
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! The merge of two streams, in virtual time.
+
+use std::time::Duration;
+
+use floodwatch_client::{Board, table};
+use floodwatch_model::status::{RegionStatus, Status, Statuses};
+use floodwatch_model::time::{Epoch, Mono, Now, UnixMs};
+use floodwatch_model::verdict::{Evidence, FloodKind, Ruling, Verdict};
+use proptest::prelude::*;
+
+/// True time, in milliseconds, when each test starts.
+const T0: u64 = 1_800_000_000_000;
+const HOUR: i64 = 3_600_000;
+/// What is left of a lease when a status is written.
+const LEASE_LEFT: u64 = 900;
+
+/// The reader's clocks at `ms` after the start.
+fn at(ms: u64, clock_error: i64) -> Now {
+    Now { wall: UnixMs((T0 + ms).strict_add_signed(clock_error)), mono: Mono(Duration::from_millis(ms)) }
+}
+
+/// Written at `ms`. Odd verdicts are clear and even ones are attacks.
+fn statuses(ms: u64, seq: u64, clock_error: i64) -> Statuses {
+    let attack = seq.is_multiple_of(2);
+    let status = RegionStatus {
+        region: "r0".parse().unwrap(),
+        status: if attack { Status::Attack } else { Status::Clear },
+        reason: None,
+        seq: Some(seq),
+        epoch: Some(Epoch(seq)),
+        alarm_open: Some(attack),
+        valid_until_ms: Some(UnixMs(T0 + ms + LEASE_LEFT)),
+    };
+    Statuses { regions: vec![status], now_ms: at(ms, clock_error).wall }
+}
+
+fn cut_off(ms: u64) -> Statuses {
+    let mut statuses = statuses(ms, 1, 0);
+    let region = &mut statuses.regions[0];
+    (region.status, region.reason) = (Status::Unknown, Some("no quorum\x1b[2J".into()));
+    (region.seq, region.epoch, region.alarm_open, region.valid_until_ms) = (None, None, None, None);
+    statuses
+}
+
+fn attack(seq: u64) -> Verdict {
+    let targets =
+        ["192.0.2.0/24", "198.51.100.0/24", "203.0.113.0/24"].map(|net| net.parse().unwrap()).into();
+    let kind = Some(FloodKind::Syn);
+    let evidence =
+        Evidence { kind, targets, pps: 1_200_000, bps: 900, witnesses: 9, roster: 12, ..Evidence::default() };
+    Verdict { region: "r0".parse().unwrap(), seq, epoch: Epoch(seq), status: Ruling::Attack, evidence }
+}
+
+fn read(board: &Board, now: Now) -> RegionStatus {
+    board.statuses(now).remove(0)
+}
+
+/// The true time at which the region turns unknown.
+fn expiry(board: &Board, from: u64, clock_error: i64) -> u64 {
+    (from..).find(|&ms| read(board, at(ms, clock_error)).status == Status::Unknown).unwrap()
+}
+
+#[test]
+fn a_lease_runs_out_whatever_the_readers_clock_says() {
+    for (clock_error, runs_out) in [(0, 900), (-HOUR, 920), (HOUR, 670)] {
+        let mut board = Board::default();
+        board.on_statuses(at(20, clock_error), 0, &statuses(0, 1, 0));
+        assert_eq!(expiry(&board, 20, clock_error), runs_out, "with a clock off by {clock_error} ms");
+    }
+}
+
+#[test]
+fn a_server_whose_clock_is_behind_cannot_stretch_a_lease() {
+    for (clock_error, runs_out) in [(0, 900), (-HOUR, 1_000)] {
+        let mut board = Board::default();
+        board.on_statuses(at(0, clock_error), 0, &statuses(0, 1, -HOUR));
+        assert_eq!(expiry(&board, 0, clock_error), runs_out);
+    }
+}
+
+#[test]
+fn a_stream_recovers_when_its_servers_clock_steps_ahead_and_back() {
+    let mut board = Board::default();
+    for (ms, clock_error) in [(0, 0), (250, HOUR), (500, 0)] {
+        board.on_statuses(at(ms, 0), 0, &statuses(ms, 1, clock_error));
+    }
+    assert_eq!(expiry(&board, 500, 0), 1_400);
+}
+
+#[test]
+fn a_status_that_sat_in_a_buffer_is_not_fresh() {
+    let mut board = Board::default();
+    board.on_statuses(at(0, -HOUR), 0, &statuses(0, 1, 0));
+    board.on_statuses(at(5_000, -HOUR), 0, &statuses(250, 1, 0));
+    assert_eq!(read(&board, at(5_000, -HOUR)).status, Status::Unknown);
+}
+
+#[test]
+fn a_first_answer_that_was_slow_is_not_fresh() {
+    let mut board = Board::default();
+    board.on_connected(0, at(0, 0).mono);
+    board.on_statuses(at(1_500, 0), 0, &statuses(10, 1, 0));
+    assert_eq!(read(&board, at(1_500, 0)).status, Status::Unknown);
+}
+
+#[test]
+fn one_good_server_is_enough() {
+    let mut board = Board::default();
+    board.on_statuses(at(0, 0), 0, &statuses(0, 1, 0));
+    board.on_statuses(at(1, 0), 1, &cut_off(1));
+    assert_eq!(read(&board, at(2, 0)).status, Status::Clear);
+    let lapsed = read(&board, at(2_000, 0));
+    assert_eq!((lapsed.status, lapsed.seq, lapsed.alarm_open), (Status::Unknown, Some(1), None));
+}
+
+#[test]
+fn a_lagging_clear_never_follows_an_attack() {
+    let mut board = Board::default();
+    assert!(board.on_verdict(&attack(2)));
+    assert!(!board.on_verdict(&attack(2)));
+    board.on_statuses(at(0, 0), 1, &statuses(0, 1, 0));
+    let status = read(&board, at(0, 0));
+    assert_eq!((status.status, status.seq, status.alarm_open), (Status::Unknown, Some(2), Some(true)));
+}
+
+#[test]
+fn the_table_shows_an_open_alarm_through_unknown() {
+    let mut board = Board::default();
+    board.on_verdict(&attack(2));
+    board.on_statuses(at(0, 0), 0, &cut_off(0));
+    assert_eq!(
+        table::render(&board, at(0, 0), false).lines().nth(1).unwrap(),
+        "r0      unknown?      2  1970-01-01T00:00:00Z  no quorum [2J; ALARM OPEN: syn on 192.0.2.0/24 \
+         198.51.100.0/24 and 1 more, 1.2 Mpps, 900 bit/s, 9 of 12 witnesses"
+    );
+}
+
+proptest! {
+    #[test]
+    fn never_steps_back_and_never_outlasts_a_lease(
+        events in prop::collection::vec((0..2_usize, 0..400_u64, 0..3_000_u64), 1..80),
+        clock_error in prop_oneof![Just(0), -2_000..2_000_i64, Just(HOUR), Just(-HOUR)],
+    ) {
+        let (mut board, mut ms, mut written, mut highest) = (Board::default(), 0, [0; 2], None);
+        for server in 0..2 {
+            board.on_statuses(at(0, clock_error), server, &statuses(0, 1, 0));
+        }
+        for (server, gap, delay) in events {
+            ms += gap;
+            written[server] = written[server].max(ms.saturating_sub(delay));
+            board.on_statuses(at(ms, clock_error), server, &statuses(written[server], 1 + written[server] / 700, 0));
+            let status = read(&board, at(ms, clock_error));
+            prop_assert!(status.seq >= highest);
+            highest = status.seq;
+            // The allowance for drift is a two-thousandth of the time that has passed.
+            prop_assert!(status.valid_until_ms.is_none_or(|until| T0 + ms - ms / 2_000 <= until.0));
+        }
+    }
+
+    #[test]
+    fn no_numbers_from_a_server_cause_a_panic(numbers in any::<[u64; 4]>(), ms in any::<u32>()) {
+        let mut statuses = statuses(0, numbers[0], 0);
+        statuses.now_ms = UnixMs(numbers[1]);
+        statuses.regions[0].valid_until_ms = Some(UnixMs(numbers[2]));
+        statuses.regions[0].epoch = Some(Epoch(numbers[3]));
+        let mut board = Board::default();
+        board.on_statuses(at(0, 0), 0, &statuses);
+        prop_assert_eq!(table::render(&board, at(ms.into(), 0), true).lines().count(), 2);
+        prop_assert_eq!(read(&board, at(1_001, 0)).status, Status::Unknown);
+    }
+}

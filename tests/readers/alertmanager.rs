@@ -1,0 +1,50 @@
+//! The controller and a real Alertmanager.
+
+use serde_json::Value;
+
+use crate::harness::{A, B, Bench, free_port};
+
+#[test]
+#[ignore = "needs prometheus-alertmanager"]
+fn an_alert_fires_while_the_alarm_is_open_even_across_restarts() {
+    let (bench, address) = (Bench::new(), format!("127.0.0.1:{}", free_port()));
+    bench.write("am.yml", "route: {receiver: nobody}\nreceivers: [{name: nobody}]\n");
+    bench.write(
+        "rules.toml",
+        &format!("repeat_s = 1\n[output.am]\nkind = 'alertmanager'\nurl = 'http://{address}'"),
+    );
+    let args = format!(
+        "--config.file=am.yml --storage.path=am --web.listen-address={address} --cluster.listen-address="
+    );
+    let start = || bench.spawn("am", &mut bench.command("prometheus-alertmanager", &args));
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let firing = || {
+        let read = async { http.get(format!("http://{address}/api/v2/alerts")).send().await?.json().await };
+        bench.cluster.runtime.block_on(read).ok()
+    };
+    let until_one_alert_names = |target| {
+        bench.until(&format!("one alert names {target}"), || {
+            matches!(firing().as_deref(), Some::<&[Value]>([alert])
+                if alert["labels"]["region"] == "r0" && alert["annotations"]["summary"].to_string().contains(target))
+        });
+    };
+    let until_none_fires =
+        || bench.until("none fires", || firing().is_some_and(|alerts: Vec<_>| alerts.is_empty()));
+
+    let (alertmanager, controller) = (start(), bench.controller("state", "am"));
+    bench.cluster.attack("r0", &[A]);
+    until_one_alert_names(A);
+    bench.cluster.attack("r0", &[A, B]);
+    until_one_alert_names(B);
+
+    drop(alertmanager);
+    let _alertmanager = start();
+    until_one_alert_names(B);
+
+    drop(controller);
+    bench.cluster.clear("r0");
+    let _controller = bench.controller("state", "am");
+    until_none_fires();
+    bench.cluster.attack("r0", &[A]);
+    until_one_alert_names(A);
+}

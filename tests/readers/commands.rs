@@ -1,0 +1,100 @@
+//! The commands that ask once.
+
+use serde_json::Value;
+
+use crate::fake_cluster::{Mode, TOKEN};
+use crate::harness::{A, Bench, FLOODWATCH, finish};
+
+#[test]
+fn status_exits_by_the_worst_region() {
+    let bench = Bench::new();
+    assert_eq!(bench.run("status").code, 0);
+    bench.cluster.attack("r1", &[A]);
+    let table = bench.run("status");
+    assert!(table.code == 1 && table.out.contains("syn on 203.0.113.0/24, 1.2 Mpps"), "{}", table.out);
+    assert_eq!(bench.run("status r0").code, 0);
+
+    bench.cluster.world().drowning = true;
+    assert_eq!(bench.run("status r0").code, 3);
+    let unknown = bench.run("status r1 --json");
+    let region = &serde_json::from_str::<Value>(&unknown.out).unwrap()["regions"][0];
+    assert_eq!(
+        (unknown.code, &region["status"], &region["alarm_open"]),
+        (1, &"unknown".into(), &true.into())
+    );
+}
+
+#[test]
+fn status_passes_over_dead_and_stalled_servers() {
+    let bench = Bench::new();
+    bench.cluster.world().modes = [Mode::Stalled, Mode::Down, Mode::Up];
+    assert_eq!(bench.run("status").code, 0);
+    bench.cluster.world().modes = [Mode::CutOff; 3];
+    assert_eq!(bench.run("status").code, 3);
+    bench.cluster.world().modes = [Mode::Down; 3];
+    bench.run("status").assert_refused("no server could answer");
+}
+
+#[test]
+fn a_token_comes_from_a_file_or_the_environment() {
+    let bench = Bench::new();
+    let status = |options: &str| {
+        let mut command =
+            bench.command(FLOODWATCH, &format!("status --server {} {options}", bench.cluster.urls[2]));
+        command.env_remove("FLOODWATCH_CONFIG");
+        command
+    };
+    finish(&mut status("")).assert_refused("401 Unauthorized: wrong token");
+    assert_eq!(finish(status("").env("FLOODWATCH_TOKEN", TOKEN)).code, 0);
+    bench.write("token", &format!("\u{feff}{TOKEN}\r\n"));
+    assert_eq!(finish(status("--token-file token").env("FLOODWATCH_TOKEN", "stale")).code, 0);
+}
+
+#[test]
+fn bad_input_is_named() {
+    let bench = Bench::new();
+    bench.run("status r9").assert_refused("no region is named r9; there are r0, r1");
+    bench.run("status --server localhost:7400").assert_refused("is not a URL like");
+    bench.run("status --ca reader.toml").assert_refused("no PEM certificate");
+    bench.write("token", "guess");
+    bench.run("watch --token-file token").assert_refused("wrong token");
+}
+
+#[test]
+fn history_reads_every_page() {
+    let bench = Bench::new();
+    for _ in 0..15 {
+        bench.cluster.attack("r0", &[A]);
+        bench.cluster.clear("r0");
+    }
+    let seqs = |options| {
+        let out = bench.run(&format!("history --json {options}")).out;
+        let seq = |line| serde_json::from_str::<Value>(line).unwrap()["seq"].as_u64().unwrap();
+        out.lines().map(seq).collect::<Vec<_>>()
+    };
+    assert_eq!(seqs(""), Vec::from_iter((1..=31).chain([1])));
+    assert_eq!(seqs("r0 --after 28"), [29, 30, 31]);
+    assert_eq!(seqs("--last 2"), [30, 31, 1]);
+
+    bench.cluster.world().ledger.remove(10);
+    bench.run("history").assert_refused("its history has a gap");
+}
+
+#[test]
+fn relearn_reaches_one_live_server() {
+    let bench = Bench::new();
+    bench.cluster.world().modes[0] = Mode::Down;
+    assert_eq!(bench.run("relearn r1").code, 0);
+    assert_eq!(bench.cluster.world().relearned, ["r1"]);
+}
+
+#[test]
+fn a_backup_is_whole_or_absent() {
+    let bench = Bench::new();
+    assert_eq!(bench.run("backup monday").code, 0);
+    assert_eq!(bench.read("monday"), "the whole ledger");
+    bench.run("backup monday").assert_refused("exists already");
+    bench.cluster.world().backups_break = true;
+    bench.run("backup tuesday").assert_refused("cut off");
+    assert!(!bench.path("tuesday").exists());
+}

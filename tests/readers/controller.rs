@@ -1,0 +1,235 @@
+//! The controller, with commands and webhooks as its outputs.
+
+use std::sync::{Arc, Mutex};
+
+use axum::http::{HeaderMap, StatusCode};
+use axum::{Json, Router, routing::post};
+use serde_json::Value;
+
+use crate::fake_cluster::Mode;
+use crate::harness::{A, B, Bench, FLOODWATCH};
+
+const LIMITS: &str = "allow = ['203.0.113.0/24', '198.51.100.0/24']\nhold_s = 0.2\n";
+const LOGGER: &str = "[output.log]\nkind = 'command'\nprogram = 'log.sh'\nargs = ['a b; $c']\n";
+
+/// The logger appends its input to `events`, and its arguments to `calls`.
+fn with_logger(more_rules: &str) -> Bench {
+    let bench = Bench::new();
+    bench.script("log.sh", r#"cat >> events; echo "$1|$2|$3|$FLOODWATCH_TOKEN" >> calls"#);
+    bench.write("rules.toml", &format!("{LIMITS}{more_rules}\n{LOGGER}"));
+    bench
+}
+
+fn routes(bench: &Bench) -> Vec<String> {
+    let mut routes = std::collections::BTreeSet::new();
+    for event in bench.json_lines("events") {
+        match (event["event"].as_str(), event["prefix"].as_str()) {
+            (Some("divert"), Some(prefix)) => routes.insert(prefix.to_owned()),
+            (Some("release"), Some(prefix)) => routes.remove(prefix),
+            _ => false,
+        };
+    }
+    routes.into_iter().collect()
+}
+
+/// The verdicts of r0, as a receiver that drops known keys sees them.
+fn seqs(events: &[Value]) -> Vec<u64> {
+    let mut keys = std::collections::HashSet::new();
+    let new = events.iter().filter(|event| keys.insert(event["key"].clone()));
+    let of_r0 = new.filter(|event| event["event"] == "verdict" && event["region"] == "r0");
+    of_r0.map(|event| event["seq"].as_u64().unwrap()).collect()
+}
+
+#[test]
+fn a_command_gets_arguments_and_json_but_not_the_token() {
+    let bench = with_logger("");
+    let mut command = bench.command(FLOODWATCH, "controller --rules rules.toml --state-dir state");
+    bench.cluster.attack("r0", &[A, "0.0.0.0/0", "192.0.2.0/24"]);
+    let _controller = bench.spawn("controller", command.env("FLOODWATCH_TOKEN", crate::fake_cluster::TOKEN));
+    bench.until("it reports the attack", || bench.read("calls").contains("a b; $c|attack|r0|\n"));
+    assert!(bench.read("calls").contains("a b; $c|divert|203.0.113.0/24|\n"));
+    assert_eq!(routes(&bench), [A]);
+    let divert = bench.json_lines("events").into_iter().find(|event| event["event"] == "divert").unwrap();
+    assert_eq!(divert["key"], format!("divert:r0:2:{}:{A}", divert["epoch"]));
+}
+
+#[test]
+fn after_a_crash_it_catches_up_releases_the_old_and_diverts_the_new() {
+    let bench = with_logger("");
+    let controller = bench.controller("state", "log");
+    bench.cluster.attack("r0", &[A]);
+    bench.until("A is diverted", || routes(&bench) == [A]);
+    drop(controller);
+    for _ in 0..10 {
+        bench.cluster.clear("r0");
+        bench.cluster.attack("r0", &[B]);
+    }
+    let _controller = bench.controller("state", "log");
+    bench.until("only B is diverted", || routes(&bench) == [B]);
+    assert_eq!(seqs(&bench.json_lines("events")), Vec::from_iter(1..=22));
+}
+
+#[test]
+fn nothing_is_released_while_the_cluster_is_away_or_blind() {
+    let bench = with_logger("repeat_s = 1");
+    let controller = bench.controller("state", "log");
+    bench.cluster.attack("r0", &[A]);
+    bench.until("A is diverted", || routes(&bench) == [A]);
+    let outlast_the_hold = || {
+        let reminders = || bench.json_lines("events").iter().filter(|event| event["repeat"] == true).count();
+        let before = reminders();
+        bench.until("two reminders have come", || reminders() >= before + 2);
+        assert_eq!(routes(&bench), [A]);
+    };
+    bench.cluster.world().drowning = true;
+    bench.cluster.clear("r0");
+    outlast_the_hold();
+    drop(controller);
+    bench.cluster.world().modes = [Mode::Down; 3];
+    bench.cluster.world().drowning = false;
+    let _controller = bench.controller("state", "log");
+    outlast_the_hold();
+    bench.cluster.world().modes = [Mode::Up; 3];
+    bench.until("A is released", || routes(&bench).is_empty());
+}
+
+#[test]
+fn a_stuck_output_holds_up_no_other() {
+    let bench = with_logger("timeout_s = 3600\n[output.stuck]\nkind = 'command'\nprogram = 'stuck.sh'");
+    bench.script("stuck.sh", "touch stuck; while [ -e stuck ]; do sleep 0.1; done");
+    let _controller = bench.controller("state", "log");
+    bench.until("the other output is stuck", || bench.path("stuck").exists());
+    bench.cluster.attack("r0", &[A]);
+    bench.until("A is diverted", || routes(&bench) == [A]);
+}
+
+#[test]
+fn a_command_that_hangs_is_killed_with_its_children_and_tried_again() {
+    let bench = with_logger("timeout_s = 1");
+    bench.script("log.sh", "[ -e child ] || { sleep 100 & echo $! > child; wait; }; cat >> events");
+    let _controller = bench.controller("state", "log");
+    bench.until("r0 is reported", || seqs(&bench.json_lines("events")) == [1]);
+    let stat = format!("/proc/{}/stat", bench.read("child").trim());
+    bench.until("the child is dead", || {
+        std::fs::read_to_string(&stat).map_or(true, |stat| stat.contains(") Z"))
+    });
+}
+
+#[test]
+fn two_controllers_use_the_same_keys_and_a_failing_webhook_loses_nothing() {
+    let bench = Bench::new();
+    let (tries, taken) = (Arc::new(Mutex::new(0)), Arc::new(Mutex::new(Vec::new())));
+    let hook = {
+        let taken = taken.clone();
+        async move |headers: HeaderMap, Json(event): Json<Value>| {
+            assert_eq!(headers["idempotency-key"], event["key"].as_str().unwrap());
+            assert_eq!(headers["authorization"], "Bearer hook-secret");
+            let mut tries = tries.lock().unwrap();
+            *tries += 1;
+            match *tries % 4 {
+                1 => return StatusCode::BAD_REQUEST,
+                2 => return StatusCode::BAD_GATEWAY,
+                _ => taken.lock().unwrap().push(event),
+            }
+            StatusCode::NO_CONTENT
+        }
+    };
+    let url = bench.cluster.serve(Router::new().route("/", post(hook)));
+    bench.write("secret", "hook-secret\n");
+    bench.write(
+        "rules.toml",
+        &format!("{LIMITS}[output.hook]\nkind='webhook'\nurl='{url}'\ntoken_file='secret'"),
+    );
+    let _both = ["one", "two"].map(|name| bench.controller(name, "hook"));
+    let keys = |kind: &str| {
+        let taken = taken.lock().unwrap();
+        taken
+            .iter()
+            .filter(|event| event["event"] == kind)
+            .map(|event| event["key"].clone())
+            .collect::<Vec<_>>()
+    };
+    bench.cluster.attack("r0", &[A]);
+    bench.until("both divert", || keys("divert").len() == 2);
+    bench.cluster.clear("r0");
+    bench.until("both release", || keys("release").len() == 2);
+    assert!(keys("divert")[0] == keys("divert")[1] && keys("release")[0] == keys("release")[1]);
+    assert_eq!(seqs(&taken.lock().unwrap()), [1, 2, 3]);
+}
+
+#[test]
+fn a_second_controller_on_the_same_folder_stands_by() {
+    let bench = with_logger("");
+    let first = bench.controller("state", "log");
+    let _second = bench
+        .spawn("second", &mut bench.command(FLOODWATCH, "controller --rules rules.toml --state-dir state"));
+    bench.until("it stands by", || bench.read("second.err").contains("standing by"));
+    bench.cluster.attack("r0", &[A]);
+    bench.until("A is diverted", || routes(&bench) == [A]);
+    drop(first);
+    bench.cluster.clear("r0");
+    bench.until("the second releases A", || routes(&bench).is_empty());
+}
+
+#[test]
+fn it_follows_a_ledger_that_was_restored_from_an_old_backup() {
+    let bench = with_logger("");
+    let _controller = bench.controller("state", "log");
+    bench.cluster.attack("r0", &[]);
+    bench.cluster.attack("r0", &[A]);
+    bench.until("A is diverted", || routes(&bench) == [A]);
+    bench.cluster.world().ledger.truncate(2);
+    bench.cluster.attack("r0", &[B]);
+    bench.until("only B is diverted", || routes(&bench) == [B]);
+}
+
+#[test]
+fn a_dry_run_touches_no_output_and_no_state() {
+    let bench = with_logger("");
+    bench.cluster.attack("r0", &[A]);
+    let args = "controller --rules rules.toml --state-dir state --dry-run";
+    let _controller = bench.spawn("dry", &mut bench.command(FLOODWATCH, args));
+    bench.until("it would divert", || bench.read("dry.out").contains("would divert 203.0.113.0/24 (r0 #2)"));
+    bench.cluster.clear("r0");
+    bench.until("it would release", || bench.read("dry.out").contains("would release 203.0.113.0/24"));
+    assert!(!bench.path("state").exists() && !bench.path("calls").exists());
+}
+
+#[test]
+fn it_refuses_to_start_where_it_could_strand_routes() {
+    let bench = with_logger("");
+    let controller = bench.controller("state", "log");
+    bench.cluster.attack("r0", &[A]);
+    bench.until("A is diverted", || routes(&bench) == [A]);
+    drop(controller);
+    let start = || bench.run("controller --rules rules.toml --state-dir state");
+    bench.write("rules.toml", &LOGGER.replace("output.log", "output.renamed"));
+    start().assert_refused("lists 1 diverted prefixes, but no output has that name");
+    bench.write("rules.toml", LOGGER);
+    bench.write("state/log.json", "{\"version\":1,\"curs");
+    start().assert_refused("to start afresh");
+    bench.write("state/log.json", "{\"version\":2}");
+    start().assert_refused("upgrade Floodwatch");
+}
+
+#[test]
+fn bad_rules_are_refused_by_name() {
+    let bench = Bench::new();
+    let bgp = "allow = ['2001:db8::/32']\n[output.x]\nkind = 'exabgp'\nsocket = 's'\n";
+    for (rules, message) in [
+        ("", "no [output.NAME] table"),
+        ("allow = ['0.0.0.0/0']", "prefixes that are yours"),
+        ("allow = ['203.0.113.9/24']", "did you mean 203.0.113.0/24"),
+        ("shortest_v4 = 0", "shortest_v4 must be from 8 to 24"),
+        ("hold_s = nan", "hold_s must be from"),
+        ("hold = 5", "unknown field `hold`"),
+        ("[output.x]\nkind = 'command'\nprogram = 'echo hi'", "path of an executable file"),
+        ("[output.x]\nkind = 'command'\nprogram = '/bin/true'\nshell = true", "unknown field `shell`"),
+        ("[output.'a/b']\nkind = 'command'\nprogram = '/bin/true'", "names its state file"),
+        (bgp, "set next_hop_v6"),
+        (&format!("{bgp}communities = ['70000:1']"), "is not a community"),
+    ] {
+        bench.write("rules.toml", rules);
+        bench.run("controller --rules rules.toml --state-dir state").assert_refused(message);
+    }
+}

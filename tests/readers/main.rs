@@ -1,0 +1,9 @@
+//! The reading commands and the controller, run as processes against servers that a test scripts.
+
+mod alertmanager;
+mod bgp;
+mod commands;
+mod controller;
+mod fake_cluster;
+mod harness;
+mod watch;

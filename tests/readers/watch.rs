@@ -1,0 +1,56 @@
+//! `watch`, while servers fail.
+
+use serde_json::Value;
+
+use crate::fake_cluster::Mode;
+use crate::harness::{A, Bench, FLOODWATCH};
+
+fn lines_of_r0(bench: &Bench, event: &str) -> Vec<Value> {
+    let lines = bench.json_lines("watch.out").into_iter();
+    lines.filter(|line| line["event"] == event && line["region"] == "r0").collect()
+}
+
+#[track_caller]
+fn until_r0_reads(bench: &Bench, status: &str, seq: u64) -> Value {
+    let mut line = None;
+    bench.until(&format!("r0 reads {status} at {seq}"), || {
+        line =
+            lines_of_r0(bench, "status").pop().filter(|line| line["status"] == status && line["seq"] == seq);
+        line.is_some()
+    });
+    line.unwrap()
+}
+
+#[test]
+fn moves_on_from_dead_stalled_and_cut_off_servers_and_misses_nothing() {
+    let bench = Bench::new();
+    let _watch = bench.spawn("watch", &mut bench.command(FLOODWATCH, "watch --json"));
+    until_r0_reads(&bench, "clear", 1);
+    let mut seq = 1;
+    for (round, fault) in [Mode::Down, Mode::Stalled, Mode::CutOff].into_iter().enumerate() {
+        let mut modes = [fault; 3];
+        modes[2 - round] = Mode::Up;
+        bench.cluster.world().modes = modes;
+        bench.cluster.attack("r0", &[A]);
+        bench.cluster.clear("r0");
+        seq += 2;
+        until_r0_reads(&bench, "clear", seq);
+    }
+    let seqs =
+        |event| lines_of_r0(&bench, event).iter().filter_map(|line| line["seq"].as_u64()).collect::<Vec<_>>();
+    bench.until("the last verdict is printed", || seqs("verdict").last() == Some(&seq));
+    assert_eq!(seqs("verdict"), Vec::from_iter(1..=seq));
+    assert!(seqs("status").is_sorted());
+}
+
+#[test]
+fn goes_unknown_by_itself_and_keeps_the_alarm_in_sight() {
+    let bench = Bench::new();
+    bench.cluster.attack("r0", &[A]);
+    let _watch = bench.spawn("watch", &mut bench.command(FLOODWATCH, "watch --json"));
+    until_r0_reads(&bench, "attack", 2);
+    bench.cluster.world().modes = [Mode::Stalled; 3];
+    assert_eq!(until_r0_reads(&bench, "unknown", 2)["alarm_open"], true);
+    bench.cluster.world().modes = [Mode::Up; 3];
+    until_r0_reads(&bench, "attack", 2);
+}
