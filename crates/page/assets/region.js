@@ -90,7 +90,7 @@ function facts({ status, reason, alarmOpen, verdict }) {
     ["Kind", words.kind(evidence)],
     ["Size", `at least ${words.rate(evidence.pps, "pps")}, ${words.rate(evidence.bps, "bit/s")}`],
     ["Targets", words.targets(evidence, Infinity) || "none that enough witnesses name"],
-    ["Witnesses", `${words.number(evidence.witnesses)} of ${words.number(evidence.roster)}`],
+    ["Witnesses", `${words.number(evidence.witnesses)} of ${words.number(evidence.roster)}, when the verdict was made`],
   ];
   return [unknown, el("dl", {}, ...pairs.flatMap(([name, value]) => [el("dt", {}, name), el("dd", {}, value)]))];
 }
