@@ -23,7 +23,7 @@ use crate::{clock, vantages};
 const SCENARIO: &str = include_str!("demo.toml");
 const FULL_SIZE: usize = 10_000;
 /// The generator and the servers together then leave about half of each core free.
-const VANTAGES_A_CORE: usize = 2_500;
+const VANTAGES_A_CORE: usize = 1_250;
 const FRAME: Duration = Duration::from_millis(100);
 const LOG_LINES: usize = 8;
 
@@ -32,18 +32,14 @@ pub struct Options {
     /// Stop after this many seconds, warm-up included [default: at Ctrl-C]
     #[arg(long, value_name = "N", value_parser = seconds)]
     for_s: Option<Duration>,
+    /// How many vantages [default: 10000, or as many as the machine can play]
+    #[arg(long, value_name = "N")]
+    vantages: Option<usize>,
 }
 
 pub fn run(options: &Options) -> Result<ExitCode> {
     let dir = tempfile::Builder::new().prefix("floodwatch-demo-").tempdir()?;
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let size = FULL_SIZE.min(cores * VANTAGES_A_CORE);
-    if size < FULL_SIZE {
-        say(&format!(
-            "With {cores} of the {} cores that {FULL_SIZE} vantages need, this demo runs {size}.\n",
-            FULL_SIZE / VANTAGES_A_CORE
-        ))?;
-    }
+    let size = options.vantages.map_or_else(size_that_fits, Ok)?;
     let text = SCENARIO.replace("VANTAGES", &size.to_string());
     let scenario = Scenario::parse(&text)?;
     let limit = options.for_s.unwrap_or(Duration::from_secs_f64(scenario.duration_s));
@@ -53,6 +49,16 @@ pub fn run(options: &Options) -> Result<ExitCode> {
     })?;
     _ = say("\nThe demo has stopped, and left nothing behind.\n");
     Ok(ExitCode::SUCCESS)
+}
+
+fn size_that_fits() -> Result<usize> {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let size = FULL_SIZE.min(cores * VANTAGES_A_CORE);
+    if size < FULL_SIZE {
+        let needed = FULL_SIZE.div_ceil(VANTAGES_A_CORE);
+        say(&format!("{FULL_SIZE} vantages need {needed} cores. With {cores}, this demo runs {size}.\n"))?;
+    }
+    Ok(size)
 }
 
 fn say(text: &str) -> io::Result<()> {

@@ -1,0 +1,264 @@
+//! Drills and the demo, on real processes.
+//!
+//! These run on busy machines, so they demand what must hold at any speed, and no deadline.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output, Stdio};
+use std::time::{Duration, Instant, SystemTime};
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use serde_json::Value;
+use tempfile::TempDir;
+
+const SMALL_FLEET: &str = "[fleet]\nregions = 2\nvantages = 80\nreaders = 4\n";
+const LIARS: &str = "[[liars]]\nregions = 'all'\nfraction = 0.25\nstrategy = 'invert'\n";
+
+fn flood(region: &str, at_s: f64, for_s: f64) -> String {
+    format!(
+        "[[flood]]\nregions = ['{region}']\ntargets = ['203.0.113.0/24']\nat_s = {at_s}\nfor_s = {for_s}\n\
+         kind = 'syn'\nintensity = 5\nexpect = 'eventually'\n"
+    )
+}
+
+fn fault(action: &str, servers: &str, at_s: f64, for_s: f64) -> String {
+    format!("[[fault]]\naction = '{action}'\nservers = {servers}\nat_s = {at_s}\nfor_s = {for_s}\n")
+}
+
+/// A working folder. It also marks every process that is started in it, and their children.
+struct Folder(TempDir);
+
+impl Folder {
+    fn with_scenario(text: &str) -> Self {
+        let folder = Self(TempDir::new().unwrap());
+        fs::write(folder.path("scenario.toml"), text).unwrap();
+        folder
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_floodwatch"));
+        command.current_dir(self.0.path()).env("TMPDIR", self.0.path()).args(arguments.split(' '));
+        command
+    }
+
+    fn run(&self, arguments: &str) -> Output {
+        self.command(arguments).output().unwrap()
+    }
+
+    fn start(&self, arguments: &str) -> Running {
+        Running(self.command(arguments).stdout(Stdio::piped()).spawn().unwrap())
+    }
+
+    fn processes(&self) -> Vec<procfs::process::Stat> {
+        let here = self.0.path().canonicalize().unwrap();
+        let all = procfs::process::all_processes().unwrap().flatten();
+        all.filter(|process| process.cwd().is_ok_and(|cwd| cwd == here))
+            .flat_map(|process| process.stat())
+            .collect()
+    }
+
+    /// Each line of a reading command's output, from the drill in `run`.
+    fn read(&self, command: &str) -> Vec<Value> {
+        let output = self.run(&format!("{command} --json --config run/deployment/reader.toml"));
+        String::from_utf8(output.stdout)
+            .unwrap()
+            .lines()
+            .map(|line| serde_json::from_str(line).unwrap())
+            .collect()
+    }
+}
+
+struct Running(Child);
+
+impl Running {
+    fn summary(mut self) -> Value {
+        let summary = serde_json::from_reader(self.0.stdout.take().unwrap()).unwrap();
+        self.0.wait().unwrap();
+        summary
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        _ = self.0.kill();
+        _ = self.0.wait();
+    }
+}
+
+fn eventually<T>(what: &str, mut check: impl FnMut() -> Option<T>) -> T {
+    let give_up = Instant::now() + Duration::from_secs(90);
+    loop {
+        if let Some(found) = check() {
+            return found;
+        }
+        assert!(Instant::now() < give_up, "never: {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+fn read_json(path: &Path) -> Option<Value> {
+    serde_json::from_slice(&fs::read(path).ok()?).ok()
+}
+
+fn signal(pid: u64, signal: Signal) {
+    kill(Pid::from_raw(pid as i32), signal).unwrap();
+}
+
+#[track_caller]
+fn assert_right(summary: &Value, least_verdicts: u64) {
+    assert_eq!(summary["wrong_verdicts"], 0, "{summary:#}");
+    assert!(summary["verdicts"].as_u64().unwrap() >= least_verdicts, "{summary:#}");
+}
+
+#[test]
+fn killing_every_server_in_mid_alarm_loses_nothing() {
+    let folder = Folder::with_scenario(&format!(
+        "duration_s = 600\n{SMALL_FLEET}{}{}",
+        flood("r1", 0.0, 1.0),
+        flood("r1", 6.0, 590.0)
+    ));
+    let mut drill = folder.start("drill scenario.toml --run-dir run");
+    let run = eventually("run.json", || read_json(&folder.path("run/run.json")));
+    let second_onset =
+        SystemTime::UNIX_EPOCH + Duration::from_millis(run["t0_unix_ms"].as_f64().unwrap() as u64 + 6_500);
+    std::thread::sleep(second_onset.duration_since(SystemTime::now()).unwrap_or_default());
+    let status = || Some(folder.read("status r1").pop()?["regions"][0].take());
+    eventually("an alarm", || status().filter(|status| status["status"] == "attack"));
+    let before = folder.read("history r1");
+    assert_eq!(before.last().unwrap()["evidence"]["targets"][0], "203.0.113.0/24");
+
+    // The drill takes the vantages with it, so all that the servers know next is from their disks.
+    signal(drill.0.id().into(), Signal::SIGKILL);
+    drill.0.wait().unwrap();
+    eventually("every server dead", || folder.processes().is_empty().then_some(()));
+    let _servers =
+        [0, 1, 2].map(|k| folder.start(&format!("server --config run/deployment/server-s{k}.toml")));
+
+    let after = eventually("a confirmed status", || status().filter(|status| !status["seq"].is_null()));
+    assert_eq!((&after["status"], &after["alarm_open"]), (&"unknown".into(), &true.into()));
+    let history = folder.read("history r1");
+    assert!(history.starts_with(&before), "{history:?} after {before:?}");
+    assert_eq!(history.last().unwrap()["seq"], history.len());
+}
+
+#[test]
+fn processes_and_disks_fail_with_no_wrong_verdict() {
+    let tables = [
+        flood("r0", 0.5, 1.0),
+        fault("rollback", "[0]", 1.0, 0.5),
+        flood("r1", 4.0, 1.0),
+        fault("wipe", "[1]", 4.2, 0.5),
+        flood("r0", 7.0, 4.0),
+        fault("kill", "'all'", 8.5, 0.5),
+    ];
+    let folder = Folder::with_scenario(&format!(
+        "duration_s = 11\n{SMALL_FLEET}history = 1001\n{LIARS}{}",
+        tables.concat()
+    ));
+    assert_right(&folder.start("drill scenario.toml --json").summary(), 3);
+    assert!(folder.processes().is_empty());
+    assert_eq!(fs::read_dir(folder.path(".")).unwrap().count(), 1, "only the scenario is left");
+}
+
+#[test]
+fn links_clocks_and_syncs_fail_with_no_wrong_verdict() {
+    let actions = ["split", "isolate", "deaf", "clock-step", "slow-disk", "full-disk", "pause"];
+    let tables = actions.iter().zip(0..).map(|(action, k)| {
+        let at_s = 1.6 * f64::from(k);
+        fault(action, &format!("[{}]", k % 3), at_s, 1.5) + &flood(&format!("r{}", k % 2), at_s, 0.5)
+    });
+    let junk = "[[junk]]\nservers = [0]\nat_s = 7\nfor_s = 1\npps = 5000\nkind = 'lookalike'\n";
+    let tables = tables.collect::<String>() + LIARS + junk;
+    let folder =
+        Folder::with_scenario(&format!("duration_s = 12\n{SMALL_FLEET}[network]\nrtt_ms = 6\n{tables}"));
+    let summary = folder.start("drill scenario.toml --json --per-process 20").summary();
+    assert_right(&summary, 4);
+    assert_eq!((&summary["generator"]["processes"], &summary["junk"]["planned"]), (&4.into(), &5000.into()));
+}
+
+#[test]
+fn a_flood_that_cannot_be_seen_fails_the_drill() {
+    let flood = flood("r0", 0.0, 1.0) + "seen_by = 0.05\n";
+    let folder = Folder::with_scenario(&format!("duration_s = 1\n{SMALL_FLEET}{flood}"));
+    let output = folder.run("drill scenario.toml");
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8(output.stdout).unwrap().contains("BROKEN: floods are flagged in time"));
+}
+
+#[test]
+fn a_bad_scenario_is_refused_by_key_and_line() {
+    let output = Folder::with_scenario("duration_s = 1\n[fleet]\nvantage = 3\n").run("drill scenario.toml");
+    let error = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(error.contains("`vantage`") && error.contains("line 3"), "{error}");
+}
+
+#[test]
+fn not_even_a_paused_server_outlives_a_killed_drill() {
+    let fleet = "[fleet]\nregions = 1\nvantages = 12\n";
+    let folder =
+        Folder::with_scenario(&format!("duration_s = 600\n{fleet}{}", fault("pause", "[1]", 0.0, 600.0)));
+    let drill = folder.start("drill scenario.toml --per-process 1");
+    eventually("a paused server", || {
+        folder.processes().iter().find(|process| process.state == 'T').map(drop)
+    });
+    assert_eq!(folder.processes().len(), 1 + 3 + 12 + 1);
+    drop(drill);
+    eventually("no process left", || folder.processes().is_empty().then_some(()));
+}
+
+#[test]
+fn the_demo_flags_a_flood_and_leaves_nothing_at_ctrl_c() {
+    let folder = Folder::with_scenario("");
+    let output = fs::File::create(folder.path("output")).unwrap();
+    let mut demo = Running(folder.command("demo --vantages 160").stdout(output).spawn().unwrap());
+    let expected = ["http://127.0.0.1:", "regions clear", "ATTACK", "would divert 203.0.113.0/24"];
+    eventually("an alarm and a diversion", || {
+        let output = fs::read_to_string(folder.path("output")).unwrap();
+        expected.iter().all(|text| output.contains(text)).then_some(())
+    });
+    signal(demo.0.id().into(), Signal::SIGINT);
+    assert!(demo.0.wait().unwrap().success());
+    assert!(folder.processes().is_empty());
+    assert_eq!(fs::read_dir(folder.path(".")).unwrap().count(), 2, "only this test's files are left");
+}
+
+/// The parts, told nothing but a folder and t0, as on separate hosts.
+#[test]
+fn parts_run_apart_and_are_judged_together() {
+    let folder =
+        Folder::with_scenario(&format!("duration_s = 5\n{SMALL_FLEET}{LIARS}{}", flood("r0", 0.5, 3.0)));
+    // The process's id makes these loopback addresses this test's own.
+    let [_, _, high, low] = std::process::id().to_be_bytes();
+    let hosts = [1, 2, 3].map(|k| format!("127.{high}.{low}.{}", 100 + k)).join(",");
+    assert!(
+        folder.run(&format!("drill-part prepare scenario.toml --dir run --host {hosts}")).status.success()
+    );
+    let server = |k: usize| folder.start(&format!("server --config run/deployment/server-s{k}.toml"));
+    let mut servers = [0, 1, 2].map(server);
+    let t0 = SystemTime::now() + Duration::from_secs(8);
+    let t0_ms = t0.duration_since(SystemTime::UNIX_EPOCH).unwrap().as_millis();
+    let parts = [
+        "vantages --range 0-39 --per-process 16 --linger-s 4 --out a",
+        "vantages --range 40-79 --linger-s 4 --out b",
+        "readers --range 0-1 --settle-s 3 --out a",
+        "readers --range 2-3 --settle-s 3 --out b",
+    ];
+    let parts = parts.map(|part| folder.start(&format!("drill-part {part} --dir run --t0-ms {t0_ms}")));
+    std::thread::sleep((t0 + Duration::from_secs(2)).duration_since(SystemTime::now()).unwrap_or_default());
+    servers[0].0.kill().unwrap();
+    servers[0].0.wait().unwrap();
+    servers[0] = server(0);
+    for mut part in parts {
+        assert!(part.0.wait().unwrap().success());
+    }
+    let summary = folder.start("drill-part judge --dir run --outside-faults --json a b").summary();
+    assert_right(&summary, 1);
+    assert_eq!((&summary["readers"], &summary["generator"]["vantages"]), (&4.into(), &80.into()));
+    assert_eq!(folder.run("drill-part judge --dir run b").status.code(), Some(2), "the histories are in a");
+}
