@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use nix::sys::prctl::set_pdeathsig;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{Signal, kill};
-use nix::unistd::{Pid, getpid, getppid};
+use nix::unistd::{Pid, getpid, getppid, setsid};
 
 /// Dropping it kills the process. So does the end of the thread that started it, however that comes.
 pub struct Child {
@@ -22,11 +22,10 @@ pub struct Child {
 
 /// This program again, with a subcommand.
 pub fn floodwatch(arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Command {
-    // Unlike the program's path, this still means the same program after a rebuild.
-    let mut command = Command::new(format!("/proc/{}/exe", getpid()));
-    command.arg0(std::env::args_os().next().unwrap_or_default()).args(arguments).stdin(Stdio::null());
-    // Ctrl-C is for the parent, which must not take its children's deaths for crashes.
-    command.process_group(0);
+    // After a rebuild the program has no path, but /proc still has it.
+    let program = std::env::current_exe().ok().filter(|path| path.exists());
+    let mut command = Command::new(program.unwrap_or_else(|| format!("/proc/{}/exe", getpid()).into()));
+    command.args(arguments).stdin(Stdio::null());
     command
 }
 
@@ -43,12 +42,15 @@ impl Child {
     pub fn start(name: String, command: &mut Command) -> Result<Self> {
         let parent = getpid();
         let tie = move || {
+            // In a session of its own it gets no Ctrl-C, which is for the parent. Linux also shares the
+            // CPU by session, so it is starved neither by its siblings nor by a build in another terminal.
+            setsid()?;
             // SIGKILL, because it alone ends a child that is paused.
             set_pdeathsig(Signal::SIGKILL)?;
             if getppid() == parent { Ok(()) } else { Err(io::ErrorKind::NotFound.into()) }
         };
         #[allow(unsafe_code)]
-        // SAFETY: between fork and exec, `tie` makes two system calls, and neither allocates nor locks.
+        // SAFETY: between fork and exec, `tie` only makes system calls: it neither allocates nor locks.
         let process =
             unsafe { command.pre_exec(tie) }.spawn().with_context(|| format!("cannot start {name}"))?;
         Ok(Self { name, process })

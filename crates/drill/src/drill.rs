@@ -13,10 +13,11 @@ use crate::cli::{Shared, seconds};
 use crate::cluster::{Cluster, until_interrupted};
 use crate::servers::Usage;
 use crate::summary::{Conditions, Summary};
-use crate::{clock, junk, prepare, readers, vantages};
+use crate::{clock, junk, prepare, readers, records, vantages};
 
 /// How long readers listen after the scenario, so that restarted servers can give what they owe.
 const SETTLE: Duration = Duration::from_secs(3);
+const WAIT: Duration = Duration::from_millis(50);
 /// What a shell reports for a program that Ctrl-C ended.
 const INTERRUPTED: u8 = 130;
 
@@ -76,9 +77,13 @@ async fn play(cluster: &mut Cluster, dir: &Path, scenario: &Scenario, options: &
     let after = usage_at(cluster, end).await?;
     for part in &mut parts {
         while part.ended().is_none() {
-            cluster.play_until(clock::now() + Duration::from_millis(50)).await?;
+            cluster.play_until(clock::now() + WAIT).await?;
         }
         part.finish()?;
+    }
+    // A generator that is behind has yet to write its record, which is the one that tells of it.
+    while records::find(&shared.records())?.len() < parts.len() + processes {
+        cluster.play_until(clock::now() + WAIT).await?;
     }
     let mut summary = Summary::judge(&cluster.stage, &[shared.records()], &Conditions::default())?;
     let used = |(before, after): (Usage, Usage)| Usage { cpu_s: after.cpu_s - before.cpu_s, ..after };
