@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use floodwatch_config::{Address, VantageFile};
 use floodwatch_detect::{Reporter, phase_of};
 use floodwatch_model::names::VantageId;
-use floodwatch_model::time::{LEASE, Mono};
+use floodwatch_model::time::{LEASE, Mono, TICK};
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sys::signal::{SigSet, Signal};
@@ -128,9 +128,7 @@ impl<S: Source> Daemon<S> {
 
     /// Sleeps until there is traffic or a slot may be complete, and takes notes meanwhile.
     fn wait(&mut self, now: Mono, stop: &SignalFd) -> Result<bool> {
-        let period = S::IDLE_PERIOD;
-        let idle = now + (period - Duration::from_nanos_u128(now.0.as_nanos() % period.as_nanos()));
-        let until = self.timeline.next_timer().map_or(idle, |timer| timer.min(idle));
+        let until = self.timeline.next_timer().unwrap_or(now + TICK);
         let sockets = [stop.as_fd(), self.source.as_fd()].into_iter().chain(self.judges.sockets());
         let mut polled: Vec<_> = sockets.map(|socket| PollFd::new(socket, PollFlags::POLLIN)).collect();
         match ppoll(&mut polled, Some(until.since(self.clock.now()).into()), None) {

@@ -70,6 +70,7 @@ pub struct Flow {
 }
 
 impl From<Flow> for Headers {
+    #[inline]
     fn from(flow: Flow) -> Self {
         let protocol = match IpNumber(flow.protocol) {
             IpNumber::TCP => Protocol::Tcp,
@@ -93,6 +94,7 @@ impl From<Flow> for Headers {
 
 impl Headers {
     /// `None` if the frame is not IP, or is cut off before its addresses.
+    #[inline]
     pub fn read(link: Link, frame: &[u8]) -> Option<Self> {
         let ip = find_ip(link, frame)?;
         let payload = ip.payload();
@@ -111,6 +113,7 @@ impl Headers {
 }
 
 /// The IP packet behind any number of VLAN tags and MPLS labels.
+#[inline(always)]
 pub fn find_ip(mut link: Link, mut frame: &[u8]) -> Option<LaxIpSlice<'_>> {
     loop {
         let (next, skip) = match link {

@@ -70,6 +70,7 @@ impl<'a> Datagram<'a> {
 }
 
 /// The two forms differ only in how many words stand before and after the sampling rate.
+#[inline]
 fn flow_sample(mut sample: Xdr, words_before: usize, words_after: usize) -> Result<Packet, Malformed> {
     sample.take(4 * words_before)?;
     let weight = sample.u32()?;

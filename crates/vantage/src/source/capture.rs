@@ -2,10 +2,8 @@
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
-use std::time::Duration;
 
 use anyhow::Context;
-use floodwatch_model::counters::SLOT;
 use floodwatch_model::time::Mono;
 use nix::errno::Errno;
 use socket2::{Domain, Socket, Type};
@@ -52,8 +50,6 @@ impl AsFd for Capture {
 }
 
 impl Source for Capture {
-    const IDLE_PERIOD: Duration = SLOT;
-
     fn read(&mut self, now: Mono, timeline: &mut Timeline) -> io::Result<bool> {
         self.packets.clear();
         let received = self.inbox.receive(|message| {

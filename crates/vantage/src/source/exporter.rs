@@ -3,10 +3,9 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
-use std::time::Duration;
 
 use anyhow::Context;
-use floodwatch_model::time::{Mono, TICK};
+use floodwatch_model::time::Mono;
 use nix::sys::socket::SockaddrStorage;
 
 use super::{Inbox, Source};
@@ -115,8 +114,6 @@ impl AsFd for SflowListener {
 }
 
 impl Source for SflowListener {
-    const IDLE_PERIOD: Duration = TICK;
-
     fn read(&mut self, now: Mono, timeline: &mut Timeline) -> io::Result<bool> {
         Ok(self.inbox.receive(|message| match message.from.as_ref().and_then(ip_of) {
             Some(from) if from == self.address => self.exporter.on_datagram(now, message.bytes, timeline),

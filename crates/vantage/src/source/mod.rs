@@ -5,7 +5,6 @@ mod exporter;
 
 use std::io::{self, IoSliceMut};
 use std::os::fd::{AsFd, AsRawFd};
-use std::time::Duration;
 
 use floodwatch_model::time::Mono;
 use nix::errno::Errno;
@@ -23,10 +22,7 @@ const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
 
 /// Readable when traffic waits.
 pub trait Source: AsFd {
-    /// The longest time between calls to `read`.
-    const IDLE_PERIOD: Duration;
-
-    /// Delivers a batch of what waits, and says whether there may be more.
+    /// Delivers a batch of what waits, and says whether there may be more. Called at least once a tick.
     fn read(&mut self, now: Mono, timeline: &mut Timeline) -> io::Result<bool>;
 
     /// What was dropped since the last call, in words, if anything was.

@@ -5,4 +5,5 @@ mod files;
 mod meter;
 mod packets;
 mod sflow;
+mod state;
 mod timeline;

@@ -76,6 +76,37 @@ fn lumps_of_any_size_read_as_the_steady_traffic_that_they_hold() {
     }
 }
 
+/// Like libpcap under pmacct: a lump for every 600 packets, however long they take. The link carries
+/// 2 packets a millisecond, and `extra` more during `raised_ms`.
+fn blocks(extra: u64, raised_ms: Range<u64>) -> Vec<Arrival> {
+    let packets =
+        (0..6000).flat_map(|ms| vec![ms; 2 + if raised_ms.contains(&ms) { extra as usize } else { 0 }]);
+    let times = packets.skip(599).step_by(600).flat_map(|ms| [ms; 100]);
+    times.zip(1..).map(|(ms, sequence)| (ms, datagram(0, sequence, &vec![plain_sample(1); 6]))).collect()
+}
+
+#[test]
+fn a_burst_inside_long_lumps_is_not_stretched() {
+    for (extra, onset_ms) in
+        [8, 20, 60].into_iter().flat_map(|extra| (3000..3300).step_by(13).map(move |ms| (extra, ms)))
+    {
+        let given = play(blocks(extra, onset_ms..onset_ms + 50), 6000);
+        let raised: Vec<_> = given.iter().filter(|slot| slot.packets > Some(30)).collect();
+        assert!(
+            raised.last().unwrap().end_ms - raised[0].end_ms <= 50,
+            "{extra} from {onset_ms}: {raised:?}"
+        );
+    }
+}
+
+#[test]
+fn a_flood_inside_long_lumps_shows_in_every_slot_from_its_third_lump() {
+    for onset_ms in (3000..3300).step_by(13) {
+        let given = play(blocks(6, onset_ms..6000), 6000);
+        assert_steady(within(&given, onset_ms + 3 * 75..5800), 80);
+    }
+}
+
 #[test]
 fn a_dense_stream_is_not_delayed() {
     let given = play(agent(0, 100, 1, 0..1000), 1000);

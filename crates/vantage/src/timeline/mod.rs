@@ -2,8 +2,10 @@
 //!
 //! A sample carries no time of its own, and exporters deliver in lumps, up to a second apart. Counted on
 //! arrival, a lump would look like a flood and the gap before it like calm. But a lump holds the traffic since
-//! the lump before, in order, so it is spread evenly over that time. A slot is given out only once a later
+//! the lump before, in order, so it is spread over that time. A slot is given out only once a later
 //! delivery has vouched for it, and is unknown if none does.
+
+mod history;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,6 +13,7 @@ use std::time::Duration;
 use floodwatch_model::counters::{Counters, SLOT};
 use floodwatch_model::time::Mono;
 
+use self::history::History;
 use crate::meter::Meter;
 use crate::packet::Packet;
 
@@ -23,7 +26,6 @@ const MAX_LUMP_PACKETS: usize = 8192;
 /// Slots wait only for senders with this share of the busiest one's traffic, so that a quiet line card
 /// cannot delay the news from a flooded one.
 const MAJOR_SHARE: f64 = 1.0 / 8.0;
-const VOLUME_MEMORY: Duration = Duration::from_secs(2);
 /// Room for a `MAX_GAP` behind the present and one ahead of it.
 const OPEN_SLOTS: u64 = 256;
 const SLOT_NS: u64 = SLOT.as_nanos() as u64;
@@ -54,8 +56,7 @@ struct Sender {
     lump_closes: Option<Mono>,
     lump: Vec<Packet>,
     lost: u64,
-    /// Recent packets, fading over `VOLUME_MEMORY`.
-    volume: f64,
+    history: History,
 }
 
 impl Sender {
@@ -106,7 +107,8 @@ impl Timeline {
 
     /// When `next_slot` may have more to give without another delivery, the death of a sender aside.
     pub fn next_timer(&self) -> Option<Mono> {
-        self.senders.iter().filter_map(|sender| sender.lump_closes).min()
+        let ends_a_slot = |sender: &&Sender| sender.heard.map(slot_of) > Some(slot_of(sender.settled));
+        self.senders.iter().filter(ends_a_slot).filter_map(|sender| sender.lump_closes).min()
     }
 
     /// The oldest slot that has not been given out, if it is complete.
@@ -119,7 +121,8 @@ impl Timeline {
         }
         let (start, end) = (start_of(self.next), start_of(self.next + 1));
         let major = self.major_volume(now);
-        let awaited = self.senders.iter().filter(|sender| sender.is_alive(now) && sender.volume >= major);
+        let awaited =
+            self.senders.iter().filter(|sender| sender.is_alive(now) && sender.history.packets >= major);
         let settled = awaited.map(|sender| sender.settled).min();
         if end > settled.unwrap_or(now) {
             return None;
@@ -138,7 +141,7 @@ impl Timeline {
 
     fn major_volume(&self, now: Mono) -> f64 {
         let alive = self.senders.iter().filter(|sender| sender.is_alive(now));
-        alive.map(|sender| sender.volume * MAJOR_SHARE).fold(0.0, f64::max)
+        alive.map(|sender| sender.history.packets * MAJOR_SHARE).fold(0.0, f64::max)
     }
 
     fn close_lump(&mut self, now: Mono, sender: usize) {
@@ -150,15 +153,16 @@ impl Timeline {
         let lost = std::mem::take(&mut state.lost);
         // A few survivors of a long outage would stand for a spike here and an idle link there.
         let too_thin = lost > lump.len() as u64 && SLOT * (lump.len() as u32) < span;
-        if (state.first_lump || too_thin) && state.volume >= major {
+        if (state.first_lump || too_thin) && state.history.packets >= major {
             self.known_from = to;
         }
         make_up_for(lost, &mut lump);
-        let packets: f64 = lump.iter().map(|packet| f64::from(packet.weight)).sum();
-        state.volume = state.volume * (-span.div_duration_f64(VOLUME_MEMORY)).exp() + packets;
         (state.settled, state.first_lump, state.lump_closes) = (to, false, None);
         // A sender that was not waited for is counted late, at its true rate.
-        self.spread(&lump, from.max(start_of(self.next)), span);
+        let delay = start_of(self.next).since(from);
+        for (packets, time) in state.history.place(&lump, lost, from..to) {
+            self.spread(packets, time.start + delay, time.end.since(time.start));
+        }
         lump.clear();
         self.senders[sender].lump = lump;
     }
