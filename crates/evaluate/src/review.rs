@@ -16,6 +16,9 @@ const STALE_S: f64 = 1.05;
 /// An attack finding this long after a flood's end is still that flood's.
 const AFTERMATH_S: f64 = 3.0;
 
+/// At its peaks a flood really is this much above its mean rate.
+const RATE_NOISE: f64 = 1.1;
+
 /// The faults and times of any number of runs.
 #[derive(Clone, Debug, Default)]
 pub struct Review {
@@ -72,10 +75,10 @@ impl Review {
         let alarms: Vec<_> = trace.alarms.iter().filter(meets).collect();
         let flagged_s = alarms.first().map_or(f64::INFINITY, |alarm| alarm.start_s);
         let due_s = if flood.expect == Expect::Eventually { f64::INFINITY } else { start_s + flood.ramp_s };
-        let barred = Spell { start_s: due_s.min(flagged_s) + STALE_S, end_s };
-        let closed_between = |pair: &[&Alarm]| {
-            let mut clear =
-                trace.stretches(Status::Clear, Spell { start_s: pair[0].end_s, end_s: pair[1].start_s });
+        let unflagged = Spell { start_s: due_s + STALE_S, end_s: flagged_s.min(end_s) };
+        // An open alarm outlasts a short clear finding.
+        let closes = |start_s, end_s| {
+            let mut clear = trace.stretches(Status::Clear, Spell { start_s, end_s });
             clear.any(|stretch| stretch.end_s - stretch.start_s >= CALM_BEFORE_CLEAR.as_secs_f64())
         };
         // A flood that starts during another's alarm has no time of its own.
@@ -83,8 +86,10 @@ impl Review {
         let most_pps = alarms.iter().map(|alarm| alarm.most_pps).max().unwrap_or(0);
         Self {
             times_ms: timed.then_some((flagged_s - start_s) * 1000.0).into_iter().collect(),
-            false_clears: usize::from(trace.seconds_of(Status::Clear, barred) > 0.0),
-            flaps: alarms.windows(2).filter(|pair| closed_between(pair)).count(),
+            false_clears: usize::from(
+                trace.seconds_of(Status::Clear, unflagged) > 0.0 || closes(flagged_s, end_s),
+            ),
+            flaps: alarms.windows(2).filter(|pair| closes(pair[0].end_s, pair[1].start_s)).count(),
             lingered_s: alarms.last().map_or(0.0, |alarm| alarm.end_s - end_s),
             unnamed: usize::from(!alarms.is_empty() && !names_every_target(flood, &alarms)),
             misnamed: usize::from(!alarms.is_empty() && !names_the_kind(flood, &alarms)),
@@ -122,7 +127,7 @@ impl Review {
         counted([
             (self.unnamed, "with targets left out".into()),
             (self.misnamed, "of the wrong kind".into()),
-            (usize::from(self.rate_share > 1.0), "rate overstated".into()),
+            (usize::from(self.rate_share > RATE_NOISE), "rate overstated".into()),
         ])
     }
 }

@@ -8,7 +8,7 @@ use floodwatch_model::status::Status;
 
 use crate::rig::Rig;
 
-pub type Vector = [f32; AXES];
+type Vector = [f32; AXES];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Method {
@@ -17,7 +17,7 @@ pub enum Method {
     /// Drops the tolerated share of those heard from each end of each axis.
     TrimmedMean,
     GeometricMedian,
-    /// A cell's geometric median, against the geometric median of all the cells.
+    /// A cell's geometric median, by how far it lies above the median of all the cells.
     Minimax,
     Ours,
 }
@@ -57,8 +57,8 @@ impl Method {
             Self::GeometricMedian => each(&geometric_median),
             Self::Minimax => {
                 let cells = each(&geometric_median);
-                let typical = geometric_median(&mut cells.clone());
-                cells.into_iter().map(|cell| difference(cell, typical)).collect()
+                let typical = trimmed_mean(&mut cells.clone(), 0.5);
+                cells.into_iter().map(|cell| difference(cell, typical).map(|rise| rise.max(0.0))).collect()
             }
         };
         let roster = fleet.vantages / merged.len();
@@ -69,17 +69,17 @@ impl Method {
 }
 
 /// The score vectors of a cell's fresh reports.
-pub fn votes(rig: &Rig, cell: usize) -> Vec<Vector> {
+fn votes(rig: &Rig, cell: usize) -> Vec<Vector> {
     let voting = rig.fresh(cell).filter(|report| report.stance != Stance::Abstaining);
     voting.map(|report| report.scores.map(Score::deviations)).collect()
 }
 
-pub fn difference(a: Vector, b: Vector) -> Vector {
+fn difference(a: Vector, b: Vector) -> Vector {
     std::array::from_fn(|axis| a[axis] - b[axis])
 }
 
 /// Trimming one half leaves the median.
-pub fn trimmed_mean(points: &mut [Vector], trim: f64) -> Vector {
+fn trimmed_mean(points: &mut [Vector], trim: f64) -> Vector {
     let count = points.len();
     let dropped = ((count as f64 * trim) as usize).min(count.saturating_sub(1) / 2);
     std::array::from_fn(|axis| {

@@ -89,7 +89,7 @@ impl Trace {
     }
 
     pub fn seconds_of(&self, status: Status, span: Spell) -> f64 {
-        self.stretches(status, span).map(|stretch| stretch.end_s - stretch.start_s).sum()
+        self.stretches(status, span).fold(0.0, |sum, stretch| sum + stretch.end_s - stretch.start_s)
     }
 
     fn update(&mut self, time: UnixMs) {

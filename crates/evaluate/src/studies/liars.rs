@@ -52,7 +52,7 @@ fn evidence(sampling: u32) -> Vec<Demand> {
     let floods = [
         ("udp", "'192.0.2.0/24', '198.51.100.0/24'"),
         ("syn", "'2001:db8:5::/48'"),
-        ("amplification", "'192.0.2.7/32'"),
+        ("amplification", "'192.0.2.0/24'"),
         ("carpet", "'198.18.16.0/20'"),
         ("carpet", "'198.19.0.0/16'"),
         ("carpet", "'2001:db8::/32'"),

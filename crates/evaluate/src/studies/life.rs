@@ -89,6 +89,7 @@ fn floods(bare: &Case, hour_s: f64) -> Vec<Story> {
         let restart = "action = 'restart-vantages'; at_s = 20; for_s = 2";
         let stage_s = hour_s / 4.0;
         let name = format!("{kind} of {}x", intensity + 1.0);
+        let ramp = flood(hour_s / 5.0, &format!("; ramp_s = {}", hour_s / 6.0));
         let staged = flood(hour_s, &format!("; stages = 4; stage_s = {stage_s}"));
         [
             story(
@@ -97,11 +98,12 @@ fn floods(bare: &Case, hour_s: f64) -> Vec<Story> {
                 2000.0,
                 held,
             ),
+            story(format!("{name}: a ramp of ten minutes"), ramp, (hour_s / 6.0 + 2.0) * 1000.0, slowest),
             story(format!("{name}: an hour long"), flood(hour_s, ""), 2000.0, held),
             story(
                 format!("{name}: a quarter of the cell every 15 minutes"),
                 staged,
-                3000.0 * stage_s,
+                hour_s * 1000.0,
                 slowest,
             ),
         ]

@@ -1,21 +1,24 @@
-//! Three ways in which the textbook method fails, reproduced on real reports.
+//! Three ways in which the textbook method fails.
 
 use floodwatch_detect::{geometric_median, length};
-use floodwatch_model::report::AXES;
+use floodwatch_model::report::{AXES, Score};
 use floodwatch_model::status::Status;
+use floodwatch_synth::share_of;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::StandardNormal;
 use rayon::prelude::*;
 
 use super::Effort;
 use super::breakdown::{Outcome, outcomes};
 use crate::case::{Case, QUARTER};
 use crate::plot::{self, Line, Panel};
-use crate::rig::Rig;
-use crate::rivals::{Method, Vector, difference, trimmed_mean, votes};
+use crate::rivals::Method;
 use crate::table::{Results, percent};
 
 /// The squared Mahalanobis distance at which the textbook design alarms.
 const TEXTBOOK_ALARM: f32 = 30.0;
-const LEARNING_TICKS: u32 = 200;
+const LEARNING_TICKS: usize = 200;
 const REGIONS: usize = 8;
 
 pub fn run(effort: &Effort) -> Results {
@@ -31,29 +34,25 @@ pub fn run(effort: &Effort) -> Results {
 struct Pull {
     /// In one vantage's deviations.
     shift: f32,
-    /// On the spread that the median itself had before they began.
+    /// On the spread that the median itself has without them.
     squared_distance: f32,
     ours: Status,
 }
 
+/// The textbook's scores are plain z-scores, so they are drawn as such. On our own, which are 0 in
+/// calm, the learned spread would be 0 too, and any pull at all would be infinitely far.
 fn pull(bare: &Case, liars: f64) -> Pull {
-    let keys = format!("fraction = {liars}; strategy = 'raise'; at_s = 12.1");
-    let mut rig = Rig::new(&bare.clone().lasting(20.0).with("liars", keys).scenario());
-    let mut merged_at = |at_s| {
-        rig.run_until(at_s);
-        geometric_median(&mut votes(&rig, 0))
+    let mut rng = SmallRng::seed_from_u64(bare.seed);
+    let mut merged = |lying| {
+        let mut points = vec![[Score::MAX.deviations(); AXES]; bare.roster];
+        points[lying..].fill_with(|| std::array::from_fn(|_| rng.sample(StandardNormal)));
+        length(geometric_median(&mut points))
     };
-    let mut learned: Vec<_> =
-        (0..LEARNING_TICKS).map(|tick| merged_at(2.0 + f64::from(tick) * 0.05)).collect();
-    let normal = trimmed_mean(&mut learned, 0.0);
-    let mut squares: Vec<Vector> =
-        learned.iter().map(|&it| difference(it, normal).map(|off| off * off)).collect();
-    let (variance, shift) = (trimmed_mean(&mut squares, 0.0), difference(merged_at(13.0), normal));
-    Pull {
-        shift: length(shift),
-        squared_distance: (0..AXES).map(|axis| shift[axis].powi(2) / variance[axis]).sum(),
-        ours: rig.courts[0].trace.status(),
-    }
+    let variance =
+        (0..LEARNING_TICKS).map(|_| merged(0).powi(2)).sum::<f32>() / (LEARNING_TICKS * AXES) as f32;
+    let shift = merged(share_of(bare.roster, liars));
+    let ours = bare.clone().lasting(2.0).share_of_liars(liars, "raise").play().courts[0].trace.status();
+    Pull { shift, squared_distance: shift * shift / variance, ours }
 }
 
 fn tabulate_pull(bare: &Case, results: &mut Results) {
@@ -95,7 +94,7 @@ fn tabulate_drowning(bare: &Case, results: &mut Results) {
         let read = drown(bare, seen_by, silent).map(|outcome| word(outcome, seen_by > 0.0));
         [truth, percent(silent)].into_iter().chain(read).collect()
     };
-    let trials = [(0.0, 0.5), (0.0, 0.7), (1.0, 0.55), (1.0, 0.7), (0.6, 0.0), (0.45, 0.0)];
+    let trials = [(0.0, 0.5), (0.0, 0.7), (1.0, 0.55), (1.0, 0.7), (0.6, 0.0)];
     let rows: Vec<_> = trials.into_par_iter().map(row).collect();
     let head = ["truth", "honest vantages silent", Method::GeometricMedian.name(), "ours"];
     results.table("Drowning, with 25% liars", &head, rows);

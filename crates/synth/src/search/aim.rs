@@ -47,12 +47,11 @@ impl Victims {
         !self.targets.iter().any(|target| fits(&named, target))
     }
 
-    /// Seconds the mistakes that most honest witnesses make: those need the fewest extra votes.
+    /// Seconds the mistakes that most honest vantages make: those need the fewest extra votes.
     pub(super) fn best_frame(&self, honest: &[Report]) -> Report {
-        let witnesses = || honest.iter().filter(|report| !report.anomalous.is_empty());
-        let named = witnesses().flat_map(|report| report.targets).flatten();
+        let named = honest.iter().flat_map(|report| report.targets).flatten();
         let mut targets = by_votes(named.filter(|&target| self.is_innocent(target.into())));
-        let kinds = witnesses().filter_map(|report| report.kind).filter(|kind| !self.kinds.contains(kind));
+        let kinds = honest.iter().filter_map(|report| report.kind).filter(|kind| !self.kinds.contains(kind));
         let fallback = flood(UnixMs(0), 0);
         Report {
             targets: fallback.targets.map(|own| targets.next().or(own)),
