@@ -31,6 +31,16 @@ pub struct Agent {
     sub_agent: u32,
 }
 
+/// The port that took a sample, with its running counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sampler {
+    pub id: u64,
+    /// Packets that could have been sampled.
+    pub pool: u32,
+    /// Samples that the router had no room for.
+    pub drops: u32,
+}
+
 /// A datagram whose header has been read.
 pub struct Datagram<'a> {
     pub agent: Agent,
@@ -55,29 +65,30 @@ impl<'a> Datagram<'a> {
     }
 
     /// Gives one packet for each flow sample. A bad sample is the error, but spoils no other.
-    pub fn packets(mut self, mut each: impl FnMut(Packet)) -> Result<(), Malformed> {
+    pub fn packets(mut self, mut each: impl FnMut(Packet, Sampler)) -> Result<(), Malformed> {
         let mut result = Ok(());
         for _ in 0..self.samples.u32()? {
-            let packet = match self.samples.tagged()? {
-                (FLOW_SAMPLE, sample) => flow_sample(sample, 2, 4),
-                (EXPANDED_FLOW_SAMPLE, sample) => flow_sample(sample, 3, 6),
+            let (sample, expanded) = match self.samples.tagged()? {
+                (FLOW_SAMPLE, sample) => (sample, false),
+                (EXPANDED_FLOW_SAMPLE, sample) => (sample, true),
                 _ => continue,
             };
-            result = result.and(packet.map(&mut each));
+            result = result.and(flow_sample(sample, expanded).map(|(packet, sampler)| each(packet, sampler)));
         }
         result
     }
 }
 
-/// The two forms differ only in how many words stand before and after the sampling rate.
+/// The expanded form has two words for the sampler and for each of the two ports, where the plain one has one.
 #[inline]
-fn flow_sample(mut sample: Xdr, words_before: usize, words_after: usize) -> Result<Packet, Malformed> {
-    sample.take(4 * words_before)?;
-    let weight = sample.u32()?;
+fn flow_sample(mut sample: Xdr, expanded: bool) -> Result<(Packet, Sampler), Malformed> {
+    let _sequence = sample.u32()?;
+    let id = if expanded { u64::from_be_bytes(sample.array()?) } else { sample.u32()?.into() };
+    let [weight, pool, drops] = sample.words()?;
     if weight == 0 {
         return Err(Malformed::ZeroRate);
     }
-    sample.take(4 * words_after)?;
+    let _ports = sample.take(if expanded { 16 } else { 8 })?;
     // The records all describe one packet. The raw header knows most, and the others fill in for it.
     let (mut length, mut headers) = (None, None);
     for _ in 0..sample.u32()? {
@@ -95,7 +106,8 @@ fn flow_sample(mut sample: Xdr, words_before: usize, words_after: usize) -> Resu
             _ => {}
         }
     }
-    Ok(Packet { weight, length: length.unwrap_or(0), headers: headers.unwrap_or_default() })
+    let packet = Packet { weight, length: length.unwrap_or(0), headers: headers.unwrap_or_default() };
+    Ok((packet, Sampler { id, pool, drops }))
 }
 
 fn link(header_protocol: u32) -> Link {

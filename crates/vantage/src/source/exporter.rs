@@ -8,9 +8,10 @@ use anyhow::Context;
 use floodwatch_model::time::Mono;
 use nix::sys::socket::SockaddrStorage;
 
+use super::samplers::Samplers;
 use super::{Inbox, Source};
 use crate::packet::Packet;
-use crate::sflow::{Agent, Datagram};
+use crate::sflow::{Agent, Datagram, Sampler};
 use crate::timeline::{MAX_GAP, Timeline};
 
 const MAX_DATAGRAM_BYTES: usize = 1 << 16;
@@ -24,6 +25,8 @@ const MAX_SEQUENCE_JUMP: u32 = 1 << 20;
 pub struct Exporter {
     agents: Vec<Heard>,
     packets: Vec<Packet>,
+    /// Which of the packets come from a sampler that has dropped samples.
+    overloaded: Vec<(usize, Sampler)>,
     drops: Drops,
 }
 
@@ -31,9 +34,10 @@ struct Heard {
     agent: Agent,
     sequence: u32,
     at: Mono,
+    samplers: Samplers,
 }
 
-/// Datagrams, by reason.
+/// Datagrams by reason, and samples that never left the router.
 #[derive(Default)]
 struct Drops {
     lost: u64,
@@ -42,51 +46,67 @@ struct Drops {
     past_agent_limit: u64,
     foreign: u64,
     last_foreign: Option<IpAddr>,
+    samples: u64,
 }
 
 impl Exporter {
     pub fn on_datagram(&mut self, now: Mono, bytes: &[u8], timeline: &mut Timeline) {
         let Ok(datagram) = Datagram::open(bytes) else { return self.drops.malformed += 1 };
-        let heard = Heard { agent: datagram.agent, sequence: datagram.sequence, at: now };
+        let (agent, sequence) = (datagram.agent, datagram.sequence);
         self.packets.clear();
-        if datagram.packets(|packet| self.packets.push(packet)).is_err() {
+        self.overloaded.clear();
+        let decoded = datagram.packets(|packet, sampler| {
+            if sampler.drops > 0 {
+                self.overloaded.push((self.packets.len(), sampler));
+            }
+            self.packets.push(packet);
+        });
+        if decoded.is_err() {
             self.drops.malformed += 1;
             // Delivering nothing would vouch for an idle link.
             if self.packets.is_empty() {
                 return;
             }
         }
-        if let Some((sender, lost)) = self.admit(heard) {
-            self.drops.lost += lost;
-            timeline.deliver(now, sender, &self.packets, lost * self.packets.len().max(1) as u64);
+        let Some((sender, lost)) = self.admit(now, agent, sequence) else { return };
+        for &(index, sampler) in &self.overloaded {
+            let weight = &mut self.packets[index].weight;
+            let dropped = self.agents[sender].samplers.dropped_before(sampler, *weight);
+            *weight = weight.saturating_mul(1 + dropped);
+            self.drops.samples += u64::from(dropped);
         }
+        self.drops.lost += lost;
+        timeline.deliver(now, sender, &self.packets, lost * self.packets.len().max(1) as u64);
     }
 
     /// The agent's number as a sender, and how many of its datagrams went missing before this one.
-    fn admit(&mut self, heard: Heard) -> Option<(usize, u64)> {
-        let is_alive = |known: &Heard| heard.at.since(known.at) <= MAX_GAP;
-        let Some(index) = self.agents.iter().position(|known| known.agent == heard.agent && is_alive(known))
-        else {
-            let index = self.agents.iter().position(|known| !is_alive(known)).unwrap_or(self.agents.len());
-            match self.agents.get_mut(index) {
-                Some(dead) => *dead = heard,
-                None if index < MAX_AGENTS => self.agents.push(heard),
-                None => {
-                    self.drops.past_agent_limit += 1;
-                    return None;
-                }
+    fn admit(&mut self, now: Mono, agent: Agent, sequence: u32) -> Option<(usize, u64)> {
+        let is_alive = |known: &Heard| now.since(known.at) <= MAX_GAP;
+        let own = self.agents.iter().position(|known| known.agent == agent);
+        if let Some(index) = own.filter(|&index| is_alive(&self.agents[index])) {
+            // A repeated or overtaken datagram was counted already, as itself or as lost. An agent that
+            // restarts its numbering is taken for dead, and then for a new one.
+            let known = &mut self.agents[index];
+            let lost = sequence.wrapping_sub(known.sequence).wrapping_sub(1);
+            if lost > MAX_SEQUENCE_JUMP {
+                self.drops.out_of_sequence += 1;
+                return None;
             }
-            return Some((index, 0));
-        };
-        // A repeated or overtaken datagram was counted already, as itself or as lost. An agent that
-        // restarts its numbering is taken for dead, and then for a new one.
-        let lost = heard.sequence.wrapping_sub(self.agents[index].sequence).wrapping_sub(1);
-        if lost > MAX_SEQUENCE_JUMP {
-            self.drops.out_of_sequence += 1;
-            return None;
+            (known.sequence, known.at) = (sequence, now);
+            return Some((index, lost.into()));
         }
-        self.agents[index] = heard;
-        Some((index, lost.into()))
+        let unused = Some(self.agents.len()).filter(|&count| count < MAX_AGENTS);
+        let Some(index) = own.or(unused).or_else(|| self.agents.iter().position(|known| !is_alive(known)))
+        else {
+            self.drops.past_agent_limit += 1;
+            return None;
+        };
+        let heard = Heard { agent, sequence, at: now, samplers: Samplers::default() };
+        match self.agents.get_mut(index) {
+            Some(dead) => *dead = heard,
+            None => self.agents.push(heard),
+        }
+        Some((index, 0))
     }
 }
 
@@ -134,6 +154,7 @@ impl Source for SflowListener {
             (drops.malformed, "malformed"),
             (drops.past_agent_limit, "from too many agents"),
             (drops.foreign, foreign.as_deref().unwrap_or_default()),
+            (drops.samples, "samples dropped by the router"),
         ];
         let reasons =
             reasons.iter().filter(|(count, _)| *count > 0).map(|(count, why)| format!("{count} {why}"));

@@ -2,6 +2,7 @@
 
 mod capture;
 mod exporter;
+mod samplers;
 
 use std::io::{self, IoSliceMut};
 use std::os::fd::{AsFd, AsRawFd};

@@ -26,6 +26,8 @@ const MAX_LUMP_PACKETS: usize = 8192;
 /// Slots wait only for senders with this share of the busiest one's traffic, so that a quiet line card
 /// cannot delay the news from a flooded one.
 const MAJOR_SHARE: f64 = 1.0 / 8.0;
+/// A dead sender's traffic fades this slowly from that comparison, so that its loss is not taken for calm.
+const DEAD_MEMORY: Duration = Duration::from_secs(60);
 /// Room for a `MAX_GAP` behind the present and one ahead of it.
 const OPEN_SLOTS: u64 = 256;
 const SLOT_NS: u64 = SLOT.as_nanos() as u64;
@@ -140,8 +142,12 @@ impl Timeline {
     }
 
     fn major_volume(&self, now: Mono) -> f64 {
-        let alive = self.senders.iter().filter(|sender| sender.is_alive(now));
-        alive.map(|sender| sender.history.packets * MAJOR_SHARE).fold(0.0, f64::max)
+        let volume = |sender: &Sender| {
+            let unheard = now.since(sender.heard?).saturating_sub(MAX_GAP);
+            let fade = if unheard.is_zero() { 1.0 } else { (-unheard.div_duration_f64(DEAD_MEMORY)).exp() };
+            Some(sender.history.packets * fade * MAJOR_SHARE)
+        };
+        self.senders.iter().filter_map(volume).fold(0.0, f64::max)
     }
 
     fn close_lump(&mut self, now: Mono, sender: usize) {

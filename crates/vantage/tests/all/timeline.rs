@@ -8,7 +8,7 @@ use floodwatch_vantage::source::Exporter;
 use floodwatch_vantage::timeline::Timeline;
 use proptest::prelude::*;
 
-use crate::build::{damaged, datagram, plain_sample};
+use crate::build::{damaged, datagram, plain_sample, words};
 
 /// When it arrives, in milliseconds, and the datagram.
 type Arrival = (u64, Vec<u8>);
@@ -148,6 +148,18 @@ fn lost_datagrams_are_made_up_for_and_repeats_count_once() {
 }
 
 #[test]
+fn samples_that_the_router_dropped_count_as_far_as_the_pool_agrees() {
+    for (pool_step, packets) in [(1000, 10_000), (100, 1000)] {
+        let arrival = |n: u32| {
+            let mut sample = plain_sample(100);
+            sample[20..28].copy_from_slice(&words(&[(n * pool_step).wrapping_sub(50_000), 9 * n]));
+            (n.into(), datagram(0, n, &[sample]))
+        };
+        assert_steady(within(&play((0..1000).map(arrival).collect(), 1000), 100..900), packets);
+    }
+}
+
+#[test]
 fn an_outage_on_the_way_is_unknown() {
     let mut arrivals = agent(0, 100, 5, 0..3000);
     arrivals.retain(|(ms, _)| !(1001..1500).contains(ms) && !(1501..1530).contains(ms));
@@ -167,6 +179,15 @@ fn a_quiet_line_card_does_not_delay_a_busy_one() {
     let given = play([agent(0, 1000, 1, 0..6000), agent(1, 10, 1000, 0..6000)].concat(), 6000);
     assert_steady(within(&given, 1100..5000), 10_100);
     assert!(within(&given, 100..5000).iter().all(|slot| slot.at_ms - slot.end_ms <= 1));
+}
+
+#[test]
+fn a_dead_line_card_is_not_vouched_for_by_one_that_sends_no_samples() {
+    let counters_only = (0..80).map(|n| (100 * n, datagram(1, n as u32, &[]))).collect();
+    let given = play([agent(0, 100, 5, 0..2001), counters_only, agent(0, 100, 5, 6000..8000)].concat(), 8000);
+    assert_steady(within(&given, 100..2000), 1000);
+    assert_unknown(within(&given, 2000..6000));
+    assert_steady(within(&given, 6200..7900), 1000);
 }
 
 #[test]
