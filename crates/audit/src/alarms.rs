@@ -2,15 +2,14 @@
 //! network delay."
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use floodwatch_model::status::Status;
-use floodwatch_model::time::{CALM_BEFORE_CLEAR, TICK};
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, TICK};
 use floodwatch_model::verdict::{Ruling, Verdict};
 use ipnet::IpNet;
 
 use crate::case::{Case, Shown};
-use crate::report::Promise::{Deadline, NoFalseAlarm};
+use crate::report::Promise::{Deadline, NoFalseAlarm, Progress};
 use crate::report::{Onset, Report};
 use crate::time::{Span, UnixUs, union};
 use crate::truth::{Expect, Flood, RECOVERY, spans_of};
@@ -50,7 +49,8 @@ fn alarm_has_a_flood(case: &Case, &Shown { verdict, at }: &Shown, report: &mut R
     // An outage may hold back an alarm, but only one that was decided during a flood.
     let explains = |flood: &Flood| {
         let lasting = flood.span.extended(RECOVERY);
-        lasting.contains(decided(case, verdict))
+        // Liars' reports from just before the onset count among the witnesses, and may date the alarm.
+        Span { start: lasting.start - LEASE, ..lasting }.contains(decided(case, verdict))
             && stretched(lasting, truth.excuses()).contains(at + truth.reader_skew)
     };
     if !truth.floods_in(name).any(explains) {
@@ -87,7 +87,8 @@ fn alarms_end(case: &Case, report: &mut Report) {
         let live = status.valid_until_ms.is_some_and(|until| UnixUs::from(until) > seen.at);
         if live && !may_read_attack[region].iter().any(|span| span.contains(seen.at + truth.reader_skew)) {
             let (name, server, when) = (&status.region, seen.server, case.when(seen.at));
-            report.breach(NoFalseAlarm, format_args!("server {server} said attack in calm {name} at {when}"));
+            report
+                .breach(Progress, format_args!("server {server} still said attack in calm {name} at {when}"));
         }
     }
 }
@@ -133,7 +134,7 @@ fn flood_has_an_alarm(case: &Case, arrivals: &Arrivals, flood: &Flood, report: &
         return;
     }
     // An alarm that was decided after the flood was long over belongs to a later flood.
-    let during = flood.span.extended(Duration::from_secs(1));
+    let during = flood.span.extended(LEASE);
     let alarms: Vec<_> = (case.shown[region].values().map(|shown| shown.verdict))
         .filter(|verdict| verdict.seq > before && verdict.status == Ruling::Attack)
         .take_while(|verdict| UnixUs::from(verdict.epoch.start()) < during.end)

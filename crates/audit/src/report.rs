@@ -22,7 +22,7 @@ pub enum Promise {
     NoFalseClear,
     /// A flood is flagged in time, with a target.
     Deadline,
-    /// Outside outages, regions are known, reads are answered, and every stream gets every verdict.
+    /// Outside outages, regions are known, alarms end, reads are answered, and streams are complete.
     Progress,
 }
 

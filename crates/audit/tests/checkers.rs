@@ -206,7 +206,6 @@ fn an_alarm_needs_a_flood_even_in_an_outage() {
         *run = Run::showing(&ghost);
         run.truth.outages.push(span(0, END));
     });
-    breaks(&[NoFalseAlarm], |run| *run = Run::showing(&[(2_080, Ruling::Attack)]));
     breaks(&[NoFalseAlarm], |run| run.truth.floods[0].targets = vec!["198.51.100.0/24".parse().unwrap()]);
 }
 
@@ -258,4 +257,5 @@ fn readers_must_be_served() {
     breaks(&[Progress], |run| run.streams[1].retain(|event| event.0 < 6_000));
     breaks(&[Progress], |run| run.polls.push((9_000, 9_001, None)));
     breaks(&[Progress], |run| run.history = None);
+    breaks(&[Progress], |run| *run = Run::showing(&[(2_080, Ruling::Attack)]));
 }

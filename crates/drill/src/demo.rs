@@ -112,7 +112,8 @@ async fn play(cluster: &mut Cluster) -> Result<()> {
             played = frame => played?,
             failed = listen => return failed,
         }
-        actions.try_iter().try_for_each(|action| screen.tell(format!("controller: {action}")))?;
+        let mut diversions = actions.try_iter().filter(|line| line.contains(" would "));
+        diversions.try_for_each(|action| screen.tell(format!("controller: {action}")))?;
         screen.draw(&cluster.stage, &subscription)?;
     }
 }

@@ -41,8 +41,14 @@ pub struct Options {
 
 pub fn run(options: &Options) -> Result<ExitCode> {
     let (text, scenario) = prepare::read_scenario(&options.file)?;
-    let temporary = tempfile::Builder::new().prefix("floodwatch-drill-").tempdir()?;
-    let dir = options.run_dir.as_deref().unwrap_or(temporary.path());
+    let temporary;
+    let dir = match &options.run_dir {
+        Some(dir) => dir,
+        None => {
+            temporary = tempfile::Builder::new().prefix("floodwatch-drill-").tempdir()?;
+            temporary.path()
+        }
+    };
     let code = until_interrupted(async {
         let mut cluster = Cluster::start(dir, &text, &scenario, options.per_process.get()).await?;
         // The input was good, so from here on an error is a drill that failed.
