@@ -1,6 +1,7 @@
 //! A destination prefix in eight bytes, as counters and reports hold it.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::num::NonZeroU64;
 
 use ipnet::IpNet;
 
@@ -9,7 +10,7 @@ const LEN: u64 = 0x7f;
 
 /// The prefix's bits from the top, and its family and length in the lowest byte.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Target(u64);
+pub struct Target(NonZeroU64);
 
 impl Target {
     pub const V4_LEN: u8 = 24;
@@ -25,45 +26,46 @@ impl Target {
 
     /// The enclosing prefix that is `bits` shorter, but never shorter than /1.
     pub fn widened(self, bits: u8) -> Self {
-        Self::masked(self.0, self.0 & V6, self.prefix_len().saturating_sub(bits).max(1))
+        Self::masked(self.to_bits(), self.to_bits() & V6, self.prefix_len().saturating_sub(bits).max(1))
     }
 
     /// The next wider prefix that is counted: /24, /20, /16 in IPv4, and /48, /40, /32 in IPv6.
     pub fn parent(self) -> Option<Self> {
-        let (step, widest) = if self.0 & V6 == 0 { (4, 16) } else { (8, 32) };
+        let (step, widest) = if self.to_bits() & V6 == 0 { (4, 16) } else { (8, 32) };
         (self.prefix_len() > widest).then(|| self.widened(step))
     }
 
     /// Whether it is wider than what `of` gives.
     pub fn is_wide(self) -> bool {
-        self.prefix_len() < if self.0 & V6 == 0 { Self::V4_LEN } else { Self::V6_LEN }
+        self.prefix_len() < if self.to_bits() & V6 == 0 { Self::V4_LEN } else { Self::V6_LEN }
     }
 
     pub fn prefix_len(self) -> u8 {
-        (self.0 & LEN) as u8
+        (self.to_bits() & LEN) as u8
     }
 
     /// Never zero.
     pub fn to_bits(self) -> u64 {
-        self.0
+        self.0.get()
     }
 
     /// Refuses anything that `of` and `widened` cannot make, so each prefix has one spelling.
     pub fn from_bits(bits: u64) -> Option<Self> {
         let longest = if bits & V6 == 0 { Self::V4_LEN } else { Self::V6_LEN };
-        let target = Self(bits);
+        let target = Self(NonZeroU64::new(bits)?);
         ((1..=longest).contains(&target.prefix_len()) && target.widened(0) == target).then_some(target)
     }
 
     fn masked(address: u64, family: u64, len: u8) -> Self {
-        Self(address & !(u64::MAX >> len) | family | u64::from(len))
+        let bits = address & !(u64::MAX >> len) | family | u64::from(len);
+        Self(NonZeroU64::new(bits).expect("no prefix is shorter than /1"))
     }
 }
 
 impl From<Target> for IpNet {
     fn from(target: Target) -> Self {
-        let bits = target.0 & !(V6 | LEN);
-        let address = match target.0 & V6 {
+        let bits = target.to_bits() & !(V6 | LEN);
+        let address = match target.to_bits() & V6 {
             0 => IpAddr::V4(Ipv4Addr::from_bits((bits >> 32) as u32)),
             _ => IpAddr::V6(Ipv6Addr::from_bits(u128::from(bits) << 64)),
         };

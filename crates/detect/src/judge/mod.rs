@@ -19,7 +19,7 @@ use floodwatch_model::note::{Hearing, Note, Relearn};
 use floodwatch_model::report::{DropReason, Verified};
 use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::Cell;
-use floodwatch_model::verdict::{Evidence, FloodKind, Ruling};
+use floodwatch_model::verdict::{Deviations, Evidence, FloodKind, Ruling};
 use floodwatch_model::view::{CellView, MAX_SUSPECTS};
 
 use self::count::Count;
@@ -35,6 +35,7 @@ pub const MAX_CLOCK_SKEW: Duration = Duration::from_millis(100);
 const EVIDENCE_WAIT: Duration = Duration::from_millis(60);
 /// How long an operator's command is passed on, so that lost notes do not matter.
 const RELEARN_FOR: Duration = Duration::from_secs(2);
+const SHOWN_FOR: Duration = Duration::from_millis(240);
 /// Ticks of net dissent that make a suspect. Twice as many are remembered.
 const SUSPECT_TICKS: u8 = 100;
 
@@ -69,6 +70,8 @@ pub struct Judge {
     /// Set while an alarm waits for its evidence.
     wait_until: Option<Mono>,
     run: Option<Run>,
+    shown_distance: Deviations,
+    shown_until: Mono,
     heard_since_beat: bool,
     next_beat: Mono,
     beats: usize,
@@ -88,6 +91,8 @@ impl Judge {
             next_tick: Mono::default(),
             wait_until: None,
             run: None,
+            shown_distance: Deviations::default(),
+            shown_until: Mono::default(),
             heard_since_beat: false,
             next_beat: Mono::default(),
             beats: 0,
@@ -183,7 +188,7 @@ impl Judge {
             Ground::Quorum => seat.vote == Vote::Calm,
         };
         let [seen, oldest] = self.bench.stamps(&self.seats, supports, [liars + 1, needed]);
-        let distance = f64::from(self.bench.distance(&self.seats)).into();
+        let distance = self.shown_distance(now, run.is_none());
         Some(Finding {
             region: self.region.clone(),
             cell: self.cell.clone(),
@@ -193,6 +198,15 @@ impl Judge {
             valid_until: oldest + LEASE,
             evidence: Evidence { distance, ..evidence },
         })
+    }
+
+    /// The distance decides nothing here, and is most of the cost of a calm tick, so it may be a little old.
+    fn shown_distance(&mut self, now: Now, is_news: bool) -> Deviations {
+        if is_news || now.mono >= self.shown_until {
+            self.shown_distance = f64::from(self.bench.distance(&self.seats)).into();
+            self.shown_until = now.mono + SHOWN_FOR;
+        }
+        self.shown_distance
     }
 
     /// Whether the evidence has gaps, and the witnesses may still be mostly liars.
@@ -248,7 +262,7 @@ impl Judge {
     /// The gauges as of the last poll.
     pub fn view(&mut self, now: Now) -> CellView {
         let Self { count, bounds, .. } = *self;
-        let distance = f64::from(self.bench.distance(&self.seats)).into();
+        let distance = self.shown_distance(now, false);
         let is_unconfirmed = count.witnesses > bounds.margin && self.ruling() != Some(Ruling::Attack);
         let unconfirmed = is_unconfirmed.then(|| Evidence { distance, ..self.evidence(bounds.margin + 1) });
         let late = self.seats.iter().filter(|seat| seat.vote == Vote::None && seat.is_late(now.wall)).count();

@@ -7,12 +7,13 @@ use floodwatch_model::note::Hearing;
 
 /// A vantage that sends in turn is due every third tick. This is two such reports missed.
 const GAPS_BEATS: u8 = 7;
-const NOTHING_BEATS: u8 = 11;
-/// Asking stops after this long, since the vantage is probably down.
+/// From here the judge asks in every beat, since its notes may be lost too.
+const NOTHING_BEATS: u8 = 9;
+/// From here it asks in every fourth, and then stops, since the vantage is probably down.
+const DOUBT_BEATS: u8 = 30;
 const GIVE_UP_BEATS: u8 = 80;
 /// Repetition is checked after this many reports. At about one a tick, a third as many would do.
 const PLENTY_REPORTS: u8 = 16;
-const PLENTY_BEATS: u8 = 18;
 /// A vantage that is heard well gets a note this often. A send costs as much as five receives.
 pub(super) const ROUTINE_BEATS: usize = 120;
 
@@ -48,7 +49,7 @@ impl Line {
         self.silent_beats = self.silent_beats.saturating_add((!overloaded).into());
         self.beats = self.beats.saturating_add(1);
         if self.reports >= PLENTY_REPORTS || overloaded && self.reports >= PLENTY_REPORTS / 4 {
-            let often = self.beats <= self.reports + (PLENTY_BEATS - PLENTY_REPORTS).min(!self.reports);
+            let often = self.beats <= self.reports.saturating_add(2);
             (self.reports, self.beats) = (0, 0);
             let hearing = if overloaded { Hearing::Overloaded } else { Hearing::Plenty };
             return (repeating && (often || overloaded)).then_some(hearing);
@@ -56,7 +57,8 @@ impl Line {
         match self.silent_beats {
             _ if overloaded => None,
             GAPS_BEATS => Some(Hearing::Gaps),
-            beats @ NOTHING_BEATS..GIVE_UP_BEATS if beats % 2 == 1 => Some(Hearing::Nothing),
+            NOTHING_BEATS..DOUBT_BEATS => Some(Hearing::Nothing),
+            beats @ DOUBT_BEATS..GIVE_UP_BEATS if beats.is_multiple_of(4) => Some(Hearing::Nothing),
             _ => None,
         }
     }

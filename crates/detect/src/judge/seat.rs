@@ -18,7 +18,9 @@ pub(super) enum Vote {
     Witness(Axes),
 }
 
+/// Aligned so that a report touches two cache lines, not three.
 #[derive(Clone, Debug, Default)]
+#[repr(align(128))]
 pub(super) struct Seat {
     pub vantage: VantageId,
     pub generation: u16,

@@ -82,7 +82,7 @@ impl Baseline {
             && numbers.all(|number| (0.0..1e30).contains(number))
     }
 
-    pub(super) fn slot_spread(&self) -> f32x8 {
+    fn slot_spread(&self) -> f32x8 {
         self.normal.slot_spread.into()
     }
 
@@ -93,7 +93,12 @@ impl Baseline {
     pub(super) fn gauge(&self) -> Gauge {
         let weight =
             (self.seen.levels[Axis::Packets as usize] / self.samples.max(f32::MIN_POSITIVE)).max(1.0);
-        Gauge::new(f32x8::new(self.normal.levels).max(LEAST), weight, self.standard_error() * DOUBT)
+        Gauge::new(
+            f32x8::new(self.normal.levels).max(LEAST),
+            weight,
+            self.standard_error() * DOUBT,
+            self.slot_spread(),
+        )
     }
 
     pub(super) fn learn(&mut self, lesson: &Lesson) {

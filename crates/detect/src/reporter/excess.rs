@@ -3,7 +3,7 @@
 //! Liars can add their votes to any mistake that more than the margin of honest vantages make, so a
 //! vantage names a kind or a prefix only when its own samples leave little doubt.
 
-use floodwatch_model::counters::{Counters, SLOT};
+use floodwatch_model::counters::{Counters, SLOT, TOP_TARGETS};
 use floodwatch_model::report::{Axis, NAMED_TARGETS, Report};
 use floodwatch_model::target::Target;
 use floodwatch_model::verdict::FloodKind;
@@ -16,17 +16,20 @@ use super::traffic::Traffic;
 const MEMORY_SLOTS: f32 = 100.0;
 /// A class or a prefix has grown if it rises by this, and by this many sampling deviations.
 const LEAST_RISE: f32 = 0.06;
-const SAMPLING_DEVIATIONS: f32 = 3.0;
+const SAMPLING_DEVIATIONS: f32 = 2.5;
 /// A prefix that takes less of the excess is a bystander.
 const LEAST_PART: f32 = 1.0 / 12.0;
 /// A wide prefix is named only if this many prefixes inside it leave a good part of its excess unexplained.
 const CHILDREN: usize = 4;
 const UNEXPLAINED: f32 = 0.35;
+const SMALLEST_PACKET_BYTES: f32 = 28.0;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Excess {
     traffic: Traffic,
     prefixes: Prefixes,
+    /// The most that a prefix can have had in slots that did not list it: a narrow one, and one a step wider.
+    unlisted: [f32; 2],
 }
 
 impl Excess {
@@ -34,16 +37,24 @@ impl Excess {
         if self.traffic.slots >= MEMORY_SLOTS {
             self.traffic = self.traffic.scaled(0.5);
             self.prefixes.fade(0.5);
+            self.unlisted = self.unlisted.map(|packets| packets * 0.5);
         }
         self.traffic += traffic;
         self.prefixes.add(counters);
+        for (unlisted, last) in
+            self.unlisted.iter_mut().zip([counters.top[TOP_TARGETS - 1], counters.wide[1]])
+        {
+            *unlisted += last.map_or(0.0, |(_, packets)| packets as f32);
+        }
     }
 
     /// Fills in the report's evidence. `usual` are the baseline's prefixes.
     pub fn describe(&self, gauge: &Gauge, usual: &Prefixes, report: &mut Report) {
         let above = (self.traffic.counts / self.traffic.slots - gauge.usual).to_array();
         report.excess_pps = (above[Axis::Packets as usize] / SLOT.as_secs_f32()) as u32;
-        report.excess_kbps = (above[Axis::Bits as usize] * 8e-3 / SLOT.as_secs_f32()) as u32;
+        // The swings of normal traffic in large packets can hide all the bytes of a flood of small ones.
+        let bytes = above[Axis::Bits as usize].max(above[Axis::Packets as usize] * SMALLEST_PACKET_BYTES);
+        report.excess_kbps = (bytes * 8e-3 / SLOT.as_secs_f32()) as u32;
         report.kind = self.kind(gauge);
         report.targets = Destinations { excess: self, gauge, usual }.targets();
     }
@@ -78,7 +89,10 @@ impl Destinations<'_> {
         let mut named = [(None, 0.0); NAMED_TARGETS];
         for (target, packets) in self.excess.prefixes.iter().filter(|&(_, packets)| packets > least) {
             let above = self.above(target, packets);
-            if above > least && self.has_grown(target, packets) && !self.is_explained(target, above) {
+            if above > least
+                && self.has_grown(target, packets)
+                && (!target.is_wide() || self.is_spread(target, above))
+            {
                 keep_largest(&mut named, Some(target), above);
             }
         }
@@ -114,18 +128,27 @@ impl Destinations<'_> {
             || took_most && packets.sqrt() - (1.6 * usual_packets).sqrt() > doubt
     }
 
-    /// Whether a few narrower prefixes hold the excess, so that naming `wide` would divert bystanders.
-    fn is_explained(&self, wide: Target, above: f32) -> bool {
-        if !wide.is_wide() {
-            return false;
+    /// Whether the excess is shown to be spread over `wide`. If a few narrower prefixes might hold it,
+    /// naming `wide` would divert bystanders.
+    fn is_spread(&self, wide: Target, above: f32) -> bool {
+        let mut children = [(None, 0.0); NAMED_TARGETS + 1];
+        for (target, packets) in self.excess.prefixes.iter() {
+            let mut ancestors = std::iter::successors(Some(target), |target| target.parent());
+            let Some(child) = ancestors.find(|child| child.parent() == Some(wide)) else { continue };
+            // A child that was not always listed is at least as large as any prefix inside it.
+            let known = children.iter().position(|&(known, _)| known == Some(child));
+            let size = self.above(target, packets).max(known.map_or(0.0, |place| children[place].1));
+            if let Some(place) = known {
+                children[place..].rotate_left(1);
+                children[NAMED_TARGETS] = (None, 0.0);
+            }
+            keep_largest(&mut children, Some(child), size);
         }
-        let mut children = [((), 0.0); CHILDREN];
-        for (child, packets) in self.excess.prefixes.iter().filter(|(child, _)| child.parent() == Some(wide))
-        {
-            keep_largest(&mut children, (), self.above(child, packets));
-        }
-        let unexplained = above - children.iter().map(|(_, above)| above).sum::<f32>();
-        unexplained < (UNEXPLAINED * above).max(self.sampling_doubt().powi(2))
+        let unexplained = above - children[..CHILDREN].iter().map(|(_, size)| size).sum::<f32>();
+        let enough = (UNEXPLAINED * above).max(self.sampling_doubt().powi(2));
+        let hidden = CHILDREN as f32 * self.excess.unlisted[usize::from(wide.parent().is_none())];
+        let too_many_to_name = children[NAMED_TARGETS].1 > children[0].1 / 8.0;
+        unexplained > enough + if too_many_to_name { 0.0 } else { hidden }
     }
 }
 

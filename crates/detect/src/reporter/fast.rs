@@ -9,32 +9,31 @@
 use floodwatch_model::report::Axes;
 use wide::f32x8;
 
-use super::gauge::Reading;
+use super::gauge::{LEAST_RISE, Reading};
 use super::traffic::reaching;
 
 /// The most slots that a burst of one tick touches.
 const BURST_SLOTS: usize = 6;
 /// Evidence older than the deadline is left to the slow view.
 const WINDOW: usize = 16;
-/// The least rise that is evidence: 2.2 times the volume, or SYNs up from 3% to 16% of normal packets.
-const LEAST_RISE: f32 = 0.22;
 /// Sampling deviations that a slot must rise by to be evidence.
-const REFERENCE: f32 = 0.8;
+const REFERENCE: f32 = 0.5;
 /// Deviations of evidence that confirm. No slot counts for more, either way.
-const ENOUGH: f32 = 3.5;
+const ENOUGH: f32 = 3.0;
 
 #[derive(Clone, Debug, Default)]
+#[repr(C)]
 pub(super) struct FastView {
-    evidence: [f32x8; WINDOW],
     newest: usize,
     /// A plain CUSUM. While it is low, as it nearly always is, the window need not be searched.
     run: f32x8,
+    evidence: [f32x8; WINDOW],
 }
 
 impl FastView {
     /// Takes one slot, and gives the confirmed axes.
     pub fn push(&mut self, reading: &Reading, spread: f32x8) -> Axes {
-        let boundary = (reading.sampling * REFERENCE + reading.lasting(spread)).fast_max(LEAST_RISE.into());
+        let boundary = (reading.sampling * REFERENCE + reading.lasting(spread)).fast_max(LEAST_RISE);
         let deviations = (reading.rise - reading.excused - boundary) / reading.sampling.fast_max(spread);
         let evidence = deviations.fast_min(ENOUGH.into()).fast_max((-ENOUGH).into());
         self.newest = (self.newest + 1) % WINDOW;

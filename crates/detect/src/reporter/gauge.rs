@@ -13,8 +13,17 @@ use wide::f32x8;
 
 use super::traffic::{Traffic, VOLUME};
 
-/// The rise of a legitimate crowd of 60%, which the volume axes allow on top of any noise.
-const CROWD: f32 = 0.265;
+/// The rise of a legitimate crowd of 60% and a little more, which the volume axes allow on top of noise.
+const CROWD: f32 = 0.3;
+/// The least rise that the fast view counts, however precise the counters: 2.6 times the volume, or
+/// SYNs up from 3% to 13% of normal packets. Sources and destinations shift most in normal traffic.
+pub(super) const LEAST_RISE: f32x8 = f32x8::new([0.32, 0.32, 0.18, 0.18, 0.17, 0.18, 0.26, 0.26]);
+/// The deviation of the root of a count of samples. Packets differ in size, which adds to it for bits.
+const SAMPLING: f32x8 = f32x8::new([0.5, 0.7, 0.5, 0.5, 0.5, 0.5, 0.5, 0.5]);
+/// How far each axis may rise beyond the packets. One large download moves the busiest prefix at any
+/// time, so destinations count only along with a good deal more traffic.
+const ABOVE_PACKETS: f32x8 = f32x8::new([0.0, ANY, ANY, ANY, ANY, ANY, ANY, -0.1]);
+const ANY: f32 = f32::INFINITY;
 /// No class counts as rarer than this, so that a trickle of a new kind of packet is not a flood.
 const LEAST_SHARE: f32 = 0.02;
 /// Variation beyond that of sampling may last for many slots, so it never averages out: a rise must
@@ -32,6 +41,8 @@ pub(super) struct Gauge {
     pub weight: f32,
     /// How far the baseline itself may be too low, as a rise.
     pub doubt: f32x8,
+    /// The learned deviation of a slot's rise.
+    pub slot_spread: f32x8,
     own: f32x8,
     other: f32x8,
     usual_others: f32x8,
@@ -49,7 +60,7 @@ pub(super) struct Reading {
 
 impl Gauge {
     /// `normal` holds a slot's packets and bytes, then each class's share.
-    pub fn new(normal: f32x8, weight: f32, doubt: f32x8) -> Self {
+    pub fn new(normal: f32x8, weight: f32, doubt: f32x8, slot_spread: f32x8) -> Self {
         let [packets, bytes, ..] = normal.to_array();
         let class = f32x8::ONE - VOLUME;
         let share = class * normal.max(LEAST_SHARE.into()).min(f32x8::ONE);
@@ -60,6 +71,7 @@ impl Gauge {
             usual: normal * (VOLUME + class * packets),
             weight,
             doubt,
+            slot_spread,
             own: own.into(),
             other: (share + VOLUME).sqrt(),
             usual_others: (f32x8::ONE - share) * packets,
@@ -71,9 +83,11 @@ impl Gauge {
         let counts = traffic.counts * per_slot;
         let others = (f32x8::ONE - VOLUME) * (traffic.on(Axis::Packets) * per_slot - counts);
         let unit = f32x8::ONE / others.fast_max(self.packets.into()).sqrt();
+        let rise = (self.own * counts.sqrt() - self.other * others.fast_max(self.usual_others).sqrt()) * unit;
+        let packets_rise = rise.as_array_ref()[Axis::Packets as usize];
         Reading {
-            rise: (self.own * counts.sqrt() - self.other * others.fast_max(self.usual_others).sqrt()) * unit,
-            sampling: unit * 0.5 * (self.weight.max(traffic.weight()) * per_slot).sqrt(),
+            rise: rise.fast_min(ABOVE_PACKETS + packets_rise),
+            sampling: unit * SAMPLING * (self.weight.max(traffic.weight()) * per_slot).sqrt(),
             excused: VOLUME * CROWD + self.doubt,
         }
     }

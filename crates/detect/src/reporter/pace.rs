@@ -15,7 +15,9 @@ const TOP_LEVEL: u8 = COPIES.len() as u8 - 1;
 /// Slots after news in which it is sent to all, since a flood may bring loss before any judge can tell.
 const NEWS_SLOTS: [u8; 3] = [0, 2, 4];
 /// A vantage that no judge has written to for this many slots may be cut off by loss both ways.
-const UNANSWERED_SLOTS: u32 = 1000;
+const UNANSWERED_SLOTS: u64 = 1000;
+/// For this many slots a judge's own word outweighs another's.
+const TRUSTED_SLOTS: u64 = 100;
 
 #[derive(Clone, Debug)]
 pub(super) struct Pace {
@@ -23,7 +25,9 @@ pub(super) struct Pace {
     turn: usize,
     levels: [u8; JUDGES_PER_CELL],
     slots_since_news: u8,
-    slots_since_note: u32,
+    slots: u64,
+    /// The value of `slots` at each judge's last note.
+    noted: [u64; JUDGES_PER_CELL],
 }
 
 impl Pace {
@@ -33,7 +37,8 @@ impl Pace {
             turn: first_turn,
             levels: [0; JUDGES_PER_CELL],
             slots_since_news: u8::MAX,
-            slots_since_note: 0,
+            slots: 0,
+            noted: [0; JUDGES_PER_CELL],
         }
     }
 
@@ -46,15 +51,27 @@ impl Pace {
     }
 
     pub fn on_note(&mut self, judge: usize, hearing: Hearing) {
-        self.slots_since_note = 0;
-        let Some(level) = self.levels[..self.judges].get_mut(judge) else { return };
-        *level = match hearing {
-            Hearing::Enough => *level,
-            Hearing::Plenty => level.saturating_sub(1),
-            Hearing::Gaps => (*level + 1).clamp(2, TOP_LEVEL),
+        if judge >= self.judges {
+            return;
+        }
+        let level = match hearing {
+            Hearing::Enough => self.levels[judge],
+            Hearing::Plenty => self.levels[judge].saturating_sub(1),
+            Hearing::Gaps => (self.levels[judge] + 1).clamp(2, TOP_LEVEL),
             Hearing::Nothing => TOP_LEVEL,
             Hearing::Overloaded => 0,
         };
+        (self.levels[judge], self.noted[judge]) = (level, self.slots);
+        for other in 0..self.judges {
+            let quiet = self.slots - self.noted[other];
+            // The loss is probably on the vantage's own link, and has taken the others' notes.
+            let shares_loss = hearing == Hearing::Nothing && quiet > TRUSTED_SLOTS;
+            // The link is good, so a judge that says nothing is down, and repeats would swamp its return.
+            let is_down = level == 0 && quiet > UNANSWERED_SLOTS;
+            if shares_loss || is_down {
+                self.levels[other] = level;
+            }
+        }
     }
 
     pub fn is_repeating(&self) -> bool {
@@ -63,8 +80,8 @@ impl Pace {
 
     /// The copies for each judge in this slot, which is number `slot` of the vantage's tick.
     pub fn on_slot(&mut self, slot: usize, is_witness: bool) -> [u8; JUDGES_PER_CELL] {
-        self.slots_since_note = self.slots_since_note.saturating_add(1);
-        if self.slots_since_note == UNANSWERED_SLOTS {
+        self.slots += 1;
+        if slot == 0 && self.noted.iter().all(|noted| self.slots - noted > UNANSWERED_SLOTS) {
             self.levels[..self.judges].iter_mut().for_each(|level| *level = (*level).max(1));
         }
         let news = is_witness && NEWS_SLOTS.contains(&self.slots_since_news);

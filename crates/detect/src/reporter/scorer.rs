@@ -19,23 +19,28 @@ const SUSPICIOUS_SCORE: f32 = 3.0;
 /// No slot or block teaches a larger rise, so that a rare spike does not deafen the vantage.
 const MOST_LEARNED_RISE: f32 = 1.0;
 
+/// Fields are laid out in order of use, most frequent first, since a fleet of these outgrows any cache.
 #[derive(Clone, Debug, Default)]
+#[repr(C)]
 pub(super) struct Scorer {
-    gauge: Gauge,
+    is_warm: bool,
+    is_stirred: bool,
+    lesson_is_spoiled: bool,
     anomalous: Axes,
+    pub plateau: Plateau,
+    gauge: Gauge,
     block: Traffic,
     lesson: Lesson,
-    lesson_is_spoiled: bool,
     fast: FastView,
     slow: SlowView,
-    pub plateau: Plateau,
-    excess: Option<Excess>,
+    /// Holds the slots since the vantage was last not stirred.
+    excess: Excess,
     pub baseline: Baseline,
 }
 
 impl Scorer {
     pub fn new(baseline: Baseline) -> Self {
-        Self { gauge: baseline.gauge(), baseline, ..Self::default() }
+        Self { is_warm: baseline.is_warm(), gauge: baseline.gauge(), baseline, ..Self::default() }
     }
 
     /// The source is dead, so the views no longer tell what is happening now.
@@ -50,18 +55,21 @@ impl Scorer {
         let reading = self.gauge.read(&traffic);
         self.lesson.slot_rises += learnable(reading.rise);
         self.block += traffic;
-        if self.baseline.is_warm() {
-            let confirmed = self.fast.push(&reading, self.baseline.slot_spread());
+        if self.is_warm {
+            let confirmed = self.fast.push(&reading, self.gauge.slot_spread);
             self.anomalous = Axes(confirmed.0 | self.slowly_reaching(WITNESS_SCORE).0);
             self.lesson_is_spoiled |= !self.anomalous.is_empty();
-            if self.fast.is_stirred() || !self.slowly_reaching(STIRRED_SCORE).is_empty() {
-                self.excess.get_or_insert_default().add(traffic, counters);
-            } else {
-                self.excess = None;
+            let is_stirred = self.fast.is_stirred() || self.slow.is_stirred() || self.is_suspicious();
+            if is_stirred && !self.is_stirred {
+                self.excess = Excess::default();
             }
+            if is_stirred {
+                self.excess.add(traffic, counters);
+            }
+            self.is_stirred = is_stirred;
         }
         // One slot of each block is enough to keep up with the busy prefixes.
-        if !self.baseline.is_warm() || self.block.slots == BLOCK_SLOTS && self.excess.is_none() {
+        if !self.is_warm || self.block.slots == BLOCK_SLOTS && !self.is_stirred {
             self.baseline.prefixes.add(counters);
         }
         if self.block.slots == BLOCK_SLOTS {
@@ -74,7 +82,7 @@ impl Scorer {
         let reading = self.gauge.read(&block);
         self.lesson.block_rises += learnable(reading.rise);
         self.lesson.traffic += block;
-        if self.baseline.is_warm() {
+        if self.is_warm {
             self.slow.push(&reading, self.baseline.block_spread());
             self.lesson_is_spoiled |= !self.slowly_reaching(SUSPICIOUS_SCORE).is_empty();
         }
@@ -86,14 +94,14 @@ impl Scorer {
     fn on_second(&mut self) {
         let lesson = std::mem::take(&mut self.lesson);
         self.plateau.on_second(self.slowly_reaching(WITNESS_SCORE), lesson.traffic.on(Axis::Packets));
-        if std::mem::take(&mut self.lesson_is_spoiled) || !self.slow.is_full() && self.baseline.is_warm() {
+        if std::mem::take(&mut self.lesson_is_spoiled) || !self.slow.is_full() && self.is_warm {
             return;
         }
-        if !self.baseline.is_warm() {
+        if !self.is_warm {
             self.slow = SlowView::calm();
         }
         self.baseline.learn(&lesson);
-        self.gauge = self.baseline.gauge();
+        (self.is_warm, self.gauge) = (self.baseline.is_warm(), self.baseline.gauge());
     }
 
     fn slowly_reaching(&self, score: f32) -> Axes {
@@ -112,7 +120,7 @@ impl Scorer {
     pub fn stance(&self) -> Stance {
         match self.is_anomalous() {
             true if self.plateau.explains(self.anomalous) => Stance::Settled,
-            false if !self.baseline.is_warm() || !self.slow.is_full() => Stance::Abstaining,
+            false if !self.is_warm || !self.slow.is_full() => Stance::Abstaining,
             _ => Stance::Voting,
         }
     }
@@ -122,10 +130,13 @@ impl Scorer {
         let stance = self.stance();
         // A settled vantage is counted against the budget, so it must not move the median as well.
         let kept = if self.plateau.explains(self.anomalous) { f32x8::ONE - VOLUME } else { f32x8::ONE };
-        let scores = (self.slow.scores() * kept).to_array().map(Score::new);
+        // The slow view takes a second to show what the fast one has already confirmed.
+        let confirmed =
+            std::array::from_fn(|axis| if self.anomalous.has(axis) { WITNESS_SCORE } else { 0.0 });
+        let scores = (self.slow.scores().fast_max(confirmed.into()) * kept).to_array().map(Score::new);
         let mut report = Report { stance, anomalous: self.anomalous, scores, ..Report::default() };
-        if let Some(excess) = &self.excess {
-            excess.describe(&self.gauge, &self.baseline.prefixes, &mut report);
+        if self.is_stirred {
+            self.excess.describe(&self.gauge, &self.baseline.prefixes, &mut report);
         }
         report
     }
