@@ -28,7 +28,8 @@ pub enum Hearing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Relearn {
     No,
-    /// The cell is clear and within its budget: yes, if the traffic has long been settled.
+    /// The cell has had no alarm lately and is within its budget: yes, if the traffic has long been
+    /// settled. It also tells the vantage that any recent spikes were its own.
     IfSettled,
     /// An operator said so.
     Now,

@@ -48,8 +48,8 @@ impl Axes {
         Self(self.0 | 1 << axis as u8)
     }
 
-    pub fn from_fn(member: impl Fn(usize) -> bool) -> Self {
-        Self((0..AXES).fold(0, |bits, index| bits | u8::from(member(index)) << index))
+    pub fn without(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
     }
 
     pub fn has(self, index: usize) -> bool {

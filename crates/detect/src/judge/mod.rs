@@ -35,6 +35,8 @@ pub const MAX_CLOCK_SKEW: Duration = Duration::from_millis(100);
 const EVIDENCE_WAIT: Duration = Duration::from_millis(60);
 /// How long an operator's command is passed on, so that lost notes do not matter.
 const RELEARN_FOR: Duration = Duration::from_secs(2);
+/// Longer than the gap between routine notes, so that every vantage learns of each alarm.
+const QUIET_AFTER: Duration = Duration::from_secs(10);
 const SHOWN_FOR: Duration = Duration::from_millis(240);
 /// Ticks of net dissent that make a suspect. Twice as many are remembered.
 const SUSPECT_TICKS: u8 = 100;
@@ -76,6 +78,7 @@ pub struct Judge {
     next_beat: Mono,
     beats: usize,
     relearn_until: Mono,
+    quiet_from: Mono,
 }
 
 impl Judge {
@@ -97,6 +100,7 @@ impl Judge {
             next_beat: Mono::default(),
             beats: 0,
             relearn_until: Mono::default(),
+            quiet_from: Mono::default(),
         }
     }
 
@@ -134,6 +138,9 @@ impl Judge {
         };
         self.run =
             finding.as_ref().map(|f| Run { ruling: f.ruling, since: f.since, valid_until: f.valid_until });
+        if self.ruling() == Some(Ruling::Attack) {
+            self.quiet_from = now.mono + QUIET_AFTER;
+        }
         if is_tick {
             self.next_tick = next_tick(self.next_tick, now.mono);
             self.mark_dissent();
@@ -297,7 +304,10 @@ impl Judge {
         self.beats += 1;
         let relearn = if now.mono < self.relearn_until {
             Relearn::Now
-        } else if self.ruling() == Some(Ruling::Clear) && self.count.settled <= self.bounds.relearn_budget {
+        } else if self.ruling() == Some(Ruling::Clear)
+            && now.mono >= self.quiet_from
+            && self.count.settled <= self.bounds.relearn_budget
+        {
             Relearn::IfSettled
         } else {
             Relearn::No

@@ -8,7 +8,7 @@
 //! amount of traffic with the normal mix. `others` counts as no less than usual, so a class does not
 //! rise because the rest of the traffic went away.
 
-use floodwatch_model::report::Axis;
+use floodwatch_model::report::{AXES, Axis};
 use wide::f32x8;
 
 use super::traffic::{Traffic, VOLUME};
@@ -20,10 +20,6 @@ const CROWD: f32 = 0.3;
 pub(super) const LEAST_RISE: f32x8 = f32x8::new([0.32, 0.32, 0.18, 0.18, 0.17, 0.18, 0.26, 0.26]);
 /// The deviation of the root of a count of samples. Packets differ in size, which adds to it for bits.
 const SAMPLING: f32x8 = f32x8::new([0.5, 0.7, 0.5, 0.5, 0.5, 0.5, 0.5, 0.5]);
-/// How far each axis may rise beyond the packets. One large download moves the busiest prefix at any
-/// time, so destinations count only along with a good deal more traffic.
-const ABOVE_PACKETS: f32x8 = f32x8::new([0.0, ANY, ANY, ANY, ANY, ANY, ANY, -0.1]);
-const ANY: f32 = f32::INFINITY;
 /// No class counts as rarer than this, so that a trickle of a new kind of packet is not a flood.
 const LEAST_SHARE: f32 = 0.02;
 /// Variation beyond that of sampling may last for many slots, so it never averages out: a rise must
@@ -84,9 +80,12 @@ impl Gauge {
         let others = (f32x8::ONE - VOLUME) * (traffic.on(Axis::Packets) * per_slot - counts);
         let unit = f32x8::ONE / others.fast_max(self.packets.into()).sqrt();
         let rise = (self.own * counts.sqrt() - self.other * others.fast_max(self.usual_others).sqrt()) * unit;
-        let packets_rise = rise.as_array_ref()[Axis::Packets as usize];
+        // One large download moves the busiest prefix at any time, but brings as many bits as packets.
+        let [packets, bits, ..] = rise.to_array();
+        let mut most = [f32::INFINITY; AXES];
+        most[Axis::Destination as usize] = packets - bits.max(0.0);
         Reading {
-            rise: rise.fast_min(ABOVE_PACKETS + packets_rise),
+            rise: rise.fast_min(most.into()),
             sampling: unit * SAMPLING * (self.weight.max(traffic.weight()) * per_slot).sqrt(),
             excused: VOLUME * CROWD + self.doubt,
         }

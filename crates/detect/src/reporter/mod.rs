@@ -4,6 +4,7 @@ mod baseline;
 mod excess;
 mod fast;
 mod gauge;
+mod habit;
 mod pace;
 mod plateau;
 mod prefixes;
@@ -97,6 +98,7 @@ impl Reporter {
             return;
         }
         self.pace.on_note(judge, note.hearing);
+        self.scorer.habit.on_note(note.relearn == Relearn::IfSettled);
         let relearn = match note.relearn {
             Relearn::No => false,
             Relearn::IfSettled => self.scorer.plateau.may_be_adopted(),

@@ -45,5 +45,5 @@ impl Plateau {
 }
 
 fn is_volume(axes: Axes) -> bool {
-    axes.0 & !Axes::VOLUME.0 == 0
+    axes.without(Axes::VOLUME).is_empty()
 }

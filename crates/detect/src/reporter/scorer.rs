@@ -8,6 +8,7 @@ use super::baseline::{Baseline, LESSON_SLOTS, Lesson};
 use super::excess::Excess;
 use super::fast::FastView;
 use super::gauge::Gauge;
+use super::habit::Habit;
 use super::plateau::Plateau;
 use super::slow::{BLOCK_SLOTS, SlowView, WITNESS_SCORE};
 use super::traffic::{Traffic, VOLUME, reaching};
@@ -28,6 +29,7 @@ pub(super) struct Scorer {
     lesson_is_spoiled: bool,
     anomalous: Axes,
     pub plateau: Plateau,
+    pub habit: Habit,
     gauge: Gauge,
     block: Traffic,
     lesson: Lesson,
@@ -56,7 +58,7 @@ impl Scorer {
         self.lesson.slot_rises += learnable(reading.rise);
         self.block += traffic;
         if self.is_warm {
-            let confirmed = self.fast.push(&reading, self.gauge.slot_spread);
+            let confirmed = self.habit.filter(self.fast.push(&reading, self.gauge.slot_spread));
             self.anomalous = Axes(confirmed.0 | self.slowly_reaching(WITNESS_SCORE).0);
             self.lesson_is_spoiled |= !self.anomalous.is_empty();
             let is_stirred = self.fast.is_stirred() || self.slow.is_stirred() || self.is_suspicious();
