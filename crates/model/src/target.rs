@@ -31,8 +31,19 @@ impl Target {
 
     /// The next wider prefix that is counted: /24, /20, /16 in IPv4, and /48, /40, /32 in IPv6.
     pub fn parent(self) -> Option<Self> {
-        let (step, widest) = if self.to_bits() & V6 == 0 { (4, 16) } else { (8, 32) };
+        let (step, widest) = self.step_and_widest();
         (self.prefix_len() > widest).then(|| self.widened(step))
+    }
+
+    /// The number of the prefix one step narrower that holds `inner`; None unless that is strictly inside.
+    pub fn child_holding(self, inner: Self) -> Option<u8> {
+        let (len, (step, _)) = (self.prefix_len(), self.step_and_widest());
+        let differs = (self.to_bits() ^ inner.to_bits()) & (!(u64::MAX >> len) | V6) != 0;
+        (!differs && inner.prefix_len() > len).then(|| (inner.to_bits() << len >> (64 - step)) as u8)
+    }
+
+    fn step_and_widest(self) -> (u8, u8) {
+        if self.to_bits() & V6 == 0 { (4, 16) } else { (8, 32) }
     }
 
     /// Whether it is wider than what `of` gives.

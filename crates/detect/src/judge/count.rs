@@ -13,17 +13,16 @@ pub(super) struct Count {
     /// The axis with the most witnesses, and how many it has.
     pub axis: usize,
     pub witnesses: usize,
-    /// Voters whose scores lie outside the honest radius.
+    /// Voters whose scores lie outside the radius.
     pub outlying: usize,
     pub settled: usize,
 }
 
 impl Count {
     /// Also sets each seat's vote.
-    pub fn of(seats: &mut [Seat], bounds: &Bounds, now: UnixMs) -> Self {
+    pub fn of(seats: &mut [Seat], bounds: &Bounds, radius: f32, now: UnixMs) -> Self {
         let mut count = Self::default();
         let mut witnesses = [0; AXES];
-        let radius = bounds.honest_radius();
         for seat in seats {
             seat.vote = match seat.report.stance {
                 _ if !seat.is_fresh(now) => Vote::None,

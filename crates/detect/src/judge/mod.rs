@@ -17,7 +17,7 @@ use floodwatch_model::finding::Finding;
 use floodwatch_model::names::{CellName, RegionName};
 use floodwatch_model::note::{Hearing, Note, Relearn};
 use floodwatch_model::report::{DropReason, Verified};
-use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::Cell;
 use floodwatch_model::verdict::{Deviations, Evidence, FloodKind, Ruling};
 use floodwatch_model::view::{CellView, MAX_SUSPECTS};
@@ -32,11 +32,13 @@ use crate::Bounds;
 pub const MAX_CLOCK_SKEW: Duration = Duration::from_millis(100);
 /// Liars can bring an alarm forward while withholding its kind and targets. It waits this long for
 /// honest reports to supply them, which is no later than it would have come had the liars kept quiet.
-const EVIDENCE_WAIT: Duration = Duration::from_millis(60);
+const EVIDENCE_WAIT: Duration = TICK;
 /// How long an operator's command is passed on, so that lost notes do not matter.
 const RELEARN_FOR: Duration = Duration::from_secs(2);
 /// Longer than the gap between routine notes, so that every vantage learns of each alarm.
 const QUIET_AFTER: Duration = Duration::from_secs(10);
+/// An open alarm stays open down to this part of the distance threshold, so that it does not flap.
+const HOLD: f32 = 0.6;
 const SHOWN_FOR: Duration = Duration::from_millis(240);
 /// Ticks of net dissent that make a suspect. Twice as many are remembered.
 const SUSPECT_TICKS: u8 = 100;
@@ -78,7 +80,9 @@ pub struct Judge {
     next_beat: Mono,
     beats: usize,
     relearn_until: Mono,
-    quiet_from: Mono,
+    last_alarm: Option<Mono>,
+    /// On the honest radius, and so on the distance threshold.
+    distance_scale: f32,
 }
 
 impl Judge {
@@ -100,7 +104,8 @@ impl Judge {
             next_beat: Mono::default(),
             beats: 0,
             relearn_until: Mono::default(),
-            quiet_from: Mono::default(),
+            last_alarm: None,
+            distance_scale: 1.0,
         }
     }
 
@@ -126,7 +131,10 @@ impl Judge {
         if now.mono < self.next_poll() && !may_alarm {
             return None;
         }
-        self.count = Count::of(&mut self.seats, &self.bounds, now.wall);
+        let is_holding = self.last_alarm.is_some_and(|last| now.mono.since(last) < CALM_BEFORE_CLEAR);
+        self.distance_scale = if is_holding { HOLD } else { 1.0 };
+        let radius = self.radius();
+        self.count = Count::of(&mut self.seats, &self.bounds, radius, now.wall);
         self.news = 0;
         self.run = self.run.filter(|run| now.wall < run.valid_until);
         let finding = match self.ground() {
@@ -139,7 +147,7 @@ impl Judge {
         self.run =
             finding.as_ref().map(|f| Run { ruling: f.ruling, since: f.since, valid_until: f.valid_until });
         if self.ruling() == Some(Ruling::Attack) {
-            self.quiet_from = now.mono + QUIET_AFTER;
+            self.last_alarm = Some(now.mono);
         }
         if is_tick {
             self.next_tick = next_tick(self.next_tick, now.mono);
@@ -157,6 +165,10 @@ impl Judge {
         self.run.map(|run| run.ruling)
     }
 
+    fn radius(&self) -> f32 {
+        self.bounds.honest_radius() * self.distance_scale
+    }
+
     fn ground(&mut self) -> Option<Ground> {
         let Self { count, bounds, .. } = *self;
         if count.witnesses >= bounds.witnesses_needed {
@@ -164,7 +176,7 @@ impl Judge {
         } else if count.outlying >= bounds.witnesses_needed
             && bounds
                 .distance_threshold(count.heard())
-                .is_some_and(|most| self.bench.distance(&self.seats) > most)
+                .is_some_and(|most| self.bench.distance(&self.seats) > most * self.distance_scale)
         {
             Some(Ground::Distance)
         } else {
@@ -188,7 +200,7 @@ impl Judge {
                 return None;
             }
         }
-        let (axis, radius) = (self.count.axis, self.bounds.honest_radius());
+        let (axis, radius) = (self.count.axis, self.radius());
         let supports = |seat: &Seat| match ground {
             Ground::Witnesses => matches!(seat.vote, Vote::Witness(axes) if axes.has(axis)),
             Ground::Distance => seat.distance > radius,
@@ -305,7 +317,7 @@ impl Judge {
         let relearn = if now.mono < self.relearn_until {
             Relearn::Now
         } else if self.ruling() == Some(Ruling::Clear)
-            && now.mono >= self.quiet_from
+            && self.last_alarm.is_none_or(|last| now.mono.since(last) > QUIET_AFTER)
             && self.count.settled <= self.bounds.relearn_budget
         {
             Relearn::IfSettled

@@ -6,13 +6,14 @@
 
 use std::time::Duration;
 
+use floodwatch_model::names::VantageId;
 use floodwatch_model::report::{AXES, Axis};
 use floodwatch_model::time::UnixMs;
 use serde::{Deserialize, Serialize};
 use wide::f32x8;
 
 use super::gauge::Gauge;
-use super::prefixes::Prefixes;
+use super::shares::Shares;
 use super::slow::BLOCK_SLOTS;
 use super::traffic::{Traffic, VOLUME};
 
@@ -33,6 +34,8 @@ const SPREAD_SPEED: f32 = 2e-4;
 const OUTAGE: f32 = 0.5;
 /// Standard errors by which the baseline is taken to be too low.
 const DOUBT: f32 = 1.5;
+/// Over its whole life, a baseline may correct twice this many of its first standard errors.
+const YOUTH: f32 = 1.2;
 /// An idle link counts as 100 small packets a second, so that a handful is not a flood.
 const LEAST: f32x8 = f32x8::new([1.0, 100.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0]);
 /// A Gaussian's deviation over the mean of its positive part.
@@ -64,10 +67,14 @@ pub struct Baseline {
     samples: f32,
     seen: Profile,
     normal: Profile,
-    pub(super) prefixes: Prefixes,
+    pub(super) shares: Shares,
 }
 
 impl Baseline {
+    pub(super) fn new(vantage: VantageId) -> Self {
+        Self { shares: Shares::new(vantage.0.into()), ..Self::default() }
+    }
+
     pub(super) fn is_warm(&self) -> bool {
         u64::from(self.lessons) >= WARM_UP.as_secs()
     }
@@ -75,7 +82,7 @@ impl Baseline {
     /// Whether a saved baseline can be used at `now`.
     pub(super) fn is_usable(&self, now: UnixMs) -> bool {
         let profiles = [&self.seen, &self.normal].map(|p| [&p.levels, &p.slot_spread, &p.block_spread]);
-        let mut numbers = profiles.into_iter().flatten().flatten().chain(self.prefixes.numbers());
+        let mut numbers = profiles.into_iter().flatten().flatten().chain(self.shares.numbers());
         self.is_warm()
             && now.since(self.saved_at) < SHELF_LIFE
             && self.samples >= 0.0
@@ -123,7 +130,7 @@ impl Baseline {
         let slot = lesson.traffic.scaled(lesson.traffic.slots.recip());
         blend(&mut self.seen.levels, slot.counts, gain(self.lessons));
         self.samples += (slot.samples - self.samples) * gain(self.lessons);
-        self.prefixes.fade(1.0 - gain(MEMORY_LESSONS));
+        self.shares.fade(1.0 - gain(MEMORY_LESSONS));
         // The first lesson had no level to rise above.
         if self.lessons > 1 {
             let scale = DEVIATIONS_PER_RISE / lesson.traffic.slots;
@@ -137,7 +144,7 @@ impl Baseline {
     }
 
     fn follow(&mut self, levels: f32x8) {
-        let youth = self.standard_error() * 2.0 / self.lessons as f32;
+        let youth = self.standard_error() * YOUTH / self.lessons as f32;
         let root = f32x8::new(self.normal.levels).sqrt();
         let packets = Axis::Packets as usize;
         let outage = self.seen.levels[packets] < OUTAGE * self.normal.levels[packets];

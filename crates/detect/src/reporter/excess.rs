@@ -3,13 +3,14 @@
 //! Liars can add their votes to any mistake that more than the margin of honest vantages make, so a
 //! vantage names a kind or a prefix only when its own samples leave little doubt.
 
-use floodwatch_model::counters::{Counters, SLOT, TOP_TARGETS};
+use floodwatch_model::counters::{Counters, SLOT};
 use floodwatch_model::report::{Axis, NAMED_TARGETS, Report};
 use floodwatch_model::target::Target;
 use floodwatch_model::verdict::FloodKind;
 
+use super::busiest::{Busiest, Spread};
 use super::gauge::Gauge;
-use super::prefixes::Prefixes;
+use super::shares::Shares;
 use super::traffic::Traffic;
 
 /// Counts are halved when they cover this many slots, so that they follow a flood that changes.
@@ -20,36 +21,28 @@ const SAMPLING_DEVIATIONS: f32 = 2.5;
 /// A prefix that takes less of the excess is a bystander.
 const LEAST_PART: f32 = 1.0 / 12.0;
 /// A wide prefix is named only if this many prefixes inside it leave a good part of its excess unexplained.
-const CHILDREN: usize = 4;
+const FEW: usize = 4;
 const UNEXPLAINED: f32 = 0.35;
 const SMALLEST_PACKET_BYTES: f32 = 28.0;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Excess {
     traffic: Traffic,
-    prefixes: Prefixes,
-    /// The most that a prefix can have had in slots that did not list it: a narrow one, and one a step wider.
-    unlisted: [f32; 2],
+    busiest: Busiest,
 }
 
 impl Excess {
     pub fn add(&mut self, traffic: Traffic, counters: &Counters) {
         if self.traffic.slots >= MEMORY_SLOTS {
             self.traffic = self.traffic.scaled(0.5);
-            self.prefixes.fade(0.5);
-            self.unlisted = self.unlisted.map(|packets| packets * 0.5);
+            self.busiest.halve();
         }
         self.traffic += traffic;
-        self.prefixes.add(counters);
-        for (unlisted, last) in
-            self.unlisted.iter_mut().zip([counters.top[TOP_TARGETS - 1], counters.wide[1]])
-        {
-            *unlisted += last.map_or(0.0, |(_, packets)| packets as f32);
-        }
+        self.busiest.add(counters);
     }
 
-    /// Fills in the report's evidence. `usual` are the baseline's prefixes.
-    pub fn describe(&self, gauge: &Gauge, usual: &Prefixes, report: &mut Report) {
+    /// Fills in the report's evidence. `usual` comes from the baseline.
+    pub fn describe(&self, gauge: &Gauge, usual: &Shares, report: &mut Report) {
         let above = (self.traffic.counts / self.traffic.slots - gauge.usual).to_array();
         report.excess_pps = (above[Axis::Packets as usize] / SLOT.as_secs_f32()) as u32;
         // The swings of normal traffic in large packets can hide all the bytes of a flood of small ones.
@@ -79,7 +72,7 @@ impl Excess {
 struct Destinations<'a> {
     excess: &'a Excess,
     gauge: &'a Gauge,
-    usual: &'a Prefixes,
+    usual: &'a Shares,
 }
 
 impl Destinations<'_> {
@@ -87,11 +80,11 @@ impl Destinations<'_> {
     fn targets(&self) -> [Option<Target>; NAMED_TARGETS] {
         let least = (self.packets() - self.usual_packets()).max(0.0) * LEAST_PART;
         let mut named = [(None, 0.0); NAMED_TARGETS];
-        for (target, packets) in self.excess.prefixes.iter().filter(|&(_, packets)| packets > least) {
+        for (target, packets, spread) in self.excess.busiest.iter().filter(|listed| listed.1 > least) {
             let above = self.above(target, packets);
             if above > least
                 && self.has_grown(target, packets)
-                && (!target.is_wide() || self.is_spread(target, above))
+                && spread.is_none_or(|spread| self.is_spread(spread, above))
             {
                 keep_largest(&mut named, Some(target), above);
             }
@@ -113,12 +106,12 @@ impl Destinations<'_> {
     }
 
     fn above(&self, target: Target, packets: f32) -> f32 {
-        packets - self.usual.share(target) * self.usual_packets()
+        packets - self.usual.of(target) * self.usual_packets()
     }
 
     /// Either its share grew, measured as the gauge measures a class, or it holds most of a doubling.
     fn has_grown(&self, target: Target, packets: f32) -> bool {
-        let (share, usual_packets) = (self.usual.share(target), self.usual_packets());
+        let (share, usual_packets) = (self.usual.of(target), self.usual_packets());
         let others = (self.packets() - packets).max((1.0 - share) * usual_packets);
         let unit = others.max(usual_packets).sqrt();
         let baseline_doubt = self.gauge.doubt.as_array_ref()[Axis::Destination as usize];
@@ -130,25 +123,13 @@ impl Destinations<'_> {
 
     /// Whether the excess is shown to be spread over `wide`. If a few narrower prefixes might hold it,
     /// naming `wide` would divert bystanders.
-    fn is_spread(&self, wide: Target, above: f32) -> bool {
-        let mut children = [(None, 0.0); NAMED_TARGETS + 1];
-        for (target, packets) in self.excess.prefixes.iter() {
-            let mut ancestors = std::iter::successors(Some(target), |target| target.parent());
-            let Some(child) = ancestors.find(|child| child.parent() == Some(wide)) else { continue };
-            // A child that was not always listed is at least as large as any prefix inside it.
-            let known = children.iter().position(|&(known, _)| known == Some(child));
-            let size = self.above(target, packets).max(known.map_or(0.0, |place| children[place].1));
-            if let Some(place) = known {
-                children[place..].rotate_left(1);
-                children[NAMED_TARGETS] = (None, 0.0);
-            }
-            keep_largest(&mut children, Some(child), size);
-        }
-        let unexplained = above - children[..CHILDREN].iter().map(|(_, size)| size).sum::<f32>();
-        let enough = (UNEXPLAINED * above).max(self.sampling_doubt().powi(2));
-        let hidden = CHILDREN as f32 * self.excess.unlisted[usize::from(wide.parent().is_none())];
-        let too_many_to_name = children[NAMED_TARGETS].1 > children[0].1 / 8.0;
-        unexplained > enough + if too_many_to_name { 0.0 } else { hidden }
+    fn is_spread(&self, spread: Spread<'_>, above: f32) -> bool {
+        let mut children = *spread.children;
+        children.sort_unstable_by(|a, b| b.total_cmp(a));
+        let unexplained = above - children[..FEW].iter().sum::<f32>();
+        let too_many_to_name = children[NAMED_TARGETS] > children[0] / 8.0;
+        let hidden = if too_many_to_name { 0.0 } else { FEW as f32 * spread.unlisted };
+        unexplained - hidden > (UNEXPLAINED * above).max(self.sampling_doubt().powi(2))
     }
 }
 

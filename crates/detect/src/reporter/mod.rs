@@ -1,14 +1,15 @@
 //! The vantage's side of detection.
 
 mod baseline;
+mod busiest;
 mod excess;
 mod fast;
 mod gauge;
 mod habit;
 mod pace;
 mod plateau;
-mod prefixes;
 mod scorer;
+mod shares;
 mod slow;
 mod traffic;
 
@@ -47,7 +48,9 @@ pub struct Outgoing {
 
 /// One vantage: counters and notes go in, reports come out.
 #[derive(Clone, Debug)]
+#[repr(C)]
 pub struct Reporter {
+    vantage: VantageId,
     phase_ms: u64,
     /// The end of the last slot; None before the first.
     end: Option<UnixMs>,
@@ -61,6 +64,7 @@ impl Reporter {
     /// dropped at the first slot.
     pub fn new(vantage: VantageId, judges: usize, phase: Duration, saved: Option<Baseline>) -> Self {
         Self {
+            vantage,
             phase_ms: phase.as_millis() as u64 % TICK_MS,
             end: None,
             was_witness: false,
@@ -119,6 +123,6 @@ impl Reporter {
     }
 
     fn start_afresh(&mut self) {
-        self.scorer = Scorer::new(Baseline::default());
+        self.scorer = Scorer::new(Baseline::new(self.vantage));
     }
 }

@@ -10,13 +10,11 @@ use super::fast::FastView;
 use super::gauge::Gauge;
 use super::habit::Habit;
 use super::plateau::Plateau;
-use super::slow::{BLOCK_SLOTS, SlowView, WITNESS_SCORE};
-use super::traffic::{Traffic, VOLUME, reaching};
+use super::slow::{BLOCK_SLOTS, STIRRED_SCORE, SlowView, WITNESS_SCORE};
+use super::traffic::{Traffic, VOLUME};
 
-/// From this score on a vantage gathers evidence, since its cell's merged distance may raise an alarm.
-const STIRRED_SCORE: f32 = 1.0;
-/// From this score on it stops learning.
-const SUSPICIOUS_SCORE: f32 = 3.0;
+/// From this score on a vantage stops learning.
+const SUSPICIOUS_SCORE: f32 = 2.0;
 /// No slot or block teaches a larger rise, so that a rare spike does not deafen the vantage.
 const MOST_LEARNED_RISE: f32 = 1.0;
 
@@ -28,6 +26,9 @@ pub(super) struct Scorer {
     is_stirred: bool,
     lesson_is_spoiled: bool,
     anomalous: Axes,
+    /// Copies of the slow view's state, so that a slot need not fetch it.
+    slow_anomalous: Axes,
+    slow_is_stirred: bool,
     pub plateau: Plateau,
     pub habit: Habit,
     gauge: Gauge,
@@ -59,9 +60,9 @@ impl Scorer {
         self.block += traffic;
         if self.is_warm {
             let confirmed = self.habit.filter(self.fast.push(&reading, self.gauge.slot_spread));
-            self.anomalous = Axes(confirmed.0 | self.slowly_reaching(WITNESS_SCORE).0);
+            self.anomalous = Axes(confirmed.0 | self.slow_anomalous.0);
             self.lesson_is_spoiled |= !self.anomalous.is_empty();
-            let is_stirred = self.fast.is_stirred() || self.slow.is_stirred() || self.is_suspicious();
+            let is_stirred = self.fast.is_stirred() || self.slow_is_stirred || self.is_anomalous();
             if is_stirred && !self.is_stirred {
                 self.excess = Excess::default();
             }
@@ -72,7 +73,7 @@ impl Scorer {
         }
         // One slot of each block is enough to keep up with the busy prefixes.
         if !self.is_warm || self.block.slots == BLOCK_SLOTS && !self.is_stirred {
-            self.baseline.prefixes.add(counters);
+            self.baseline.shares.add(counters);
         }
         if self.block.slots == BLOCK_SLOTS {
             self.on_block();
@@ -86,7 +87,8 @@ impl Scorer {
         self.lesson.traffic += block;
         if self.is_warm {
             self.slow.push(&reading, self.baseline.block_spread());
-            self.lesson_is_spoiled |= !self.slowly_reaching(SUSPICIOUS_SCORE).is_empty();
+            self.lesson_is_spoiled |= self.slow.reaches(SUSPICIOUS_SCORE);
+            (self.slow_anomalous, self.slow_is_stirred) = (self.slow.anomalous(), self.slow.is_stirred());
         }
         if self.lesson.traffic.slots == LESSON_SLOTS {
             self.on_second();
@@ -95,7 +97,7 @@ impl Scorer {
 
     fn on_second(&mut self) {
         let lesson = std::mem::take(&mut self.lesson);
-        self.plateau.on_second(self.slowly_reaching(WITNESS_SCORE), lesson.traffic.on(Axis::Packets));
+        self.plateau.on_second(self.slow_anomalous, lesson.traffic.on(Axis::Packets));
         if std::mem::take(&mut self.lesson_is_spoiled) || !self.slow.is_full() && self.is_warm {
             return;
         }
@@ -106,17 +108,13 @@ impl Scorer {
         (self.is_warm, self.gauge) = (self.baseline.is_warm(), self.baseline.gauge());
     }
 
-    fn slowly_reaching(&self, score: f32) -> Axes {
-        reaching(self.slow.scores(), score)
-    }
-
     pub fn is_anomalous(&self) -> bool {
         !self.anomalous.is_empty()
     }
 
     /// Whether the vantage may be part of the reason for an alarm, by either test.
     pub fn is_suspicious(&self) -> bool {
-        self.is_anomalous() || !self.slowly_reaching(STIRRED_SCORE).is_empty()
+        self.is_anomalous() || self.slow.reaches(STIRRED_SCORE)
     }
 
     pub fn stance(&self) -> Stance {
@@ -138,7 +136,7 @@ impl Scorer {
         let scores = (self.slow.scores().fast_max(confirmed.into()) * kept).to_array().map(Score::new);
         let mut report = Report { stance, anomalous: self.anomalous, scores, ..Report::default() };
         if self.is_stirred {
-            self.excess.describe(&self.gauge, &self.baseline.prefixes, &mut report);
+            self.excess.describe(&self.gauge, &self.baseline.shares, &mut report);
         }
         report
     }

@@ -3,13 +3,16 @@
 //! The score is the mean of the middle blocks by rank. A mean of all would alarm on one burst, and a
 //! plain median wastes samples and jumps when blocks hold only a few.
 
-use wide::f32x8;
+use floodwatch_model::report::Axes;
+use wide::{CmpGt, f32x8};
 
 use super::gauge::{LEAST_RISE, Reading};
 use super::traffic::reaching;
 
 /// A vantage whose score reaches this on an axis is a witness on it.
 pub const WITNESS_SCORE: f32 = 4.5;
+/// It stays one down to this, so that a flood at the threshold does not make the alarm flap.
+const HOLD_SCORE: f32 = 2.0;
 pub(super) const BLOCK_SLOTS: f32 = 10.0;
 const BLOCKS: usize = 17;
 /// The ranks that are averaged, from the lowest.
@@ -27,14 +30,21 @@ const SAMPLING_DEVIATIONS: f32 = 0.52;
 const CEILING: f32 = 16.0;
 const TREND_GAIN: f32 = 0.3;
 const STIRRED_TREND: f32 = 2.0;
+/// From this score on a vantage gathers evidence, since its cell's merged distance may raise an alarm.
+pub(super) const STIRRED_SCORE: f32 = 1.0;
+/// A flood that scored this much has ended when it falls by this factor.
+const STRONG_SCORE: f32 = 30.0;
+const FALL: f32 = 6.0;
 
 #[derive(Clone, Debug, Default)]
-#[repr(C)]
 pub(super) struct SlowView {
     count: usize,
+    anomalous: Axes,
     scores: f32x8,
     /// A quick average of the blocks' scores, which rises well before the ranks do.
     trend: f32x8,
+    /// The highest score that three blocks in a row have reached.
+    height: f32x8,
     /// The last two blocks as they were measured, newest first.
     before: [f32x8; 2],
     blocks: [f32x8; BLOCKS],
@@ -49,24 +59,48 @@ impl SlowView {
     pub fn push(&mut self, reading: &Reading, spread: f32x8) {
         let boundary =
             (reading.sampling * SAMPLING_DEVIATIONS + reading.lasting(spread)).fast_max(LEAST_RISE * FINER);
-        let score = ((reading.rise - reading.excused) * WITNESS_SCORE / boundary).fast_min(CEILING.into());
+        let unit = f32x8::splat(WITNESS_SCORE) / boundary;
+        let score = (reading.rise - reading.excused) * unit;
         let [previous, earlier] = self.before;
         self.before = [score, previous];
-        self.blocks[self.count % BLOCKS] = score.fast_min(previous.fast_min(earlier) + ABOVE_NEIGHBOURS);
+        let floor = previous.fast_min(earlier);
+        self.forget_ended_flood(score, score.fast_min(floor));
+        let bounded = score.fast_min(CEILING.into()).fast_max((-CEILING).into());
+        self.blocks[self.count % BLOCKS] = bounded.fast_min(floor + ABOVE_NEIGHBOURS);
         self.count += 1;
-        self.trend += (score.fast_max((-CEILING).into()) - self.trend) * TREND_GAIN;
-        // The score ends with the flood, instead of lingering for half a window.
-        let latest = score.fast_max(previous);
-        self.scores = middle_mean(self.blocks).fast_min(latest);
+        self.trend += (bounded - self.trend) * TREND_GAIN;
+        // The score ends with the flood, as far as two blocks can tell.
+        self.scores = middle_mean(&self.blocks).fast_min(score.fast_max(previous) + reading.sampling * unit);
+        let held = self.anomalous.0 & reaching(self.scores, HOLD_SCORE).0;
+        self.anomalous = Axes(held | reaching(self.scores, WITNESS_SCORE).0);
+    }
+
+    /// The end of a strong flood is plain at once, however sparse the samples.
+    fn forget_ended_flood(&mut self, score: f32x8, sustained: f32x8) {
+        self.height = self.height.fast_max(sustained);
+        let ended = self.height.cmp_gt(f32x8::splat(STRONG_SCORE)) & self.height.cmp_gt(score * FALL);
+        if ended.any() {
+            for kept in self.blocks.iter_mut().chain([&mut self.height, &mut self.trend]) {
+                *kept = ended.blend(f32x8::ZERO, *kept);
+            }
+        }
     }
 
     pub fn scores(&self) -> f32x8 {
         self.scores
     }
 
+    pub fn anomalous(&self) -> Axes {
+        self.anomalous
+    }
+
     /// Whether a weak flood may have begun.
     pub fn is_stirred(&self) -> bool {
-        !reaching(self.trend, STIRRED_TREND).is_empty()
+        !reaching(self.trend, STIRRED_TREND).is_empty() || self.reaches(STIRRED_SCORE)
+    }
+
+    pub fn reaches(&self, score: f32) -> bool {
+        !reaching(self.scores, score).is_empty()
     }
 
     /// Until then a weak flood would be missed, so the vantage must not claim calm.
@@ -76,7 +110,14 @@ impl SlowView {
 }
 
 /// Sorts all axes at once, with no branch.
-fn middle_mean(mut blocks: [f32x8; BLOCKS]) -> f32x8 {
+fn middle_mean(blocks: &[f32x8; BLOCKS]) -> f32x8 {
+    // A score below zero is reported as zero, so a calm window need not be sorted.
+    let positive =
+        blocks.iter().fold(f32x8::ZERO, |count, &block| count + (block.cmp_gt(f32x8::ZERO) & f32x8::ONE));
+    if reaching(positive, (BLOCKS + 1 - MIDDLE.end) as f32).is_empty() {
+        return f32x8::ZERO;
+    }
+    let mut blocks = *blocks;
     for round in 0..BLOCKS {
         for pair in blocks[round % 2..].chunks_exact_mut(2) {
             (pair[0], pair[1]) = (pair[0].fast_min(pair[1]), pair[0].fast_max(pair[1]));
