@@ -17,7 +17,7 @@ pub enum Method {
     /// Drops the tolerated share of those heard from each end of each axis.
     TrimmedMean,
     GeometricMedian,
-    /// A cell's geometric median, by how far it lies above the median of all the cells.
+    /// A cell's geometric median, by how far it lies from the median of all the cells.
     Minimax,
     Ours,
 }
@@ -58,7 +58,7 @@ impl Method {
             Self::Minimax => {
                 let cells = each(&geometric_median);
                 let typical = trimmed_mean(&mut cells.clone(), 0.5);
-                cells.into_iter().map(|cell| difference(cell, typical).map(|rise| rise.max(0.0))).collect()
+                cells.into_iter().map(|cell| difference(cell, typical)).collect()
             }
         };
         let roster = fleet.vantages / merged.len();

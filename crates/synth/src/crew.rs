@@ -16,21 +16,13 @@ use rand::rngs::SmallRng;
 use crate::draw::{Purpose, stream};
 use crate::fleet::Datagram;
 use crate::liar::{Liar, Situation};
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, Strategy};
 use crate::script::Script;
 use crate::search::Coalition;
 use crate::traffic::{Link, Weather};
 use crate::world::{Site, World};
 
 pub(crate) const SLOT_MS: u64 = SLOT.as_millis() as u64;
-
-/// One millisecond of true time.
-#[derive(Clone, Copy)]
-pub(crate) struct Moment {
-    pub time: UnixMs,
-    /// From t0.
-    pub at_s: f64,
-}
 
 #[derive(Clone)]
 pub(crate) struct Crew {
@@ -56,7 +48,6 @@ struct Vantage {
     skew_ms: i64,
     link: Link,
     reporter: Reporter,
-    down: bool,
     liar: Option<Box<Liar>>,
     /// Decides which datagrams drown. Notes change how many there are, so traffic has its own stream.
     luck: SmallRng,
@@ -72,7 +63,6 @@ impl Vantage {
             skew_ms: stream(scenario.seed, Purpose::Clock, [number, 0]).random_range(-most_ms..=most_ms),
             link: Link::new(scenario, site.region, number),
             reporter: Reporter::new(id, judges, phase_of(id), None),
-            down: false,
             liar: None,
             luck: stream(scenario.seed, Purpose::Luck, [number, 0]),
         }
@@ -84,17 +74,14 @@ impl Vantage {
     }
 
     /// Like the daemon, it comes back knowing nothing but the baseline that it saved.
-    fn set_down(&mut self, down: bool, judges: usize) {
-        if down && !self.down {
-            let id = self.key.vantage;
-            self.reporter = Reporter::new(id, judges, phase_of(id), self.reporter.baseline());
-        }
-        self.down = down;
+    fn restart(&mut self, judges: usize) {
+        let id = self.key.vantage;
+        self.reporter = Reporter::new(id, judges, phase_of(id), self.reporter.baseline());
     }
 
     /// How late one of its datagrams is, or None if it is lost.
-    fn delay(&mut self, script: &Script, at_s: f64) -> Option<Duration> {
-        script.drowning(self.seat, at_s).try_fold(Duration::ZERO, |delay, drowning| {
+    fn delay(&mut self, script: &Script) -> Option<Duration> {
+        script.drowning(self.seat).try_fold(Duration::ZERO, |delay, drowning| {
             let [least, most] = drowning.delay_ms;
             let late = Duration::from_secs_f64(self.luck.random_range(least..=most) / 1000.0);
             (!self.luck.random_bool(drowning.loss)).then_some(delay + late)
@@ -146,36 +133,43 @@ impl Crew {
         !self.by_phase[phase].is_empty() || phase == 0 && self.coalition.is_some()
     }
 
-    pub fn step(&mut self, moment: Moment, send: &mut impl FnMut(Datagram<'_>)) {
-        if !self.is_due(moment.time) {
+    pub fn step(&mut self, time: UnixMs, at_s: f64, send: &mut impl FnMut(Datagram<'_>)) {
+        if !self.is_due(time) {
             return;
         }
-        let Some(mut coalition) = self.coalition.take() else { return self.play(moment, send) };
+        let was_down = self.script.down;
+        self.script.cue(at_s);
+        if self.script.down {
+            let stopping = self.by_phase.iter_mut().flatten().take_while(|_| !was_down);
+            return stopping.for_each(|vantage| vantage.restart(self.judges.len()));
+        }
+        let Some(mut coalition) = self.coalition.take() else { return self.play(time, send) };
         let (own, first_judge) = (self.vantages.clone(), self.judges[0]);
         let mut send_own = |datagram: Datagram<'_>| {
             if own.contains(&(datagram.from.0 as usize)) {
                 send(datagram);
             }
         };
-        self.play(moment, &mut |datagram| {
+        self.play(time, &mut |datagram| {
             if datagram.server == first_judge {
                 coalition.overhear(datagram.sent + datagram.delay, datagram.bytes);
             }
             send_own(datagram);
         });
-        if moment.time.0.is_multiple_of(SLOT_MS) {
-            coalition.follow(moment.time);
-            self.conspire(&mut coalition, moment, send_own);
+        if time.0.is_multiple_of(SLOT_MS) {
+            coalition.follow(time);
+            self.conspire(&mut coalition, time, send_own);
         }
         self.coalition = Some(coalition);
     }
 
-    fn conspire(&self, coalition: &mut Coalition, moment: Moment, mut send: impl FnMut(Datagram<'_>)) {
-        let Moment { time, at_s } = moment;
-        let (goals, keys): (Vec<_>, Vec<_>) = (self.by_phase.iter().flatten())
-            .filter(|vantage| !vantage.down)
-            .filter_map(|vantage| Some((self.script.lie(vantage.seat, at_s)?.goal?, &vantage.key)))
-            .unzip();
+    fn conspire(&self, coalition: &mut Coalition, time: UnixMs, mut send: impl FnMut(Datagram<'_>)) {
+        let searching = |vantage: &Vantage| match self.script.lie(vantage.seat)? {
+            (Strategy::Search, lie) => lie.goal,
+            _ => None,
+        };
+        let (goals, keys): (Vec<_>, Vec<_>) =
+            self.by_phase.iter().flatten().filter_map(|it| Some((searching(it)?, &it.key))).unzip();
         let Some(&goal) = goals.first() else { return };
         for (bytes, key) in coalition.speak(goal, time, &keys).iter().zip(keys) {
             for &server in &self.judges {
@@ -185,36 +179,30 @@ impl Crew {
     }
 
     /// Ends a slot for the vantages whose phase this is.
-    fn play(&mut self, Moment { time, at_s }: Moment, send: &mut impl FnMut(Datagram<'_>)) {
+    fn play(&mut self, time: UnixMs, send: &mut impl FnMut(Datagram<'_>)) {
         let Self { script, judges, bounds, weather, .. } = self;
         weather.move_to(time);
-        let down = script.is_down(at_s);
-        // Liars see a flood coming, and change their story in time for its first packet.
-        let flooded = script.is_flooded(at_s) || script.is_flooded(at_s + SLOT.as_secs_f64());
         for vantage in &mut self.by_phase[(time.0 % SLOT_MS) as usize] {
-            vantage.set_down(down, judges.len());
-            if down {
-                continue;
-            }
-            let seat = vantage.seat;
-            let counters = vantage.link.slot(weather, script.surge(seat, at_s), script.floods(seat, at_s));
+            let (seat, from, lie) = (vantage.seat, vantage.key.vantage, script.lie(vantage.seat));
             let end = UnixMs(time.0.saturating_add_signed(vantage.skew_ms));
-            let honest = vantage.reporter.on_slot(end, Some(&counters));
-            let from = vantage.key.vantage;
-            if let Some(lie) = script.lie(seat, at_s) {
-                let lying_s = if at_s < 0.0 { 0.0 } else { at_s - lie.at_s.max(0.0) };
+            let honest = lie.is_none_or(|(_, lie)| lie.measures).then(|| {
+                let counters = vantage.link.slot(weather, script.surge(seat), script.floods(seat));
+                vantage.reporter.on_slot(end, Some(&counters))
+            });
+            if let Some((strategy, lie)) = lie {
+                let honest = honest.flatten().map(|outgoing| outgoing.report);
                 let situation =
-                    Situation { end, flooded, lying_s, bounds, honest: honest.map(|it| it.report) };
-                vantage.liar.get_or_insert_default().speak(lie.strategy, &situation, |outgoing| {
+                    Situation { end, flooded: script.flooded, lying_s: lie.lying_s, bounds, honest };
+                vantage.liar.get_or_insert_default().speak(strategy, &situation, |outgoing| {
                     let bytes = outgoing.report.seal(&vantage.key);
                     for server in recipients(&outgoing, judges) {
                         send(Datagram { from, server, bytes: &bytes, sent: time, delay: Duration::ZERO });
                     }
                 });
-            } else if let Some(outgoing) = honest {
+            } else if let Some(Some(outgoing)) = honest {
                 let bytes = outgoing.report.seal(&vantage.key);
                 for server in recipients(&outgoing, judges) {
-                    if let Some(delay) = vantage.delay(script, at_s) {
+                    if let Some(delay) = vantage.delay(script) {
                         send(Datagram { from, server, bytes: &bytes, sent: time, delay });
                     }
                 }
@@ -227,7 +215,7 @@ impl Crew {
         let judge = self.judges.iter().position(|&judge| judge == server);
         let (Some(&(phase, k)), Some(judge)) = (place, judge) else { return };
         let vantage = &mut self.by_phase[phase][k];
-        if let (false, Ok(note)) = (vantage.down, Note::open(bytes, &vantage.key)) {
+        if let (false, Ok(note)) = (self.script.down, Note::open(bytes, &vantage.key)) {
             vantage.reporter.on_note(judge, &note);
         }
     }

@@ -42,6 +42,7 @@ pub(crate) fn ranks(count: usize, mut rng: SmallRng) -> Vec<usize> {
 }
 
 pub(crate) trait Draw: Rng {
+    #[inline(always)]
     fn normal(&mut self) -> f32 {
         self.sample::<f64, _>(StandardNormal) as f32
     }
@@ -64,15 +65,21 @@ pub(crate) trait Draw: Rng {
         invert(self.random(), (-mean).exp(), |k| mean / (k + 1.0))
     }
 
+    #[inline(always)]
     fn binomial(&mut self, trials: u64, chance: f32) -> u64 {
-        let (n, flipped) = (trials as f32, chance > 0.5);
+        let (n, flipped) = (real(trials), chance > 0.5);
         let p = if flipped { 1.0 - chance } else { chance };
         let count = if trials == 0 || p <= 0.0 {
             0
         } else if n * p >= LARGE_MEAN {
             skewed(self.normal(), n * p, n * p * (1.0 - p), 1.0 - 2.0 * p)
         } else {
-            let none = if trials < 64 { (1.0 - p).powi(trials as i32) } else { (n * (-p).ln_1p()).exp() };
+            // Here 64 trials mean a small p, so three terms of ln(1 - p) are enough.
+            let none = if trials < 64 {
+                (1.0 - p).powi(trials as i32)
+            } else {
+                (-n * p * (1.0 + p * (0.5 + p / 3.0))).exp()
+            };
             let odds = p / (1.0 - p);
             invert(self.random(), none, |k| (n - k) * odds / (k + 1.0))
         };
@@ -85,7 +92,8 @@ impl<R: Rng> Draw for R {}
 /// The Cornish-Fisher expansion. `lean` is the third cumulant over the variance. Rounding to a
 /// whole number adds a twelfth to the variance.
 fn skewed(z: f32, mean: f32, variance: f32, lean: f32) -> u64 {
-    (mean + (variance - 1.0 / 12.0).sqrt() * z + lean * (z * z - 1.0) / 6.0 + 0.5) as u64
+    let rest = lean * (z * z - 1.0) * (1.0 / 6.0) + 0.5;
+    whole((variance - 1.0 / 12.0).sqrt() * z + (mean + rest))
 }
 
 /// Walks up a distribution, given the chance of 0 and the ratio of each chance to the one before.
@@ -97,7 +105,16 @@ fn invert(mut left: f32, mut chance: f32, ratio: impl Fn(f32) -> f32) -> u64 {
         chance *= ratio(count);
         count += 1.0;
     }
-    count as u64
+    whole(count)
+}
+
+/// x86 converts signed integers in one instruction, and unsigned ones in a dozen.
+pub(crate) fn real(count: u64) -> f32 {
+    count as i64 as f32
+}
+
+pub(crate) fn whole(count: f32) -> u64 {
+    (count as i64).max(0) as u64
 }
 
 #[cfg(test)]

@@ -10,7 +10,7 @@ use floodwatch_model::note::Note;
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::topology::Topology;
 
-use crate::crew::{Crew, Moment, SLOT_MS};
+use crate::crew::{Crew, SLOT_MS};
 use crate::world::World;
 
 /// Stands for the time from t0 while t0 is unknown: long before it.
@@ -56,7 +56,7 @@ impl Fleet {
     }
 
     /// Fixes the scenario's t0. Until then, and before it, the fleet is warming up. After the
-    /// scenario's end its vantages are honest and its traffic is calm.
+    /// scenario's end its traffic is calm, and every vantage says so.
     pub fn set_t0(&mut self, t0: UnixMs) {
         self.t0 = Some(t0);
     }
@@ -67,7 +67,7 @@ impl Fleet {
         while self.next <= now {
             let at_s = self.t0.map_or(WARMING_UP_S, |t0| (self.next.0 as i64 - t0.0 as i64) as f64 / 1000.0);
             for crew in &mut self.crews {
-                crew.step(Moment { time: self.next, at_s }, &mut send);
+                crew.step(self.next, at_s, &mut send);
             }
             self.next.0 += 1;
         }

@@ -16,7 +16,7 @@ use crate::scenario::Strategy;
 
 const SPAM_PER_SLOT: u64 = 20 * SLOT.as_millis() as u64 / TICK.as_millis() as u64;
 /// Deviations a second.
-const CREEP: f32 = 0.25;
+const CREEP: f32 = 0.5;
 /// Replayed this late, a report is still inside its lease.
 const REPLAY_LAG: Duration = Duration::from_millis(700);
 /// From just past the allowed skew to the end of time. Five seconds suits a server whose clock stepped.

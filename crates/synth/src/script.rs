@@ -1,23 +1,28 @@
 //! What a scenario has in store for one cell: who is flooded, drowned, lying or down, and when.
 
 use floodwatch_model::counters::SLOT;
+use ipnet::IpNet;
 
 use crate::draw::{Purpose, ranks, stream};
-use crate::scenario::{Action, Drowning, Kind, Liars};
+use crate::scenario::{Drowning, Flood, Goal, Kind, Liars, Regions, Scenario, Strategy, Surge};
 use crate::schedule::{Schedule, Spell};
 use crate::traffic::Attack;
 use crate::world::{Site, World};
 
-/// Vantages are named by their seat: their place in the cell's roster.
+/// Vantages are named by their seat: their place in the cell's roster. [`Self::cue`] works out what
+/// is in force once for all of them, and the other methods answer for that time.
 #[derive(Clone, Debug)]
 pub(crate) struct Script {
     floods: Vec<(Attack, Load)>,
     surges: Vec<Load>,
-    /// Each with how many of the lowest `liar_ranks` it holds.
-    liars: Vec<(Schedule, Liars, usize)>,
+    lies: Vec<Lie>,
     liar_ranks: Vec<usize>,
-    drowning: Vec<(Schedule, Drowning, Vec<bool>)>,
+    drowning: Vec<Undertow>,
     restarts: Vec<Schedule>,
+    /// Whether a flood is on anywhere in the cell, or is a slot away. Liars know, so they can change
+    /// their story in time for its first packet.
+    pub flooded: bool,
+    pub down: bool,
 }
 
 /// Traffic on top of the normal.
@@ -27,18 +32,77 @@ struct Load {
     intensity: f64,
     rise_s: f64,
     fall_s: f64,
-    /// For each seat on its path, how long after each start it gets there.
-    lags_s: Vec<Option<f64>>,
+    stage_s: f64,
+    /// For each seat on its path, the stage in which it is reached.
+    stages: Vec<Option<u16>>,
+    /// For each stage.
+    levels: Vec<f32>,
+    on: bool,
 }
 
 impl Load {
-    fn level(&self, seat: usize, slot_end_s: f64) -> f32 {
-        let Some(lag_s) = self.lags_s[seat] else { return 0.0 };
+    fn cue(&mut self, slot: Spell) {
         let Schedule { at_s, for_s, .. } = self.schedule;
-        let schedule = Schedule { at_s: at_s + lag_s, for_s: (for_s - lag_s).max(0.0), ..self.schedule };
-        let slot = Spell { start_s: slot_end_s - SLOT.as_secs_f64(), end_s: slot_end_s };
-        (self.intensity * schedule.mean_level(slot, self.rise_s, self.fall_s)) as f32
+        for (stage, level) in self.levels.iter_mut().enumerate() {
+            let lag_s = stage as f64 * self.stage_s;
+            let schedule = Schedule { at_s: at_s + lag_s, for_s: (for_s - lag_s).max(0.0), ..self.schedule };
+            *level = (self.intensity * schedule.mean_level(slot, self.rise_s, self.fall_s)) as f32;
+        }
+        self.on = self.levels.iter().any(|&level| level > 0.0);
     }
+
+    fn level(&self, seat: usize) -> Option<f32> {
+        let stage = self.on.then(|| self.stages[seat])??;
+        Some(self.levels[usize::from(stage)]).filter(|&level| level > 0.0)
+    }
+}
+
+/// A `[[liars]]` table.
+#[derive(Clone, Debug)]
+pub(crate) struct Lie {
+    schedule: Schedule,
+    /// It holds this many of the lowest `liar_ranks`.
+    count: usize,
+    strategy: Strategy,
+    pub goal: Option<Goal>,
+    /// Whether its liars need their true reports, to lie with or to turn honest again. Those that do
+    /// not are given no traffic, which saves a quarter of a large run's cost.
+    pub measures: bool,
+    /// What its liars do now, if it is in force.
+    playing: Option<Strategy>,
+    pub lying_s: f64,
+}
+
+impl Lie {
+    fn new(liars: &Liars, seats: usize, until_s: f64, is_last: bool) -> Self {
+        let for_good = is_last && liars.at_s + liars.for_s >= until_s;
+        Self {
+            schedule: liars.schedule(until_s),
+            count: share_of(seats, liars.fraction),
+            strategy: liars.strategy,
+            goal: liars.goal,
+            measures: !for_good || matches!(liars.strategy, Strategy::Edge | Strategy::Replay),
+            playing: None,
+            lying_s: 0.0,
+        }
+    }
+
+    fn cue(&mut self, at_s: f64) {
+        let warming_up = at_s < 0.0 && self.schedule.at_s < 0.0;
+        // After the end all is calm, so claiming calm is as good as measuring it.
+        let afterwards = (at_s >= self.schedule.until_s && !self.measures).then_some(Strategy::Suppress);
+        self.playing = (warming_up || self.schedule.is_on(at_s)).then_some(self.strategy).or(afterwards);
+        self.lying_s = (at_s - self.schedule.at_s.max(0.0)).max(0.0);
+    }
+}
+
+/// A `[[drowning]]` table.
+#[derive(Clone, Debug)]
+struct Undertow {
+    schedule: Schedule,
+    table: Drowning,
+    seats: Vec<bool>,
+    on: bool,
 }
 
 /// Rounded down. The nudge keeps 0.29 of 100 from being 28.
@@ -51,93 +115,130 @@ fn those<T>(tables: &[T], concern: impl Fn(&T) -> bool) -> impl Iterator<Item = 
     tables.iter().enumerate().filter(move |(_, table)| concern(table))
 }
 
-impl Script {
-    pub fn new(world: &World, site: &Site) -> Self {
-        let scenario = world.scenario();
-        let (seats, until_s, region) = (site.vantages.len(), scenario.duration_s, site.region);
-        let draw = |purpose, table, count| {
-            ranks(count, stream(scenario.seed, purpose, [table, site.vantages.start]))
+/// Draws the sets of a site's seats, each independently of the others.
+struct Lots<'a> {
+    scenario: &'a Scenario,
+    site: &'a Site,
+}
+
+impl Lots<'_> {
+    fn ranks(&self, purpose: Purpose, table: usize, count: usize) -> Vec<usize> {
+        ranks(count, stream(self.scenario.seed, purpose, [table, self.site.vantages.start]))
+    }
+
+    fn stages(&self, purpose: Purpose, table: usize, seen_by: f64, stages: usize) -> Vec<Option<u16>> {
+        let seats = self.site.vantages.len();
+        let on_path = share_of(seats, seen_by);
+        let stage = |rank| (rank < on_path).then(|| (rank * stages / on_path) as u16);
+        self.ranks(purpose, table, seats).into_iter().map(stage).collect()
+    }
+
+    fn flood(&self, table: usize, flood: &Flood, targets: &[IpNet]) -> (Attack, Load) {
+        let targets = if flood.kind == Kind::Mimic && flood.targets.is_none() { &[] } else { targets };
+        let mut rng = stream(self.scenario.seed, Purpose::Targets, [table, 1]);
+        let load = Load {
+            schedule: flood.schedule(self.scenario.duration_s),
+            intensity: flood.intensity,
+            rise_s: flood.ramp_s,
+            fall_s: 0.0,
+            stage_s: flood.stage_s,
+            stages: self.stages(Purpose::FloodPath, table, flood.seen_by, flood.stages as usize),
+            levels: vec![0.0; flood.stages as usize],
+            on: false,
         };
-        let lags = |purpose, table, seen_by, stages: u32, stage_s: f64| {
-            let on_path = share_of(seats, seen_by);
-            let lag = |rank| (rank < on_path).then(|| (rank * stages as usize / on_path) as f64 * stage_s);
-            draw(purpose, table, seats).into_iter().map(lag).collect()
-        };
-        let floods = those(&scenario.floods, |flood| site.is_hit_by(flood)).map(|(k, flood)| {
-            let unaimed = flood.kind == Kind::Mimic && flood.targets.is_none();
-            let targets = if unaimed { &[][..] } else { &world.targets[k] };
-            let attack =
-                Attack::new(flood.kind, targets, &mut stream(scenario.seed, Purpose::Targets, [k, 1]));
-            let lags_s = lags(Purpose::FloodPath, k, flood.seen_by, flood.stages, flood.stage_s);
-            let (schedule, intensity) = (flood.schedule(until_s), flood.intensity);
-            (attack, Load { schedule, intensity, rise_s: flood.ramp_s, fall_s: 0.0, lags_s })
-        });
-        let surges = those(&scenario.surges, |surge| surge.regions.contains(region)).map(|(k, surge)| Load {
-            schedule: surge.schedule(until_s),
+        (Attack::new(flood.kind, targets, &mut rng), load)
+    }
+
+    fn surge(&self, table: usize, surge: &Surge) -> Load {
+        Load {
+            schedule: surge.schedule(self.scenario.duration_s),
             intensity: surge.intensity,
             rise_s: surge.ramp_s,
             fall_s: surge.ramp_s,
-            lags_s: lags(Purpose::SurgePath, k, surge.seen_by, 1, 0.0),
-        });
-        let liars: Vec<_> = those(&scenario.liars, |liars| liars.regions.contains(region))
-            .map(|(_, liars)| (liars.schedule(until_s), liars.clone(), share_of(seats, liars.fraction)))
-            .collect();
-        let liar_ranks = draw(Purpose::Liars, 0, seats);
-        let ever_lying = liars.iter().map(|&(_, _, count)| count).max().unwrap_or(0);
-        let drowning = those(&scenario.drowning, |it| it.regions.contains(region)).map(|(k, drowning)| {
-            let honest_ranks = draw(Purpose::Drowning, k, seats - ever_lying);
-            let count = share_of(honest_ranks.len(), drowning.fraction);
-            let drowns = |rank: &usize| rank.checked_sub(ever_lying).is_some_and(|k| honest_ranks[k] < count);
-            (drowning.schedule(until_s), drowning.clone(), liar_ranks.iter().map(drowns).collect())
-        });
-        let restarts = (scenario.faults.iter())
-            .filter(|fault| fault.action == Action::RestartVantages)
-            .filter(|fault| fault.regions.as_ref().is_some_and(|regions| regions.contains(region)));
-        Self {
-            floods: floods.collect(),
-            surges: surges.collect(),
-            drowning: drowning.collect(),
-            restarts: restarts.map(|fault| fault.schedule(until_s)).collect(),
-            liars,
-            liar_ranks,
+            stage_s: 0.0,
+            stages: self.stages(Purpose::SurgePath, table, surge.seen_by, 1),
+            levels: vec![0.0],
+            on: false,
         }
     }
 
-    /// The floods in the slot that ends at `at_s`, each with its level.
-    pub fn floods(&self, seat: usize, at_s: f64) -> impl Iterator<Item = (&Attack, f32)> {
-        let levels = self.floods.iter().map(move |(attack, load)| (attack, load.level(seat, at_s)));
-        levels.filter(|&(_, level)| level > 0.0)
+    /// Seats whose liar rank is below `liars` lie at some time, and never drown.
+    fn undertow(&self, table: usize, drowning: &Drowning, liar_ranks: &[usize], liars: usize) -> Undertow {
+        let honest_ranks = self.ranks(Purpose::Drowning, table, liar_ranks.len() - liars);
+        let count = share_of(honest_ranks.len(), drowning.fraction);
+        let drowns = |rank: &usize| rank.checked_sub(liars).is_some_and(|k| honest_ranks[k] < count);
+        Undertow {
+            schedule: drowning.schedule(self.scenario.duration_s),
+            table: drowning.clone(),
+            seats: liar_ranks.iter().map(drowns).collect(),
+            on: false,
+        }
+    }
+}
+
+impl Script {
+    pub fn new(world: &World, site: &Site) -> Self {
+        let scenario = world.scenario();
+        let (lots, seats, until_s) = (Lots { scenario, site }, site.vantages.len(), scenario.duration_s);
+        let here = |regions: &Regions| regions.contains(site.region);
+        let last_liars = scenario.liars.iter().rposition(|liars| here(&liars.regions));
+        let lies: Vec<_> = those(&scenario.liars, |liars| here(&liars.regions))
+            .map(|(k, liars)| Lie::new(liars, seats, until_s, Some(k) == last_liars))
+            .collect();
+        let liar_ranks = lots.ranks(Purpose::Liars, 0, seats);
+        let liars = lies.iter().map(|lie| lie.count).max().unwrap_or(0);
+        Self {
+            floods: those(&scenario.floods, |flood| site.is_hit_by(flood))
+                .map(|(k, flood)| lots.flood(k, flood, &world.targets[k]))
+                .collect(),
+            surges: those(&scenario.surges, |it| here(&it.regions))
+                .map(|(k, it)| lots.surge(k, it))
+                .collect(),
+            drowning: those(&scenario.drowning, |drowning| here(&drowning.regions))
+                .map(|(k, drowning)| lots.undertow(k, drowning, &liar_ranks, liars))
+                .collect(),
+            // Only restart-vantages has regions.
+            restarts: those(&scenario.faults, |fault| fault.regions.as_ref().is_some_and(here))
+                .map(|(_, fault)| fault.schedule(until_s))
+                .collect(),
+            lies,
+            liar_ranks,
+            flooded: false,
+            down: false,
+        }
     }
 
-    pub fn surge(&self, seat: usize, at_s: f64) -> f32 {
-        self.surges.iter().map(|load| load.level(seat, at_s)).sum()
+    /// Moves to the slot that ends at `at_s`.
+    pub fn cue(&mut self, at_s: f64) {
+        let slot = Spell { start_s: at_s - SLOT.as_secs_f64(), end_s: at_s };
+        let next = Spell { start_s: at_s, end_s: at_s + SLOT.as_secs_f64() };
+        self.floods.iter_mut().map(|(_, load)| load).chain(&mut self.surges).for_each(|load| load.cue(slot));
+        self.lies.iter_mut().for_each(|lie| lie.cue(at_s));
+        self.drowning.iter_mut().for_each(|undertow| undertow.on = undertow.schedule.is_on(at_s));
+        self.flooded = self.floods.iter().any(|(_, load)| load.schedule.during(next).next().is_some());
+        self.down = self.restarts.iter().any(|schedule| schedule.is_on(at_s));
     }
 
-    /// Whether a flood is on anywhere in the cell: what liars know, and honest vantages must find out.
-    pub fn is_flooded(&self, at_s: f64) -> bool {
-        self.floods.iter().any(|(_, load)| load.schedule.is_on(at_s))
+    /// Each with its level.
+    pub fn floods(&self, seat: usize) -> impl Iterator<Item = (&Attack, f32)> {
+        self.floods.iter().filter_map(move |(attack, load)| Some((attack, load.level(seat)?)))
     }
 
-    /// The table that a seat follows, if it is lying.
-    pub fn lie(&self, seat: usize, at_s: f64) -> Option<&Liars> {
-        let in_force = |(schedule, liars, count): &&(Schedule, Liars, usize)| {
-            let warming_up = at_s < 0.0 && liars.at_s < 0.0;
-            self.liar_ranks[seat] < *count && (warming_up || schedule.is_on(at_s))
-        };
-        self.liars.iter().rev().find(in_force).map(|(_, liars, _)| liars)
+    pub fn surge(&self, seat: usize) -> f32 {
+        self.surges.iter().filter_map(|load| load.level(seat)).sum()
+    }
+
+    /// What a seat does and the table that says so, if it is lying.
+    pub fn lie(&self, seat: usize) -> Option<(Strategy, &Lie)> {
+        let mut holding = self.lies.iter().rev().filter(|lie| self.liar_ranks[seat] < lie.count);
+        holding.find_map(|lie| Some((lie.playing?, lie)))
     }
 
     pub fn has_search(&self) -> bool {
-        self.liars.iter().any(|(_, liars, _)| liars.goal.is_some())
+        self.lies.iter().any(|lie| lie.goal.is_some())
     }
 
-    pub fn drowning(&self, seat: usize, at_s: f64) -> impl Iterator<Item = &Drowning> {
-        let tables =
-            self.drowning.iter().filter(move |(schedule, _, seats)| seats[seat] && schedule.is_on(at_s));
-        tables.map(|(_, drowning, _)| drowning)
-    }
-
-    pub fn is_down(&self, at_s: f64) -> bool {
-        self.restarts.iter().any(|schedule| schedule.is_on(at_s))
+    pub fn drowning(&self, seat: usize) -> impl Iterator<Item = &Drowning> {
+        self.drowning.iter().filter(move |it| it.on && it.seats[seat]).map(|it| &it.table)
     }
 }

@@ -153,8 +153,9 @@ impl World {
     /// The vantages of a cell that are lying at `at_s`.
     pub fn liars(&self, cell: usize, at_s: f64) -> Vec<VantageId> {
         let Site { vantages, .. } = &self.sites[cell];
-        let script = Script::new(self, &self.sites[cell]);
-        let lying = vantages.clone().filter(|k| script.lie(k - vantages.start, at_s).is_some());
+        let mut script = Script::new(self, &self.sites[cell]);
+        script.cue(at_s);
+        let lying = vantages.clone().filter(|k| script.lie(k - vantages.start).is_some());
         lying.map(|k| VantageId(k as u32)).collect()
     }
 

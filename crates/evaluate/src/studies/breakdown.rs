@@ -69,14 +69,17 @@ pub fn outcomes(case: &Case, flooded: usize) -> [Vec<Outcome>; Method::ALL.len()
     worst
 }
 
-/// One flooded region and two calm ones, with liars who invert and then with liars who search.
+/// A flooded region and a calm one, with liars who invert and then with liars who search. A third
+/// region is calm and honest, for the method that compares cells.
 fn cases(roster: usize, seed: u64, liars: f64, silent: f64) -> [Case; 2] {
     let case = Case::new(roster, QUARTER, seed).across(3).lasting(3.0).silent(silent, 0.0, 3.0);
     let case = case.flood("udp", 4.0, "regions = ['r0']; at_s = 0; for_s = 3");
-    let suppressing = format!("regions = ['r0']; fraction = {liars}; strategy = 'search'; goal = 'suppress'");
+    let lying =
+        |regions, strategy| format!("regions = [{regions}]; fraction = {liars}; strategy = {strategy}");
     [
-        case.clone().share_of_liars(liars, "invert"),
-        case.share_of_liars(liars, "search raise").with("liars", suppressing),
+        case.clone().with("liars", lying("'r0', 'r1'", "'invert'")),
+        (case.with("liars", lying("'r0'", "'search'; goal = 'suppress'")))
+            .with("liars", lying("'r1'", "'search'; goal = 'raise'")),
     ]
 }
 

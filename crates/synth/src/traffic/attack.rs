@@ -16,18 +16,21 @@ const CARPET_PREFIXES: u64 = 16;
 
 /// The prefixes, of the length that counters use, inside a wider one.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Block(pub IpNet);
+pub(super) struct Block {
+    first: IpAddr,
+    len: u64,
+}
 
 impl Block {
-    pub fn len(self) -> u64 {
-        let full = if self.0.addr().is_ipv4() { Target::V4_LEN } else { Target::V6_LEN };
-        1 << full.saturating_sub(self.0.prefix_len())
+    pub fn of(prefix: IpNet) -> Self {
+        let full = if prefix.addr().is_ipv4() { Target::V4_LEN } else { Target::V6_LEN };
+        Self { first: prefix.addr(), len: 1 << full.saturating_sub(prefix.prefix_len()) }
     }
 
     /// Wraps around.
     pub fn nth(self, number: u64) -> Target {
-        let number = number & (self.len() - 1);
-        Target::of(match self.0.network() {
+        let number = number & (self.len - 1);
+        Target::of(match self.first {
             IpAddr::V4(first) => Ipv4Addr::from_bits(first.to_bits() | (number as u32) << 8).into(),
             IpAddr::V6(first) => Ipv6Addr::from_bits(first.to_bits() | u128::from(number) << 80).into(),
         })
@@ -39,7 +42,7 @@ impl Block {
         let widths = lineage(self.nth(0)).map(Target::prefix_len);
         for (level, width) in widths.into_iter().enumerate() {
             let stride = 1 << (widths[0] - width);
-            let prefixes = self.len().div_ceil(stride);
+            let prefixes = self.len.div_ceil(stride);
             let counted = prefixes.min(CARPET_PREFIXES);
             // Where most prefixes go uncounted, those counted stand for the ones that got a packet.
             let least = u64::from(prefixes > counted);
@@ -65,8 +68,8 @@ impl Attack {
     /// Any kind but a carpet picks one victim inside each target.
     pub fn new(kind: Kind, targets: &[IpNet], rng: &mut SmallRng) -> Self {
         let narrowed = |&target| match kind {
-            Kind::Carpet => Block(target),
-            _ => Block(Block(target).nth(rng.random()).into()),
+            Kind::Carpet => Block::of(target),
+            _ => Block::of(Block::of(target).nth(rng.random()).into()),
         };
         Self { kind, blocks: targets.iter().map(narrowed).collect() }
     }

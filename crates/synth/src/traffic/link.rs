@@ -35,7 +35,7 @@ pub(crate) fn customers() -> [IpNet; 2] {
 
 fn any_customer(rng: &mut SmallRng) -> Target {
     let draw: u64 = rng.random();
-    Block(customers()[usize::from(draw >> 62 == 0)]).nth(draw)
+    Block::of(customers()[usize::from(draw >> 62 == 0)]).nth(draw)
 }
 
 #[derive(Clone, Debug)]
@@ -162,6 +162,85 @@ impl Link {
                 tally.add_prefix(level, prefix, 1);
             }
             scattered -= 1;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwatch_model::time::UnixMs;
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::scenario::Kind;
+
+    fn slots(traffic: &str, vantage: usize, attack: Option<&Attack>, count: u64) -> Vec<Counters> {
+        let scenario = Scenario::parse(&format!("duration_s = 1\ntraffic = {{{traffic}}}")).unwrap();
+        let (mut link, mut weather) = (Link::new(&scenario, 0, vantage), Weather::new(&scenario, 0));
+        let slot = |k| {
+            weather.move_to(UnixMs(10 * k));
+            link.slot(&weather, 0.0, attack.map(|attack| (attack, 4.0)).into_iter())
+        };
+        (0..count).map(slot).collect()
+    }
+
+    /// The mean of the sums over `span` slots, and their deviation as a share of it.
+    fn spread(slots: &[Counters], span: usize) -> (f64, f64) {
+        let sums: Vec<_> =
+            slots.windows(span).map(|it| it.iter().map(|slot| slot.packets as f64).sum()).collect();
+        let mean = sums.iter().sum::<f64>() / sums.len() as f64;
+        (
+            mean,
+            (sums.iter().map(|sum: &f64| (sum / mean - 1.0).powi(2)).sum::<f64>() / sums.len() as f64).sqrt(),
+        )
+    }
+
+    fn assert_near(seen: f64, wanted: f64) {
+        assert!((seen / wanted - 1.0).abs() < 0.08, "{seen} against {wanted}");
+    }
+
+    #[test]
+    fn each_noise_is_as_large_as_the_scenario_says() {
+        let (mean, own) = spread(&slots("size_sigma = 0, common_noise = 0", 0, None, 200_000), 5);
+        assert_near(mean, 10_000.0);
+        assert_near(own, 0.08);
+        assert_near(
+            spread(&slots("size_sigma = 0, noise = 0, median_pps = 1e8", 0, None, 400_000), 5).1,
+            0.02,
+        );
+        let sampled = slots("size_sigma = 0, noise = 0, common_noise = 0, sampling = 1000", 0, None, 50_000);
+        assert_near(spread(&sampled, 5).1, 0.1f64.sqrt());
+    }
+
+    #[test]
+    fn vantages_are_uneven() {
+        let mut rates: Vec<_> = (0..2000).map(|vantage| spread(&slots("", vantage, None, 20), 1).0).collect();
+        rates.sort_by(f64::total_cmp);
+        assert_near(rates[1000], 2000.0);
+        assert_near((rates[1683] / rates[317]).ln() / 2.0, 1.2);
+    }
+
+    #[test]
+    fn a_flood_adds_its_multiple_and_the_counts_agree() {
+        let target = ["198.18.0.0/16".parse().unwrap()];
+        for kind in [Kind::Udp, Kind::Syn, Kind::Amplification, Kind::Carpet, Kind::Mimic] {
+            let attack = Attack::new(kind, &target, &mut SmallRng::seed_from_u64(0));
+            for traffic in ["size_sigma = 0", "size_sigma = 0, sampling = 1000"] {
+                let slots = slots(traffic, 1, Some(&attack), 5000);
+                assert_near(spread(&slots, 1).0, 10_000.0);
+                let aimed =
+                    slots.iter().filter_map(|slot| slot.wide[2]).filter(|it| IpNet::from(it.0) == target[0]);
+                assert_near(aimed.map(|(_, packets)| packets as f64).sum::<f64>() / 5000.0, 8000.0);
+                for slot in slots {
+                    assert_eq!(slot.tcp + slot.udp + slot.icmp, slot.packets);
+                    assert!(
+                        slot.syn <= slot.tcp && slot.reflected <= slot.udp && slot.sources <= slot.samples
+                    );
+                    assert!(
+                        slot.top.iter().flatten().map(|(_, packets)| packets).sum::<u64>() <= slot.packets
+                    );
+                }
+            }
         }
     }
 }

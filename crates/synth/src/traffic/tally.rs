@@ -4,7 +4,7 @@ use floodwatch_model::counters::Counters;
 use floodwatch_model::target::Target;
 use rand::rngs::SmallRng;
 
-use crate::draw::Draw;
+use crate::draw::{Draw, real, whole};
 
 /// The error of a real vantage's sketch of distinct sources.
 const SKETCH_ERROR: f32 = 0.03;
@@ -41,7 +41,7 @@ impl Tally {
         if samples == 0 {
             return;
         }
-        let (sum, n) = (&mut self.0, samples as f32);
+        let (sum, n) = (&mut self.0, real(samples));
         let tcp = rng.binomial(samples, mix.tcp);
         let icmp = rng.binomial(samples - tcp, mix.icmp);
         let udp = samples - tcp - icmp;
@@ -52,7 +52,7 @@ impl Tally {
         sum.syn += rng.binomial(tcp, mix.syn);
         sum.reflected += rng.binomial(udp, mix.reflected);
         let bytes = n * mix.mean_bytes + n.sqrt() * mix.bytes_deviation * rng.normal();
-        sum.bytes += bytes.clamp(60.0 * n, 1514.0 * n) as u64;
+        sum.bytes += whole(bytes.clamp(60.0 * n, 1514.0 * n));
         // Exact in the mean if the senders' rates are spread exponentially.
         let new_source = (1.0 + SKETCH_ERROR * rng.normal()) / (1.0 + n / mix.senders);
         sum.sources += 1 + rng.binomial(samples - 1, new_source);
@@ -64,6 +64,7 @@ impl Tally {
     }
 
     /// Adds samples to a prefix of the width `level`, and to that level alone.
+    #[inline(always)]
     pub fn add_prefix(&mut self, level: usize, target: Target, samples: u64) {
         let busiest = match level {
             0 => &mut self.0.top[..],
@@ -92,6 +93,7 @@ impl Tally {
 }
 
 /// Adds to a prefix's count, if that makes it one of the busiest.
+#[inline(always)]
 fn rank(busiest: &mut [Option<(Target, u64)>], target: Target, samples: u64) {
     let known = busiest.iter().position(|entry| entry.is_some_and(|(listed, _)| listed == target));
     let count = |entry: Option<(Target, u64)>| entry.map_or(0, |(_, count)| count);
