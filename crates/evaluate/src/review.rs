@@ -177,3 +177,48 @@ impl Sum for Review {
         })
     }
 }
+
+/// Liars beyond the bound must win. That shows both that the search finds a way when there is one,
+/// and that each kind of fault is noticed.
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::case::{Case, QUARTER};
+
+    fn against(liars: f64, strategy: &str) -> Review {
+        let case = Case::new(20, QUARTER, 1).lasting(14.0).share_of_liars(liars, strategy);
+        Review::of(&case.flood("udp", 4.0, "at_s = 2; for_s = 8").play())
+    }
+
+    #[test]
+    fn too_many_liars_raise_and_prolong_alarms() {
+        assert!(against(0.4, "search raise").false_alarms > 0);
+        assert!(against(0.4, "search prolong").lingered_s > 3.0);
+        assert!(against(0.25, "search prolong").lingered_s < 1.0);
+    }
+
+    #[test]
+    fn too_many_liars_suppress_and_flap_alarms() {
+        let suppressed = against(0.8, "search suppress");
+        assert_eq!((suppressed.slowest_ms(), suppressed.false_clears), (f64::INFINITY, 1));
+        let case =
+            Case::new(20, QUARTER, 1).lasting(9.0).flood("udp", 4.0, "at_s = 1; for_s = 8; seen_by = 0.3");
+        assert!(Review::of(&case.liars("search flap").play()).flaps > 0);
+    }
+
+    #[test]
+    fn too_many_liars_force_unknown() {
+        assert!(against(0.4, "search unknown").unknown_s > 3.0);
+        assert_eq!(against(0.25, "search unknown").unknown_s, 0.0);
+    }
+
+    #[test]
+    fn too_many_liars_steer_the_evidence() {
+        let case = Case::new(20, QUARTER, 1).lasting(4.0).flood("udp", 4.0, "at_s = 1; for_s = 2");
+        let steered = Review::of(
+            &case.with("liars", "fraction = 0.4; strategy = 'search'; goal = 'steer'; at_s = 1.5").play(),
+        );
+        assert_eq!((steered.framings, steered.misnamed), (1, 1));
+        assert!(steered.rate_share > RATE_NOISE);
+    }
+}

@@ -80,3 +80,10 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn the_shipped_scenarios_load() {
+    let folder = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios")).unwrap();
+    let loaded: Vec<_> = folder.map(|file| Scenario::load(&file.unwrap().path()).unwrap()).collect();
+    assert!(loaded.len() >= 4);
+}

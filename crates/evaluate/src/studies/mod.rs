@@ -70,3 +70,40 @@ impl Study {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The same demands as the full studies, on one cell of one size.
+    fn assert_met(study: Study, cells: &'static [(usize, u64)]) {
+        let results = study.run(&Effort { cells, onsets: 1, hour_s: 360.0, ..Effort::QUICK });
+        let misses: Vec<_> = results.misses.iter().map(|miss| &miss.what).collect();
+        assert!(misses.is_empty(), "{misses:#?}\n{}", results.markdown);
+    }
+
+    #[test]
+    fn the_targets_are_met() {
+        assert_met(Study::Targets, &[(100, 1)]);
+    }
+
+    #[test]
+    fn no_liar_moves_a_verdict_or_its_evidence() {
+        assert_met(Study::Liars, &[(48, 1)]);
+    }
+
+    #[test]
+    fn the_rules_break_only_where_their_bounds_say() {
+        assert_met(Study::Breakdown, &[(20, 1)]);
+    }
+
+    #[test]
+    fn lost_datagrams_cost_little_time() {
+        assert_met(Study::Loss, &[(100, 1)]);
+    }
+
+    #[test]
+    fn a_baseline_learns_neither_too_much_nor_too_little() {
+        assert_met(Study::Life, &[(12, 1)]);
+    }
+}

@@ -11,7 +11,7 @@ use std::time::Duration;
 use floodwatch_detect::Judge;
 use floodwatch_model::keys::{FleetSecret, VantageKey};
 use floodwatch_model::report::{self, Authenticator, Report, Verified};
-use floodwatch_model::time::{Mono, Now, TICK, UnixMs};
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::Cell;
 use floodwatch_model::verdict::Ruling;
 use rand::rngs::SmallRng;
@@ -35,7 +35,8 @@ pub(crate) struct Coalition {
     victims: Victims,
     story: Story,
     told: UnixMs,
-    alarmed: bool,
+    /// When its judge last found an attack.
+    alarmed: UnixMs,
     rng: SmallRng,
 }
 
@@ -49,7 +50,7 @@ impl Coalition {
             victims,
             story: Story::SILENCE,
             told: UnixMs(0),
-            alarmed: false,
+            alarmed: UnixMs(0),
             rng,
         }
     }
@@ -65,14 +66,16 @@ impl Coalition {
                 self.honest[verified.seat()] = *verified.report();
             }
         }
-        if let Some(finding) = self.judge.poll(now(time)) {
-            self.alarmed = finding.ruling == Ruling::Attack;
+        if self.judge.poll(now(time)).is_some_and(|finding| finding.ruling == Ruling::Attack) {
+            self.alarmed = time;
         }
     }
 
     /// Chooses a story, and gives each liar's datagram if the story is new or a tick has passed.
     pub fn speak(&mut self, goal: Goal, time: UnixMs, liars: &[&VantageKey]) -> Vec<[u8; report::LEN]> {
-        let goal = if goal == Goal::Flap && self.alarmed { Goal::Suppress } else { goal };
+        // An alarm closes only after a long enough calm, so flapping must wait that out.
+        let closing = time.since(self.alarmed) <= CALM_BEFORE_CLEAR + 4 * TICK;
+        let goal = if goal == Goal::Flap && closing { Goal::Suppress } else { goal };
         let mut stories = vec![Story::SILENCE];
         stories.extend(Story::extremes());
         stories.extend((0..VARIATIONS).map(|_| self.story.varied(&mut self.rng)));
