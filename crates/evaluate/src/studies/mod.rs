@@ -2,6 +2,7 @@
 
 mod breakdown;
 mod calm;
+mod evidence;
 mod grid;
 mod liars;
 mod life;
@@ -21,8 +22,10 @@ pub enum Study {
     Breakdown,
     /// Deadlines, weak floods, bursts and crowds
     Targets,
-    /// Every liar strategy, against verdicts and evidence
+    /// Every liar strategy
     Liars,
+    /// The kind, targets and rate that alarms give
+    Evidence,
     /// Up to 95% of the datagrams lost
     Loss,
     /// Warm-up, restarts, long floods and rerouted links
@@ -63,6 +66,7 @@ impl Study {
             Self::Breakdown => breakdown::run(effort),
             Self::Targets => targets::run(effort),
             Self::Liars => liars::run(effort),
+            Self::Evidence => evidence::run(effort),
             Self::Loss => loss::run(effort),
             Self::Life => life::run(effort),
             Self::Smallest => smallest::run(effort),
@@ -88,7 +92,7 @@ mod tests {
     }
 
     #[test]
-    fn no_liar_moves_a_verdict_or_its_evidence() {
+    fn no_liar_moves_a_verdict() {
         assert_met(Study::Liars, &[(48, 1)]);
     }
 
