@@ -201,7 +201,7 @@ fn no_reader_steps_back() {
 fn an_alarm_needs_a_flood_even_in_an_outage() {
     let ghost =
         [(2_080, Ruling::Attack), (7_000, Ruling::Clear), (15_000, Ruling::Attack), (17_000, Ruling::Clear)];
-    breaks(&[NoFalseAlarm], |run| *run = Run::showing(&ghost));
+    breaks(&[NoFalseAlarm, Progress], |run| *run = Run::showing(&ghost));
     breaks(&[NoFalseAlarm], |run| {
         *run = Run::showing(&ghost);
         run.truth.outages.push(span(0, END));
