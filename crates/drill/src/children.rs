@@ -79,11 +79,11 @@ impl Child {
         Ok(self.process.wait()?)
     }
 
-    /// Waits for it to end, and fails if it failed.
-    pub fn finish(&mut self) -> Result<()> {
-        let status = self.wait()?;
+    /// Whether it has ended. Fails if it failed.
+    pub fn has_finished(&mut self) -> Result<bool> {
+        let Some(status) = self.ended() else { return Ok(false) };
         ensure!(status.success(), "{} failed ({status})", self.name);
-        Ok(())
+        Ok(true)
     }
 }
 
@@ -99,6 +99,11 @@ pub fn shares(all: Range<usize>, most: usize) -> impl Iterator<Item = Range<usiz
     let count = all.len().div_ceil(most);
     let edge = move |k: usize| all.start + all.len() * k / count;
     (0..count).map(move |k| edge(k)..edge(k + 1))
+}
+
+/// Whether all have ended. Fails as soon as any has failed.
+pub fn have_finished(children: &mut [Child]) -> Result<bool> {
+    children.iter_mut().try_fold(true, |all, child| Ok(child.has_finished()? && all))
 }
 
 /// Many children die faster together than one after another.

@@ -195,8 +195,11 @@ fn run_part(part: Part) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn finish(children: Vec<Child>) -> Result<()> {
-    children.into_iter().try_for_each(|mut child| child.finish())
+fn finish(mut children: Vec<Child>) -> Result<()> {
+    while !children::have_finished(&mut children)? {
+        std::thread::sleep(Duration::from_millis(500));
+    }
+    Ok(())
 }
 
 /// `range`, or all `count` of them.

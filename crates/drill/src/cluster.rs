@@ -159,11 +159,7 @@ impl Cluster {
         loop {
             let now = clock::now();
             self.servers.iter_mut().try_for_each(|server| server.follow(plan, now))?;
-            for child in &mut self.vantages {
-                if let Some(status) = child.ended() {
-                    bail!("{} ended by itself ({status})", child.name);
-                }
-            }
+            children::have_finished(&mut self.vantages)?;
             if now >= end {
                 return Ok(());
             }

@@ -8,7 +8,7 @@ use anyhow::Result;
 use floodwatch_audit::UnixUs;
 use floodwatch_synth::Scenario;
 
-use crate::children::Child;
+use crate::children::{self, Child};
 use crate::cli::{Shared, seconds};
 use crate::cluster::{Cluster, until_interrupted};
 use crate::servers::Usage;
@@ -81,14 +81,9 @@ async fn play(cluster: &mut Cluster, dir: &Path, scenario: &Scenario, options: &
 
     let before = usage_at(cluster, t0).await?;
     let after = usage_at(cluster, end).await?;
-    for part in &mut parts {
-        while part.ended().is_none() {
-            cluster.play_until(clock::now() + WAIT).await?;
-        }
-        part.finish()?;
-    }
     // A generator that is behind has yet to write its record, which is the one that tells of it.
-    while records::find(&shared.records())?.len() < parts.len() + processes {
+    let expected = parts.len() + processes;
+    while !children::have_finished(&mut parts)? || records::find(&shared.records())?.len() < expected {
         cluster.play_until(clock::now() + WAIT).await?;
     }
     let mut summary = Summary::judge(&cluster.stage, &[shared.records()], &Conditions::default())?;

@@ -98,3 +98,45 @@ pub fn find(path: &Path) -> Result<Vec<PathBuf>> {
     }
     Ok(found)
 }
+
+#[cfg(test)]
+mod tests {
+    use floodwatch_audit::{Span, Truth, audit};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// One reader, and one flood in r0.
+    const READERS_V1: &[u8] = include_bytes!("../tests/fixtures/readers-v1.record");
+
+    fn judge(bytes: &[u8]) -> Option<floodwatch_audit::Report> {
+        let RecordFile { t0, part: Part::Readers(part) } = RecordFile::decode(bytes).ok()? else {
+            return None;
+        };
+        let run = Span::new(t0, t0 + std::time::Duration::from_secs(1));
+        let truth = Truth { run, regions: vec!["r0".parse().unwrap()], ..Truth::default() };
+        let mut record = Record::default();
+        record.merge(part).then(|| audit(&record, &truth))
+    }
+
+    #[test]
+    fn opens_version_1() {
+        let report = judge(READERS_V1).unwrap();
+        assert_eq!(report.verdicts, 2);
+        assert!(report.availability > 0.9);
+        let vantages = RecordFile::decode(include_bytes!("../tests/fixtures/vantages-v1.record")).unwrap();
+        assert!(matches!(vantages.part, Part::Vantages(Generated { vantages: 12, processes: 1, .. })));
+    }
+
+    proptest! {
+        #[test]
+        fn a_damaged_record_is_refused_or_judged(flips: Vec<(prop::sample::Index, u8)>, cut: prop::sample::Index) {
+            prop_assert!(judge(&READERS_V1[..cut.index(READERS_V1.len())]).is_none());
+            let mut bytes = READERS_V1.to_vec();
+            for (place, byte) in flips.into_iter().take(3) {
+                *place.get_mut(&mut bytes) = byte;
+                prop_assert!(judge(&bytes).is_none_or(|report| !report.availability.is_infinite()));
+            }
+        }
+    }
+}

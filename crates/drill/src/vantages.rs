@@ -8,12 +8,12 @@ use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use floodwatch_audit::{Span, UnixUs};
 use floodwatch_model::report::LEN;
-use floodwatch_model::time::UnixMs;
-use floodwatch_synth::Fleet;
+use floodwatch_model::time::{TICK, UnixMs};
 use floodwatch_synth::scenario::Action;
+use floodwatch_synth::{Datagram, Fleet, WARM_UP};
 use hdrhistogram::Histogram;
 
 use crate::children::{self, Child};
@@ -27,9 +27,11 @@ use crate::wire::{Wire, report_addresses};
 
 /// The default. One thread plays this many with most of its time to spare.
 pub const A_PROCESS: NonZeroUsize = NonZeroUsize::new(1250).expect("not zero");
-/// Vantages share a source port up to this many. More ports spread better over a server's sockets,
-/// and fewer make longer batches.
-const VANTAGES_A_PORT: usize = 320;
+/// A process sends from this many ports in turn. Giving each vantage one would cut the batches short.
+const PORTS: usize = 4;
+/// A process with no more vantages than this would wake for slots far more often than to send. So it
+/// plays a tick ahead of the clock, at the price of heeding notes a tick late.
+const FEW: usize = 8;
 
 /// Starts a process for each `per_process` of `vantages`.
 pub fn start(
@@ -51,9 +53,11 @@ pub fn start(
 
 /// Plays `vantages` until `linger` after the scenario's end, and writes a record at that end.
 pub fn run(shared: &Shared, stage: Stage, vantages: Range<usize>, linger: Duration) -> Result<()> {
-    let secret = stage.deployment.fleet_secret();
-    let fleet = Fleet::new(&stage.world, stage.topology(), secret, vantages.clone(), clock::now().into());
-    let mut player = Player::new(&stage, fleet, vantages.clone())?;
+    if let Some(t0) = shared.t0() {
+        let lead_s = t0.seconds_from(clock::now());
+        ensure!(lead_s > WARM_UP.as_secs_f64(), "t0 is {lead_s:.1} s away, too soon to learn what is normal");
+    }
+    let mut player = Player::new(&stage, vantages.clone())?;
     let t0 = loop {
         match shared.t0() {
             Some(t0) => break t0,
@@ -83,19 +87,20 @@ pub fn run(shared: &Shared, stage: Stage, vantages: Range<usize>, linger: Durati
     Ok(())
 }
 
-/// A datagram that is still on its way.
+/// A datagram that has yet to arrive.
 enum Travelling {
-    Report { wire: usize, server: usize, bytes: [u8; LEN] },
+    Report { server: usize, bytes: [u8; LEN] },
     Note { server: usize, bytes: Vec<u8> },
 }
 
 struct Player {
     fleet: Fleet,
-    first: usize,
+    ahead: Duration,
     servers: Vec<SocketAddr>,
+    /// The first is the one in use.
     wires: Vec<Wire>,
-    /// For each wire and each server, the reports to send now, end to end.
-    batches: Vec<Vec<Vec<u8>>>,
+    /// For each server, the reports to send now, end to end.
+    batches: Vec<Vec<u8>>,
     travelling: BTreeMap<UnixMs, Vec<Travelling>>,
     delay: Duration,
     plan: Plan,
@@ -104,14 +109,14 @@ struct Player {
 }
 
 impl Player {
-    fn new(stage: &Stage, fleet: Fleet, vantages: Range<usize>) -> Result<Self> {
-        let servers = report_addresses(stage)?;
-        let ports = vantages.len().div_ceil(VANTAGES_A_PORT);
+    fn new(stage: &Stage, vantages: Range<usize>) -> Result<Self> {
+        let (servers, secret) = (report_addresses(stage)?, stage.deployment.fleet_secret());
+        let (ahead, ports) = if vantages.len() <= FEW { (TICK, 1) } else { (Duration::ZERO, PORTS) };
         Ok(Self {
-            fleet,
-            first: vantages.start,
+            fleet: Fleet::new(&stage.world, stage.topology(), secret, vantages, clock::now().into()),
+            ahead,
             wires: (0..ports).map(|_| Wire::towards(servers[0])).collect::<Result<_>>()?,
-            batches: vec![vec![Vec::new(); servers.len()]; ports],
+            batches: vec![Vec::new(); servers.len()],
             servers,
             travelling: BTreeMap::new(),
             delay: stage.added_delay(),
@@ -123,13 +128,12 @@ impl Player {
 
     fn play_until(&mut self, end: UnixUs) {
         while clock::now() < end {
-            let now = clock::now().into();
+            // One that is behind catches up a tick at a time, so that it sends as it goes.
+            let now = UnixMs::from(clock::now()).min(self.fleet.next_due() + TICK);
+            self.wires.rotate_left(1);
             self.take_notes(now);
-            let oldest = self.generate(now);
+            self.generate(now);
             self.deliver(now);
-            if let Some(due) = oldest {
-                _ = self.lag_us.record(clock::now().since(due.into()).as_micros() as u64);
-            }
             let arrival = self.travelling.keys().next().copied().unwrap_or(UnixMs(u64::MAX));
             clock::block_until(self.fleet.next_due().min(arrival).into());
         }
@@ -137,37 +141,27 @@ impl Player {
 
     fn take_notes(&mut self, now: UnixMs) {
         let mut buffer = [0; 256];
-        for wire in &self.wires {
-            while let Some((bytes, from)) = wire.receive(&mut buffer) {
-                if let Some(server) = self.servers.iter().position(|&server| server == from) {
-                    let note = Travelling::Note { server, bytes: bytes.to_vec() };
-                    self.travelling.entry(now + self.delay).or_default().push(note);
-                }
+        while let Some((bytes, from)) = self.wires[0].receive(&mut buffer) {
+            if let Some(server) = self.servers.iter().position(|&server| server == from) {
+                let note = Travelling::Note { server, bytes: bytes.to_vec() };
+                self.travelling.entry(now + self.delay).or_default().push(note);
             }
         }
     }
 
-    /// Returns when the oldest of the new reports was due.
-    fn generate(&mut self, now: UnixMs) -> Option<UnixMs> {
-        let mut oldest = None;
-        self.fleet.step(now, |datagram| {
-            oldest.get_or_insert(datagram.sent);
-            let (wire, server) = ((datagram.from.0 as usize - self.first) / VANTAGES_A_PORT, datagram.server);
-            let arrives = datagram.sent + datagram.delay + self.delay;
-            if arrives <= now {
-                self.batches[wire][server].extend_from_slice(datagram.bytes);
-            } else if let Ok(bytes) = datagram.bytes.try_into() {
-                self.travelling.entry(arrives).or_default().push(Travelling::Report { wire, server, bytes });
-            }
+    fn generate(&mut self, now: UnixMs) {
+        self.fleet.step(now + self.ahead, |Datagram { server, bytes, sent, delay, .. }| {
+            let report = Travelling::Report { server, bytes: bytes.try_into().expect("it sends reports") };
+            self.travelling.entry(sent + delay + self.delay).or_default().push(report);
         });
-        oldest
     }
 
     fn deliver(&mut self, now: UnixMs) {
+        let Some(&oldest) = self.travelling.keys().next().filter(|&&due| due <= now) else { return };
         while let Some(arrived) = self.travelling.first_entry().filter(|entry| *entry.key() <= now) {
             for datagram in arrived.remove() {
                 match datagram {
-                    Travelling::Report { wire, server, bytes } => self.batches[wire][server].extend(bytes),
+                    Travelling::Report { server, bytes } => self.batches[server].extend_from_slice(&bytes),
                     Travelling::Note { server, bytes } => {
                         if self.plan.until(server, &[Action::Isolate], now.into()).is_none() {
                             self.tally.notes += 1;
@@ -177,15 +171,14 @@ impl Player {
                 }
             }
         }
-        for (wire, batches) in self.wires.iter().zip(&mut self.batches) {
-            for (server, batch) in batches.iter_mut().enumerate().filter(|(_, batch)| !batch.is_empty()) {
-                if self.plan.until(server, DEAFENS, now.into()).is_none() {
-                    let sent = wire.send(batch, self.servers[server]);
-                    self.tally.datagrams += sent as u64;
-                    self.tally.unsent += (batch.len() / LEN - sent) as u64;
-                }
-                batch.clear();
+        for (server, batch) in self.batches.iter_mut().enumerate().filter(|(_, batch)| !batch.is_empty()) {
+            if self.plan.until(server, DEAFENS, now.into()).is_none() {
+                let sent = self.wires[0].send(batch, self.servers[server]);
+                self.tally.datagrams += sent as u64;
+                self.tally.unsent += (batch.len() / LEN - sent) as u64;
             }
+            batch.clear();
         }
+        _ = self.lag_us.record(clock::now().since(oldest.into()).as_micros() as u64);
     }
 }
