@@ -75,19 +75,21 @@ struct Aim {
 
 impl Aim {
     fn send(&self, kind: JunkKind, span: Span, pps: f64, seed: u64) -> Result<Junked> {
-        let wires = (0..PORTS_A_THREAD).map(|_| Wire::towards(self.address)).collect::<Result<Vec<_>>>()?;
+        let mut wires =
+            (0..PORTS_A_THREAD).map(|_| Wire::towards(&[self.address])).collect::<Result<Vec<_>>>()?;
         let mut rng = SmallRng::seed_from_u64(seed);
         let planned = (span.length().as_secs_f64() * pps) as u64;
         let size = ((pps / 1e3) as usize).clamp(1, BATCH);
         let (mut batch, mut sent) = (vec![[0; LEN]; size], 0);
-        for (before, wire) in (0..planned).step_by(size).zip(wires.iter().cycle()) {
+        for before in (0..planned).step_by(size) {
             let due = span.start + Duration::from_secs_f64(before as f64 / pps);
             clock::block_until(due);
             let now = clock::now();
             if now.since(due) < MOST_BEHIND && self.plan.until(self.server, DEAFENS, now).is_none() {
                 let batch = &mut batch[..size.min((planned - before) as usize)];
                 batch.fill_with(|| self.forge(kind, now, &mut rng));
-                sent += wire.send(batch.as_flattened(), self.address) as u64;
+                wires.rotate_left(1);
+                sent += wires[0].send(batch.as_flattened(), self.address) as u64;
             }
         }
         Ok(Junked { planned, sent })

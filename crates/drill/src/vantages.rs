@@ -115,7 +115,7 @@ impl Player {
         Ok(Self {
             fleet: Fleet::new(&stage.world, stage.topology(), secret, vantages, clock::now().into()),
             ahead,
-            wires: (0..ports).map(|_| Wire::towards(servers[0])).collect::<Result<_>>()?,
+            wires: (0..ports).map(|_| Wire::towards(&servers)).collect::<Result<_>>()?,
             batches: vec![Vec::new(); servers.len()],
             servers,
             travelling: BTreeMap::new(),

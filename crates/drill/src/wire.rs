@@ -7,6 +7,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 
 use anyhow::{Context, Result};
 use floodwatch_model::report::LEN;
+use nix::errno::Errno;
 use nix::sys::socket::{setsockopt, sockopt};
 
 use crate::stage::Stage;
@@ -27,10 +28,10 @@ pub struct Wire {
 }
 
 impl Wire {
-    /// A socket that can reach `server`, and is on loopback if that is.
-    pub fn towards(server: SocketAddr) -> Result<Self> {
-        let local: IpAddr = match server.ip() {
-            ip if ip.is_loopback() => ip,
+    /// A socket that can reach `servers`, and is on loopback if they all are.
+    pub fn towards(servers: &[SocketAddr]) -> Result<Self> {
+        let local: IpAddr = match servers[0].ip() {
+            ip if servers.iter().all(|server| server.ip().is_loopback()) => ip,
             IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
             IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
         };
@@ -44,14 +45,44 @@ impl Wire {
     }
 
     /// Sends each `LEN` bytes as a datagram. Returns how many the kernel took.
-    pub fn send(&self, datagrams: &[u8], to: SocketAddr) -> usize {
-        let calls = datagrams.chunks(if self.segments { BATCH * LEN } else { LEN });
-        calls.map(|call| self.socket.send_to(call, to).unwrap_or(0) / LEN).sum()
+    pub fn send(&mut self, mut datagrams: &[u8], to: SocketAddr) -> usize {
+        let mut sent = 0;
+        while !datagrams.is_empty() {
+            let most = if self.segments { BATCH * LEN } else { LEN };
+            let (call, rest) = datagrams.split_at(most.min(datagrams.len()));
+            match self.socket.send_to(call, to) {
+                // Some devices cannot segment, and only a send finds that out.
+                Err(error) if self.segments && error.raw_os_error() == Some(Errno::EIO as i32) => {
+                    _ = setsockopt(&self.socket, sockopt::UdpGsoSegment, &0);
+                    self.segments = false;
+                }
+                taken => (sent, datagrams) = (sent + taken.unwrap_or(0) / LEN, rest),
+            }
+        }
+        sent
     }
 
     /// `None` when nothing is waiting.
     pub fn receive<'a>(&self, buffer: &'a mut [u8]) -> Option<(&'a [u8], SocketAddr)> {
         let (length, from) = self.socket.recv_from(buffer).ok()?;
         Some((&buffer[..length], from))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_arrives_as_one_datagram_for_each_report() {
+        let server = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let address = server.local_addr().unwrap();
+        let reports: Vec<_> = (0..BATCH as u8 + 3).map(|k| [k; LEN]).collect();
+        assert_eq!(Wire::towards(&[address]).unwrap().send(reports.as_flattened(), address), reports.len());
+        for report in reports {
+            let mut buffer = [0; 2 * LEN];
+            let length = server.recv(&mut buffer).unwrap();
+            assert_eq!(buffer[..length], report);
+        }
     }
 }
