@@ -1,0 +1,92 @@
+# The drill and the audit
+
+Figures were measured on a 32-core AMD EPYC VM that other builds shared; the load is given where it matters.
+
+## The problem
+
+The promises are about real processes: a `SIGKILL`, a socket buffer, a stream that stalls. A drill must inject
+those faults with no root, at a chosen millisecond, run beside other drills, spread over real hosts, and be
+cheap enough that it is not itself what is measured.
+
+## No channel between the parts
+
+The first sketch had the drill command its children over pipes: "you are deaf now", "your clock is ahead now".
+That needs a pipe for each of 10,000 processes, puts a queue between a fault and its moment, and does not cross
+hosts. Instead each part derives the same plan from the run's folder and t0, and looks faults up by the clock:
+proxies, vantage processes, junk senders and the faulty disk alike. t0 comes from `run.json` or from `--t0-ms`.
+So a local drill is the multi-host parts and a supervisor, and there was nothing more to write for real hosts.
+
+The price: "busiest" must be a function of the scenario and the topology, not of measured load. With a
+leaderless ledger and static placement that loses little.
+
+## Ports
+
+Binding port 0, closing it and handing the number to a server has two races: another drill, and any outgoing
+connection while the server is down for a `kill`. Passing sockets down would put test code into the daemon.
+Servers get blocks of four ports from below the kernel's ephemeral range, and the drill holds the first of each
+block as a lock. Proxies bind port 0 and never let go.
+
+## Cuts
+
+Closing a proxied connection is not a partition: it tells both sides at once. A cut here stops forwarding, data
+and closes alike, and delivers what it held when it heals, so servers get stale messages late. One detail needed
+care: a proxy accepts a connection that a real partition would not, so a call that is given up during the cut
+must never reach the far side, or its stale hello arrives after the healing.
+
+## Nothing outlives it
+
+Each child gets `PR_SET_PDEATHSIG` with `SIGKILL` between fork and exec. A pipe that closes, or `SIGTERM`, would
+not end a paused server. The signal follows the *thread* that forked, so all children start on the main thread.
+Starting children as `/proc/PID/exe` survived a rebuild but named them all `exe`; it is now only the fallback.
+
+## The generator was starved by a neighbour's compiler
+
+With four drills and several builds running (load 55), one vantage process fell 11 s behind, though it needed
+0.3 core, and the builds ran at nice 19. Deadlines were missed in three of four scenarios. The first guess was a
+backlog spiral in the catch-up loop. It was the scheduler's autogrouping: Linux shares the CPU by session, `nice`
+counts only within one, and four whole clusters were one session. With `setsid` in each child:
+
+| same four drills at once, load 54 | worst lag before | after | p99 time to alarm before | after |
+|---|---|---|---|---|
+| 10,000 vantages, many regions attacked | 7,340 ms | 37 ms | 363 ms | 101 ms |
+| 10,000 vantages, drowning | 11,469 ms | 86 ms | 197 ms | 94 ms |
+| 2,000 vantages, disk faults | 299 ms | 24 ms | 129 ms | 82 ms |
+| 4,000 vantages, 20 ms round trip | 676 ms | 33 ms | 346 ms | 144 ms |
+
+The lag line is what told a starved generator from slow servers. It also showed a flaw in the summary: a process
+that was far behind had not written its record, so the worst lag was left out. The drill now waits for them all.
+
+## The generator's cost
+
+10,000 vantages, a quarter of them claiming a flood (300,000 datagrams/s), variants run side by side:
+
+| variant | cores |
+|---|---|
+| each vantage on one of four ports, about 3 datagrams a send | 2.13 |
+| the four ports in turn, about 12 a send (kept) | 1.87 |
+
+The guess that it was bound by cache misses, since every vantage's state is visited 100 times a second, was mostly
+wrong. Playing squads of 32, 80 or 320 vantages five slots at a time gave 1.84, 1.81 and 1.80 cores against 2.01.
+A tenth was not worth heeding notes 50 ms late, so it was dropped.
+
+It was kept where it pays. A process with one vantage spent 36 us on each of its 100 wake-ups a second: 4.05 cores
+for 1,250 processes, at 1.3 MB of private memory each. Such a process now plays a tick ahead, and wakes only to send.
+LONE
+
+## The audit
+
+It takes a record of what clients were told and the truth of the run, and shares no code with the servers or the
+client's merge. A thousand readers hear the same bodies, so each body is parsed and kept once. Availability is
+computed exactly from the leases, not sampled, so the microseconds between a verdict and its status count: it reads
+99.96 to 99.99% where sampling every 50 ms reads 100%. Each checker has a test in which a planted flaw breaks it.
+
+Faults injected from outside come at unknown times, so everything is an outage. In the first version an outage
+excused any alarm after a flood, which would have made the false-alarm check empty in just that mode. An alarm is
+now held to its epoch whenever it arrives.
+
+Two of its own accusations were wrong, both found by an overloaded run of 100,000 vantages:
+
+- An alarm's epoch came up to 90 ms *before* its flood. Liars' reports from before the onset count among the
+  witnesses, and the epoch is that of the (f + 1)-th newest. The alarm itself was shown after the onset. The check now
+  allows an epoch up to a lease early.
+- An alarm that stayed open too long was counted as a wrong verdict. It is slowness, and now breaks progress.
