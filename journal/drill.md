@@ -70,8 +70,8 @@ wrong. Playing squads of 32, 80 or 320 vantages five slots at a time gave 1.84, 
 A tenth was not worth heeding notes 50 ms late, so it was dropped.
 
 It was kept where it pays. A process with one vantage spent 36 us on each of its 100 wake-ups a second: 4.05 cores
-for 1,250 processes, at 1.3 MB of private memory each. Such a process now plays a tick ahead, and wakes only to send.
-LONE
+for 1,250 processes, at 1.3 MB of private memory each. Such a process now plays a tick ahead, and wakes only to send:
+2.18 cores, with a lag of 3 ms at p99.
 
 ## The audit
 

@@ -27,6 +27,8 @@ use crate::wire::{Wire, report_addresses};
 
 /// The default. One thread plays this many with most of its time to spare.
 pub const A_PROCESS: NonZeroUsize = NonZeroUsize::new(1250).expect("not zero");
+/// On one host, where each takes about 1.3 MB and 0.2% of a core.
+const MOST_PROCESSES: usize = 20_000;
 /// A process sends from this many ports in turn. Giving each vantage one would cut the batches short.
 const PORTS: usize = 4;
 /// A process with no more vantages than this would wake for slots far more often than to send. So it
@@ -40,6 +42,11 @@ pub fn start(
     per_process: usize,
     linger: Duration,
 ) -> Result<Vec<Child>> {
+    let count = vantages.len().div_ceil(per_process);
+    ensure!(
+        count <= MOST_PROCESSES,
+        "that is {count} processes, of {MOST_PROCESSES} at most: raise --per-process"
+    );
     let start = |range: Range<usize>| {
         let mut command = shared.command("vantages");
         command.arg(format!("--range={}-{}", range.start, range.end - 1));
