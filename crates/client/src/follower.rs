@@ -111,7 +111,7 @@ impl Connection {
         let unparsed_bytes = Arc::new(AtomicUsize::new(0));
         let counter = unparsed_bytes.clone();
         let chunks = response.bytes_stream().map(move |chunk| {
-            let chunk = chunk.map_err(io::Error::other)?;
+            let chunk = chunk.map_err(|_| io::Error::other("the connection broke"))?;
             if counter.fetch_add(chunk.len(), Ordering::Relaxed) > MAX_BODY_BYTES {
                 return Err(io::Error::other("an event is too large"));
             }

@@ -81,7 +81,7 @@ fn look(status: Status) -> (&'static str, &'static str) {
     match status {
         Status::Attack => ("ATTACK", "1;97;41"),
         Status::Clear => ("clear", "32"),
-        Status::Unknown => ("unknown?", "1;33"),
+        Status::Unknown => ("UNKNOWN", "1;33"),
     }
 }
 

@@ -130,7 +130,7 @@ fn the_table_shows_an_open_alarm_through_unknown() {
     board.on_statuses(at(0, 0), 0, &cut_off(0));
     assert_eq!(
         table::render(&board, at(0, 0), false).lines().nth(1).unwrap(),
-        "r0      unknown?      2  1970-01-01T00:00:00Z  no quorum [2J; ALARM OPEN: syn on 192.0.2.0/24 \
+        "r0      UNKNOWN       2  1970-01-01T00:00:00Z  no quorum [2J; ALARM OPEN: syn on 192.0.2.0/24 \
          198.51.100.0/24 and 1 more, 1.2 Mpps, 900 bit/s, 9 of 12 witnesses"
     );
 }

@@ -9,6 +9,7 @@ mod limits;
 mod output;
 mod plan;
 mod relay;
+mod retries;
 mod rules;
 mod state;
 mod worker;

@@ -7,6 +7,7 @@
 //! acknowledged release. No miss: the cursor holds each region's last verdict, claims follow from it, and
 //! all that are diverted are sent again after a restart.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -16,8 +17,9 @@ use floodwatch_model::time::{LEASE, Mono};
 use floodwatch_model::verdict::{Ruling, Verdict};
 use ipnet::IpNet;
 
-use crate::event::{Action, Cause, Event, Route};
+use crate::event::{Action, Cause, Event};
 use crate::limits::{Limits, Refusal, overlap};
+use crate::retries::Retries;
 use crate::state::{Claim, Cursor, State};
 
 #[derive(Debug)]
@@ -30,6 +32,7 @@ pub struct Plan {
     /// When the output last acknowledged each region's verdict.
     reported: BTreeMap<RegionName, Mono>,
     reviewed: Option<Mono>,
+    retries: Retries,
 }
 
 /// What a crash forgets about a claim. Forgetting errs towards scrubbing: it is sent and held anew.
@@ -53,6 +56,7 @@ impl Plan {
             progress,
             reported: BTreeMap::new(),
             reviewed: None,
+            retries: Retries::default(),
         };
         // The limits may have changed since these were taken in.
         verdicts.iter().for_each(|verdict| plan.claim(verdict));
@@ -84,7 +88,12 @@ impl Plan {
         self.progress.values_mut().for_each(|progress| progress.told = None);
     }
 
+    pub fn on_failed(&mut self, now: Mono, event: Event) {
+        self.retries.failed(now, event.key);
+    }
+
     pub fn on_delivered(&mut self, now: Mono, event: Event) {
+        self.retries.succeeded(&event.key);
         match event.action {
             Action::Verdict(verdict) => {
                 self.state.cursors.entry(verdict.region.clone()).and_modify(|cursor| cursor.delivered = true);
@@ -105,10 +114,12 @@ impl Plan {
     pub fn next(&mut self, now: Mono, statuses: &[RegionStatus]) -> Option<Event> {
         self.admit(statuses);
         self.run_holds(now, statuses);
-        (self.new_diversion())
-            .or_else(|| self.new_verdict())
-            .or_else(|| self.release())
-            .or_else(|| self.reminder(now, statuses))
+        let news = self.new_diversions().chain(self.new_verdicts()).chain(self.releases());
+        (news.map(|action| Event::new(action, false)))
+            .chain(self.reminders(now, statuses).map(|action| Event::new(action, true)))
+            .filter(|event| self.retries.may_try(now, &event.key))
+            // Failed events go last and take turns, or two that hang would use up all the time.
+            .min_by_key(|event| (event.repeat, self.retries.last_failed(&event.key)))
     }
 
     fn claim(&mut self, verdict: &Verdict) {
@@ -176,43 +187,45 @@ impl Plan {
     }
 
     /// The newest first, so that a fresh flood does not wait behind what a restart sends again.
-    fn new_diversion(&self) -> Option<Event> {
-        let (prefix, claim, _) = (self.claims())
-            .filter(|&(prefix, claim, progress)| {
-                claim.diverted && progress.told.is_none() && self.limits.permits(prefix)
-            })
-            .max_by_key(|&(prefix, claim, _)| (claim.cause.epoch, std::cmp::Reverse(prefix)))?;
-        Some(Event::new(Action::Divert(Route { prefix, cause: claim.cause.clone() }), false))
+    fn new_diversions(&self) -> impl Iterator<Item = Action> {
+        let mut routes: Vec<_> = (self.claims())
+            .filter(|(_, claim, progress)| claim.diverted && progress.told.is_none())
+            .filter(|&(prefix, ..)| self.limits.permits(prefix))
+            .map(|(prefix, claim, _)| claim.route(prefix))
+            .collect();
+        routes.sort_by_key(|route| Reverse(route.cause.epoch));
+        routes.into_iter().map(Action::Divert)
     }
 
-    fn new_verdict(&self) -> Option<Event> {
-        let cursor = self.state.cursors.values().find(|cursor| !cursor.delivered)?;
-        Some(Event::new(Action::Verdict(cursor.verdict.clone()), false))
+    fn new_verdicts(&self) -> impl Iterator<Item = Action> {
+        let undelivered = self.state.cursors.values().filter(|cursor| !cursor.delivered);
+        undelivered.map(|cursor| Action::Verdict(cursor.verdict.clone()))
     }
 
     /// A claim that was never diverted is released too, because a second controller may have diverted it.
-    fn release(&self) -> Option<Event> {
-        let (prefix, claim, _) = self.claims().find(|&(prefix, _, progress)| {
-            (progress.unharmed_now && progress.unharmed_for >= self.limits.hold)
-                || !self.limits.permits(prefix)
-        })?;
-        Some(Event::new(Action::Release(Route { prefix, cause: claim.cause.clone() }), false))
+    fn releases(&self) -> impl Iterator<Item = Action> {
+        let held = |progress: &Progress| !progress.unharmed_now || progress.unharmed_for < self.limits.hold;
+        (self.claims())
+            .filter(move |&(prefix, _, progress)| !held(progress) || !self.limits.permits(prefix))
+            .map(|(prefix, claim, _)| Action::Release(claim.route(prefix)))
     }
 
-    /// The longest unsaid of the diversions and open alarms, if it is due. A new cause is due at once.
-    fn reminder(&self, now: Mono, statuses: &[RegionStatus]) -> Option<Event> {
+    /// The diversions and open alarms that are due again, longest unsaid first. A new cause is due at once.
+    fn reminders(&self, now: Mono, statuses: &[RegionStatus]) -> impl Iterator<Item = Action> {
         let due = |told: Option<Mono>| told.is_none_or(|told| now.since(told) >= self.limits.repeat);
         let routes = self.claims().filter_map(|(prefix, claim, progress)| {
             let (at, cause) = progress.told.as_ref()?;
             let told = (*cause == claim.cause).then_some(*at);
-            due(told).then(|| (told, Action::Divert(Route { prefix, cause: claim.cause.clone() })))
+            due(told).then(|| (told, Action::Divert(claim.route(prefix))))
         });
         let alarms = self.state.cursors.iter().filter_map(|(region, Cursor { verdict, .. })| {
             let told = self.reported.get(region).copied();
             (verdict.status == Ruling::Attack && due(told) && !dropped(statuses, region))
                 .then(|| (told, Action::Verdict(verdict.clone())))
         });
-        routes.chain(alarms).min_by_key(|&(told, _)| told).map(|(_, action)| Event::new(action, true))
+        let mut reminders: Vec<_> = routes.chain(alarms).collect();
+        reminders.sort_by_key(|&(told, _)| told);
+        reminders.into_iter().map(|(_, action)| action)
     }
 }
 

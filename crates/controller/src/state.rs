@@ -13,7 +13,7 @@ use floodwatch_model::verdict::Verdict;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::event::Cause;
+use crate::event::{Cause, Route};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
@@ -44,6 +44,12 @@ pub struct Claim {
     pub regions: BTreeSet<RegionName>,
     /// Set before the output is told, so it may be true of a route that is not in force, never the reverse.
     pub diverted: bool,
+}
+
+impl Claim {
+    pub fn route(&self, prefix: IpNet) -> Route {
+        Route { prefix, cause: self.cause.clone() }
+    }
 }
 
 impl State {

@@ -16,8 +16,8 @@ use crate::state::State;
 
 /// How often the plan is asked when nothing arrives.
 const IDLE_TICK: Duration = Duration::from_millis(100);
-const FIRST_RETRY: Duration = Duration::from_millis(100);
-const LONGEST_RETRY: Duration = Duration::from_secs(2);
+/// However many events are due, an output that is down is tried only this often.
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// While catching up, progress is saved this often. A crash repeats what came since.
 const SAVE_EVERY: Duration = Duration::from_secs(1);
 const CHECK_LEDGER_EVERY: Duration = Duration::from_secs(5);
@@ -29,7 +29,6 @@ pub struct Worker {
     output: Output,
     /// None in a dry run.
     file: Option<StateFile>,
-    retry: Duration,
     ledger_check: JoinSet<Vec<RegionName>>,
 }
 
@@ -48,7 +47,6 @@ impl Worker {
                 tried: Instant::now(),
                 failing: false,
             }),
-            retry: FIRST_RETRY,
             client,
             plan,
             output,
@@ -82,8 +80,14 @@ impl Worker {
     }
 
     async fn idle(&mut self) {
+        let update = async {
+            match self.plan.wants_verdict() {
+                true => self.feed.next().await,
+                false => Update::Trouble(self.feed.next_trouble().await),
+            }
+        };
         tokio::select! {
-            update = self.feed.next() => self.on_update(update),
+            update = update => self.on_update(update),
             () = self.output.reset() => self.plan.on_output_reset(),
             () = sleep(IDLE_TICK) => {}
         }
@@ -99,17 +103,14 @@ impl Worker {
 
     async fn deliver(&mut self, event: Event) {
         match meanwhile(&mut self.feed, self.output.deliver(&event)).await {
-            Ok(()) => {
-                self.retry = FIRST_RETRY;
-                self.plan.on_delivered(clock::now().mono, event);
-            }
+            Ok(()) => self.plan.on_delivered(clock::now().mono, event),
             Err(error) => {
                 tracing::warn!("could not {}, and will try again: {error:#}", event.action);
                 if self.output.forgets_on_failure() {
                     self.plan.on_output_reset();
                 }
-                meanwhile(&mut self.feed, sleep(self.retry)).await;
-                self.retry = (2 * self.retry).min(LONGEST_RETRY);
+                self.plan.on_failed(clock::now().mono, event);
+                meanwhile(&mut self.feed, sleep(PAUSE_AFTER_FAILURE)).await;
             }
         }
     }

@@ -48,9 +48,9 @@ Examples:
 Use it after a lasting, legitimate change, such as a rerouted link. A flood in progress is learned too.
 
 Example:
-  floodwatch relearn --config admin.toml r3")]
+  floodwatch relearn --config admin.toml r3-c0")]
     Relearn {
-        /// The cell's name
+        /// The cell's name, as cluster.toml gives it
         cell: CellName,
         #[command(flatten)]
         cluster: ClusterArgs,

@@ -226,6 +226,31 @@ fn a_failed_release_is_dropped_when_the_flood_returns() {
 }
 
 #[test]
+fn a_prefix_that_the_output_rejects_blocks_no_other() {
+    let mut rig = Rig::new(limits());
+    rig.record("r0", Ruling::Attack, &[B, A]);
+    let rejected = rig.next().unwrap();
+    rig.plan.on_failed(rig.now, rejected);
+    assert_eq!(rig.settle(), on(A));
+    assert_eq!(rig.reported, rig.ledger);
+    assert_eq!(rig.wait(1), on(B));
+}
+
+#[test]
+fn deliveries_that_hang_take_turns_with_the_rest() {
+    let mut rig = Rig::new(limits());
+    rig.record("r0", Ruling::Attack, &[A, B, C]);
+    let mut tried = BTreeSet::new();
+    for _ in 0..4 {
+        let event = rig.next().unwrap();
+        tried.insert(event.key.clone());
+        rig.now = rig.now + Duration::from_secs(10);
+        rig.plan.on_failed(rig.now, event);
+    }
+    assert_eq!(tried.len(), 4);
+}
+
+#[test]
 fn a_restart_applies_changed_limits() {
     let mut rig = Rig::new(Limits { allow: nets(&[A]), ..limits() });
     assert_eq!(rig.attack("r0", &[A, B]), on(A));
@@ -311,6 +336,8 @@ proptest! {
                     }
                     if acknowledged {
                         rig.plan.on_delivered(rig.now, event);
+                    } else {
+                        rig.plan.on_failed(rig.now, event);
                     }
                 }
             }

@@ -1,0 +1,66 @@
+# The controller's reconciliation
+
+## The problem
+
+Two demands pull apart. A ticket system wants every verdict, in order. A router wants only the present: replaying a
+day of old floods into BGP would be an outage of its own. And a crash at any point must neither strand a diversion nor
+miss one.
+
+## Options
+
+These were weighed by argument. Only the last was built.
+
+| option | why not |
+|---|---|
+| One durable queue of actions, with a cursor for each output | A stuck output makes the queue grow without bound. Worse, a queued release is an old decision: the receiver comes back ten minutes later and withdraws a route in the middle of the next flood. |
+| No state: work the routes out from recent history | How far back is enough depends on how long the controller was down, and on limits that may have changed. It cannot know what it has left to withdraw. |
+| Ask each output what is in force | Commands and webhooks cannot say, and ExaBGP's table does not tell our routes from others'. |
+| **A worker for each output, which derives the next event from what should be in force** | Chosen. |
+
+The ledger is the queue, so a worker stores only its last verdict for each region, and its claims: prefixes that an
+attack named and that it has not released. Every retry is decided afresh. The price is two streams for each output, and
+that outputs at `max_routes` may choose different prefixes.
+
+## Decisions
+
+- **Sync before diverting.** Acting first would save a sync, and replay would rebuild the claim. But it would not
+  restore the count against `max_routes`, and a region's first cursor would be missing. If the sync fails we act anyway.
+- **The hold counts calm that was seen,** not time since the clear verdict. Otherwise 299 s of unknown and one second of
+  clear would release a route. It is not stored, so a restart holds for longer, never for less.
+- **The hold is for each prefix,** not each region. A region that is always under some attack would never release old
+  targets, and they would fill the cap.
+- **Check the length, then cut to the allow list.** The other order turns 0.0.0.0/0 into every prefix that we own.
+- **Release what we never diverted.** If a twin diverted a prefix while we were down, and then died for good, nobody
+  else will.
+- **Watch for a restored ledger.** A cursor at #8 would ignore a restored cluster's new #6, in silence. Every 5 s the
+  worker makes a linearizable read, and one that is behind the cursor proves the restore. Keys hold the epoch for the
+  same reason.
+
+## What I got wrong
+
+The first version retried the most pressing event until it went through. Writing the manual showed the fault: a scrubber
+that rejects one prefix would block every other. Pauses are now kept for each key. The first form of that fix still let
+two hanging deliveries take all the time between them, so failed events now go last, in turn. A verdict that always
+fails still blocks its output, since order is promised. That shows at the first start, which reports a verdict for each
+region.
+
+## What the other programs really do
+
+From ExaBGP 4.2.21's source as Debian ships it, and Alertmanager's `api/v2` and in-memory provider:
+
+| found | so |
+|---|---|
+| ExaBGP exits if a helper is spawned more than 5 times in about a minute, and kills helpers when it stops. | The controller is not the helper. A relay is, and the end of its connection signals a restart. |
+| ExaBGP's writes to a helper block its only thread. | The relay always reads. |
+| `done` and `error` do not name their command. | One line is in flight, and a connection whose answer is late is thrown away. |
+| Pending updates are grouped by attributes, so a bare withdrawal could be sent after a later announcement. Read, not reproduced. | Withdrawals carry the announcement's attributes. |
+| Alertmanager resolves an alert with no `endsAt` after `resolve_timeout`. | A dead controller would look like the end of the flood, so alerts end a week ahead. |
+| With `endsAt` and no `startsAt`, it starts the alert at its end. | Both are sent. |
+| It keeps alerts in memory only. | Open alarms are repeated. |
+
+## Evidence
+
+A property test plays 2,000 random runs of verdicts, unknown spells, lost requests, lost answers and crashes. It demands
+no release under attack or unknown, no more routes than the cap, every verdict in order, and no route left at the end.
+`tests/readers/` kills the real ExaBGP, BIRD, Alertmanager and controller in turn, and reads the result from BIRD and
+Alertmanager. Neither found a bug in the controller; the faults above came from reading.
