@@ -63,4 +63,8 @@ From ExaBGP 4.2.21's source as Debian ships it, and Alertmanager's `api/v2` and 
 A property test plays 2,000 random runs of verdicts, unknown spells, lost requests, lost answers and crashes. It demands
 no release under attack or unknown, no more routes than the cap, every verdict in order, and no route left at the end.
 `tests/readers/` kills the real ExaBGP, BIRD, Alertmanager and controller in turn, and reads the result from BIRD and
-Alertmanager. Neither found a bug in the controller; the faults above came from reading.
+Alertmanager.
+
+The property test found one bug, on its fourth run after retries became independent. While a verdict waited for its
+retry, a prefix whose own region had gone calm was released, though another region's alarm, not yet read, named it. The
+old order of events had hidden this. Now nothing is released while any open alarm is unread.

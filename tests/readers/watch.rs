@@ -1,5 +1,7 @@
 //! `watch`, while servers fail.
 
+use axum::Router;
+use axum::routing::get;
 use serde_json::Value;
 
 use crate::fake_cluster::Mode;
@@ -53,4 +55,20 @@ fn goes_unknown_by_itself_and_keeps_the_alarm_in_sight() {
     assert_eq!(until_r0_reads(&bench, "unknown", 2)["alarm_open"], true);
     bench.cluster.world().modes = [Mode::Up; 3];
     until_r0_reads(&bench, "attack", 2);
+}
+
+#[test]
+fn leaves_servers_that_send_nonsense() {
+    let bench = Bench::new();
+    let [garbled, huge] = ["event: status\ndata: {\n\n".to_owned(), "x".repeat(20 << 20)].map(|body| {
+        let body = axum::body::Bytes::from(body);
+        bench.cluster.serve(Router::new().route("/v1/stream", get(async || body)))
+    });
+    let args = format!("watch --json --server {garbled},{huge},{}", bench.cluster.urls[0]);
+    let _watch = bench.spawn("watch", &mut bench.command(FLOODWATCH, &args));
+    until_r0_reads(&bench, "clear", 1);
+    bench.until("both are named", || {
+        let warnings = bench.read("watch.err");
+        warnings.contains(&garbled) && warnings.contains("an event is too large")
+    });
 }

@@ -114,7 +114,7 @@ impl Plan {
     pub fn next(&mut self, now: Mono, statuses: &[RegionStatus]) -> Option<Event> {
         self.admit(statuses);
         self.run_holds(now, statuses);
-        let news = self.new_diversions().chain(self.new_verdicts()).chain(self.releases());
+        let news = self.new_diversions().chain(self.new_verdicts()).chain(self.releases(statuses));
         (news.map(|action| Event::new(action, false)))
             .chain(self.reminders(now, statuses).map(|action| Event::new(action, true)))
             .filter(|event| self.retries.may_try(now, &event.key))
@@ -151,10 +151,9 @@ impl Plan {
     /// Diverts for alarms that are open, even in an unknown region, but not for those met in catching up.
     fn admit(&mut self, statuses: &[RegionStatus]) {
         let mut diverted = self.state.claims.values().filter(|claim| claim.diverted).count();
-        let cursors = &self.state.cursors;
-        let caught_up =
-            |status: &&RegionStatus| cursors.get(&status.region).is_some_and(|at| at.is_at(status));
-        for status in statuses.iter().filter(caught_up) {
+        let caught_up: Vec<_> =
+            statuses.iter().filter(|status| self.state.verdict_of(status).is_some()).collect();
+        for status in caught_up {
             for prefix in self.wanted.get(&status.region).into_iter().flatten() {
                 let Some(claim) = self.state.claims.get_mut(prefix).filter(|claim| !claim.diverted) else {
                     continue;
@@ -203,8 +202,15 @@ impl Plan {
     }
 
     /// A claim that was never diverted is released too, because a second controller may have diverted it.
-    fn releases(&self) -> impl Iterator<Item = Action> {
-        let held = |progress: &Progress| !progress.unharmed_now || progress.unharmed_for < self.limits.hold;
+    fn releases(&self, statuses: &[RegionStatus]) -> impl Iterator<Item = Action> {
+        // An alarm that has not been read yet may name any prefix.
+        let unread = |status: &RegionStatus| {
+            status.alarm_open == Some(true) && self.state.verdict_of(status).is_none()
+        };
+        let behind = statuses.iter().any(unread);
+        let held = move |progress: &Progress| {
+            behind || !progress.unharmed_now || progress.unharmed_for < self.limits.hold
+        };
         (self.claims())
             .filter(move |&(prefix, _, progress)| !held(progress) || !self.limits.permits(prefix))
             .map(|(prefix, claim, _)| Action::Release(claim.route(prefix)))
@@ -234,13 +240,10 @@ fn spares(state: &State, statuses: &[RegionStatus], region: &RegionName, prefix:
     let Some(status) = statuses.iter().find(|status| status.region == *region) else {
         return dropped(statuses, region);
     };
-    let Some(cursor) = state.cursors.get(region).filter(|cursor| known(status) && cursor.is_at(status))
-    else {
-        return false;
-    };
-    let targets = &cursor.verdict.evidence.targets;
+    let Some(verdict) = state.verdict_of(status).filter(|_| known(status)) else { return false };
+    let targets = &verdict.evidence.targets;
     // An attack that names no target yet may be on any.
-    cursor.verdict.status == Ruling::Clear
+    verdict.status == Ruling::Clear
         || !(targets.is_empty() || targets.iter().any(|&target| overlap(target, prefix).is_some()))
 }
 

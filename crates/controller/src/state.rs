@@ -29,13 +29,6 @@ pub struct Cursor {
     pub delivered: bool,
 }
 
-impl Cursor {
-    /// Whether `status` rests on this very verdict.
-    pub fn is_at(&self, status: &RegionStatus) -> bool {
-        (status.seq, status.epoch) == (Some(self.verdict.seq), Some(self.verdict.epoch))
-    }
-}
-
 /// A prefix that an attack named, and that has not been released since.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
@@ -61,6 +54,12 @@ impl State {
         serde_json::from_str(&read_text(path)?).with_context(|| {
             format!("cannot use {}; to start afresh, withdraw its routes and delete it", path.display())
         })
+    }
+
+    /// The verdict that `status` rests on, if its region's cursor is at that very one.
+    pub fn verdict_of(&self, status: &RegionStatus) -> Option<&Verdict> {
+        let verdict = &self.cursors.get(&status.region)?.verdict;
+        ((status.seq, status.epoch) == (Some(verdict.seq), Some(verdict.epoch))).then_some(verdict)
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {

@@ -155,8 +155,8 @@ async fn rewound_regions(client: Client, state: State, delay: Duration) -> Vec<R
     sleep(delay).await;
     let board = client.board().await.unwrap_or_default();
     let rewound = board.statuses(clock::now()).into_iter().filter(|status| {
-        let cursor = state.cursors.get(&status.region);
-        cursor.zip(status.seq).is_some_and(|(cursor, seq)| seq <= cursor.verdict.seq && !cursor.is_at(status))
+        let cursor = state.cursors.get(&status.region).zip(status.seq);
+        cursor.is_some_and(|(cursor, seq)| seq <= cursor.verdict.seq) && state.verdict_of(status).is_none()
     });
     rewound.map(|status| status.region).collect()
 }

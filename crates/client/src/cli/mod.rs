@@ -48,7 +48,7 @@ Examples:
 Use it after a lasting, legitimate change, such as a rerouted link. A flood in progress is learned too.
 
 Example:
-  floodwatch relearn --config admin.toml r3-c0")]
+  floodwatch relearn --config admin.toml r3")]
     Relearn {
         /// The cell's name, as cluster.toml gives it
         cell: CellName,

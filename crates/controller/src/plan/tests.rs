@@ -251,6 +251,17 @@ fn deliveries_that_hang_take_turns_with_the_rest() {
 }
 
 #[test]
+fn nothing_is_released_ahead_of_another_regions_unread_alarm() {
+    let mut rig = Rig::new(Limits { hold: Duration::ZERO, ..limits() });
+    rig.attack("r0", &[A]);
+    rig.record("r0", Ruling::Clear, &[]);
+    rig.record("r1", Ruling::Attack, &[A]);
+    let clear = rig.next().unwrap();
+    rig.plan.on_failed(rig.now, clear);
+    assert!([rig.settle(), rig.wait(5)].concat().is_empty());
+}
+
+#[test]
 fn a_restart_applies_changed_limits() {
     let mut rig = Rig::new(Limits { allow: nets(&[A]), ..limits() });
     assert_eq!(rig.attack("r0", &[A, B]), on(A));
