@@ -52,6 +52,7 @@ fn measure(binary: &Path, vantages: u8, floods: u8) -> Result<()> {
         times.push(routers.play_until(Some(target), &format!("divert {target}/24"))?);
         routers.play_until(None, &format!("release {target}/24"))?;
     }
+    println!("{times:.0?}");
     times.sort();
     let (least, median, most) = (times[0], times[times.len() / 2], times[times.len() - 1]);
     println!("{vantages} vantages, {floods} floods: least {least:.0?}, median {median:.0?}, most {most:.0?}");
