@@ -4,7 +4,7 @@
 //!
 //!     sflow_to_command target/release/floodwatch [VANTAGES] [FLOODS]
 
-use std::net::{Ipv4Addr, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::os::unix::net::UnixDatagram;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -13,8 +13,6 @@ use std::{env, fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 
-const SERVER_PORTS: u16 = 21_400;
-const SFLOW_PORTS: u16 = 22_000;
 /// How often each router sends a datagram.
 const EXPORT_EVERY: Duration = Duration::from_millis(2);
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -37,14 +35,20 @@ fn measure(binary: &Path, vantages: u8, floods: u8) -> Result<()> {
     let dir = tempfile::tempdir()?;
     let calls = UnixDatagram::bind(dir.path().join("calls"))?;
     calls.set_nonblocking(true)?;
-    let _cluster = start(binary, dir.path(), vantages)?;
-    let mut routers = Routers {
-        socket: UdpSocket::bind("127.0.0.1:0")?,
-        calls,
-        vantages,
-        sequence: 0,
-        due: Instant::now(),
-    };
+    let held: Vec<_> = (0..vantages).map(|_| UdpSocket::bind("127.0.0.1:0")).collect::<Result<_, _>>()?;
+    let socket = UdpSocket::bind("127.0.0.1:0")?;
+    let collectors: Vec<_> = held.into_iter().map(|socket| socket.local_addr()).collect::<Result<_, _>>()?;
+    let mut cluster = start(binary, dir.path(), &collectors)?;
+    // Nothing is sent until every port has proved to be ours.
+    thread::sleep(Duration::from_secs(1));
+    for Process(child) in &mut cluster {
+        ensure!(
+            child.try_wait()?.is_none(),
+            "a process ended:\n{}",
+            fs::read_to_string(dir.path().join("log"))?
+        );
+    }
+    let mut routers = Routers { socket, calls, collectors, sequence: 0, due: Instant::now() };
     routers.play_until(None, "clear r0")?;
     let mut times = Vec::new();
     for flood in 0..floods {
@@ -68,14 +72,18 @@ impl Drop for Process {
     }
 }
 
-fn start(binary: &Path, dir: &Path, vantages: u8) -> Result<Vec<Process>> {
+fn start(binary: &Path, dir: &Path, collectors: &[SocketAddr]) -> Result<Vec<Process>> {
     let spawn = |args: String| {
         let log = fs::File::options().append(true).create(true).open(dir.join("log"))?;
         let mut command = Command::new(binary);
         command.args(args.split(' ')).current_dir(dir).stdout(Stdio::null()).stderr(log);
         command.spawn().map(Process).context("cannot start floodwatch")
     };
-    let init = format!("init site --regions 1 --vantages {vantages} --base-port {SERVER_PORTS}");
+    let free =
+        |port| UdpSocket::bind(("127.0.0.1", port)).is_ok() && TcpListener::bind(("127.0.0.1", port)).is_ok();
+    let base =
+        (8_000..9_000).step_by(30).find(|&base| (base..base + 30).all(free)).context("no free ports")?;
+    let init = format!("init site --regions 1 --vantages {} --base-port {base}", collectors.len());
     ensure!(spawn(init)?.0.wait()?.success(), "init failed: {}", fs::read_to_string(dir.join("log"))?);
     let output = format!("kind = 'command'\nprogram = {:?}\nargs = ['--tell', 'calls']", env::current_exe()?);
     fs::write(
@@ -86,9 +94,9 @@ fn start(binary: &Path, dir: &Path, vantages: u8) -> Result<Vec<Process>> {
     let mut commands =
         vec!["controller --config site/reader.toml --rules rules.toml --state-dir state".to_owned()];
     commands.extend((0..3).map(|server| format!("server --config site/server-s{server}.toml")));
-    for (file, port) in fs::read_dir(dir.join("site/vantages"))?.zip(SFLOW_PORTS..) {
+    for (file, collector) in fs::read_dir(dir.join("site/vantages"))?.zip(collectors) {
         commands.push(format!(
-            "vantage --config site/vantages/{} --sflow 127.0.0.1:{port}",
+            "vantage --config site/vantages/{} --sflow {collector}",
             file?.file_name().display()
         ));
     }
@@ -98,7 +106,7 @@ fn start(binary: &Path, dir: &Path, vantages: u8) -> Result<Vec<Process>> {
 struct Routers {
     socket: UdpSocket,
     calls: UnixDatagram,
-    vantages: u8,
+    collectors: Vec<SocketAddr>,
     sequence: u32,
     due: Instant,
 }
@@ -136,8 +144,8 @@ impl Routers {
         words.extend(sample(1_000, Ipv4Addr::new(198, 18, sequence as u8, 1).to_bits(), 0x10).repeat(2));
         words.extend(flooded.iter().flat_map(|target| sample(40, target.to_bits() + 7, 0x02).repeat(10)));
         let datagram: Vec<u8> = words.into_iter().flat_map(u32::to_be_bytes).collect();
-        for port in (SFLOW_PORTS..).take(self.vantages.into()) {
-            self.socket.send_to(&datagram, (Ipv4Addr::LOCALHOST, port))?;
+        for collector in &self.collectors {
+            self.socket.send_to(&datagram, collector)?;
         }
         Ok(())
     }
