@@ -49,7 +49,7 @@ impl Bounds {
     /// All but `margin` of the honest score vectors lie this near to normal. A small cell's margin
     /// allows for less bad luck, so its radius is wider.
     pub fn honest_radius(&self) -> f32 {
-        2.5 + 7.0 / (self.roster as f32).sqrt()
+        2.0 + 3.5 / (self.roster as f32).sqrt()
     }
 }
 

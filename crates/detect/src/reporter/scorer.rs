@@ -17,6 +17,8 @@ use super::traffic::{Traffic, VOLUME};
 const SUSPICIOUS_SCORE: f32 = 2.0;
 /// No slot or block teaches a larger rise, so that a rare spike does not deafen the vantage.
 const MOST_LEARNED_RISE: f32 = 1.0;
+/// With fewer samples in a slot, one slot a second would say too little about the prefixes.
+const FEW_SAMPLES: u64 = 50;
 
 /// Fields are laid out in order of use, most frequent first, since a fleet of these outgrows any cache.
 #[derive(Clone, Debug, Default)]
@@ -71,11 +73,13 @@ impl Scorer {
             }
             self.is_stirred = is_stirred;
         }
-        // One slot of each block is enough to keep up with the busy prefixes.
-        if !self.is_warm || self.block.slots == BLOCK_SLOTS && !self.is_stirred {
+        let ends_block = self.block.slots == BLOCK_SLOTS;
+        // The shares are the costliest thing to learn, and a few slots a second keep up with them.
+        let is_due = ends_block && (counters.samples < FEW_SAMPLES || self.lesson.traffic.slots == 0.0);
+        if !self.is_warm || is_due && !self.is_stirred {
             self.baseline.shares.add(counters);
         }
-        if self.block.slots == BLOCK_SLOTS {
+        if ends_block {
             self.on_block();
         }
     }
