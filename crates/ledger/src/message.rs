@@ -23,6 +23,21 @@ impl Message {
     }
 }
 
+/// What a model checker needs, to bound its search.
+#[cfg(feature = "planted")]
+impl Message {
+    /// Whether it asks about no read, and so only prompts catching up.
+    pub fn is_heartbeat(&self) -> bool {
+        matches!(self.body, Body::Read { id, .. } if id == ReadId::default())
+    }
+
+    /// The round that it promises, if any.
+    pub fn round(&self) -> Option<u32> {
+        let Body::Tip(_, tip) = &self.body else { return None };
+        Some(tip.slot.promised.as_ref()?.round)
+    }
+}
+
 /// A `nonce` is drawn at each start, so that no answer to an earlier process is taken for this one's.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Body {

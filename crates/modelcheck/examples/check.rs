@@ -7,13 +7,22 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use floodwatch_ledger::Bug;
 use floodwatch_modelcheck::latency::{Trouble, commit_time};
-use floodwatch_modelcheck::search;
+use floodwatch_modelcheck::{bounds, exhaustive, search};
 use floodwatch_modelcheck::server::Shape;
 use rayon::prelude::*;
 
 /// RAYON_NUM_THREADS limits the cores used.
 #[derive(Parser)]
 enum Command {
+    /// Visit every state of three members, within each set of bounds
+    Exhaustive {
+        /// Only the bounds whose name holds this
+        #[arg(default_value = "")]
+        only: String,
+        /// Break one rule on purpose, such as NoPurge
+        #[arg(long, value_parser = bug)]
+        plant: Option<Bug>,
+    },
     /// Play random runs with one learner, and list the first seeds that break each promise
     Search {
         #[arg(long, default_value_t = 5)]
@@ -40,6 +49,7 @@ fn bug(name: &str) -> Result<Bug, String> {
 fn main() -> ExitCode {
     let started = Instant::now();
     let held = match Command::parse() {
+        Command::Exhaustive { only, plant } => exhaust(&only, plant),
         Command::Search { members, seeds, plant } => {
             random(Shape { members, learners: 1, bug: plant }, seeds)
         }
@@ -50,6 +60,20 @@ fn main() -> ExitCode {
     };
     println!("took {:.0?}", started.elapsed());
     ExitCode::from(u8::from(!held))
+}
+
+fn exhaust(only: &str, plant: Option<Bug>) -> bool {
+    let mut held = true;
+    for bounds in bounds::SMALL.iter().chain(bounds::LARGE).filter(|bounds| bounds.name.contains(only)) {
+        let started = Instant::now();
+        let outcome = exhaustive::check(bounds, plant, rayon::current_num_threads());
+        println!("{:<52} {:>11} states {:>8.1?}", bounds.name, outcome.states, started.elapsed());
+        if let Some((breach, steps)) = outcome.breach {
+            println!("{breach:?} after:\n{}", steps.join("\n"));
+            held = false;
+        }
+    }
+    held
 }
 
 fn random(shape: Shape, seeds: u64) -> bool {

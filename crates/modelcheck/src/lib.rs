@@ -4,7 +4,10 @@
 //! random runs of larger clusters. [`latency`] counts the round trips of a commit. All three drive
 //! the same [`server::Server`], and hold it to the same [`promises::Promises`].
 
+pub mod bounds;
 pub mod cluster;
+pub mod exhaustive;
+mod intern;
 pub mod latency;
 pub mod promises;
 pub mod search;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use floodwatch_ledger::{MemoryStore, Standing};
 use floodwatch_model::verdict::Ruling;
 use rand::Rng;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::{IndexedRandom, IteratorRandom};
 
 use crate::cluster::{Cluster, Pace};
 use crate::promises::Breach;
@@ -32,24 +32,37 @@ enum Move {
     Propose,
     Withdraw,
     Read,
-    Rewire,
     Crash,
     CrashAll,
     Harm,
     Snapshot,
+    /// One server hears a few others, who hear nothing.
+    Listen,
+    /// One server talks with a few others, who do not hear each other.
+    Star,
+    /// A few servers all hear each other.
+    Clique,
+    /// All servers catch up, so that they meet in one slot again.
+    Gather,
 }
 
 struct Storm {
     shape: Shape,
     cluster: Cluster,
     /// Each run has a mix of its own, since no single mix finds every bug.
-    weights: [(Move, f64); 8],
-    longest_pause: Duration,
+    weights: [(Move, f64); 11],
+    /// The chance that a link which is not in use is bad, rather than cut.
+    leaks: f64,
     snapshots: Vec<Vec<MemoryStore>>,
 }
 
 fn calm() -> Pace {
     Pace::new(MS / 10, MS)
+}
+
+/// Late enough for its sender to have crashed and recovered in between.
+fn bad() -> Pace {
+    Pace { loss: 0.3, repeat: 0.3, ..Pace::new(MS, MS * 100) }
 }
 
 impl Storm {
@@ -58,28 +71,26 @@ impl Storm {
         let weights = [
             (Move::Propose, 20.0),
             (Move::Withdraw, 1.0),
-            (Move::Read, 20.0),
-            (Move::Rewire, 10.0),
-            (Move::Crash, 1.0),
+            (Move::Read, 10.0),
+            (Move::Crash, 2.0),
             (Move::CrashAll, 0.1),
-            (Move::Harm, 10.0),
+            (Move::Harm, 8.0),
             (Move::Snapshot, 2.0),
+            (Move::Listen, 20.0),
+            (Move::Star, 20.0),
+            (Move::Clique, 5.0),
+            (Move::Gather, 2.0),
         ]
         .map(|(step, most)| (step, most * cluster.rng.random::<f64>()));
-        let longest_pause = MS * (1 << cluster.rng.random_range(1..6));
-        Self {
-            shape,
-            cluster,
-            weights,
-            longest_pause,
-            snapshots: vec![vec![MemoryStore::default()]; shape.servers()],
-        }
+        let leaks = [0.0, 0.0, 0.03, 0.3][cluster.rng.random_range(0..4)];
+        Self { shape, cluster, weights, leaks, snapshots: vec![vec![MemoryStore::default()]; shape.servers()] }
     }
 
     fn step(&mut self) {
         let Cluster { rng, servers, .. } = &mut self.cluster;
         let server = rng.random_range(0..servers.len());
-        let pause = self.longest_pause.mul_f64(rng.random::<f64>().powi(2));
+        let share = rng.random_range(0.15..0.7);
+        let few: Vec<_> = (0..servers.len()).map(|_| rng.random_bool(share)).collect();
         match self.weights.choose_weighted(rng, |(_, weight)| *weight).expect("some weight is positive").0 {
             Move::Propose => {
                 let status = if rng.random_bool(0.7) { Ruling::Attack } else { Ruling::Clear };
@@ -88,7 +99,6 @@ impl Storm {
             }
             Move::Withdraw => self.cluster.apply(server, Input::Withdraw),
             Move::Read => self.cluster.apply(server, Input::Read),
-            Move::Rewire => self.rewire(),
             Move::Crash => self.restart(server, None),
             Move::CrashAll => (0..servers.len()).for_each(|server| self.restart(server, None)),
             Move::Harm if self.shape.may_harm(server, |k| servers[k].harmed) => {
@@ -97,42 +107,60 @@ impl Storm {
             }
             Move::Harm => {}
             Move::Snapshot => self.snapshots[server].push(servers[server].disk.clone()),
+            Move::Listen => self.talk(|from, to| few[from] && to == server),
+            Move::Star => self.talk(|from, to| (few[from] && to == server) || (few[to] && from == server)),
+            Move::Clique => self.talk(|from, to| few[from] && few[to]),
+            Move::Gather => self.talk(|_, _| true),
         }
-        self.cluster.run_for(pause);
+        self.tempt_laggards();
     }
 
-    /// The write in flight may or may not have reached the disk.
+    /// If a majority has not learned the latest verdict, they try to read past it and to replace it.
+    fn tempt_laggards(&mut self) {
+        let Cluster { rng, servers, promises, .. } = &mut self.cluster;
+        let behind = (0..self.shape.members).filter(|&k| servers[k].seq() < promises.shown.len() as u64);
+        let majority = self.shape.members / 2 + 1;
+        let size = rng.random_range(majority..=majority + 1);
+        let few = behind.choose_multiple(rng, size);
+        if few.len() >= majority && rng.random_bool(0.5) {
+            let mark = rng.random();
+            self.cluster.apply(few[0], Input::Read);
+            self.cluster.apply(few[0], Input::Propose { status: Ruling::Attack, mark });
+            self.talk(|from, to| few.contains(&from) && few.contains(&to));
+        }
+    }
+
+    /// The write in flight may or may not have reached the disk. Half of the time the server then gets
+    /// a chance to recover from a bare majority, while everything else stands still.
     fn restart(&mut self, server: usize, disk: Option<MemoryStore>) {
         let Cluster { rng, servers, .. } = &mut self.cluster;
         if let Some(batch) = servers[server].writing.take().filter(|_| rng.random()) {
             servers[server].disk.write(&batch);
         }
-        let nonce = rng.random();
+        let others = (0..self.shape.members).filter(|member| *member != server);
+        let (nonce, prompt) = (rng.random(), rng.random());
+        let few = others.choose_multiple(rng, self.shape.members / 2 + 1);
         self.cluster.apply(server, Input::Restart { disk, nonce });
+        if prompt {
+            self.talk(|from, to| (few.contains(&from) && to == server) || (few.contains(&to) && from == server));
+        }
     }
 
-    /// Leaves a random group of servers well connected, and gives every other link a fault of its own.
-    fn rewire(&mut self) {
+    /// Opens some links for a moment. Letting news spread only a little keeps slots half decided for long,
+    /// and that is where the bugs are.
+    fn talk(&mut self, is_open: impl Fn(usize, usize) -> bool) {
         let Cluster { rng, links, disks, .. } = &mut self.cluster;
-        let mut group: Vec<_> = (0..links.len()).collect();
-        group.shuffle(rng);
-        group.truncate(rng.random_range(0..=links.len()));
-        let stalled = Pace::new(self.longest_pause, self.longest_pause * 8);
-        let faults = [
-            calm(),
-            stalled,
-            stalled,
-            Pace::CUT,
-            Pace::CUT,
-            Pace { loss: 0.4, repeat: 0.4, ..Pace::new(MS, self.longest_pause) },
-        ];
         for (from, links) in links.iter_mut().enumerate() {
             for (to, link) in links.iter_mut().enumerate() {
-                let inside = group.contains(&from) && group.contains(&to);
-                *link = if inside { calm() } else { faults[rng.random_range(0..faults.len())] };
+                let closed = if rng.random_bool(self.leaks) { bad() } else { Pace::CUT };
+                *link = if is_open(from, to) { calm() } else { closed };
             }
-            disks[from] = if rng.random_bool(0.1) { stalled } else { calm() };
+            disks[from] = if rng.random_bool(0.1) { bad() } else { calm() };
         }
+        let moment = MS.mul_f64(rng.random_range(0.0..15.0));
+        (0..self.shape.servers()).for_each(|server| self.cluster.apply(server, Input::Tick));
+        self.cluster.run_for(moment);
+        self.cluster.links.iter_mut().for_each(|links| links.fill(Pace::CUT));
     }
 
     fn heal(&mut self) -> Result<(), Breach> {

@@ -75,6 +75,12 @@ pub struct Effects {
     pub read_done: Option<(ReadId, u64)>,
 }
 
+impl Effects {
+    pub fn concerns_callers(&self) -> bool {
+        self.restarted || self.began_read.is_some() || self.read_done.is_some() || !self.shown.is_empty()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Server {
     shape: Shape,
