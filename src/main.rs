@@ -22,6 +22,8 @@ enum Command {
     #[command(flatten)]
     Controller(floodwatch_controller::cli::Command),
     #[command(flatten)]
+    Repair(floodwatch_repair::cli::Command),
+    #[command(flatten)]
     Evaluate(floodwatch_evaluate::cli::Command),
     /// Print a shell's completion script
     #[command(after_help = "Example:\n  floodwatch completions bash > /etc/bash_completion.d/floodwatch")]
@@ -45,6 +47,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Vantage(command) => floodwatch_vantage::cli::run(command),
         Command::Client(command) => floodwatch_client::cli::run(command),
         Command::Controller(command) => floodwatch_controller::cli::run(command),
+        Command::Repair(command) => floodwatch_repair::cli::run(command),
         Command::Evaluate(command) => floodwatch_evaluate::cli::run(command),
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Command::command(), "floodwatch", &mut io::stdout());

@@ -32,4 +32,4 @@ pub use message::Message;
 pub use planted::Bug;
 pub use reads::ReadId;
 pub use roles::Roles;
-pub use store::{Store, StoreError, preload};
+pub use store::{Backup, Offline, Store, StoreError, preload};

@@ -80,6 +80,11 @@ name! {
     ServerName
 }
 
+/// Names for a message to a person, separated by commas.
+pub fn list(names: impl IntoIterator<Item: fmt::Display>) -> String {
+    names.into_iter().map(|name| name.to_string()).collect::<Vec<_>>().join(", ")
+}
+
 /// A vantage's number, unique in the cluster.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use floodwatch_ledger::Bug;
 use floodwatch_modelcheck::latency::{Trouble, commit_time};
-use floodwatch_modelcheck::{bounds, exhaustive, search};
 use floodwatch_modelcheck::server::Shape;
+use floodwatch_modelcheck::{bounds, exhaustive, search};
 use rayon::prelude::*;
 
 /// RAYON_NUM_THREADS limits the cores used.

@@ -46,7 +46,16 @@ pub struct Bounds {
 }
 
 const fn bounds(name: &'static str, events: &'static [Event]) -> Bounds {
-    Bounds { name, events, first_boot: false, slow_disks: &[], learners: 0, slots: 1, rounds: 2, link_capacity: 2 }
+    Bounds {
+        name,
+        events,
+        first_boot: false,
+        slow_disks: &[],
+        learners: 0,
+        slots: 1,
+        rounds: 2,
+        link_capacity: 2,
+    }
 }
 
 use Event::{Attack, Clear, Crash, CrashAll, Read, Repeat, Rollback, Tick, Wipe};

@@ -104,8 +104,11 @@ impl Space {
             effects.push(next.step(Input::Sync));
         }
         let messages = effects.iter_mut().flat_map(|effects| effects.sent.drain(..));
-        let messages = messages.filter(|(_, message)| !message.is_heartbeat() && message.round() <= Some(self.bounds.rounds));
-        let sent = messages.map(|(to, message)| self.letters.intern((to, Input::Message { from: *index, message }))).collect();
+        let messages = messages
+            .filter(|(_, message)| !message.is_heartbeat() && message.round() <= Some(self.bounds.rounds));
+        let sent = messages
+            .map(|(to, message)| self.letters.intern((to, Input::Message { from: *index, message })))
+            .collect();
         effects.retain(Effects::concerns_callers);
         let transition = Box::leak(Box::new(Transition { server: self.servers.intern(next), sent, effects }));
         self.transitions.insert((server, letter), transition);
@@ -143,7 +146,9 @@ impl Space {
             Event::Crash(k) => Some(vec![(k, Input::Restart { disk: None, nonce })]),
             Event::Wipe(k) => harm(k, MemoryStore::default()),
             Event::Rollback(k) => harm(k, self.first[k].disk.clone()),
-            Event::CrashAll => Some((0..MEMBERS).map(|k| (k, Input::Restart { disk: None, nonce })).collect()),
+            Event::CrashAll => {
+                Some((0..MEMBERS).map(|k| (k, Input::Restart { disk: None, nonce })).collect())
+            }
             Event::Repeat => None,
         }
     }
@@ -217,7 +222,9 @@ impl Model for Space {
             }
             Step::Happen(event) => {
                 state.events_left.retain(|other| *other != event);
-                self.inputs(last, event)?.into_iter().for_each(|input| self.apply(&mut state, self.letters.intern(input)));
+                self.inputs(last, event)?
+                    .into_iter()
+                    .for_each(|input| self.apply(&mut state, self.letters.intern(input)));
             }
         }
         self.tidy(&mut state);
@@ -227,7 +234,9 @@ impl Model for Space {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(SAFE, |_, state: &State| state.promises.breach.is_none()),
-            Property::sometimes(COMMITS, |_, state: &State| state.events_left.is_empty() && !state.promises.shown.is_empty()),
+            Property::sometimes(COMMITS, |_, state: &State| {
+                state.events_left.is_empty() && !state.promises.shown.is_empty()
+            }),
         ]
     }
 }

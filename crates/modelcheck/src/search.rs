@@ -83,7 +83,13 @@ impl Storm {
         ]
         .map(|(step, most)| (step, most * cluster.rng.random::<f64>()));
         let leaks = [0.0, 0.0, 0.03, 0.3][cluster.rng.random_range(0..4)];
-        Self { shape, cluster, weights, leaks, snapshots: vec![vec![MemoryStore::default()]; shape.servers()] }
+        Self {
+            shape,
+            cluster,
+            weights,
+            leaks,
+            snapshots: vec![vec![MemoryStore::default()]; shape.servers()],
+        }
     }
 
     fn step(&mut self) {
@@ -142,7 +148,9 @@ impl Storm {
         let few = others.choose_multiple(rng, self.shape.members / 2 + 1);
         self.cluster.apply(server, Input::Restart { disk, nonce });
         if prompt {
-            self.talk(|from, to| (few.contains(&from) && to == server) || (few.contains(&to) && from == server));
+            self.talk(|from, to| {
+                (few.contains(&from) && to == server) || (few.contains(&to) && from == server)
+            });
         }
     }
 

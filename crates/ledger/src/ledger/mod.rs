@@ -9,7 +9,7 @@ use std::mem;
 use std::ops::Deref;
 use std::sync::Arc;
 
-use floodwatch_model::names::{RegionName, ServerName};
+use floodwatch_model::names::{RegionName, ServerName, list};
 use floodwatch_model::verdict::Verdict;
 
 use crate::catch_up::CatchUp;
@@ -72,10 +72,7 @@ impl fmt::Display for Standing {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Ready => write!(f, "ready"),
-            Self::Waiting(members) => {
-                let names: Vec<_> = members.iter().map(ServerName::as_str).collect();
-                write!(f, "starting: waiting for ledger members {}", names.join(", "))
-            }
+            Self::Waiting(members) => write!(f, "starting: waiting for ledger members {}", list(members)),
             Self::CatchingUp => write!(f, "starting: catching up with the ledger"),
             Self::LostMajority => {
                 write!(f, "most ledger members have lost their disks: see `floodwatch ledger recover --help`")

@@ -2,16 +2,20 @@
 //!
 //! A backup holds only chosen verdicts, never promises or votes, so restoring one is just learning.
 
-use std::io::{BufWriter, Write};
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Read, Seek, Write};
+use std::path::Path;
 
 use floodwatch_model::names::ClusterName;
 use floodwatch_model::verdict::Verdict;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{Store, StoreError};
 use crate::catch_up::WINDOW;
 
 const VERSION: u32 = 1;
+const MAX_LINE_BYTES: u64 = 1 << 20;
 
 #[derive(Serialize, Deserialize)]
 struct Header {
@@ -65,4 +69,53 @@ impl Store {
             verdict.ok_or_else(|| StoreError::Corrupt(format!("verdict {seq} of {} is missing", head.region)))
         })
     }
+}
+
+/// A backup file whose checksum is right.
+pub struct Backup {
+    reader: BufReader<File>,
+    pub(super) cluster: ClusterName,
+    verdicts: u64,
+}
+
+impl Backup {
+    /// Reads the whole file, so that nothing is ever taken from one that is cut short or changed.
+    pub fn open(path: &Path) -> Result<Self, StoreError> {
+        let mut reader = BufReader::new(File::open(path)?);
+        let mut last = read_line(&mut reader)?;
+        let header: Header = parse(&last, "its first line is not a backup's header")?;
+        if header.floodwatch_backup != VERSION {
+            return Err(StoreError::Format(header.floodwatch_backup));
+        }
+        let (mut hasher, mut lines) = (blake3::Hasher::new(), 0);
+        while !reader.fill_buf()?.is_empty() {
+            hasher.update(&last);
+            last = read_line(&mut reader)?;
+            lines += 1;
+        }
+        let trailer: Trailer = parse(&last, "it ends before its checksum")?;
+        if lines == 0 || trailer.blake3 != hasher.finalize().to_string() {
+            return Err(StoreError::BadBackup("its checksum is wrong".into()));
+        }
+        Ok(Self { reader, cluster: header.cluster, verdicts: lines - 1 })
+    }
+
+    /// Region by region, oldest first.
+    pub fn verdicts(&mut self) -> Result<impl Iterator<Item = Result<Verdict, StoreError>>, StoreError> {
+        self.reader.rewind()?;
+        read_line(&mut self.reader)?;
+        Ok((0..self.verdicts).map(|_| parse(&read_line(&mut self.reader)?, "a line is not a verdict")))
+    }
+}
+
+fn read_line(reader: &mut impl BufRead) -> Result<Vec<u8>, StoreError> {
+    let mut line = Vec::new();
+    if reader.take(MAX_LINE_BYTES).read_until(b'\n', &mut line)? as u64 == MAX_LINE_BYTES {
+        return Err(StoreError::BadBackup(format!("it has a line of over {MAX_LINE_BYTES} bytes")));
+    }
+    Ok(line)
+}
+
+fn parse<T: DeserializeOwned>(line: &[u8], complaint: &str) -> Result<T, StoreError> {
+    serde_json::from_slice(line).map_err(|_| StoreError::BadBackup(complaint.into()))
 }

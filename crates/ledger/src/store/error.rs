@@ -9,9 +9,11 @@ use floodwatch_model::names::{ClusterName, RegionName};
 pub enum StoreError {
     #[error("the ledger in {0} is in use: stop the server that runs on it")]
     InUse(PathBuf),
+    #[error("there is no ledger in {0}")]
+    Missing(PathBuf),
     #[error("the ledger is corrupt: {0}")]
     Corrupt(String),
-    #[error("the ledger has format {0}, which this version cannot read: upgrade floodwatch")]
+    #[error("the file has format {0}, which this version cannot read: upgrade floodwatch")]
     Format(u32),
     #[error("this history belongs to cluster {found}, not to {wanted}")]
     OtherCluster { found: ClusterName, wanted: ClusterName },

@@ -2,25 +2,23 @@
 
 mod backup;
 mod error;
+mod offline;
 mod tables;
 
-use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
-use std::mem;
 use std::path::Path;
 use std::sync::Arc;
 
-use floodwatch_model::names::{ClusterName, RegionName, ServerName};
+use floodwatch_model::names::{ClusterName, RegionName, list};
 use floodwatch_model::topology::Topology;
 use floodwatch_model::verdict::Verdict;
-use redb::backends::FileBackend;
 use redb::{Database, ReadableDatabase, StorageBackend};
 
+pub use self::backup::Backup;
 pub use self::error::StoreError;
+pub use self::offline::{Offline, preload};
 use self::tables::Owner;
-use crate::catch_up::WINDOW;
 use crate::durable::{Batch, Stored};
-use crate::slot::{Slot, Tip};
 
 const FILE_NAME: &str = "ledger.redb";
 const LOCK_NAME: &str = "ledger.lock";
@@ -112,46 +110,12 @@ impl Store {
         Ok(txn.commit()?)
     }
 
-    /// Adds chosen verdicts to a store that no ledger is running on. Each must be its region's next.
-    fn append(&self, verdicts: impl Iterator<Item = Result<Verdict, StoreError>>) -> Result<(), StoreError> {
-        let mut batch = Batch { changes: self.stored()?, verdicts: Vec::new() };
-        for verdict in verdicts {
-            let verdict = Arc::new(verdict?);
-            let tip = batch.changes.regions.entry(verdict.region.clone()).or_default();
-            if !tip.is_followed_by(&verdict) {
-                return Err(StoreError::Misfit { region: verdict.region.clone(), seq: verdict.seq });
-            }
-            *tip = Tip { head: Some(verdict.clone()), slot: Slot::default() };
-            batch.verdicts.push(verdict);
-            if batch.verdicts.len() == WINDOW {
-                self.write(&Batch {
-                    changes: batch.changes.clone(),
-                    verdicts: mem::take(&mut batch.verdicts),
-                })?;
-            }
-        }
-        self.write(&batch)
-    }
-
     fn check_cluster(&self, found: &ClusterName) -> Result<(), StoreError> {
         if *found == self.0.cluster {
             return Ok(());
         }
         Err(StoreError::OtherCluster { found: found.clone(), wanted: self.0.cluster.clone() })
     }
-}
-
-/// Gives a stopped server a history, as if it had been there when it was made. Every member must be
-/// given the same one. Regions may be interleaved; within each, seqs count from 1 and epochs rise.
-pub fn preload(
-    dir: &Path,
-    topology: &Topology,
-    verdicts: impl Iterator<Item = Verdict>,
-) -> Result<(), StoreError> {
-    let (store, mut stored) = Store::open(dir, topology, FileBackend::new)?;
-    stored.tenure.joined = true;
-    store.rewrite(&Owner::of(topology), &stored)?;
-    store.append(verdicts.map(Ok))
 }
 
 fn open_file(path: &Path) -> Result<File, StoreError> {
@@ -179,8 +143,4 @@ fn set_aside(dir: &Path, why: &str) -> Result<(), StoreError> {
         aside.display()
     );
     Ok(())
-}
-
-fn list(servers: &BTreeSet<ServerName>) -> String {
-    servers.iter().map(ServerName::as_str).collect::<Vec<_>>().join(", ")
 }

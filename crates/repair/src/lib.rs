@@ -1,0 +1,5 @@
+//! Operators' commands for the ledger of a stopped server.
+
+pub mod cli;
+mod history;
+mod members;
