@@ -8,6 +8,8 @@ mod tables;
 use std::fs::{self, File, TryLockError};
 use std::path::Path;
 use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use floodwatch_model::names::{ClusterName, RegionName, list};
 use floodwatch_model::topology::Topology;
@@ -22,6 +24,8 @@ use crate::durable::{Batch, Stored};
 
 const FILE_NAME: &str = "ledger.redb";
 const LOCK_NAME: &str = "ledger.lock";
+/// A process that was just killed holds its lock for a moment more.
+const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 /// The kernel's cache holds the rest, so memory does not grow with the history.
 const CACHE_BYTES: usize = 8 << 20;
 
@@ -125,10 +129,14 @@ fn open_file(path: &Path) -> Result<File, StoreError> {
 fn lock(dir: &Path) -> Result<File, StoreError> {
     fs::create_dir_all(dir)?;
     let file = open_file(&dir.join(LOCK_NAME))?;
-    match file.try_lock() {
-        Ok(()) => Ok(file),
-        Err(TryLockError::WouldBlock) => Err(StoreError::InUse(dir.into())),
-        Err(TryLockError::Error(error)) => Err(error.into()),
+    let give_up = Instant::now() + LOCK_PATIENCE;
+    loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(file),
+            Err(TryLockError::WouldBlock) if Instant::now() < give_up => thread::sleep(LOCK_PATIENCE / 200),
+            Err(TryLockError::WouldBlock) => return Err(StoreError::InUse(dir.into())),
+            Err(TryLockError::Error(error)) => return Err(error.into()),
+        }
     }
 }
 
