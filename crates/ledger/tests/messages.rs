@@ -1,0 +1,137 @@
+//! The wire format, and ledgers fed with damaged messages.
+
+mod common;
+
+use std::collections::VecDeque;
+
+use common::{history, topology, verdict};
+use floodwatch_ledger::{Action, Ledger, MemoryStore, Message, Roles, Standing};
+use floodwatch_model::names::ServerName;
+use floodwatch_model::verdict::Verdict;
+use proptest::prelude::*;
+
+/// Sender, receiver and message.
+type Letter = (usize, usize, Message);
+
+struct Trio {
+    names: Vec<ServerName>,
+    ledgers: Vec<Ledger>,
+    disks: [MemoryStore; 3],
+    delivered: Vec<Letter>,
+}
+
+impl Trio {
+    fn new() -> Self {
+        let names = topology("test", "a b c").members().cloned().collect();
+        let mut trio = Self { names, ledgers: Vec::new(), disks: Default::default(), delivered: Vec::new() };
+        trio.ledgers = (0..3).map(|k| trio.start(k, 1)).collect();
+        trio.settle();
+        trio
+    }
+
+    fn start(&self, k: usize, nonce: u64) -> Ledger {
+        Ledger::new(Roles::of(&topology("test", "a b c"), &self.names[k]), self.disks[k].stored(), nonce)
+    }
+
+    fn poll(&mut self, k: usize, wire: &mut VecDeque<Letter>) {
+        let index = |to| self.names.iter().position(|name| *name == to).unwrap();
+        while let Some(action) = self.ledgers[k].poll() {
+            match action {
+                Action::Send { to, message } => wire.push_back((k, index(to), message)),
+                Action::SendHistory { to, region, after, limit } => {
+                    wire.push_back((
+                        k,
+                        index(to),
+                        Message::history(self.disks[k].page(&region, after, limit)),
+                    ));
+                }
+                Action::Write(batch) => {
+                    self.disks[k].write(&batch);
+                    self.ledgers[k].on_synced();
+                }
+                Action::Chosen(_) | Action::ReadDone(_) => {}
+            }
+        }
+    }
+
+    fn settle(&mut self) {
+        let mut wire = VecDeque::new();
+        (0..3).for_each(|k| self.poll(k, &mut wire));
+        while let Some((from, to, message)) = wire.pop_front() {
+            self.delivered.push((from, to, message.clone()));
+            self.ledgers[to].on_message(&self.names[from], message);
+            self.poll(to, &mut wire);
+        }
+    }
+
+    fn commit(&mut self, verdict: Verdict) {
+        self.ledgers[0].propose(verdict);
+        self.settle();
+    }
+}
+
+/// Every message of a first boot, four commits and the return of a wiped member.
+fn recorded() -> Vec<Letter> {
+    postcard::from_bytes(include_bytes!("fixtures/messages-v1.postcard")).unwrap()
+}
+
+#[test]
+fn the_first_format_is_still_understood() {
+    let mut trio = Trio::new();
+    trio.disks[1] = MemoryStore::default();
+    trio.ledgers[1] = trio.start(1, 1);
+    for (from, _, message) in recorded().into_iter().filter(|(_, to, _)| *to == 1) {
+        trio.ledgers[1].on_message(&trio.names[from], message);
+        trio.poll(1, &mut VecDeque::new());
+    }
+    assert_eq!(trio.ledgers[1].standing(), Standing::Ready);
+    assert!(trio.ledgers[1].heads().eq(&[verdict("r0", 2), verdict("r1", 2)]));
+}
+
+#[test]
+fn a_wiped_member_fetches_every_region() {
+    let mut trio = Trio::new();
+    history(2).for_each(|verdict| trio.commit(verdict));
+    trio.disks[2] = MemoryStore::default();
+    trio.ledgers[2] = trio.start(2, 2);
+    trio.settle();
+    assert_eq!(trio.ledgers[2].standing(), Standing::Ready);
+    let pages = ["r0", "r1"].map(|region| trio.disks[2].page(&region.parse().unwrap(), 0, 9));
+    assert!(pages.into_iter().flatten().eq(history(2)));
+}
+
+#[test]
+fn a_member_that_meets_another_history_stops() {
+    let (mut ours, mut theirs) = (Trio::new(), Trio::new());
+    ours.commit(verdict("r0", 1));
+    theirs.commit(Verdict { evidence: Default::default(), ..verdict("r0", 1) });
+    for (from, to, message) in theirs.delivered {
+        ours.ledgers[to].on_message(&ours.names[from], message);
+    }
+    assert_eq!(ours.ledgers[0].standing(), Standing::Diverged("r0".parse().unwrap()));
+    ours.commit(verdict("r0", 2));
+    assert!(ours.ledgers[0].heads().eq(&[verdict("r0", 1)]));
+}
+
+proptest! {
+    #[test]
+    fn damaged_messages_never_panic_or_leave_a_gap(flips: Vec<(prop::sample::Index, prop::sample::Index, u8)>) {
+        let (mut trio, letters) = (Trio::new(), recorded());
+        for (letter, at, byte) in flips {
+            let (from, to, message) = letter.get(&letters);
+            let mut bytes = postcard::to_stdvec(message).unwrap();
+            *at.get_mut(&mut bytes) = byte;
+            if let Ok(message) = postcard::from_bytes(&bytes) {
+                trio.ledgers[*to].on_message(&trio.names[*from], message);
+                trio.ledgers[*to].on_tick();
+                trio.poll(*to, &mut VecDeque::new());
+            }
+        }
+        for (ledger, disk) in trio.ledgers.iter().zip(&trio.disks) {
+            for head in disk.stored().heads() {
+                prop_assert!(disk.page(&head.region, 0, usize::MAX).iter().map(|v| v.seq).eq(1..=head.seq));
+                prop_assert!(ledger.head(&head.region).is_some_and(|known| known.seq >= head.seq));
+            }
+        }
+    }
+}
