@@ -68,6 +68,10 @@ fn exhaust(only: &str, plant: Option<Bug>) -> bool {
         let started = Instant::now();
         let outcome = exhaustive::check(bounds, plant, rayon::current_num_threads());
         println!("{:<52} {:>11} states {:>8.1?}", bounds.name, outcome.states, started.elapsed());
+        if !outcome.commits && outcome.breach.is_none() {
+            println!("no path ends with all servers ready and holding a verdict: these bounds are too tight");
+            held = false;
+        }
         if let Some((breach, steps)) = outcome.breach {
             println!("{breach:?} after:\n{}", steps.join("\n"));
             held = false;

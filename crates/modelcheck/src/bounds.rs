@@ -45,37 +45,59 @@ pub struct Bounds {
     pub link_capacity: usize,
 }
 
-const fn bounds(name: &'static str, events: &'static [Event]) -> Bounds {
-    Bounds {
-        name,
-        events,
-        first_boot: false,
-        slow_disks: &[],
-        learners: 0,
-        slots: 1,
-        rounds: 2,
-        link_capacity: 2,
+impl Bounds {
+    pub const fn new(name: &'static str, events: &'static [Event]) -> Self {
+        Self {
+            name,
+            events,
+            first_boot: false,
+            slow_disks: &[],
+            learners: 0,
+            slots: 1,
+            rounds: 2,
+            link_capacity: 2,
+        }
     }
 }
 
 use Event::{Attack, Clear, Crash, CrashAll, Read, Repeat, Rollback, Tick, Wipe};
 
+const ALL: &[usize] = &[0, 1, 2];
+
 /// Quick enough for every test run.
 pub const SMALL: &[Bounds] = &[
-    bounds("a", &[Attack(0), Attack(1)]),
-    bounds("b", &[Attack(0), Read(2)]),
-    bounds("c", &[Attack(0), Wipe(0)]),
-    Bounds { slow_disks: &[0, 1, 2], ..bounds("d", &[Attack(0), Attack(1)]) },
-    bounds("e", &[Attack(0), Attack(1), Attack(2)]),
-    bounds("f", &[Attack(0), Attack(1), Repeat, Read(2)]),
-    bounds("g", &[Attack(0), Clear(1), Clear(2), Tick(0)]),
-    bounds("h", &[Attack(0), Attack(2), Wipe(0)]),
-    bounds("i", &[Attack(0), Read(2), Rollback(1)]),
-    Bounds { learners: 1, ..bounds("j", &[Attack(0), Read(2), Wipe(0)]) },
-    Bounds { first_boot: true, ..bounds("k", &[]) },
-    Bounds { first_boot: true, ..bounds("l", &[Attack(0)]) },
-    Bounds { slow_disks: &[0], ..bounds("m", &[Attack(0), Attack(2), Crash(0)]) },
-    bounds("n", &[Attack(0), CrashAll]),
+    Bounds { rounds: 4, link_capacity: 4, ..Bounds::new("three rivals", &[Attack(0), Attack(1), Attack(2)]) },
+    Bounds { slow_disks: ALL, ..Bounds::new("two rivals, slow disks", &[Attack(0), Attack(1)]) },
+    Bounds::new("an attack against two clears", &[Attack(0), Clear(1), Clear(2), Tick(0)]),
+    Bounds::new("a read, a repeated message", &[Attack(0), Read(2), Repeat]),
+    Bounds { link_capacity: 1, ..Bounds::new("a wipe, two rivals", &[Attack(0), Attack(2), Wipe(1)]) },
+    Bounds { link_capacity: 1, ..Bounds::new("a rollback, a read", &[Attack(0), Read(2), Rollback(1)]) },
+    Bounds {
+        slow_disks: &[1],
+        link_capacity: 1,
+        ..Bounds::new("a crash before a sync, a read", &[Attack(0), Read(2), Crash(1)])
+    },
 ];
 
-pub const LARGE: &[Bounds] = &[];
+pub const LARGE: &[Bounds] = &[
+    Bounds {
+        slow_disks: ALL,
+        rounds: 3,
+        ..Bounds::new("L1 three rivals, slow disks", &[Attack(0), Attack(1), Attack(2)])
+    },
+    Bounds { slots: 2, ..Bounds::new("L2 two slots, a read", &[Attack(0), Attack(1), Attack(2), Read(2)]) },
+    Bounds::new("L3 two rivals, the loser wiped", &[Attack(0), Attack(2), Wipe(0)]),
+    Bounds::new("L4 two rivals, the winner rolled back", &[Attack(0), Attack(2), Rollback(2)]),
+    Bounds::new("L5 two rivals, the third wiped, a read", &[Attack(0), Attack(2), Wipe(1), Read(2)]),
+    Bounds {
+        learners: 1,
+        link_capacity: 1,
+        ..Bounds::new("L6 a learner, a wipe, two rivals", &[Attack(0), Attack(2), Wipe(1)])
+    },
+    Bounds {
+        link_capacity: 1,
+        ..Bounds::new("L7 two wipes in turn", &[Attack(0), Wipe(0), Wipe(1), Read(2)])
+    },
+    Bounds { first_boot: true, ..Bounds::new("L8 first boot", &[Attack(0)]) },
+    Bounds { link_capacity: 1, ..Bounds::new("L9 total restart", &[Attack(0), Attack(2), CrashAll]) },
+];

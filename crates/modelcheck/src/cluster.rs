@@ -77,6 +77,15 @@ impl Cluster {
         self.links.iter_mut().for_each(|links| links[server] = Pace::CUT);
     }
 
+    /// Gives the open links this pace, and cuts the rest.
+    pub fn open_only(&mut self, pace: Pace, is_open: impl Fn(usize, usize) -> bool) {
+        for (from, links) in self.links.iter_mut().enumerate() {
+            for (to, link) in links.iter_mut().enumerate() {
+                *link = if is_open(from, to) { pace } else { Pace::CUT };
+            }
+        }
+    }
+
     /// Stops as soon as `done` holds, and says whether it did.
     pub fn run_until(&mut self, span: Duration, done: impl Fn(&Self) -> bool) -> bool {
         let end = self.now + span;
@@ -105,7 +114,7 @@ impl Cluster {
         if effects.restarted {
             self.events.retain(|_, (owner, input)| *owner != server || *input != Input::Sync);
         }
-        if effects.began_write {
+        for _ in 0..effects.writes {
             let delay = self.disks[server].draw(&mut self.rng);
             self.schedule(delay, server, Input::Sync);
         }

@@ -1,14 +1,14 @@
 //! Every interleaving of three members within [`Bounds`], by stateright.
 //!
 //! Each distinct (server, input) pair is put through the real ledger once, and its result remembered.
-//! Two things keep the states few. Heartbeats are always lost. And a message that would change nothing
-//! is dropped, unless its receiver may yet restart.
+//! Besides the bounds, two things keep the states few. Heartbeats are always lost. And a message that would
+//! change nothing is dropped, unless its receiver may yet restart.
 
 use std::mem;
 use std::time::Duration;
 
 use dashmap::DashMap;
-use floodwatch_ledger::{Bug, MemoryStore};
+use floodwatch_ledger::{Bug, MemoryStore, Standing};
 use floodwatch_model::verdict::Ruling;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -20,13 +20,14 @@ use crate::server::{Effects, Input, Server, Shape};
 
 const MEMBERS: usize = 3;
 const SAFE: &str = "the promises hold";
-const COMMITS: &str = "a verdict is shown after every event";
+const COMMITS: &str = "after every event, all servers are ready and hold a verdict";
 
 pub struct Outcome {
     pub states: usize,
     /// With the steps that lead to it.
     pub breach: Option<(Breach, Vec<String>)>,
-    /// Whether some path uses every event and shows a verdict. If none does, the check proves little.
+    /// Whether some path uses every event, and ends with all servers ready and holding a verdict. If none
+    /// does, the bounds are too tight to prove much.
     pub commits: bool,
 }
 
@@ -100,7 +101,7 @@ impl Space {
         let (index, input) = &*letter;
         let mut next = Server::clone(&server);
         let mut effects = vec![next.step(input.clone())];
-        while next.writing.is_some() && !self.bounds.slow_disks.contains(index) {
+        while !next.writing.is_empty() && !self.bounds.slow_disks.contains(index) {
             effects.push(next.step(Input::Sync));
         }
         let messages = effects.iter_mut().flat_map(|effects| effects.sent.drain(..));
@@ -201,7 +202,7 @@ impl Model for Space {
         if state.events_left.contains(&Event::Repeat) {
             steps.extend(letters.map(Step::Repeat));
         }
-        let writers = self.bounds.slow_disks.iter().filter(|&&k| state.servers[k].writing.is_some());
+        let writers = self.bounds.slow_disks.iter().filter(|&&k| !state.servers[k].writing.is_empty());
         steps.extend(writers.map(|&k| Step::Deliver(self.letters.intern((k, Input::Sync)))));
         steps.extend(state.events_left.iter().copied().map(Step::Happen));
     }
@@ -235,7 +236,11 @@ impl Model for Space {
         vec![
             Property::always(SAFE, |_, state: &State| state.promises.breach.is_none()),
             Property::sometimes(COMMITS, |_, state: &State| {
-                state.events_left.is_empty() && !state.promises.shown.is_empty()
+                state.events_left.is_empty()
+                    && state
+                        .servers
+                        .iter()
+                        .all(|server| server.seq() > 0 && server.standing() == Standing::Ready)
             }),
         ]
     }

@@ -51,7 +51,7 @@ struct Storm {
     cluster: Cluster,
     /// Each run has a mix of its own, since no single mix finds every bug.
     weights: [(Move, f64); 11],
-    /// The chance that a link which is not in use is bad, rather than cut.
+    /// The chance that a link is bad, rather than sound or cut.
     leaks: f64,
     snapshots: Vec<Vec<MemoryStore>>,
 }
@@ -140,7 +140,7 @@ impl Storm {
     /// a chance to recover from a bare majority, while everything else stands still.
     fn restart(&mut self, server: usize, disk: Option<MemoryStore>) {
         let Cluster { rng, servers, .. } = &mut self.cluster;
-        if let Some(batch) = servers[server].writing.take().filter(|_| rng.random()) {
+        if let Some(batch) = servers[server].writing.pop_front().filter(|_| rng.random()) {
             servers[server].disk.write(&batch);
         }
         let others = (0..self.shape.members).filter(|member| *member != server);
@@ -157,18 +157,14 @@ impl Storm {
     /// Opens some links for a moment. Letting news spread only a little keeps slots half decided for long,
     /// and that is where the bugs are.
     fn talk(&mut self, is_open: impl Fn(usize, usize) -> bool) {
+        self.cluster.open_only(calm(), is_open);
         let Cluster { rng, links, disks, .. } = &mut self.cluster;
-        for (from, links) in links.iter_mut().enumerate() {
-            for (to, link) in links.iter_mut().enumerate() {
-                let closed = if rng.random_bool(self.leaks) { bad() } else { Pace::CUT };
-                *link = if is_open(from, to) { calm() } else { closed };
-            }
-            disks[from] = if rng.random_bool(0.1) { bad() } else { calm() };
-        }
+        links.iter_mut().flatten().filter(|_| rng.random_bool(self.leaks)).for_each(|link| *link = bad());
+        disks.fill_with(|| if rng.random_bool(0.1) { bad() } else { calm() });
         let moment = MS.mul_f64(rng.random_range(0.0..15.0));
         (0..self.shape.servers()).for_each(|server| self.cluster.apply(server, Input::Tick));
         self.cluster.run_for(moment);
-        self.cluster.links.iter_mut().for_each(|links| links.fill(Pace::CUT));
+        self.cluster.open_only(calm(), |_, _| false);
     }
 
     fn heal(&mut self) -> Result<(), Breach> {
@@ -179,7 +175,7 @@ impl Storm {
             let whole = c
                 .servers
                 .iter()
-                .all(|s| s.seq() >= shown && s.writing.is_none() && s.standing() == Standing::Ready);
+                .all(|s| s.seq() >= shown && s.writing.is_empty() && s.standing() == Standing::Ready);
             whole && !c.promises.reads_open()
         };
         let mut healed = cluster.run_until(HEALING, caught_up);

@@ -1,5 +1,7 @@
 //! A real ledger on a disk in memory.
 
+use std::collections::VecDeque;
+
 use floodwatch_ledger::{Action, Batch, Bug, Ledger, MemoryStore, Message, ReadId, Roles, Standing};
 use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_model::time::Epoch;
@@ -67,7 +69,7 @@ pub enum Input {
 #[derive(Clone, Debug, Default)]
 pub struct Effects {
     pub sent: Vec<(usize, Message)>,
-    pub began_write: bool,
+    pub writes: usize,
     pub shown: Vec<Verdict>,
     pub restarted: bool,
     pub began_read: Option<ReadId>,
@@ -87,7 +89,8 @@ pub struct Server {
     index: usize,
     ledger: Ledger,
     pub disk: MemoryStore,
-    pub writing: Option<Batch>,
+    /// Only a ledger that does not wait for its syncs ever has more than one.
+    pub writing: VecDeque<Batch>,
     /// Its disk is new, empty or old, and it has not recovered since.
     pub harmed: bool,
 }
@@ -96,7 +99,14 @@ impl Server {
     /// It does nothing until its first input.
     pub fn new(shape: Shape, index: usize) -> Self {
         let disk = MemoryStore::default();
-        Self { shape, index, ledger: start(shape, index, &disk, 0), disk, writing: None, harmed: true }
+        Self {
+            shape,
+            index,
+            ledger: start(shape, index, &disk, 0),
+            disk,
+            writing: VecDeque::new(),
+            harmed: true,
+        }
     }
 
     pub fn standing(&self) -> Standing {
@@ -127,7 +137,7 @@ impl Server {
                 self.harmed |= disk.is_some();
                 self.disk = disk.unwrap_or_else(|| self.disk.clone());
                 self.ledger = start(self.shape, self.index, &self.disk, nonce);
-                self.writing = None;
+                self.writing.clear();
                 effects.restarted = true;
             }
         }
@@ -139,7 +149,7 @@ impl Server {
     }
 
     fn sync(&mut self) {
-        if let Some(batch) = self.writing.take() {
+        if let Some(batch) = self.writing.pop_front() {
             self.disk.write(&batch);
             self.ledger.on_synced();
         }
@@ -149,11 +159,8 @@ impl Server {
         match action {
             Action::Send { to, message } => effects.sent.push((index(&to), message)),
             Action::Write(batch) => {
-                // Only a ledger that does not wait for its syncs issues a second write.
-                if let Some(earlier) = self.writing.replace(batch) {
-                    self.disk.write(&earlier);
-                }
-                effects.began_write = true;
+                self.writing.push_back(batch);
+                effects.writes += 1;
             }
             Action::Chosen(verdict) => effects.shown.push(Verdict::clone(&verdict)),
             Action::ReadDone(id) => effects.read_done = Some((id, self.seq())),

@@ -1,0 +1,65 @@
+//! The small versions of the checks. The `check` example runs the large ones.
+
+use std::time::Duration;
+
+use floodwatch_ledger::Bug;
+use floodwatch_modelcheck::bounds::{Bounds, Event};
+use floodwatch_modelcheck::latency::{Trouble, commit_time};
+use floodwatch_modelcheck::promises::Breach;
+use floodwatch_modelcheck::server::Shape;
+use floodwatch_modelcheck::{bounds, exhaustive, search};
+
+#[test]
+fn every_state_within_the_small_bounds_is_safe() {
+    for bounds in bounds::SMALL {
+        let outcome = exhaustive::check(bounds, None, 2);
+        assert_eq!((outcome.breach, outcome.commits), (None, true), "{}", bounds.name);
+    }
+}
+
+#[test]
+fn the_exhaustive_check_finds_a_planted_bug_unaided() {
+    let events = &[Event::Attack(0), Event::Wipe(1), Event::Read(2)];
+    let bounds = Bounds { learners: 1, link_capacity: 1, ..Bounds::new("a learner, a wipe, a read", events) };
+    let found = exhaustive::check(&bounds, Some(Bug::NoPurge), 2).breach;
+    assert_eq!(found.map(|(breach, _)| breach), Some(Breach::StaleRead));
+}
+
+#[test]
+fn random_runs_are_safe_and_heal() {
+    for members in [1, 3, 5] {
+        let shape = Shape { members, learners: 1, bug: None };
+        let run = |seed| {
+            search::run(shape, seed).unwrap_or_else(|breach| panic!("{breach:?}: {shape:?}, seed {seed}"))
+        };
+        assert!((0..300).map(run).sum::<usize>() > 3000, "too few verdicts for the runs to mean much");
+    }
+}
+
+#[test]
+fn the_random_search_finds_a_planted_bug_unaided() {
+    let shape = Shape { members: 5, learners: 1, bug: Some(Bug::StartersVouch) };
+    assert!(
+        (0..20_000).any(|seed| matches!(search::run(shape, seed), Err(Breach::Changed | Breach::StaleRead)))
+    );
+}
+
+#[test]
+fn rival_proposals_commit_in_about_two_round_trips_with_a_member_out() {
+    let rtt = Duration::from_millis(65);
+    for (members, worst) in [(3, 2.15), (5, 2.7)] {
+        for trouble in [Trouble::None, Trouble::Gone, Trouble::SlowDisk] {
+            let slowest = (0..1000).map(|seed| commit_time(members, rtt, trouble, seed)).max().unwrap();
+            assert!(slowest < rtt.mul_f64(worst), "{members} members, {trouble:?}: {slowest:?}");
+        }
+    }
+}
+
+#[test]
+fn a_death_in_mid_commit_makes_nobody_wait_for_a_tick() {
+    for members in [3, 5] {
+        let times =
+            (0..1000).map(|seed| commit_time(members, Duration::from_millis(2), Trouble::GoesMidway, seed));
+        assert!(times.max().unwrap() < Duration::from_millis(15));
+    }
+}

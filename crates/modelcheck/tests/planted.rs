@@ -1,0 +1,147 @@
+//! Each planted bug breaks a promise on a schedule that the real ledger survives.
+//!
+//! Some need five members and a dozen steps in the right order, which chance hardly ever finds. So the
+//! schedules are written out; the judge is the same as in the searches.
+
+use std::time::Duration;
+
+use floodwatch_ledger::{Bug, MemoryStore, Standing};
+use floodwatch_model::verdict::Ruling;
+use floodwatch_modelcheck::cluster::{Cluster, Pace};
+use floodwatch_modelcheck::promises::Breach;
+use floodwatch_modelcheck::server::{Input, Shape};
+
+/// Long enough for any number of instant steps, and too short for a tick.
+const INSTANT: Duration = Duration::from_nanos(1);
+
+/// A ready cluster in which nothing moves unless the script says so.
+struct Script(Cluster);
+
+impl Script {
+    fn play(members: usize, bug: Option<Bug>, script: fn(&mut Self)) -> Option<Breach> {
+        let mut this =
+            Self(Cluster::new(Shape { members, learners: 1, bug }, Pace::default(), Pace::default(), 0));
+        this.0.run_for(Duration::from_secs(1));
+        this.settle();
+        script(&mut this);
+        this.0.promises.breach
+    }
+
+    fn settle(&mut self) {
+        self.0.run_for(INSTANT);
+        self.0.open_only(Pace::default(), |_, _| false);
+    }
+
+    fn propose(&mut self, member: usize, mark: u64) {
+        self.0.apply(member, Input::Propose { status: Ruling::Attack, mark });
+        self.settle();
+    }
+
+    /// In turn, each first server tells the second its open slot.
+    fn tell(&mut self, pairs: &[(usize, usize)]) {
+        for &pair in pairs {
+            self.0.open_only(Pace::default(), |from, to| (from, to) == pair);
+            self.0.apply(pair.0, Input::Tick);
+            self.settle();
+        }
+    }
+
+    /// These talk freely, and the first of them reads.
+    fn meet(&mut self, group: &[usize]) {
+        self.0.open_only(Pace::default(), |from, to| group.contains(&from) && group.contains(&to));
+        self.0.apply(group[0], Input::Read);
+        group.iter().for_each(|&server| self.0.apply(server, Input::Tick));
+        self.settle();
+    }
+
+    /// Restarts a member, which merges the state of `helpers` and is then cut off again.
+    fn restart(&mut self, member: usize, disk: Option<MemoryStore>, helpers: &[usize]) {
+        self.0.open_only(Pace::default(), |from, to| {
+            [from, to].iter().all(|k| *k == member || helpers.contains(k))
+        });
+        self.0.apply(member, Input::Restart { disk, nonce: 1 });
+        self.0.run_until(INSTANT, |cluster| cluster.servers[member].standing() == Standing::CatchingUp);
+        self.0.open_only(Pace::default(), |_, _| false);
+        self.settle();
+    }
+
+    fn wipe(&mut self, member: usize, helpers: &[usize]) {
+        self.restart(member, Some(MemoryStore::default()), helpers);
+    }
+}
+
+fn only_the_bug_breaks(members: usize, bug: Bug, breach: Breach, script: fn(&mut Script)) {
+    assert_eq!(Script::play(members, Some(bug), script), Some(breach));
+    assert_eq!(Script::play(members, None, script), None);
+}
+
+#[test]
+fn a_merged_vote_is_no_proof() {
+    only_the_bug_breaks(5, Bug::MergedVoteCounts, Breach::Changed, |script| {
+        // Members 1 and 2 vote for a low ballot. Member 3 votes for a high one, on a promise from 0.
+        script.propose(1, 1);
+        script.tell(&[(1, 2), (1, 0), (2, 1), (0, 1), (1, 2)]);
+        script.propose(3, 9);
+        script.tell(&[(3, 0), (3, 4), (0, 3), (4, 3)]);
+        // Member 0 merges the low vote, against its promise, and makes it the third.
+        script.restart(0, None, &[1, 2, 4]);
+        script.tell(&[(1, 0), (2, 0)]);
+        script.meet(&[1, 3, 4]);
+    });
+}
+
+#[test]
+fn an_owned_ballot_is_used_twice() {
+    only_the_bug_breaks(5, Bug::OwnedBallot, Breach::Changed, |script| {
+        script.propose(0, 9);
+        script.tell(&[(0, 1)]);
+        script.wipe(0, &[2, 3, 4]);
+        script.propose(0, 1);
+        script.tell(&[(0, 2), (0, 3), (2, 0), (3, 0)]);
+        script.meet(&[1, 2, 4]);
+    });
+}
+
+/// The learner, server 3, adds a vote that member 1 has since lost to one cast after the loss.
+fn count_a_lost_vote(script: &mut Script) {
+    script.propose(0, 1);
+    script.tell(&[(0, 1), (1, 3)]);
+    script.wipe(1, &[0, 2]);
+    script.tell(&[(1, 0), (0, 3)]);
+    script.propose(2, 9);
+    script.meet(&[1, 2]);
+}
+
+#[test]
+fn an_incarnation_from_the_disk_repeats() {
+    only_the_bug_breaks(3, Bug::IncarnationFromDisk, Breach::Changed, count_a_lost_vote);
+}
+
+#[test]
+fn a_counted_vote_must_be_purged() {
+    only_the_bug_breaks(3, Bug::NoPurge, Breach::Changed, count_a_lost_vote);
+}
+
+#[test]
+fn two_wiped_members_cannot_vouch_for_each_other() {
+    only_the_bug_breaks(5, Bug::StartersVouch, Breach::StaleRead, |script| {
+        script.propose(0, 1);
+        script.meet(&[0, 1, 2]);
+        script.wipe(0, &[]);
+        script.wipe(1, &[]);
+        script.meet(&[3, 4, 0, 1]);
+        script.meet(&[3, 4, 0, 1]);
+    });
+}
+
+#[test]
+fn a_verdict_shown_before_its_sync_is_lost_with_the_power() {
+    only_the_bug_breaks(3, Bug::ShowBeforeSync, Breach::StaleRead, |script| {
+        script.0.disks.fill(Pace::new(Duration::from_secs(1), Duration::ZERO));
+        script.propose(0, 1);
+        script.meet(&[0, 1, 2]);
+        script.0.disks.fill(Pace::default());
+        (0..3).for_each(|member| script.restart(member, None, &[]));
+        script.meet(&[0, 1, 2]);
+    });
+}
