@@ -28,6 +28,11 @@ pub struct History {
 }
 
 impl History {
+    /// After a silence, a sender keeps its rank among the others, but its usual rate is learned anew.
+    pub fn resumed(packets: f64) -> Self {
+        Self { packets, ..Self::default() }
+    }
+
     /// Divides a lump into two parts, each with the time over which to spread it evenly.
     pub fn place<'a>(
         &mut self,

@@ -65,6 +65,11 @@ impl Sender {
     fn is_alive(&self, now: Mono) -> bool {
         self.heard.is_some_and(|heard| now.since(heard) <= MAX_GAP)
     }
+
+    fn volume(&self, now: Mono) -> f64 {
+        let dead_for = now.since(self.heard.unwrap_or(now)).saturating_sub(MAX_GAP);
+        self.history.packets * (-dead_for.div_duration_f64(DEAD_MEMORY)).exp()
+    }
 }
 
 impl Timeline {
@@ -83,14 +88,10 @@ impl Timeline {
         if state.lump_closes.is_some_and(|closes| now > closes) || state.lump.len() >= MAX_LUMP_PACKETS {
             self.close_lump(now, sender);
         }
-        if !self.senders.iter().any(|sender| sender.is_alive(now)) {
-            self.known_from = now;
+        if !self.senders[sender].is_alive(now) {
+            self.revive(now, sender);
         }
         let state = &mut self.senders[sender];
-        if !state.is_alive(now) {
-            let lump_closes = Some(now + MAX_GATHER);
-            *state = Sender { settled: now, first_lump: true, lump_closes, ..Sender::default() };
-        }
         let gap = if packets.is_empty() { Duration::ZERO } else { now.since(state.settled) };
         state.lump_closes.get_or_insert(now + (gap / GATHER_DIVISOR).min(MAX_GATHER));
         state.heard = Some(now);
@@ -141,13 +142,18 @@ impl Timeline {
         }
     }
 
+    fn revive(&mut self, now: Mono, sender: usize) {
+        let volume = self.senders[sender].volume(now);
+        if volume >= self.major_volume(now) {
+            self.known_from = now;
+        }
+        let (lump_closes, history) = (Some(now + MAX_GATHER), History::resumed(volume));
+        self.senders[sender] =
+            Sender { settled: now, first_lump: true, lump_closes, history, ..Sender::default() };
+    }
+
     fn major_volume(&self, now: Mono) -> f64 {
-        let volume = |sender: &Sender| {
-            let unheard = now.since(sender.heard?).saturating_sub(MAX_GAP);
-            let fade = if unheard.is_zero() { 1.0 } else { (-unheard.div_duration_f64(DEAD_MEMORY)).exp() };
-            Some(sender.history.packets * fade * MAJOR_SHARE)
-        };
-        self.senders.iter().filter_map(volume).fold(0.0, f64::max)
+        self.senders.iter().map(|sender| sender.volume(now) * MAJOR_SHARE).fold(0.0, f64::max)
     }
 
     fn close_lump(&mut self, now: Mono, sender: usize) {
