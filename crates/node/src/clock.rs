@@ -1,16 +1,13 @@
-//! True time as one region's reports tell it, so that no server's clock can stretch or void a lease.
+//! True time as one region's reports tell it, so that no server's clock can stretch a lease.
 //!
 //! A finding's `seen` is the stamp of an honest vantage, so true time was at least that when the
 //! finding arrived, and has since moved on by what the monotonic clock counted. That floor ends
-//! leases when the wall clock is behind. When the wall clock is so far ahead of the floor that no
-//! delay explains it, the floor replaces it.
+//! leases when the wall clock is behind. It cannot show that a clock is ahead, as findings may be late.
 
 use std::time::Duration;
 
 use floodwatch_model::time::{Mono, Now, UnixMs};
 
-/// A finding is made of reports up to one lease old, and may take as long again to arrive.
-const LONGEST_DELAY: Duration = Duration::from_secs(2);
 /// How long a stamp sets the floor while findings keep coming. Forgetting lets it follow the
 /// vantages when their clocks are set back, or run slower than ours.
 const WINDOW: Duration = Duration::from_secs(2);
@@ -58,7 +55,7 @@ impl ReportClock {
     /// None until a finding has arrived.
     pub(crate) fn read(&self, now: Now) -> Option<Time> {
         let floor = self.best.iter().flatten().map(|stamp| stamp.at(now.mono)).max()?;
-        let believable = now.wall.since(floor) <= LONGEST_DELAY;
-        Some(Time { floor, now: if believable { now.wall.max(floor) } else { floor } })
+
+        Some(Time { floor, now: now.wall.max(floor) })
     }
 }

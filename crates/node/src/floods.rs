@@ -1,7 +1,7 @@
 //! The floods that judges have seen in one region, each with the interval that it lasted.
 
 use floodwatch_model::finding::Finding;
-use floodwatch_model::time::{LEASE, UnixMs};
+use floodwatch_model::time::LEASE;
 use floodwatch_model::verdict::Evidence;
 
 /// The most prefixes that one verdict names. Those named first stay.
@@ -30,8 +30,8 @@ impl Floods {
         }
     }
 
-    pub(crate) fn forget_until(&mut self, time: UnixMs) {
-        self.0.retain(|flood| flood.seen > time);
+    pub(crate) fn retain(&mut self, keep: impl Fn(&Finding) -> bool) {
+        self.0.retain(keep);
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Finding> + Clone {

@@ -11,6 +11,7 @@ mod floods;
 mod message;
 mod node;
 mod outbox;
+mod peers;
 #[cfg(feature = "planted")]
 mod planted;
 mod publisher;

@@ -2,6 +2,7 @@
 
 use floodwatch_model::finding::Finding;
 use floodwatch_model::names::CellName;
+use floodwatch_model::time::UnixMs;
 use floodwatch_model::view::CellView;
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +14,8 @@ pub enum Message {
     News {
         /// Whether the sender has caught up with the ledger.
         ready: bool,
+        /// Its wall clock, uncorrected, so that no error is echoed back.
+        clock: UnixMs,
         /// From the sender's own judges, since its last news.
         findings: Vec<Finding>,
         views: Vec<CellView>,

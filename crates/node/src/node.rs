@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use floodwatch_ledger::{self as ledger, Batch, Ledger, Roles, Standing, Stored};
 use floodwatch_model::finding::Finding;
@@ -16,6 +15,7 @@ use floodwatch_model::view::{CellView, ClusterView, RegionView, ServerView};
 use crate::feed::Feed;
 use crate::message::Message;
 use crate::outbox::Outbox;
+use crate::peers::{Peer, Peers};
 use crate::publisher::Publisher;
 use crate::quorum::{Quorum, Ticket};
 use crate::region::Region;
@@ -24,8 +24,6 @@ use crate::views::Views;
 
 /// Every so many ticks the node renews its lease on the ledger, and repeats unrecorded floods.
 const TICKS_PER_HEARTBEAT: u64 = 2;
-/// A peer sends news each tick, so this much silence is no accident.
-const UNREACHABLE_AFTER: Duration = Duration::from_millis(500);
 
 /// What the shell around a node must do.
 #[derive(Debug)]
@@ -59,8 +57,7 @@ pub struct Node {
     /// Regions whose owed verdict may have changed since the ledger was last told.
     stirred: BTreeSet<RegionName>,
     views: Views,
-    /// When each peer last sent news, and whether it was ready.
-    peers: BTreeMap<ServerName, (Mono, bool)>,
+    peers: Peers,
     outbox: Outbox,
     publisher: Publisher,
     feed_due: bool,
@@ -89,7 +86,7 @@ impl Node {
             quorum: Quorum::default(),
             stirred: BTreeSet::new(),
             views: Views::default(),
-            peers: BTreeMap::new(),
+            peers: Peers::default(),
             outbox: Outbox::default(),
             feed_due: false,
             actions: VecDeque::new(),
@@ -124,8 +121,8 @@ impl Node {
     pub fn on_message(&mut self, now: Now, from: &ServerName, message: Message) {
         match message {
             Message::Ledger(message) => self.ledger.on_message(from, message),
-            Message::News { ready, findings, views } => {
-                self.peers.insert(from.clone(), (now.mono, ready));
+            Message::News { ready, clock, findings, views } => {
+                self.peers.insert(from, Peer { heard: now.mono, ready, clock });
                 findings.iter().for_each(|finding| self.take_finding(now, finding));
                 views.iter().for_each(|view| self.views.add(now.mono, from, view));
             }
@@ -169,12 +166,15 @@ impl Node {
 
     /// Call it after each batch of inputs and at `next_timer`, until it returns none.
     pub fn poll(&mut self, now: Now) -> Option<Action> {
-        if now.mono >= self.next_tick {
-            self.tick(now);
+        let is_tick = now.mono >= self.next_tick;
+        let news =
+            (is_tick || self.outbox.is_urgent()).then(|| self.outbox.take(self.is_ready(now), now.wall));
+        self.actions.extend(news.map(Action::Broadcast));
+        if is_tick {
+            self.peers.compare_clocks(now);
+            self.tick(self.peers.correct(now));
         }
-        if self.outbox.is_urgent() {
-            return Some(Action::Broadcast(self.outbox.take(self.is_ready(now))));
-        }
+        let now = self.peers.correct(now);
         if let Some(action) = self.actions.pop_front().or_else(|| self.poll_ledger(now)) {
             return Some(action);
         }
@@ -218,10 +218,7 @@ impl Node {
         if *server == self.me {
             return Some(self.is_ready(now));
         }
-        self.peers
-            .get(server)
-            .filter(|(heard, _)| now.mono.since(*heard) < UNREACHABLE_AFTER)
-            .map(|peer| peer.1)
+        self.peers.readiness(now.mono, server)
     }
 
     fn take_finding(&mut self, now: Now, finding: &Finding) {
@@ -247,7 +244,7 @@ impl Node {
     fn tick(&mut self, now: Now) {
         self.next_tick =
             Some(self.next_tick + TICK).filter(|&next| next > now.mono).unwrap_or(now.mono + TICK);
-        self.actions.push_back(Action::Broadcast(self.outbox.take(self.is_ready(now))));
+
         self.ledger.on_tick();
         if let Some(up_to) = self.quorum.time_out(now.mono) {
             let feed = self.feed(now);

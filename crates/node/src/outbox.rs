@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use floodwatch_model::finding::Finding;
 use floodwatch_model::names::CellName;
+use floodwatch_model::time::UnixMs;
 use floodwatch_model::verdict::Ruling;
 use floodwatch_model::view::CellView;
 
@@ -39,10 +40,11 @@ impl Outbox {
         self.urgent
     }
 
-    pub(crate) fn take(&mut self, ready: bool) -> Message {
+    pub(crate) fn take(&mut self, ready: bool, clock: UnixMs) -> Message {
         self.urgent = false;
         Message::News {
             ready,
+            clock,
             findings: std::mem::take(&mut self.findings),
             views: std::mem::take(&mut self.views),
         }

@@ -22,6 +22,8 @@ use crate::status::{Lease, Reason, is_alarm};
 const RECORDING_GRACE: Duration = Duration::from_millis(500);
 /// The least time between two verdicts that add targets to an alarm that has some.
 const TARGETS_INTERVAL: Duration = Duration::from_millis(500);
+/// How far ahead of the time an epoch can be, since each verdict takes a tick of its own.
+const EPOCH_SLACK: Duration = Duration::from_millis(250);
 
 #[derive(Debug)]
 pub(crate) struct Region {
@@ -62,31 +64,39 @@ impl Region {
     }
 
     /// Drops the leases that have run out, so that no clock can revive them, and the floods that a
-    /// closed alarm covers.
+    /// closed alarm covers or that were stamped before the vantages' clocks were set back.
     pub(crate) fn expire(&mut self, now: Now, head: Option<&Verdict>) {
         if let Some(time) = self.time(now) {
             for calm in self.calm.values_mut() {
                 calm.take_if(|calm| calm.valid_until <= time.now);
             }
+            self.floods.retain(|flood| flood.seen <= time.now + LEASE);
         }
         if !is_alarm(head) {
-            self.floods.forget_until(self.decided(now, head));
+            let covered = self.covered(now, head);
+            self.floods.retain(|flood| flood.seen > covered);
         }
     }
 
-    /// When `head` was decided. If the vantages' clocks were set back since, its epoch is in their
-    /// future, and must not hide the floods that they see meanwhile.
-    fn decided(&self, now: Now, head: Option<&Verdict>) -> UnixMs {
+    /// When `head` was decided. None if that is in the future, as after the vantages' clocks are set back.
+    fn decided(&self, now: Now, head: Option<&Verdict>) -> Option<UnixMs> {
         let decided = head.map_or(UnixMs(0), |head| head.epoch.start());
-        match self.time(now) {
-            Some(time) if decided > time.now + CALM_BEFORE_CLEAR => time.now - LEASE,
-            _ => decided,
+        self.time(now).is_none_or(|time| decided <= time.now + EPOCH_SLACK).then_some(decided)
+    }
+
+    /// Up to when floods are covered by `head`. An epoch in the future must not hide fresh ones.
+    fn covered(&self, now: Now, head: Option<&Verdict>) -> UnixMs {
+        match is_alarm(head) {
+            true => UnixMs(u64::MAX),
+            false => {
+                self.decided(now, head).or(self.time(now).map(|time| time.now - LEASE)).unwrap_or_default()
+            }
         }
     }
 
     /// The floods that no recorded alarm overlaps.
     pub(crate) fn unrecorded(&self, now: Now, head: Option<&Verdict>) -> impl Iterator<Item = &Finding> {
-        let covered = if is_alarm(head) { UnixMs(u64::MAX) } else { self.decided(now, head) };
+        let covered = self.covered(now, head);
         self.floods.iter().filter(move |flood| flood.seen > covered)
     }
 
@@ -119,7 +129,8 @@ impl Region {
     fn more_targets(&self, now: Now, alarm: &Verdict) -> Option<(Ruling, UnixMs, Evidence)> {
         let named = &alarm.evidence.targets;
         let news = |flood: &Finding| flood.evidence.targets.iter().any(|t| named.binary_search(t).is_err());
-        let rested = self.time(now)?.now >= self.decided(now, Some(alarm)) + TARGETS_INTERVAL;
+        let rested =
+            self.time(now)?.now >= self.decided(now, Some(alarm)).unwrap_or_default() + TARGETS_INTERVAL;
         if !(named.is_empty() || rested) || named.len() >= floods::MAX_TARGETS || !self.ongoing(now).any(news)
         {
             return None;
@@ -138,7 +149,7 @@ impl Region {
         let seen = cells.clone().map(|calm| calm.seen).min()?;
         let disturbances =
             self.floods.iter().map(|flood| flood.seen).chain(cells.clone().map(|calm| calm.since));
-        let calm_since = disturbances.fold(self.decided(now, alarm), UnixMs::max);
+        let calm_since = disturbances.fold(self.decided(now, alarm).unwrap_or_default(), UnixMs::max);
         (alarm.is_none() || seen >= calm_since + CALM_BEFORE_CLEAR)
             .then(|| (Ruling::Clear, seen, floods::sum(cells.map(|calm| &calm.evidence))))
     }
@@ -170,7 +181,7 @@ impl Region {
                 None => calm.map_err(explain)?,
             }
         } else if let Some(since) = self.unrecorded(now, head).map(|flood| flood.since).min() {
-            let grace = calm.ok().min(Some(since.max(self.decided(now, head)) + RECORDING_GRACE));
+            let grace = calm.ok().min(Some(since.max(self.covered(now, head)) + RECORDING_GRACE));
             grace.filter(|&until| until > time.now).ok_or(Reason::AlarmPending)?
         } else {
             calm.map_err(explain)?

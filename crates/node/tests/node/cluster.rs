@@ -29,6 +29,19 @@ fn region_of(cell: &str) -> RegionName {
     if cell.starts_with('e') { east() } else { "west".parse().unwrap() }
 }
 
+pub fn finding(cell: &str, ruling: Ruling, seen: UnixMs) -> Finding {
+    let evidence = Evidence { pps: 1000, ..Evidence::default() };
+    Finding {
+        region: region_of(cell),
+        cell: cell.parse().unwrap(),
+        ruling,
+        since: seen,
+        seen,
+        valid_until: seen + LEASE,
+        evidence,
+    }
+}
+
 pub struct Host {
     pub name: ServerName,
     pub node: Node,
@@ -43,7 +56,10 @@ pub struct Host {
 }
 
 pub struct Cluster {
+    topology: Arc<Topology>,
     pub hosts: Vec<Host>,
+    /// How far every clock, the vantages' too, has been set back.
+    pub set_back: Duration,
     elapsed: Duration,
 }
 
@@ -67,15 +83,23 @@ impl Cluster {
             let (published, answer, relearned, clock_error_ms, cut_off, findings) = Default::default();
             Host { name, node, store, published, answer, relearned, clock_error_ms, cut_off, findings }
         };
-        let mut cluster =
-            Self { hosts: topology.servers().iter().zip(1..).map(host).collect(), elapsed: ms(0) };
+        let mut cluster = Self {
+            hosts: topology.servers().iter().zip(1..).map(host).collect(),
+            topology,
+            set_back: ms(0),
+            elapsed: ms(0),
+        };
         CELLS.iter().for_each(|cell| cluster.find_calm(0, cell));
         cluster.run(1000);
         cluster
     }
 
+    pub fn restarted(&self, host: usize) -> Node {
+        Node::new(self.topology.clone(), self.hosts[host].name.clone(), self.hosts[host].store.stored(), 99)
+    }
+
     pub fn time(&self) -> UnixMs {
-        START + self.elapsed
+        START + self.elapsed - self.set_back
     }
 
     pub fn now(&self, host: usize) -> Now {
@@ -96,16 +120,8 @@ impl Cluster {
     }
 
     fn find(&mut self, host: usize, cell: &str, ruling: Ruling, targets: &[&str]) {
-        let targets = targets.iter().map(|target| target.parse().unwrap()).collect();
-        let finding = Finding {
-            region: region_of(cell),
-            cell: cell.parse().unwrap(),
-            ruling,
-            since: self.time(),
-            seen: self.time(),
-            valid_until: self.time() + LEASE,
-            evidence: Evidence { targets, pps: 1000, ..Evidence::default() },
-        };
+        let mut finding = finding(cell, ruling, self.time());
+        finding.evidence.targets = targets.iter().map(|target| target.parse().unwrap()).collect();
         self.find_nothing(host, cell);
         self.hosts[host].findings.push(finding.clone());
         let now = self.now(host);

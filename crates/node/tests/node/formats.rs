@@ -18,7 +18,7 @@ fn a_version_1_cursor_opens_but_no_part_of_it_that_ends_inside_an_entry() {
 #[test]
 fn version_1_news_opens() {
     let message = postcard::from_bytes(NEWS).unwrap();
-    let Message::News { ready: true, findings, views } = &message else { panic!("{message:?}") };
+    let Message::News { ready: true, findings, views, .. } = &message else { panic!("{message:?}") };
     assert_eq!(
         (findings[0].ruling, findings[0].evidence.targets[0].to_string()),
         (Ruling::Attack, "192.0.2.0/24".into())
@@ -29,7 +29,7 @@ fn version_1_news_opens() {
 
 proptest! {
     #[test]
-    fn a_cursor_survives_its_text(seqs in prop::collection::vec(("[a-z0-9][a-zA-Z0-9._-]{0,47}", any::<u64>()), 0..300)) {
+    fn a_cursor_survives_its_text(seqs in prop::collection::vec(("[a-z0-9]([a-zA-Z0-9._-]{0,46}[a-z])?", any::<u64>()), 0..300)) {
         let cursor: Cursor = seqs.iter().map(|(name, seq)| (name.parse().unwrap(), *seq)).collect();
         prop_assert_eq!(cursor.to_string().parse(), Ok(cursor));
     }

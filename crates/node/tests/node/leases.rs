@@ -1,7 +1,9 @@
 use floodwatch_model::status::Status::{Attack, Clear, Unknown};
 use floodwatch_model::time::LEASE;
+use floodwatch_model::verdict::Ruling;
+use floodwatch_node::{Action, Message};
 
-use crate::cluster::{CELLS, Cluster, ms};
+use crate::cluster::{CELLS, Cluster, finding, ms};
 
 #[test]
 fn a_calm_region_starts_with_a_recorded_clear() {
@@ -91,4 +93,31 @@ fn a_read_is_never_behind_a_verdict_that_the_server_missed() {
     cluster.find_flood(0, "e1", &[]);
     cluster.hosts[2].cut_off = false;
     assert_eq!(cluster.read(2).statuses().regions[0].seq, Some(2));
+}
+
+/// The simulator found that a server took a backlog for proof that its own clock was ahead.
+#[test]
+fn a_backlog_of_old_news_sets_no_clock_back() {
+    let cluster = Cluster::calm();
+    let (now, long_ago) = (cluster.now(1), cluster.time() - ms(2500));
+    let mut node = cluster.restarted(1);
+    for peer in ["s0", "s2", "s3"] {
+        let findings = vec![finding("e1", Ruling::Clear, long_ago), finding("w1", Ruling::Clear, long_ago)];
+        let news = Message::News { ready: true, clock: long_ago, findings, views: Vec::new() };
+        node.on_message(now, &peer.parse().unwrap(), news);
+    }
+    let mut actions = std::iter::from_fn(|| node.poll(now));
+    let feed = actions.find_map(|action| if let Action::Publish(feed) = action { Some(feed) } else { None });
+    assert_eq!(feed.unwrap().statuses().now_ms, now.wall);
+}
+
+/// The simulator found that such a server told its readers the time of the last report that it knew of.
+#[test]
+fn a_server_whose_clock_is_behind_tells_the_time_even_without_findings() {
+    let mut cluster = Cluster::calm();
+    CELLS.iter().for_each(|cell| cluster.find_nothing(0, cell));
+    cluster.hosts[1].clock_error_ms = -5000;
+    cluster.hosts[1].node = cluster.restarted(1);
+    cluster.run(500);
+    assert_eq!(cluster.read(1).statuses().now_ms, cluster.time());
 }

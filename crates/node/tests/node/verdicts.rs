@@ -1,7 +1,8 @@
+use floodwatch_model::status::Status;
 use floodwatch_model::verdict::Ruling::{Attack, Clear};
 use floodwatch_model::verdict::Verdict;
 
-use crate::cluster::{Cluster, east};
+use crate::cluster::{CELLS, Cluster, east, ms};
 
 const A: &str = "192.0.2.0/24";
 const B: &str = "198.51.100.0/24";
@@ -129,4 +130,16 @@ fn relearning_reaches_the_cells_judges_from_any_server() {
     assert!(cluster.hosts[1].node.relearn(now, &"w9".parse().unwrap()).is_err());
     cluster.settle();
     assert_eq!(cluster.hosts.iter().map(|host| host.relearned.len()).collect::<Vec<_>>(), [1, 0, 0, 1]);
+}
+
+#[test]
+fn an_epoch_in_the_future_hides_no_flood() {
+    let mut cluster = Cluster::calm();
+    cluster.set_back = ms(3_600_000);
+    CELLS.iter().for_each(|cell| cluster.find_calm(0, cell));
+    cluster.run(5000);
+    cluster.flood_and_clear();
+    cluster.run(5000);
+    assert_eq!(cluster.rulings(), [Attack, Clear]);
+    assert_eq!(cluster.east_on(1).status, Status::Clear);
 }

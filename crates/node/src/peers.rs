@@ -1,0 +1,67 @@
+//! What the other servers last said about themselves, and what their clocks say about ours.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use floodwatch_model::names::ServerName;
+use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
+
+/// A peer sends news each tick, so this much silence is no accident.
+const UNREACHABLE_AFTER: Duration = Duration::from_millis(500);
+/// How long our clock must look ahead before it is believed to be.
+const AHEAD_FOR: Duration = Duration::from_millis(500);
+
+#[derive(Debug)]
+pub(crate) struct Peer {
+    pub heard: Mono,
+    pub ready: bool,
+    /// Its wall clock when it spoke.
+    pub clock: UnixMs,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Peers {
+    peers: BTreeMap<ServerName, Peer>,
+    /// Of all reachable clocks, ours included, at the last comparison. The later of two in the middle.
+    median: Now,
+    ahead_since: Option<Mono>,
+}
+
+impl Peer {
+    fn is_reachable(&self, now: Mono) -> bool {
+        now.since(self.heard) < UNREACHABLE_AFTER
+    }
+}
+
+impl Peers {
+    pub(crate) fn insert(&mut self, name: &ServerName, peer: Peer) {
+        self.peers.insert(name.clone(), peer);
+    }
+
+    /// None for a peer that cannot be reached.
+    pub(crate) fn readiness(&self, now: Mono, name: &ServerName) -> Option<bool> {
+        self.peers.get(name).filter(|peer| peer.is_reachable(now)).map(|peer| peer.ready)
+    }
+
+    /// Holds our wall clock against the peers'. Call it each tick.
+    ///
+    /// A clock that is behind is set to the median, at once: too late a time only ends leases early.
+    /// One that is a lease ahead voids every lease, but delay makes any clock look ahead. So it is set
+    /// back only once it has been ahead of every peer, and of two at least, for longer than a backlog
+    /// takes to drain.
+    pub(crate) fn compare_clocks(&mut self, now: Now) {
+        let reachable = self.peers.values().filter(|peer| peer.is_reachable(now.mono));
+        let mut clocks: Vec<_> = reachable.map(|peer| peer.clock + now.mono.since(peer.heard)).collect();
+        let outvoted = clocks.len() >= 2 && clocks.iter().all(|&clock| now.wall > clock + LEASE);
+        self.ahead_since = outvoted.then(|| self.ahead_since.unwrap_or(now.mono));
+        clocks.push(now.wall);
+        clocks.sort_unstable();
+        self.median = Now { wall: clocks[clocks.len() / 2], ..now };
+    }
+
+    pub(crate) fn correct(&self, now: Now) -> Now {
+        let median = self.median.wall + now.mono.since(self.median.mono);
+        let is_ahead = self.ahead_since.is_some_and(|since| now.mono.since(since) >= AHEAD_FOR);
+        Now { wall: if is_ahead { median } else { now.wall.max(median) }, ..now }
+    }
+}
