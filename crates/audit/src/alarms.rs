@@ -59,7 +59,9 @@ fn alarm_has_a_flood(case: &Case, &Shown { verdict, at }: &Shown, report: &mut R
     // While an alarm is open its targets only grow, so it may still name those of an earlier flood.
     let earlier = case.number(name).into_iter().flat_map(|region| case.shown[region].range(..seq).rev());
     let opened = earlier.map(|(_, shown)| shown.verdict).take_while(|v| v.status == Ruling::Attack).last();
-    let alarm = Span::new(decided(case, opened.unwrap_or(verdict)), decided(case, verdict) + TICK);
+    // One that was held back is dated by its first flood, and names those that came while it waited too.
+    let closes = at.max(decided(case, verdict) + TICK);
+    let alarm = Span::new(decided(case, opened.unwrap_or(verdict)), closes);
     let floods = || truth.floods_in(name).filter(|flood| flood.span.extended(RECOVERY).overlaps(alarm));
     for named in &verdict.evidence.targets {
         if !floods().flat_map(|flood| &flood.targets).any(|target| fits(named, target)) {

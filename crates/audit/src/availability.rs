@@ -36,7 +36,8 @@ fn regions_are_known(case: &Case, report: &mut Report) {
         let gaps = union(gaps);
         unknown_s += length(&gaps);
         owed_s += length(&[truth.run]) - length(&excuses);
-        unexcused_s += length(&union(gaps.iter().chain(&excuses).copied())) - length(&excuses);
+        let blamed = gaps.into_iter().filter(|gap| gap.length() > truth.handover);
+        unexcused_s += length(&union(blamed.chain(excuses.iter().copied()))) - length(&excuses);
     }
     report.availability = 1.0 - unknown_s / (length(&[truth.run]) * truth.regions.len() as f64);
     if unexcused_s > UNEXCUSED * owed_s + 1e-6 {

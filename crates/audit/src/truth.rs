@@ -40,6 +40,9 @@ pub struct Truth {
     pub vantage_skew: Duration,
     /// How far apart two readers' clocks may be. Zero on one machine.
     pub reader_skew: Duration,
+    /// How long a reader may lack a status unblamed. A server without a quorum may be the first to pass
+    /// on a verdict, and the reader then waits for its other server. Only a very short run needs this.
+    pub handover: Duration,
     /// A region's reports are hindered, so it may read unknown.
     pub hindered: Vec<(RegionName, Span)>,
     /// Too few of a region's reports get through for a quorum, so it must not read clear.
