@@ -1,5 +1,7 @@
 //! A disk that remembers every state it has been in, so that it can return to any.
 
+use std::collections::VecDeque;
+
 use floodwatch_ledger::{Batch, MemoryStore};
 use rand::Rng;
 
@@ -10,18 +12,19 @@ pub struct Disk {
     pub store: MemoryStore,
     /// What made `store`.
     written: Vec<Batch>,
-    in_flight: Option<Batch>,
+    /// One at most, unless a planted bug does not wait for its syncs.
+    in_flight: VecDeque<Batch>,
     /// It has lost something, and its server has not caught up since. So has a disk that is brand new.
     pub harmed: bool,
 }
 
 impl Disk {
     pub fn begin_write(&mut self, batch: Batch) {
-        assert!(self.in_flight.replace(batch).is_none(), "the ledger writes one batch at a time");
+        self.in_flight.push_back(batch);
     }
 
     pub fn sync(&mut self) {
-        if let Some(batch) = self.in_flight.take() {
+        if let Some(batch) = self.in_flight.pop_front() {
             self.store.write(&batch);
             self.written.push(batch);
         }
@@ -29,8 +32,10 @@ impl Disk {
 
     /// The write in flight may have reached the platter, though nobody was told.
     pub fn lose_power(&mut self, rng: &mut impl Rng) {
-        self.in_flight.take_if(|_| rng.random());
-        self.sync();
+        if rng.random() {
+            self.sync();
+        }
+        self.in_flight.clear();
     }
 
     pub fn damage(&mut self, damage: Damage, rng: &mut impl Rng) {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
 use floodwatch_audit::{Promise, UnixUs};
 use floodwatch_model::finding::Finding;
@@ -22,6 +23,8 @@ pub struct Insider {
     offered: BTreeMap<(RegionName, u64), Verdict>,
     /// When each server's judges last saw each region flooded, in its present life.
     floods: BTreeMap<(usize, RegionName), UnixMs>,
+    /// When any judge last saw each region flooded.
+    last_flooded: BTreeMap<RegionName, UnixMs>,
     /// The highest seq that each reader's board has shown.
     boards: BTreeMap<(usize, RegionName), Option<u64>>,
 }
@@ -35,8 +38,10 @@ impl Insider {
 
     pub fn on_finding(&mut self, server: usize, finding: &Finding) {
         if finding.ruling == Ruling::Attack {
-            let seen = self.floods.entry((server, finding.region.clone())).or_default();
-            *seen = finding.seen.max(*seen);
+            let by_server = self.floods.entry((server, finding.region.clone())).or_default();
+            for seen in [by_server, self.last_flooded.entry(finding.region.clone()).or_default()] {
+                *seen = finding.seen.max(*seen);
+            }
         }
     }
 
@@ -46,10 +51,10 @@ impl Insider {
     }
 
     /// Returns whether the feed holds a verdict that none held before.
-    pub fn on_feed(&mut self, at: UnixUs, server: usize, clock_is_right: bool, feed: &Feed) -> bool {
+    pub fn on_feed(&mut self, at: UnixUs, server: usize, clocks_are_right: bool, feed: &Feed) -> bool {
         let before = self.offered.len();
         for status in &feed.statuses().regions {
-            if clock_is_right && has_run_out(status, unix_ms(at)) {
+            if clocks_are_right && has_run_out(status, unix_ms(at)) {
                 self.breach(
                     Promise::NoFalseClear,
                     at,
@@ -71,12 +76,11 @@ impl Insider {
         self.offered.len() > before
     }
 
-    /// What a reader's screen shows must not step back, nor outlast its lease. A reader whose clock is
-    /// wrong knows the time only as well as its servers tell it, so `doubt` is granted to that one.
-    pub fn on_screen(&mut self, at: UnixUs, number: usize, reader: &Reader, doubt: std::time::Duration) {
-        let time = if reader.clock_error_ms == 0 { unix_ms(at) } else { unix_ms(at - doubt) };
+    /// What a reader's screen shows must not step back, nor outlast its lease by more than the `doubt`
+    /// that wrong clocks leave about the time.
+    pub fn on_screen(&mut self, at: UnixUs, number: usize, reader: &Reader, doubt: Duration) {
         for status in reader.board.statuses(reader.now(at)) {
-            if has_run_out(&status, time) {
+            if has_run_out(&status, unix_ms(at - doubt)) {
                 self.breach(
                     Promise::NoFalseClear,
                     at,
@@ -94,7 +98,7 @@ impl Insider {
     }
 
     /// After the healing, every verdict is in `history`, and it is closed by a clear that came after
-    /// every flood that a surviving judge saw.
+    /// every flood that a surviving judge saw. And no alarm is the ghost of one before it.
     pub fn on_history(&mut self, at: UnixUs, region: &RegionName, history: &[Verdict]) {
         let mut offered = self.offered.values().filter(|verdict| verdict.region == *region);
         if let Some(seq) = offered.find(|verdict| !history.contains(verdict)).map(|verdict| verdict.seq) {
@@ -102,6 +106,12 @@ impl Insider {
         }
         let seen =
             self.floods.iter().filter(|((_, flooded), _)| flooded == region).map(|(_, &seen)| seen).max();
+        let flooded = self.last_flooded.get(region).copied();
+        for [clear, alarm] in history.array_windows().filter(|[clear, _]| clear.status == Ruling::Clear) {
+            if flooded <= Some(clear.epoch.start()) {
+                self.breach(Promise::NoFalseAlarm, at, format_args!("{region} #{} is a ghost", alarm.seq));
+            }
+        }
         let closed = history.last().map(|last| last.epoch.start() + TICK);
         if seen > closed {
             self.breach(

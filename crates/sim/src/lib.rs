@@ -27,12 +27,14 @@ pub enum Sabotage {
     Planted(floodwatch_node::Bug),
     /// A read is answered from the server's last statuses, without asking a majority.
     LocalReads,
-    /// A flood is dated by the server's clock rather than by its reports.
+    /// A flood that was kept through a cut is dated by its arrival, rather than by its reports.
     Ghosts,
     /// A judge waits three more ticks before it speaks.
     SlowFindings,
-    /// A flood that the members did not hear of is not repeated to them.
-    SentOnce,
+    /// A server without a quorum throws its findings away.
+    Forgetful,
+    /// A server that has fallen behind is sent no history.
+    NoCatchUp,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

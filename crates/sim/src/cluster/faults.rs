@@ -3,6 +3,7 @@
 use std::mem;
 
 use floodwatch_audit::Span;
+use floodwatch_model::time::LEASE;
 use rand::Rng;
 use tracing::debug;
 
@@ -89,9 +90,10 @@ impl Cluster {
         if self.may_strike() && self.rng.random_ratio(1, 8) {
             let victim =
                 if self.rng.random() { server } else { self.rng.random_range(0..self.machines.len()) };
-            let harm = match self.rng.random_range(0..4) {
+            let harm = match self.rng.random_range(0..5) {
                 0 => Harm::Crash(Damage::Emptied),
                 1 => Harm::Crash(Damage::RolledBack),
+                2 => return self.partition(),
                 _ => Harm::draw(&mut self.rng),
             };
             self.strike(victim, harm);
@@ -106,6 +108,20 @@ impl Cluster {
                 self.strike(server, Harm::Crash(damage));
             }
         }
+    }
+
+    /// Splits the servers into two sides, each of which still hears itself.
+    fn partition(&mut self) {
+        let (side, stalls): (u8, bool) = self.rng.random();
+        for server in (0..self.machines.len()).filter(|server| side >> server & 1 == 1) {
+            self.strike(server, Harm::Cut { to: !side, from: !side, stalls });
+        }
+    }
+
+    /// Whether no server's clock is wrong, or has been within a lease.
+    pub(super) fn clocks_are_right(&self) -> bool {
+        let mut steps = self.faults.iter().filter(|fault| matches!(fault.harm, Harm::ClockStep { .. }));
+        !steps.any(|step| step.span.extended(LEASE).contains(self.now))
     }
 
     fn may_strike(&self) -> bool {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use floodwatch_audit::{Promise, UnixUs, audit};
 use floodwatch_model::status::Status;
-use floodwatch_model::time::TICK;
+use floodwatch_model::time::{LEASE, TICK};
 use floodwatch_node::Node;
 use floodwatch_synth::{Fleet, WARM_UP};
 use rand::rngs::SmallRng;
@@ -18,7 +18,7 @@ use crate::fault::Fault;
 use crate::insider::Insider;
 use crate::machine::{Input, Machine};
 use crate::network::Network;
-use crate::plan::Plan;
+use crate::plan::{Plan, Weather};
 use crate::process::SECRET;
 use crate::readers::{Readers, Request};
 use crate::time::{Agenda, T0, draw_ms, ms, unix_ms};
@@ -145,13 +145,16 @@ impl Cluster {
             self.ask(self.now, server, Request::statuses(self.now));
         }
         // Boards are told of events as they are sent, so they run one network delay ahead.
+        let at = self.now + self.plan.delay();
+        let outvotable = self.plan.weather != Weather::Storm && self.machines.len() >= 3;
+        let servers_know_the_time = outvotable || self.clocks_are_right();
         for (number, reader) in self.readers.readers.iter().enumerate() {
-            self.insider.on_screen(
-                self.now + self.plan.delay(),
-                number,
-                reader,
-                2 * self.plan.delay() + TICK,
-            );
+            let doubt = match (servers_know_the_time, reader.clock_error_ms) {
+                (true, 0) => Duration::ZERO,
+                (true, _) => 2 * self.plan.delay() + TICK,
+                (false, _) => LEASE,
+            };
+            self.insider.on_screen(at, number, reader, doubt);
         }
         self.agenda.add(self.now + draw_ms(&mut self.rng, 50..150), Event::Look);
     }

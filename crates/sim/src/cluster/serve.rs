@@ -8,7 +8,7 @@ use floodwatch_ledger as ledger;
 use floodwatch_model::finding::Finding;
 use floodwatch_model::names::ServerName;
 use floodwatch_model::time::Now;
-use floodwatch_model::verdict::Ruling;
+
 use floodwatch_node::{Action, Feed, Message, Ticket};
 use rand::Rng;
 use tracing::{debug, trace};
@@ -74,7 +74,10 @@ impl Cluster {
                 });
                 findings.into_iter().for_each(|finding| self.on_finding(server, now, finding));
             }
-            Input::Message { from, message } => {
+            Input::Message { from, mut message } => {
+                if let (Some(Sabotage::Ghosts), Message::Unrecorded(floods)) = (self.sabotage, &mut message) {
+                    floods.iter_mut().for_each(|flood| flood.seen = now.wall);
+                }
                 let from = &self.plan.topology.servers()[from].name;
                 process.knows(from).then(|| process.node.on_message(now, from, message))?;
             }
@@ -107,25 +110,21 @@ impl Cluster {
         }
     }
 
-    fn on_finding(&mut self, server: usize, now: Now, mut finding: Finding) {
+    fn on_finding(&mut self, server: usize, now: Now, finding: Finding) {
         trace!("{} finds {finding:?}", self.stamp(server));
         self.insider.on_finding(server, &finding);
-        match self.sabotage {
-            Some(Sabotage::SlowFindings) if finding.seen.since(finding.since) < ms(150) => return,
-            Some(Sabotage::Ghosts) if finding.ruling == Ruling::Attack => {
-                finding.seen = finding.seen.max(now.wall)
-            }
-            _ => {}
-        }
-        if let Some(node) = self.node(server) {
-            node.on_finding(now, finding);
+        let sabotage = self.sabotage;
+        let Some(node) = self.node(server) else { return };
+        match sabotage {
+            Some(Sabotage::SlowFindings) if finding.seen.since(finding.since) < ms(150) => {}
+            Some(Sabotage::Forgetful) if !node.is_ready(now) => {}
+            _ => node.on_finding(now, finding),
         }
     }
 
     fn act(&mut self, server: usize, action: Action) {
         match action {
-            Action::Send { message: Message::Unrecorded(_), .. }
-                if self.sabotage == Some(Sabotage::SentOnce) => {}
+            Action::SendHistory { .. } if self.sabotage == Some(Sabotage::NoCatchUp) => {}
             Action::Send { to, message } => self.send(server, self.number(&to), message),
             Action::Broadcast(message) => {
                 let peers = self.machines[server].process.as_ref().map_or(0, |p| p.topology.servers().len());
@@ -179,6 +178,7 @@ impl Cluster {
     }
 
     fn stream(&mut self, server: usize, feed: &Arc<Feed>) {
+        let clocks_are_right = self.clocks_are_right();
         let machine = &self.machines[server];
         self.readers.on_feed(
             self.now,
@@ -188,7 +188,7 @@ impl Cluster {
             self.now < self.plan.run.end,
             &mut self.rng,
         );
-        if self.insider.on_feed(self.now, server, machine.clock_error_ms() == 0, feed) {
+        if self.insider.on_feed(self.now, server, clocks_are_right, feed) {
             // The hardest read for a server is one that begins just as another has shown a verdict.
             let shown = self.now + self.plan.delay() + Duration::from_micros(1);
             let other = self.rng.random_range(0..self.machines.len());

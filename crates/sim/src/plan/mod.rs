@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_audit::{Span, Truth};
+use floodwatch_model::time::TICK;
 use floodwatch_model::topology::Topology;
 use floodwatch_synth::{Scenario, World};
 use rand::Rng;
@@ -88,6 +89,7 @@ impl Plan {
     /// `faults` are those that were planned, and those that a storm added.
     pub fn truth(&self, faults: &[Fault]) -> Truth {
         let mut truth = Truth::of(&self.world, T0);
+        truth.handover = if faults.is_empty() { Duration::ZERO } else { 2 * self.delay() + TICK };
         fault::add_to_truth(faults, &self.topology, &mut truth);
         if let Weather::Change(change) = self.weather {
             change.add_to_truth(self, &mut truth);
@@ -101,7 +103,11 @@ impl Plan {
         while free < self.run.end {
             let onset = onsets.iter().filter(|&&onset| onset >= free).min().filter(|_| rng.random());
             let start = onset.map_or(free + draw_ms(rng, 0..800), |&onset| onset + draw_ms(rng, 0..120));
-            let span = Span::new(start, start + draw_ms(rng, 1..2500));
+            // A long one outlasts an alarm and its clear.
+            let span = Span::new(
+                start,
+                start + if rng.random() { draw_ms(rng, 1..1000) } else { draw_ms(rng, 1000..5000) },
+            );
             self.add_fault(span, rng);
             free = span.end + REJOIN;
         }

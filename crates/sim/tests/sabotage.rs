@@ -1,0 +1,50 @@
+//! Each checker can fail: a mistake made on purpose breaks the promise that it should.
+
+use floodwatch_audit::Promise;
+use floodwatch_node::Bug;
+use floodwatch_sim::{Sabotage, run};
+use rayon::prelude::*;
+
+/// Far more than any of these needs. The search stops at the first seed that catches it.
+const SEEDS: u64 = 5000;
+
+fn is_caught(sabotage: Sabotage, promise: Promise) {
+    let breaks = |seed, sabotage| run(seed, sabotage).breaches.iter().any(|breach| breach.promise == promise);
+    let caught = (0..SEEDS).into_par_iter().any(|seed| breaks(seed, Some(sabotage)) && !breaks(seed, None));
+    assert!(caught, "no seed saw {sabotage:?} break \"{promise}\"");
+}
+
+#[test]
+fn showing_before_syncing_loses_a_shown_verdict() {
+    is_caught(Sabotage::Planted(Bug::Ledger(floodwatch_ledger::Bug::ShowBeforeSync)), Promise::Durable);
+}
+
+#[test]
+fn a_lease_that_never_runs_out_shows_clear_without_data() {
+    is_caught(Sabotage::Planted(Bug::EndlessLease), Promise::NoFalseClear);
+}
+
+#[test]
+fn reads_that_ask_no_majority_go_back() {
+    is_caught(Sabotage::LocalReads, Promise::ForwardOnly);
+}
+
+#[test]
+fn a_kept_flood_that_is_dated_anew_raises_a_ghost() {
+    is_caught(Sabotage::Ghosts, Promise::NoFalseAlarm);
+}
+
+#[test]
+fn three_more_ticks_of_confirmation_miss_the_deadline() {
+    is_caught(Sabotage::SlowFindings, Promise::Deadline);
+}
+
+#[test]
+fn findings_thrown_away_in_an_outage_lose_an_alarm() {
+    is_caught(Sabotage::Forgetful, Promise::Deadline);
+}
+
+#[test]
+fn a_server_that_cannot_catch_up_never_heals() {
+    is_caught(Sabotage::NoCatchUp, Promise::Progress);
+}

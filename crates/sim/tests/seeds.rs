@@ -1,0 +1,44 @@
+//! The promises hold over a sweep of seeds, and on each seed that once broke one.
+
+use floodwatch_sim::run;
+use rayon::prelude::*;
+
+const SWEEP: u64 = 2000;
+
+#[test]
+fn every_promise_holds_over_a_sweep() {
+    let check = |seed| {
+        let outcome = run(seed, None);
+        assert_eq!(outcome.breaches, [], "trace it with: cargo run --release -p floodwatch-sim -- {seed} -v");
+        outcome.floods
+    };
+    let timed_floods: usize = (0..SWEEP).into_par_iter().map(check).sum();
+    assert!(timed_floods > SWEEP as usize / 2, "the sweep has stopped testing much");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..20 {
+        assert!(run(seed, None) == run(seed, None), "seed {seed}");
+        assert!(run(seed, None) != run(seed + 1, None), "seed {seed}");
+    }
+}
+
+/// A seed fixes the plan, but the course of a run shifts with the code. So each of these bugs also has
+/// a direct test in the crate that had it.
+macro_rules! once_failed {
+    ($($name:ident: $($seed:literal),+;)*) => {$(
+        #[test]
+        fn $name() {
+            $(assert_eq!(run($seed, None).breaches, [], "seed {}", $seed);)+
+        }
+    )*};
+}
+
+once_failed! {
+    overlapping_floods_name_no_innocent_wide_prefix: 6, 13, 413;
+    rival_alarms_do_not_duel_past_the_deadline: 58;
+    old_findings_after_a_restart_revive_no_lease: 15502, 22515;
+    a_backlog_sets_no_clock_back: 4296;
+    a_slow_server_clock_stretches_no_readers_lease: 11233, 17345, 19125, 27042;
+}
