@@ -25,15 +25,14 @@ pub struct Case {
     pub regions: usize,
     pub roster: usize,
     pub threat: Threat,
-    pub sampling: u32,
-    pub daily_swing: f64,
+    traffic: String,
     tables: String,
 }
 
 impl Case {
     pub fn new(roster: usize, threat: Threat, seed: u64) -> Self {
-        let tables = String::new();
-        Self { seed, duration_s: 10.0, regions: 1, roster, threat, sampling: 1, daily_swing: 0.0, tables }
+        let (traffic, tables) = Default::default();
+        Self { seed, duration_s: 10.0, regions: 1, roster, threat, traffic, tables }
     }
 
     /// Adds a table. `keys` are its lines, joined by semicolons; `regions` defaults to all.
@@ -48,8 +47,14 @@ impl Case {
         Self { duration_s, ..self }
     }
 
+    /// Adds lines, joined by semicolons, to the `[traffic]` table.
+    pub fn traffic(mut self, keys: &str) -> Self {
+        self.traffic += &(keys.replace("; ", "\n") + "\n");
+        self
+    }
+
     pub fn sampled(self, sampling: u32) -> Self {
-        Self { sampling, ..self }
+        self.traffic(&format!("sampling = {sampling}"))
     }
 
     pub fn across(self, regions: usize) -> Self {
@@ -58,7 +63,7 @@ impl Case {
 
     /// With a day's peak three times its trough.
     pub fn with_daily_curve(self) -> Self {
-        Self { daily_swing: 0.5, ..self }
+        self.traffic("daily_swing = 0.5")
     }
 
     /// As many liars as are tolerated.
@@ -93,10 +98,10 @@ impl Case {
 
 impl fmt::Display for Case {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { seed, duration_s, regions, roster, threat, sampling, daily_swing, tables } = self;
+        let Self { seed, duration_s, regions, roster, threat, traffic, tables } = self;
         writeln!(f, "seed = {seed}\nduration_s = {duration_s}\n")?;
         writeln!(f, "[fleet]\nregions = {regions}\nvantages = {}", regions * roster)?;
         writeln!(f, "tolerated_liars = {}\n", threat.liars)?;
-        write!(f, "[traffic]\nsampling = {sampling}\ndaily_swing = {daily_swing}\n{tables}")
+        write!(f, "[traffic]\n{traffic}{tables}")
     }
 }

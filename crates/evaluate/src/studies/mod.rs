@@ -4,6 +4,7 @@ mod breakdown;
 mod calm;
 mod evidence;
 mod grid;
+mod harsher;
 mod liars;
 mod life;
 mod loss;
@@ -26,6 +27,8 @@ pub enum Study {
     Liars,
     /// The kind, targets and rate that alarms give
     Evidence,
+    /// Rougher traffic and mixed troubles, beyond the targets
+    Harsher,
     /// Up to 95% of the datagrams lost
     Loss,
     /// Warm-up, restarts, long floods and rerouted links
@@ -67,6 +70,7 @@ impl Study {
             Self::Targets => targets::run(effort),
             Self::Liars => liars::run(effort),
             Self::Evidence => evidence::run(effort),
+            Self::Harsher => harsher::run(effort),
             Self::Loss => loss::run(effort),
             Self::Life => life::run(effort),
             Self::Smallest => smallest::run(effort),
@@ -94,6 +98,11 @@ mod tests {
     #[test]
     fn no_liar_moves_a_verdict() {
         assert_met(Study::Liars, &[(48, 1)]);
+    }
+
+    #[test]
+    fn no_liar_steers_the_evidence() {
+        assert_met(Study::Evidence, &[(48, 1)]);
     }
 
     #[test]
