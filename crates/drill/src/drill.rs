@@ -11,8 +11,8 @@ use floodwatch_synth::Scenario;
 use crate::children::{self, Child};
 use crate::cli::{Shared, seconds};
 use crate::cluster::{Cluster, until_interrupted};
-use crate::servers::Usage;
 use crate::summary::{Conditions, Summary};
+use crate::usage::Usage;
 use crate::{clock, junk, prepare, readers, records, vantages};
 
 /// How long readers listen after the scenario, so that restarted servers can give what they owe.
@@ -87,8 +87,7 @@ async fn play(cluster: &mut Cluster, dir: &Path, scenario: &Scenario, options: &
         cluster.play_until(clock::now() + WAIT).await?;
     }
     let mut summary = Summary::judge(&cluster.stage, &[shared.records()], &Conditions::default())?;
-    let used = |(before, after): (Usage, Usage)| Usage { cpu_s: after.cpu_s - before.cpu_s, ..after };
-    summary.servers = before.into_iter().zip(after).map(used).collect();
+    summary.servers = after.into_iter().zip(before).map(|(after, before)| after.since(before)).collect();
     let code = summary.print(options.json)?;
     cluster.play_until(end + options.linger_s).await?;
     Ok(code)

@@ -20,5 +20,6 @@ mod records;
 mod servers;
 mod stage;
 mod summary;
+mod usage;
 mod vantages;
 mod wire;

@@ -11,40 +11,13 @@ use floodwatch_config::ServerConfig;
 use floodwatch_synth::scenario::Action;
 use nix::sys::signal::Signal;
 use procfs::process::Process;
-use serde::Serialize;
 
 use crate::children::{self, Child};
 use crate::cli::Shared;
 use crate::faulty_host;
 use crate::plan::{KILLS, Plan};
 use crate::stage::{LOGS, Stage};
-
-/// What a server has used, over all its processes.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
-pub struct Usage {
-    pub cpu_s: f64,
-    pub peak_memory_mb: f64,
-}
-
-impl Usage {
-    /// Zero for a process that has gone.
-    pub fn of(pid: u32) -> Self {
-        let Ok(process) = Process::new(pid as i32) else { return Self::default() };
-        let ticks = process.stat().map_or(0, |stat| stat.utime + stat.stime);
-        let peak_kib = process.status().ok().and_then(|status| status.vmhwm).unwrap_or(0);
-        Self {
-            cpu_s: ticks as f64 / procfs::ticks_per_second() as f64,
-            peak_memory_mb: peak_kib as f64 * 1024e-6,
-        }
-    }
-
-    fn and(self, other: Self) -> Self {
-        Self {
-            cpu_s: self.cpu_s + other.cpu_s,
-            peak_memory_mb: self.peak_memory_mb.max(other.peak_memory_mb),
-        }
-    }
-}
+use crate::usage::Usage;
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {

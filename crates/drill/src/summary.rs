@@ -13,8 +13,8 @@ use serde::Serialize;
 use crate::cli::milliseconds;
 use crate::plan::Plan;
 use crate::records::{self, Generated, Junked, Part, RecordFile};
-use crate::servers::Usage;
 use crate::stage::Stage;
+use crate::usage::Usage;
 
 /// Lag beyond this is a noticeable part of a time to alarm.
 const NOTABLE_LAG_MS: f64 = 10.0;
@@ -113,13 +113,7 @@ impl fmt::Display for Summary {
         writeln!(f, "wrong verdicts  {} ({} were shown)", self.wrong_verdicts, report.verdicts)?;
         writeln!(f, "availability    {:.2}%", (report.availability * 1e4).floor() / 1e2)?;
         if !self.servers.is_empty() {
-            let cores = || self.servers.iter().map(|server| server.cpu_s / duration_s);
-            let memory_mb = self.servers.iter().map(|server| server.peak_memory_mb).fold(0.0, f64::max);
-            let (all, most) = (cores().sum::<f64>(), cores().fold(0.0, f64::max));
-            writeln!(
-                f,
-                "servers         {all:.2} cores in all; each at most {most:.2} cores and {memory_mb:.0} MB"
-            )?;
+            describe_servers(f, &self.servers, *duration_s)?;
         }
         if generator.processes > 0 {
             generator.describe(f, *duration_s)?;
@@ -130,6 +124,24 @@ impl fmt::Display for Summary {
         }
         write!(f, "{report}{}", if self.held { "all promises held" } else { "promises were broken" })
     }
+}
+
+fn describe_servers(f: &mut fmt::Formatter<'_>, servers: &[Usage], duration_s: f64) -> fmt::Result {
+    let Usage { cpu_s, waited_s, peak_memory_mb } =
+        servers.iter().copied().fold(Usage::default(), Usage::and);
+    let most_s = servers.iter().map(|server| server.cpu_s).fold(0.0, f64::max);
+    let [all, most, waited] = [cpu_s, most_s, waited_s].map(|seconds| seconds / duration_s);
+    writeln!(
+        f,
+        "servers         {all:.2} cores in all; each at most {most:.2} cores and {peak_memory_mb:.0} MB"
+    )?;
+    if waited > all {
+        writeln!(
+            f,
+            "                the machine was busy: on average, {waited:.1} of their threads waited for a core"
+        )?;
+    }
+    Ok(())
 }
 
 impl Generated {

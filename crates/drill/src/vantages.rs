@@ -21,8 +21,8 @@ use crate::cli::Shared;
 use crate::clock;
 use crate::plan::{DEAFENS, Plan};
 use crate::records::{Generated, Part, RecordFile};
-use crate::servers::Usage;
 use crate::stage::{RUN_POLL, Stage};
+use crate::usage::Usage;
 use crate::wire::{Wire, report_addresses};
 
 /// The default. One thread plays this many with most of its time to spare.
