@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::ensure;
-use floodwatch_model::status::Statuses;
+use floodwatch_model::status::{RegionStatus, Statuses};
 use floodwatch_model::time::{Mono, Now};
 use tokio::sync::mpsc;
 
@@ -93,7 +93,9 @@ impl Lane {
     fn check_health(&mut self, arrived: Mono, statuses: &Statuses) -> anyhow::Result<()> {
         let lag = self.clock.observe(arrived, statuses);
         ensure!(lag <= MAX_LAG, "the stream is {} ms behind", lag.as_millis());
-        if !self.seats.has_spare() || statuses.regions.iter().any(|region| region.seq.is_some()) {
+        // "No verdict yet" is a confirmation too.
+        let confirmed = |region: &RegionStatus| region.seq.is_some() || region.alarm_open == Some(false);
+        if !self.seats.has_spare() || statuses.regions.iter().any(confirmed) {
             self.sighted = arrived;
         }
         ensure!(arrived.since(self.sighted) <= MAX_BLINDNESS, "it cannot confirm any region");

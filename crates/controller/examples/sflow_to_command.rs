@@ -35,9 +35,9 @@ fn measure(binary: &Path, vantages: u8, floods: u8) -> Result<()> {
     let dir = tempfile::tempdir()?;
     let calls = UnixDatagram::bind(dir.path().join("calls"))?;
     calls.set_nonblocking(true)?;
-    let held: Vec<_> = (0..vantages).map(|_| UdpSocket::bind("127.0.0.1:0")).collect::<Result<_, _>>()?;
     let socket = UdpSocket::bind("127.0.0.1:0")?;
-    let collectors: Vec<_> = held.into_iter().map(|socket| socket.local_addr()).collect::<Result<_, _>>()?;
+    let ports = (9_000..10_000).filter(|&port| is_free(port)).take(vantages.into());
+    let collectors: Vec<_> = ports.map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port))).collect();
     let mut cluster = start(binary, dir.path(), &collectors)?;
     // Nothing is sent until every port has proved to be ours.
     thread::sleep(Duration::from_secs(1));
@@ -63,6 +63,12 @@ fn measure(binary: &Path, vantages: u8, floods: u8) -> Result<()> {
     Ok(())
 }
 
+/// Ports are picked below the range from which the vantages' own sockets get theirs.
+fn is_free(port: u16) -> bool {
+    UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).is_ok()
+        && TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok()
+}
+
 struct Process(Child);
 
 impl Drop for Process {
@@ -79,10 +85,8 @@ fn start(binary: &Path, dir: &Path, collectors: &[SocketAddr]) -> Result<Vec<Pro
         command.args(args.split(' ')).current_dir(dir).stdout(Stdio::null()).stderr(log);
         command.spawn().map(Process).context("cannot start floodwatch")
     };
-    let free =
-        |port| UdpSocket::bind(("127.0.0.1", port)).is_ok() && TcpListener::bind(("127.0.0.1", port)).is_ok();
     let base =
-        (8_000..9_000).step_by(30).find(|&base| (base..base + 30).all(free)).context("no free ports")?;
+        (8_000..9_000).step_by(30).find(|&base| (base..base + 30).all(is_free)).context("no free ports")?;
     let init = format!("init site --regions 1 --vantages {} --base-port {base}", collectors.len());
     ensure!(spawn(init)?.0.wait()?.success(), "init failed: {}", fs::read_to_string(dir.join("log"))?);
     let output = format!("kind = 'command'\nprogram = {:?}\nargs = ['--tell', 'calls']", env::current_exe()?);
