@@ -82,22 +82,30 @@ pub const SMALL: &[Bounds] = &[
 pub const LARGE: &[Bounds] = &[
     Bounds {
         slow_disks: ALL,
-        rounds: 3,
-        ..Bounds::new("L1 three rivals, slow disks", &[Attack(0), Attack(1), Attack(2)])
+        rounds: 4,
+        link_capacity: 3,
+        ..Bounds::new("three rivals, slow disks", &[Attack(0), Attack(1), Attack(2)])
     },
-    Bounds { slots: 2, ..Bounds::new("L2 two slots, a read", &[Attack(0), Attack(1), Attack(2), Read(2)]) },
-    Bounds::new("L3 two rivals, the loser wiped", &[Attack(0), Attack(2), Wipe(0)]),
-    Bounds::new("L4 two rivals, the winner rolled back", &[Attack(0), Attack(2), Rollback(2)]),
-    Bounds::new("L5 two rivals, the third wiped, a read", &[Attack(0), Attack(2), Wipe(1), Read(2)]),
+    Bounds {
+        slots: 2,
+        ..Bounds::new("three rivals, two slots, a read", &[Attack(0), Attack(1), Attack(2), Read(2)])
+    },
+    Bounds::new("two rivals, the lower wiped", &[Attack(0), Attack(2), Wipe(0)]),
+    Bounds::new("two rivals, the higher rolled back", &[Attack(0), Attack(2), Rollback(2)]),
+    Bounds::new("two rivals, the third wiped", &[Attack(0), Attack(2), Wipe(1)]),
+    Bounds {
+        slow_disks: &[0],
+        ..Bounds::new("two rivals, one crashes before a sync", &[Attack(0), Attack(2), Crash(0)])
+    },
     Bounds {
         learners: 1,
         link_capacity: 1,
-        ..Bounds::new("L6 a learner, a wipe, two rivals", &[Attack(0), Attack(2), Wipe(1)])
+        ..Bounds::new("two rivals, a wipe, a learner", &[Attack(0), Attack(2), Wipe(1)])
     },
     Bounds {
         link_capacity: 1,
-        ..Bounds::new("L7 two wipes in turn", &[Attack(0), Wipe(0), Wipe(1), Read(2)])
+        ..Bounds::new("two wipes in turn, a read", &[Attack(0), Wipe(0), Wipe(1), Read(2)])
     },
-    Bounds { first_boot: true, ..Bounds::new("L8 first boot", &[Attack(0)]) },
-    Bounds { link_capacity: 1, ..Bounds::new("L9 total restart", &[Attack(0), Attack(2), CrashAll]) },
+    Bounds { first_boot: true, ..Bounds::new("first boot", &[Attack(0)]) },
+    Bounds::new("total restart", &[Attack(0), CrashAll]),
 ];

@@ -6,6 +6,7 @@ mod offline;
 mod tables;
 
 use std::fs::{self, File, TryLockError};
+use std::io::{self, BufReader};
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
@@ -56,6 +57,9 @@ impl Store {
             }
             opened => opened?,
         };
+        if stored == Stored::default() {
+            tracing::info!("the ledger in {} is empty", dir.display());
+        }
         if found != wanted {
             // Majorities of two different sets need not overlap. A disk that never voted binds nobody.
             if stored.tenure.joined {
@@ -75,10 +79,7 @@ impl Store {
         disk: impl Fn(File) -> B,
     ) -> Result<(Self, Owner, Stored), StoreError> {
         let lock = lock(dir)?;
-        let database = Database::builder()
-            .set_cache_size(CACHE_BYTES)
-            .set_check_integrity_on_open(true)
-            .create_with_backend(disk(open_file(&dir.join(FILE_NAME))?))?;
+        let database = open_checked(&dir.join(FILE_NAME), disk)?;
         let found = tables::get_stored(&database.begin_read()?)?;
         let store = Self(Arc::new(Opened { database, cluster: wanted.cluster.clone(), _lock: lock }));
         let Some((owner, stored)) = found else {
@@ -120,6 +121,18 @@ impl Store {
         }
         Err(StoreError::OtherCluster { found: found.clone(), wanted: self.0.cluster.clone() })
     }
+}
+
+fn open_checked<B: StorageBackend>(path: &Path, disk: impl Fn(File) -> B) -> Result<Database, StoreError> {
+    let backend = disk(open_file(path)?);
+    thread::scope(|scope| {
+        // The check jumps about the file. After a reboot it is faster if the kernel's cache is filled in order.
+        scope.spawn(|| io::copy(&mut BufReader::with_capacity(1 << 20, File::open(path)?), &mut io::sink()));
+        Ok(Database::builder()
+            .set_cache_size(CACHE_BYTES)
+            .set_check_integrity_on_open(true)
+            .create_with_backend(backend)?)
+    })
 }
 
 fn open_file(path: &Path) -> Result<File, StoreError> {
