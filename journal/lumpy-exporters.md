@@ -36,6 +36,7 @@ times the rate, and then a real flood at 5 times, and replayed the recordings (`
 | 10,000, 10, 60 ms | 0 | 0 | 79 ms | 95 ms |
 | 20,000, 100, 30 ms | 0 | 0 | 100 ms | 100 ms |
 
+With the scorer as it was later changed, the last column reads 212, 95 and 120 ms, and still no burst makes a witness.
 The 66 ms was never honest: the smear had credited the flood with time before it began. A first version of option 4 let the burst raise
 the "usual" rate, so that its tail passed for usual and was smeared at 1.6 times the rate for 200 ms. A test that tries every
 phase found that.

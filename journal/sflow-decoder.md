@@ -19,6 +19,10 @@ the whole budget before the first system call, and a profile of the daemon shows
 decoder. So we wrote one: under 200 lines, with no allocation. It also keeps the good samples of a datagram that has
 one bad sample. sflow-parser was not tried: it is said to allocate up to 100 MB on a claimed length (not measured here).
 
+The daemon, offered 5 million such samples a second over loopback, read 4.6 to 4.9 million at 86 to 95% of a core, and made up for the
+rest from the sequence numbers. That is about 190 ns a sample: on the aim, with no room to spare. Staggering the receive buffers, in case
+their 64 KiB stride made them share cache sets, changed nothing that we could measure.
+
 Libraries kept the rest: etherparse for IP and its extension headers, pcap-file for files. We walk the link headers
 ourselves because etherparse has no MPLS, and read the port and the flags by offset because a TCP header that is cut off
 in its options still has them.
@@ -47,7 +51,7 @@ A wake-up costs 50 to 100 us of CPU on this VM, so idle cost is the number of wa
 | version | capture, idle link | sFlow, 30 datagrams/s | sFlow, 1,000 datagrams/s |
 |---|---|---|---|
 | wake at every slot (capture), and to close every lump | 1.24% | 0.56% | 8.5% |
-| wake a tick after the last event, and only for a lump that completes a slot | 0.47% | 0.43% | 2.7% |
+| wake a tick after the last event, and only for a lump that completes a slot | 0.47-0.48% | 0.43-0.62% | 2.7-4.1% |
 
 ## Fuzzing
 

@@ -1,4 +1,5 @@
 //! Plays a capture file through a vantage in virtual time, and prints when it would have been a witness.
+//! The rest of its cell is taken to be calm.
 //!
 //! `cargo run --release -p floodwatch-vantage --example replay -- uplink.pcap --sampling 100`
 
@@ -10,6 +11,7 @@ use clap::Parser;
 use floodwatch_detect::Reporter;
 use floodwatch_model::counters::{Counters, SLOT};
 use floodwatch_model::names::VantageId;
+use floodwatch_model::note::{Hearing, Note, Relearn};
 use floodwatch_model::report::{Axes, Report, Stance};
 use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_vantage::capture_file;
@@ -90,13 +92,18 @@ impl Vantage {
                 println!("{}", fields.map(|field| field.to_string()).join(","));
             }
             if let Some(outgoing) = self.reporter.on_slot(end, slot.counters.as_ref()) {
-                self.note(now, &outgoing.report);
+                self.record(now, &outgoing.report);
+                let (hearing, relearn) = (Hearing::Enough, Relearn::IfSettled);
+                self.reporter.on_note(
+                    0,
+                    &Note { vantage: VantageId(0), generation: 0, newest: end, hearing, relearn },
+                );
             }
             self.spent[self.state] += SLOT;
         }
     }
 
-    fn note(&mut self, now: Mono, report: &Report) {
+    fn record(&mut self, now: Mono, report: &Report) {
         self.state =
             if report.stance == Stance::Abstaining { 2 } else { (!report.anomalous.is_empty()).into() };
         if std::mem::replace(&mut self.anomalous, report.anomalous) != report.anomalous {
