@@ -181,6 +181,34 @@ fn links_clocks_and_syncs_fail_with_no_wrong_verdict() {
     assert_eq!((&summary["generator"]["processes"], &summary["junk"]["planned"]), (&4.into(), &5000.into()));
 }
 
+/// A fault that did nothing would pass every other test.
+#[test]
+fn each_fault_on_every_server_holds_an_alarm_back() {
+    let actions = ["split", "isolate", "deaf", "slow-disk", "full-disk", "pause", "kill"];
+    let tables = actions.iter().zip(0..).map(|(action, k)| {
+        let at_s = 1.5 * f64::from(k);
+        let timed_flood = flood(&format!("r{k}"), at_s + 0.2, 2.0).replace("eventually", "deadline");
+        fault(action, "'all'", at_s, 0.7) + &timed_flood
+    });
+    let fleet = "[fleet]\nregions = 7\nvantages = 140\nreaders = 1\n";
+    let folder = Folder::with_scenario(&format!("duration_s = 12\n{fleet}{}", tables.collect::<String>()));
+    let summary = folder.start("drill scenario.toml --json").summary();
+    assert_right(&summary, 7);
+    for (k, action) in actions.iter().enumerate() {
+        assert!(summary["onsets"][k]["took_ms"].as_f64().unwrap() > 450.0, "{action}: {summary:#}");
+    }
+}
+
+#[test]
+fn losing_every_disk_at_once_is_caught() {
+    for action in ["wipe", "rollback"] {
+        let tables = flood("r0", 0.0, 0.5) + &fault(action, "'all'", 3.5, 0.1);
+        let folder = Folder::with_scenario(&format!("duration_s = 4\n{SMALL_FLEET}{tables}"));
+        let summary = folder.start("drill scenario.toml --json").summary();
+        assert!(summary["broken"]["durable"].is_object(), "{action}: {summary:#}");
+    }
+}
+
 #[test]
 fn a_flood_that_cannot_be_seen_fails_the_drill() {
     let flood = flood("r0", 0.0, 1.0) + "seen_by = 0.05\n";

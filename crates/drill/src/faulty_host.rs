@@ -114,3 +114,26 @@ impl<D: StorageBackend> StorageBackend for FaultyDisk<D> {
         self.real.close()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use floodwatch_audit::{Span, UnixUs};
+    use floodwatch_model::time::UnixMs;
+
+    use super::*;
+    use crate::plan::Fault;
+
+    #[test]
+    fn only_the_named_servers_clock_is_ahead() {
+        let fault =
+            Fault { server: 1, action: Action::ClockStep, span: Span::new(UnixUs(0), UnixUs(u64::MAX)) };
+        let plan = Arc::new(OnceLock::from(Plan { faults: vec![fault] }));
+        let wall = |server| {
+            FaultyHost { real: SystemHost::default(), faults: Faults { server, plan: plan.clone() } }
+                .now()
+                .wall
+        };
+        assert!(UnixMs::from(clock::now()) + CLOCK_STEP <= wall(1));
+        assert!(wall(0) <= clock::now().into());
+    }
+}
