@@ -40,7 +40,7 @@ kind, within about 70 ms at either sampling rate (the onset is known only to som
 
 ## Through real processes
 
-- pmacct, six vantages and three servers (`tests/vantage/pmacct.rs`): clear after 3.5 s, an alarm that names the target 93 ms
+- pmacct, six vantages and three servers (`tests/vantage/pmacct.rs`): clear after 3.5 s, an alarm that names the target 93 ms (144 ms in a later run)
   after a flood of 5 times began, clear 2.3 s after it ended, and unknown once pmacct stops. On two cores that two busy loops
   shared, the alarm took 164 and 191 ms.
 - Four vantages whose wall clocks were stepped 5 s ahead and back, then 5 s behind and back, by a preloaded `clock_gettime`: the region read
