@@ -2,12 +2,12 @@
 
 use serde_json::Value;
 
-use crate::harness::{A, B, Bench, free_port};
+use crate::harness::{A, B, Bench, private_address};
 
 #[test]
 #[ignore = "needs prometheus-alertmanager"]
 fn an_alert_fires_while_the_alarm_is_open_even_across_restarts() {
-    let (bench, address) = (Bench::new(), format!("127.0.0.1:{}", free_port()));
+    let (bench, address) = (Bench::new(), private_address());
     bench.write("am.yml", "route: {receiver: nobody}\nreceivers: [{name: nobody}]\n");
     bench.write(
         "rules.toml",

@@ -1,6 +1,6 @@
 //! The controller, ExaBGP, and BIRD as the router, all on loopback. BIRD never touches the kernel's routes.
 
-use crate::harness::{A, B, Bench, FLOODWATCH, Process, finish, free_port};
+use crate::harness::{A, B, Bench, FLOODWATCH, Process, finish, private_address};
 
 const V6: &str = "2001:db8:7::/48";
 
@@ -10,14 +10,15 @@ struct Lab {
 
 impl Lab {
     fn new(output_keys: &str) -> Self {
-        let (bench, port) = (Bench::new(), free_port());
+        let (bench, router) = (Bench::new(), private_address());
+        let (ip, port) = (router.ip(), router.port());
         let socket = bench.path("relay.sock").display().to_string();
         let bird = format!(
             "router id 192.0.2.1;
             log stderr all;
             protocol device {{}}
             protocol bgp floodwatch {{
-                local 127.0.0.1 port {port} as 64500;
+                local {ip} port {port} as 64500;
                 neighbor 127.0.0.2 as 64500;
                 strict bind; passive; error wait time 1, 1;
                 ipv4 {{ import all; export none; }};
@@ -29,7 +30,7 @@ impl Lab {
                 run {FLOODWATCH} exabgp-relay {socket};
                 encoder text;
             }}
-            neighbor 127.0.0.1 {{
+            neighbor {ip} {{
                 router-id 192.0.2.2;
                 local-address 127.0.0.2;
                 connect {port};

@@ -1,9 +1,11 @@
 //! A folder and a cluster for each test, and processes that end with it.
 
 use std::fs::{self, File};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
@@ -117,8 +119,12 @@ pub fn finish(command: &mut Command) -> Outcome {
     Outcome { code: output.status.code().unwrap(), out: text(output.stdout), err: text(output.stderr) }
 }
 
-pub fn free_port() -> u16 {
-    std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port()
+/// For a program that must be told where to listen. A port that was merely seen free can be taken before
+/// the program binds it, so each test process has a loopback address of its own.
+pub fn private_address() -> SocketAddr {
+    static NEXT_PORT: AtomicU16 = AtomicU16::new(4_179);
+    let ip = Ipv4Addr::from_bits(Ipv4Addr::new(127, 128, 0, 0).to_bits() + std::process::id());
+    (ip, NEXT_PORT.fetch_add(1, Ordering::Relaxed)).into()
 }
 
 impl Outcome {

@@ -48,7 +48,8 @@ fn measure(binary: &Path, vantages: u8, floods: u8) -> Result<()> {
             fs::read_to_string(dir.path().join("log"))?
         );
     }
-    let mut routers = Routers { socket, calls, collectors, sequence: 0, due: Instant::now() };
+    let mut routers =
+        Routers { socket, calls, collectors, sequence: 0, due: Instant::now(), worst_lag: Duration::ZERO };
     routers.play_until(None, "clear r0")?;
     let mut times = Vec::new();
     for flood in 0..floods {
@@ -60,6 +61,7 @@ fn measure(binary: &Path, vantages: u8, floods: u8) -> Result<()> {
     times.sort();
     let (least, median, most) = (times[0], times[times.len() / 2], times[times.len() - 1]);
     println!("{vantages} vantages, {floods} floods: least {least:.0?}, median {median:.0?}, most {most:.0?}");
+    println!("the routers were at most {:.0?} late", routers.worst_lag);
     Ok(())
 }
 
@@ -113,6 +115,7 @@ struct Routers {
     collectors: Vec<SocketAddr>,
     sequence: u32,
     due: Instant,
+    worst_lag: Duration,
 }
 
 impl Routers {
@@ -120,7 +123,9 @@ impl Routers {
     fn play_until(&mut self, flooded: Option<Ipv4Addr>, call: &str) -> Result<Duration> {
         let (mut began, mut buffer) = (None, [0; 128]);
         loop {
-            while self.due <= Instant::now() {
+            let behind = Instant::now().checked_duration_since(self.due);
+            if let Some(lag) = behind {
+                self.worst_lag = self.worst_lag.max(lag);
                 began.get_or_insert_with(Instant::now);
                 self.export(flooded)?;
             }
@@ -131,7 +136,8 @@ impl Routers {
                 Ok(heard) => {
                     ensure!(!heard.starts_with("divert") || call.contains(&heard[7..]), "wrong: {heard}")
                 }
-                Err(_) => thread::sleep(Duration::from_micros(200)),
+                Err(_) if behind.is_none() => thread::sleep(Duration::from_micros(200)),
+                Err(_) => {}
             }
         }
     }
