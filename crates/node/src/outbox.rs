@@ -14,8 +14,8 @@ use crate::message::Message;
 pub(crate) struct Outbox {
     findings: Vec<Finding>,
     views: Vec<CellView>,
-    /// For each cell whose last finding was an attack, how many targets it named.
-    attacks: BTreeMap<CellName, usize>,
+    /// When each cell's last flood began, and whether its last finding named a target.
+    floods: BTreeMap<CellName, (UnixMs, bool)>,
     urgent: bool,
 }
 
@@ -23,11 +23,8 @@ impl Outbox {
     /// Only the start of a flood and its first targets are worth a message of their own.
     pub(crate) fn add_finding(&mut self, finding: Finding) {
         if finding.ruling == Ruling::Attack {
-            let targets = finding.evidence.targets.len();
-            let before = self.attacks.insert(finding.cell.clone(), targets);
-            self.urgent |= before.is_none_or(|before| before == 0 && targets > 0);
-        } else {
-            self.attacks.remove(&finding.cell);
+            let flood = (finding.since, !finding.evidence.targets.is_empty());
+            self.urgent |= self.floods.insert(finding.cell.clone(), flood) < Some(flood);
         }
         self.findings.push(finding);
     }

@@ -143,3 +143,13 @@ fn an_epoch_in_the_future_hides_no_flood() {
     assert_eq!(cluster.rulings(), [Attack, Clear]);
     assert_eq!(cluster.east_on(1).status, Status::Clear);
 }
+
+#[test]
+fn a_judge_that_fell_silent_in_one_flood_hurries_the_next() {
+    let mut cluster = Cluster::calm();
+    cluster.find_flood(3, "e1", &[A]);
+    cluster.find_nothing(3, "e1");
+    cluster.run(3000);
+    cluster.find_flood(3, "e1", &[A]);
+    assert_eq!(cluster.rulings(), [Attack, Clear, Attack]);
+}
