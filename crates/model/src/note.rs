@@ -8,7 +8,7 @@ use crate::time::UnixMs;
 /// The first bytes of every note; the last of them is the version.
 pub const MAGIC: [u8; 4] = *b"FWN\x01";
 /// The length of every note.
-pub const LEN: usize = OVERHEAD + 10;
+pub const LEN: usize = OVERHEAD + 11;
 
 /// How well the judge hears the vantage.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,16 +28,15 @@ pub enum Hearing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Relearn {
     No,
-    /// The cell has had no alarm lately and is within its budget: yes, if the traffic has long been
-    /// settled. It also tells the vantage that any recent spikes were its own.
-    IfSettled,
+    /// The cell is quiet and within its budget: yes, if the vantage has long been anomalous.
+    IfLasting,
     /// An operator said so.
     Now,
 }
 
 const HEARINGS: [Hearing; 5] =
     [Hearing::Enough, Hearing::Plenty, Hearing::Gaps, Hearing::Nothing, Hearing::Overloaded];
-const RELEARNS: [Relearn; 3] = [Relearn::No, Relearn::IfSettled, Relearn::Now];
+const RELEARNS: [Relearn; 3] = [Relearn::No, Relearn::IfLasting, Relearn::Now];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Note {
@@ -48,13 +47,15 @@ pub struct Note {
     pub newest: UnixMs,
     pub hearing: Hearing,
     pub relearn: Relearn,
+    /// The cell is clear and has had no alarm lately, so any anomaly was the vantage's own.
+    pub cell_is_quiet: bool,
 }
 
 impl Note {
     pub(crate) fn seal(&self, key: &VantageKey) -> [u8; LEN] {
         datagram::seal(MAGIC, key, |body| {
             body.put(self.newest.0.to_le_bytes());
-            body.put([self.hearing as u8, self.relearn as u8]);
+            body.put([self.hearing as u8, self.relearn as u8, self.cell_is_quiet.into()]);
         })
     }
 
@@ -75,6 +76,7 @@ impl Note {
             newest: UnixMs(u64::from_le_bytes(body.take())),
             hearing: body.choice(&HEARINGS)?,
             relearn: body.choice(&RELEARNS)?,
+            cell_is_quiet: body.choice(&[false, true])?,
         })
     }
 }

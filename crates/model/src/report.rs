@@ -90,9 +90,11 @@ pub enum Stance {
     /// Volume has been steadily high for a long time with the normal mix, as after a rerouting.
     /// Counts as calm within the cell's relearning budget, and as a witness on the volume axes beyond it.
     Settled,
+    /// Calm, against a baseline that the vantage replaced by itself within the last day. It uses up the budget.
+    Relearned,
 }
 
-const STANCES: [Stance; 3] = [Stance::Voting, Stance::Abstaining, Stance::Settled];
+const STANCES: [Stance; 4] = [Stance::Voting, Stance::Abstaining, Stance::Settled, Stance::Relearned];
 const KINDS: [Option<FloodKind>; 6] = [
     None,
     Some(FloodKind::Udp),

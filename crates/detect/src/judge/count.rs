@@ -15,28 +15,27 @@ pub(super) struct Count {
     pub witnesses: usize,
     /// Voters whose scores lie outside the radius.
     pub outlying: usize,
-    pub settled: usize,
+    /// Calm voters that use the relearning budget.
+    pub excused: usize,
 }
 
 impl Count {
     /// Also sets each seat's vote.
     pub fn of(seats: &mut [Seat], bounds: &Bounds, radius: f32, now: UnixMs) -> Self {
-        let mut count = Self::default();
+        let has_relearned = |seat: &&Seat| seat.report.stance == Stance::Relearned && seat.is_fresh(now);
+        let mut count = Self { excused: seats.iter().filter(has_relearned).count(), ..Self::default() };
         let mut witnesses = [0; AXES];
         for seat in seats {
             seat.vote = match seat.report.stance {
                 _ if !seat.is_fresh(now) => Vote::None,
                 Stance::Abstaining => Vote::None,
-                Stance::Voting if seat.report.anomalous.is_empty() => Vote::Calm,
-                Stance::Voting => Vote::Witness(seat.report.anomalous),
-                Stance::Settled => {
-                    count.settled += 1;
-                    if count.settled <= bounds.relearn_budget {
-                        Vote::Calm
-                    } else {
-                        Vote::Witness(Axes::VOLUME)
-                    }
+                Stance::Voting if !seat.report.anomalous.is_empty() => Vote::Witness(seat.report.anomalous),
+                Stance::Voting | Stance::Relearned => Vote::Calm,
+                Stance::Settled if count.excused < bounds.relearn_budget => {
+                    count.excused += 1;
+                    Vote::Calm
                 }
+                Stance::Settled => Vote::Witness(Axes::VOLUME),
             };
             match seat.vote {
                 Vote::None => continue,

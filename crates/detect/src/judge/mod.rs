@@ -10,21 +10,20 @@ mod count;
 mod evidence;
 mod notes;
 mod seat;
+mod view;
 
 use std::time::Duration;
 
 use floodwatch_model::finding::Finding;
 use floodwatch_model::names::{CellName, RegionName};
-use floodwatch_model::note::{Hearing, Note, Relearn};
 use floodwatch_model::report::{DropReason, Verified};
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::Cell;
 use floodwatch_model::verdict::{Deviations, Evidence, FloodKind, Ruling};
-use floodwatch_model::view::{CellView, MAX_SUSPECTS};
 
 use self::count::Count;
 use self::evidence::Bench;
-use self::notes::ROUTINE_BEATS;
+use self::notes::Post;
 use self::seat::{Seat, Vote};
 use crate::Bounds;
 
@@ -33,15 +32,8 @@ pub const MAX_CLOCK_SKEW: Duration = Duration::from_millis(100);
 /// Liars can bring an alarm forward while withholding its kind and targets. It waits this long for
 /// honest reports to supply them, which is no later than it would have come had the liars kept quiet.
 const EVIDENCE_WAIT: Duration = TICK;
-/// How long an operator's command is passed on, so that lost notes do not matter.
-const RELEARN_FOR: Duration = Duration::from_secs(2);
-/// Longer than the gap between routine notes, so that every vantage learns of each alarm.
-const QUIET_AFTER: Duration = Duration::from_secs(10);
 /// An open alarm stays open down to this part of the distance threshold, so that it does not flap.
 const HOLD: f32 = 0.6;
-const SHOWN_FOR: Duration = Duration::from_millis(240);
-/// Ticks of net dissent that make a suspect. Twice as many are remembered.
-const SUSPECT_TICKS: u8 = 100;
 
 /// An unbroken series of findings with one ruling.
 #[derive(Clone, Copy, Debug)]
@@ -76,10 +68,7 @@ pub struct Judge {
     run: Option<Run>,
     shown_distance: Deviations,
     shown_until: Mono,
-    heard_since_beat: bool,
-    next_beat: Mono,
-    beats: usize,
-    relearn_until: Mono,
+    post: Post,
     last_alarm: Option<Mono>,
     /// On the honest radius, and so on the distance threshold.
     distance_scale: f32,
@@ -100,10 +89,7 @@ impl Judge {
             run: None,
             shown_distance: Deviations::default(),
             shown_until: Mono::default(),
-            heard_since_beat: false,
-            next_beat: Mono::default(),
-            beats: 0,
-            relearn_until: Mono::default(),
+            post: Post::default(),
             last_alarm: None,
             distance_scale: 1.0,
         }
@@ -113,7 +99,7 @@ impl Judge {
     pub fn on_report(&mut self, now: Now, verified: &Verified) -> Result<(), DropReason> {
         let seat = &mut self.seats[verified.seat()];
         seat.take(now.wall, verified)?;
-        self.heard_since_beat = true;
+        self.post.has_heard = true;
         let axes = seat.report.anomalous;
         if !axes.is_empty() && (seat.vote != Vote::Witness(axes) || self.wait_until.is_some()) {
             self.news += 1;
@@ -131,8 +117,7 @@ impl Judge {
         if now.mono < self.next_poll() && !may_alarm {
             return None;
         }
-        let is_holding = self.last_alarm.is_some_and(|last| now.mono.since(last) < CALM_BEFORE_CLEAR);
-        self.distance_scale = if is_holding { HOLD } else { 1.0 };
+        self.distance_scale = if self.has_alarmed_within(CALM_BEFORE_CLEAR, now) { HOLD } else { 1.0 };
         let radius = self.radius();
         self.count = Count::of(&mut self.seats, &self.bounds, radius, now.wall);
         self.news = 0;
@@ -163,6 +148,10 @@ impl Judge {
 
     fn ruling(&self) -> Option<Ruling> {
         self.run.map(|run| run.ruling)
+    }
+
+    fn has_alarmed_within(&self, span: Duration, now: Now) -> bool {
+        self.last_alarm.is_some_and(|last| now.mono.since(last) < span)
     }
 
     fn radius(&self) -> f32 {
@@ -219,15 +208,6 @@ impl Judge {
         })
     }
 
-    /// The distance decides nothing here, and is most of the cost of a calm tick, so it may be a little old.
-    fn shown_distance(&mut self, now: Now, is_news: bool) -> Deviations {
-        if is_news || now.mono >= self.shown_until {
-            self.shown_distance = f64::from(self.bench.distance(&self.seats)).into();
-            self.shown_until = now.mono + SHOWN_FOR;
-        }
-        self.shown_distance
-    }
-
     /// Whether the evidence has gaps, and the witnesses may still be mostly liars.
     fn may_learn_more(&self, evidence: &Evidence) -> bool {
         (evidence.targets.is_empty() || evidence.kind == Some(FloodKind::Volume))
@@ -259,85 +239,6 @@ impl Judge {
             bps: self.bench.lower_bound(&self.seats, self.bounds.liars, |report| report.excess_kbps) * 1000,
             ..self.head_count()
         }
-    }
-
-    /// A vantage off a flood's path is honestly calm, so calm is dissent only against most of the cell.
-    fn mark_dissent(&mut self) {
-        let majority_is_calm = match self.ruling() {
-            Some(Ruling::Clear) => true,
-            Some(Ruling::Attack) if self.count.witnesses >= self.bounds.clear_quorum => false,
-            _ => return,
-        };
-        for seat in &mut self.seats {
-            let dissents = seat.vote != Vote::None && (seat.vote == Vote::Calm) != majority_is_calm;
-            seat.dissent = if dissents {
-                (seat.dissent + 1).min(2 * SUSPECT_TICKS)
-            } else {
-                seat.dissent.saturating_sub(1)
-            };
-        }
-    }
-
-    /// The gauges as of the last poll.
-    pub fn view(&mut self, now: Now) -> CellView {
-        let Self { count, bounds, .. } = *self;
-        let distance = self.shown_distance(now, false);
-        let is_unconfirmed = count.witnesses > bounds.margin && self.ruling() != Some(Ruling::Attack);
-        let unconfirmed = is_unconfirmed.then(|| Evidence { distance, ..self.evidence(bounds.margin + 1) });
-        let late = self.seats.iter().filter(|seat| seat.vote == Vote::None && seat.is_late(now.wall)).count();
-        let suspects =
-            self.seats.iter().filter(|seat| seat.dissent >= SUSPECT_TICKS).map(|seat| seat.vantage);
-        CellView {
-            region: self.region.clone(),
-            cell: self.cell.clone(),
-            roster: bounds.roster as u32,
-            calm: count.calm as u32,
-            anomalous: count.anomalous as u32,
-            late: late as u32,
-            silent: (bounds.roster - count.heard() - late) as u32,
-            witnesses: count.witnesses as u32,
-            witnesses_needed: bounds.witnesses_needed as u32,
-            clear_quorum: bounds.clear_quorum as u32,
-            distance,
-            distance_threshold: bounds.distance_threshold(count.heard()).map(|most| f64::from(most).into()),
-            unconfirmed,
-            suspect_count: suspects.clone().count() as u32,
-            suspects: suspects.take(MAX_SUSPECTS).collect(),
-        }
-    }
-
-    /// Hands out the notes that are due, each with its seat. It works at most once a tick, so call it
-    /// at least that often. `overloaded` says that this server has lately dropped datagrams itself.
-    pub fn notes(&mut self, now: Now, overloaded: bool, mut send: impl FnMut(usize, Note)) {
-        if now.mono < self.next_beat || !std::mem::take(&mut self.heard_since_beat) {
-            return;
-        }
-        self.next_beat = next_tick(self.next_beat, now.mono);
-        self.beats += 1;
-        let relearn = if now.mono < self.relearn_until {
-            Relearn::Now
-        } else if self.ruling() == Some(Ruling::Clear)
-            && self.last_alarm.is_none_or(|last| now.mono.since(last) > QUIET_AFTER)
-            && self.count.settled <= self.bounds.relearn_budget
-        {
-            Relearn::IfSettled
-        } else {
-            Relearn::No
-        };
-        let period = if relearn == Relearn::Now { 4 } else { ROUTINE_BEATS };
-        for (index, seat) in self.seats.iter_mut().enumerate() {
-            let is_routine = (index + self.beats).is_multiple_of(period) && seat.line.is_up();
-            let urgent = seat.line.on_beat(seat.report.repeating, overloaded);
-            if let Some(hearing) = urgent.or(is_routine.then_some(Hearing::Enough)) {
-                let Seat { vantage, generation, .. } = *seat;
-                send(index, Note { vantage, generation, newest: seat.report.end, hearing, relearn });
-            }
-        }
-    }
-
-    /// The operator's command: every vantage that is anomalous now takes its traffic as normal.
-    pub fn relearn(&mut self, now: Now) {
-        self.relearn_until = now.mono + RELEARN_FOR;
     }
 }
 

@@ -3,7 +3,14 @@
 //! Time is counted in beats: ticks in which the judge ran and heard somebody. A judge that is paused
 //! or deaf therefore misses nobody, and does not call down a storm of repeats when it comes back.
 
-use floodwatch_model::note::Hearing;
+use std::time::Duration;
+
+use floodwatch_model::note::{Hearing, Note, Relearn};
+use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::verdict::Ruling;
+
+use super::seat::Seat;
+use super::{Judge, next_tick};
 
 /// A vantage that sends in turn is due every third tick. This is two such reports missed.
 const GAPS_BEATS: u8 = 7;
@@ -15,7 +22,58 @@ const GIVE_UP_BEATS: u8 = 80;
 /// Repetition is checked after this many reports. At about one a tick, a third as many would do.
 const PLENTY_REPORTS: u8 = 16;
 /// A vantage that is heard well gets a note this often. A send costs as much as five receives.
-pub(super) const ROUTINE_BEATS: usize = 120;
+const ROUTINE_BEATS: usize = 120;
+/// Longer than the gap between routine notes, so that every vantage learns of each alarm.
+const QUIET_AFTER: Duration = Duration::from_secs(10);
+/// How long and how often an operator's command is passed on, so that lost notes do not matter.
+const RELEARN_FOR: Duration = Duration::from_secs(2);
+const RELEARN_BEATS: usize = 4;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Post {
+    /// Since the last beat.
+    pub has_heard: bool,
+    next_beat: Mono,
+    beats: usize,
+    relearn_until: Mono,
+}
+
+impl Judge {
+    /// Hands out the notes that are due, each with its seat. It works at most once a tick, so call it
+    /// at least that often. `overloaded` says that this server has lately dropped datagrams itself.
+    pub fn notes(&mut self, now: Now, overloaded: bool, mut send: impl FnMut(usize, Note)) {
+        if now.mono < self.post.next_beat || !std::mem::take(&mut self.post.has_heard) {
+            return;
+        }
+        self.post.next_beat = next_tick(self.post.next_beat, now.mono);
+        self.post.beats += 1;
+        let cell_is_quiet =
+            self.ruling() == Some(Ruling::Clear) && !self.has_alarmed_within(QUIET_AFTER, now);
+        let (relearn, period) = if now.mono < self.post.relearn_until {
+            (Relearn::Now, RELEARN_BEATS)
+        } else if cell_is_quiet && self.count.anomalous + self.count.excused <= self.bounds.relearn_budget {
+            (Relearn::IfLasting, ROUTINE_BEATS)
+        } else {
+            (Relearn::No, ROUTINE_BEATS)
+        };
+        for (index, seat) in self.seats.iter_mut().enumerate() {
+            let is_routine = (index + self.post.beats).is_multiple_of(period) && seat.line.is_up();
+            let urgent = seat.line.on_beat(seat.report.repeating, overloaded);
+            if let Some(hearing) = urgent.or(is_routine.then_some(Hearing::Enough)) {
+                let Seat { vantage, generation, .. } = *seat;
+                send(
+                    index,
+                    Note { vantage, generation, newest: seat.report.end, hearing, relearn, cell_is_quiet },
+                );
+            }
+        }
+    }
+
+    /// The operator's command: every vantage that is above normal now takes its traffic as normal.
+    pub fn relearn(&mut self, now: Now) {
+        self.post.relearn_until = now.mono + RELEARN_FOR;
+    }
+}
 
 /// How well one vantage is heard.
 #[derive(Clone, Copy, Debug)]
@@ -39,12 +97,12 @@ impl Line {
         self.reports = self.reports.saturating_add(1);
     }
 
-    pub fn is_up(&self) -> bool {
+    fn is_up(&self) -> bool {
         self.silent_beats < GIVE_UP_BEATS
     }
 
     /// What the vantage needs to be told in this beat, if anything.
-    pub fn on_beat(&mut self, repeating: bool, overloaded: bool) -> Option<Hearing> {
+    fn on_beat(&mut self, repeating: bool, overloaded: bool) -> Option<Hearing> {
         // Reports that the judge dropped itself are not missed.
         self.silent_beats = self.silent_beats.saturating_add((!overloaded).into());
         self.beats = self.beats.saturating_add(1);

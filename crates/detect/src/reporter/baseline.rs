@@ -22,7 +22,8 @@ pub const WARM_UP: Duration = Duration::from_secs(3);
 /// A lesson lasts one second.
 pub(super) const LESSON_SLOTS: f32 = 100.0;
 const MEMORY_LESSONS: u32 = 60;
-/// The daily curve has moved on from a baseline that was saved longer ago.
+const BUDGET_LESSONS: u32 = 86_400;
+/// The daily curve has moved on from a baseline that has lain unused for longer.
 const SHELF_LIFE: Duration = Duration::from_secs(2 * 3600);
 
 /// Speeds are rises in a second. This one is 2.4% of the volume in a minute.
@@ -30,7 +31,8 @@ const VOLUME_SPEED: f32 = 2e-4;
 /// This one takes SYNs from 3% to 12% in an hour.
 const MIX_SPEED: f32 = 5e-5;
 const SPREAD_SPEED: f32 = 2e-4;
-/// Below this share of normal, traffic is taken to be an outage, and is followed ten times slower.
+/// Below this share of normal, traffic is taken to be an outage. Its volume is followed ten times
+/// slower, and its mix not at all.
 const OUTAGE: f32 = 0.5;
 /// Standard errors by which the baseline is taken to be too low.
 const DOUBT: f32 = 1.5;
@@ -38,6 +40,8 @@ const DOUBT: f32 = 1.5;
 const YOUTH: f32 = 1.2;
 /// An idle link counts as 100 small packets a second, so that a handful is not a flood.
 const LEAST: f32x8 = f32x8::new([1.0, 100.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0]);
+/// In a slot. It only keeps divisions finite.
+const FEWEST_SAMPLES: f32 = 1e-3;
 /// A Gaussian's deviation over the mean of its positive part.
 const DEVIATIONS_PER_RISE: f32 = 2.5;
 
@@ -61,7 +65,10 @@ struct Profile {
 /// All that a vantage should keep across a restart, so that it does not learn a flood as normal.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Baseline {
-    pub(super) saved_at: UnixMs,
+    /// When the vantage last measured anything.
+    measured: UnixMs,
+    /// Whether the vantage replaced an earlier baseline with this one by itself.
+    pub(super) is_own_doing: bool,
     lessons: u32,
     /// In a slot.
     samples: f32,
@@ -75,8 +82,21 @@ impl Baseline {
         Self { shares: Shares::new(vantage.0.into()), ..Self::default() }
     }
 
+    pub(super) fn as_of(&self, measured: UnixMs) -> Self {
+        Self { measured, ..self.clone() }
+    }
+
     pub(super) fn is_warm(&self) -> bool {
         u64::from(self.lessons) >= WARM_UP.as_secs()
+    }
+
+    pub(super) fn is_mature(&self) -> bool {
+        self.lessons >= MEMORY_LESSONS
+    }
+
+    /// Whether it counts against its cell's relearning budget.
+    pub(super) fn is_relearned(&self) -> bool {
+        self.is_own_doing && self.lessons < BUDGET_LESSONS
     }
 
     /// Whether a saved baseline can be used at `now`.
@@ -84,7 +104,7 @@ impl Baseline {
         let profiles = [&self.seen, &self.normal].map(|p| [&p.levels, &p.slot_spread, &p.block_spread]);
         let mut numbers = profiles.into_iter().flatten().flatten().chain(self.shares.numbers());
         self.is_warm()
-            && now.since(self.saved_at) < SHELF_LIFE
+            && now.since(self.measured) < SHELF_LIFE
             && self.samples >= 0.0
             && numbers.all(|number| (0.0..1e30).contains(number))
     }
@@ -98,8 +118,7 @@ impl Baseline {
     }
 
     pub(super) fn gauge(&self) -> Gauge {
-        let weight =
-            (self.seen.levels[Axis::Packets as usize] / self.samples.max(f32::MIN_POSITIVE)).max(1.0);
+        let weight = (self.seen.levels[Axis::Packets as usize] / self.samples.max(FEWEST_SAMPLES)).max(1.0);
         Gauge::new(
             f32x8::new(self.normal.levels).max(LEAST),
             weight,
@@ -113,7 +132,7 @@ impl Baseline {
         self.lessons = self.lessons.saturating_add(1);
         self.average(lesson);
         let seen = f32x8::new(self.seen.levels);
-        let packets = self.seen.levels[Axis::Packets as usize].max(f32::MIN_POSITIVE);
+        let packets = self.seen.levels[Axis::Packets as usize].max(FEWEST_SAMPLES);
         let levels = (seen / (VOLUME + (f32x8::ONE - VOLUME) * packets)).max(LEAST);
         if was_warm {
             self.follow(levels);
@@ -144,19 +163,19 @@ impl Baseline {
     }
 
     fn follow(&mut self, levels: f32x8) {
-        let youth = self.standard_error() * YOUTH / self.lessons as f32;
         let root = f32x8::new(self.normal.levels).sqrt();
         let packets = Axis::Packets as usize;
-        let outage = self.seen.levels[packets] < OUTAGE * self.normal.levels[packets];
-        let volume_speed = if outage { VOLUME_SPEED / 10.0 } else { VOLUME_SPEED };
-        let speed = VOLUME * root * (youth + volume_speed) + (f32x8::ONE - VOLUME) * (youth + MIX_SPEED);
-        let root = towards(root, levels.sqrt(), speed);
+        let youth = self.standard_error() * YOUTH / self.lessons as f32;
+        let speeds = match self.seen.levels[packets] < OUTAGE * self.normal.levels[packets] {
+            true => [VOLUME_SPEED / 10.0, 0.0, 0.0].map(f32x8::splat),
+            false => [VOLUME_SPEED, MIX_SPEED, SPREAD_SPEED].map(|speed| youth + speed),
+        };
+        let [volume, mix, spread] = speeds;
+        let root = towards(root, levels.sqrt(), VOLUME * root * volume + (f32x8::ONE - VOLUME) * mix);
         self.normal = Profile {
             levels: (root * root).into(),
-            slot_spread: towards(self.slot_spread(), self.seen.slot_spread.into(), youth + SPREAD_SPEED)
-                .into(),
-            block_spread: towards(self.block_spread(), self.seen.block_spread.into(), youth + SPREAD_SPEED)
-                .into(),
+            slot_spread: towards(self.slot_spread(), self.seen.slot_spread.into(), spread).into(),
+            block_spread: towards(self.block_spread(), self.seen.block_spread.into(), spread).into(),
         };
     }
 

@@ -17,26 +17,18 @@ pub(super) struct Habit {
     anomalous_slots: u32,
     /// The slots that it takes to forget every spike.
     memory: u32,
-    cell_is_quiet: bool,
 }
 
 impl Habit {
     /// Takes the fast view's axes for one slot, and gives those that count.
-    pub fn filter(&mut self, confirmed: Axes) -> Axes {
+    pub fn filter(&mut self, confirmed: Axes, cell_is_quiet: bool) -> Axes {
         if !confirmed.is_empty() {
             self.anomalous_slots = self.anomalous_slots.saturating_add(1);
         } else if (1..=SPIKE_SLOTS).contains(&std::mem::take(&mut self.anomalous_slots)) {
             self.memory = (self.memory + MEMORY_SLOTS).min(MOST_SPIKES * MEMORY_SLOTS);
         }
         self.memory = self.memory.saturating_sub(1);
-        let is_habit = self.cell_is_quiet && self.memory > (HABIT_SPIKES - 1) * MEMORY_SLOTS;
+        let is_habit = cell_is_quiet && self.memory > (HABIT_SPIKES - 1) * MEMORY_SLOTS;
         if is_habit { confirmed.without(Axes::VOLUME) } else { confirmed }
-    }
-
-    pub fn on_note(&mut self, cell_is_quiet: bool) {
-        self.cell_is_quiet = cell_is_quiet;
-        if !cell_is_quiet {
-            self.memory = 0;
-        }
     }
 }

@@ -30,7 +30,7 @@ pub use self::slow::WITNESS_SCORE;
 const TICK_MS: u64 = TICK.as_millis() as u64;
 const SLOT_MS: u64 = SLOT.as_millis() as u64;
 /// A note about an older report than this is taken to be a replay.
-pub(crate) const NOTE_LIFE: Duration = Duration::from_secs(5);
+const NOTE_LIFE: Duration = Duration::from_secs(5);
 
 /// Where in the tick a vantage reports, in whole milliseconds. Any run of ids is spread evenly.
 pub fn phase_of(vantage: VantageId) -> Duration {
@@ -52,8 +52,10 @@ pub struct Outgoing {
 pub struct Reporter {
     vantage: VantageId,
     phase_ms: u64,
-    /// The end of the last slot; None before the first.
-    end: Option<UnixMs>,
+    /// Of the last slot.
+    end: UnixMs,
+    /// Whether that slot had counters.
+    is_measuring: bool,
     was_witness: bool,
     pace: Pace,
     scorer: Scorer,
@@ -66,7 +68,8 @@ impl Reporter {
         Self {
             vantage,
             phase_ms: phase.as_millis() as u64 % TICK_MS,
-            end: None,
+            end: UnixMs::default(),
+            is_measuring: false,
             was_witness: false,
             pace: Pace::new(judges, vantage.0 as usize % JUDGES_PER_CELL),
             scorer: Scorer::new(saved.unwrap_or_default()),
@@ -76,13 +79,8 @@ impl Reporter {
     /// Call for every slot, in order; `counters` is None while the traffic source is dead.
     /// Alarms come soonest if slots end at the vantage's phase, give or take whole slots.
     pub fn on_slot(&mut self, end: UnixMs, counters: Option<&Counters>) -> Option<Outgoing> {
-        if self.end.replace(end).is_none() && !self.scorer.baseline.is_usable(end) {
-            self.start_afresh();
-        }
-        match counters {
-            Some(counters) => self.scorer.on_slot(counters),
-            None => self.scorer.on_gap(),
-        }
+        self.end = end;
+        self.measure(counters);
         let is_witness = self.scorer.is_anomalous() && self.scorer.stance() == Stance::Voting;
         if is_witness && !self.was_witness {
             self.pace.on_news();
@@ -96,33 +94,43 @@ impl Reporter {
         })
     }
 
+    fn measure(&mut self, counters: Option<&Counters>) {
+        match (counters, std::mem::replace(&mut self.is_measuring, counters.is_some())) {
+            (Some(counters), was_measuring) => {
+                if !was_measuring && !self.scorer.baseline.is_usable(self.end) {
+                    self.scorer = Scorer::new(Baseline::new(self.vantage));
+                }
+                self.scorer.on_slot(counters);
+            }
+            // The views no longer tell what is happening, so only the baseline is kept.
+            (None, true) => self.scorer = Scorer::new(self.scorer.baseline.as_of(self.end)),
+            (None, false) => {}
+        }
+    }
+
     /// `judge` is the sender's place among the cell's judges.
     pub fn on_note(&mut self, judge: usize, note: &Note) {
-        if self.end.is_none_or(|end| end.since(note.newest) > NOTE_LIFE) {
+        if self.end.since(note.newest) > NOTE_LIFE {
             return;
         }
         self.pace.on_note(judge, note.hearing);
-        self.scorer.habit.on_note(note.relearn == Relearn::IfSettled);
+        self.scorer.on_note(note.cell_is_quiet);
         let relearn = match note.relearn {
             Relearn::No => false,
-            Relearn::IfSettled => self.scorer.plateau.may_be_adopted(),
+            Relearn::IfLasting => self.scorer.plateau.has_lasted(),
             Relearn::Now => self.scorer.is_suspicious(),
         };
         if relearn {
-            self.start_afresh();
+            self.scorer = Scorer::new(Baseline::new(self.vantage));
+            self.scorer.baseline.is_own_doing = note.relearn == Relearn::IfLasting;
         }
     }
 
     /// What to save, every few seconds. None during warm-up.
     pub fn baseline(&self) -> Option<Baseline> {
-        self.scorer.baseline.is_warm().then(|| {
-            let mut baseline = self.scorer.baseline.clone();
-            baseline.saved_at = self.end.unwrap_or(baseline.saved_at);
-            baseline
-        })
-    }
-
-    fn start_afresh(&mut self) {
-        self.scorer = Scorer::new(Baseline::new(self.vantage));
+        let baseline = &self.scorer.baseline;
+        baseline
+            .is_warm()
+            .then(|| if self.is_measuring { baseline.as_of(self.end) } else { baseline.clone() })
     }
 }

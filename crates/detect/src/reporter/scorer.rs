@@ -32,7 +32,8 @@ pub(super) struct Scorer {
     slow_anomalous: Axes,
     slow_is_stirred: bool,
     pub plateau: Plateau,
-    pub habit: Habit,
+    cell_is_quiet: bool,
+    habit: Habit,
     gauge: Gauge,
     block: Traffic,
     lesson: Lesson,
@@ -48,20 +49,14 @@ impl Scorer {
         Self { is_warm: baseline.is_warm(), gauge: baseline.gauge(), baseline, ..Self::default() }
     }
 
-    /// The source is dead, so the views no longer tell what is happening now.
-    pub fn on_gap(&mut self) {
-        if self.block.slots > 0.0 || self.lesson.traffic.slots > 0.0 || self.slow.is_full() {
-            *self = Self::new(std::mem::take(&mut self.baseline));
-        }
-    }
-
     pub fn on_slot(&mut self, counters: &Counters) {
         let traffic = Traffic::of(counters);
         let reading = self.gauge.read(&traffic);
         self.lesson.slot_rises += learnable(reading.rise);
         self.block += traffic;
         if self.is_warm {
-            let confirmed = self.habit.filter(self.fast.push(&reading, self.gauge.slot_spread));
+            let confirmed =
+                self.habit.filter(self.fast.push(&reading, self.gauge.slot_spread), self.cell_is_quiet);
             self.anomalous = Axes(confirmed.0 | self.slow_anomalous.0);
             self.lesson_is_spoiled |= !self.anomalous.is_empty();
             let is_stirred = self.fast.is_stirred() || self.slow_is_stirred || self.is_anomalous();
@@ -91,7 +86,9 @@ impl Scorer {
         self.lesson.traffic += block;
         if self.is_warm {
             self.slow.push(&reading, self.baseline.block_spread());
-            self.lesson_is_spoiled |= self.slow.reaches(SUSPICIOUS_SCORE);
+            // A quiet cell has no alarm to lose, and a baseline that stopped here would never move again.
+            let may_follow = self.cell_is_quiet && self.baseline.is_mature();
+            self.lesson_is_spoiled |= self.slow.reaches(SUSPICIOUS_SCORE) && !may_follow;
             (self.slow_anomalous, self.slow_is_stirred) = (self.slow.anomalous(), self.slow.is_stirred());
         }
         if self.lesson.traffic.slots == LESSON_SLOTS {
@@ -112,6 +109,13 @@ impl Scorer {
         (self.is_warm, self.gauge) = (self.baseline.is_warm(), self.baseline.gauge());
     }
 
+    pub fn on_note(&mut self, cell_is_quiet: bool) {
+        self.cell_is_quiet = cell_is_quiet;
+        if !cell_is_quiet {
+            self.habit = Habit::default();
+        }
+    }
+
     pub fn is_anomalous(&self) -> bool {
         !self.anomalous.is_empty()
     }
@@ -125,6 +129,7 @@ impl Scorer {
         match self.is_anomalous() {
             true if self.plateau.explains(self.anomalous) => Stance::Settled,
             false if !self.is_warm || !self.slow.is_full() => Stance::Abstaining,
+            false if self.baseline.is_relearned() => Stance::Relearned,
             _ => Stance::Voting,
         }
     }

@@ -1,0 +1,9 @@
+//! The reporter and the judge, each alone and then joined by notes. Whole fleets, with realistic
+//! traffic and every kind of liar, are the evaluation's job.
+
+mod baseline;
+mod evidence;
+mod judge;
+mod repetition;
+mod scoring;
+mod support;

@@ -1,0 +1,82 @@
+//! Who is sent what, and how notes change that.
+
+use floodwatch_model::counters::SLOT;
+use floodwatch_model::note::{Hearing, Relearn};
+use floodwatch_model::time::{LEASE, TICK};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::support::{Court, Stream, Vantage, calm, normal, syn_flood};
+
+/// The datagrams for each judge in 30 ticks.
+fn sent(vantage: &mut Vantage, streams: &[Stream]) -> [u32; 3] {
+    let sent = (0..150).filter_map(|_| vantage.slot(Some(streams)));
+    sent.fold([0; 3], |sum, outgoing| {
+        std::array::from_fn(|judge| sum[judge] + u32::from(outgoing.copies[judge]))
+    })
+}
+
+#[test]
+fn calm_reports_go_in_turn_and_anomalous_ones_to_all() {
+    let mut vantage = Vantage::warm(1, 0);
+    assert_eq!(sent(&mut vantage, &normal(1.0)), [10; 3]);
+    // One more calm tick, the news three times, and 29 ticks as a witness.
+    assert_eq!(sent(&mut vantage, &syn_flood(5.0)), [1 + 3 + 29, 3 + 29, 3 + 29]);
+}
+
+#[test]
+fn repetition_is_bounded_and_stops_for_an_overloaded_judge() {
+    let mut vantage = Vantage::warm(1, 0);
+    for _ in 0..20 {
+        vantage.reporter.on_note(1, &vantage.note(Hearing::Nothing, Relearn::No));
+    }
+    assert_eq!(sent(&mut vantage, &normal(1.0)), [300; 3]);
+    vantage.reporter.on_note(0, &vantage.note(Hearing::Overloaded, Relearn::No));
+    vantage.reporter.on_note(1, &vantage.note(Hearing::Nothing, Relearn::No));
+    assert_eq!(sent(&mut vantage, &normal(1.0)), [10, 300, 300]);
+}
+
+#[test]
+fn a_vantage_that_no_judge_answers_sends_to_all() {
+    let mut vantage = Vantage::warm(1, 0);
+    vantage.play(7.0, &normal(1.0));
+    assert_eq!(sent(&mut vantage, &normal(1.0)), [30; 3]);
+}
+
+#[test]
+fn notes_carry_a_quorum_through_heavy_loss_and_then_end_the_repeats() {
+    let (mut court, mut rng) = (Court::new(), SmallRng::seed_from_u64(1));
+    let mut vantages: Vec<_> = (0..75).map(|seed| Vantage::warm(1000, seed)).collect();
+    court.now.wall = vantages[0].now;
+    let (streams, mut valid_until) = (normal(1.0), court.now.wall + LEASE);
+    let (mut unknown_slots, mut last_second) = (0, 0);
+    for slot in 0..2000 {
+        let loss = if (100..1300).contains(&slot) { 0.95 } else { 0.0 };
+        court.now = court.now + SLOT;
+        for (seat, vantage) in (0..).zip(&mut vantages) {
+            let Some(outgoing) = vantage.slot(Some(&streams)) else { continue };
+            last_second += if slot >= 1900 { u32::from(outgoing.copies[0]) } else { 0 };
+            if (0..outgoing.copies[0]).any(|_| !rng.random_bool(loss)) {
+                court.deliver(seat, outgoing.report).unwrap();
+            }
+        }
+        valid_until = court.judge.poll(court.now).map_or(valid_until, |finding| finding.valid_until);
+        court.judge.notes(court.now, false, |seat, note| vantages[seat].reporter.on_note(0, &note));
+        unknown_slots += u32::from(valid_until <= court.now.wall);
+    }
+    assert_eq!((unknown_slots, last_second), (0, 75 * 20 / 3));
+}
+
+#[test]
+fn a_judge_that_was_paused_deaf_or_overloaded_asks_for_no_repeats() {
+    let mut court = Court::new();
+    let mut tick = |span, seats, overloaded| {
+        court.after(span, &[(seats, calm())]);
+        court.judge.notes(court.now, overloaded, |_, note| assert_eq!(note.hearing, Hearing::Enough));
+    };
+    tick(TICK, 0..100, false);
+    tick(LEASE * 3, 0..1, false);
+    (0..60).for_each(|_| tick(TICK, 0..0, false));
+    (0..60).for_each(|_| tick(TICK, 0..5, true));
+    tick(TICK, 0..100, false);
+}

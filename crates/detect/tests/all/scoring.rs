@@ -1,0 +1,105 @@
+use floodwatch_detect::Reporter;
+use floodwatch_model::counters::Counters;
+use floodwatch_model::names::VantageId;
+use floodwatch_model::note::Relearn;
+use floodwatch_model::report::Stance;
+use floodwatch_model::time::UnixMs;
+use proptest::prelude::*;
+
+use crate::support::{Packet, START, Vantage, flood, normal, syn_flood, target};
+
+#[test]
+fn a_strong_flood_is_reported_in_its_seventh_slot_at_every_phase() {
+    for phase in 0..5 {
+        let mut vantage = Vantage::warm(1, phase);
+        vantage.play(f64::from(phase) / 100.0, &normal(1.0));
+        assert_eq!(vantage.play(0.2, &syn_flood(1.0)), Some(70));
+    }
+}
+
+#[test]
+fn no_burst_of_six_slots_is_confirmed_however_large() {
+    for (sampling, size) in [(1, 2.0), (1, 1000.0), (1000, 5.0), (1000, 1000.0)] {
+        let mut vantage = Vantage::warm(sampling, 1);
+        for burst in [normal(1.0 + size), syn_flood(size)].iter().cycle().take(200) {
+            assert_eq!(vantage.play(0.06, burst).or(vantage.play(0.57, &normal(1.0))), None);
+        }
+    }
+}
+
+#[test]
+fn pulses_that_fill_a_third_of_the_time_are_a_flood() {
+    let mut vantage = Vantage::warm(1, 1);
+    assert!(
+        (0..12).any(|_| vantage.play(0.05, &syn_flood(5.0)).or(vantage.play(0.1, &normal(1.0))).is_some())
+    );
+}
+
+#[test]
+fn weak_and_lookalike_floods_are_reported_within_two_seconds() {
+    for sampling in [1, 1000] {
+        for streams in [syn_flood(0.5), normal(3.0)] {
+            assert!(Vantage::warm(sampling, 2).play(2.0, &streams).is_some());
+        }
+    }
+}
+
+#[test]
+fn a_witness_is_calm_soon_after_a_strong_flood() {
+    for sampling in [1, 1000] {
+        let mut vantage = Vantage::warm(sampling, 3);
+        vantage.play(3.0, &syn_flood(5.0));
+        vantage.play(0.3, &normal(1.0));
+        assert_eq!(vantage.play(3.0, &normal(1.0)), None);
+    }
+}
+
+#[test]
+fn a_crowd_a_lull_and_a_download_are_calm() {
+    let udp_alone: Vec<_> = normal(1.0).into_iter().filter(|stream| stream.0 == Packet::Udp).collect();
+    for streams in [normal(1.6), udp_alone, flood(Packet::Data, [target("100.99.0.0/24")], 0.6)] {
+        assert_eq!(Vantage::warm(1, 4).play(20.0, &streams), None);
+    }
+}
+
+#[test]
+fn habitual_spikes_are_muted_only_while_the_cell_is_quiet() {
+    for (relearn, expected) in [(Relearn::IfLasting, 2), (Relearn::No, 10)] {
+        let mut vantage = Vantage::warm(1, 5);
+        let reported = (0..10).filter(|_| {
+            vantage.play(1.9, &normal(1.0));
+            vantage.tell(relearn);
+            vantage.play(0.12, &normal(8.0)).is_some()
+        });
+        assert_eq!(reported.count(), expected);
+        vantage.play(1.0, &normal(1.0));
+        assert_eq!(vantage.play(0.2, &syn_flood(1.0)), Some(70));
+    }
+}
+
+#[test]
+fn a_dead_source_abstains_even_in_mid_flood() {
+    let mut vantage = Vantage::warm(1, 6);
+    vantage.play(1.0, &syn_flood(5.0));
+    let sent: Vec<_> = (0..50).filter_map(|_| vantage.slot(None)).collect();
+    assert_eq!(sent.len(), 10);
+    assert!(sent.iter().all(|outgoing| outgoing.report.stance == Stance::Abstaining));
+    assert_eq!(vantage.play(0.2, &syn_flood(5.0)), Some(70));
+}
+
+proptest! {
+    #[test]
+    fn senseless_counters_leave_a_baseline_that_can_be_restored(
+        numbers in prop::collection::vec(prop::array::uniform8(prop_oneof![Just(0), 0..9u64, any::<u64>()]), 1..4),
+    ) {
+        let mut reporter = Reporter::new(VantageId(0), 3, Default::default(), None);
+        for (slot, &[samples, packets, bytes, udp, icmp, syn, sources, top]) in (0..600).zip(numbers.iter().cycle()) {
+            let top = [Some((target("192.0.2.0/24"), top)); 4];
+            let counters = Counters { samples, packets, bytes, udp, icmp, syn, sources, top, wide: top, ..Counters::default() };
+            reporter.on_slot(UnixMs(START.0 + 10 * slot), Some(&counters));
+        }
+        let mut restored = Vantage::new(1, 0, reporter.baseline());
+        restored.slot(Some(&[]));
+        prop_assert!(restored.reporter.baseline().is_some());
+    }
+}
