@@ -93,10 +93,17 @@ impl Vantage {
             }
             if let Some(outgoing) = self.reporter.on_slot(end, slot.counters.as_ref()) {
                 self.record(now, &outgoing.report);
-                let (hearing, relearn) = (Hearing::Enough, Relearn::IfSettled);
+                let (hearing, relearn) = (Hearing::Enough, Relearn::IfLasting);
                 self.reporter.on_note(
                     0,
-                    &Note { vantage: VantageId(0), generation: 0, newest: end, hearing, relearn },
+                    &Note {
+                        vantage: VantageId(0),
+                        generation: 0,
+                        newest: end,
+                        hearing,
+                        relearn,
+                        cell_is_quiet: true,
+                    },
                 );
             }
             self.spent[self.state] += SLOT;

@@ -45,7 +45,7 @@ const FEWEST_SAMPLES: f32 = 1e-3;
 /// A Gaussian's deviation over the mean of its positive part.
 const DEVIATIONS_PER_RISE: f32 = 2.5;
 
-/// One second of traffic, with the summed positive rises of its slots and of its blocks.
+/// One second of traffic, with the summed upward swings of its slots and of its blocks.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Lesson {
     pub traffic: Traffic,

@@ -7,7 +7,7 @@ use wide::f32x8;
 use super::baseline::{Baseline, LESSON_SLOTS, Lesson};
 use super::excess::Excess;
 use super::fast::FastView;
-use super::gauge::Gauge;
+use super::gauge::{Gauge, Reading};
 use super::habit::Habit;
 use super::plateau::Plateau;
 use super::slow::{BLOCK_SLOTS, STIRRED_SCORE, SlowView, WITNESS_SCORE};
@@ -35,6 +35,8 @@ pub(super) struct Scorer {
     cell_is_quiet: bool,
     habit: Habit,
     gauge: Gauge,
+    /// The rise of the last second learned. Spread is measured from it, or a ramp would be learned as noise.
+    centre: f32x8,
     block: Traffic,
     lesson: Lesson,
     fast: FastView,
@@ -52,7 +54,7 @@ impl Scorer {
     pub fn on_slot(&mut self, counters: &Counters) {
         let traffic = Traffic::of(counters);
         let reading = self.gauge.read(&traffic);
-        self.lesson.slot_rises += learnable(reading.rise);
+        self.lesson.slot_rises += self.learnable(&reading);
         self.block += traffic;
         if self.is_warm {
             let confirmed =
@@ -82,7 +84,7 @@ impl Scorer {
     fn on_block(&mut self) {
         let block = std::mem::take(&mut self.block);
         let reading = self.gauge.read(&block);
-        self.lesson.block_rises += learnable(reading.rise);
+        self.lesson.block_rises += self.learnable(&reading);
         self.lesson.traffic += block;
         if self.is_warm {
             self.slow.push(&reading, self.baseline.block_spread());
@@ -96,6 +98,10 @@ impl Scorer {
         }
     }
 
+    fn learnable(&self, reading: &Reading) -> f32x8 {
+        (reading.rise - self.centre).fast_max(f32x8::ZERO).fast_min(MOST_LEARNED_RISE.into())
+    }
+
     fn on_second(&mut self) {
         let lesson = std::mem::take(&mut self.lesson);
         self.plateau.on_second(self.slow_anomalous, lesson.traffic.on(Axis::Packets));
@@ -107,6 +113,7 @@ impl Scorer {
         }
         self.baseline.learn(&lesson);
         (self.is_warm, self.gauge) = (self.baseline.is_warm(), self.baseline.gauge());
+        self.centre = self.gauge.read(&lesson.traffic).rise;
     }
 
     pub fn on_note(&mut self, cell_is_quiet: bool) {
@@ -149,8 +156,4 @@ impl Scorer {
         }
         report
     }
-}
-
-fn learnable(rise: f32x8) -> f32x8 {
-    rise.fast_max(f32x8::ZERO).fast_min(MOST_LEARNED_RISE.into())
 }

@@ -11,8 +11,9 @@ use super::traffic::reaching;
 
 /// A vantage whose score reaches this on an axis is a witness on it.
 pub const WITNESS_SCORE: f32 = 4.5;
-/// It stays one down to this, so that a flood at the threshold does not make the alarm flap.
+/// For so many blocks after that, this is enough, so that a flood at the threshold does not make the alarm flap.
 const HOLD_SCORE: f32 = 2.0;
+const HOLD_BLOCKS: usize = 40;
 pub(super) const BLOCK_SLOTS: f32 = 10.0;
 const BLOCKS: usize = 17;
 /// The ranks that are averaged, from the lowest.
@@ -40,6 +41,9 @@ const FALL: f32 = 6.0;
 pub(super) struct SlowView {
     count: usize,
     anomalous: Axes,
+    /// The axes that have been anomalous lately, and the count of blocks at which that lapses.
+    held: Axes,
+    held_until: usize,
     scores: f32x8,
     /// A quick average of the blocks' scores, which rises well before the ranks do.
     trend: f32x8,
@@ -71,8 +75,13 @@ impl SlowView {
         self.trend += (bounded - self.trend) * TREND_GAIN;
         // The score ends with the flood, as far as two blocks can tell.
         self.scores = middle_mean(&self.blocks).fast_min(score.fast_max(previous) + reading.sampling * unit);
-        let held = self.anomalous.0 & reaching(self.scores, HOLD_SCORE).0;
+        let held = self.held.0 & reaching(self.scores, HOLD_SCORE).0;
         self.anomalous = Axes(held | reaching(self.scores, WITNESS_SCORE).0);
+        if !self.anomalous.is_empty() {
+            (self.held, self.held_until) = (Axes(self.held.0 | self.anomalous.0), self.count + HOLD_BLOCKS);
+        } else if self.count >= self.held_until {
+            self.held = Axes::NONE;
+        }
     }
 
     /// The end of a strong flood is plain at once, however sparse the samples.
