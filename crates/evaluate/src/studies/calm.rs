@@ -4,25 +4,28 @@ use floodwatch_detect::Bounds;
 use rayon::prelude::*;
 
 use super::Effort;
-use crate::case::{Case, QUARTER, THIRD};
+use crate::case::{Case, QUARTER, THIRD, Threat};
 use crate::review::Review;
 use crate::table::{Results, entry};
 
 const DAY_S: f64 = 86_400.0;
 /// Each size of cell, its share of the days, and the hours of one run. A day costs in proportion to
 /// the roster, so most go to small cells, where chance has the best hope too.
-const SIZES: [(usize, f64, f64); 3] = [(1250, 0.004, 0.5), (100, 0.036, 2.0), (12, 0.96, 12.0)];
+const SIZES: [(usize, f64, f64); 3] = [(1250, 0.01, 1.0), (100, 0.05, 3.0), (12, 0.94, 12.0)];
+/// The days are played with a quarter lying, and this share of them again with a third.
+const THREATS: [(Threat, f64); 2] = [(QUARTER, 1.0), (THIRD, 0.25)];
+/// The runs take turns.
+const SAMPLINGS: [u32; 4] = [1, 1000, 1, 100];
 
-/// Runs take turns: sampled or not, and now and then with a third lying.
-fn cases(effort: &Effort, (roster, share, hours): (usize, f64, f64)) -> Vec<Case> {
-    let total_s = effort.days * share * DAY_S;
-    let runs = (total_s / (hours * 3600.0)).ceil();
-    let case = |run: u64| {
-        let case = Case::new(roster, if run % 3 == 2 { THIRD } else { QUARTER }, effort.seed * 10_000 + run);
-        let case = case.lasting((total_s / runs).ceil()).with_daily_curve().liars("raise");
-        case.sampled([1, 1000, 1, 100][run as usize % 4])
-    };
-    (0..runs as u64).map(case).collect()
+fn cases(effort: &Effort, (roster, share, hours): (usize, f64, f64)) -> impl Iterator<Item = Case> {
+    THREATS.into_iter().flat_map(move |(threat, part)| {
+        let total_s = effort.days * share * part * DAY_S;
+        let runs = (total_s / (hours * 3600.0)).ceil();
+        (0..runs as usize).map(move |run| {
+            let case = Case::new(roster, threat, effort.seed * 10_000 + run as u64).liars("raise");
+            case.lasting((total_s / runs).ceil()).with_daily_curve().sampled(SAMPLINGS[run % SAMPLINGS.len()])
+        })
+    })
 }
 
 pub fn run(effort: &Effort) -> Results {
@@ -31,8 +34,7 @@ pub fn run(effort: &Effort) -> Results {
         let rig = case.play();
         (Review::of(&rig), rig.courts[0].trace.nearest.witnesses as usize)
     };
-    let played: Vec<_> = cases.par_iter().with_max_len(1).map(play).collect();
-    let played: Vec<_> = cases.iter().zip(played).collect();
+    let played: Vec<_> = cases.par_iter().with_max_len(1).map(|case| (case, play(case))).collect();
     let mut results = Results::default();
     played.iter().for_each(|(case, (review, _))| results.note("calm", case, &review.faults(0.0)));
     let row = |((roster, ..), threat): ((usize, f64, f64), _)| {
@@ -52,7 +54,7 @@ pub fn run(effort: &Effort) -> Results {
             format!("{:.4}%", review.availability() * 100.0),
         ])
     };
-    let groups = SIZES.into_iter().rev().flat_map(|size| [(size, QUARTER), (size, THIRD)]);
+    let groups = SIZES.into_iter().rev().flat_map(|size| THREATS.map(|(threat, _)| (size, threat)));
     let head = ["cell", "cells drawn", "days", "false alarms a cell-day", "most of the margin used", "clear"];
     results.table("Calm traffic", &head, groups.filter_map(row));
     results

@@ -131,7 +131,8 @@ fn whole(rig: &Rig) -> Spell {
 }
 
 fn slowest(rig: &mut Rig) -> (String, bool) {
-    (format!("flagged in {}", milliseconds(Review::of(rig).slowest_ms())), true)
+    let ms = Review::of(rig).slowest_ms();
+    (if ms.is_finite() { format!("flagged in {}", milliseconds(ms)) } else { String::new() }, true)
 }
 
 fn first_clear(rig: &mut Rig) -> (String, bool) {

@@ -33,24 +33,17 @@ pub fn run(effort: &Effort) -> Results {
     let names = || sizes().map(|roster| format!("cell of {roster}"));
     let head: Vec<_> = ["datagrams lost".to_owned()].into_iter().chain(names()).collect();
     results.table("Loss: the slowest alarm, and the share of the time with a finding", &head, rows);
-    let panel = |title: &str, y, figure: fn(&Review) -> f64| {
-        let points = |reviews: &[Review]| {
-            LOSSES.iter().zip(reviews).map(|(loss, it)| (loss * 100.0, figure(it))).collect()
-        };
-        let lines =
-            names().zip(reviews.chunks(LOSSES.len())).map(|(name, it)| Line { name, points: points(it) });
-        Panel {
-            title: title.into(),
-            x: ("honest datagrams lost, %", 100.0),
-            y,
-            tiles: Vec::new(),
-            lines: lines.collect(),
-        }
+    let line = |(name, reviews): (_, &[Review])| {
+        let points = LOSSES.iter().zip(reviews).map(|(loss, review)| (loss * 100.0, review.slowest_ms()));
+        Line { name, points: points.collect() }
     };
-    let panels = [
-        panel("Slowest alarm", ("ms", 400.0), Review::slowest_ms),
-        panel("Time with a finding", ("%", 100.0), |review| review.availability() * 100.0),
-    ];
-    results.plots.push(("loss.svg", plot::draw(&panels, &[])));
+    let panel = Panel {
+        title: "The slowest alarm, with 25% liars".into(),
+        x: ("honest datagrams lost, %", 100.0),
+        y: ("ms", LIMIT_MS),
+        tiles: Vec::new(),
+        lines: names().zip(reviews.chunks(LOSSES.len())).map(line).collect(),
+    };
+    results.plots.push(("loss.svg", plot::draw(&[panel], &[])));
     results
 }
