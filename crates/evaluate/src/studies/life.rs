@@ -66,16 +66,22 @@ fn lives(bare: &Case, hour_s: f64) -> Vec<Story> {
         story("warm-up from nothing", bare.clone().liars("raise"), 0.0, first_clear),
         story("six hours of the daily curve, with floods of 2x", day, DEADLINE_MS, slowest),
         story(
+            "a tenth of the links triple for good; liars claim a flood",
+            rerouted(0.1, "raise"),
+            DEADLINE_MS,
+            unlocked,
+        ),
+        story(
             "a tenth of the links triple for good; liars are silent",
             rerouted(0.1, "silent"),
             DEADLINE_MS,
-            unknown,
+            unlocked,
         ),
         story(
             "a quarter of the links triple for good; liars claim calm",
             rerouted(0.25, "suppress"),
             DEADLINE_MS,
-            unknown,
+            unlocked,
         ),
     ]
 }
@@ -142,11 +148,12 @@ fn first_clear(rig: &mut Rig) -> (String, bool) {
     (format!("clear after {}", milliseconds((at_s + Rig::LEAD.as_secs_f64()) * 1000.0)), at_s <= 0.0)
 }
 
-/// A rerouting may cost some time as unknown, but the cell must be clear again before the last flood.
-fn unknown(rig: &mut Rig) -> (String, bool) {
+/// A rerouting may cost some time, but the cell must be clear again before the last flood.
+fn unlocked(rig: &mut Rig) -> (String, bool) {
     let (trace, end_s) = (&rig.courts[0].trace, whole(rig).end_s);
     let recovered = trace.seconds_of(Status::Clear, Spell { start_s: end_s - 12.0, end_s }) >= 10.0;
-    (format!("unknown for {:.0} s", trace.seconds_of(Status::Unknown, whole(rig))), recovered)
+    let rerouted = Spell { start_s: 0.0, end_s: end_s - 2.0 };
+    (format!("not clear for {:.0} s", rerouted.end_s - trace.seconds_of(Status::Clear, rerouted)), recovered)
 }
 
 /// The flood must read attack to its end, and the cell be clear again afterwards.
