@@ -66,13 +66,20 @@ impl Review {
             ..Self::default()
         };
         let normal_pps = rig.world.normal_pps(cell);
-        floods.iter().map(|flood| Self::of_flood(flood, trace, normal_pps)).chain([own]).sum()
+        let of_flood = |flood: &TrueFlood| {
+            let later =
+                floods.iter().map(|other| other.spell.start_s).filter(|&at_s| at_s >= flood.spell.end_s);
+            Self::of_flood(flood, later.fold(f64::INFINITY, f64::min), trace, normal_pps)
+        };
+        floods.iter().map(of_flood).chain([own]).sum()
     }
 
-    fn of_flood(flood: &TrueFlood, trace: &Trace, normal_pps: f64) -> Self {
+    /// Alarms from `next_s` on belong to the next flood.
+    fn of_flood(flood: &TrueFlood, next_s: f64, trace: &Trace, normal_pps: f64) -> Self {
         let Spell { start_s, end_s } = flood.spell;
         let meets = |alarm: &&Alarm| alarm.end_s >= start_s && explains(flood, alarm.start_s.max(start_s));
-        let alarms: Vec<_> = trace.alarms.iter().filter(meets).collect();
+        let alarms: Vec<_> =
+            trace.alarms.iter().filter(|alarm| alarm.start_s < next_s).filter(meets).collect();
         let flagged_s = alarms.first().map_or(f64::INFINITY, |alarm| alarm.start_s);
         let due_s = if flood.expect == Expect::Eventually { f64::INFINITY } else { start_s + flood.ramp_s };
         let unflagged = Spell { start_s: due_s + STALE_S, end_s: flagged_s.min(end_s) };

@@ -58,6 +58,9 @@ fn mixed(sampling: u32) -> Vec<Demand> {
         demand("a flood of 5x inside a crowd", DEADLINE_MS, |case| {
             crowd(case.lasting(26.0), 1.0).flood("udp", 4.0, "at_s = 15.013; for_s = 2")
         }),
+        demand("look-alike pulses of 10x for 250 ms", 250.0, |case| {
+            case.lasting(12.0).flood("mimic", 9.0, "at_s = 6; for_s = 0.25; repeat = 6; every_s = 0.907")
+        }),
         demand("pulses of 5x for 200 ms", DEADLINE_MS, |case| {
             case.lasting(21.0).flood("syn", 4.0, "at_s = 1; for_s = 0.2; repeat = 5; every_s = 4.007")
         }),
