@@ -81,3 +81,8 @@ would replay a wiped server's whole catch-up as news.
 
 In a profile of 15 servers, 64 regions, 100,000 vantages and 1,000 readers (recorded by the drill's
 author, read by me), no function of this crate was above 0.05% of the machine's CPU. I left it there.
+
+What does cost is waking up for peers' messages. With 15 servers, 64 regions and 768 vantages, all servers
+together took 1.53 and 1.44 cores with news each tick, and 1.24 and 1.25 with news every second tick
+(alternating runs, on a busy machine). I kept each tick: the saving is 3% of the budget at full size, and
+would take 50 ms from leases that are already short when most reports are lost.

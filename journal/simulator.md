@@ -1,0 +1,62 @@
+# The simulator, and what it found
+
+The code is `crates/sim`. Seeds are those of the code at the time: a seed fixes the plan, but the course of
+a run shifts when any part changes.
+
+## Choices
+
+**Small and many.** A seed costs about 10 ms, for about 5.5 simulated seconds. Cells of 5 to 7 vantages
+keep it there, and tolerate one liar, so the rules are all in play. A run ends as soon as the cluster has
+healed, rather than after a fixed wait.
+
+**The audit is the drill's.** It was written apart from the node, and sees only what a client sees. That
+paid twice: it disagreed with the node about a null `seq`, and about a held alarm's targets (see
+[leases and statuses](leases-and-statuses.md)).
+
+**Three weathers.** With faults drawn freely, almost every run has two servers out at some time, and then
+no deadline can be demanded. So 40% of seeds keep to one fault at a time, where everything binds, with only
+600 ms between one server's return and the next one's failure.
+
+**Storms strike at writes.** A commit is open for about a thousandth of a run, so faults at random times
+hardly ever land in one. A storm adds faults when a write starts or ends, and cuts all power at the instant
+when a verdict is first shown.
+
+**Mistakes in the wiring.** Most checkers are shown to fail by making the simulator's shell misbehave, so
+the product holds no code for those.
+
+## Bugs found
+
+| seeds | rate | where | bug |
+|---|---|---|---|
+| 6, 13, 413 | 9% | vantage | When two floods overlapped, the alarm named a whole innocent /16. A wide prefix was named whenever its listed children did not explain its growth. The scenarios in use had one flood at a time in a region. |
+| 58 | 1 in 3,000 | ledger | With all three members healthy, two rival alarms leapfrogged through seven rounds: 290 ms at a 65 ms round trip, and a missed deadline. Rivals are the normal case, since each judge's evidence differs. |
+| 15502, 22515 | 2 in 30,000 | node | After a restart, a stalled link's old findings made a server distrust its own right clock, and vouch for a lease that had ended. |
+| 4296 | 1 in 30,000 | node | My first fix for that: a backlog from one peer set the clock back while another peer confirmed the quorum. |
+| 11233, 17345, 19125, 27042 | 5 in 30,000 | node | A server whose clock was behind told readers too early a time, so they kept a status up to 450 ms past its end. |
+
+No seed has lost, changed or reordered a verdict.
+
+## Checks that were wrong, and how they changed
+
+| seeds | the check said | why it was changed |
+|---|---|---|
+| 165, 1663, 1689 | an innocent target | It was a real flood's, which had waited through the same outage. The audit now allows targets of floods that began before the verdict was shown. |
+| 16425 | unknown with no cause, for 60 ms of a 2.4 s run | A server that hears but cannot speak passed on two verdicts 30 ms before the reader's other server did. The reader must show unknown then, by its own rule. Holding the verdict back would delay alarms. In runs with faults, gaps of up to one round trip and a tick are now not blamed. Without faults none is allowed for. |
+| 14130 | a screen outlasted a lease | The only server in reach had a wrong clock, and so nobody could know the time. With wrong clocks in a storm, or with two servers, a screen now gets one lease of doubt; and a server's own statuses are held to the millisecond only while all clocks are right. |
+
+## What the sabotage showed about the simulator
+
+Two of my first mistakes on purpose were caught by 0 of 500 seeds. The audit allows any alarm within 3 s
+of a flood, so it cannot see a ghost in so short a run; and no fault lasted long enough for a server to miss
+both an alarm and its clear. An insider's check for ghosts and faults of up to 5 s fixed that.
+
+The ledger's five subtle bugs stay out of reach. In 10,000 seeds each, the owned ballot missed 24 deadlines,
+and none of the five lost a verdict. A run has about four commits, and its messages spread every tick, where
+those bugs need a slot held half-decided through several recoveries. I considered a weather with made-up
+findings and a new partition every few milliseconds, and left it: that is the ledger's own random search.
+
+## Torn writes
+
+The real store came through 50,000 power cuts with sectors torn at random, many of them during its own
+repair, and was never set aside as corrupt. With its syncs turned into no-ops the same test fails at the
+first or second cut.
