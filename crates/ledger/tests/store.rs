@@ -4,6 +4,7 @@ mod common;
 
 use std::fs;
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -151,6 +152,19 @@ fn a_store_of_a_later_format_is_refused_and_not_set_aside() {
     txn.commit().unwrap();
     drop(database);
     assert!(matches!(open(dir.path()), Err(StoreError::Format(2))));
+}
+
+#[test]
+fn a_verdict_that_rots_under_a_running_server_is_not_served() {
+    // Too long for the store's cache to hold its start.
+    let (dir, rotten) = (preloaded(100_000), verdict("r0", 77));
+    let (store, _) = open(dir.path()).unwrap();
+    let (path, record) = (dir.path().join("ledger.redb"), postcard::to_stdvec(&rotten).unwrap());
+    let at = fs::read(&path).unwrap().windows(record.len()).position(|bytes| bytes == record).unwrap();
+    let last_byte_of_distance = (at + record.len() - 1) as u64;
+    fs::File::options().write(true).open(path).unwrap().write_all_at(&[0x41], last_byte_of_distance).unwrap();
+    assert!(matches!(store.page(&rotten.region, 70, 10), Err(StoreError::Corrupt(_))));
+    assert!(store.backup(io::sink()).is_err());
 }
 
 #[test]

@@ -65,8 +65,8 @@ impl Store {
             if page.len() == 0 {
                 page = self.page(&head.region, seq - 1, WINDOW)?.into_iter();
             }
-            let verdict = page.next().filter(|verdict| verdict.seq == seq);
-            verdict.ok_or_else(|| StoreError::Corrupt(format!("verdict {seq} of {} is missing", head.region)))
+            page.next()
+                .ok_or_else(|| StoreError::Corrupt(format!("verdict {seq} of {} is missing", head.region)))
         })
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use crc::{CRC_32_ISCSI, Crc};
 use floodwatch_model::names::{ClusterName, RegionName, ServerName};
 use floodwatch_model::topology::Topology;
 use floodwatch_model::verdict::Verdict;
@@ -16,6 +17,8 @@ const FORMAT: u32 = 1;
 /// Holds `format`, `owner` and `tenure`.
 const META: TableDefinition<&str, &[u8]> = TableDefinition::new("meta");
 const TIPS: TableDefinition<&str, &[u8]> = TableDefinition::new("tips");
+/// redb verifies its own checksums only at a start. A verdict that rots later must not be served or spread.
+static CRC: Crc<u32> = Crc::<u32>::new(&CRC_32_ISCSI);
 /// A page ends at about this size, so that it holds up no link for long.
 const PAGE_BYTES: usize = 512 << 10;
 
@@ -66,7 +69,7 @@ pub fn put_batch(txn: &WriteTransaction, batch: &Batch) -> Result<(), StoreError
         if verdicts.peek().is_some() {
             let mut table = txn.open_table(history(&history_name(region)))?;
             for verdict in verdicts {
-                table.insert(verdict.seq, postcard::to_stdvec(verdict)?.as_slice())?;
+                table.insert(verdict.seq, postcard::to_stdvec_crc32(verdict, CRC.digest())?.as_slice())?;
             }
         }
     }
@@ -104,7 +107,11 @@ pub fn get_page(
     let (mut page, mut bytes) = (Vec::new(), 0);
     for entry in table.range(after.saturating_add(1)..)?.take(limit) {
         let (_, record) = entry?;
-        page.push(postcard::from_bytes(record.value())?);
+        let verdict: Verdict = postcard::from_bytes_crc32(record.value(), CRC.digest())?;
+        if verdict.region != *region || verdict.seq != after + 1 + page.len() as u64 {
+            return Err(StoreError::Corrupt(format!("the history of {region} is out of order")));
+        }
+        page.push(verdict);
         bytes += record.value().len();
         if bytes >= PAGE_BYTES {
             break;
