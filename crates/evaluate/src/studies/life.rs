@@ -72,8 +72,8 @@ fn lives(bare: &Case, hour_s: f64) -> Vec<Story> {
             unlocked,
         ),
         story(
-            "a tenth of the links triple for good; liars are silent",
-            rerouted(0.1, "silent"),
+            "a tenth of the links triple for good; liars search for a way to lock the cell",
+            rerouted(0.1, "search unknown"),
             DEADLINE_MS,
             unlocked,
         ),
@@ -114,7 +114,12 @@ fn floods(bare: &Case, hour_s: f64) -> Vec<Story> {
             ),
         ]
     };
-    [("udp", 0.5), ("syn", 4.0), ("mimic", 2.0)].into_iter().flat_map(stories).collect()
+    // Each tenth has time to ask for relearning before the next comes.
+    let tenths =
+        format!("expect = 'eventually'; at_s = 1; for_s = inf; stages = 10; stage_s = {}", hour_s * 0.6);
+    let patient = bare.clone().lasting(hour_s * 6.0).liars("suppress").flood("syn", 4.0, tenths);
+    let patient = story("syn of 5x: a tenth of the cell every 36 minutes", patient, f64::MAX, slowest);
+    [("udp", 0.5), ("syn", 4.0), ("mimic", 2.0)].into_iter().flat_map(stories).chain([patient]).collect()
 }
 
 fn advice(bare: &Case) -> Vec<Story> {

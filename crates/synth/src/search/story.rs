@@ -9,6 +9,7 @@ use rand::seq::IndexedRandom;
 
 use crate::liar::{calm, flood};
 
+const VOTING_STANCES: [Stance; 3] = [Stance::Voting, Stance::Settled, Stance::Relearned];
 const MOST_LEAD_MS: i64 = MAX_CLOCK_SKEW.as_millis() as i64;
 const MOST_LAG_MS: i64 = LEASE.as_millis() as i64;
 
@@ -54,7 +55,7 @@ impl Story {
                 report.scores = report.scores.map(nudged);
             }
             3 => report.anomalous = Axes(report.anomalous.0 ^ 1 << axis),
-            4 => report.stance = *[Stance::Voting, Stance::Settled].choose(rng).expect("not empty"),
+            4 => report.stance = *VOTING_STANCES.choose(rng).expect("not empty"),
             5 => self.told_by = rng.random_range(0.0..1.5f32).min(1.0),
             6 => self.lead_ms = *[0, MOST_LEAD_MS].choose(rng).expect("not empty"),
             _ => self.lead_ms = rng.random_range(-MOST_LAG_MS..=MOST_LEAD_MS),

@@ -132,6 +132,7 @@ impl Link {
     /// More legitimate traffic comes from more senders.
     fn mix(&self, wander: &Wander, crowd: f32) -> Mix {
         Mix {
+            tcp: 1.0 - (1.0 - self.mix.tcp) * wander.udp,
             syn: self.mix.syn * wander.syn,
             reflected: self.mix.reflected * wander.reflected,
             mean_bytes: self.mix.mean_bytes * wander.size,

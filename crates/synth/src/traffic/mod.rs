@@ -16,6 +16,7 @@ pub(crate) use self::weather::Weather;
 #[derive(Clone, Copy, Debug, Default)]
 struct Wander {
     rate: f32,
+    udp: f32,
     syn: f32,
     reflected: f32,
     size: f32,
@@ -25,13 +26,14 @@ struct Wander {
 
 impl Wander {
     fn from_fn(mut factor: impl FnMut() -> f32) -> Self {
-        let [rate, syn, reflected, size, sources, busiest] = std::array::from_fn(|_| factor().max(0.0));
-        Self { rate, syn, reflected, size, sources, busiest }
+        let [rate, udp, syn, reflected, size, sources, busiest] = std::array::from_fn(|_| factor().max(0.0));
+        Self { rate, udp, syn, reflected, size, sources, busiest }
     }
 
     fn zip(self, other: Self, join: impl Fn(f32, f32) -> f32) -> Self {
         Self {
             rate: join(self.rate, other.rate),
+            udp: join(self.udp, other.udp),
             syn: join(self.syn, other.syn),
             reflected: join(self.reflected, other.reflected),
             size: join(self.size, other.size),

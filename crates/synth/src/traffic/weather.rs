@@ -55,8 +55,9 @@ impl Weather {
         let mut wander = Wander::from_fn(|| 1.0 + self.noise * rng.heavy());
         let daily = self.swing * ((second as f64 - self.peak_s) / DAY_S * TAU).cos();
         wander.rate *= (1.0 + daily) as f32;
-        // The evening's traffic is not only more: it is also more video, and fewer new connections.
+        // The evening's traffic is not only more: it is also more video over QUIC, and fewer new connections.
         wander.size *= (1.0 + daily / 5.0) as f32;
+        wander.udp *= (1.0 + daily / 3.0) as f32;
         wander.syn *= (1.0 - daily / 2.0) as f32;
         wander
     }
