@@ -68,3 +68,16 @@ Alertmanager.
 The property test found one bug, on its fourth run after retries became independent. While a verdict waited for its
 retry, a prefix whose own region had gone calm was released, though another region's alarm, not yet read, named it. The
 old order of events had hidden this. Now nothing is released while any open alarm is unread.
+
+## Timing the whole path
+
+`crates/controller/examples/sflow_to_command.rs` plays routers into real vantages and stops the clock in the
+controller's command. On a busy 32-core VM the median was 73 ms with 12 vantages (12 floods, at most 85 ms) and 83 ms
+with 50 (10 floods, at most 97 ms).
+
+With 100 vantages, an earlier form of the example gave medians of 76 to 88 ms, but one flood in each of three runs took
+426 to 551 ms, one run never saw "clear", and one diverted a calm /20. The example did not listen for the command while
+its one thread was behind with 50,000 datagrams a second, and its calm traffic sweeps the prefixes in order, so catching
+up is a real burst on a few of them. That would explain all three, but I did not confirm it. It now listens throughout
+and prints its own lag; it has not been run at 100 since. One run at 12 also never saw "clear", while the example
+still used fixed ports; I suspect a clash with another run.
