@@ -219,6 +219,14 @@ impl Authenticator {
         Self { holders }
     }
 
+    /// Looks up a batch's keys ahead of `open`, so that their cache misses overlap.
+    pub fn prefetch<'a>(&self, datagrams: impl Iterator<Item = &'a [u8]>) {
+        let envelopes = datagrams.filter_map(|datagram| Envelope::parse(datagram, MAGIC, LEN).ok());
+        let found =
+            envelopes.filter(|envelope| self.holders.contains_key(&(envelope.vantage, envelope.generation)));
+        std::hint::black_box(found.count());
+    }
+
     pub fn open(&self, datagram: &[u8]) -> Result<Verified, DropReason> {
         let envelope = Envelope::parse(datagram, MAGIC, LEN)?;
         let generation = envelope.generation;

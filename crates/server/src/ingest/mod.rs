@@ -75,12 +75,13 @@ impl Ingest {
         let mut relief = None;
         for rank in (0..readers).rev() {
             let (ingest, next) = (ingest.clone(), relief.take());
-            let read = move || Reader::new(&ingest, rank * LANES / readers).run(rank > 0, next);
+            let read = move || {
+                let reader = Reader::new(&ingest, rank * LANES / readers, next);
+                if rank == 0 { reader.lead() } else { reader.relieve() }
+            };
             relief =
                 Some(thread::Builder::new().name(format!("reader-{rank}")).spawn(read)?.thread().clone());
         }
-        let shared = ingest.clone();
-        thread::Builder::new().name("timekeeper".into()).spawn(move || timekeeper::run(&shared))?;
         Ok(ingest)
     }
 

@@ -7,118 +7,130 @@ use std::io::IoSliceMut;
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd};
 use std::thread::{self, Thread};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use floodwatch_model::report::{DropReason, LEN};
-use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use floodwatch_model::report::{DropReason, LEN, Verified};
+use nix::poll::{PollFd, PollFlags, poll};
 use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg};
 
 use super::Ingest;
 use super::sockets::LANES;
+use super::timekeeper::{STEP, Timekeeper};
 
 const BATCH: usize = 64;
-const GATHER: Duration = Duration::from_millis(1);
-/// So many sweeps in a row that leave datagrams behind are more than one burst.
-const SWEEPS_BEFORE_RELIEF: u32 = 3;
+/// An alarm waits half of this on average. Against 1 ms, it saves a fifth of the reader's work.
+const GATHER: Duration = Duration::from_millis(4);
+/// After a backlog, a whole `GATHER` would only build the next.
+const BRIEF_GATHER: Duration = Duration::from_micros(500);
+/// A backlog that lasts this long is more than one burst.
+const RELIEF_AFTER: Duration = Duration::from_millis(3);
 
 pub struct Reader<'a> {
     ingest: &'a Ingest,
     first_lane: usize,
+    relief: Option<Thread>,
+    behind_since: Option<Instant>,
     headers: MultiHeaders<SockaddrStorage>,
     /// One byte too long, so that an oversized datagram cannot be cut to a valid one.
     buffers: [[u8; LEN + 1]; BATCH],
-    tally: Tally,
-}
-
-/// What one sweep has done so far.
-#[derive(Default)]
-struct Tally {
-    accepted: u64,
+    /// For each cell, the reports of this sweep and where they came from.
+    reports: Vec<Vec<(Verified, Option<SocketAddr>)>>,
     dropped: [u64; DropReason::ALL.len()],
-    stirred: Vec<usize>,
-    is_stirred: Vec<bool>,
 }
 
 impl<'a> Reader<'a> {
-    pub fn new(ingest: &'a Ingest, first_lane: usize) -> Self {
+    pub fn new(ingest: &'a Ingest, first_lane: usize, relief: Option<Thread>) -> Self {
         Self {
             ingest,
             first_lane,
+            relief,
+            behind_since: None,
             headers: MultiHeaders::preallocate(BATCH, None),
             buffers: [[0; LEN + 1]; BATCH],
-            tally: Tally { is_stirred: vec![false; ingest.benches.len()], ..Tally::default() },
+            reports: vec![Vec::new(); ingest.benches.len()],
+            dropped: Default::default(),
         }
     }
 
-    pub fn run(mut self, is_relief: bool, relief: Option<Thread>) {
-        let lanes = &self.ingest.sockets.lanes;
-        let mut waits: Vec<_> =
-            lanes.iter().map(|lane| PollFd::new(lane.as_fd(), PollFlags::POLLIN)).collect();
-        let mut behind = 0;
+    /// The first reader's life.
+    pub fn lead(mut self) {
+        let lanes = self.ingest.sockets.lanes.iter();
+        let mut waits: Vec<_> = lanes.map(|lane| PollFd::new(lane.as_fd(), PollFlags::POLLIN)).collect();
+        let mut timekeeper = Timekeeper::default();
         loop {
-            let fullest = self.sweep();
-            behind = if fullest == BATCH { SWEEPS_BEFORE_RELIEF.min(behind + 1) } else { 0 };
-            match (fullest, &relief) {
-                (BATCH, Some(relief)) if behind == SWEEPS_BEFORE_RELIEF => relief.unpark(),
-                (BATCH, _) => {}
-                _ if is_relief => thread::park(),
-                (0, _) => _ = poll(&mut waits, PollTimeout::NONE),
-                _ => thread::sleep(GATHER),
+            let gather = if self.behind_since.is_some() { BRIEF_GATHER } else { GATHER };
+            match (self.sweep(), timekeeper.work(self.ingest)) {
+                (BATCH, _) | (_, false) => {}
+                (0, true) => _ = poll(&mut waits, STEP.as_millis() as u16),
+                (_, true) => thread::sleep(gather),
             }
+        }
+    }
+
+    /// Every other reader's life.
+    pub fn relieve(mut self) {
+        loop {
+            thread::park();
+            while self.sweep() == BATCH {}
         }
     }
 
     /// Takes at most one batch from each lane, and returns the size of the largest.
     fn sweep(&mut self) -> usize {
-        let ingest = self.ingest;
-        let lanes = ingest.sockets.lanes.iter().cycle().skip(self.first_lane).take(LANES);
-        let fullest = lanes.map(|lane| self.take_batch(lane)).max().unwrap_or(0);
-        for cell in self.tally.stirred.drain(..) {
-            self.tally.is_stirred[cell] = false;
-            ingest.poll(&mut ingest.benches[cell].lock());
-        }
-        ingest.metrics.accepted.inc_by(std::mem::take(&mut self.tally.accepted));
-        for (counter, count) in ingest.metrics.dropped.iter().zip(std::mem::take(&mut self.tally.dropped)) {
-            if count > 0 {
-                counter.inc_by(count);
-            }
+        let in_turn = self.ingest.sockets.lanes.iter().cycle().skip(self.first_lane).take(LANES);
+        let fullest = in_turn.map(|lane| self.take_batch(lane)).max().unwrap_or(0);
+        self.hand_to_judges();
+        self.behind_since = (fullest == BATCH).then(|| self.behind_since.unwrap_or_else(Instant::now));
+        if let (Some(since), Some(relief)) = (self.behind_since, &self.relief)
+            && since.elapsed() > RELIEF_AFTER
+        {
+            relief.unpark();
         }
         fullest
     }
 
+    /// Says how many datagrams it took.
     fn take_batch(&mut self, lane: &UdpSocket) -> usize {
-        let Self { ingest, headers, buffers, tally, .. } = self;
+        let Self { ingest, headers, buffers, reports, dropped, .. } = self;
         let mut slices = buffers.each_mut().map(|buffer| [IoSliceMut::new(buffer)]);
         let Ok(datagrams) = recvmmsg(lane.as_raw_fd(), headers, &mut slices, MsgFlags::empty(), None) else {
             return 0;
         };
-        let now = ingest.clock.now();
-        let mut taken = 0;
-        for datagram in datagrams {
-            taken += 1;
-            let judged =
-                ingest.authenticator.open(datagram.iovs().next().unwrap_or_default()).and_then(|report| {
-                    let mut bench = ingest.benches[report.cell()].lock();
-                    bench.judge.on_report(now, &report)?;
-                    bench.sources[report.seat()] = datagram.address.as_ref().and_then(source);
-                    Ok(report.cell())
-                });
-            tally.add(judged);
+        let mut taken = [(&[][..], None); BATCH];
+        let mut count = 0;
+        for (place, datagram) in taken.iter_mut().zip(datagrams) {
+            *place = (datagram.iovs().next().unwrap_or_default(), datagram.address.as_ref().and_then(source));
+            count += 1;
         }
-        taken
+        ingest.authenticator.prefetch(taken[..count].iter().map(|(bytes, _)| *bytes));
+        for &(bytes, source) in &taken[..count] {
+            match ingest.authenticator.open(bytes) {
+                Ok(report) => reports[report.cell()].push((report, source)),
+                Err(reason) => dropped[reason as usize] += 1,
+            }
+        }
+        count
     }
-}
 
-impl Tally {
-    fn add(&mut self, judged: Result<usize, DropReason>) {
-        match judged {
-            Ok(cell) => {
-                self.accepted += 1;
-                if !std::mem::replace(&mut self.is_stirred[cell], true) {
-                    self.stirred.push(cell);
+    /// A cell at a time: a lock for each report would make the processor wait out each cache miss alone.
+    fn hand_to_judges(&mut self) {
+        let Self { ingest, reports, dropped, .. } = self;
+        let mut accepted = 0;
+        for (bench, reports) in ingest.benches.iter().zip(reports).filter(|(_, reports)| !reports.is_empty())
+        {
+            let mut bench = bench.lock();
+            let now = ingest.clock.now();
+            for (report, source) in reports.drain(..) {
+                match bench.judge.on_report(now, &report) {
+                    Ok(()) => (bench.sources[report.seat()], accepted) = (source, accepted + 1),
+                    Err(reason) => dropped[reason as usize] += 1,
                 }
             }
-            Err(reason) => self.dropped[reason as usize] += 1,
+            ingest.poll(&mut bench);
+        }
+        ingest.metrics.accepted.inc_by(accepted);
+        for (counter, count) in ingest.metrics.dropped.iter().zip(dropped).filter(|(_, count)| **count > 0) {
+            counter.inc_by(std::mem::take(count));
         }
     }
 }

@@ -1,9 +1,11 @@
-//! The judges' work that no report prompts: timers, views and notes. It has its own thread, so that a
-//! round of notes never keeps a reader from the lanes.
+//! The judges' work that no report prompts: timers, views and notes.
+//!
+//! The first reader does it between sweeps. On a thread of its own it would pull every seat out of the
+//! reader's cache in each tick.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering;
-use std::thread;
 use std::time::Duration;
 
 use floodwatch_model::note::Note;
@@ -13,36 +15,59 @@ use floodwatch_model::time::{LEASE, Mono};
 use super::{Bench, Ingest};
 use crate::driver::Input;
 
-const STEP: Duration = Duration::from_millis(10);
+/// How often the timekeeper must run, even if no datagram comes.
+pub const STEP: Duration = Duration::from_millis(10);
 const VIEW_EVERY: Duration = Duration::from_millis(250);
+/// A third of a millisecond's work, so that a round of notes never keeps the reader from the lanes.
+const NOTES_AT_ONCE: usize = 64;
 
-pub fn run(ingest: &Ingest) {
-    let (mut kernel, mut notes, mut views_due) = (KernelDrops::default(), Vec::new(), Mono::default());
-    loop {
-        let began = ingest.clock.now().mono;
-        let with_views = began >= views_due;
-        if with_views {
-            views_due = began + VIEW_EVERY;
-            kernel.count(ingest, began);
+#[derive(Default)]
+pub struct Timekeeper {
+    kernel: KernelDrops,
+    notes: VecDeque<(SocketAddr, Note)>,
+    step_due: Mono,
+    views_due: Mono,
+}
+
+impl Timekeeper {
+    /// Does what is due, and says whether that was all.
+    pub fn work(&mut self, ingest: &Ingest) -> bool {
+        let now = ingest.clock.now().mono;
+        if now >= self.step_due {
+            self.step_due = now + STEP;
+            let with_views = now >= self.views_due;
+            if with_views {
+                self.views_due = now + VIEW_EVERY;
+                self.kernel.count(ingest, now);
+            }
+            self.visit_judges(ingest, with_views);
         }
+        self.notes
+            .drain(..self.notes.len().min(NOTES_AT_ONCE))
+            .for_each(|(to, note)| send(ingest, to, &note));
+        self.notes.is_empty()
+    }
+
+    fn visit_judges(&mut self, ingest: &Ingest, with_views: bool) {
+        // One round of notes at a time bounds the queue.
+        let with_notes = self.notes.is_empty();
         for (bench, (_, relearn)) in ingest.benches.iter().zip(&ingest.relearn) {
             let mut bench = bench.lock();
-            let now = ingest.clock.now();
-            if now.mono >= bench.judge.next_poll() {
-                ingest.poll(&mut bench);
-            }
-            let Bench { judge, sources } = &mut *bench;
+            ingest.poll(&mut bench);
+            let (Bench { judge, sources }, now) = (&mut *bench, ingest.clock.now());
             if relearn.swap(false, Ordering::Relaxed) {
                 judge.relearn(now);
             }
             if with_views {
                 _ = ingest.inputs.try_send(Input::View(judge.view(now)));
             }
-            let overloaded = now.mono < kernel.overloaded_until;
-            judge.notes(now, overloaded, |seat, note| notes.extend(sources[seat].map(|to| (to, note))));
+            if with_notes {
+                let overloaded = now.mono < self.kernel.overloaded_until;
+                judge.notes(now, overloaded, |seat, note| {
+                    self.notes.extend(sources[seat].map(|to| (to, note)))
+                });
+            }
         }
-        notes.drain(..).for_each(|(to, note)| send(ingest, to, &note));
-        thread::sleep(STEP);
     }
 }
 
