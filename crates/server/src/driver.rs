@@ -12,7 +12,7 @@ use floodwatch_model::view::CellView;
 use floodwatch_node::{Action, Feed, Message, Node, Ticket};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
-use tracing::info;
+use tracing::{info, warn};
 
 use crate::disk::{Disk, Load};
 use crate::host::Clock;
@@ -143,10 +143,13 @@ impl Driver {
                 self.disk.load(Load { to, region, after, limit })
             }
             Action::Publish(feed) => {
-                if self.metrics.ready.set(feed.is_confirmed().into()) != i64::from(feed.is_confirmed()) {
-                    info!(ready = feed.is_confirmed(), "the ledger's standing changed");
+                self.metrics.ready.set(feed.is_confirmed().into());
+                let last = self.feeds.send_replace(Some(feed.clone()));
+                match trouble(&feed) {
+                    trouble_now if last.is_some_and(|last| trouble(&last) == trouble_now) => {}
+                    Some(trouble) => warn!("not ready: {trouble}"),
+                    None => info!("ready"),
                 }
-                self.feeds.send_replace(Some(feed));
             }
             Action::Answer { up_to, feed } => {
                 while let Some((_, reply)) = self.reads.pop_front_if(|(ticket, _)| *ticket <= up_to) {
@@ -159,4 +162,9 @@ impl Driver {
             }
         }
     }
+}
+
+/// Why the ledger cannot confirm the feed. Every region then gives the same reason.
+fn trouble(feed: &Feed) -> Option<&str> {
+    feed.statuses().regions.first().filter(|_| !feed.is_confirmed())?.reason.as_deref()
 }

@@ -64,7 +64,7 @@ impl Ingest {
             authenticator: Authenticator::new(cells(), &config.fleet_secret),
             benches: cells().map(bench).map(Mutex::new).collect(),
             relearn: cells().map(|cell| (cell.name.clone(), false.into())).collect(),
-            sockets: Sockets::bind(config.listen.reports)
+            sockets: Sockets::bind(config.listen.reports, rand::random())
                 .with_context(|| format!("cannot listen for reports on {}", config.listen.reports))?,
             clock,
             inputs,

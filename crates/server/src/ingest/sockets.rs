@@ -21,6 +21,8 @@ pub const LANES: usize = 1 << LANE_BITS;
 /// Room for about 2,500 reports. A longer queue would only make them late. The kernel may grant less.
 const LANE_BUFFER_BYTES: usize = 1 << 20;
 const SINKS: [DropReason; 3] = [DropReason::Length, DropReason::Magic, DropReason::Version];
+/// Odd, and 2^32 over the golden ratio.
+const SCRAMBLE: u32 = 0x9E37_79B1;
 const VANTAGE_OFFSET: u32 = MAGIC.len() as u32;
 
 pub struct Sockets {
@@ -29,12 +31,13 @@ pub struct Sockets {
 }
 
 impl Sockets {
-    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+    /// With a secret `salt`, nobody can aim at a lane, and a liar has other neighbours at each judge.
+    pub fn bind(address: SocketAddr, salt: u32) -> io::Result<Self> {
         // A shared port would silently let a second server take some of the reports. A plain bind refuses.
         let address = UdpSocket::bind(address)?.local_addr()?;
         let lane = |_| join(address, |socket| socket.set_recv_buffer_size(LANE_BUFFER_BYTES));
         let lanes: Vec<_> = (0..LANES).map(lane).collect::<io::Result<_>>()?;
-        let mut program = sorter();
+        let mut program = sorter(salt);
         let program = sock_fprog { len: program.len() as u16, filter: program.as_mut_ptr() };
         if let Err(error) = setsockopt(&lanes[0], sockopt::AttachReusePortCbpf, &program) {
             warn!("this kernel takes no socket filter ({error}), so junk costs as much as reports");
@@ -69,9 +72,10 @@ fn join(address: SocketAddr, prepare: impl Fn(&Socket) -> io::Result<()>) -> io:
 ///
 /// It asks for a multiple of the length because it runs before a batch from segmentation or receive
 /// offload is cut into datagrams.
-fn sorter() -> [sock_filter; 15] {
+fn sorter(salt: u32) -> [sock_filter; 20] {
     use libc::{
-        BPF_A, BPF_ABS, BPF_ALU, BPF_JEQ, BPF_JMP, BPF_LD, BPF_LEN, BPF_MOD, BPF_MUL, BPF_RET, BPF_RSH,
+        BPF_A, BPF_ABS, BPF_ALU, BPF_JEQ, BPF_JMP, BPF_LD, BPF_LEN, BPF_MISC, BPF_MOD, BPF_MUL, BPF_RET,
+        BPF_RSH, BPF_TAX, BPF_X, BPF_XOR,
     };
     let step = |code: u32, k| sock_filter { code: code as u16, jt: 0, jf: 0, k };
     let skip_if_equal = |k, jt, jf| sock_filter { jt, jf, ..step(BPF_JMP | BPF_JEQ, k) };
@@ -89,9 +93,13 @@ fn sorter() -> [sock_filter; 15] {
         skip_if_equal(wanted >> 8, 1, 0),
         magic,
         version,
-        // Fibonacci hashing, so that ids which step by a round number still use every lane.
         step(BPF_LD | BPF_ABS, VANTAGE_OFFSET),
-        step(BPF_ALU | BPF_MUL, 0x9E37_79B1),
+        step(BPF_ALU | BPF_XOR, salt),
+        step(BPF_ALU | BPF_MUL, SCRAMBLE),
+        step(BPF_MISC | BPF_TAX, 0),
+        step(BPF_ALU | BPF_RSH, 16),
+        step(BPF_ALU | BPF_XOR | BPF_X, 0),
+        step(BPF_ALU | BPF_MUL, SCRAMBLE),
         step(BPF_ALU | BPF_RSH, u32::BITS - LANE_BITS),
         step(BPF_RET | BPF_A, 0),
     ]
@@ -127,7 +135,7 @@ mod tests {
 
     /// Sends the datagrams, and says how many each lane took once all are accounted for.
     fn sort(datagrams: &[Vec<u8>]) -> (Sockets, Vec<usize>) {
-        let sockets = Sockets::bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let sockets = Sockets::bind("127.0.0.1:0".parse().unwrap(), 0x5EED).unwrap();
         let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
         for datagram in datagrams {
             sender.send_to(datagram, sockets.lanes[0].local_addr().unwrap()).unwrap();
@@ -177,8 +185,8 @@ mod tests {
 
     #[test]
     fn a_second_server_cannot_share_the_port() {
-        let first = Sockets::bind("127.0.0.1:0".parse().unwrap()).unwrap();
-        let second = Sockets::bind(first.lanes[0].local_addr().unwrap());
+        let first = Sockets::bind("127.0.0.1:0".parse().unwrap(), 0x5EED).unwrap();
+        let second = Sockets::bind(first.lanes[0].local_addr().unwrap(), 0);
         assert_eq!(second.err().map(|error| error.kind()), Some(io::ErrorKind::AddrInUse));
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! A link may lose messages while it is down or full. The node repeats whatever matters.
 
+mod doorman;
 mod hello;
 mod wire;
 
@@ -16,9 +17,10 @@ use floodwatch_node::Message;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, mpsc};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tracing::{info, warn};
 
+use self::doorman::Doorman;
 use self::hello::{Conflict, Hello};
 use self::wire::{Wire, promptly};
 use crate::driver::Input;
@@ -29,8 +31,6 @@ use crate::tls::{MutualTls, Stream};
 const QUEUE: usize = 1024;
 /// A peer that starts dials this server, which cuts the wait short. So this only matters after a cut.
 const REDIAL: Duration = Duration::from_millis(100);
-/// Handshakes share the node's thread, so strangers must not start them at will.
-const ACCEPT_GAP: Duration = Duration::from_millis(2);
 pub const MAX_CONNECTIONS: usize = 1024;
 const REPEAT_COMPLAINT: Duration = Duration::from_secs(60);
 const MAX_COMPLAINTS: usize = 512;
@@ -42,6 +42,7 @@ pub struct Peers(BTreeMap<ServerName, (mpsc::Sender<Message>, LinkMetrics)>);
 struct Local {
     hello: Hello,
     tls: Option<MutualTls>,
+    doorman: Doorman,
     /// Tells a dialler that its peer is back.
     redial: BTreeMap<ServerName, Notify>,
     complaints: Mutex<HashMap<String, Instant>>,
@@ -56,6 +57,7 @@ impl Peers {
             hello: Hello::new(&config.topology, config.name.clone(), &config.fleet_secret),
             tls: config.peer_tls.as_ref().map(MutualTls::new).transpose().context("in [tls]")?,
             redial: config.peers.keys().map(|name| (name.clone(), Notify::new())).collect(),
+            doorman: Doorman::default(),
             complaints: Mutex::default(),
         });
         let mut links = BTreeMap::new();
@@ -114,6 +116,7 @@ impl Local {
     async fn dial(&self, peer: &ServerName, address: &Address) -> Result<Wire> {
         let address = address.clone();
         let address = tokio::task::spawn_blocking(move || address.resolve()).await??;
+        self.doorman.expect(peer, address.ip());
         let tcp = promptly(TcpStream::connect(address)).await?;
         tcp.set_nodelay(true)?;
         let stream = match &self.tls {
@@ -132,13 +135,12 @@ impl Local {
         loop {
             let (tcp, pass) = gate.accept().await;
             tokio::spawn(self.clone().serve(tcp, pass, inputs.clone()));
-            sleep(ACCEPT_GAP).await;
         }
     }
 
     async fn serve(self: Arc<Self>, tcp: TcpStream, pass: Pass, inputs: mpsc::Sender<Input>) {
         let served = async {
-            let (wire, peer) = self.answer(tcp).await?;
+            let (wire, peer) = self.doorman.admit(pass.from.ip(), self.answer(tcp)).await?;
             if let Some(redial) = self.redial.get(&peer) {
                 redial.notify_waiters();
             }
