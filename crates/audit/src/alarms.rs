@@ -6,16 +6,13 @@ use std::collections::BTreeMap;
 use floodwatch_model::status::Status;
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, TICK};
 use floodwatch_model::verdict::{Ruling, Verdict};
-use ipnet::IpNet;
+use floodwatch_synth::fits;
 
 use crate::case::{Case, Shown};
 use crate::report::Promise::{Deadline, NoFalseAlarm, Progress};
 use crate::report::{Onset, Report};
 use crate::time::{Span, UnixUs, union};
 use crate::truth::{Expect, Flood, RECOVERY, spans_of};
-
-/// An alarm may name a prefix this many bits shorter than a flood's target.
-const WIDER_BITS: u8 = 4;
 
 pub(crate) fn check(case: &Case, report: &mut Report) {
     for shown in case.shown.iter().flat_map(BTreeMap::values) {
@@ -68,10 +65,6 @@ fn alarm_has_a_flood(case: &Case, &Shown { verdict, at }: &Shown, report: &mut R
             report.breach(NoFalseAlarm, format_args!("{name} #{seq} at {when} named the innocent {named}"));
         }
     }
-}
-
-fn fits(named: &IpNet, target: &IpNet) -> bool {
-    target.contains(named) || named.contains(target) && target.prefix_len() - named.prefix_len() <= WIDER_BITS
 }
 
 /// A region does not go on reading attack once it is calm.
