@@ -22,6 +22,10 @@ fn voters(seats: &[Seat]) -> impl Iterator<Item = &Seat> {
 impl Bench {
     /// Of the voters' geometric median from normal. Scores are never negative, so it is one-sided.
     pub fn distance(&mut self, seats: &[Seat]) -> f32 {
+        // A point that holds most of the votes is the median, and in a calm cell normal nearly always does.
+        if voters(seats).map(|seat| if seat.distance == 0.0 { 1 } else { -1 }).sum::<i32>() > 0 {
+            return 0.0;
+        }
         self.points.clear();
         self.points.extend(voters(seats).map(Seat::scores));
         length(geometric_median(&mut self.points))

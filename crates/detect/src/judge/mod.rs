@@ -95,6 +95,14 @@ impl Judge {
         }
     }
 
+    /// Touches a batch's seats ahead of [`Self::on_report`], so that their cache misses overlap.
+    pub fn prefetch<'a>(&self, batch: impl Iterator<Item = &'a Verified>) {
+        for verified in batch {
+            let seat = &self.seats[verified.seat()];
+            std::hint::black_box((seat.report.end, seat.report.targets[0], seat.at, seat.line));
+        }
+    }
+
     /// `verified` must be for this judge's cell.
     pub fn on_report(&mut self, now: Now, verified: &Verified) -> Result<(), DropReason> {
         let seat = &mut self.seats[verified.seat()];

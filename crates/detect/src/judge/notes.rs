@@ -22,9 +22,9 @@ const GIVE_UP_BEATS: u8 = 80;
 /// Repetition is checked after this many reports. At about one a tick, a third as many would do.
 const PLENTY_REPORTS: u8 = 16;
 /// A vantage that is heard well gets a note this often. A send costs as much as five receives.
-const ROUTINE_BEATS: usize = 120;
+const ROUTINE_BEATS: usize = 240;
 /// Longer than the gap between routine notes, so that every vantage learns of each alarm.
-const QUIET_AFTER: Duration = Duration::from_secs(10);
+const QUIET_AFTER: Duration = Duration::from_secs(15);
 /// How long and how often an operator's command is passed on, so that lost notes do not matter.
 const RELEARN_FOR: Duration = Duration::from_secs(2);
 const RELEARN_BEATS: usize = 4;

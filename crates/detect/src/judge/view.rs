@@ -9,7 +9,7 @@ use floodwatch_model::view::{CellView, MAX_SUSPECTS};
 use super::Judge;
 use super::seat::Vote;
 
-/// The merged distance is most of the cost of a calm tick, so one that is only shown may be this old.
+/// The merged distance can be most of the cost of a tick, so one that is only shown may be this old.
 const SHOWN_FOR: Duration = Duration::from_millis(240);
 /// Ticks of net dissent that make a suspect. Twice as many are remembered.
 const SUSPECT_TICKS: u8 = 100;

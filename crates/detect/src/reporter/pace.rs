@@ -15,7 +15,7 @@ const TOP_LEVEL: u8 = COPIES.len() as u8 - 1;
 /// Slots after news in which it is sent to all, since a flood may bring loss before any judge can tell.
 const NEWS_SLOTS: [u8; 3] = [0, 2, 4];
 /// A vantage that no judge has written to for this many slots may be cut off by loss both ways.
-const UNANSWERED_SLOTS: u64 = 1000;
+const UNANSWERED_SLOTS: u64 = 2000;
 /// For this many slots a judge's own word outweighs another's.
 const TRUSTED_SLOTS: u64 = 100;
 

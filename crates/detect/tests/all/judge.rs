@@ -171,7 +171,7 @@ fn leave_to_relearn_needs_a_quiet_cell_within_its_budget() {
         if by_operator {
             court.judge.relearn(court.now);
         }
-        for _ in 0..30 {
+        while told.len() < 50 {
             court.after(TICK, &[(0..5, witness(VICTIM)), (5..5 + earlier, relearned), (20..100, calm())]);
             court.judge.notes(court.now, false, |_, note| told.push(note.relearn));
         }

@@ -39,7 +39,7 @@ fn repetition_is_bounded_and_stops_for_an_overloaded_judge() {
 #[test]
 fn a_vantage_that_no_judge_answers_sends_to_all() {
     let mut vantage = Vantage::warm(1, 0);
-    vantage.play(7.0, &normal(1.0));
+    vantage.play(17.0, &normal(1.0));
     assert_eq!(sent(&mut vantage, &normal(1.0)), [30; 3]);
 }
 
