@@ -8,7 +8,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use floodwatch_synth::Scenario;
-use floodwatch_synth::scenario::{Action, Expect};
+use floodwatch_synth::scenario::Action;
 
 use crate::review::Review;
 use crate::rig::Rig;
@@ -106,25 +106,20 @@ fn play(scenario: &Scenario) -> bool {
         eprintln!("note: junk and server faults are left out here; `floodwatch drill` plays them");
     }
     let rig = Rig::play(scenario);
-    let in_a_hurry = scenario.floods.iter().all(|flood| flood.expect != Expect::Eventually);
-    let limit_ms = if in_a_hurry { DEADLINE_MS + scenario.network.rtt_ms / 2.0 } else { f64::MAX };
-    let mut results = Results::default();
+    let deadline_ms = DEADLINE_MS + scenario.network.rtt_ms / 2.0;
+    let faults = |review: &Review| {
+        let overdue = (review.slowest_urgent_ms > deadline_ms).then(|| "past the deadline".to_owned());
+        review.faults(f64::MAX).into_iter().chain(overdue).collect::<Vec<_>>()
+    };
     let rows = rig.world.cells().into_iter().enumerate().map(|(k, cell)| {
         let review = Review::of_cell(&rig, k);
-        let alarms = rig.courts[k].trace.alarms.iter().map(|alarm| {
-            format!("{:.3} to {:.3} s {:?} {:?}", alarm.start_s, alarm.end_s, alarm.kinds, alarm.targets)
-        });
-        vec![
-            cell.name.to_string(),
-            percent(review.availability()),
-            entry(
-                review.times_ms.iter().map(|&ms| milliseconds(ms) + " ").collect(),
-                &review.faults(limit_ms),
-            ),
-            alarms.collect::<Vec<_>>().join("; "),
-        ]
+        let times: Vec<_> = review.times_ms.iter().copied().map(milliseconds).collect();
+        let alarms: Vec<_> = rig.courts[k].trace.alarms.iter().map(ToString::to_string).collect();
+        let times = entry(times.join(", "), &faults(&review));
+        vec![cell.name.to_string(), percent(review.availability()), times, alarms.join("; ")]
     });
+    let mut results = Results::default();
     results.table("Findings", &["cell", "known", "times to alarm", "alarms"], rows);
     print!("{}", results.markdown);
-    Review::of(&rig).faults(limit_ms).is_empty()
+    faults(&Review::of(&rig)).is_empty()
 }

@@ -24,6 +24,8 @@ const RATE_NOISE: f64 = 1.1;
 pub struct Review {
     /// From each onset to the first attack finding. Infinite for a flood that was missed.
     pub times_ms: Vec<f64>,
+    /// The slowest of those times among floods that are expected to meet the deadline.
+    pub slowest_urgent_ms: f64,
     pub false_alarms: usize,
     /// Floods during which the cell read clear when it must not.
     pub false_clears: usize,
@@ -91,8 +93,10 @@ impl Review {
         // A flood that starts during another's alarm has no time of its own.
         let timed = flood.expect != Expect::NotClear && flagged_s >= start_s;
         let most_pps = alarms.iter().map(|alarm| alarm.most_pps).max().unwrap_or(0);
+        let took_ms = (flagged_s - start_s) * 1000.0;
         Self {
-            times_ms: timed.then_some((flagged_s - start_s) * 1000.0).into_iter().collect(),
+            times_ms: timed.then_some(took_ms).into_iter().collect(),
+            slowest_urgent_ms: if flood.expect == Expect::Deadline { took_ms } else { 0.0 },
             false_clears: usize::from(
                 trace.seconds_of(Status::Clear, unflagged) > 0.0 || closes(flagged_s, end_s),
             ),
@@ -170,6 +174,7 @@ impl Sum for Review {
             sum.times_ms.extend(other.times_ms);
             Self {
                 times_ms: sum.times_ms,
+                slowest_urgent_ms: sum.slowest_urgent_ms.max(other.slowest_urgent_ms),
                 false_alarms: sum.false_alarms + other.false_alarms,
                 false_clears: sum.false_clears + other.false_clears,
                 flaps: sum.flaps + other.flaps,

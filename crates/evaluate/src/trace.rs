@@ -1,6 +1,7 @@
 //! What one cell's judges found over a run. Times are seconds from t0.
 
 use std::collections::BTreeSet;
+use std::fmt;
 
 use floodwatch_model::finding::Finding;
 use floodwatch_model::status::Status;
@@ -21,6 +22,14 @@ pub struct Alarm {
     pub targets: BTreeSet<IpNet>,
     pub kinds: BTreeSet<FloodKind>,
     pub most_pps: u64,
+}
+
+impl fmt::Display for Alarm {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:.3} to {:.3} s:", self.start_s, self.end_s)?;
+        self.kinds.iter().try_for_each(|kind| write!(f, " {}", format!("{kind:?}").to_lowercase()))?;
+        self.targets.iter().try_for_each(|target| write!(f, " {target}"))
+    }
 }
 
 #[derive(Clone, Debug)]

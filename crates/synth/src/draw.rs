@@ -47,7 +47,7 @@ pub(crate) trait Draw: Rng {
         self.sample::<f64, _>(StandardNormal) as f32
     }
 
-    /// Mean 0 and deviation 1, with tails that fall as x^-4: one draw in 1,000 lies beyond 5.
+    /// Mean 0 and deviation 1, with tails that fall as x^-4: one draw in 800 lies beyond 5.
     fn heavy(&mut self) -> f32 {
         let calm = 1.0 - self.random::<f32>();
         self.normal() / (2.0 * calm.sqrt()).sqrt()

@@ -1,0 +1,43 @@
+//! `floodwatch evaluate`, as a user runs it.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+/// The exit code, and all that it printed.
+fn evaluate(folder: &Path, arguments: &[&str]) -> (i32, String) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_floodwatch"));
+    let output = command.arg("evaluate").args(arguments).current_dir(folder).output().unwrap();
+    (output.status.code().unwrap(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+}
+
+#[test]
+fn a_shipped_scenario_plays_clean() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let (code, printed) = evaluate(root, &["--scenario", "scenarios/laptop.toml"]);
+    assert!(code == 0 && printed.contains("2001:db8:44::/48"), "{printed}");
+}
+
+#[test]
+fn a_miss_exits_1_and_a_bad_file_2() {
+    let folder = tempfile::tempdir().unwrap();
+    let play = |fraction: &str| {
+        let liars = format!("liars = [{{regions = 'all', strategy = 'raise', fraction = {fraction}}}]");
+        let text = format!("duration_s = 1\nfleet = {{regions = 1, vantages = 20}}\n{liars}");
+        fs::write(folder.path().join("it.toml"), text).unwrap();
+        evaluate(folder.path(), &["--scenario", "it.toml"])
+    };
+    let (code, printed) = play("0.5");
+    assert!(code == 1 && printed.contains("1 false alarms"), "{printed}");
+    let (code, printed) = play("1.5");
+    assert!(code == 2 && printed.contains("line 3: liars.fraction is 1.5"), "{printed}");
+}
+
+#[test]
+fn a_study_writes_its_table_and_plot() {
+    let folder = tempfile::tempdir().unwrap();
+    let (code, printed) = evaluate(folder.path(), &["--quick", "loss", "--out", "results"]);
+    let read = |name| fs::read_to_string(folder.path().join("results").join(name)).unwrap();
+    assert!(code == 0 && printed.contains(&read("loss.md")), "{printed}");
+    assert!(read("loss.svg").contains("cell of 100"));
+}
