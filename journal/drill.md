@@ -90,3 +90,38 @@ Two of its own accusations were wrong, both found by an overloaded run of 100,00
   witnesses, and the epoch is that of the (f + 1)-th newest. The alarm itself was shown after the onset. The check now
   allows an epoch up to a lease early.
 - An alarm that stayed open too long was counted as a wrong verdict. It is slowness, and now breaks progress.
+
+The first fix was half of one: the check of targets still used the early epoch, and called two true targets
+innocent on the next overloaded run. It now counts floods up to the alarm's arrival.
+
+## 100,000 vantages on one machine
+
+The first run took 22.6 cores for the generator, and alarms took 1.7 s at p99. Half of all CPU was traffic and scoring
+in user space; cheaper draws in the generator and whole batches brought it to 15 cores for 3.7 million datagrams/s.
+About 2 us of each datagram is the kernel's loopback path, which one datagram a report cannot avoid.
+
+With the servers' 6.7 cores that fits in 32, but the machine was never free of 14 cores of batch work:
+
+| 15 servers, 1,000 readers | p50 | p99 | generator lag p99 |
+|---|---|---|---|
+| beside the batch work | 163 ms | 251 ms | 4.7 ms |
+| with each child's autogroup at nice -15 (15 s) | 187 ms | 242 ms | 5.8 ms |
+| under `chrt -r 1`, standing in for an idle machine | 100 ms | 127 ms | 2.1 ms |
+| the same with 15 readers (15 s) | 77 ms | 93 ms | 1.0 ms |
+
+More weight did not help: a server's threads still waited about 1 ms at each wake-up, for there was no idle core to
+wake on. The generator's lag looked harmless in those runs, so the summary now also says when the servers waited
+for cores. Fan-out to the readers costs about 34 ms. Three times as many reader processes changed nothing, which
+points at the servers: each of eight simultaneous verdicts is followed by a status of 64 regions, to 134 streams each.
+
+## What it found in the product
+
+No wrong verdict.
+
+- 32 random scenarios of 45 s (3 to 7 servers, round trips up to 65 ms, 295 faults, 980 timed floods): every promise held.
+- 600 s over TLS with 242 kills and pauses of one, two or all three servers, injected from outside: 1,009 verdicts, none
+  wrong. Ten of 486 floods raised no alarm. They last 0.4 to 1 s and all three servers were at times down for
+  longer, but the faults' times were not kept, so that cause is not shown.
+
+A clean run proves little if the faults do nothing, so tests show that each fault, on every server at once, holds an
+alarm back, and that wiping or rolling back every disk is caught as a lost verdict.
