@@ -125,7 +125,8 @@ impl Judge {
         if now.mono < self.next_poll() && !may_alarm {
             return None;
         }
-        self.distance_scale = if self.has_alarmed_within(CALM_BEFORE_CLEAR, now) { HOLD } else { 1.0 };
+        let is_open = self.last_alarm.is_some_and(|last| now.mono.since(last) < CALM_BEFORE_CLEAR);
+        self.distance_scale = if is_open { HOLD } else { 1.0 };
         let radius = self.radius();
         self.count = Count::of(&mut self.seats, &self.bounds, radius, now.wall);
         self.news = 0;
@@ -156,10 +157,6 @@ impl Judge {
 
     fn ruling(&self) -> Option<Ruling> {
         self.run.map(|run| run.ruling)
-    }
-
-    fn has_alarmed_within(&self, span: Duration, now: Now) -> bool {
-        self.last_alarm.is_some_and(|last| now.mono.since(last) < span)
     }
 
     fn radius(&self) -> f32 {

@@ -23,7 +23,8 @@ const GIVE_UP_BEATS: u8 = 80;
 const PLENTY_REPORTS: u8 = 16;
 /// A vantage that is heard well gets a note this often. A send costs as much as five receives.
 const ROUTINE_BEATS: usize = 240;
-/// Longer than the gap between routine notes, so that every vantage learns of each alarm.
+/// A cell is quiet when this judge has found it clear for this long without a break. That is longer
+/// than the gap between routine notes, so every vantage learns of each alarm.
 const QUIET_AFTER: Duration = Duration::from_secs(15);
 /// How long and how often an operator's command is passed on, so that lost notes do not matter.
 const RELEARN_FOR: Duration = Duration::from_secs(2);
@@ -47,8 +48,9 @@ impl Judge {
         }
         self.post.next_beat = next_tick(self.post.next_beat, now.mono);
         self.post.beats += 1;
-        let cell_is_quiet =
-            self.ruling() == Some(Ruling::Clear) && !self.has_alarmed_within(QUIET_AFTER, now);
+        let cell_is_quiet = self
+            .run
+            .is_some_and(|run| run.ruling == Ruling::Clear && now.wall.since(run.since) > QUIET_AFTER);
         let (relearn, period) = if now.mono < self.post.relearn_until {
             (Relearn::Now, RELEARN_BEATS)
         } else if cell_is_quiet && self.count.anomalous + self.count.excused <= self.bounds.relearn_budget {

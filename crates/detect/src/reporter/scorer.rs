@@ -57,8 +57,7 @@ impl Scorer {
         self.lesson.slot_rises += self.learnable(&reading);
         self.block += traffic;
         if self.is_warm {
-            let confirmed =
-                self.habit.filter(self.fast.push(&reading, self.gauge.slot_spread), self.cell_is_quiet);
+            let confirmed = self.habit.filter(self.fast.push(&reading, self.gauge.slot_spread));
             self.anomalous = Axes(confirmed.0 | self.slow_anomalous.0);
             self.lesson_is_spoiled |= !self.anomalous.is_empty();
             let is_stirred = self.fast.is_stirred() || self.slow_is_stirred || self.is_anomalous();
@@ -118,9 +117,7 @@ impl Scorer {
 
     pub fn on_note(&mut self, cell_is_quiet: bool) {
         self.cell_is_quiet = cell_is_quiet;
-        if !cell_is_quiet {
-            self.habit = Habit::default();
-        }
+        self.habit.on_note(cell_is_quiet);
     }
 
     pub fn is_anomalous(&self) -> bool {

@@ -168,6 +168,7 @@ fn leave_to_relearn_needs_a_quiet_cell_within_its_budget() {
     {
         let mut court = Court::new();
         let mut told = Vec::new();
+        court.ruling(310, &[(0..100, calm())]);
         if by_operator {
             court.judge.relearn(court.now);
         }

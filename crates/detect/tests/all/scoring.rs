@@ -64,11 +64,16 @@ fn a_crowd_a_lull_and_a_download_are_calm() {
 
 #[test]
 fn habitual_spikes_are_muted_only_while_the_cell_is_quiet() {
-    for (relearn, expected) in [(Relearn::IfLasting, 2), (Relearn::No, 10)] {
+    // In the last case the cell was quiet before the pulses, and no note has come since.
+    for (relearn, notes, expected) in
+        [(Relearn::IfLasting, 10, 2), (Relearn::No, 10, 10), (Relearn::IfLasting, 1, 10)]
+    {
         let mut vantage = Vantage::warm(1, 5);
-        let reported = (0..10).filter(|_| {
+        let reported = (0..10).filter(|&pulse| {
             vantage.play(1.9, &normal(1.0));
-            vantage.tell(relearn);
+            if pulse < notes {
+                vantage.tell(relearn);
+            }
             vantage.play(0.12, &normal(8.0)).is_some()
         });
         assert_eq!(reported.count(), expected);
