@@ -32,6 +32,8 @@ use crate::{clock, vantages};
 const WARM_UP_PATIENCE: Duration = Duration::from_secs(120);
 /// From `run.json` to t0: time for every part, and any outside observer, to find it and get ready.
 const NOTICE: Duration = Duration::from_millis(1500);
+/// Vantages play on until the cluster is dropped.
+const FOR_EVER: Duration = Duration::from_secs(u32::MAX as u64);
 /// How often children are checked on between faults.
 const WATCH: Duration = Duration::from_millis(100);
 
@@ -88,12 +90,7 @@ impl Cluster {
         }
         Ok(Self {
             servers: (0..ports.len()).map(|server| Server::start(&stage, server)).collect::<Result<_>>()?,
-            vantages: vantages::start(
-                &Shared::at(dir),
-                0..scenario.fleet.vantages,
-                per_process,
-                Duration::from_secs(u32::MAX.into()),
-            )?,
+            vantages: vantages::start(&Shared::at(dir), 0..scenario.fleet.vantages, per_process, FOR_EVER)?,
             client: stage.client()?,
             stage,
             plan: network.plan,

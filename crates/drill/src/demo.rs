@@ -22,8 +22,8 @@ use crate::{clock, vantages};
 
 const SCENARIO: &str = include_str!("demo.toml");
 const FULL_SIZE: usize = 10_000;
-/// The generator and the servers together then leave about half of each core free.
-const VANTAGES_A_CORE: usize = 1_250;
+/// The generator and the servers together then use about half of each core.
+const VANTAGES_A_CORE: usize = 2_500;
 const FRAME: Duration = Duration::from_millis(100);
 const LOG_LINES: usize = 8;
 
