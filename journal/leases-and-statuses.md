@@ -47,7 +47,7 @@ The question was how a server whose clock is 5 s wrong can still end leases on t
 |---|---|
 | Wall clock only | Rejected on paper: 5 s behind stretches every lease by 5 s. |
 | Wall clock, but never before the newest report's stamp plus monotonic time since (the *floor*); and the floor alone if the wall is over 2 s ahead of it | 2 of 30,000 seeds (22515, 15502): a restarted server got a stalled link's old findings and no newer ones, took its right clock for wrong, and vouched for a status that had ended 1.7 s before. Late findings and a fast clock look the same. |
-| The floor, and the latest peer's clock whenever ours is 1 s ahead of all peers' | 1 of 30,000 (4296). I had argued that a server whose peers are all 1 s late has no quorum. But one peer's read answer arrives before its next news, while another's backlog is still draining. And in 5 more, a server whose clock was behind told readers the floor as the time, 700 ms late, so they kept a dead lease. |
+| The floor, and the latest peer's clock whenever ours is 1 s ahead of all peers' | 1 of 30,000 (4296). I had argued that a server whose peers are all 1 s late has no quorum. But one peer's read answer arrives before its next news, while another's backlog is still draining. And in 4 more, a server whose clock was behind told readers the floor as the time, 700 ms late, so they kept a dead lease. |
 | **The floor; the median of all clocks if ours is behind it; and the median if ours has been 1 s ahead of two or more peers for 500 ms** | 1 of 30,000 (14130): a sole member with a wrong clock whose only peer was cut off. Nothing there knows the time, so that is a stated limit. |
 
 The asymmetry is the lesson: moving time forward is always safe, so it is done at once and on weak

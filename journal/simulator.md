@@ -17,8 +17,8 @@ paid twice: it disagreed with the node about a null `seq`, and about a held alar
 no deadline can be demanded. So 40% of seeds keep to one fault at a time, where everything binds, with only
 600 ms between one server's return and the next one's failure.
 
-**Storms strike at writes.** A commit is open for about a thousandth of a run, so faults at random times
-hardly ever land in one. A storm adds faults when a write starts or ends, and cuts all power at the instant
+**Storms strike at writes.** A commit is open for a few round trips, so faults at random times
+seldom land in one. A storm adds faults when a write starts or ends, and cuts all power at the instant
 when a verdict is first shown.
 
 **Mistakes in the wiring.** Most checkers are shown to fail by making the simulator's shell misbehave, so
@@ -32,7 +32,7 @@ the product holds no code for those.
 | 58 | 1 in 3,000 | ledger | With all three members healthy, two rival alarms leapfrogged through seven rounds: 290 ms at a 65 ms round trip, and a missed deadline. Rivals are the normal case, since each judge's evidence differs. |
 | 15502, 22515 | 2 in 30,000 | node | After a restart, a stalled link's old findings made a server distrust its own right clock, and vouch for a lease that had ended. |
 | 4296 | 1 in 30,000 | node | My first fix for that: a backlog from one peer set the clock back while another peer confirmed the quorum. |
-| 11233, 17345, 19125, 27042 | 5 in 30,000 | node | A server whose clock was behind told readers too early a time, so they kept a status up to 450 ms past its end. |
+| 11233, 17345, 19125, 27042 | 4 in 30,000 | node | A server whose clock was behind told readers too early a time, so they kept a status up to 450 ms past its end. |
 
 No seed has lost, changed or reordered a verdict.
 
@@ -46,9 +46,14 @@ No seed has lost, changed or reordered a verdict.
 
 ## What the sabotage showed about the simulator
 
-Two of my first mistakes on purpose were caught by 0 of 500 seeds. The audit allows any alarm within 3 s
-of a flood, so it cannot see a ghost in so short a run; and no fault lasted long enough for a server to miss
-both an alarm and its clear. An insider's check for ghosts and faults of up to 5 s fixed that.
+Two of my first mistakes on purpose were caught by 0 of 500 seeds.
+
+- *Dating a flood by the server's clock* was meant to raise ghosts. Reading why it did not showed two holes:
+  the audit allows any alarm within 3 s of a flood, so it cannot see a ghost in so short a run, and no fault
+  lasted long enough for a server to miss both an alarm and its clear. I added an insider's check and faults
+  of up to 5 s, and changed the mistake to dating a kept flood anew. Now 3 seeds in 1,000 catch it.
+- *Not repeating a kept flood to the members* matters only when a judge that is no member is alone in seeing
+  it. The node's own tests cover that. I replaced it with throwing findings away in an outage.
 
 The ledger's five subtle bugs stay out of reach. In 10,000 seeds each, the owned ballot missed 24 deadlines,
 and none of the five lost a verdict. A run has about four commits, and its messages spread every tick, where
