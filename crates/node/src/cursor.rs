@@ -10,7 +10,7 @@ use std::str::FromStr;
 use floodwatch_model::names::RegionName;
 
 /// Room for the most regions with the longest names, and as many again that have been retired.
-pub const MAX_CURSOR_LEN: usize = 36 * 1024;
+const MAX_CURSOR_LEN: usize = 36 * 1024;
 const VERSION: &str = "v1";
 
 /// For each region, the `seq` of the last verdict that a subscriber was given or chose to skip.

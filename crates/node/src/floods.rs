@@ -5,7 +5,7 @@ use floodwatch_model::time::LEASE;
 use floodwatch_model::verdict::Evidence;
 
 /// The most prefixes that one verdict names. Those named first stay.
-pub const MAX_TARGETS: usize = 256;
+pub(crate) const MAX_TARGETS: usize = 256;
 /// The most floods of one cell that wait for an alarm. One alarm covers them all, so more would
 /// only add targets.
 const MAX_PER_CELL: usize = 8;

@@ -21,9 +21,8 @@ mod status;
 mod subscriber;
 mod views;
 
-pub use cursor::{Cursor, CursorError, MAX_CURSOR_LEN};
+pub use cursor::{Cursor, CursorError};
 pub use feed::{Feed, Shared};
-pub use floods::MAX_TARGETS;
 pub use message::Message;
 pub use node::{Action, Node, UnknownCell};
 #[cfg(feature = "planted")]

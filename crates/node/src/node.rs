@@ -229,13 +229,16 @@ impl Node {
         }
     }
 
-    /// In a rolling change, a flood may come from a region that this server does not have yet.
+    /// A flood is acted on at once, and calm at the next tick. In a rolling change, a flood may come
+    /// from a region that this server does not have yet.
     fn region_of(&mut self, finding: &Finding) -> Option<&mut Region> {
         let name = &finding.region;
-        if finding.ruling == Ruling::Attack && self.regions.len() < 2 * MAX_REGIONS {
-            self.regions.entry(name.clone()).or_insert_with(|| Region::new(name.clone(), std::iter::empty()));
-        }
         if finding.ruling == Ruling::Attack {
+            if self.regions.len() < 2 * MAX_REGIONS {
+                self.regions
+                    .entry(name.clone())
+                    .or_insert_with(|| Region::new(name.clone(), std::iter::empty()));
+            }
             self.stirred.insert(name.clone());
         }
         self.regions.get_mut(name)
@@ -244,7 +247,6 @@ impl Node {
     fn tick(&mut self, now: Now) {
         self.next_tick =
             Some(self.next_tick + TICK).filter(|&next| next > now.mono).unwrap_or(now.mono + TICK);
-
         self.ledger.on_tick();
         if let Some(up_to) = self.quorum.time_out(now.mono) {
             let feed = self.feed(now);
