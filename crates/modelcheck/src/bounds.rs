@@ -37,6 +37,8 @@ pub struct Bounds {
     pub first_boot: bool,
     /// Members whose syncs are steps of their own, so that a crash can undo them. Others sync at once.
     pub slow_disks: &'static [usize],
+    /// A member to which every message comes at once. It makes room for three recoveries together.
+    pub prompt: Option<usize>,
     pub learners: usize,
     pub slots: u64,
     /// Messages about later rounds are lost. No algorithm can keep a hostile network from opening more.
@@ -52,6 +54,7 @@ impl Bounds {
             events,
             first_boot: false,
             slow_disks: &[],
+            prompt: None,
             learners: 0,
             slots: 1,
             rounds: 2,
@@ -107,5 +110,5 @@ pub const LARGE: &[Bounds] = &[
         ..Bounds::new("two wipes in turn, a read", &[Attack(0), Wipe(0), Wipe(1), Read(2)])
     },
     Bounds { first_boot: true, ..Bounds::new("first boot", &[Attack(0)]) },
-    Bounds::new("total restart", &[Attack(0), CrashAll]),
+    Bounds { prompt: Some(1), ..Bounds::new("total restart, two rivals", &[Attack(0), Attack(2), CrashAll]) },
 ];

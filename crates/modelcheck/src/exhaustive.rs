@@ -160,6 +160,10 @@ impl Space {
     }
 
     fn tidy(&self, state: &mut State) {
+        while let Some(at) = state.pending.iter().position(|letter| Some(letter.0) == self.bounds.prompt) {
+            let letter = state.pending.remove(at);
+            self.apply(state, letter);
+        }
         let mut pending = mem::take(&mut state.pending);
         let may_restart = |server| state.events_left.iter().any(|event| event.restarts(server));
         pending.retain(|letter| may_restart(letter.0) || !self.is_idle(state, *letter));
