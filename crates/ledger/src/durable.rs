@@ -59,6 +59,12 @@ impl MemoryStore {
         self.stored.clone()
     }
 
+    /// The heads, promises and votes, by which a search tells one situation from another.
+    #[cfg(feature = "planted")]
+    pub fn tips(&self) -> impl std::hash::Hash {
+        &self.stored.regions
+    }
+
     pub fn write(&mut self, batch: &Batch) {
         self.stored.update(batch.changes.clone());
         for verdict in &batch.verdicts {

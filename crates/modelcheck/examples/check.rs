@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use clap::Parser;
+use clap::{Args, Parser};
 use floodwatch_ledger::Bug;
 use floodwatch_modelcheck::latency::{Trouble, commit_time};
+use floodwatch_modelcheck::promises::Breach;
 use floodwatch_modelcheck::server::Shape;
 use floodwatch_modelcheck::{bounds, exhaustive, search};
 use rayon::prelude::*;
@@ -23,16 +24,10 @@ enum Command {
         #[arg(long, value_parser = bug)]
         plant: Option<Bug>,
     },
-    /// Play random runs with one learner, and list the first seeds that break each promise
-    Search {
-        #[arg(long, default_value_t = 5)]
-        members: usize,
-        #[arg(long, default_value_t = 100_000)]
-        seeds: u64,
-        /// Break one rule on purpose, such as NoPurge
-        #[arg(long, value_parser = bug)]
-        plant: Option<Bug>,
-    },
+    /// Play long random runs that end by healing; each takes milliseconds
+    Wander(Search),
+    /// Play random runs in one slot, resuming from rare situations; each seed takes seconds
+    Dig(Search),
     /// Print commit times in virtual time
     Latency {
         #[arg(long, default_value_t = 65.0)]
@@ -40,6 +35,18 @@ enum Command {
         #[arg(long, default_value_t = 20_000)]
         seeds: u64,
     },
+}
+
+#[derive(Args)]
+struct Search {
+    /// There is one learner besides
+    #[arg(long, default_value_t = 5)]
+    members: usize,
+    #[arg(long)]
+    seeds: u64,
+    /// Break one rule on purpose, such as NoPurge
+    #[arg(long, value_parser = bug)]
+    plant: Option<Bug>,
 }
 
 fn bug(name: &str) -> Result<Bug, String> {
@@ -50,9 +57,8 @@ fn main() -> ExitCode {
     let started = Instant::now();
     let held = match Command::parse() {
         Command::Exhaustive { only, plant } => exhaust(&only, plant),
-        Command::Search { members, seeds, plant } => {
-            random(Shape { members, learners: 1, bug: plant }, seeds)
-        }
+        Command::Wander(args) => random(&args, search::wander, "verdicts"),
+        Command::Dig(args) => random(&args, search::dig, "situations"),
         Command::Latency { rtt_ms, seeds } => {
             latency(Duration::from_secs_f64(rtt_ms / 1000.0), seeds);
             true
@@ -80,15 +86,16 @@ fn exhaust(only: &str, plant: Option<Bug>) -> bool {
     held
 }
 
-fn random(shape: Shape, seeds: u64) -> bool {
-    let outcomes: Vec<_> = (0..seeds).into_par_iter().map(|seed| search::run(shape, seed)).collect();
+fn random(args: &Search, run: fn(Shape, u64) -> Result<usize, Breach>, found: &str) -> bool {
+    let (shape, seeds) = (Shape { members: args.members, learners: 1, bug: args.plant }, args.seeds);
+    let outcomes: Vec<_> = (0..seeds).into_par_iter().map(|seed| run(shape, seed)).collect();
     let mut broken = BTreeMap::<_, Vec<_>>::new();
     for (seed, breach) in
         outcomes.iter().enumerate().filter_map(|(seed, outcome)| Some((seed, outcome.err()?)))
     {
         broken.entry(format!("{breach:?}")).or_default().push(seed);
     }
-    println!("{seeds} runs; the sound ones showed {} verdicts", outcomes.iter().flatten().sum::<usize>());
+    println!("{seeds} runs; the sound ones reached {} {found}", outcomes.iter().flatten().sum::<usize>());
     for (breach, seeds) in &broken {
         println!("{breach} in {} runs, such as {:?}", seeds.len(), &seeds[..seeds.len().min(5)]);
     }

@@ -32,6 +32,7 @@ impl Pace {
     }
 }
 
+#[derive(Clone)]
 pub struct Cluster {
     pub servers: Vec<Server>,
     /// By sender, then receiver.

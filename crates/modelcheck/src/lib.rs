@@ -12,3 +12,4 @@ pub mod latency;
 pub mod promises;
 pub mod search;
 pub mod server;
+mod storm;

@@ -1,195 +1,45 @@
-//! Long random runs: links that stall, lose and repeat, slow disks, crashes, and old or empty disks.
-//! Each run ends by healing everything, and then demands progress and a whole history.
+//! Two random searches, for clusters too large to check exhaustively. A seed replays exactly.
 
-use std::time::Duration;
+use std::collections::HashMap;
 
-use floodwatch_ledger::{MemoryStore, Standing};
-use floodwatch_model::verdict::Ruling;
-use rand::Rng;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
-use crate::cluster::{Cluster, Pace};
 use crate::promises::Breach;
-use crate::server::{Input, Shape};
+use crate::server::Shape;
+use crate::storm::{Proposals, Storm};
 
-const STEPS: usize = 600;
-const HEALING: Duration = Duration::from_secs(10);
-const MS: Duration = Duration::from_millis(1);
+const WANDER_MOVES: usize = 600;
+const DIGS: usize = 25_000;
+const MOVES_PER_DIG: usize = 4;
 
-/// How many verdicts the run showed, or the first promise that it broke. A seed replays exactly.
-pub fn run(shape: Shape, seed: u64) -> Result<usize, Breach> {
-    let mut storm = Storm::new(shape, seed);
-    for _ in 0..STEPS {
-        storm.step();
-        storm.cluster.promises.breach.map_or(Ok(()), Err)?;
-    }
-    storm.heal()?;
-    Ok(storm.cluster.promises.shown.len())
+/// One long run over many slots. It ends by healing, and then demands progress and a whole history.
+/// Returns how many verdicts it showed.
+pub fn wander(shape: Shape, seed: u64) -> Result<usize, Breach> {
+    let mut storm = Storm::new(shape, Proposals::Any, seed);
+    (0..WANDER_MOVES).try_for_each(|_| storm.step())?;
+    storm.heal()
 }
 
-#[derive(Clone, Copy)]
-enum Move {
-    Propose,
-    Withdraw,
-    Read,
-    Crash,
-    CrashAll,
-    Harm,
-    Snapshot,
-    /// One server hears a few others, who hear nothing.
-    Listen,
-    /// One server talks with a few others, who do not hear each other.
-    Star,
-    /// A few servers all hear each other.
-    Clique,
-    /// All servers catch up, so that they meet in one slot again.
-    Gather,
-}
-
-struct Storm {
-    shape: Shape,
-    cluster: Cluster,
-    /// Each run has a mix of its own, since no single mix finds every bug.
-    weights: [(Move, f64); 11],
-    /// The chance that a link is bad, rather than sound or cut.
-    leaks: f64,
-    snapshots: Vec<Vec<MemoryStore>>,
-}
-
-fn calm() -> Pace {
-    Pace::new(MS / 10, MS)
-}
-
-/// Late enough for its sender to have crashed and recovered in between.
-fn bad() -> Pace {
-    Pace { loss: 0.3, repeat: 0.3, ..Pace::new(MS, MS * 100) }
-}
-
-impl Storm {
-    fn new(shape: Shape, seed: u64) -> Self {
-        let mut cluster = Cluster::new(shape, calm(), calm(), seed);
-        let weights = [
-            (Move::Propose, 20.0),
-            (Move::Withdraw, 1.0),
-            (Move::Read, 10.0),
-            (Move::Crash, 2.0),
-            (Move::CrashAll, 0.1),
-            (Move::Harm, 8.0),
-            (Move::Snapshot, 2.0),
-            (Move::Listen, 20.0),
-            (Move::Star, 20.0),
-            (Move::Clique, 5.0),
-            (Move::Gather, 2.0),
-        ]
-        .map(|(step, most)| (step, most * cluster.rng.random::<f64>()));
-        let leaks = [0.0, 0.0, 0.03, 0.3][cluster.rng.random_range(0..4)];
-        Self {
-            shape,
-            cluster,
-            weights,
-            leaks,
-            snapshots: vec![vec![MemoryStore::default()]; shape.servers()],
-        }
-    }
-
-    fn step(&mut self) {
-        let Cluster { rng, servers, .. } = &mut self.cluster;
-        let server = rng.random_range(0..servers.len());
-        let share = rng.random_range(0.15..0.7);
-        let few: Vec<_> = (0..servers.len()).map(|_| rng.random_bool(share)).collect();
-        match self.weights.choose_weighted(rng, |(_, weight)| *weight).expect("some weight is positive").0 {
-            Move::Propose => {
-                let status = if rng.random_bool(0.7) { Ruling::Attack } else { Ruling::Clear };
-                let mark = rng.random();
-                self.cluster.apply(server, Input::Propose { status, mark });
+/// Short runs in one slot, each from a situation that an earlier one reached. Every situation is resumed
+/// equally often, however rare, so a bug that needs ten unlikely steps is found one step at a time.
+/// Returns how many situations it reached.
+pub fn dig(shape: Shape, seed: u64) -> Result<usize, Breach> {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let mut saved = vec![Storm::new(shape, Proposals::TwoRivals, seed)];
+    let mut places = HashMap::new();
+    for _ in 0..DIGS {
+        let mut storm = saved[rng.random_range(0..saved.len())].fork(rng.random());
+        for _ in 0..MOVES_PER_DIG {
+            storm.step()?;
+            let place = *places.entry(storm.situation()).or_insert(saved.len());
+            if place == saved.len() {
+                saved.push(storm.clone());
+            } else if rng.random_bool(0.1) {
+                // Runs in one situation differ in what is on its way, and what has been heard.
+                saved[place] = storm.clone();
             }
-            Move::Withdraw => self.cluster.apply(server, Input::Withdraw),
-            Move::Read => self.cluster.apply(server, Input::Read),
-            Move::Crash => self.restart(server, None),
-            Move::CrashAll => (0..servers.len()).for_each(|server| self.restart(server, None)),
-            Move::Harm if self.shape.may_harm(server, |k| servers[k].harmed) => {
-                let disk = self.snapshots[server].choose(rng).cloned();
-                self.restart(server, disk);
-            }
-            Move::Harm => {}
-            Move::Snapshot => self.snapshots[server].push(servers[server].disk.clone()),
-            Move::Listen => self.talk(|from, to| few[from] && to == server),
-            Move::Star => self.talk(|from, to| (few[from] && to == server) || (few[to] && from == server)),
-            Move::Clique => self.talk(|from, to| few[from] && few[to]),
-            Move::Gather => self.talk(|_, _| true),
-        }
-        self.tempt_laggards();
-    }
-
-    /// If a majority has not learned the latest verdict, they try to read past it and to replace it.
-    fn tempt_laggards(&mut self) {
-        let Cluster { rng, servers, promises, .. } = &mut self.cluster;
-        let behind = (0..self.shape.members).filter(|&k| servers[k].seq() < promises.shown.len() as u64);
-        let majority = self.shape.members / 2 + 1;
-        let size = rng.random_range(majority..=majority + 1);
-        let few = behind.choose_multiple(rng, size);
-        if few.len() >= majority && rng.random_bool(0.5) {
-            let mark = rng.random();
-            self.cluster.apply(few[0], Input::Read);
-            self.cluster.apply(few[0], Input::Propose { status: Ruling::Attack, mark });
-            self.talk(|from, to| few.contains(&from) && few.contains(&to));
         }
     }
-
-    /// The write in flight may or may not have reached the disk. Half of the time the server then gets
-    /// a chance to recover from a bare majority, while everything else stands still.
-    fn restart(&mut self, server: usize, disk: Option<MemoryStore>) {
-        let Cluster { rng, servers, .. } = &mut self.cluster;
-        if let Some(batch) = servers[server].writing.pop_front().filter(|_| rng.random()) {
-            servers[server].disk.write(&batch);
-        }
-        let others = (0..self.shape.members).filter(|member| *member != server);
-        let (nonce, prompt) = (rng.random(), rng.random());
-        let few = others.choose_multiple(rng, self.shape.members / 2 + 1);
-        self.cluster.apply(server, Input::Restart { disk, nonce });
-        if prompt {
-            self.talk(|from, to| {
-                (few.contains(&from) && to == server) || (few.contains(&to) && from == server)
-            });
-        }
-    }
-
-    /// Opens some links for a moment. Letting news spread only a little keeps slots half decided for long,
-    /// and that is where the bugs are.
-    fn talk(&mut self, is_open: impl Fn(usize, usize) -> bool) {
-        self.cluster.open_only(calm(), is_open);
-        let Cluster { rng, links, disks, .. } = &mut self.cluster;
-        links.iter_mut().flatten().filter(|_| rng.random_bool(self.leaks)).for_each(|link| *link = bad());
-        disks.fill_with(|| if rng.random_bool(0.1) { bad() } else { calm() });
-        let moment = MS.mul_f64(rng.random_range(0.0..15.0));
-        (0..self.shape.servers()).for_each(|server| self.cluster.apply(server, Input::Tick));
-        self.cluster.run_for(moment);
-        self.cluster.open_only(calm(), |_, _| false);
-    }
-
-    fn heal(&mut self) -> Result<(), Breach> {
-        let cluster = &mut self.cluster;
-        cluster.links.iter_mut().flatten().chain(&mut cluster.disks).for_each(|pace| *pace = calm());
-        let caught_up = |c: &Cluster| {
-            let shown = c.promises.shown.len() as u64;
-            let whole = c
-                .servers
-                .iter()
-                .all(|s| s.seq() >= shown && s.writing.is_empty() && s.standing() == Standing::Ready);
-            whole && !c.promises.reads_open()
-        };
-        let mut healed = cluster.run_until(HEALING, caught_up);
-        let before = cluster.promises.shown.len();
-        cluster.apply(0, Input::Propose { status: Ruling::Attack, mark: 0 });
-        (0..cluster.servers.len()).for_each(|server| cluster.apply(server, Input::Read));
-        healed &= cluster.run_until(HEALING, |c| c.promises.shown.len() > before && caught_up(c));
-        match cluster.promises.breach {
-            Some(breach) => Err(breach),
-            None if !healed => Err(Breach::Stuck),
-            None if cluster.servers.iter().any(|s| s.history() != cluster.promises.shown) => {
-                Err(Breach::Lost)
-            }
-            None => Ok(()),
-        }
-    }
+    Ok(saved.len())
 }

@@ -30,7 +30,7 @@ fn random_runs_are_safe_and_heal() {
     for members in [1, 3, 5] {
         let shape = Shape { members, learners: 1, bug: None };
         let run = |seed| {
-            search::run(shape, seed).unwrap_or_else(|breach| panic!("{breach:?}: {shape:?}, seed {seed}"))
+            search::wander(shape, seed).unwrap_or_else(|breach| panic!("{breach:?}: {shape:?}, seed {seed}"))
         };
         assert!((0..300).map(run).sum::<usize>() > 3000, "too few verdicts for the runs to mean much");
     }
@@ -40,7 +40,8 @@ fn random_runs_are_safe_and_heal() {
 fn the_random_search_finds_a_planted_bug_unaided() {
     let shape = Shape { members: 5, learners: 1, bug: Some(Bug::StartersVouch) };
     assert!(
-        (0..20_000).any(|seed| matches!(search::run(shape, seed), Err(Breach::Changed | Breach::StaleRead)))
+        (0..20_000)
+            .any(|seed| matches!(search::wander(shape, seed), Err(Breach::Changed | Breach::StaleRead)))
     );
 }
 

@@ -1,0 +1,61 @@
+# The ledger: Paxos with no proposer
+
+The code is `crates/ledger/src/region.rs`. Times are virtual, from `check latency` in `crates/modelcheck`: every member
+proposes a different verdict within one round trip of 65 ms, and the clock runs until the last server has it.
+
+## The problem
+
+An alarm has about 2.5 round trips for its commit, with any one member dead, paused, cut off or on a 500 ms disk. Every
+judge's evidence differs a little, so rival proposals are the normal case, not the rare one.
+
+## Options
+
+| option | cost | why not |
+|---|---|---|
+| Raft | A dead leader stopped commits for 537 to 756 ms at this round trip (from the starting design; not measured by me) | An election is longer than the deadline, and neither library stops an old disk from voting. |
+| Paxos, each member a proposer with ballots by rank (the starting design) | 2 round trips, 2.5 if outbid (on paper; not built) | The highest proposer is a leader for one slot. If it dies after its prepare, the others need a timeout of over a round trip that they do not know, and then 2 more. |
+| **Ballots that name their verdict, with every step sent to all** | below | chosen |
+
+A ballot is (round, verdict). Nobody owns it, so anyone who sees a majority's promises can vote, and anyone who sees a
+majority's votes has learned. That had effects that I had not planned:
+
+- Prepare, promise, accept and vote are one message, "here is my synced slot". It can be lost, repeated or overtaken
+  with no special case, and sending it again each tick is the whole retry logic.
+- Only synced state leaves a server, so "shown only after a majority has synced" needs no code of its own.
+- A member on a slow disk is simply late. It cannot outbid the others and then keep them waiting.
+- A rolled-back member cannot use a ballot for a second verdict, which removes one of the design's five traps.
+
+The price: messages grow with members times servers, and a ballot cannot swap its verdict for an earlier vote's. It
+must be left for the next round, and that is where the trouble was.
+
+## When to leave a ballot
+
+Worst of 20,000 commits, in round trips (the first row: 5,000). The median was 1.1 to 1.7 throughout.
+
+| rule | 3 healthy | 5, one gone | 3, one dies midway |
+|---|---|---|---|
+| 1. As soon as a majority's promises show a rival vote | 5.9 (p99 3.7) | 6.3 | 3.7 |
+| 2. Only when no majority could still carry it, or after 3 ticks | 2.1 | 2.6 | 4.2, by waiting out the ticks |
+| 3. At once in round 1, then as in 2 | 2.6 | 3.6 | 6.1; 106 ms on a 2 ms link |
+| 4. As in 2, but at once if we have not voted | 2.1 | 3.6 | 4.1; 11 ms on a 2 ms link |
+| **5. As in 4, but only with one promise missing** | **2.1** | **2.6** | **4.1; 11 ms on a 2 ms link** |
+
+I landed rule 1 believing that a duel would die out in a round or two. It did not: one member votes in round n just as
+another leaves it, each then sees the other's vote as the rival, and they leapfrog. The full simulator met it within
+58 seeds (seven rounds, 290 ms). Rule 3 was my guess at the best of both, and was worse than either.
+
+Still open: a member that dies during the commit itself can stretch it to 4.1 round trips (p99 3.8 with three members).
+
+## The veto on a clear
+
+The design has acceptors refuse a clear while they hold an attack finding. With standing ballots that fails: a refused
+clear stays promised at its author, and would pass the moment that the finding expires, with its old epoch. So the rule is
+turned round. A member supports a clear only while it wants one itself, unless someone has already voted. The ledger
+needs to know nothing about findings.
+
+## Reads
+
+A read needs no write-back, since voters repeat themselves until the slot ends. Each member answers with the highest
+slot that it has voted in, and the read ends when our heads have passed some majority's answers. If the only voter
+dies, another majority's answers end it. Keeping only each member's newest answer would starve reads while many regions
+are busy, so the oldest unmet ones are kept too.
