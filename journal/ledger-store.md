@@ -11,9 +11,9 @@ and commits are on the alarm's path three times. So I measured the plain way fir
 
 | start, until `/readyz` | time |
 |---|---|
-| after `kill -9`, every page's checksum verified | 0.55 to 0.66 s |
+| after `kill -9`, every page's checksum verified | 0.41 to 0.66 s (9 starts) |
 | the same with the file out of the kernel's cache | 2.0 and 2.1 s |
-| the same, with a thread reading the file in order meanwhile | 1.0 and 1.2 s |
+| the same, with a thread reading the file in order meanwhile | 0.7 to 1.2 s (4 starts) |
 
 That was enough, and quick repair was never built. The limit: the time grows with the history, so 2 s holds to about
 30 million verdicts warm, or 17 million cold (extrapolated), and a slower disk lowers the second figure.

@@ -1,6 +1,6 @@
 //! Checks the ledger that ships, alone: no judges, no clocks, and proposals that disagree on purpose.
 //!
-//! [`exhaustive`] visits every state of three members within stated bounds. [`search`] plays long
+//! [`exhaustive`] visits every state of three members within stated bounds. [`search`] plays
 //! random runs of larger clusters. [`latency`] counts the round trips of a commit. All three drive
 //! the same [`server::Server`], and hold it to the same [`promises::Promises`].
 

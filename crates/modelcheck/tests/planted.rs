@@ -1,7 +1,7 @@
 //! Each planted bug breaks a promise on a schedule that the real ledger survives.
 //!
-//! Some need five members and a dozen steps in the right order, which chance hardly ever finds. So the
-//! schedules are written out; the judge is the same as in the searches.
+//! The searches find most of them unaided, but not quickly. So the schedules are written out here; the
+//! judge is the same.
 
 use std::time::Duration;
 

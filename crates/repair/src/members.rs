@@ -73,7 +73,7 @@ pub fn recover(config: &ServerConfig, accepted: bool) -> Result<ExitCode> {
         "The disk of {me} will count as if it had lost nothing, and the ledger will go on from the longest \
          history that its members hold. Any later verdict is lost for good, EVEN IF IT WAS SHOWN, and its \
          number will be used again. Before going on, restore the history of any other server that holds more, \
-         and afterwards restart every reader and controller that had seen more."
+         and afterwards restart every reader that had seen more."
     );
     confirm(&risk, accepted, || {
         Offline::open_or_create(&config.data_dir, &config.topology)?.enrol(&config.topology, true)
