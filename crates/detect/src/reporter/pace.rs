@@ -13,7 +13,8 @@ const TICK_SLOTS: usize = 5;
 const COPIES: [[u8; TICK_SLOTS]; 4] = [[0; TICK_SLOTS], [1, 0, 0, 0, 0], [1, 0, 1, 0, 1], [2; TICK_SLOTS]];
 const TOP_LEVEL: u8 = COPIES.len() as u8 - 1;
 /// Slots after news in which it is sent to all, since a flood may bring loss before any judge can tell.
-const NEWS_SLOTS: [u8; 3] = [0, 2, 4];
+/// With the ticks between, that is ten reports in 200 ms: enough for an alarm when 95% are lost.
+const NEWS_SLOTS: [u8; 7] = [0, 2, 4, 7, 10, 13, 16];
 /// A vantage that no judge has written to for this many slots may be cut off by loss both ways.
 const UNANSWERED_SLOTS: u64 = 2000;
 /// For this many slots a judge's own word outweighs another's.

@@ -20,8 +20,8 @@ fn sent(vantage: &mut Vantage, streams: &[Stream]) -> [u32; 3] {
 fn calm_reports_go_in_turn_and_anomalous_ones_to_all() {
     let mut vantage = Vantage::warm(1, 0);
     assert_eq!(sent(&mut vantage, &normal(1.0)), [10; 3]);
-    // One more calm tick, the news three times, and 29 ticks as a witness.
-    assert_eq!(sent(&mut vantage, &syn_flood(5.0)), [1 + 3 + 29, 3 + 29, 3 + 29]);
+    // One more calm tick, the news seven times, and the 28 ticks as a witness that it does not fall on.
+    assert_eq!(sent(&mut vantage, &syn_flood(5.0)), [1 + 7 + 28, 7 + 28, 7 + 28]);
 }
 
 #[test]
