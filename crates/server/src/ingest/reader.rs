@@ -119,6 +119,7 @@ impl<'a> Reader<'a> {
         for (bench, reports) in ingest.benches.iter().zip(reports).filter(|(_, reports)| !reports.is_empty())
         {
             let mut bench = bench.lock();
+            bench.judge.prefetch(reports.iter().map(|(report, _)| report));
             let now = ingest.clock.now();
             for (report, source) in reports.drain(..) {
                 match bench.judge.on_report(now, &report) {
