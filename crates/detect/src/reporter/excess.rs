@@ -49,7 +49,8 @@ impl Excess {
         let bytes = above[Axis::Bits as usize].max(above[Axis::Packets as usize] * SMALLEST_PACKET_BYTES);
         report.excess_kbps = (bytes * 8e-3 / SLOT.as_secs_f32()) as u32;
         report.kind = self.kind(gauge);
-        report.targets = Destinations { excess: self, gauge, usual }.targets();
+        report.targets =
+            Destinations { excess: self, gauge, usual, mix_changed: report.kind.is_some() }.targets();
     }
 
     fn kind(&self, gauge: &Gauge) -> Option<FloodKind> {
@@ -73,6 +74,7 @@ struct Destinations<'a> {
     excess: &'a Excess,
     gauge: &'a Gauge,
     usual: &'a Shares,
+    mix_changed: bool,
 }
 
 impl Destinations<'_> {
@@ -116,7 +118,9 @@ impl Destinations<'_> {
         let unit = others.max(usual_packets).sqrt();
         let baseline_doubt = self.gauge.doubt.as_array_ref()[Axis::Destination as usize];
         let doubt = self.sampling_doubt().max(LEAST_RISE * unit) + baseline_doubt * unit;
-        let took_most = self.above(target, packets) > 0.75 * (self.packets() - usual_packets);
+        // A wide prefix may hold all of a link's customers, and so most of any burst of normal traffic.
+        let took_most = (self.mix_changed || !target.is_wide())
+            && self.above(target, packets) > 0.75 * (self.packets() - usual_packets);
         ((1.0 - share) * packets).sqrt() - (share * others).sqrt() > doubt
             || took_most && packets.sqrt() - (1.6 * usual_packets).sqrt() > doubt
     }

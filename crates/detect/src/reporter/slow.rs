@@ -11,7 +11,7 @@ use super::traffic::reaching;
 
 /// A vantage whose score reaches this on an axis is a witness on it.
 pub const WITNESS_SCORE: f32 = 4.5;
-/// For so many blocks after that, this is enough, so that a flood at the threshold does not make the alarm flap.
+/// For some blocks after that, this is enough, so that a flood at the threshold does not flap the alarm.
 const HOLD_SCORE: f32 = 2.0;
 const HOLD_BLOCKS: usize = 40;
 pub(super) const BLOCK_SLOTS: f32 = 10.0;
@@ -19,15 +19,15 @@ const BLOCKS: usize = 17;
 /// The ranks that are averaged, from the lowest.
 const MIDDLE: std::ops::Range<usize> = 3..11;
 /// No block scores further above the lowest of it and the two before. A burst touches at most two, so
-/// this flattens bursts of volume that come as often as every quarter of a second.
-/// It is not applied to the classes, which such bursts leave alone, since it costs sampled vantages power.
+/// this flattens bursts of volume that come as often as every third block. It is not applied to the
+/// classes, which such bursts leave alone, since it costs sampled vantages power.
 const ABOVE_NEIGHBOURS: f32x8 = f32x8::new([8.0, 8.0, 99.0, 99.0, 99.0, 99.0, 99.0, 8.0]);
 /// The part of the fast view's least rise that makes a witness here: 2.2 times the volume, or SYNs up
 /// from 3% to 8% of normal packets.
 const FINER: f32 = 0.6;
 /// The rise that makes a witness, in one block's sampling deviations. The score's own is about 0.3.
 const SAMPLING_DEVIATIONS: f32 = 0.52;
-/// No block scores more, so that a few loud ones among the middle ranks do not make a witness.
+/// No block scores more, either way, so that two loud ones among the middle ranks make no witness.
 const CEILING: f32 = 16.0;
 const TREND_GAIN: f32 = 0.3;
 const STIRRED_TREND: f32 = 2.0;

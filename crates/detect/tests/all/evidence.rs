@@ -64,6 +64,19 @@ fn more_of_everything_names_nothing() {
 }
 
 #[test]
+fn a_prefix_that_holds_every_customer_is_named_for_a_carpet_but_not_for_a_burst() {
+    let spread =
+        |packet, size: f64| (0..16).map(move |k| (packet, Target::of([100, 64, k, 0].into()), size / 16.0));
+    let usual: Vec<_> = spread(Packet::Data, 1.0).collect();
+    for (packet, expected) in [(Packet::Data, None), (Packet::Udp, Some(target("100.64.0.0/20")))] {
+        let mut vantage = Vantage::new(1, 0, None);
+        vantage.play(4.0, &usual);
+        vantage.play(0.05, &spread(packet, 20.0).chain(usual.clone()).collect::<Vec<_>>());
+        assert_eq!(vantage.report.targets[0], expected);
+    }
+}
+
+#[test]
 fn reports_the_excess_rate() {
     let mut vantage = Vantage::warm(1, 0);
     vantage.play(0.07, &flood(Packet::Reflected, [target("203.0.113.0/24")], 5.0));
