@@ -40,7 +40,7 @@ A core reads about a million lookalikes a second. Service outlasts that by a wid
 capacity, and it breaks to unknown. With the node sharing its one core with eight saturated readers, alarms still met the deadline.
 
 The first rule for waking another reader, three full sweeps in a row, misfired: after a 4 ms sleep every backlog takes
-that many. Three servers at 1 M/s spent 4.3 cores, much of it on each other's socket locks, and still overflowed 7,000
+that many. Three servers at 1 M/s spent 4.3 cores, some of it on each other's socket locks, and still overflowed 7,000
 datagrams a second. Waking after 3 ms of backlog, and sleeping only 0.5 ms after one, gave 3.7 cores and 7 a second.
 
 ## Left

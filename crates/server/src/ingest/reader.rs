@@ -18,7 +18,7 @@ use super::sockets::LANES;
 use super::timekeeper::{STEP, Timekeeper};
 
 const BATCH: usize = 64;
-/// An alarm waits half of this on average. Against 1 ms, it saves a fifth of the reader's work.
+/// An alarm waits half of this on average. Shorter sweeps cost more in wake-ups and cold caches.
 const GATHER: Duration = Duration::from_millis(4);
 /// After a backlog, a whole `GATHER` would only build the next.
 const BRIEF_GATHER: Duration = Duration::from_micros(500);
