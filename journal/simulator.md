@@ -33,8 +33,24 @@ the product holds no code for those.
 | 15502, 22515 | 2 in 30,000 | node | After a restart, a stalled link's old findings made a server distrust its own right clock, and vouch for a lease that had ended. |
 | 4296 | 1 in 30,000 | node | My first fix for that: a backlog from one peer set the clock back while another peer confirmed the quorum. |
 | 11233, 17345, 19125, 27042 | 4 in 30,000 | node | A server whose clock was behind told readers too early a time, so they kept a status up to 450 ms past its end. |
+| 182408 | 1 in a million | vantage | A false alarm, described below. |
 
 No seed has lost, changed or reordered a verdict.
+
+## The million
+
+Seeds 0 to 999,999 on commit 3a6a9f1 took 913 s on 12 threads: 10,178,191 faults, 1,149,746 timed floods,
+4,045,442 verdicts and 1,545 simulated hours. One failed.
+
+In seed 182408 the generator's shared, heavy-tailed noise nearly doubled a whole region's UDP share for a
+second or two, at an unchanged packet rate, and three of four honest vantages became witnesses. I first
+guessed a baseline that was too young; printing the generator's factors showed the draw. A flood adds
+traffic, so the UDP axis is now capped at three times the rise in packets or bits, with room for sampling.
+The quick `targets` and `smallest` tables of the evaluation came out identical with and without the cap.
+
+The audit reported it only as an alarm that lingered, because it began 2.8 s after a real flood, and the audit
+allows any alarm within 3 s of one. Much of a short run lies that close to a flood, so the simulator is a
+poor measure of the false-alarm rate. The evaluation's calm days are the measure.
 
 ## Checks that were wrong, and how they changed
 

@@ -41,4 +41,5 @@ once_failed! {
     old_findings_after_a_restart_revive_no_lease: 15502, 22515;
     a_backlog_sets_no_clock_back: 4296;
     a_slow_server_clock_stretches_no_readers_lease: 11233, 17345, 19125, 27042;
+    a_regions_traffic_moving_to_udp_is_no_flood: 182408;
 }

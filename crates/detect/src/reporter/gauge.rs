@@ -25,6 +25,8 @@ const LEAST_SHARE: f32 = 0.02;
 /// Variation beyond that of sampling may last for many slots, so it never averages out: a rise must
 /// clear this many of its deviations outright.
 const LASTING_DEVIATIONS: f32 = 3.0;
+/// The most that the UDP axis rises for each rise of the volume. A flood on a link with little UDP comes near it.
+const UDP_PER_VOLUME: f32 = 3.0;
 
 /// The baseline, in the form that each slot needs.
 #[derive(Clone, Copy, Debug, Default)]
@@ -84,11 +86,11 @@ impl Gauge {
         let [packets, bits, ..] = rise.to_array();
         let mut most = [f32::INFINITY; AXES];
         most[Axis::Destination as usize] = packets - bits.max(0.0);
-        Reading {
-            rise: rise.fast_min(most.into()),
-            sampling: unit * SAMPLING * (self.weight.max(traffic.weight()) * per_slot).sqrt(),
-            excused: VOLUME * CROWD + self.doubt,
-        }
+        // Normal traffic moves between TCP and QUIC, but a flood adds to the volume, as far as sampling shows.
+        let sampling = unit * SAMPLING * (self.weight.max(traffic.weight()) * per_slot).sqrt();
+        let added = packets.max(bits).max(0.0) + sampling.to_array()[Axis::Packets as usize];
+        most[Axis::Udp as usize] = UDP_PER_VOLUME * added;
+        Reading { rise: rise.fast_min(most.into()), sampling, excused: VOLUME * CROWD + self.doubt }
     }
 }
 

@@ -63,6 +63,13 @@ fn a_crowd_a_lull_and_a_download_are_calm() {
 }
 
 #[test]
+fn traffic_that_moves_to_udp_without_growing_is_calm() {
+    let mut streams = normal(1.0);
+    streams[0].0 = Packet::Udp;
+    assert_eq!(Vantage::warm(1, 4).play(20.0, &streams), None);
+}
+
+#[test]
 fn habitual_spikes_are_muted_only_while_the_cell_is_quiet() {
     // In the last case the cell was quiet before the pulses, and no note has come since.
     for (relearn, notes, expected) in
