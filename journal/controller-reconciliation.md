@@ -32,17 +32,29 @@ that outputs at `max_routes` may choose different prefixes.
 - **Check the length, then cut to the allow list.** The other order turns 0.0.0.0/0 into every prefix that we own.
 - **Release what we never diverted.** If a twin diverted a prefix while we were down, and then died for good, nobody
   else will.
-- **Watch for a restored ledger.** A cursor at #8 would ignore a restored cluster's new #6, in silence. Every 5 s the
-  worker makes a linearizable read, and one that is behind the cursor proves the restore. Keys hold the epoch for the
+- **Watch for a restored ledger.** A cursor at #8 would ignore a restored cluster's new #6, in silence. Every 2 s the
+  feed checks, by a linearizable read, that the ledger still holds the last verdicts seen. Keys hold the epoch for the
   same reason.
 
 ## What I got wrong
 
 The first version retried the most pressing event until it went through. Writing the manual showed the fault: a scrubber
 that rejects one prefix would block every other. Pauses are now kept for each key. The first form of that fix still let
-two hanging deliveries take all the time between them, so failed events now go last, in turn. A verdict that always
-fails still blocks its output, since order is promised. That shows at the first start, which reports a verdict for each
-region.
+two hanging deliveries take all the time between them, so failed events now go last, in turn.
+
+## What a review found
+
+| fault | options | fix |
+|---|---|---|
+| A verdict that an output always rejected blocked all its later diversions. | Skipping the verdict breaks "every verdict". A second worker for reports doubles the streams, and runs a user's command twice at once. | The cursor moves on, and counts the verdicts that it still owes. The oldest 1,000 of a region are in memory, and the rest in the ledger. A retry that hangs gives way to a new diversion. |
+| A slow twin's late release left a flooded prefix bare for up to 60 s. | A fresh read before each release only narrows the race. A count of announcers in the relay strands a route when its controller dies. | The relay drops a withdrawal with an older epoch than the route's. For receivers that we do not control, repeats start after 1 s and double, at the cost of six more events a diversion. |
+| A restored ledger that had grown past the cursor went unnoticed, and `watch` never recovered from any restore. | Believing a lower `seq` on a stream would let a lagging server take a reader back. | One check in the feed, for both: does the history still hold that `seq` with that epoch? Only then does a region start over, after a notice. |
+| A stream cursor that is not ASCII (found by fuzzing), or that a server refuses as too long, failed every reconnection. | | It is dropped, and the feed fills the gap from the history. |
+
+Verdicts now arrive while an event is in flight, so an acknowledged release must not end a claim that was renewed
+meanwhile. My first rule kept any claim that a region still wanted. A region that the cluster has dropped wants its
+prefixes for ever, so it diverted and released without end, and an existing test hung. The rule is now "named since
+the release was chosen".
 
 ## What the other programs really do
 

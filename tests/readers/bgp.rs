@@ -1,5 +1,8 @@
 //! The controller, ExaBGP, and BIRD as the router, all on loopback. BIRD never touches the kernel's routes.
 
+use std::io::{BufRead, BufReader, Read, Write};
+use std::os::unix::net::UnixStream;
+
 use crate::harness::{A, B, Bench, FLOODWATCH, Process, finish, private_address};
 
 const V6: &str = "2001:db8:7::/48";
@@ -126,6 +129,27 @@ fn two_controllers_share_one_exabgp_for_a_blackhole() {
     lab.until_the_router_has(&[A]);
     assert!(lab.table().contains("(65535,666) (65535,65281)"), "{}", lab.table());
     drop(one);
+    lab.bench.cluster.clear("r0");
+    lab.until_the_router_has(&[]);
+}
+
+#[test]
+#[ignore = "needs exabgp and bird2"]
+fn a_slow_controllers_withdrawal_never_reaches_the_router() {
+    let lab = Lab::new("");
+    let _running = (lab.bird(), lab.exabgp(), lab.bench.controller("state", "bgp"));
+    lab.bench.cluster.attack("r0", &[A]);
+    lab.until_the_router_has(&[A]);
+    let mut slow = BufReader::new(UnixStream::connect(lab.bench.path("relay.sock")).unwrap());
+    let mut order = |verb, prefix| {
+        writeln!(slow.get_mut(), "v1 7 {verb} route {prefix} next-hop 192.0.2.66").unwrap();
+        assert_eq!(slow.by_ref().lines().next().unwrap().unwrap(), "done");
+    };
+    order("withdraw", A);
+    assert!(lab.bench.read("exabgp.err").contains(&format!("kept {A}")));
+    order("announce", B);
+    lab.until_the_router_has(&[A, B]);
+    order("withdraw", B);
     lab.bench.cluster.clear("r0");
     lab.until_the_router_has(&[]);
 }

@@ -104,6 +104,28 @@ fn a_stuck_output_holds_up_no_other() {
 }
 
 #[test]
+fn verdicts_that_fail_or_hang_hold_up_no_diversion_and_are_delivered_in_the_end() {
+    let bench = with_logger("timeout_s = 3600");
+    let reports =
+        "[ -e failed$3 ] || { touch failed$3; exit 1; }; touch hung; while [ -e hung ]; do sleep 0.1; done";
+    bench.script(
+        "log.sh",
+        &format!("case $2$3 in clearr0) [ -e mended ] || {{ {reports}; }};; esac; cat >> events"),
+    );
+    let controller = bench.controller("state", "log");
+    bench.until("the first verdict's retry hangs", || bench.path("hung").exists());
+    bench.cluster.attack("r0", &[A]);
+    bench.until("A is diverted", || routes(&bench) == [A]);
+    bench.cluster.attack("r0", &[A, B]);
+    bench.until("B is diverted", || routes(&bench) == [B, A]);
+    assert!(seqs(&bench.json_lines("events")).is_empty());
+    drop(controller);
+    bench.write("mended", "");
+    let _controller = bench.controller("state", "log");
+    bench.until("all are reported", || seqs(&bench.json_lines("events")) == [1, 2, 3]);
+}
+
+#[test]
 fn a_command_that_hangs_is_killed_with_its_children_and_tried_again() {
     let bench = with_logger("timeout_s = 1");
     bench.script("log.sh", "[ -e child ] || { sleep 100 & echo $! > child; wait; }; cat >> events");
@@ -145,7 +167,7 @@ fn two_controllers_use_the_same_keys_and_a_failing_webhook_loses_nothing() {
         let taken = taken.lock().unwrap();
         taken
             .iter()
-            .filter(|event| event["event"] == kind)
+            .filter(|event| event["event"] == kind && event["repeat"] == false)
             .map(|event| event["key"].clone())
             .collect::<Vec<_>>()
     };
@@ -180,6 +202,20 @@ fn it_follows_a_ledger_that_was_restored_from_an_old_backup() {
     bench.until("A is diverted", || routes(&bench) == [A]);
     bench.cluster.world().ledger.truncate(2);
     bench.cluster.attack("r0", &[B]);
+    bench.until("only B is diverted", || routes(&bench) == [B]);
+}
+
+#[test]
+fn it_notices_a_restored_ledger_that_has_grown_past_its_cursor() {
+    let bench = with_logger("");
+    let controller = bench.controller("state", "log");
+    bench.cluster.attack("r0", &[A]);
+    bench.until("A is diverted", || routes(&bench) == [A]);
+    drop(controller);
+    bench.cluster.world().ledger.truncate(2);
+    (0..3).for_each(|_| bench.cluster.attack("r0", &[B]));
+    let _controller = bench.controller("state", "log");
+    bench.until("it says so", || bench.read("state.err").contains("r0 #2 is gone"));
     bench.until("only B is diverted", || routes(&bench) == [B]);
 }
 

@@ -42,7 +42,7 @@ fn moves_on_from_dead_stalled_and_cut_off_servers_and_misses_nothing() {
         |event| lines_of_r0(&bench, event).iter().filter_map(|line| line["seq"].as_u64()).collect::<Vec<_>>();
     bench.until("the last verdict is printed", || seqs("verdict").last() == Some(&seq));
     assert_eq!(seqs("verdict"), Vec::from_iter(1..=seq));
-    assert!(seqs("status").is_sorted());
+    assert!(seqs("status").is_sorted() && seqs("restored").is_empty());
 }
 
 #[test]
@@ -55,6 +55,36 @@ fn goes_unknown_by_itself_and_keeps_the_alarm_in_sight() {
     assert_eq!(until_r0_reads(&bench, "unknown", 2)["alarm_open"], true);
     bench.cluster.world().modes = [Mode::Up; 3];
     until_r0_reads(&bench, "attack", 2);
+}
+
+#[test]
+fn says_that_the_ledger_was_restored_before_it_steps_back() {
+    let bench = Bench::new();
+    let _watch = bench.spawn("watch", &mut bench.command(FLOODWATCH, "watch --json"));
+    let until_verdicts = |count| {
+        bench.until(&format!("{count} verdicts are printed"), || {
+            bench.json_lines("watch.out").iter().filter(|line| line["event"] == "verdict").count() == count
+        });
+    };
+    until_verdicts(2);
+    bench.cluster.attack("r0", &[A]);
+    until_verdicts(3);
+    bench.cluster.world().ledger.truncate(2);
+    until_verdicts(4);
+    until_r0_reads(&bench, "clear", 1);
+    bench.cluster.attack("r1", &[A]);
+    bench.cluster.attack("r0", &[A]);
+    until_verdicts(6);
+    let story = |region: &str| {
+        let lines = bench.json_lines("watch.out").into_iter().filter(|line| line["region"] == region);
+        let mut story: Vec<_> =
+            lines.map(|line| (line["event"] == "restored", line["seq"].as_u64())).collect();
+        story.dedup();
+        story
+    };
+    let (one, two) = ((false, Some(1)), (false, Some(2)));
+    assert_eq!(story("r0"), [one, two, (true, Some(2)), one, two]);
+    assert_eq!(story("r1"), [one, two]);
 }
 
 #[test]

@@ -10,6 +10,7 @@ use floodwatch_model::status::{RegionStatus, Status, Statuses};
 use floodwatch_model::time::{Epoch, LEASE, Mono, Now};
 use floodwatch_model::verdict::{Ruling, Verdict};
 
+use crate::Seen;
 use crate::stream_clock::StreamClock;
 
 /// One reader's knowledge. A `server` is any number that tells one stream from another.
@@ -100,6 +101,20 @@ impl Board {
     pub fn verdict(&self, name: &RegionName) -> Option<&Verdict> {
         let region = self.regions.get(name)?;
         region.verdict.as_ref().filter(|verdict| Some(verdict.seq) == region.seq())
+    }
+
+    /// The highest verdict known to exist in each region.
+    pub(crate) fn seen(&self) -> Vec<Seen> {
+        let seen = |(name, region): (&RegionName, &Region)| {
+            let head = region.head?;
+            Some(Seen { region: name.clone(), seq: head.seq, epoch: head.epoch? })
+        };
+        self.regions.iter().filter_map(seen).collect()
+    }
+
+    /// The only way back. The caller must tell its user.
+    pub(crate) fn forget(&mut self, name: &RegionName) {
+        self.regions.remove(name);
     }
 
     fn read(&self, now: Now, name: &RegionName, region: &Region) -> RegionStatus {

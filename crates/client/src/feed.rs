@@ -11,13 +11,14 @@ use floodwatch_model::names::RegionName;
 use floodwatch_model::verdict::Verdict;
 use tokio::task::JoinSet;
 
-use crate::{Arrival, Board, Client, Error, Event, Subscription};
+use crate::{Arrival, Board, Client, Error, Event, Seen, Subscription, restore};
 
 /// What does not fit is read from the history when there is room.
 const MAX_READY: usize = 4_000;
 const PAUSE_AFTER_FAILED_READ: Duration = Duration::from_millis(200);
 /// A dead server is tried several times a second, but the same trouble is told only this often.
 const QUIET_AFTER_TROUBLE: Duration = Duration::from_secs(60);
+const CHECK_LEDGER_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub enum Update {
@@ -27,6 +28,9 @@ pub enum Update {
     Statuses,
     /// A stream or a read of the history failed, and will be tried again.
     Trouble(Error),
+    /// The ledger was restored or replaced, and has lost these verdicts. Their regions start over with
+    /// their latest verdicts, on the board too. Nothing else ever takes a region back.
+    Restored(Vec<Seen>),
 }
 
 pub struct Feed {
@@ -41,6 +45,7 @@ pub struct Feed {
     replaying: bool,
     reading: BTreeSet<RegionName>,
     reads: JoinSet<(RegionName, Result<Vec<Verdict>, Error>)>,
+    ledger_check: JoinSet<Vec<Seen>>,
     told: BTreeMap<String, Instant>,
 }
 
@@ -52,22 +57,26 @@ struct Progress {
 }
 
 impl Feed {
-    /// Each region in `after` goes on from that `seq`. Any other starts with its latest verdict.
-    pub fn new(client: &Client, after: impl IntoIterator<Item = (RegionName, u64)>) -> Self {
-        Self {
+    /// The region of each verdict in `after` goes on from there. Any other starts with its latest verdict.
+    pub fn new<'a>(client: &Client, after: impl IntoIterator<Item = &'a Verdict>) -> Self {
+        let mut feed = Self {
             client: client.clone(),
             subscription: Subscription::new(client),
-            regions: after
-                .into_iter()
-                .map(|(name, seq)| (name, Progress { queued: seq, head: seq }))
-                .collect(),
+            regions: BTreeMap::new(),
             ready: VecDeque::new(),
             live: [false; 2],
             replaying: false,
             reading: BTreeSet::new(),
             reads: JoinSet::new(),
+            ledger_check: JoinSet::new(),
             told: BTreeMap::new(),
+        };
+        for verdict in after {
+            feed.regions.insert(verdict.region.clone(), Progress { queued: verdict.seq, head: verdict.seq });
+            feed.subscription.board_mut().on_verdict(verdict);
         }
+        feed.check_ledger(Duration::ZERO);
+        feed
     }
 
     /// Safe to cancel.
@@ -78,15 +87,6 @@ impl Feed {
             }
             if let Some(update) = self.step().await {
                 return update;
-            }
-        }
-    }
-
-    /// Keeps the board current for a caller that is not ready for the next verdict. Safe to cancel.
-    pub async fn next_trouble(&mut self) -> Error {
-        loop {
-            if let Some(Update::Trouble(error)) = self.step().await {
-                return error;
             }
         }
     }
@@ -102,7 +102,32 @@ impl Feed {
             biased;
             arrival = self.subscription.next() => self.on_arrival(arrival),
             Some(read) = self.reads.join_next() => self.on_read(read.expect("a read does not panic")),
+            Some(gone) = self.ledger_check.join_next() => self.on_checked(gone.expect("a check does not panic")),
         }
+    }
+
+    /// What was seen is noted before the wait, or a restored ledger's own verdicts could take its place.
+    fn check_ledger(&mut self, wait: Duration) {
+        let (client, seen) = (self.client.clone(), self.board().seen());
+        self.ledger_check.spawn(async move {
+            tokio::time::sleep(wait).await;
+            restore::gone(&client, seen).await
+        });
+    }
+
+    fn on_checked(&mut self, gone: Vec<Seen>) -> Option<Update> {
+        for Seen { region, .. } in &gone {
+            self.subscription.board_mut().forget(region);
+            self.regions.remove(region);
+            self.ready.retain(|verdict| verdict.region != *region);
+        }
+        self.check_ledger(CHECK_LEDGER_EVERY);
+        if gone.is_empty() {
+            return None;
+        }
+        self.subscription.start_over(&self.client);
+        (self.live, self.reading, self.reads) = Default::default();
+        Some(Update::Restored(gone))
     }
 
     fn on_arrival(&mut self, Arrival { lane, event, .. }: Arrival) -> Option<Update> {
@@ -134,7 +159,7 @@ impl Feed {
             Err(error) => self.trouble(error),
             Ok(page) => {
                 for verdict in page {
-                    self.subscription.learn(&verdict);
+                    self.subscription.board_mut().on_verdict(&verdict);
                     self.offer(verdict);
                 }
                 None

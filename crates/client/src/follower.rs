@@ -6,10 +6,12 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
+use bytes::Bytes;
 use floodwatch_model::time::{LEASE, Mono, Now};
-use futures_util::StreamExt;
 use futures_util::stream::BoxStream;
-use reqwest::{Method, Response, StatusCode};
+use futures_util::{Stream, StreamExt};
+use reqwest::header::HeaderValue;
+use reqwest::{Method, StatusCode};
 use sse_stream::{Sse, SseByteStream};
 use tokio::time::{sleep, timeout};
 
@@ -22,6 +24,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_SILENCE: Duration = LEASE;
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_millis(320);
+const BAD_CURSOR: [StatusCode; 3] =
+    [StatusCode::BAD_REQUEST, StatusCode::CONFLICT, StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE];
 
 #[derive(Debug)]
 pub enum RawEvent {
@@ -72,8 +76,7 @@ impl Follower {
         if let Err(error) = &event {
             self.connection = None;
             // Such a cursor would be refused for ever. Dropping it leaves a gap, which `Feed` fills.
-            if matches!(error, Error::Refused { status: StatusCode::BAD_REQUEST | StatusCode::CONFLICT, .. })
-            {
+            if matches!(error, Error::Refused { status, .. } if BAD_CURSOR.contains(status)) {
                 self.cursor = None;
             }
         }
@@ -94,7 +97,7 @@ impl Follower {
         let asked = clock::now().mono;
         let response = timeout(CONNECT_TIMEOUT, self.client.send(self.server, request)).await;
         let response = response.map_err(|_| self.unavailable(anyhow!("no answer")))??;
-        self.connection = Some(Connection::new(response));
+        self.connection = Some(Connection::new(response.bytes_stream()));
         Ok(RawEvent::Connected(asked))
     }
 }
@@ -107,10 +110,10 @@ struct Connection {
 }
 
 impl Connection {
-    fn new(response: Response) -> Self {
+    fn new<E>(body: impl Stream<Item = Result<Bytes, E>> + Send + 'static) -> Self {
         let unparsed_bytes = Arc::new(AtomicUsize::new(0));
         let counter = unparsed_bytes.clone();
-        let chunks = response.bytes_stream().map(move |chunk| {
+        let chunks = body.map(move |chunk| {
             let chunk = chunk.map_err(|_| io::Error::other("the connection broke"))?;
             if counter.fetch_add(chunk.len(), Ordering::Relaxed) > MAX_BODY_BYTES {
                 return Err(io::Error::other("an event is too large"));
@@ -127,13 +130,77 @@ impl Connection {
             self.unparsed_bytes.store(0, Ordering::Relaxed);
             self.patience = MAX_SILENCE;
             if let Some(id) = id {
-                *cursor = Some(id).filter(|id| !id.is_empty() && !id.contains(char::is_control));
+                // One that cannot go in a header would fail every reconnection.
+                *cursor = Some(id).filter(|id| !id.is_empty() && HeaderValue::from_str(id).is_ok());
             }
             match (event.as_deref(), data) {
                 (Some("verdict"), Some(data)) => return Ok(RawEvent::Verdict(data)),
                 (Some("status"), Some(data)) => return Ok(RawEvent::Statuses(data)),
                 // A later version may add kinds of event.
                 _ => {}
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::stream;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// Each event's data with the cursor after it, and the cursor from which a reconnection would resume.
+    fn read(body: &[u8], chunk_len: usize) -> (Vec<(String, Option<String>)>, Option<String>) {
+        let chunks: Vec<_> =
+            body.chunks(chunk_len).map(|chunk| Ok::<_, ()>(Bytes::copy_from_slice(chunk))).collect();
+        tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap().block_on(async {
+            let (mut connection, mut cursor, mut events) =
+                (Connection::new(stream::iter(chunks)), None, vec![]);
+            while let Ok(RawEvent::Verdict(data) | RawEvent::Statuses(data)) =
+                connection.next(&mut cursor).await
+            {
+                events.push((data, cursor.clone()));
+            }
+            (events, cursor)
+        })
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(2_000))]
+
+        #[test]
+        fn a_stream_that_breaks_anywhere_resumes_after_its_last_whole_event(
+            events in prop::collection::vec(("[!-~é]\\PC{0,9}", "verdict|status", "(: hello\n)?"), 1..5),
+            newline in "\n|\r\n",
+            end in any::<prop::sample::Index>(),
+            chunk_len in 1..40_usize,
+        ) {
+            let (mut body, mut ends) = (String::new(), Vec::new());
+            for (id, (data, kind, comment)) in events.iter().enumerate() {
+                body += &format!("{comment}id: {id}\nevent: {kind}\ndata: {data}\n\n").replace('\n', &newline);
+                ends.push(body.len());
+            }
+            let end = end.index(body.len() + 1);
+            let (read, cursor) = read(&body.as_bytes()[..end], chunk_len);
+            // The "\r" of a last "\r\n" ends the line already.
+            let whole = |slack| ends.iter().filter(|&&at| at <= end + slack).count();
+            prop_assert!((whole(0)..=whole(newline.len() - 1)).contains(&read.len()));
+            let sent = events.into_iter().enumerate().map(|(id, (data, ..))| (data, Some(id.to_string())));
+            prop_assert_eq!(&read, &Vec::from_iter(sent.take(read.len())));
+            prop_assert_eq!(cursor, read.last().and_then(|(_, id)| id.clone()));
+        }
+
+        #[test]
+        fn no_bytes_cause_a_panic_or_a_cursor_that_cannot_be_sent(
+            body in prop::string::bytes_regex(
+                "(id:|data:|event:verdict|retry:|:| |\r|\n|\n\n|\u{feff}|[0-9]|(?s-u:.)){0,40}",
+            ).unwrap(),
+            chunk_len in 1..40_usize,
+        ) {
+            let (events, last) = read(&body, chunk_len);
+            for cursor in events.into_iter().filter_map(|(_, cursor)| cursor).chain(last) {
+                prop_assert!(HeaderValue::try_from(cursor).is_ok());
             }
         }
     }

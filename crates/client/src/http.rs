@@ -188,3 +188,14 @@ fn base_url(server: &str) -> Result<Url, Error> {
         Url::parse(server).ok().filter(|url| url.has_host() && url.query().or(url.fragment()).is_none());
     url.ok_or_else(|| Error::Settings(format!("{server:?} is not a URL like https://host:7400")))
 }
+
+#[cfg(test)]
+proptest::proptest! {
+    #[test]
+    fn a_quoted_error_is_short_and_cannot_steer_a_terminal(text in "(?s).{0,400}", junk: Vec<u8>) {
+        for body in [serde_json::json!({"error": text}).to_string().into_bytes(), junk] {
+            let quoted = quoted(&body);
+            proptest::prop_assert!(quoted.chars().count() <= 300 && !quoted.contains(char::is_control));
+        }
+    }
+}

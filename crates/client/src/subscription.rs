@@ -66,9 +66,13 @@ impl Subscription {
         arrival
     }
 
-    /// Tells the board of a verdict that was read from the history.
-    pub(crate) fn learn(&mut self, verdict: &Verdict) {
-        self.board.on_verdict(verdict);
+    /// New streams, with nothing of the old ones but the board.
+    pub(crate) fn start_over(&mut self, client: &Client) {
+        *self = Self { board: std::mem::take(&mut self.board), ..Self::new(client) };
+    }
+
+    pub(crate) fn board_mut(&mut self) -> &mut Board {
+        &mut self.board
     }
 
     /// Read it with [`crate::clock::now`].

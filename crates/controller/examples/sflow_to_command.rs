@@ -50,18 +50,22 @@ fn measure(binary: &Path, vantages: u8, floods: u8) -> Result<()> {
     }
     let mut routers =
         Routers { socket, calls, collectors, sequence: 0, due: Instant::now(), worst_lag: Duration::ZERO };
-    routers.play_until(None, "clear r0")?;
     let mut times = Vec::new();
-    for flood in 0..floods {
-        let target = Ipv4Addr::new(198, 19, flood, 0);
-        times.push(routers.play_until(Some(target), &format!("divert {target}/24"))?);
-        routers.play_until(None, &format!("release {target}/24"))?;
+    let played = routers.play_until(None, "clear r0").and_then(|_| {
+        (0..floods).map(|flood| Ipv4Addr::new(198, 19, flood, 0)).try_for_each(|target| {
+            times.push(routers.play_until(Some(target), &format!("divert {target}/24"))?);
+            routers.play_until(None, &format!("release {target}/24")).map(drop)
+        })
+    });
+    println!("the routers were at most {:.0?} late", routers.worst_lag);
+    if played.is_err() {
+        Command::new(binary).args(["history", "--config", "site/reader.toml"]).current_dir(&dir).status()?;
+        return played;
     }
     println!("{times:.0?}");
     times.sort();
     let (least, median, most) = (times[0], times[times.len() / 2], times[times.len() - 1]);
     println!("{vantages} vantages, {floods} floods: least {least:.0?}, median {median:.0?}, most {most:.0?}");
-    println!("the routers were at most {:.0?} late", routers.worst_lag);
     Ok(())
 }
 

@@ -17,10 +17,13 @@ use floodwatch_model::time::{LEASE, Mono};
 use floodwatch_model::verdict::{Ruling, Verdict};
 use ipnet::IpNet;
 
-use crate::event::{Action, Cause, Event};
+use crate::backlog::Backlog;
+use crate::event::{Action, Cause, Event, Route};
 use crate::limits::{Limits, Refusal, overlap};
 use crate::retries::Retries;
 use crate::state::{Claim, Cursor, State};
+
+const FIRST_REMINDER: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub struct Plan {
@@ -29,8 +32,8 @@ pub struct Plan {
     /// The routes that each region's last verdict asks for.
     wanted: BTreeMap<RegionName, BTreeSet<IpNet>>,
     progress: BTreeMap<IpNet, Progress>,
-    /// When the output last acknowledged each region's verdict.
-    reported: BTreeMap<RegionName, Mono>,
+    backlog: Backlog,
+    reported: BTreeMap<RegionName, Told>,
     reviewed: Option<Mono>,
     retries: Retries,
 }
@@ -38,11 +41,33 @@ pub struct Plan {
 /// What a crash forgets about a claim. Forgetting errs towards scrubbing: it is sent and held anew.
 #[derive(Debug, Default)]
 struct Progress {
-    /// When the output last acknowledged the diversion, and for which cause.
-    told: Option<(Mono, Cause)>,
+    told: Option<Told>,
     unharmed_now: bool,
     unharmed_for: Duration,
     over_cap: bool,
+    /// Whether an attack has named it since the last event was chosen, which may have been its release.
+    named_since_next: bool,
+}
+
+/// When the output first and last acknowledged a diversion, or an alarm, for this cause.
+#[derive(Debug)]
+struct Told {
+    cause: Cause,
+    first: Mono,
+    last: Mono,
+}
+
+impl Told {
+    fn again(before: Option<Self>, cause: Cause, now: Mono) -> Self {
+        let first = before.filter(|before| before.cause == cause).map_or(now, |before| before.first);
+        Self { cause, first, last: now }
+    }
+
+    /// The gaps double up to `repeat`. A release or a clear from before this cause may still be on its
+    /// way, from a slower controller, and is then undone within about as long as it was late.
+    fn is_due(&self, now: Mono, repeat: Duration) -> bool {
+        now.since(self.last) >= self.last.since(self.first).max(FIRST_REMINDER).min(repeat)
+    }
 }
 
 impl Plan {
@@ -54,6 +79,7 @@ impl Plan {
             state,
             wanted: BTreeMap::new(),
             progress,
+            backlog: Backlog::default(),
             reported: BTreeMap::new(),
             reviewed: None,
             retries: Retries::default(),
@@ -67,14 +93,22 @@ impl Plan {
         &self.state
     }
 
-    /// False until the last verdict has been delivered.
-    pub fn wants_verdict(&self) -> bool {
-        self.state.cursors.values().all(|cursor| cursor.delivered)
-    }
-
     pub fn on_verdict(&mut self, verdict: Verdict) {
         self.claim(&verdict);
-        self.state.cursors.insert(verdict.region.clone(), Cursor { verdict, delivered: false });
+        let cursor = self.backlog.advance(self.state.cursors.remove(&verdict.region), verdict);
+        self.state.cursors.insert(cursor.verdict.region.clone(), cursor);
+    }
+
+    /// Regions whose next verdict to report must be read from the history, and after which `seq`.
+    pub fn missing(&self) -> Vec<(RegionName, u64)> {
+        let cursors = self.state.cursors.iter();
+        cursors.filter_map(|(region, cursor)| Some((region.clone(), self.backlog.missing(cursor)?))).collect()
+    }
+
+    pub fn on_history(&mut self, page: Vec<Verdict>) {
+        if let Some(cursor) = page.first().and_then(|first| self.state.cursors.get(&first.region)) {
+            self.backlog.on_history(cursor, page);
+        }
     }
 
     /// The ledger no longer holds this region's cursor. Its claims stay until the region is seen calm.
@@ -88,23 +122,36 @@ impl Plan {
         self.progress.values_mut().for_each(|progress| progress.told = None);
     }
 
+    pub fn has_failed(&self, event: &Event) -> bool {
+        self.retries.last_failed(&event.key).is_some()
+    }
+
     pub fn on_failed(&mut self, now: Mono, event: Event) {
         self.retries.failed(now, event.key);
     }
 
+    /// Verdicts may have come while the event was on its way.
     pub fn on_delivered(&mut self, now: Mono, event: Event) {
         self.retries.succeeded(&event.key);
         match event.action {
             Action::Verdict(verdict) => {
-                self.state.cursors.entry(verdict.region.clone()).and_modify(|cursor| cursor.delivered = true);
-                self.reported.insert(verdict.region, now);
+                if let Some(cursor) = self.state.cursors.get_mut(&verdict.region) {
+                    self.backlog.on_delivered(cursor, &verdict);
+                }
+                let told = Told::again(self.reported.remove(&verdict.region), Cause::from(&verdict), now);
+                self.reported.insert(verdict.region, told);
             }
             Action::Divert(route) => {
-                self.progress.entry(route.prefix).or_default().told = Some((now, route.cause))
+                let told = &mut self.progress.entry(route.prefix).or_default().told;
+                *told = Some(Told::again(told.take(), route.cause, now));
             }
-            Action::Release(route) => {
-                self.state.claims.remove(&route.prefix);
-                self.progress.remove(&route.prefix);
+            Action::Release(Route { prefix, .. }) => {
+                if self.progress.get(&prefix).is_some_and(|progress| progress.named_since_next) {
+                    self.progress.entry(prefix).or_default().told = None;
+                } else {
+                    self.state.claims.remove(&prefix);
+                    self.progress.remove(&prefix);
+                }
             }
         }
     }
@@ -112,6 +159,7 @@ impl Plan {
     /// The most pressing thing to send, given what the regions read at `now`. Call it at least once a
     /// second for the hold to run at full speed.
     pub fn next(&mut self, now: Mono, statuses: &[RegionStatus]) -> Option<Event> {
+        self.progress.values_mut().for_each(|progress| progress.named_since_next = false);
         self.admit(statuses);
         self.run_holds(now, statuses);
         let news = self.new_diversions().chain(self.new_verdicts()).chain(self.releases(statuses));
@@ -143,7 +191,8 @@ impl Plan {
             let claim = self.state.claims.entry(prefix).or_insert_with(new);
             claim.cause = Cause::from(verdict).max(claim.cause.clone());
             claim.regions.insert(region.clone());
-            self.progress.entry(prefix).or_default().unharmed_for = Duration::ZERO;
+            let progress = self.progress.entry(prefix).or_default();
+            (progress.unharmed_for, progress.named_since_next) = (Duration::ZERO, true);
         }
         self.wanted.insert(region.clone(), wanted);
     }
@@ -197,8 +246,10 @@ impl Plan {
     }
 
     fn new_verdicts(&self) -> impl Iterator<Item = Action> {
-        let undelivered = self.state.cursors.values().filter(|cursor| !cursor.delivered);
-        undelivered.map(|cursor| Action::Verdict(cursor.verdict.clone()))
+        let mut owed: Vec<_> =
+            self.state.cursors.values().filter_map(|cursor| self.backlog.next(cursor)).collect();
+        owed.sort_by_key(|verdict| verdict.epoch);
+        owed.into_iter().map(|verdict| Action::Verdict(verdict.clone()))
     }
 
     /// A claim that was never diverted is released too, because a second controller may have diverted it.
@@ -218,16 +269,16 @@ impl Plan {
 
     /// The diversions and open alarms that are due again, longest unsaid first. A new cause is due at once.
     fn reminders(&self, now: Mono, statuses: &[RegionStatus]) -> impl Iterator<Item = Action> {
-        let due = |told: Option<Mono>| told.is_none_or(|told| now.since(told) >= self.limits.repeat);
+        let due = |told: Option<&Told>| told.is_none_or(|told| told.is_due(now, self.limits.repeat));
+        let last = |told: Option<&Told>| told.map(|told| told.last);
         let routes = self.claims().filter_map(|(prefix, claim, progress)| {
-            let (at, cause) = progress.told.as_ref()?;
-            let told = (*cause == claim.cause).then_some(*at);
-            due(told).then(|| (told, Action::Divert(claim.route(prefix))))
+            let told = Some(progress.told.as_ref()?).filter(|told| told.cause == claim.cause);
+            due(told).then(|| (last(told), Action::Divert(claim.route(prefix))))
         });
-        let alarms = self.state.cursors.iter().filter_map(|(region, Cursor { verdict, .. })| {
-            let told = self.reported.get(region).copied();
-            (verdict.status == Ruling::Attack && due(told) && !dropped(statuses, region))
-                .then(|| (told, Action::Verdict(verdict.clone())))
+        let alarms = self.state.cursors.iter().filter_map(|(region, Cursor { verdict, delivered, .. })| {
+            let told = self.reported.get(region);
+            (*delivered && verdict.status == Ruling::Attack && due(told) && !dropped(statuses, region))
+                .then(|| (last(told), Action::Verdict(verdict.clone())))
         });
         let mut reminders: Vec<_> = routes.chain(alarms).collect();
         reminders.sort_by_key(|&(told, _)| told);

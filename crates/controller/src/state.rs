@@ -22,11 +22,18 @@ pub struct State {
     pub claims: BTreeMap<IpNet, Claim>,
 }
 
-/// The last verdict of a region that was taken in. Every earlier one has been delivered.
+/// The last verdict of a region that was taken in.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
     pub verdict: Verdict,
     pub delivered: bool,
+    /// How many of the verdicts just before it have not been delivered either.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub owed: u64,
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
 }
 
 /// A prefix that an attack named, and that has not been released since.

@@ -4,8 +4,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use floodwatch_client::{Client, Feed, Update, clock};
-use floodwatch_model::names::RegionName;
+use floodwatch_model::verdict::Verdict;
 use futures_util::FutureExt;
+use futures_util::future::join_all;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -20,46 +21,26 @@ const IDLE_TICK: Duration = Duration::from_millis(100);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// While catching up, progress is saved this often. A crash repeats what came since.
 const SAVE_EVERY: Duration = Duration::from_secs(1);
-const CHECK_LEDGER_EVERY: Duration = Duration::from_secs(5);
 
 pub struct Worker {
-    client: Client,
-    feed: Feed,
-    plan: Plan,
+    intake: Intake,
     output: Output,
     /// None in a dry run.
     file: Option<StateFile>,
-    ledger_check: JoinSet<Vec<RegionName>>,
 }
 
 impl Worker {
     pub fn new(client: Client, plan: Plan, output: Output, path: Option<PathBuf>) -> Self {
-        Self {
-            feed: feed_from(&client, plan.state()),
-            ledger_check: JoinSet::from_iter([rewound_regions(
-                client.clone(),
-                plan.state().clone(),
-                Duration::ZERO,
-            )]),
-            file: path.map(|path| StateFile {
-                path,
-                saved: State::default(),
-                tried: Instant::now(),
-                failing: false,
-            }),
-            client,
-            plan,
-            output,
-        }
+        let feed = Feed::new(&client, plan.state().cursors.values().map(|cursor| &cursor.verdict));
+        let file = |path| StateFile { path, saved: State::default(), tried: Instant::now(), failing: false };
+        Self { intake: Intake { client, feed, plan, reads: JoinSet::new() }, output, file: path.map(file) }
     }
 
     pub async fn run(mut self) {
         loop {
-            self.take_in_what_has_arrived();
-            let now = clock::now();
-            let event = self.plan.next(now.mono, &self.feed.board().statuses(now));
+            let event = self.intake.next_event();
             if let Some(file) = &mut self.file {
-                file.save_before(event.as_ref(), self.plan.state()).await;
+                file.save_before(event.as_ref(), self.intake.plan.state()).await;
             }
             match event {
                 Some(event) => self.deliver(event).await,
@@ -68,28 +49,76 @@ impl Worker {
         }
     }
 
-    fn take_in_what_has_arrived(&mut self) {
-        if let Some(regions) = self.ledger_check.try_join_next() {
-            self.on_ledger_checked(&regions.expect("the check does not panic"));
-        }
-        while self.plan.wants_verdict()
-            && let Some(update) = self.feed.next().now_or_never()
-        {
-            self.on_update(update);
+    async fn idle(&mut self) {
+        tokio::select! {
+            () = self.intake.take_in() => {}
+            () = self.output.reset() => self.intake.plan.on_output_reset(),
+            () = sleep(IDLE_TICK) => {}
         }
     }
 
-    async fn idle(&mut self) {
-        let update = async {
-            match self.plan.wants_verdict() {
-                true => self.feed.next().await,
-                false => Update::Trouble(self.feed.next_trouble().await),
+    async fn deliver(&mut self, event: Event) {
+        // A report that has failed before may well hang again, and no flood should wait for that.
+        let gives_way = matches!(event.action, Action::Verdict(_)) && self.intake.plan.has_failed(&event);
+        match self.intake.during(self.output.deliver(&event), gives_way).await {
+            None => {}
+            Some(Ok(())) => self.intake.plan.on_delivered(clock::now().mono, event),
+            Some(Err(error)) => {
+                tracing::warn!("could not {}, and will try again: {error:#}", event.action);
+                if self.output.forgets_on_failure() {
+                    self.intake.plan.on_output_reset();
+                }
+                let gives_way = matches!(event.action, Action::Verdict(_));
+                self.intake.plan.on_failed(clock::now().mono, event);
+                self.intake.during(sleep(PAUSE_AFTER_FAILURE), gives_way).await;
             }
-        };
+        }
+    }
+}
+
+/// Keeps the plan up with the ledger, whatever the output is doing.
+struct Intake {
+    client: Client,
+    feed: Feed,
+    plan: Plan,
+    /// Pages of the history that the plan is missing.
+    reads: JoinSet<Vec<Vec<Verdict>>>,
+}
+
+impl Intake {
+    fn next_event(&mut self) -> Option<Event> {
+        while self.take_in().now_or_never().is_some() {}
+        let now = clock::now();
+        self.plan.next(now.mono, &self.feed.board().statuses(now))
+    }
+
+    /// Runs `work` to its end or, if it `gives_way`, until a new diversion is due.
+    async fn during<T>(&mut self, work: impl Future<Output = T>, gives_way: bool) -> Option<T> {
+        let mut work = std::pin::pin!(work);
+        loop {
+            tokio::select! {
+                biased;
+                done = &mut work => return Some(done),
+                () = self.take_in() => {}
+            }
+            if gives_way
+                && let Some(event @ Event { action: Action::Divert(_), .. }) = self.next_event()
+                && !event.repeat
+                && !self.plan.has_failed(&event)
+            {
+                return None;
+            }
+        }
+    }
+
+    /// Waits for one piece of news. Safe to cancel.
+    async fn take_in(&mut self) {
+        self.read_what_is_missing();
         tokio::select! {
-            update = update => self.on_update(update),
-            () = self.output.reset() => self.plan.on_output_reset(),
-            () = sleep(IDLE_TICK) => {}
+            update = self.feed.next() => self.on_update(update),
+            Some(pages) = self.reads.join_next() => {
+                pages.expect("a read does not panic").into_iter().for_each(|page| self.plan.on_history(page));
+            }
         }
     }
 
@@ -98,67 +127,29 @@ impl Worker {
             Update::Verdict(verdict) => self.plan.on_verdict(verdict),
             Update::Trouble(error) => tracing::warn!("{error}"),
             Update::Statuses => {}
+            Update::Restored(gone) => gone.iter().for_each(|gone| {
+                tracing::error!(
+                    "the ledger was restored or replaced, and {gone} is gone; going on from the latest"
+                );
+                self.plan.on_rewound(&gone.region);
+            }),
         }
     }
 
-    async fn deliver(&mut self, event: Event) {
-        match meanwhile(&mut self.feed, self.output.deliver(&event)).await {
-            Ok(()) => self.plan.on_delivered(clock::now().mono, event),
-            Err(error) => {
-                tracing::warn!("could not {}, and will try again: {error:#}", event.action);
-                if self.output.forgets_on_failure() {
-                    self.plan.on_output_reset();
-                }
-                self.plan.on_failed(clock::now().mono, event);
-                meanwhile(&mut self.feed, sleep(PAUSE_AFTER_FAILURE)).await;
+    fn read_what_is_missing(&mut self) {
+        let (client, missing) = (self.client.clone(), self.plan.missing());
+        if missing.is_empty() || !self.reads.is_empty() {
+            return;
+        }
+        self.reads.spawn(async move {
+            let reads = join_all(missing.iter().map(|(region, after)| client.verdicts(region, *after))).await;
+            let pages: Vec<_> = reads.into_iter().flatten().collect();
+            if pages.iter().all(Vec::is_empty) {
+                sleep(PAUSE_AFTER_FAILURE).await;
             }
-        }
+            pages
+        });
     }
-
-    fn on_ledger_checked(&mut self, rewound: &[RegionName]) {
-        for region in rewound {
-            tracing::error!(
-                "the ledger of {region} was restored or replaced; going on from its latest verdict"
-            );
-            self.plan.on_rewound(region);
-        }
-        if !rewound.is_empty() {
-            self.feed = feed_from(&self.client, self.plan.state());
-        }
-        self.ledger_check.spawn(rewound_regions(
-            self.client.clone(),
-            self.plan.state().clone(),
-            CHECK_LEDGER_EVERY,
-        ));
-    }
-}
-
-fn feed_from(client: &Client, state: &State) -> Feed {
-    Feed::new(client, state.cursors.iter().map(|(region, cursor)| (region.clone(), cursor.verdict.seq)))
-}
-
-/// Runs `work` while the feed keeps reading, so that the next decision rests on the present.
-async fn meanwhile<T>(feed: &mut Feed, work: impl Future<Output = T>) -> T {
-    let mut work = std::pin::pin!(work);
-    loop {
-        tokio::select! {
-            biased;
-            done = &mut work => return done,
-            error = feed.next_trouble() => tracing::warn!("{error}"),
-        }
-    }
-}
-
-/// A cursor that is ahead of a restored ledger would pass over new alarms in silence. A read is never
-/// behind a verdict that was shown before it began, so one that is behind `state` proves a restore.
-async fn rewound_regions(client: Client, state: State, delay: Duration) -> Vec<RegionName> {
-    sleep(delay).await;
-    let board = client.board().await.unwrap_or_default();
-    let rewound = board.statuses(clock::now()).into_iter().filter(|status| {
-        let cursor = state.cursors.get(&status.region).zip(status.seq);
-        cursor.is_some_and(|(cursor, seq)| seq <= cursor.verdict.seq) && state.verdict_of(status).is_none()
-    });
-    rewound.map(|status| status.region).collect()
 }
 
 struct StateFile {

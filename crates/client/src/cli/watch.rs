@@ -12,7 +12,7 @@ use serde::Serialize;
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::{ClusterArgs, colour, write_json_line};
-use crate::{Board, Error, Feed, Update, clock, table};
+use crate::{Board, Error, Feed, Seen, Update, clock, table};
 
 /// How often the board is read, which is how a lease that runs out is noticed.
 const REFRESH: Duration = Duration::from_millis(20);
@@ -41,6 +41,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 trait View {
     fn verdict(&mut self, verdict: &Verdict) -> io::Result<()>;
     fn trouble(&mut self, error: &Error);
+    fn restored(&mut self, gone: &Seen) -> io::Result<()>;
     fn refresh(&mut self, board: &Board) -> io::Result<()>;
 }
 
@@ -63,10 +64,16 @@ async fn follow(mut feed: Feed, mut view: impl View) -> anyhow::Result<()> {
                     }
                 }
                 Update::Trouble(error) => view.trouble(&error),
+                Update::Restored(gone) => gone.iter().try_for_each(|gone| view.restored(gone))?,
                 Update::Statuses => {}
             },
         }
     }
+}
+
+fn restored_line(gone: &Seen) -> String {
+    let now = table::timestamp(clock::now().wall);
+    format!("{now:.3} {gone} IS GONE: the ledger was restored or replaced, so its region starts over")
 }
 
 struct Lines {
@@ -78,6 +85,7 @@ struct Lines {
 #[serde(tag = "event", rename_all = "lowercase")]
 enum Line<'a> {
     Verdict(&'a Verdict),
+    Restored(&'a Seen),
     Status {
         at_ms: UnixMs,
         #[serde(flatten)]
@@ -91,6 +99,7 @@ impl Lines {
         match line {
             _ if self.json => write_json_line(&mut out, &line),
             Line::Verdict(verdict) => writeln!(out, "{}", table::verdict_line(verdict)),
+            Line::Restored(gone) => writeln!(out, "{}", restored_line(gone)),
             Line::Status { at_ms, status } => writeln!(out, "{}", table::status_line(at_ms, status)),
         }
     }
@@ -103,6 +112,11 @@ impl View for Lines {
 
     fn trouble(&mut self, error: &Error) {
         _ = writeln!(io::stderr(), "warning: {error}");
+    }
+
+    fn restored(&mut self, gone: &Seen) -> io::Result<()> {
+        self.shown.remove(&gone.region);
+        self.print(Line::Restored(gone))
     }
 
     fn refresh(&mut self, board: &Board) -> io::Result<()> {
@@ -122,6 +136,8 @@ impl View for Lines {
 struct Screen {
     drawn: String,
     last_trouble: String,
+    /// These stay on the screen, for whoever was not looking.
+    restores: BTreeMap<RegionName, String>,
 }
 
 impl View for Screen {
@@ -134,11 +150,18 @@ impl View for Screen {
             format!("\nlast trouble, at {:.0}: {error}\n", table::timestamp(clock::now().wall));
     }
 
+    fn restored(&mut self, gone: &Seen) -> io::Result<()> {
+        self.restores.insert(gone.region.clone(), restored_line(gone) + "\n");
+        Ok(())
+    }
+
     fn refresh(&mut self, board: &Board) -> io::Result<()> {
         let now = clock::now();
         // The ticking time tells a calm network from a frozen terminal.
         let time = table::timestamp(now.wall);
-        let frame = format!("{}\n{time:.0}\n{}", table::render(board, now, colour()), self.last_trouble);
+        let (table, restores) =
+            (table::render(board, now, colour()), String::from_iter(self.restores.values().cloned()));
+        let frame = format!("{table}\n{time:.0}\n{restores}{}", self.last_trouble);
         if frame != self.drawn {
             // Home, each line with the rest of it erased, then the rest of the screen erased: no flicker.
             let mut out = io::stdout().lock();

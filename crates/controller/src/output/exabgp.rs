@@ -14,7 +14,7 @@ use serde::Deserialize;
 use tokio::net::UnixStream;
 
 use crate::event::Action;
-use crate::relay::{Connection, connection};
+use crate::relay::{Connection, Order, connection};
 
 /// RFC 7999: the BLACKHOLE community, and NO_EXPORT to keep the route from spreading.
 const BLACKHOLE: [Community; 2] = [Community::Standard(65_535, 666), Community::Standard(65_535, 65_281)];
@@ -62,18 +62,21 @@ impl ExaBgp {
     }
 
     pub async fn deliver(&mut self, action: &Action) -> Result<()> {
-        let line = match action {
-            Action::Divert(route) => format!("announce {}", self.entry.route(route.prefix)),
+        let (Action::Divert(route) | Action::Release(route)) = action else { return Ok(()) };
+        let order = Order {
+            epoch: route.cause.epoch,
+            announce: matches!(action, Action::Divert(_)),
+            prefix: route.prefix,
             // With the same attributes, ExaBGP keeps a withdrawal and the next announcement in order.
-            Action::Release(route) => format!("withdraw {}", self.entry.route(route.prefix)),
-            Action::Verdict(_) => return Ok(()),
+            attributes: self.entry.attributes(route.prefix),
         };
+        let line = order.for_exabgp();
         // Put back only after its answer, so that a late answer is never taken for the next line's.
         let mut connection = match self.connection.take() {
             Some(connection) => connection,
             None => self.connect().await?,
         };
-        connection.send(&line).await?;
+        connection.send(order.to_string()).await?;
         let answer = connection.next().await.context("ExaBGP went away")??;
         ensure!(answer == "done", "ExaBGP refused {line:?}: does a neighbor's api section list the relay?");
         self.connection = Some(connection);
@@ -103,19 +106,19 @@ impl ExaBgpEntry {
         }
     }
 
-    fn route(&self, prefix: IpNet) -> String {
+    fn attributes(&self, prefix: IpNet) -> String {
         // A next hop is missing only when a whole family has left the allow list and is being withdrawn.
         let next_hop = self.next_hop(prefix).unwrap_or(prefix.addr());
-        let mut route = format!("route {prefix} next-hop {next_hop}");
+        let mut attributes = format!("next-hop {next_hop}");
         let (large, standard): (Vec<&Community>, _) =
             self.communities.iter().partition(|community| matches!(community, Community::Large(..)));
         for (keyword, list) in [("community", standard), ("large-community", large)] {
             if !list.is_empty() {
                 let list: Vec<_> = list.iter().map(ToString::to_string).collect();
-                route += &format!(" {keyword} [ {} ]", list.join(" "));
+                attributes += &format!(" {keyword} [ {} ]", list.join(" "));
             }
         }
-        route
+        attributes
     }
 }
 

@@ -30,6 +30,9 @@ struct Rig {
     now: Mono,
     ledger: Vec<Verdict>,
     unknown: bool,
+    /// How many of the latest verdicts the plan knows of only by their statuses.
+    lag: usize,
+    rejected: Option<Action>,
     routes: BTreeSet<IpNet>,
     reported: Vec<Verdict>,
 }
@@ -42,6 +45,8 @@ impl Rig {
             now: Mono::default(),
             ledger: vec![],
             unknown: false,
+            lag: 0,
+            rejected: None,
             routes: BTreeSet::new(),
             reported: vec![],
         }
@@ -85,12 +90,21 @@ impl Rig {
         self.heads().into_values().map(status).collect()
     }
 
-    fn next(&mut self) -> Option<Event> {
-        let taken = |region| self.plan.state.cursors.get(region).map_or(0, |cursor| cursor.verdict.seq);
-        let unread = self.ledger.iter().find(|verdict| verdict.seq > taken(&verdict.region));
-        if let Some(verdict) = unread.filter(|_| self.plan.wants_verdict()) {
-            self.plan.on_verdict(verdict.clone());
+    fn take_in(&mut self) {
+        for verdict in &self.ledger[..self.ledger.len().saturating_sub(self.lag)] {
+            let cursor = self.plan.state.cursors.get(&verdict.region);
+            if cursor.is_none_or(|cursor| cursor.verdict.seq < verdict.seq) {
+                self.plan.on_verdict(verdict.clone());
+            }
         }
+        for (region, after) in self.plan.missing() {
+            let later = self.ledger.iter().filter(|verdict| verdict.region == region && verdict.seq > after);
+            self.plan.on_history(later.take(3).cloned().collect());
+        }
+    }
+
+    fn next(&mut self) -> Option<Event> {
+        self.take_in();
         self.plan.next(self.now, &self.statuses())
     }
 
@@ -109,6 +123,10 @@ impl Rig {
     fn settle(&mut self) -> Vec<String> {
         let mut news = Vec::new();
         while let Some(event) = self.next() {
+            if self.rejected.as_ref() == Some(&event.action) {
+                self.plan.on_failed(self.now, event);
+                continue;
+            }
             self.obey(&event);
             match &event.action {
                 Action::Divert(route) if !event.repeat => news.push(format!("+{}", route.prefix)),
@@ -256,9 +274,53 @@ fn nothing_is_released_ahead_of_another_regions_unread_alarm() {
     rig.attack("r0", &[A]);
     rig.record("r0", Ruling::Clear, &[]);
     rig.record("r1", Ruling::Attack, &[A]);
-    let clear = rig.next().unwrap();
-    rig.plan.on_failed(rig.now, clear);
+    rig.lag = 1;
     assert!([rig.settle(), rig.wait(5)].concat().is_empty());
+}
+
+#[test]
+fn a_verdict_that_the_output_rejects_holds_up_only_its_regions_later_reports() {
+    let mut rig = Rig::new(limits());
+    rig.record("r0", Ruling::Clear, &[]);
+    rig.rejected = Some(Action::Verdict(rig.ledger[0].clone()));
+    assert_eq!(
+        [rig.settle(), rig.attack("r1", &[B]), rig.attack("r0", &[A])].concat(),
+        [on(B), on(A)].concat()
+    );
+    assert_eq!([rig.clear("r0"), rig.wait(HOLD_S)].concat(), off(A));
+    // More than are kept in memory.
+    (0..1_100).for_each(|_| rig.record("r0", Ruling::Clear, &[]));
+    assert!(rig.wait(1).is_empty());
+    assert_eq!(rig.reported, [rig.ledger.remove(1)]);
+    (rig.rejected, rig.reported) = (None, vec![]);
+    rig.wait(2);
+    assert_eq!(rig.reported, rig.ledger);
+}
+
+#[test]
+fn a_flood_that_returns_while_its_release_is_on_the_way_is_diverted_again() {
+    let mut rig = Rig::new(limits());
+    assert_eq!([rig.attack("r0", &[A]), rig.clear("r0"), rig.wait(HOLD_S - 1)].concat(), on(A));
+    rig.now = rig.now + Duration::from_secs(1);
+    let release = rig.next().unwrap();
+    assert!(matches!(release.action, Action::Release(_)));
+    rig.record("r1", Ruling::Attack, &[A]);
+    rig.take_in();
+    rig.plan.on_delivered(rig.now, release);
+    assert_eq!(rig.settle(), on(A));
+}
+
+#[test]
+fn a_slower_controllers_release_or_clear_is_undone_within_as_long_as_it_was_late() {
+    for late_s in 0..=20 {
+        let mut rig = Rig::new(limits());
+        rig.attack("r0", &[A]);
+        rig.wait(late_s);
+        rig.routes.clear();
+        rig.reported.clear();
+        rig.wait(late_s.max(1));
+        assert_eq!((Vec::from_iter(rig.routes), rig.reported), (nets(&[A]), rig.ledger));
+    }
 }
 
 #[test]
@@ -281,6 +343,7 @@ fn a_region_that_the_cluster_dropped_leaves_no_route() {
 fn an_output_that_forgets_is_reminded() {
     let mut rig = Rig::new(limits());
     rig.attack("r0", &[C]);
+    rig.wait(600);
     rig.routes.clear();
     rig.reported.clear();
     rig.wait(60);
@@ -292,6 +355,7 @@ enum Step {
     Attack(&'static str, Vec<&'static str>),
     Clear(&'static str),
     Unknown(bool),
+    Lag(usize),
     Second,
     Send { arrives: bool, acknowledged: bool },
     Save,
@@ -304,6 +368,7 @@ fn step() -> impl Strategy<Value = Step> {
         2 => (region(), prop::sample::subsequence(vec![A, B, C], 0..=3)).prop_map(|(r, t)| Step::Attack(r, t)),
         2 => region().prop_map(Step::Clear),
         1 => any::<bool>().prop_map(Step::Unknown),
+        2 => (0..3_usize).prop_map(Step::Lag),
         4 => Just(Step::Second),
         12 => (0..6).prop_map(|luck| Step::Send { arrives: luck > 0, acknowledged: luck > 1 }),
         1 => Just(Step::Save),
@@ -330,6 +395,7 @@ proptest! {
                 Step::Attack(region, targets) => rig.record(region, Ruling::Attack, &targets),
                 Step::Clear(region) => rig.record(region, Ruling::Clear, &[]),
                 Step::Unknown(unknown) => rig.unknown = unknown,
+                Step::Lag(lag) => rig.lag = lag,
                 Step::Second => rig.now = rig.now + Duration::from_secs(1),
                 Step::Save => disk = rig.plan.state.clone(),
                 Step::Crash => rig.plan = Plan::new(limits.clone(), disk.clone()),
@@ -354,9 +420,13 @@ proptest! {
             }
             prop_assert!(rig.routes.len() <= max_routes);
         }
-        rig.unknown = false;
+        (rig.unknown, rig.lag) = (false, 0);
         rig.wait(5);
-        prop_assert_eq!(&rig.reported, &rig.ledger);
+        // The sort is stable, so it keeps the order in which each region's verdicts came.
+        let [mut reported, mut ledger] = [rig.reported.clone(), rig.ledger.clone()];
+        reported.sort_by_key(|verdict| verdict.region.clone());
+        ledger.sort_by_key(|verdict| verdict.region.clone());
+        prop_assert_eq!(reported, ledger);
         if max_routes == 3 {
             prop_assert!(rig.routes.is_superset(&under_attack(&rig)));
         }

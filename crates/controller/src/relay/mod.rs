@@ -3,6 +3,8 @@
 //! The controller is not that child itself, because ExaBGP would end its other outputs with every
 //! restart, and ExaBGP exits when a child dies six times in a minute.
 
+mod order;
+
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::Path;
@@ -14,10 +16,13 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{Mutex, mpsc};
 use tokio_util::codec::{Framed, LinesCodec};
 
+use self::order::Fence;
+pub use self::order::Order;
+
 const MAX_LINE_BYTES: usize = 4_096;
 const MAX_CONTROLLERS: usize = 16;
 
-/// A line for ExaBGP goes one way, and its answer, `done` or `error`, comes back.
+/// An [`Order`] goes one way, and ExaBGP's answer, `done` or `error`, comes back.
 pub type Connection = Framed<UnixStream, LinesCodec>;
 
 pub fn connection(stream: UnixStream) -> Connection {
@@ -28,11 +33,11 @@ pub fn connection(stream: UnixStream) -> Connection {
 pub async fn run(socket: &Path) -> Result<()> {
     let listener = listen(socket).await.with_context(|| format!("cannot listen on {}", socket.display()))?;
     let (answer, answers) = mpsc::channel(1);
-    let answers = Mutex::new(answers);
+    let exabgp = Mutex::new(ExaBgp { answers, fence: Fence::default() });
     let accepted =
         stream::unfold(listener, async |listener| Some((listener.accept().await.ok()?.0, listener)));
     let serving = accepted.for_each_concurrent(MAX_CONTROLLERS, async |stream| {
-        if let Err(error) = serve(connection(stream), &answers).await {
+        if let Err(error) = serve(connection(stream), &exabgp).await {
             tracing::warn!("dropped a controller: {error:#}");
         }
     });
@@ -63,20 +68,32 @@ async fn read_answers(answer: mpsc::Sender<String>) -> Result<()> {
     Ok(())
 }
 
-async fn serve(mut controller: Connection, answers: &Mutex<mpsc::Receiver<String>>) -> Result<()> {
+async fn serve(mut controller: Connection, exabgp: &Mutex<ExaBgp>) -> Result<()> {
     while let Some(line) = controller.next().await.transpose()? {
-        ensure!(
-            line.starts_with("announce route ") || line.starts_with("withdraw route "),
-            "it sent no route"
-        );
         // Answers do not say what they answer, so one line is in flight at a time.
-        let mut answers = answers.lock().await;
-        let mut exabgp = stdout();
-        exabgp.write_all(format!("{line}\n").as_bytes()).await?;
-        exabgp.flush().await?;
-        let answer = answers.recv().await.context("ExaBGP went away")?;
-        drop(answers);
+        let answer = exabgp.lock().await.obey(&line.parse()?).await?;
         controller.send(answer).await?;
     }
     Ok(())
+}
+
+struct ExaBgp {
+    answers: mpsc::Receiver<String>,
+    fence: Fence,
+}
+
+impl ExaBgp {
+    async fn obey(&mut self, order: &Order) -> Result<String> {
+        if !self.fence.admits(order) {
+            tracing::info!(
+                "kept {}: it was announced for a newer attack than its withdrawal names",
+                order.prefix
+            );
+            return Ok("done".into());
+        }
+        let mut exabgp = stdout();
+        exabgp.write_all(format!("{}\n", order.for_exabgp()).as_bytes()).await?;
+        exabgp.flush().await?;
+        self.answers.recv().await.context("ExaBGP went away")
+    }
 }
