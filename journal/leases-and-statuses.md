@@ -50,6 +50,12 @@ The question was how a server whose clock is 5 s wrong can still end leases on t
 | The floor, and the latest peer's clock whenever ours is 1 s ahead of all peers' | 1 of 30,000 (4296). I had argued that a server whose peers are all 1 s late has no quorum. But one peer's read answer arrives before its next news, while another's backlog is still draining. And in 4 more, a server whose clock was behind told readers the floor as the time, 700 ms late, so they kept a dead lease. |
 | **The floor; the median of all clocks if ours is behind it; and the median if ours has been 1 s ahead of two or more peers for 500 ms** | 1 of 30,000 (14130): a sole member with a wrong clock whose only peer was cut off. Nothing there knows the time, so that is a stated limit. |
 
+That last rule had a hole, which the independent check found on real processes: of two servers, one 5 s ahead
+made both read unknown (availability 94.6%, not measured by me), since the later of two clocks won. The
+simulator had missed it because it excuses every fault when there is one member. Now a clock within a second of
+its own judges' last finding votes twice. My first try gave the second vote for having made a finding lately,
+which a clock that has just stepped has too: 97.4%.
+
 The asymmetry is the lesson: moving time forward is always safe, so it is done at once and on weak
 evidence. Moving it back needs a majority and patience. The floor is kept for each region, so that one
 site with a wrong time source cannot void the other regions' leases.

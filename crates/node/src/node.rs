@@ -109,6 +109,7 @@ impl Node {
     /// Takes a finding of one of this server's own judges.
     pub fn on_finding(&mut self, now: Now, finding: Finding) {
         self.take_finding(now, &finding);
+        self.peers.on_finding(&self.me, finding.seen);
         self.outbox.add_finding(finding);
     }
 
@@ -123,6 +124,9 @@ impl Node {
             Message::Ledger(message) => self.ledger.on_message(from, message),
             Message::News { ready, clock, findings, views } => {
                 self.peers.insert(from, Peer { heard: now.mono, ready, clock });
+                if let Some(finding) = findings.last() {
+                    self.peers.on_finding(from, finding.seen);
+                }
                 findings.iter().for_each(|finding| self.take_finding(now, finding));
                 views.iter().for_each(|view| self.views.add(now.mono, from, view));
             }
@@ -171,7 +175,7 @@ impl Node {
             (is_tick || self.outbox.is_urgent()).then(|| self.outbox.take(self.is_ready(now), now.wall));
         self.actions.extend(news.map(Action::Broadcast));
         if is_tick {
-            self.peers.compare_clocks(now);
+            self.peers.compare_clocks(now, &self.me);
             self.tick(self.peers.correct(now));
         }
         let now = self.peers.correct(now);

@@ -25,6 +25,8 @@ pub(crate) struct Peers {
     /// Of all reachable clocks, ours included, at the last comparison. The later of two in the middle.
     median: Now,
     ahead_since: Option<Mono>,
+    /// The `seen` of each server's last finding, this one's included.
+    findings: BTreeMap<ServerName, UnixMs>,
 }
 
 impl Peer {
@@ -38,23 +40,36 @@ impl Peers {
         self.peers.insert(name.clone(), peer);
     }
 
+    pub(crate) fn on_finding(&mut self, judge: &ServerName, seen: UnixMs) {
+        self.findings.insert(judge.clone(), seen);
+    }
+
     /// None for a peer that cannot be reached.
     pub(crate) fn readiness(&self, now: Mono, name: &ServerName) -> Option<bool> {
         self.peers.get(name).filter(|peer| peer.is_reachable(now)).map(|peer| peer.ready)
     }
 
-    /// Holds our wall clock against the peers'. Call it each tick.
+    /// Holds our wall clock against the peers'. Call it each tick. A clock that vantages agree with
+    /// counts twice, which settles a tie between two servers.
     ///
     /// A clock that is behind is set to the median, at once: too late a time only ends leases early.
     /// One that is a lease ahead voids every lease, but delay makes any clock look ahead. So it is set
-    /// back only once it has been ahead of every peer, and of two at least, for longer than a backlog
+    /// back only once it has been ahead of every peer, by two votes at least, for longer than a backlog
     /// takes to drain.
-    pub(crate) fn compare_clocks(&mut self, now: Now) {
-        let reachable = self.peers.values().filter(|peer| peer.is_reachable(now.mono));
-        let mut clocks: Vec<_> = reachable.map(|peer| peer.clock + now.mono.since(peer.heard)).collect();
+    pub(crate) fn compare_clocks(&mut self, now: Now, me: &ServerName) {
+        let votes = |server: &ServerName, clock: UnixMs| {
+            let is_backed = self
+                .findings
+                .get(server)
+                .is_some_and(|&seen| clock.since(seen).max(seen.since(clock)) < LEASE);
+            std::iter::repeat_n(clock, 1 + usize::from(is_backed))
+        };
+        let reachable = self.peers.iter().filter(|(_, peer)| peer.is_reachable(now.mono));
+        let mut clocks: Vec<_> =
+            reachable.flat_map(|(name, peer)| votes(name, peer.clock + now.mono.since(peer.heard))).collect();
         let outvoted = clocks.len() >= 2 && clocks.iter().all(|&clock| now.wall > clock + LEASE);
         self.ahead_since = outvoted.then(|| self.ahead_since.unwrap_or(now.mono));
-        clocks.push(now.wall);
+        clocks.extend(votes(me, now.wall));
         clocks.sort_unstable();
         self.median = Now { wall: clocks[clocks.len() / 2], ..now };
     }

@@ -121,3 +121,18 @@ fn a_server_whose_clock_is_behind_tells_the_time_even_without_findings() {
     cluster.run(500);
     assert_eq!(cluster.read(1).statuses().now_ms, cluster.time());
 }
+
+#[test]
+fn between_two_clocks_the_one_that_vantages_agree_with_wins() {
+    let mut cluster = Cluster::calm();
+    cluster.hosts[2..].iter_mut().for_each(|host| host.cut_off = true);
+    cluster.find_calm(1, "e1");
+    cluster.run(1000);
+    cluster.find_nothing(1, "e1");
+    cluster.hosts[1].clock_error_ms = 5000;
+    for _ in 0..20 {
+        cluster.run(50);
+        assert_eq!(cluster.east_on(0).status, Clear);
+    }
+    assert_eq!(cluster.east_on(1).status, Clear);
+}
