@@ -1,0 +1,1 @@
+"""Checks Floodwatch's promises through its public commands and HTTP alone."""

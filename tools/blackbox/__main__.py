@@ -1,0 +1,61 @@
+"""Plays scenarios with every kind of client attached, and holds what they were told against the promises.
+
+python3 -m tools.blackbox scenarios/mixed/*.toml
+"""
+
+import argparse
+import shutil
+import sys
+import tempfile
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from pathlib import Path
+
+from . import clients
+from .checks import CHECKS, judge
+from .corrupt import caught
+from .record import Record
+
+
+def examine(binary: str, out: Path, source: Path) -> tuple[str, dict[str, list[str]], set[str]]:
+    """A summary, the breaches, and the checks that noticed damage done to a copy of the record."""
+    if source.is_dir():
+        record = Record.load(source)
+    else:
+        folder = Path(tempfile.mkdtemp(prefix=f"{source.stem}-", dir=out))
+        shutil.copy(source, folder / "scenario.toml")
+        try:
+            record = clients.record(binary, folder)
+        except RuntimeError as error:
+            return str(folder), {"drill": [str(error)]}, set()
+        record.save(folder)
+        shutil.rmtree(folder / "run/deployment/data")
+        source = folder
+    return f"{source}: {len(record.entries)} entries", judge(record), caught(record)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python3 -m tools.blackbox", description=__doc__)
+    parser.add_argument("scenarios", nargs="+", type=Path, help="a file to play, or a run's folder to judge again")
+    parser.add_argument("--binary", default="target/release/floodwatch")
+    parser.add_argument("--out", type=Path, default=Path("target/blackbox"), help="where each run's folder goes")
+    parser.add_argument("--jobs", type=int, default=1, help="drills at once; allow two cores for each")
+    args = parser.parse_args()
+    args.out.mkdir(parents=True, exist_ok=True)
+    failures, proven = 0, set[str]()
+    with ProcessPoolExecutor(args.jobs) as pool:
+        for summary, breaches, noticed in pool.map(partial(examine, args.binary, args.out.resolve()), args.scenarios):
+            print("BROKEN" if breaches else "held  ", summary, flush=True)
+            for promise, cases in breaches.items():
+                print(f"    {promise} ({len(cases)}): {'; '.join(cases[:4])}", flush=True)
+            failures += bool(breaches)
+            proven |= noticed
+    print(f"{len(args.scenarios) - failures} of {len(args.scenarios)} held")
+    print(f"{len(proven)} of {len(CHECKS)} checks caught a corrupted record")
+    for name in sorted({promise.__name__ for promise in CHECKS} - proven):
+        print(f"    not shown to fail: {name}")
+    return 1 if failures else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

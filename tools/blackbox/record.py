@@ -1,0 +1,111 @@
+"""What clients were told, and the scenario that they were told it in."""
+
+import json
+import tomllib
+from collections.abc import Iterator
+from dataclasses import asdict, dataclass
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+# The controller's rules, which the checks must know too.
+HOLD_S = 1.5
+ALLOW = ["0.0.0.0/1", "128.0.0.0/2", "192.0.0.0/5", "200.0.0.0/5", "2000::/3"]
+# After the scenario: time for the cluster to heal, the last alarm to close and its hold to pass.
+SETTLE_S = 9.0
+
+
+@dataclass(slots=True)
+class Entry:
+    """One answer or event. Times are seconds from t0; an event was `asked` for when its stream was."""
+
+    client: str  # "poll/2" polls server 2; a later "/" starts a detail, such as a stream's number
+    kind: str
+    asked: float
+    got: float
+    body: Json
+
+    @property
+    def role(self) -> str:
+        return self.client.split("/")[0]
+
+
+@dataclass(frozen=True)
+class Span:
+    """One repeat of a flood or a fault."""
+
+    start: float
+    end: float
+    table: Json
+
+
+@dataclass
+class Record:
+    scenario: Json
+    t0: float
+    entries: list[Entry]
+
+    @classmethod
+    def load(cls, folder: Path) -> "Record":
+        head, *lines = (folder / "record.jsonl").read_text().splitlines()
+        scenario = tomllib.loads((folder / "scenario.toml").read_text())
+        return cls(scenario, json.loads(head)["t0"], [Entry(**json.loads(line)) for line in lines])
+
+    def save(self, folder: Path) -> None:
+        rows = [{"t0": self.t0}, *map(asdict, self.entries)]
+        (folder / "record.jsonl").write_text("".join(json.dumps(row) + "\n" for row in rows))
+
+    def of(self, kind: str, *roles: str) -> list[Entry]:
+        return [e for e in self.entries if e.kind == kind and (not roles or e.role in roles)]
+
+    def statuses(self, *roles: str) -> Iterator[tuple[Entry, Json]]:
+        return ((e, status) for e in self.of("status", *roles) for status in e.body["regions"])
+
+    def verdicts(self) -> Iterator[tuple[Entry, Json]]:
+        """Every copy of every verdict, however it was read."""
+        for e in self.entries:
+            if e.kind in ("verdict", "page"):
+                yield from ((e, v) for v in e.body.get("verdicts", [e.body]))
+
+    def awake(self, start: float, end: float) -> float:
+        """The time from start to end, less the recorder's own stalls."""
+        return end - start - sum(max(0, min(end, e.got) - max(start, e.asked)) for e in self.of("stall"))
+
+    def since_t0(self, unix_ms: float) -> float:
+        return unix_ms / 1000 - self.t0
+
+    def decided(self, verdict: Json) -> float:
+        return self.since_t0(verdict["epoch"] * 50)
+
+    def spans(self, table: str, region: str | None = None) -> list[Span]:
+        end = self.scenario["duration_s"]
+        return [
+            Span(start, min(start + row["for_s"], end), row)
+            for row in self.scenario.get(table, [])
+            if region is None or row.get("regions") == "all" or region in row.get("regions", [])
+            for n in range(row.get("repeat", 1))
+            if (start := row["at_s"] + n * row.get("every_s", 0)) < end
+        ]
+
+    def faults(self, start: float, end: float) -> list[Span]:
+        """The servers' faults that touch a stretch of time, counting 3 s of recovery."""
+        spans = self.spans("fault")
+        return [s for s in spans if "servers" in s.table and s.start <= end and start <= s.end + 3]
+
+    def working(self, start: float, end: float) -> bool:
+        """Whether no more than one server of three or more is faulty or recovering."""
+        hit = [s.table["servers"] for s in self.faults(start, end)]
+        if not hit:
+            return True
+        one_server = hit[0] == "busiest" if len(hit) == 1 else False
+        one_server |= isinstance(hit[0], list) and len(hit[0]) == 1 and all(h == hit[0] for h in hit)
+        return one_server and self.scenario.get("fleet", {}).get("servers", 3) >= 3
+
+    @property
+    def network_s(self) -> float:
+        return float(10 + 4 * self.scenario.get("network", {}).get("rtt_ms", 0)) / 1000
+
+    @property
+    def skew_s(self) -> float:
+        return float(self.scenario.get("traffic", {}).get("clock_skew_ms", 2)) / 1000
