@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from ipaddress import ip_network
 from itertools import pairwise
 
-from .record import ALLOW, HOLD_S, Entry, Json, Record
+from .record import ALLOW, HOLD_S, SETTLE_S, Entry, Json, Record
 
 Breaches = Iterator[str]
 Check = Callable[["Facts"], Breaches]
@@ -185,12 +185,23 @@ def one_failure_is_not_felt(facts: Facts) -> Breaches:
     for entry in record.of("status", "status") + record.of("page", "history", "backup"):
         regions = entry.body.get("regions", [])
         failed = entry.body["exit"] == 2 or any(r["seq"] is None for r in regions)
-        if failed and record.working(entry.asked, entry.got):
+        lingering = entry.got < record.scenario["duration_s"] + SETTLE_S
+        if failed and lingering and record.working(entry.asked, entry.got):
             yield f"{where(entry)}: no confirmed answer"
     for entry in record.of("verdict", "watch"):
         first = facts.shown_at[entry.body["region"], entry.body["seq"]]
         if first > 0 and record.awake(first, entry.got) > record.network_s + LAG_S and record.working(first, entry.got):
             yield f"{where(entry, entry.body['region'])}: {entry.got - first:.3f} s late"
+
+
+@check
+def verdicts_are_prompt(facts: Facts) -> Breaches:
+    """A working cluster shows a verdict soon after its epoch, not when the matter is long past."""
+    record = facts.record
+    for _, verdict in facts.news():
+        decided, shown = record.decided(verdict), facts.shown_at[verdict["region"], verdict["seq"]]
+        if record.awake(decided, shown) > 1.5 + record.network_s and record.working(decided, decided + 1.5):
+            yield f"{verdict['region']} #{verdict['seq']}: decided at {decided:.3f}, shown at {shown:.3f}"
 
 
 @check

@@ -40,6 +40,7 @@ DAMAGES: dict[Check, Damage] = {
     ),
     checks.status_exits_truthfully: edit("status", "status", lambda _: {"exit": 0}),
     checks.one_failure_is_not_felt: shift(0.8, lambda e: e.role == "watch"),
+    checks.verdicts_are_prompt: shift(2, lambda e: e.kind in ("verdict", "page")),
     checks.streams_keep_beating: drop(lambda e: e.role == "follow" and e.kind == "status" and int(e.got) % 2 == 0),
     checks.readiness_is_honest: edit("poll", "ready", lambda _: {"code": 200}),
     checks.alarms_close_on_time: shift(-1, lambda e: e.kind == "verdict" and e.body["status"] == "clear"),
