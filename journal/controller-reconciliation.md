@@ -87,9 +87,16 @@ old order of events had hidden this. Now nothing is released while any open alar
 controller's command. On a busy 32-core VM the median was 73 ms with 12 vantages (12 floods, at most 85 ms) and 83 ms
 with 50 (10 floods, at most 97 ms).
 
-With 100 vantages, an earlier form of the example gave medians of 76 to 88 ms, but one flood in each of three runs took
-426 to 551 ms, one run never saw "clear", and one diverted a calm /20. The example did not listen for the command while
-its one thread was behind with 50,000 datagrams a second, and its calm traffic sweeps the prefixes in order, so catching
-up is a real burst on a few of them. That would explain all three, but I did not confirm it. It now listens throughout
-and prints its own lag; it has not been run at 100 since. One run at 12 also never saw "clear", while the example
-still used fixed ports; I suspect a clash with another run.
+With 100 vantages, five runs of 8 floods gave medians of 76 to 80 ms, and at most 90 ms.
+
+**A wrong target is still possible.** Early runs at 100 diverted a calm /20, and so did one of three runs before the
+rule for wide prefixes was tightened. The five runs above came after, and were clean. But they lagged by under 100 ms,
+so I stopped the example's sender with SIGSTOP for 80 to 500 ms, after every 1.3 s. Four runs at 12 vantages were clean,
+and one at 100. The other at 100, with stops of 150 ms, recorded `syn on 198.18.16.0/20 198.19.7.0/24`. Only the /24 was
+flooded, and the /20 got no SYN at all.
+
+The likely cause, from reading the code: the example's calm traffic goes wholly to one /20 for 32 ms at a time, at every
+router at once, so a sender that catches up puts a real burst on it. A vantage names prefixes by their part of the excess
+packets, of whatever class, and the first alarm rests on some 60 ms of them. Real traffic is seldom so much in step, but
+the price is a bystander diverted for the hold time. Two cures are untried: counting only packets of the flood's kind
+towards a target, and asking that a second target be busy in most slots of the window.

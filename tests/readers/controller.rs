@@ -176,6 +176,8 @@ fn two_controllers_use_the_same_keys_and_a_failing_webhook_loses_nothing() {
     bench.cluster.clear("r0");
     bench.until("both release", || keys("release").len() == 2);
     assert!(keys("divert")[0] == keys("divert")[1] && keys("release")[0] == keys("release")[1]);
+    // A release does not wait for a verdict that was refused.
+    bench.until("the clear is reported", || seqs(&taken.lock().unwrap()).contains(&3));
     assert_eq!(seqs(&taken.lock().unwrap()), [1, 2, 3]);
 }
 

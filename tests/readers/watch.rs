@@ -1,7 +1,9 @@
 //! `watch`, while servers fail.
 
 use axum::Router;
+use axum::http::{HeaderMap, StatusCode};
 use axum::routing::get;
+use floodwatch_client::{Client, Follower};
 use serde_json::Value;
 
 use crate::fake_cluster::Mode;
@@ -101,4 +103,18 @@ fn leaves_servers_that_send_nonsense() {
         let warnings = bench.read("watch.err");
         warnings.contains(&garbled) && warnings.contains("an event is too large")
     });
+}
+
+#[test]
+fn drops_a_cursor_that_is_refused_as_too_long() {
+    let bench = Bench::new();
+    let stream = async |headers: HeaderMap| match headers.contains_key("last-event-id") {
+        true => Err(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE),
+        false => Ok("id: long\nevent: status\ndata: {}\n\n"),
+    };
+    let server = bench.cluster.serve(Router::new().route("/v1/stream", get(stream)));
+    let mut follower = Follower::new(Client::new(&[server], None, None).unwrap(), 0);
+    let mut next = || bench.cluster.runtime.block_on(follower.next()).is_ok();
+    // Connected, an event, the end, the refusal, and connected again.
+    assert_eq!([(); 5].map(|()| next()), [true, true, false, false, true]);
 }
