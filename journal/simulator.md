@@ -34,6 +34,7 @@ the product holds no code for those.
 | 4296 | 1 in 30,000 | node | My first fix for that: a backlog from one peer set the clock back while another peer confirmed the quorum. |
 | 11233, 17345, 19125, 27042 | 4 in 30,000 | node | A server whose clock was behind told readers too early a time, so they kept a status up to 450 ms past its end. |
 | 182408 | 1 in a million | vantage | A false alarm, described below. |
+| 171405 | 1 in 200,000 | ledger | A duel across a cut link, described below. |
 
 No seed has lost, changed or reordered a verdict.
 
@@ -81,3 +82,18 @@ findings and a new partition every few milliseconds, and left it: that is the le
 The real store came through 50,000 power cuts with sectors torn at random, many of them during its own
 repair, and was never set aside as corrupt. With its syncs turned into no-ops the same test fails at the
 first or second cut.
+
+## A second duel
+
+A rerun of 200,000 seeds after the million found seed 171405. The link between two members was cut in
+mid-commit, each had voted for a different alarm, and the third ran between them: on each one's promise it
+took the other for dead, and opened a new round. Eight rounds took 596 ms against a deadline of 420. Which
+round a member opens never affects safety.
+
+| a member leaves a round at once | result |
+|---|---|
+| always | that seed, 1 in 200,000 |
+| in round 1 only | 13 missed deadlines in 100,000 |
+| **in rounds 1 to 3** | those 14 seeds pass, and so do 20,000 others |
+
+Time ran out for more: the million has not been repeated since this change.

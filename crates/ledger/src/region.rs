@@ -22,6 +22,8 @@ use crate::slot::{Ballot, Slot, Tip, Vote};
 
 /// How long, besides one tick for each round, a ballot may wait for a member that could still carry it.
 const PATIENCE_TICKS: u32 = 2;
+/// The rounds that a member leaves at once when one promise is missing.
+const HASTY_ROUNDS: u32 = 3;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Region {
@@ -135,7 +137,10 @@ impl Region {
         // go ahead: if it lives, the voters follow its vote before they hear from us.
         let promises = slots().filter(promised).count();
         let hopeless = allowing().count() < majority || self.ticks_to_hold == 0;
-        let impatient = promises + 1 >= roles.members.len() && self.tip.slot.vote.is_none();
+        // Not for long, though: two voters that cannot hear each other would have us run between them.
+        let impatient = ballot.round <= HASTY_ROUNDS
+            && promises + 1 >= roles.members.len()
+            && self.tip.slot.vote.is_none();
         let rival = self.highest_vote().filter(|vote| vote.verdict != ballot.verdict);
         if let Some(rival) = rival.filter(|_| promises >= majority && (hopeless || impatient)) {
             self.promise(Ballot { round: ballot.round.saturating_add(1), verdict: rival.verdict.clone() });

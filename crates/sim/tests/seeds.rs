@@ -38,6 +38,7 @@ macro_rules! once_failed {
 once_failed! {
     overlapping_floods_name_no_innocent_wide_prefix: 6, 13, 413;
     rival_alarms_do_not_duel_past_the_deadline: 58;
+    a_member_between_two_that_are_cut_apart_settles_their_duel: 171405;
     old_findings_after_a_restart_revive_no_lease: 15502, 22515;
     a_backlog_sets_no_clock_back: 4296;
     a_slow_server_clock_stretches_no_readers_lease: 11233, 17345, 19125, 27042;
