@@ -4,6 +4,7 @@
 
 mod doorman;
 mod hello;
+mod knock;
 mod wire;
 
 use std::collections::{BTreeMap, HashMap};
@@ -22,6 +23,7 @@ use tracing::{info, warn};
 
 use self::doorman::Doorman;
 use self::hello::{Conflict, Hello};
+use self::knock::knock;
 use self::wire::{Wire, promptly};
 use crate::driver::Input;
 use crate::gate::{Gate, Pass};
@@ -117,7 +119,7 @@ impl Local {
         let address = address.clone();
         let address = tokio::task::spawn_blocking(move || address.resolve()).await??;
         self.doorman.expect(peer, address.ip());
-        let tcp = promptly(TcpStream::connect(address)).await?;
+        let tcp = promptly(knock(|| TcpStream::connect(address))).await?;
         tcp.set_nodelay(true)?;
         let stream = match &self.tls {
             Some(tls) => promptly(tls.connect(peer, tcp)).await?,
