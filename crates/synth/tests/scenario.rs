@@ -1,5 +1,7 @@
 //! The scenario format: what it accepts, and how it words what it refuses.
 
+use std::path::Path;
+
 use floodwatch_synth::scenario::{Expect, Servers};
 use floodwatch_synth::{Scenario, Spell, World};
 use proptest::prelude::*;
@@ -81,9 +83,16 @@ proptest! {
     }
 }
 
+/// Loads the scenario at `path`, or all of those under it, and counts them.
+fn load_all(path: &Path) -> usize {
+    if path.is_dir() {
+        return path.read_dir().unwrap().map(|entry| load_all(&entry.unwrap().path())).sum();
+    }
+    Scenario::load(path).unwrap();
+    1
+}
+
 #[test]
 fn the_shipped_scenarios_load() {
-    let folder = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios")).unwrap();
-    let loaded: Vec<_> = folder.map(|file| Scenario::load(&file.unwrap().path()).unwrap()).collect();
-    assert!(loaded.len() >= 4);
+    assert!(load_all(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios").as_ref()) >= 4);
 }
