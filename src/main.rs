@@ -1,9 +1,12 @@
 //! The `floodwatch` binary: one subcommand for each role.
 
-use std::io::{self, IsTerminal};
-use std::process::ExitCode;
+use std::io::{self, IsTerminal, Write};
+use std::os::fd::AsFd;
+use std::panic;
+use std::process::{self, ExitCode};
 
 use clap::{CommandFactory, Parser};
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
 /// Tells network operators which regions are under flood attack.
 #[derive(Parser)]
@@ -32,11 +35,34 @@ enum Command {
 
 fn main() -> ExitCode {
     let command = Command::parse();
-    tracing_subscriber::fmt().with_writer(io::stderr).with_ansi(io::stderr().is_terminal()).init();
+    tracing_subscriber::fmt()
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        // Otherwise a line that cannot be written, as on a full disk, ends the daemon with a panic.
+        .log_internal_errors(false)
+        .init();
+    // `println!` reports a failed write by panicking.
+    let report_panic = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        exit_if_pipe_closed(&panic.to_string());
+        report_panic(panic);
+    }));
     run(command).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        let message = format!("{error:#}");
+        exit_if_pipe_closed(&message);
+        _ = writeln!(io::stderr(), "error: {message}");
         ExitCode::from(2)
     })
+}
+
+/// As in `floodwatch history | head`: ends quietly, with the code that SIGPIPE would give. That signal
+/// stays ignored, since a peer that hangs up raises it too, and the same error from a socket must be told.
+fn exit_if_pipe_closed(failure: &str) {
+    let stdout = io::stdout();
+    let mut polled = [PollFd::new(stdout.as_fd(), PollFlags::empty())];
+    if failure.contains("Broken pipe") && poll(&mut polled, PollTimeout::ZERO) == Ok(1) {
+        process::exit(141);
+    }
 }
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {

@@ -78,7 +78,10 @@ impl Cluster {
 
     pub fn restart(&mut self, server: usize) {
         self.kill(server);
-        let log = File::create(self.path(&format!("{server}.log"))).unwrap();
+        self.start_logging_to(server, File::create(self.path(&format!("{server}.log"))).unwrap());
+    }
+
+    pub fn start_logging_to(&mut self, server: usize, log: File) {
         self.servers[server] = Some(self.command(server).stderr(log).spawn().unwrap());
     }
 
