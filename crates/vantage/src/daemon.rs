@@ -115,7 +115,7 @@ impl<S: Source> Daemon<S> {
     fn do_chores(&mut self, now: Mono) {
         self.next_chores = now + CHORES_EVERY;
         let state = self.to_save();
-        self.health.check(state.baseline.is_some());
+        self.health.check(state.baseline.is_some(), self.reporter.traffic_has_vanished());
         self.health.log_problems(now, || [self.source.take_drops(), self.judges.take_trouble()]);
         if now >= self.next_save && state.baseline.is_some() && self.saver.try_send(state).is_ok() {
             self.next_save = now + SAVE_EVERY;

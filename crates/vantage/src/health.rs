@@ -17,6 +17,7 @@ const LATE_CHECKS: u32 = 5;
 enum State {
     Blind,
     Learning,
+    Vanished,
     Reporting,
 }
 
@@ -35,10 +36,11 @@ impl Health {
     }
 
     /// Call it at intervals that are longer than a living source's gaps.
-    pub fn check(&mut self, has_baseline: bool) {
+    pub fn check(&mut self, has_baseline: bool, traffic_has_vanished: bool) {
         let delay = self.worst_delay.take();
         let state = match delay {
             None => State::Blind,
+            Some(_) if traffic_has_vanished => State::Vanished,
             Some(_) if has_baseline => State::Reporting,
             Some(_) => State::Learning,
         };
@@ -46,6 +48,7 @@ impl Health {
             match state {
                 State::Blind => warn!("abstaining: the traffic source is silent or down"),
                 State::Learning => info!("abstaining: learning the baseline"),
+                State::Vanished => warn!("abstaining: under a hundredth of the usual traffic is left"),
                 State::Reporting => info!("reporting"),
             }
         }

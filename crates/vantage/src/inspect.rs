@@ -46,7 +46,7 @@ pub fn inspect(file: impl Read, sflow: bool) -> anyhow::Result<Summary> {
             return meter.add(&frame.packet());
         }
         let datagram = Datagram::open(frame.udp_payload().unwrap_or_default());
-        match datagram.and_then(|datagram| datagram.packets(|packet, _| meter.add(&packet))) {
+        match datagram.and_then(|datagram| datagram.packets(|packet| meter.add(&packet))) {
             Ok(()) => {}
             Err(Malformed::Version) => ignored += 1,
             Err(_) => malformed += 1,

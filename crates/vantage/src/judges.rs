@@ -10,11 +10,15 @@ use floodwatch_model::note::{self, Note};
 
 /// The most datagrams read from one socket at a time, so that junk cannot hold up the slots.
 const NOTES_AT_ONCE: usize = 16;
+/// Half a minute's worth. Each judge that counts the reports answers every 12 s.
+const MOST_UNANSWERED: u32 = 600;
 
 pub struct Judges {
     key: VantageKey,
     /// In the cell's order. `None` until the judge's name has been resolved.
     links: Vec<Option<Link>>,
+    /// Reports sent since the last note.
+    unanswered: u32,
     trouble: Option<String>,
 }
 
@@ -27,7 +31,7 @@ struct Link {
 
 impl Judges {
     pub fn new(key: VantageKey, count: usize) -> Self {
-        Self { key, links: (0..count).map(|_| None).collect(), trouble: None }
+        Self { key, links: (0..count).map(|_| None).collect(), unanswered: 0, trouble: None }
     }
 
     pub fn set_address(&mut self, judge: usize, address: SocketAddr) {
@@ -41,6 +45,7 @@ impl Judges {
 
     /// Never blocks: a report that cannot leave is dropped, and the next one replaces it.
     pub fn send(&mut self, outgoing: &Outgoing) {
+        self.unanswered = self.unanswered.saturating_add(1);
         let datagram = outgoing.report.seal(&self.key);
         for (link, copies) in self.links.iter().zip(outgoing.copies) {
             let Some(Link { socket, address }) = link else { continue };
@@ -59,7 +64,10 @@ impl Judges {
                     break;
                 };
                 match Note::open(&buffer[..len], &self.key) {
-                    Ok(note) => each(judge, &note),
+                    Ok(note) => {
+                        self.unanswered = 0;
+                        each(judge, &note);
+                    }
                     Err(reason) => {
                         self.trouble.get_or_insert_with(|| format!("dropped bad notes: {}", reason.label()));
                     }
@@ -74,7 +82,8 @@ impl Judges {
 
     /// The first thing that went wrong since the last call.
     pub fn take_trouble(&mut self) -> Option<String> {
-        self.trouble.take()
+        let unheard = || "no judge answers, so these reports may count for nothing".into();
+        self.trouble.take().or_else(|| (self.unanswered > MOST_UNANSWERED).then(unheard))
     }
 }
 
@@ -88,4 +97,22 @@ fn socket_towards(judge: SocketAddr) -> io::Result<UdpSocket> {
     let socket = UdpSocket::bind((local, 0))?;
     socket.set_nonblocking(true)?;
     Ok(socket)
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwatch_model::keys::FleetSecret;
+    use floodwatch_model::names::VantageId;
+
+    use super::*;
+
+    #[test]
+    fn judges_that_never_answer_are_trouble() {
+        let mut judges = Judges::new(FleetSecret([1; 32]).key(VantageId(7), 0), 1);
+        let outgoing = Outgoing { report: Default::default(), copies: [1, 0, 0] };
+        (0..MOST_UNANSWERED).for_each(|_| judges.send(&outgoing));
+        assert_eq!(judges.take_trouble(), None);
+        judges.send(&outgoing);
+        assert!(judges.take_trouble().unwrap().starts_with("no judge answers"));
+    }
 }

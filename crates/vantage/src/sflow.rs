@@ -6,7 +6,10 @@ use crate::packet::{Flow, Headers, Link, Packet};
 
 // The upper 20 bits of a format name a vendor, so these match only the standard's own.
 const FLOW_SAMPLE: u32 = 1;
+const COUNTER_SAMPLE: u32 = 2;
 const EXPANDED_FLOW_SAMPLE: u32 = 3;
+const EXPANDED_COUNTER_SAMPLE: u32 = 4;
+const INTERFACE_COUNTERS: u32 = 1;
 const RAW_HEADER: u32 = 1;
 const DECODED_ETHERNET: u32 = 2;
 const DECODED_IPV4: u32 = 3;
@@ -35,10 +38,26 @@ pub struct Agent {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Sampler {
     pub id: u64,
+    /// Samples that it has made.
+    pub sequence: u32,
     /// Packets that could have been sampled.
     pub pool: u32,
     /// Samples that the router had no room for.
     pub drops: u32,
+}
+
+/// A port's own count of the packets that it has received. It wraps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PortCount {
+    pub port: u32,
+    /// `None` if the agent does not know.
+    pub packets: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Sample {
+    Flow(Packet, Sampler),
+    Counters(PortCount),
 }
 
 /// A datagram whose header has been read.
@@ -64,25 +83,38 @@ impl<'a> Datagram<'a> {
         Ok(Self { agent: Agent { address, sub_agent }, sequence, samples: xdr })
     }
 
-    /// Gives one packet for each flow sample. A bad sample is the error, but spoils no other.
-    pub fn packets(mut self, mut each: impl FnMut(Packet, Sampler)) -> Result<(), Malformed> {
+    /// A bad sample is the error, but spoils no other.
+    pub fn samples(mut self, mut each: impl FnMut(Sample)) -> Result<(), Malformed> {
         let mut result = Ok(());
         for _ in 0..self.samples.u32()? {
-            let (sample, expanded) = match self.samples.tagged()? {
-                (FLOW_SAMPLE, sample) => (sample, false),
-                (EXPANDED_FLOW_SAMPLE, sample) => (sample, true),
-                _ => continue,
-            };
-            result = result.and(flow_sample(sample, expanded).map(|(packet, sampler)| each(packet, sampler)));
+            let (format, sample) = self.samples.tagged()?;
+            result = result.and(match format {
+                FLOW_SAMPLE | EXPANDED_FLOW_SAMPLE => {
+                    flow_sample(sample, format == EXPANDED_FLOW_SAMPLE).map(&mut each)
+                }
+                COUNTER_SAMPLE | EXPANDED_COUNTER_SAMPLE => {
+                    counter_sample(sample, format == EXPANDED_COUNTER_SAMPLE, &mut each)
+                }
+                _ => Ok(()),
+            });
         }
         result
+    }
+
+    /// Gives one packet for each flow sample.
+    pub fn packets(self, mut each: impl FnMut(Packet)) -> Result<(), Malformed> {
+        self.samples(|sample| {
+            if let Sample::Flow(packet, _) = sample {
+                each(packet);
+            }
+        })
     }
 }
 
 /// The expanded form has two words for the sampler and for each of the two ports, where the plain one has one.
 #[inline]
-fn flow_sample(mut sample: Xdr, expanded: bool) -> Result<(Packet, Sampler), Malformed> {
-    let _sequence = sample.u32()?;
+fn flow_sample(mut sample: Xdr, expanded: bool) -> Result<Sample, Malformed> {
+    let sequence = sample.u32()?;
     let id = if expanded { u64::from_be_bytes(sample.array()?) } else { sample.u32()?.into() };
     let [weight, pool, drops] = sample.words()?;
     if weight == 0 {
@@ -107,7 +139,21 @@ fn flow_sample(mut sample: Xdr, expanded: bool) -> Result<(Packet, Sampler), Mal
         }
     }
     let packet = Packet { weight, length: length.unwrap_or(0), headers: headers.unwrap_or_default() };
-    Ok((packet, Sampler { id, pool, drops }))
+    Ok(Sample::Flow(packet, Sampler { id, sequence, pool, drops }))
+}
+
+fn counter_sample(mut sample: Xdr, expanded: bool, mut each: impl FnMut(Sample)) -> Result<(), Malformed> {
+    let _sequence_and_source = sample.take(if expanded { 12 } else { 8 })?;
+    for _ in 0..sample.u32()? {
+        if let (INTERFACE_COUNTERS, mut record) = sample.tagged()? {
+            let [port, .., unicast, multicast, broadcast] = record.words::<11>()?;
+            // A counter that the agent lacks is all ones for good, so it adds nothing to a difference.
+            let packets =
+                (unicast != u32::MAX).then(|| unicast.wrapping_add(multicast).wrapping_add(broadcast));
+            each(Sample::Counters(PortCount { port, packets }));
+        }
+    }
+    Ok(())
 }
 
 fn link(header_protocol: u32) -> Link {

@@ -34,6 +34,10 @@ const SPREAD_SPEED: f32 = 2e-4;
 /// Below this share of normal, traffic is taken to be an outage. Its volume is followed ten times
 /// slower, and its mix not at all.
 const OUTAGE: f32 = 0.5;
+/// Below this share, the vantage may have lost sight of its link, as when a mirror session is removed.
+const VANISHED: f32 = 0.01;
+/// Only a link with this many packets in a second, and this many samples, cannot fall that far by chance.
+const BUSY: (f32, f32) = (1000.0, 50.0);
 /// Standard errors by which the baseline is taken to be too low.
 const DOUBT: f32 = 1.5;
 /// Over its whole life, a baseline may correct twice this many of its first standard errors.
@@ -117,11 +121,22 @@ impl Baseline {
         self.normal.block_spread.into()
     }
 
+    /// The packets that a sample stands for.
+    fn weight(&self) -> f32 {
+        (self.seen.levels[Axis::Packets as usize] / self.samples.max(FEWEST_SAMPLES)).max(1.0)
+    }
+
+    /// Whether next to nothing is left of a busy link's traffic.
+    pub(super) fn has_vanished(&self, lesson: &Lesson) -> bool {
+        let usual = self.normal.levels[Axis::Packets as usize] * LESSON_SLOTS;
+        let (packets, samples) = BUSY;
+        lesson.traffic.on(Axis::Packets) < VANISHED * usual && usual >= packets.max(samples * self.weight())
+    }
+
     pub(super) fn gauge(&self) -> Gauge {
-        let weight = (self.seen.levels[Axis::Packets as usize] / self.samples.max(FEWEST_SAMPLES)).max(1.0);
         Gauge::new(
             f32x8::new(self.normal.levels).max(LEAST),
-            weight,
+            self.weight(),
             self.standard_error() * DOUBT,
             self.slot_spread(),
         )

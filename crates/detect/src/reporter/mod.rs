@@ -126,6 +126,11 @@ impl Reporter {
         }
     }
 
+    /// Whether it abstains because a busy link's traffic is gone, which a dead feed looks like too.
+    pub fn traffic_has_vanished(&self) -> bool {
+        self.scorer.has_vanished
+    }
+
     /// What to save, every few seconds. None during warm-up.
     pub fn baseline(&self) -> Option<Baseline> {
         let baseline = &self.scorer.baseline;

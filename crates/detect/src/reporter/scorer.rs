@@ -27,6 +27,7 @@ pub(super) struct Scorer {
     is_warm: bool,
     is_stirred: bool,
     lesson_is_spoiled: bool,
+    pub has_vanished: bool,
     anomalous: Axes,
     /// Copies of the slow view's state, so that a slot need not fetch it.
     slow_anomalous: Axes,
@@ -103,6 +104,7 @@ impl Scorer {
 
     fn on_second(&mut self) {
         let lesson = std::mem::take(&mut self.lesson);
+        self.has_vanished = self.baseline.has_vanished(&lesson);
         self.plateau.on_second(self.slow_anomalous, lesson.traffic.on(Axis::Packets));
         if std::mem::take(&mut self.lesson_is_spoiled) || !self.slow.is_full() && self.is_warm {
             return;
@@ -132,7 +134,7 @@ impl Scorer {
     pub fn stance(&self) -> Stance {
         match self.is_anomalous() {
             true if self.plateau.explains(self.anomalous) => Stance::Settled,
-            false if !self.is_warm || !self.slow.is_full() => Stance::Abstaining,
+            false if !self.is_warm || !self.slow.is_full() || self.has_vanished => Stance::Abstaining,
             false if self.baseline.is_relearned() => Stance::Relearned,
             _ => Stance::Voting,
         }

@@ -60,6 +60,28 @@ fn traffic_that_returns_after_an_outage_is_calm() {
 }
 
 #[test]
+fn a_busy_link_that_falls_silent_is_not_called_calm_but_still_shows_a_flood() {
+    for sampling in [1, 1000] {
+        let mut vantage = Vantage::warm(sampling, 2);
+        vantage.play(5.0, &normal(0.1));
+        assert_eq!(vantage.report.stance, Stance::Voting);
+        for seconds in [2.1, 1800.0] {
+            vantage.play(seconds, &normal(0.0001));
+            assert_eq!(vantage.report.stance, Stance::Abstaining);
+        }
+        assert!(vantage.play(0.2, &syn_flood(5.0)).is_some());
+        assert_eq!(vantage.report.stance, Stance::Voting);
+    }
+}
+
+#[test]
+fn a_second_without_samples_is_calm_where_they_are_sparse() {
+    let mut vantage = Vantage::warm(20_000, 2);
+    vantage.play(2.1, &[]);
+    assert_eq!(vantage.report.stance, Stance::Voting);
+}
+
+#[test]
 fn an_hour_of_flood_teaches_nothing() {
     let mut vantage = Vantage::warm(100, 3);
     for _ in 0..60 {

@@ -8,10 +8,11 @@ use anyhow::Context;
 use floodwatch_model::time::Mono;
 use nix::sys::socket::SockaddrStorage;
 
+use super::ports::Ports;
 use super::samplers::Samplers;
 use super::{Inbox, Source};
 use crate::packet::Packet;
-use crate::sflow::{Agent, Datagram, Sampler};
+use crate::sflow::{Agent, Datagram, Sample};
 use crate::timeline::{MAX_GAP, Timeline};
 
 const MAX_DATAGRAM_BYTES: usize = 1 << 16;
@@ -25,8 +26,7 @@ const MAX_SEQUENCE_JUMP: u32 = 1 << 20;
 pub struct Exporter {
     agents: Vec<Heard>,
     packets: Vec<Packet>,
-    /// Which of the packets come from a sampler that has dropped samples.
-    overloaded: Vec<(usize, Sampler)>,
+    last_sampled: Option<Mono>,
     drops: Drops,
 }
 
@@ -34,7 +34,19 @@ struct Heard {
     agent: Agent,
     sequence: u32,
     at: Mono,
+    /// Datagrams that went missing since its last delivery.
+    lost: u64,
+    /// Of its newest sample.
+    sampling_rate: u32,
     samplers: Samplers,
+    ports: Ports,
+}
+
+impl Heard {
+    fn new(agent: Agent, sequence: u32, at: Mono) -> Self {
+        let (samplers, ports) = Default::default();
+        Self { agent, sequence, at, lost: 0, sampling_rate: 1, samplers, ports }
+    }
 }
 
 /// Datagrams by reason, and samples that never left the router.
@@ -46,41 +58,41 @@ struct Drops {
     past_agent_limit: u64,
     foreign: u64,
     last_foreign: Option<IpAddr>,
-    samples: u64,
+    unsampled: u64,
+    samples: f64,
 }
 
 impl Exporter {
     pub fn on_datagram(&mut self, now: Mono, bytes: &[u8], timeline: &mut Timeline) {
         let Ok(datagram) = Datagram::open(bytes) else { return self.drops.malformed += 1 };
-        let (agent, sequence) = (datagram.agent, datagram.sequence);
+        let Some(sender) = self.admit(now, datagram.agent, datagram.sequence) else { return };
+        let heard = &mut self.agents[sender];
         self.packets.clear();
-        self.overloaded.clear();
-        let decoded = datagram.packets(|packet, sampler| {
-            if sampler.drops > 0 {
-                self.overloaded.push((self.packets.len(), sampler));
+        let decoded = datagram.samples(|sample| match sample {
+            Sample::Counters(count) => heard.ports.on_count(now, count),
+            Sample::Flow(packet, sampler) => {
+                heard.sampling_rate = packet.weight;
+                let samples = heard.samplers.stands_for(now, sampler, packet.weight);
+                self.drops.samples += samples - 1.0;
+                self.packets.push(Packet { weight: (f64::from(packet.weight) * samples) as u32, ..packet });
             }
-            self.packets.push(packet);
         });
-        if decoded.is_err() {
-            self.drops.malformed += 1;
-            // Delivering nothing would vouch for an idle link.
-            if self.packets.is_empty() {
-                return;
-            }
+        self.drops.malformed += u64::from(decoded.is_err());
+        // Delivering nothing vouches for an idle link, which takes proof.
+        if !self.packets.is_empty() {
+            self.last_sampled = Some(now);
+        } else if decoded.is_err() {
+            return;
+        } else if !heard.ports.are_idle(now, heard.sampling_rate) {
+            self.drops.unsampled += u64::from(self.last_sampled.is_none_or(|at| now.since(at) > MAX_GAP));
+            return;
         }
-        let Some((sender, lost)) = self.admit(now, agent, sequence) else { return };
-        for &(index, sampler) in &self.overloaded {
-            let weight = &mut self.packets[index].weight;
-            let dropped = self.agents[sender].samplers.dropped_before(sampler, *weight);
-            *weight = weight.saturating_mul(1 + dropped);
-            self.drops.samples += u64::from(dropped);
-        }
-        self.drops.lost += lost;
+        let lost = std::mem::take(&mut heard.lost);
         timeline.deliver(now, sender, &self.packets, lost * self.packets.len().max(1) as u64);
     }
 
-    /// The agent's number as a sender, and how many of its datagrams went missing before this one.
-    fn admit(&mut self, now: Mono, agent: Agent, sequence: u32) -> Option<(usize, u64)> {
+    /// The agent's number as a sender, unless the datagram must not count.
+    fn admit(&mut self, now: Mono, agent: Agent, sequence: u32) -> Option<usize> {
         let is_alive = |known: &Heard| now.since(known.at) <= MAX_GAP;
         let own = self.agents.iter().position(|known| known.agent == agent);
         if let Some(index) = own.filter(|&index| is_alive(&self.agents[index])) {
@@ -93,7 +105,9 @@ impl Exporter {
                 return None;
             }
             (known.sequence, known.at) = (sequence, now);
-            return Some((index, lost.into()));
+            known.lost += u64::from(lost);
+            self.drops.lost += u64::from(lost);
+            return Some(index);
         }
         let unused = Some(self.agents.len()).filter(|&count| count < MAX_AGENTS);
         let Some(index) = own.or(unused).or_else(|| self.agents.iter().position(|known| !is_alive(known)))
@@ -101,12 +115,12 @@ impl Exporter {
             self.drops.past_agent_limit += 1;
             return None;
         };
-        let heard = Heard { agent, sequence, at: now, samplers: Samplers::default() };
+        let heard = Heard::new(agent, sequence, now);
         match self.agents.get_mut(index) {
             Some(dead) => *dead = heard,
             None => self.agents.push(heard),
         }
-        Some((index, 0))
+        Some(index)
     }
 }
 
@@ -154,7 +168,8 @@ impl Source for SflowListener {
             (drops.malformed, "malformed"),
             (drops.past_agent_limit, "from too many agents"),
             (drops.foreign, foreign.as_deref().unwrap_or_default()),
-            (drops.samples, "samples dropped by the router"),
+            (drops.unsampled, "with no flow sample and no sign of an idle link"),
+            (drops.samples as u64, "samples dropped by the router"),
         ];
         let reasons =
             reasons.iter().filter(|(count, _)| *count > 0).map(|(count, why)| format!("{count} {why}"));

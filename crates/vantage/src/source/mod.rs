@@ -2,6 +2,7 @@
 
 mod capture;
 mod exporter;
+mod ports;
 mod samplers;
 
 use std::io::{self, IoSliceMut};

@@ -59,6 +59,13 @@ pub fn plain_sample(rate: u32) -> Vec<u8> {
     flow_sample(rate, &[raw_header(11, 100, &udp("192.0.2.1", "203.0.113.9", 40_000, &[]))])
 }
 
+/// A port's generic counters, behind a record of another kind.
+pub fn counter_sample(expanded: bool, port: u32, packets: u32) -> Vec<u8> {
+    let generic = tagged(1, &[&words(&[port, 6, 0, 1, 1, 3, 0, 0, packets, u32::MAX, 5]), &[0; 44]]);
+    let (format, head) = if expanded { (4, words(&[1, 0, port, 2])) } else { (2, words(&[1, port, 2])) };
+    tagged(format, &[&head, &tagged(2, &[&[0; 52]]), &generic])
+}
+
 pub fn datagram(sub_agent: u32, sequence: u32, samples: &[Vec<u8>]) -> Vec<u8> {
     [words(&[5, 1, 0xc000_0201, sub_agent, sequence, 1000, samples.len() as u32]), samples.concat()].concat()
 }

@@ -6,8 +6,7 @@ use crate::build::*;
 
 fn decode(bytes: &[u8]) -> (Vec<Packet>, Result<(), Malformed>) {
     let mut packets = Vec::new();
-    let result =
-        Datagram::open(bytes).and_then(|datagram| datagram.packets(|packet, _| packets.push(packet)));
+    let result = Datagram::open(bytes).and_then(|datagram| datagram.packets(|packet| packets.push(packet)));
     (packets, result)
 }
 

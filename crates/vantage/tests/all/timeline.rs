@@ -8,7 +8,7 @@ use floodwatch_vantage::source::Exporter;
 use floodwatch_vantage::timeline::Timeline;
 use proptest::prelude::*;
 
-use crate::build::{damaged, datagram, plain_sample, words};
+use crate::build::{counter_sample, damaged, datagram, plain_sample, words};
 
 /// When it arrives, in milliseconds, and the datagram.
 type Arrival = (u64, Vec<u8>);
@@ -128,10 +128,40 @@ fn an_exporter_that_restarts_its_numbering_is_unknown_for_a_while() {
     assert_steady(within(&given, 4300..5900), 1000);
 }
 
+/// The counters of an idle port and of one with this many packets a second, twice a second.
+fn polls(sub_agent: u32, pps: u32, span_ms: Range<u64>) -> Vec<Arrival> {
+    let count = |n: u32| (n * pps / 2).wrapping_sub(1000);
+    let poll = |n| datagram(sub_agent, n, &[counter_sample(false, 1, 0), counter_sample(true, 2, count(n))]);
+    span_ms.step_by(500).zip(1..).map(|(ms, n)| (ms, poll(n))).collect()
+}
+
+/// As one agent would number them.
+fn in_sequence(mut arrivals: Vec<Arrival>) -> Vec<Arrival> {
+    arrivals.sort_by_key(|(ms, _)| *ms);
+    arrivals.iter_mut().zip(1..).for_each(|((_, bytes), n)| bytes[16..20].copy_from_slice(&words(&[n])));
+    arrivals
+}
+
 #[test]
-fn datagrams_without_flow_samples_vouch_for_an_idle_link() {
-    let given = play((0..6).map(|n| (500 * n, datagram(0, n as u32, &[]))).collect(), 3000);
-    assert_steady(within(&given, 100..2500), 0);
+fn only_counters_that_stand_still_vouch_for_an_idle_link() {
+    assert_steady(within(&play(polls(0, 4, 0..3000), 3000), 600..2500), 0);
+    assert_unknown(&play(polls(0, 100_000, 0..3000), 3000));
+    for samples in [vec![], vec![counter_sample(false, 1, u32::MAX)]] {
+        assert_unknown(&play((0..6).map(|n| (500 * n, datagram(0, n as u32, &samples))).collect(), 3000));
+    }
+}
+
+#[test]
+fn a_router_that_stops_sampling_is_unknown_unless_its_ports_are_too_quiet_to_give_samples() {
+    let router = |pps| play(in_sequence([agent(0, 100, 5, 0..2001), polls(0, pps, 0..6000)].concat()), 6000);
+    assert_unknown(&router(100_000)[200..]);
+    assert_steady(within(&router(200), 2100..5000), 0);
+}
+
+#[test]
+fn counters_between_two_lumps_do_not_squeeze_the_second() {
+    let given = play(in_sequence([agent(0, 100, 300, 0..6000), polls(0, 100_000, 70..6000)].concat()), 6000);
+    assert_steady(within(&given, 100..5000), 1000);
 }
 
 #[test]
@@ -159,6 +189,35 @@ fn samples_that_the_router_dropped_count_as_far_as_the_pool_agrees() {
     }
 }
 
+/// One sample each millisecond at 1 in 100, from a port with `pps(ms)`, whose pool is read every `pool_ms`.
+fn capped(pool_ms: u32, pps: impl Fn(u32) -> u32) -> Vec<Given> {
+    let (mut packets, mut pool) = (u32::MAX - 50_000, 0);
+    let arrival = |ms: u32| {
+        packets = packets.wrapping_add(pps(ms) / 1000);
+        pool = if ms.is_multiple_of(pool_ms) { packets } else { pool };
+        let mut sample = plain_sample(100);
+        sample[8..24].copy_from_slice(&words(&[ms, 7, 100, pool]));
+        (ms.into(), datagram(0, ms, &[sample]))
+    };
+    play((0..9000).map(arrival).collect(), 9000)
+}
+
+#[test]
+fn samples_that_the_router_drops_without_saying_so_show_in_the_pool() {
+    for (pool_ms, seen_ms) in [(1, 3600), (1000, 5100)] {
+        let given = capped(pool_ms, |ms| if (2000..6000).contains(&ms) { 1_000_000 } else { 100_000 });
+        assert_steady(within(&given, 100..2000), 1000);
+        assert_steady(within(&given, seen_ms..6000), 9000);
+        assert_steady(within(&given, 7100..8900), 1000);
+    }
+}
+
+#[test]
+fn a_burst_that_shows_only_in_the_pool_is_not_stretched() {
+    let given = capped(1, |ms| if (1980..2030).contains(&ms) { 50_000_000 } else { 100_000 });
+    assert_steady(within(&given, 100..8900), 1000);
+}
+
 #[test]
 fn an_outage_on_the_way_is_unknown() {
     let mut arrivals = agent(0, 100, 5, 0..3000);
@@ -183,7 +242,7 @@ fn a_quiet_line_card_does_not_delay_a_busy_one() {
 
 #[test]
 fn a_dead_line_card_is_not_vouched_for_by_one_that_sends_no_samples() {
-    let counters_only = (0..80).map(|n| (100 * n, datagram(1, n as u32, &[]))).collect();
+    let counters_only = polls(1, 0, 0..8000);
     let given = play([agent(0, 100, 5, 0..2001), counters_only, agent(0, 100, 5, 6000..8000)].concat(), 8000);
     assert_steady(within(&given, 100..2000), 1000);
     assert_unknown(within(&given, 2000..6000));
@@ -205,7 +264,7 @@ proptest! {
     fn any_arrivals_keep_the_slots_coming(
         arrivals in prop::collection::vec(
             (0..4000u64, (0..3u32, 0..200u32).prop_flat_map(|(agent, sequence)| {
-                let valid = datagram(agent, sequence, &[plain_sample(u32::MAX), plain_sample(1)]);
+                let valid = datagram(agent, sequence, &[plain_sample(u32::MAX), counter_sample(agent == 0, 1, sequence), plain_sample(1)]);
                 prop_oneof![Just(valid.clone()), damaged(valid)]
             })),
             0..60,
