@@ -10,10 +10,17 @@ import { showCluster, showWall } from "./wall.js";
 const login = /** @type {HTMLDialogElement} */ (byId("login"));
 const token = /** @type {HTMLInputElement} */ (byId("token"));
 const board = new Board();
-const cluster = new Cluster(board, () => login.open || login.showModal());
+const cluster = new Cluster(board, askForToken);
 /** @type {RegionPanel | undefined} */
 let panel;
 let newestSeq = 0;
+
+function askForToken() {
+  if (login.open) return;
+  byId("refused").hidden = !cluster.token;
+  login.showModal();
+  token.select();
+}
 
 function draw() {
   const readings = board.read(now());

@@ -100,6 +100,10 @@ test("after a sleep, neither the old status nor one that waited in a buffer read
 
 test("asks for the token, and shows a server's words as text", limit, async (t) => {
   const { page, say, connected } = await open(t, { token: "a-token-for-the-test" });
+  await page.fill("#token", "a-wrong-one");
+  assert.equal(await page.isVisible("#refused"), false);
+  await page.keyboard.press("Enter");
+  while (!(await page.isVisible("#refused"))) await Promise.all([page.clock.runFor(20), sleep(30)]);
   await page.fill("#token", " a-token-for-the-test ");
   await page.keyboard.press("Enter");
   await connected();
