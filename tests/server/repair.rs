@@ -164,3 +164,13 @@ fn a_backup_is_exported_and_brings_back_a_cluster_that_lost_everything() {
     SERVERS.for_each(|k| _ = ledger(&cluster, k, "recover --accept-risk", 0));
     goes_on_from(&cluster.started(), &[0, 1, 2], &past);
 }
+
+#[test]
+#[ignore = "needs root"]
+fn root_may_not_leave_its_files_in_the_folder_of_the_service() {
+    let cluster = Cluster::write("http");
+    fs::create_dir(cluster.path("data")).unwrap();
+    std::os::unix::fs::chown(cluster.path("data"), Some(4711), None).unwrap();
+    assert!(ledger(&cluster, 0, "recover --accept-risk", 2).contains("sudo -u '#4711'"));
+    assert!(!cluster.path("data/s0").exists());
+}

@@ -1,12 +1,14 @@
 //! `floodwatch ledger`.
 
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use floodwatch_config::ServerConfig;
 use floodwatch_model::names::{RegionName, ServerName};
+use nix::unistd::geteuid;
 
 use crate::{history, members};
 
@@ -85,8 +87,21 @@ pub struct Server {
 impl Server {
     fn load(self) -> Result<ServerConfig> {
         let config = ServerConfig::load(&self.config)?;
-        Ok(ServerConfig { data_dir: self.data_dir.unwrap_or(config.data_dir), ..config })
+        let data_dir = self.data_dir.unwrap_or(config.data_dir);
+        refuse_root_in_a_folder_of_others(&data_dir)?;
+        Ok(ServerConfig { data_dir, ..config })
     }
+}
+
+/// The server could not open the files that root made there.
+fn refuse_root_in_a_folder_of_others(dir: &Path) -> Result<()> {
+    let owner = dir.ancestors().find_map(|folder| folder.metadata().ok()).map_or(0, |folder| folder.uid());
+    ensure!(
+        owner == 0 || !geteuid().is_root(),
+        "{} belongs to another user: run this as that user, with sudo -u '#{owner}'",
+        dir.display()
+    );
+    Ok(())
 }
 
 #[derive(Args)]

@@ -1,5 +1,6 @@
 //! Commands that read or add verdicts. None of them can lose one.
 
+use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
@@ -36,6 +37,7 @@ pub fn backup(config: &ServerConfig, path: &Path) -> Result<()> {
         let count = ledger.backup(&file)?;
         file.as_file().sync_all()?;
         file.persist_noclobber(path)?;
+        File::open(folder_of(path))?.sync_all()?;
         Ok(count)
     };
     let count = write().with_context(|| format!("writing {}", path.display()))?;
@@ -50,7 +52,11 @@ fn open_backup(path: &Path) -> Result<Backup> {
 pub fn restore(config: &ServerConfig, path: &Path) -> Result<()> {
     let mut backup = open_backup(path)?;
     let mut ledger = Offline::open_or_create(&config.data_dir, &config.topology)?;
-    println!("added {} verdicts", ledger.restore(&mut backup)?);
+    println!(
+        "added {} verdicts to the ledger in {}",
+        ledger.restore(&mut backup)?,
+        config.data_dir.display()
+    );
     print_heads(&ledger);
     Ok(())
 }

@@ -84,7 +84,7 @@ impl Store {
         let store = Self(Arc::new(Opened { database, cluster: wanted.cluster.clone(), _lock: lock }));
         let Some((owner, stored)) = found else {
             store.rewrite(wanted, &Stored::default())?;
-            File::open(dir)?.sync_all()?;
+            sync_folders(dir)?;
             return Ok((store, wanted.clone(), Stored::default()));
         };
         store.check_cluster(&owner.cluster)?;
@@ -133,6 +133,15 @@ fn open_checked<B: StorageBackend>(path: &Path, disk: impl Fn(File) -> B) -> Res
             .set_check_integrity_on_open(true)
             .create_with_backend(backend)?)
     })
+}
+
+/// A new file lasts only once its folder is synced, and the folders above may be just as new.
+fn sync_folders(dir: &Path) -> io::Result<()> {
+    let dir = dir.canonicalize()?;
+    File::open(&dir)?.sync_all()?;
+    // One that cannot be opened or synced, such as a read-only root, was not made by this process.
+    dir.ancestors().skip(1).for_each(|folder| _ = File::open(folder).and_then(|folder| folder.sync_all()));
+    Ok(())
 }
 
 fn open_file(path: &Path) -> Result<File, StoreError> {
