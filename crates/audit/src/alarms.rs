@@ -152,10 +152,7 @@ fn flood_has_an_alarm(case: &Case, arrivals: &Arrivals, flood: &Flood, report: &
             Deadline,
             format_args!("the flood in {name} at {when} took {took_ms:.0} ms, not {limit:?}"),
         );
-    } else if timed
-        && !flood.targets.is_empty()
-        && alarms.iter().all(|alarm| alarm.evidence.targets.is_empty())
-    {
+    } else if timed && flood.aimed && alarms.iter().all(|alarm| alarm.evidence.targets.is_empty()) {
         report.breach(Deadline, format_args!("no alarm named a target of the flood in {name} at {when}"));
     }
 }

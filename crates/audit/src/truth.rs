@@ -24,6 +24,8 @@ pub struct Flood {
     pub ramp: Duration,
     pub expect: Expect,
     pub targets: Vec<IpNet>,
+    /// Whether its alarm owes a target.
+    pub aimed: bool,
 }
 
 /// Spans say when something was so. The checkers add the time allowed for recovery.
@@ -66,6 +68,7 @@ impl Truth {
             ramp: seconds(flood.ramp_s),
             expect: flood.expect,
             targets: flood.targets,
+            aimed: flood.aimed,
         };
         let mut truth = Self {
             run: Span::new(t0, t0 + seconds(scenario.duration_s)),

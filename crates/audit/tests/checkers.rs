@@ -79,6 +79,7 @@ impl Run {
             }
         }
         let flood = Flood {
+            aimed: true,
             region: region(),
             span: span(ONSET, ONSET + 3_000),
             ramp: Duration::ZERO,

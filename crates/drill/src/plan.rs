@@ -60,21 +60,21 @@ impl Plan {
 
     /// Says what these faults forbid and what they excuse.
     pub fn add_to(&self, truth: &mut Truth, topology: &Topology) {
-        let sole_member =
-            |server: usize| topology.servers()[server].member && topology.members().count() == 1;
+        let members = topology.members().count();
+        let member_of_at_most = |most, server: usize| topology.servers()[server].member && members <= most;
         let out = |fault: &Fault| match KILLS.contains(&fault.action) {
             true => fault.span.extended(REJOIN),
             false => fault.span,
         };
         for (k, fault) in self.faults.iter().enumerate() {
             let Fault { server, action, span } = *fault;
-            if CUTS.contains(&action) && !sole_member(server) {
+            if CUTS.contains(&action) && !member_of_at_most(1, server) {
                 truth.cut_off.push((server, span));
             }
             if KILLS.contains(&action) || matches!(action, Action::Pause | Action::Isolate) {
                 truth.absent.push((server, span));
             }
-            if sole_member(server) {
+            if member_of_at_most(2, server) {
                 truth.outages.push(span);
             }
             let others =

@@ -69,7 +69,7 @@ fn on_hosts(hosts: &[String], base_port: u16, servers: usize) -> Result<Vec<Addr
 /// Fills a claimed folder. `text` is the scenario's file, of which it keeps a copy.
 pub fn prepare(dir: &Path, text: &str, scenario: &Scenario, servers: Vec<Addresses>) -> Result<Stage> {
     let world = World::new(scenario);
-    let members = if servers.len() >= 3 { 3 } else { 1 };
+    let members = servers.len().min(3);
     let scheme = if servers.iter().all(|server| server.api.is_loopback()) { "http" } else { "https" };
     let entry = |(k, server): (usize, Addresses)| {
         Ok(ServerEntry {

@@ -67,12 +67,12 @@ impl Recovery {
         mem::take(&mut self.welcomes).into_values()
     }
 
-    /// A majority's worth of other running members overlaps every past majority in a member that
+    /// Enough other running members overlap every past majority in a member that
     /// remembers it. Starting members may have forgotten as much as we have, so they count only when
     /// nobody is missing: then every intact disk has spoken.
     pub fn quorum(&self, roles: &Roles, ours: &Stored, planted: Planted) -> Quorum {
         let vouching = self.welcomes().filter(|welcome| welcome.running || planted.has(Bug::StartersVouch));
-        if vouching.count() >= roles.majority() {
+        if vouching.count() >= roles.overlap() {
             return Quorum::Reached;
         }
         let is_awaited =
@@ -85,7 +85,7 @@ impl Recovery {
             self.welcomes().filter(|welcome| welcome.joined).count() + usize::from(ours.tenure.joined);
         let mut tips =
             self.welcomes().flat_map(|welcome| welcome.regions.values()).chain(ours.regions.values());
-        if joined < roles.majority() && tips.any(|tip| tip.reach() > 0) {
+        if joined < roles.overlap() && tips.any(|tip| tip.reach() > 0) {
             Quorum::Lost
         } else {
             Quorum::Reached

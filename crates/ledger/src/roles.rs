@@ -20,6 +20,11 @@ impl Roles {
         self.members.len() / 2 + 1
     }
 
+    /// This many members include one of every majority. It is less than a majority only with two members.
+    pub(crate) fn overlap(&self) -> usize {
+        self.members.len() - self.majority() + 1
+    }
+
     pub(crate) fn is_member(&self, server: &ServerName) -> bool {
         self.members.contains(server)
     }

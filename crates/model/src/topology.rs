@@ -51,7 +51,9 @@ pub struct Cell {
 pub enum TopologyError {
     #[error("tolerated_liars is {0}: set it between 0 and {MAX_TOLERATED_LIARS}")]
     Liars(f64),
-    #[error("{0} servers have member = true: the ledger needs 3 or 5 (or 1, with no fault tolerance)")]
+    #[error(
+        "{0} servers have member = true: the ledger needs 3 or 5 (or 1 or 2, and then it stops when one fails)"
+    )]
     Members(usize),
     #[error("there are {count} {what}: use between 1 and {most}")]
     Count { what: &'static str, count: usize, most: usize },
@@ -102,7 +104,7 @@ impl Topology {
             cells.iter().flat_map(|c| &c.roster).map(|s| s.vantage),
         )?;
         let members = servers.iter().filter(|s| s.member).count();
-        if ![1, 3, 5].contains(&members) {
+        if ![1, 2, 3, 5].contains(&members) {
             return Err(TopologyError::Members(members));
         }
         placement::place(&servers, &mut cells);

@@ -27,7 +27,7 @@ fn the_exhaustive_check_finds_a_planted_bug_unaided() {
 
 #[test]
 fn random_runs_are_safe_and_heal() {
-    for members in [1, 3, 5] {
+    for members in [1, 2, 3, 5] {
         let shape = Shape { members, learners: 1, bug: None };
         let run = |seed| {
             search::wander(shape, seed).unwrap_or_else(|breach| panic!("{breach:?}: {shape:?}, seed {seed}"))

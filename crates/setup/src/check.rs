@@ -96,7 +96,7 @@ fn summarise(topology: &Topology) -> Summary<'_> {
         });
     }
     let (cluster, revision) = (topology.cluster(), topology.revision());
-    Summary { cluster, revision, members_that_may_fail: members.len() / 2, members, cells, notes }
+    Summary { cluster, revision, members_that_may_fail: (members.len() - 1) / 2, members, cells, notes }
 }
 
 fn weaknesses(topology: &Topology, cell: &Cell, bounds: &Bounds) -> impl Iterator<Item = String> {

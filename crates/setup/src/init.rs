@@ -112,11 +112,7 @@ impl Args {
             let port = usize::from(self.base_port) + PORT_STRIDE * neighbours + offset;
             Ok(Address { host: host.clone(), port: port.try_into().context("--base-port is too high")? })
         };
-        let members = match hosts.len() {
-            5.. => 5,
-            3.. => 3,
-            _ => 1,
-        };
+        let members = if hosts.len() >= 5 { 5 } else { 3 };
         let api = address(1)?;
         let scheme = if api.is_loopback() { "http" } else { "https" };
         Ok(ServerEntry {

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use floodwatch_model::names::{CellName, RegionName, VantageId};
+use floodwatch_model::target::Target;
 use floodwatch_model::topology::{Cell, Seat, Server, Topology, TopologyError};
 use ipnet::IpNet;
 use rand::Rng;
@@ -54,11 +55,16 @@ pub struct TrueFlood {
     pub expect: Expect,
     pub kind: Kind,
     pub targets: Vec<IpNet>,
+    /// False if it goes wherever normal traffic does, so that no target stands out.
+    pub aimed: bool,
 }
 
-/// Whether an alarm may name a prefix for a flood on `target`: it lies inside, or is at most 4 bits wider.
+/// Whether an alarm may name a prefix for a flood on `target`: it lies inside, is at most 4 bits wider, or is
+/// the /24 or /48 around it, since alarms name nothing finer.
 pub fn fits(named: &IpNet, target: &IpNet) -> bool {
-    target.contains(named) || named.contains(target) && target.prefix_len() - named.prefix_len() <= 4
+    let is_tight =
+        || target.prefix_len() - named.prefix_len() <= 4 || *named == Target::of(target.addr()).into();
+    target.contains(named) || named.contains(target) && is_tight()
 }
 
 impl World {
@@ -173,6 +179,7 @@ impl World {
                     expect: flood.expect,
                     kind: flood.kind,
                     targets: targets.clone(),
+                    aimed: targets[..] != customers(),
                 })
             })
         })
