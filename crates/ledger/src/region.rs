@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use floodwatch_model::names::ServerName;
+use floodwatch_model::time::CALM_BEFORE_CLEAR;
 use floodwatch_model::verdict::{Ruling, Verdict};
 
 use crate::planted::{Bug, Planted};
@@ -94,17 +95,17 @@ impl Region {
         ballot.is_attack()
             || ballot.round > 1
             || self.highest_vote().is_some()
-            || self.wish.as_ref().is_some_and(|wish| wish.status == Ruling::Clear)
+            || self.wish.as_ref().is_some_and(|wish| wish.status == Ruling::Clear && !outdates(wish, ballot))
     }
 
     /// An attack under way is joined rather than outbid. A clear is outbid once, since it may have
-    /// waited through a partition, and the latest epoch should win.
+    /// waited through a partition, and the latest epoch should win; and again whenever it is outdated.
     fn bid(&self, offered: Option<&Ballot>) -> Option<Ballot> {
         let bid = Ballot { round: 1, verdict: self.wish.clone()? };
         let promised = self.tip.slot.promised.as_ref();
         let needed = match bid.verdict.status {
             Ruling::Attack => !promised.max(offered).is_some_and(Ballot::is_attack),
-            Ruling::Clear => promised.is_none(),
+            Ruling::Clear => promised.is_none_or(|promised| outdates(&bid.verdict, promised)),
         };
         (needed && self.highest_vote().is_none()).then_some(bid)
     }
@@ -145,5 +146,50 @@ impl Region {
         if let Some(rival) = rival.filter(|_| promises >= majority && (hopeless || impatient)) {
             self.promise(Ballot { round: ballot.round.saturating_add(1), verdict: rival.verdict.clone() });
         }
+    }
+}
+
+/// A wish for a clear vouches only for the calm just before it. An older clear may have been left
+/// standing by a flood, and choosing it now would turn that flood into a new alarm long after it ended.
+fn outdates(clear: &Verdict, ballot: &Ballot) -> bool {
+    !ballot.is_attack() && clear.epoch.start().since(ballot.verdict.epoch.start()) >= CALM_BEFORE_CLEAR
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwatch_model::time::Epoch;
+    use floodwatch_model::verdict::Evidence;
+
+    use super::*;
+
+    fn clear(epoch: u64) -> Verdict {
+        let (region, evidence) = ("r0".parse().unwrap(), Evidence::default());
+        Verdict { region, seq: 1, epoch: Epoch(epoch), status: Ruling::Clear, evidence }
+    }
+
+    /// Two members promise a clear at tick 100, but a flood makes this one withdraw before it votes.
+    fn slot_after_wishing_again_at(epoch: u64) -> Slot {
+        let members: Vec<ServerName> = ["s0", "s1", "s2"].map(|name| name.parse().unwrap()).into();
+        let roles = Roles { me: members[0].clone(), members, learners: Vec::new() };
+        let mut region = Region::default();
+        region.wish(Some(clear(100)));
+        region.advance(&roles, Planted::default());
+        region.wish(None);
+        region.hear(&roles.members[1], region.tip.slot.clone());
+        assert!(!region.advance(&roles, Planted::default()));
+        region.wish(Some(clear(epoch)));
+        region.advance(&roles, Planted::default());
+        region.tip.slot
+    }
+
+    #[test]
+    fn a_clear_from_before_the_last_flood_is_outbid_and_not_voted_for() {
+        let promised = Some(Ballot { round: 1, verdict: clear(170).into() });
+        assert_eq!(slot_after_wishing_again_at(170), Slot { promised, vote: None });
+    }
+
+    #[test]
+    fn a_clear_from_the_same_calm_is_finished() {
+        assert_eq!(slot_after_wishing_again_at(110).voted().unwrap().verdict.epoch, Epoch(100));
     }
 }
