@@ -48,8 +48,14 @@ struct Faults {
 }
 
 impl Faults {
+    /// How much longer the fault lasts, if it is in force.
+    fn left(&self, action: Action) -> Option<Duration> {
+        let now = clock::now();
+        Some(self.plan.get()?.until(self.server, &[action], now)?.since(now))
+    }
+
     fn has(&self, action: Action) -> bool {
-        self.plan.get().is_some_and(|plan| plan.until(self.server, &[action], clock::now()).is_some())
+        self.left(action).is_some()
     }
 }
 
@@ -99,8 +105,9 @@ impl<D: StorageBackend> StorageBackend for FaultyDisk<D> {
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
-        if self.faults.has(Action::SlowDisk) {
-            thread::sleep(SLOW_SYNC);
+        // A sync that outlasted the fault would overlap the next server's, and make two failures of one.
+        if let Some(left) = self.faults.left(Action::SlowDisk) {
+            thread::sleep(SLOW_SYNC.min(left));
         }
         self.real.sync_data()
     }
