@@ -4,12 +4,14 @@ The code is `crates/modelcheck`. `docs/ledger.md` has today's bounds and counts.
 
 ## Bugs in the ledger
 
-No tool has found a broken safety promise in the ledger as it was landed. They found these:
+No tool has found a verdict lost or changed in a ledger of three or five. They found these:
 
 | found by | bug | fix |
 |---|---|---|
 | `check latency`, and the full simulator | Rival ballots leapfrogged for up to seven rounds. | See [the ledger](ledger.md). A test bounds the slowest of 1,000 commits. |
 | `wander`'s healing phase, 3 of 20,000 runs | A starting member waited for ever. An overtaken welcome lowered the head that it believed a peer to hold, so it stopped fetching; a newer welcome then came to demand that verdict, and was not asked for again. | What a peer is known to hold only rises. |
+| the independent check | A clear that a flood had interrupted was chosen after that flood, which then became a late, false alarm. | See [the veto on a clear](ledger.md#the-veto-on-a-clear). |
+| the independent check | Two servers had one member, which began again at `seq` 1 after a wipe. | See [two servers](ledger-recovery.md#two-servers). |
 | a server test, once | The store's lock was refused just after it was released. | See [the store](ledger-store.md). |
 
 ## Making the exhaustive check finish

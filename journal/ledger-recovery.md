@@ -36,3 +36,16 @@ That made the operator's commands small. None needs a message or a quorum:
 | `restore` | verdicts only, and no mark | |
 
 Not detectable: most members rolled back at once, or every member wiped when no member holds a history.
+
+## Two servers
+
+The ledger first allowed 1, 3 or 5 members, so two servers meant one member and one learner. Wiping the member lost the
+history and reused its numbers, although the learner still held it.
+
+| option | result |
+|---|---|
+| the sole member merges from its learners at a start | Not built. It shows a verdict before a learner has synced it, so the newest could still be lost. |
+| **both are members, and a commit needs both** | Chosen. Either disk may be lost. The price is unknown whenever either server is down, where before only the first mattered. |
+
+Recovery had asked for a majority of others. What it needs is enough to overlap every majority, which is the same number for
+three and five, and one for two.

@@ -53,6 +53,13 @@ clear stays promised at its author, and would pass the moment that the finding e
 turned round. A member supports a clear only while it wants one itself, unless someone has already voted. The ledger
 needs to know nothing about findings.
 
+That was only half of it. A clear that had been promised when a flood began stayed promised. When the flood ended and the
+members wanted a clear again, they supported the old one, with its old epoch, and the flood then looked unrecorded and was
+raised as a new alarm: 2.6 s after its end in one run, 19 s in another. It needs no fault, only an onset inside the round trip
+in which a clear is agreed. A million simulator seeds passed it; the [independent check](independent-check.md) found it with
+random scenarios at a 65 ms round trip. A member now supports a clear only if it is dated within the 2 s of calm that its own
+wish vouches for, and otherwise outbids it.
+
 ## Reads
 
 A read needs no write-back, since voters repeat themselves until the slot ends. Each member answers with the highest
