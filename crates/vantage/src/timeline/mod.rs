@@ -147,7 +147,9 @@ impl Timeline {
         if volume >= self.major_volume(now) {
             self.known_from = now;
         }
-        let (lump_closes, history) = (Some(now + MAX_GATHER), History::resumed(volume));
+        let Sender { history, heard, .. } = &self.senders[sender];
+        let history = history.resumed(volume, heard.unwrap_or(now)..now);
+        let lump_closes = Some(now + MAX_GATHER);
         self.senders[sender] =
             Sender { settled: now, first_lump: true, lump_closes, history, ..Sender::default() };
     }

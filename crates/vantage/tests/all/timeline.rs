@@ -107,6 +107,37 @@ fn a_flood_inside_long_lumps_shows_in_every_slot_from_its_third_lump() {
     }
 }
 
+/// Sends nothing from 3 s on for `stall_ms`, and then works off its backlog at five times the usual speed.
+fn stalled(mut arrivals: Vec<Arrival>, stall_ms: u64) -> Vec<Arrival> {
+    for (ms, _) in arrivals.iter_mut().filter(|(ms, _)| *ms >= 3000) {
+        *ms = (*ms).max(3000 + stall_ms + (*ms - 3000) / 5);
+    }
+    arrivals
+}
+
+#[test]
+fn the_backlog_of_a_stalled_exporter_is_no_flood() {
+    for (period_ms, stall_ms) in [(1, 400), (5, 1100), (30, 600), (120, 900), (30, 2000)] {
+        let given = play(stalled(agent(0, 100, period_ms, 0..8000), stall_ms), 8000);
+        let raised = given.iter().filter(|slot| slot.packets > Some(1500)).count();
+        assert!(raised <= 5, "{period_ms} ms apart, stalled for {stall_ms} ms: {raised} slots");
+    }
+}
+
+#[test]
+fn a_stall_hides_no_more_of_a_flood_than_its_backlog() {
+    let flood = (0..4).flat_map(|_| agent(0, 100, 5, 3400..6000));
+    let given = play(in_sequence(agent(0, 100, 5, 0..3000).into_iter().chain(flood).collect()), 6000);
+    assert_steady(within(&given, 3650..5900), 4000);
+}
+
+#[test]
+fn a_flood_shows_soon_after_a_dead_exporter_returns() {
+    let flood = (0..4).flat_map(|_| agent(0, 100, 5, 60_000..63_000));
+    let given = play(in_sequence(agent(0, 100, 5, 0..3000).into_iter().chain(flood).collect()), 63_000);
+    assert_steady(within(&given, 61_350..62_900), 4000);
+}
+
 #[test]
 fn a_dense_stream_is_not_delayed() {
     let given = play(agent(0, 100, 1, 0..1000), 1000);
