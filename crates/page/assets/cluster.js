@@ -134,7 +134,8 @@ export class Cluster {
     const { token } = this;
     const headers = new Headers(token ? { Authorization: `Bearer ${token}` } : {});
     const response = await fetch(base + path, { headers, signal, cache: "no-store" });
-    if (response.status === 401 && token === this.token) this.#onRefused();
+    // While the token is being changed, one server at a time, a prompt would cover a wall that still works.
+    if (response.status === 401 && token === this.token && !this.#live.size) this.#onRefused();
     if (!response.ok) throw new Error(`${path}: ${response.status}`);
     return response;
   }

@@ -59,7 +59,7 @@ async function open(t, { token, browserTime = SERVER_TIME } = {}) {
       serverTime += 20;
     }
   }
-  return { page, say, connected };
+  return { page, say, connected, changeToken: (next) => (token = next) };
 }
 
 const limit = { timeout: 120_000 };
@@ -109,4 +109,14 @@ test("asks for the token, and shows a server's words as text", limit, async (t) 
   await connected();
   await say(1, "unknown", 2, { reason: "<img src=x>" });
   assert.match(await tile(page, "eu").innerText(), /<img src=x>/);
+});
+
+test("a refused token does not cover the wall while a stream flows", limit, async (t) => {
+  const { page, say, connected, changeToken } = await open(t);
+  await connected();
+  await say(1, "clear", 2);
+  changeToken("the-next-token");
+  await Promise.all([page.waitForResponse((response) => response.status() === 401), page.clock.runFor(1000)]);
+  await say(1, "clear", 2);
+  assert.equal(await page.isVisible("#token"), false);
 });
