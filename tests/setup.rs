@@ -71,6 +71,30 @@ fn check_names_the_key_and_the_fix() {
 }
 
 #[test]
+fn an_error_does_not_quote_a_secret() {
+    for (from, to) in [("admin_token", "admin_tokn"), ("admin_token = \"", "admin_token = ")] {
+        let dir = deployment("--regions 1");
+        let token = ClientFile::load(&dir.path().join("admin.toml")).unwrap().token.unwrap();
+        edit(&dir.path().join("server-s0.toml"), |text| text.replace(from, to));
+        let error = run(dir.path(), "server --config server-s0.toml").unwrap_err();
+        assert!(error.contains("line 6") && error.contains("admin_tok"), "{error}");
+        assert!(!error.contains(token.expose()), "{error}");
+    }
+}
+
+#[test]
+fn a_revoked_key_cannot_come_back_with_a_reused_number() {
+    let dir = deployment("--regions 1");
+    let cluster = dir.path().join("cluster.toml");
+    edit(&cluster, |text| text.replace("1-12", "1-11") + "[[key]]\nvantage = 12\ngenerations = []\n");
+    assert!(run(dir.path(), "check .").unwrap_err().contains("add retired = true"));
+    edit(&cluster, |text| text + "retired = true\n");
+    run(dir.path(), "check .").unwrap();
+    fs::write(dir.path().join("roster.csv"), "vantage,region\n12,r0\n").unwrap();
+    assert!(run(dir.path(), "init . --update --roster roster.csv").unwrap_err().contains("12 is retired"));
+}
+
+#[test]
 fn a_file_saved_on_windows_reads_the_same() {
     let dir = deployment("--vantages 100 --tolerated-liars 0");
     let clean = run(dir.path(), "check . --json").unwrap();

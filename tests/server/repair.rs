@@ -1,6 +1,7 @@
 //! The runbooks of docs/ledger.md, step by step.
 
 use std::fs;
+use std::os::unix::fs::{MetadataExt, chown};
 use std::process::Command;
 
 use floodwatch_model::status::{Status, VerdictPage};
@@ -166,11 +167,18 @@ fn a_backup_is_exported_and_brings_back_a_cluster_that_lost_everything() {
 }
 
 #[test]
+fn only_its_owner_can_read_a_ledger() {
+    let cluster = Cluster::write("http");
+    ledger(&cluster, 0, "recover --accept-risk", 0);
+    assert_eq!(fs::metadata(cluster.path("data/s0/ledger.redb")).unwrap().mode() & 0o077, 0);
+}
+
+#[test]
 #[ignore = "needs root"]
 fn root_may_not_leave_its_files_in_the_folder_of_the_service() {
     let cluster = Cluster::write("http");
     fs::create_dir(cluster.path("data")).unwrap();
-    std::os::unix::fs::chown(cluster.path("data"), Some(4711), None).unwrap();
+    chown(cluster.path("data"), Some(4711), None).unwrap();
     assert!(ledger(&cluster, 0, "recover --accept-risk", 2).contains("sudo -u '#4711'"));
     assert!(!cluster.path("data/s0").exists());
 }

@@ -9,7 +9,11 @@ use crate::fleet::Fleet;
 
 fn set_keys(file: &mut ClusterFile, vantages: std::ops::RangeInclusive<u32>, generations: &[u16]) {
     file.keys.retain(|key| !vantages.contains(&key.vantage.0));
-    file.keys.extend(vantages.map(|id| KeyEntry { vantage: VantageId(id), generations: generations.into() }));
+    file.keys.extend(vantages.map(|id| KeyEntry {
+        vantage: VantageId(id),
+        generations: generations.into(),
+        retired: false,
+    }));
 }
 
 /// Restarts one server at a time. The region must read clear everywhere at each mix of revisions.

@@ -186,7 +186,7 @@ fn quoted(body: &[u8]) -> String {
 fn base_url(server: &str) -> Result<Url, Error> {
     let url =
         Url::parse(server).ok().filter(|url| url.has_host() && url.query().or(url.fragment()).is_none());
-    url.ok_or_else(|| Error::Settings(format!("{server:?} is not a URL like https://host:7400")))
+    url.ok_or_else(|| Error::Settings(format!("{server:?} is not a URL like https://host:7401")))
 }
 
 #[cfg(test)]

@@ -88,6 +88,9 @@ impl From<&Cell> for CellEntry {
 pub struct KeyEntry {
     pub vantage: VantageId,
     pub generations: Vec<u16>,
+    /// The vantage has left the roster. Its number may not return, or a revoked key would count again.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub retired: bool,
 }
 
 impl ClusterFile {
@@ -138,7 +141,7 @@ impl ClusterFile {
         let count: u64 = self.cells.iter().map(|cell| cell.vantages.count()).sum();
         ensure!(count <= MAX_VANTAGES as u64, "the cells list {count} vantages: the limit is {MAX_VANTAGES}");
         let mut keys = BTreeMap::new();
-        for KeyEntry { vantage, generations } in &self.keys {
+        for KeyEntry { vantage, generations, .. } in &self.keys {
             ensure!(
                 generations.len() <= 2,
                 "generations of vantage {vantage} may list two at most: drop the oldest"
@@ -156,8 +159,15 @@ impl ClusterFile {
                 judges: entry.judges.clone(),
             })
             .collect();
-        if let Some(vantage) = keys.keys().next() {
-            bail!("[[key]] names vantage {vantage}, which is in no cell: remove the table");
+        for KeyEntry { vantage, retired, .. } in &self.keys {
+            let is_in_a_cell = !keys.contains_key(vantage);
+            match (is_in_a_cell, retired) {
+                (true, true) => bail!("vantage {vantage} is retired: give the new one another number"),
+                (false, false) => bail!(
+                    "[[key]] names vantage {vantage}, which is in no cell: correct the number, or add retired = true"
+                ),
+                _ => {}
+            }
         }
         Ok(cells)
     }

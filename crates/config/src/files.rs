@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{Read, Write};
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
@@ -48,9 +48,15 @@ pub fn read_text(path: &Path) -> Result<String> {
         .with_context(|| format!("{} is not UTF-8 text: save it as UTF-8", path.display()))
 }
 
-/// An error names the key and its line.
+/// An error names the key and its line. It does not quote the line, which may hold a secret, into a log.
 pub fn parse_toml<T: DeserializeOwned>(text: &str) -> Result<T> {
-    Ok(toml::from_str(text)?)
+    toml::from_str(text).map_err(|error| {
+        let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
+        let number = 1 + before.matches('\n').count();
+        let key = before.rsplit('\n').next().and_then(|line| line.split_once('='));
+        let key = key.map(|(key, _)| format!("{}: ", key.trim())).unwrap_or_default();
+        anyhow!("line {number}: {key}{}", error.message())
+    })
 }
 
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {

@@ -126,7 +126,8 @@ fn rolling_change(old: &Topology, new: &Topology) -> Result<Vec<String>> {
     );
     ensure!(
         old.members().eq(new.members()),
-        "the servers with member = true, and their order, cannot change in a rolling change: put them back"
+        "the servers with member = true, and their order, cannot change in a rolling change: put them back, \
+         or see `floodwatch ledger replace --help`"
     );
     let moved = new.cells().iter().filter_map(|cell| {
         let before = old.cells().iter().find(|before| before.name == cell.name)?;

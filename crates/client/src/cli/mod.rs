@@ -25,7 +25,7 @@ Exit codes:
 
 Examples:
   floodwatch status --config reader.toml
-  floodwatch status --server http://127.0.0.1:7400 r3 --json")]
+  floodwatch status --server http://127.0.0.1:7401 r3 --json")]
     Status(status::Args),
     /// Follow two servers, and show each change
     #[command(after_help = "\
@@ -79,13 +79,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
     });
     // A name lookup that hangs must not hold up the exit.
     runtime.shutdown_background();
-    match outcome {
-        // As in `floodwatch history | head`: the exit code of a process that SIGPIPE ended.
-        Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => {
-            Ok(ExitCode::from(141))
-        }
-        outcome => outcome,
-    }
+    outcome
 }
 
 fn colour() -> bool {

@@ -7,6 +7,7 @@ mod tables;
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, BufReader};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
@@ -145,7 +146,7 @@ fn sync_folders(dir: &Path) -> io::Result<()> {
 }
 
 fn open_file(path: &Path) -> Result<File, StoreError> {
-    Ok(File::options().read(true).write(true).create(true).truncate(false).open(path)?)
+    Ok(File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?)
 }
 
 fn lock(dir: &Path) -> Result<File, StoreError> {
