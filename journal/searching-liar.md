@@ -59,13 +59,15 @@ Two and a half days had shown nothing, and cells of 100 had not had one honest w
 author that there was budget to spare. That was wrong. False alarms do not come from vantages that are unlucky
 one by one, which the margin covers. They come from the tail of the noise that a region shares, which moves every
 vantage at once, and which no size of cell averages away. The first full run had 12, from five such spikes: nine where
-the UDP share jumped, three on volume alone. One spike hit all six groups, since their runs share seeds; so the
+the UDP share jumped, three on volume alone. (I infer the causes from each alarm's kind, and from one seed alarming in the same
+second in every size of cell.) One spike hit all six groups, since their runs share seeds; so the
 sizes are not independent samples. The UDP share had been given its noise only minutes before. Without it the run would have looked better.
 
 The scorer now caps a rise in UDP by the rise in volume. On replay that ends two of the three UDP spikes. The largest still
 alarms, as amplification, since reflector traffic is a share of UDP. The two spikes of the rate remain: with tails that fall as
 x^-4, a doubling is about a one-in-90-days event, and raising the look-alike threshold to 2.5x would make it five times
-rarer (calculated, not run). A second full run was started, and stopped for want of CPU.
+rarer (calculated, not run). The cap has a price: a UDP ramp of ten minutes now closes its alarm once, near the
+threshold, which it did not before. A second full run was started, and stopped for want of CPU.
 
 ## Mistakes in the evaluation itself
 
