@@ -82,14 +82,15 @@ def verdicts_never_change(facts: Facts) -> Breaches:
 
 @check
 def streams_lose_nothing(facts: Facts) -> Breaches:
-    """Each verdict comes once and in order, no status is ahead or behind, and all streams reach the end."""
+    """Each verdict comes once and in order, no status is out of step, and all streams reach the end."""
     position: dict[tuple[str, str], int] = {}
     for entry in facts.record.entries:
         if entry.role not in STREAMS + WATCHERS or entry.kind not in ("verdict", "status"):
             continue
         for item in entry.body.get("regions", [entry.body]):
             key, seq = (entry.client, item["region"]), item["seq"]
-            if seq is None or (entry.role in WATCHERS and entry.kind == "status" and key not in position):
+            # `watch` does not hold the present status back behind the verdicts that it is catching up on.
+            if seq is None or (entry.role in WATCHERS and entry.kind == "status" and seq > position.get(key, 0)):
                 continue
             if key in position and seq != position[key] + (entry.kind == "verdict"):
                 yield f"{where(entry, item['region'])}: {entry.kind} #{seq} after #{position[key]}"
