@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use nix::sys::prctl::set_pdeathsig;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{Signal, kill};
-use nix::unistd::{Pid, getpid, getppid, setsid};
+use nix::unistd::{Pid, getpid, getppid, getsid, setsid};
 
 /// Dropping it kills the process. So does the end of the thread that started it, however that comes.
 pub struct Child {
@@ -109,6 +109,21 @@ pub fn have_finished(children: &mut [Child]) -> Result<bool> {
 /// Many children die faster together than one after another.
 pub fn kill_all<'a>(children: impl IntoIterator<Item = &'a mut Child>) {
     children.into_iter().for_each(|child| child.signal(Signal::SIGKILL));
+}
+
+/// Lowers the share of the CPU that this child's session gets, where Linux shares it by session.
+pub fn give_way() {
+    // A part that was started by hand is in the session of the user's shell.
+    if getsid(None) != Ok(getpid()) {
+        return;
+    }
+    // Without root, the kernel takes one such change every 100 ms from the whole machine.
+    let must_wait = |error: io::Error| error.kind() == io::ErrorKind::WouldBlock;
+    std::thread::spawn(move || {
+        while std::fs::write("/proc/self/autogroup", "10").is_err_and(must_wait) {
+            std::thread::sleep(std::time::Duration::from_millis(100));
+        }
+    });
 }
 
 /// A thousand readers need more than the usual 1,024 open files. Children inherit the limit.

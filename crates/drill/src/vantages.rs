@@ -34,6 +34,10 @@ const PORTS: usize = 4;
 /// A process with no more vantages than this would wake for slots far more often than to send. So it
 /// plays a tick ahead of the clock, at the price of heeding notes a tick late.
 const FEW: usize = 8;
+/// A fleet this large competes with the servers for the cores of a big machine. So its processes give
+/// way to them, and wake less often. The lag that this causes still counts in the time to alarm.
+const LARGE_FLEET: usize = 50_000;
+const LARGE_FLEET_REST: Duration = Duration::from_millis(3);
 
 /// Starts a process for each `per_process` of `vantages`.
 pub fn start(
@@ -103,6 +107,8 @@ enum Travelling {
 struct Player {
     fleet: Fleet,
     ahead: Duration,
+    /// The least time from one round of sending to the next.
+    rest: Duration,
     servers: Vec<SocketAddr>,
     /// The first is the one in use.
     wires: Vec<Wire>,
@@ -119,9 +125,14 @@ impl Player {
     fn new(stage: &Stage, vantages: Range<usize>) -> Result<Self> {
         let (servers, secret) = (report_addresses(stage)?, stage.deployment.fleet_secret());
         let (ahead, ports) = if vantages.len() <= FEW { (TICK, 1) } else { (Duration::ZERO, PORTS) };
+        let gives_way = vantages.len() > FEW && stage.scenario().fleet.vantages >= LARGE_FLEET;
+        if gives_way {
+            children::give_way();
+        }
         Ok(Self {
             fleet: Fleet::new(&stage.world, stage.topology(), secret, vantages, clock::now().into()),
             ahead,
+            rest: if gives_way { LARGE_FLEET_REST } else { Duration::ZERO },
             wires: (0..ports).map(|_| Wire::towards(&servers)).collect::<Result<_>>()?,
             batches: vec![Vec::new(); servers.len()],
             servers,
@@ -142,7 +153,7 @@ impl Player {
             self.generate(now);
             self.deliver(now);
             let arrival = self.travelling.keys().next().copied().unwrap_or(UnixMs(u64::MAX));
-            clock::block_until(self.fleet.next_due().min(arrival).into());
+            clock::block_until(self.fleet.next_due().min(arrival).max(now + self.rest).into());
         }
     }
 
