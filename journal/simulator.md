@@ -97,3 +97,23 @@ round a member opens never affects safety.
 | **in rounds 1 to 3** | those 14 seeds pass, and so do 20,000 others |
 
 Time ran out for more: the million has not been repeated since this change.
+
+## The bug that it missed
+
+A drill found that a flood which returns while its clear is being agreed left that clear standing, to be chosen
+seconds later. A million seeds had not, for four reasons:
+
+- The window is one network delay wide, and lies 2 s after a flood's end. Most runs stop their traffic before that.
+- Each drawn flood had its own target. A new target brings an attack verdict, which outbids the clear. With the timing
+  right but two targets, 1,000 runs on the old rule still showed nothing.
+- The audit could not have seen it. The flood began under an open alarm, so no deadline applied, and its late alarm
+  came within the 3 s that are allowed after a flood.
+- The model check gave every proposal for a slot the same epoch, and demanded progress only of attacks. So it could not
+  reach the fix's branch either.
+
+Now the audit refuses a clear that is 2 s old when first shown, unless a server was faulty meanwhile, and one seed in 16
+plays the rebound. With `outdates` turned off, 7 of seeds 0 to 1,999 fail (559 is the first); with it, none. The model
+check's clears differ in epoch, and half of its healings must commit a majority's clears.
+
+One case remains by design: a member that has voted for the clear and is then cut off or paused. Its vote must be
+honoured when it returns, so that clear may be late.

@@ -16,8 +16,9 @@ use crate::truth::{Expect, Flood, RECOVERY, spans_of};
 
 pub(crate) fn check(case: &Case, report: &mut Report) {
     for shown in case.shown.iter().flat_map(BTreeMap::values) {
-        if shown.verdict.status == Ruling::Attack {
-            alarm_has_a_flood(case, shown, report);
+        match shown.verdict.status {
+            Ruling::Attack => alarm_has_a_flood(case, shown, report),
+            Ruling::Clear => clear_is_news(case, shown, report),
         }
     }
     alarms_end(case, report);
@@ -64,6 +65,18 @@ fn alarm_has_a_flood(case: &Case, &Shown { verdict, at }: &Shown, report: &mut R
         if !floods().flat_map(|flood| &flood.targets).any(|target| fits(named, target)) {
             report.breach(NoFalseAlarm, format_args!("{name} #{seq} at {when} named the innocent {named}"));
         }
+    }
+}
+
+/// A clear that is recorded long after its epoch may pass over a flood, which then comes as a new alarm.
+/// No other check sees that: the flood began under an open alarm, and its own alarm is within the recovery.
+fn clear_is_news(case: &Case, &Shown { verdict, at }: &Shown, report: &mut Report) {
+    let truth = case.truth;
+    let wait = Span::new(decided(case, verdict), at);
+    let excused = truth.faulty.iter().any(|fault| fault.extended(RECOVERY).overlaps(wait));
+    if truth.run.contains(wait.start) && wait.length() > CALM_BEFORE_CLEAR + truth.network_delay && !excused {
+        let (name, seq, when, age) = (&verdict.region, verdict.seq, case.when(at), wait.length());
+        report.breach(Progress, format_args!("the clear {name} #{seq} at {when} was {age:.1?} old"));
     }
 }
 

@@ -53,6 +53,8 @@ pub struct Truth {
     pub cut_off: Vec<(usize, Span)>,
     /// A server is dead, paused or out of its readers' reach, so it owes no answer.
     pub absent: Vec<(usize, Span)>,
+    /// Any server has any fault. If it alone holds a vote, that slot may be finished only afterwards.
+    pub faulty: Vec<Span>,
     /// More is broken than the cluster tolerates: only the safety promises bind.
     pub outages: Vec<Span>,
 }

@@ -128,6 +128,19 @@ impl Run {
         audit(&self.record(0), &self.truth)
     }
 
+    /// Changes verdict `seq` wherever it stands, as if the ledger had chosen otherwise.
+    fn rewrite(&mut self, seq: u64, edit: impl Fn(&mut Verdict)) {
+        let chosen = &mut self.history.as_mut().unwrap()[seq as usize - 1];
+        edit(chosen);
+        for (_, told) in self.streams.iter_mut().flatten() {
+            match told {
+                Told::Verdict(verdict) if verdict.seq == seq => *verdict = chosen.clone(),
+                Told::Status(status) if status.seq == Some(seq) => status.epoch = Some(chosen.epoch),
+                _ => {}
+            }
+        }
+    }
+
     /// Changes verdict `seq` as one stream carried it.
     fn edit(&mut self, lane: usize, seq: u64, edit: impl Fn(&mut Verdict)) {
         for (_, told) in &mut self.streams[lane] {
@@ -229,6 +242,44 @@ fn a_flood_must_be_flagged_in_time() {
     });
     breaks(&[NoFalseClear, Deadline], |run| *run = Run::showing(&[]));
     assert_eq!(Run::showing(&[]).report().times_to_alarm().unwrap().p50_ms, f64::INFINITY);
+}
+
+#[test]
+fn an_alarm_owes_a_target_unless_its_flood_has_none() {
+    let name_none = |run: &mut Run| run.rewrite(2, |alarm| alarm.evidence.targets.clear());
+    breaks(&[Deadline], name_none);
+    breaks(&[], |run| {
+        name_none(run);
+        run.truth.floods[0].aimed = false;
+    });
+}
+
+#[test]
+fn a_target_may_be_rounded_up_by_four_bits_or_to_its_24() {
+    let cases: [(_, _, &[Promise]); 6] = [
+        ("203.0.113.0/24", "203.0.112.0/20", &[]),
+        ("203.0.113.0/24", "203.0.96.0/19", &[NoFalseAlarm]),
+        ("203.0.113.77/32", "203.0.113.0/24", &[]),
+        ("203.0.113.77/32", "203.0.112.0/23", &[NoFalseAlarm]),
+        ("2001:db8:6::1/128", "2001:db8:6::/48", &[]),
+        ("2001:db8:6::1/128", "2001:db8:6::/47", &[NoFalseAlarm]),
+    ];
+    for (hit, named, broken) in cases {
+        breaks(broken, |run| {
+            run.truth.floods[0].targets = vec![hit.parse().unwrap()];
+            run.rewrite(2, |alarm| alarm.evidence.targets = vec![named.parse().unwrap()]);
+        });
+    }
+}
+
+#[test]
+fn a_clear_is_not_shown_seconds_after_its_epoch_unless_a_server_was_faulty() {
+    let age = |run: &mut Run| run.rewrite(3, |clear| clear.epoch = UnixMs(T0 + 4_600).epoch());
+    breaks(&[Progress], age);
+    breaks(&[], |run| {
+        age(run);
+        run.truth.faulty.push(span(4_000, 5_000));
+    });
 }
 
 #[test]

@@ -74,7 +74,10 @@ impl Plan {
             if KILLS.contains(&action) || matches!(action, Action::Pause | Action::Isolate) {
                 truth.absent.push((server, span));
             }
-            if member_of_at_most(2, server) {
+            truth.faulty.push(span);
+            // Of two members each is needed to commit, but either can judge and tell the time for both.
+            let still_votes = matches!(action, Action::Deaf | Action::ClockStep);
+            if member_of_at_most(if still_votes { 1 } else { 2 }, server) {
                 truth.outages.push(span);
             }
             let others =
@@ -119,5 +122,11 @@ mod tests {
         assert_eq!(outages(3, &[(1, 5, 0, "pause"), (2, 1, 1, "deaf")]), [(2.0, 6.0)]);
         assert_eq!(outages(3, &[(1, 1, 0, "kill"), (3, 1, 1, "split")]), [(3.0, 4.0)]);
         assert_eq!(outages(1, &[(1, 1, 0, "pause")]), [(1.0, 2.0)]);
+    }
+
+    #[test]
+    fn one_of_two_is_an_outage_only_if_it_cannot_vote() {
+        let faults = [(1, 1, 0, "deaf"), (5, 1, 1, "clock-step"), (10, 1, 1, "slow-disk")];
+        assert_eq!(outages(2, &faults), [(10.0, 11.0)]);
     }
 }

@@ -72,6 +72,7 @@ pub const SMALL: &[Bounds] = &[
     Bounds { rounds: 4, link_capacity: 4, ..Bounds::new("three rivals", &[Attack(0), Attack(1), Attack(2)]) },
     Bounds { slow_disks: ALL, ..Bounds::new("two rivals, slow disks", &[Attack(0), Attack(1)]) },
     Bounds::new("an attack against two clears", &[Attack(0), Clear(1), Clear(2), Tick(0)]),
+    Bounds::new("a clear that outdates another", &[Clear(0), Clear(1), Clear(2), Tick(0)]),
     Bounds::new("a read, a repeated message", &[Attack(0), Read(2), Repeat]),
     Bounds { link_capacity: 1, ..Bounds::new("a wipe, two rivals", &[Attack(0), Attack(2), Wipe(1)]) },
     Bounds { link_capacity: 1, ..Bounds::new("a rollback, a read", &[Attack(0), Read(2), Rollback(1)]) },

@@ -129,7 +129,9 @@ impl Server {
             Input::Tick => self.ledger.on_tick(),
             Input::Propose { status, mark } => {
                 let (seq, evidence) = (self.seq() + 1, Evidence { pps: mark, ..Evidence::default() });
-                self.ledger.propose(Verdict { region: region(), seq, epoch: Epoch(seq), status, evidence });
+                // Clears are up to 75 ticks apart, so that some outdate others and some do not.
+                let epoch = Epoch(100 * seq + if status == Ruling::Clear { mark % 4 * 25 } else { 0 });
+                self.ledger.propose(Verdict { region: region(), seq, epoch, status, evidence });
             }
             Input::Withdraw => self.ledger.withdraw(&region()),
             Input::Read => effects.began_read = Some(self.ledger.read()),

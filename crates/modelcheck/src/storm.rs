@@ -206,7 +206,16 @@ impl Storm {
         };
         let mut healed = cluster.run_until(HEALING, caught_up);
         let before = cluster.promises.shown.len();
-        cluster.apply(0, Input::Propose { status: Ruling::Attack, mark: 0 });
+        // One member's attack must be enough, and so must a majority's clears, whatever their epochs.
+        let (status, proposers) = if cluster.rng.random() {
+            (Ruling::Attack, 1)
+        } else {
+            (Ruling::Clear, self.shape.members / 2 + 1)
+        };
+        for member in 0..proposers {
+            let mark = cluster.rng.random();
+            cluster.apply(member, Input::Propose { status, mark });
+        }
         (0..cluster.servers.len()).for_each(|server| cluster.apply(server, Input::Read));
         healed &= cluster.run_until(HEALING, |c| c.promises.shown.len() > before && caught_up(c));
         match cluster.promises.breach {

@@ -92,10 +92,11 @@ pub struct Fault {
 
 /// One server at a time may suffer anything. While two do, only the safety promises bind.
 pub fn add_to_truth(faults: &[Fault], topology: &Topology, truth: &mut Truth) {
-    let alone = topology.members().count() == 1;
+    let members = topology.members().count();
     for fault in faults {
         let Fault { server, harm, span } = *fault;
-        if harm.cuts_all_links() && !(alone && server == 0) {
+        truth.faulty.push(span);
+        if harm.cuts_all_links() && !(members == 1 && server == 0) {
             truth.cut_off.push((server, span));
         }
         if harm.stops_the_process() || matches!(harm, Harm::Pause | Harm::Isolate | Harm::FailingSync) {
@@ -104,7 +105,7 @@ pub fn add_to_truth(faults: &[Fault], topology: &Topology, truth: &mut Truth) {
         let meets = |other: &Fault| {
             other.server != server && other.span.extended(REJOIN).overlaps(span.extended(REJOIN))
         };
-        if alone || faults.iter().any(meets) {
+        if members <= 2 || faults.iter().any(meets) {
             truth.outages.push(span);
         }
     }

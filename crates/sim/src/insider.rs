@@ -8,13 +8,13 @@ use floodwatch_audit::{Promise, UnixUs};
 use floodwatch_model::finding::Finding;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::RegionStatus;
-use floodwatch_model::time::{TICK, UnixMs};
+use floodwatch_model::time::{LEASE, TICK, UnixMs};
 use floodwatch_model::verdict::{Ruling, Verdict};
 use floodwatch_node::Feed;
 
 use crate::Breach;
 use crate::readers::Reader;
-use crate::time::{T0, unix_ms};
+use crate::time::{T0, ms, unix_ms};
 
 #[derive(Default)]
 pub struct Insider {
@@ -77,10 +77,12 @@ impl Insider {
     }
 
     /// What a reader's screen shows must not step back, nor outlast its lease by more than the `doubt`
-    /// that wrong clocks leave about the time.
+    /// that wrong clocks leave about the time. Whatever the clocks say, it ends one lease after the last event.
     pub fn on_screen(&mut self, at: UnixUs, number: usize, reader: &Reader, doubt: Duration) {
         for status in reader.board.statuses(reader.now(at)) {
-            if has_run_out(&status, unix_ms(at - doubt)) {
+            // The board's clock runs a little slow on purpose, and counts in milliseconds.
+            let unheard = status.valid_until_ms.is_some() && at > reader.heard + LEASE + ms(1);
+            if unheard || has_run_out(&status, unix_ms(at - doubt)) {
                 self.breach(
                     Promise::NoFalseClear,
                     at,

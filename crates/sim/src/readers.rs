@@ -50,6 +50,8 @@ struct Stream {
 pub struct Reader {
     pub board: Board,
     pub clock_error_ms: i64,
+    /// When statuses last came, on either stream.
+    pub heard: UnixUs,
 }
 
 impl Reader {
@@ -90,8 +92,11 @@ impl Readers {
             }
         });
         let streams = streams.collect();
-        let readers = [0, rng.random_range(-5000..5000)]
-            .map(|clock_error_ms| Reader { board: Board::default(), clock_error_ms });
+        let readers = [0, rng.random_range(-5000..5000)].map(|clock_error_ms| Reader {
+            board: Board::default(),
+            clock_error_ms,
+            heard: UnixUs(0),
+        });
         Self { record, readers: readers.into(), streams, waiting: Vec::new(), servers, delay }
     }
 
@@ -215,6 +220,7 @@ impl Readers {
         self.record.heard_statuses(stream, server, at, kept);
         if let StreamId::Reader { reader, .. } = stream {
             let reader = &mut self.readers[reader as usize];
+            reader.heard = at;
             reader.board.on_statuses(reader.now(at), server, statuses);
         }
     }

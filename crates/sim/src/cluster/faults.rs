@@ -78,11 +78,11 @@ impl Cluster {
         }
     }
 
-    /// Nothing is promised once the members that remember are no longer a majority.
+    /// Nothing is promised once a majority of the members have forgotten.
     fn may_lose_disk(&self, server: usize) -> bool {
         let members = || self.machines.iter().enumerate().filter(|(_, machine)| machine.member);
         let intact = members().filter(|&(other, machine)| other != server && !machine.disk.harmed);
-        !self.machines[server].member || intact.count() > members().count() / 2
+        !self.machines[server].member || intact.count() >= members().count().div_ceil(2)
     }
 
     /// Called when `server` starts or ends a write, which is when a vote is in few hands.

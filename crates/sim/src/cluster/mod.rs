@@ -62,7 +62,7 @@ pub struct Cluster {
 impl Cluster {
     pub fn new(seed: u64, sabotage: Option<Sabotage>) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
-        let plan = Plan::draw(&mut rng);
+        let plan = Plan::draw(seed, &mut rng);
         debug!("{plan}");
         let (now, vantages) = (T0 - BOOT, plan.world.scenario().fleet.vantages);
         let mut fleet = Fleet::new(&plan.world, &plan.topology, &SECRET, 0..vantages, unix_ms(now - WARM_UP));

@@ -27,6 +27,8 @@ pub enum Weather {
     /// Any faults at once, and more at the moments when the ledger writes. Only safety binds, until
     /// the healing.
     Storm,
+    /// No faults, but a flood returns at about the moment when its clear is being agreed.
+    Rebound,
 }
 
 /// The sizes that the scenario and the configuration must agree on.
@@ -55,8 +57,10 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub fn draw(rng: &mut impl Rng) -> Self {
+    pub fn draw(seed: u64, rng: &mut impl Rng) -> Self {
         let weather = match rng.random_range(0..10) {
+            // Not drawn, so that the seeds that once failed keep their plans.
+            _ if seed % 16 == 15 => Weather::Rebound,
             0..3 => Weather::Fair,
             3 => Weather::Change(Change::draw(rng)),
             _ => Weather::Storm,
@@ -72,6 +76,7 @@ impl Plan {
             Weather::Fair => plan.add_faults_in_turn(rng),
             Weather::Change(change) => change.add_to(&mut plan, rng),
             Weather::Storm => plan.add_faults_at_once(rng),
+            Weather::Rebound => {}
         }
         plan
     }
@@ -147,7 +152,7 @@ impl Shape {
                 (3, 3),
                 (3, 3),
                 (3, 3),
-                (3, 3),
+                (2, 2),
                 (3, 4),
                 (3, 4),
                 (5, 5),
@@ -164,6 +169,7 @@ impl Shape {
             if rng.random_ratio(1, 50) { rng.random_range(12..25) | 1 } else { rng.random_range(5..8) };
         let duration = match weather {
             Weather::Change(_) => change::STEP * servers as u32 + ms(500),
+            Weather::Rebound => ms(3500),
             _ => ms(rng.random_range(1500..4500)),
         };
         Self { members, servers, regions, cells_per_region, roster, duration }

@@ -18,7 +18,8 @@ pub(super) fn draw(shape: Shape, weather: Weather, rng: &mut impl Rng) -> String
     let Shape { servers, regions, cells_per_region, roster, duration, .. } = shape;
     let (duration_s, vantages) = (duration.as_secs_f64(), regions * cells_per_region * roster);
     let (seed, skew_ms) = (rng.random::<u32>(), pick(rng, &[0, 2, 10]));
-    let rtt_ms = pick(rng, &[0.2, 2.0, 20.0, 65.0]);
+    // A rebound must land while a promise is on its way, which the longest trip makes likeliest.
+    let rtt_ms = if weather == Weather::Rebound { 65.0 } else { pick(rng, &[0.2, 2.0, 20.0, 65.0]) };
     let mut text = format!(
         "seed = {seed}\nduration_s = {duration_s}\n\
          [fleet]\nservers = {servers}\nregions = {regions}\ncells_per_region = {cells_per_region}\n\
@@ -27,6 +28,9 @@ pub(super) fn draw(shape: Shape, weather: Weather, rng: &mut impl Rng) -> String
     if rng.random_ratio(3, 4) {
         let strategy = if rng.random_ratio(1, 100) { "spam" } else { pick(rng, STRATEGIES) };
         text += &format!("[[liars]]\nregions = 'all'\nfraction = 0.25\nstrategy = '{strategy}'\n");
+    }
+    if weather == Weather::Rebound {
+        return text + &rebound(rng);
     }
     let troubled = !matches!(weather, Weather::Change(_)) && rng.random_ratio(1, 4);
     let trouble = troubled.then(|| add_trouble(&mut text, duration_s, rng));
@@ -38,6 +42,16 @@ pub(super) fn draw(shape: Shape, weather: Weather, rng: &mut impl Rng) -> String
 
 fn pick<T: Copy>(rng: &mut impl Rng, choices: &[T]) -> T {
     *choices.choose(rng).expect("not empty")
+}
+
+/// The second onset is spread over the times at which the first flood's clear may be proposed. The target
+/// is the same, since a new one would bring an attack verdict, which outbids the clear.
+fn rebound(rng: &mut impl Rng) -> String {
+    let every_s = rng.random_range(2.4..2.65);
+    format!(
+        "[[flood]]\nregions = ['r0']\nat_s = 0\nfor_s = 0.5\nrepeat = 2\nevery_s = {every_s:.4}\n\
+         kind = 'syn'\nintensity = 5\n"
+    )
 }
 
 /// Drowns or restarts the honest vantages. Returns when no deadline can be asked of them.
