@@ -9,6 +9,9 @@ use floodwatch_config::{ClientFile, ServerConfig, VantageFile};
 use floodwatch_setup::Deployment;
 use tempfile::TempDir;
 
+const FOURTH_MEMBER: &str = "[[server]]\nname = 's3'\nmember = true\nreports = '127.0.0.1:7430'\n\
+    api = 'http://127.0.0.1:7431'\npeer = '127.0.0.1:7432'\n[[cell]]";
+
 /// Standard output, or standard error after exit code 2.
 fn run(dir: &Path, arguments: &str) -> Result<String, String> {
     let mut command = Command::new(env!("CARGO_BIN_EXE_floodwatch"));
@@ -53,7 +56,7 @@ fn check_names_the_key_and_the_fix() {
         ("cluster.toml", "= 0.25", "= 0.5", "tolerated_liars is 0.5: set it between"),
         ("cluster.toml", "= 0.25", "= nan", "tolerated_liars is NaN"),
         ("cluster.toml", "version = 1", "version = 2", "upgrade Floodwatch"),
-        ("cluster.toml", "member = true", "member = false", "2 servers have member = true"),
+        ("cluster.toml", "[[cell]]", FOURTH_MEMBER, "4 servers have member = true"),
         ("cluster.toml", "1-6", "1-7", "vantage 7 is listed twice"),
         ("cluster.toml", "1-6", "1,000", "\"000\" is not a vantage's number"),
         ("cluster.toml", "1-6", "20-4000000000", "the limit is"),

@@ -179,6 +179,10 @@ fn two_controllers_use_the_same_keys_and_a_failing_webhook_loses_nothing() {
     // A release does not wait for a verdict that was refused.
     bench.until("the clear is reported", || seqs(&taken.lock().unwrap()).contains(&3));
     assert_eq!(seqs(&taken.lock().unwrap()), [1, 2, 3]);
+    // Or one controller could lose a refused verdict, and the other cover for it. There are four in all.
+    bench.until("each has reported every verdict", || keys("verdict").len() >= 8);
+    let reported = keys("verdict");
+    assert!(reported.iter().all(|key| reported.iter().filter(|other| *other == key).count() == 2));
 }
 
 #[test]

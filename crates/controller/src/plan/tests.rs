@@ -276,6 +276,9 @@ fn nothing_is_released_ahead_of_another_regions_unread_alarm() {
     rig.record("r1", Ruling::Attack, &[A]);
     rig.lag = 1;
     assert!([rig.settle(), rig.wait(5)].concat().is_empty());
+    rig.lag = 0;
+    assert!(rig.wait(5).is_empty());
+    assert_eq!(rig.clear("r1"), off(A));
 }
 
 #[test]
