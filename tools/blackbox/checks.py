@@ -252,7 +252,7 @@ def alarms_close_on_time(facts: Facts) -> Breaches:
 
 @check
 def evidence_is_sound(facts: Facts) -> Breaches:
-    """Alarms have a flood of their kind and more witnesses than liars, and their targets only grow."""
+    """Alarms have a flood of their kind, and more witnesses than liars or a far median. Their targets only grow."""
     record = facts.record
     tolerated = record.scenario.get("fleet", {}).get("tolerated_liars", 0.25)
     for old, new in (pair for pair in facts.news() if pair[1]["status"] == "attack"):
@@ -260,7 +260,8 @@ def evidence_is_sound(facts: Facts) -> Breaches:
         floods = [s.table for s in record.spans("flood", new["region"]) if s.start - 0.15 < at < s.end + 3]
         if not floods:
             yield f"{name}: no flood at {at:.3f}"
-        if not int(tolerated * evidence["roster"]) < evidence["witnesses"] <= evidence["heard"] <= evidence["roster"]:
+        proven = evidence["witnesses"] > int(tolerated * evidence["roster"]) or evidence["distance"] > 2
+        if not proven or not evidence["witnesses"] <= evidence["heard"] <= evidence["roster"]:
             yield f"{name}: {evidence}"
         alike = {"mimic": ["volume"], "carpet": ["carpet", "udp"]}
         if floods and not any(evidence["kind"] in alike.get(f["kind"], [f["kind"]]) for f in floods):

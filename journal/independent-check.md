@@ -1,0 +1,101 @@
+# The independent check
+
+The checker, a model, read the brief, the contract and `docs/`, and no source, test or journal. It had 45 minutes
+on a 32-core VM whose load stood between 30 and 140. Three judges saw each scenario in `scenarios/mixed/`:
+
+- **the observer**, the HTTP-only script that came with the brief;
+- **the drill's** own audit;
+- **blackbox**, `tools/blackbox`, written for what the other two never run: the commands and the controller.
+
+## The promises, and how each was checked
+
+Names in code font are functions of `tools/blackbox/checks.py`.
+
+| promise | from | checked by |
+|---|---|---|
+| A shown verdict never changes and is never lost; `seq` has no gap; `epoch` rises | brief | observer; `verdicts_never_change`, over streams, pages, commands and backups |
+| No read is behind what anyone was shown | brief, contract | observer; `reads_are_never_behind`, which adds new streams and `status` |
+| A stream has each verdict once and in order, from any cursor on any server | contract | observer; `streams_lose_nothing`, with cursors from mid-burst and from the run's start |
+| A history is complete or 503; `history` and `backup` exit 0 only if whole | contract, docs | `histories_are_complete`, asked just short of the newest verdict |
+| Liars neither raise nor hide an alarm, nor choose its targets | brief | observer, under all ten strategies; `evidence_is_sound` |
+| A real attack is flagged within the deadline, with any one server out | brief | observer |
+| No quorum or no fresh data reads unknown; a lease is at most 1 s | brief | observer; `leases_are_short`, `commands_show_nothing_stale` |
+| Unknown has a reason and hides no open alarm | contract | `statuses_match_verdicts` |
+| A read answers in 1 s; a status comes every 250 ms | contract | observer; `streams_keep_beating` (allows 500 ms) |
+| Clear comes about 2 s after a flood, and not sooner | contract | `alarms_close_on_time` (allows 1.8 to 3 s) |
+| Verdicts are not dropped, nor held back without cause | brief, docs | floods inside outages; `verdicts_are_prompt` |
+| An open alarm's targets only grow | docs | `evidence_is_sound` |
+| `/readyz` follows the quorum | docs | `readiness_is_honest` |
+| `watch` loses nothing when frozen, and no time when a server fails | docs | `streams_lose_nothing`, `one_failure_is_not_felt` |
+| `status` exits 0, 1, 2 or 3 as documented | docs | `status_exits_truthfully` |
+| The controller reports every verdict, in order, through `kill -9`, a takeover and refusals | docs | `outputs_get_every_verdict` |
+| It diverts what alarms name, within `allow`, and releases only after the hold | docs | `open_alarms_are_diverted`, `diversions_are_justified`, `releases_wait_for_the_hold` |
+| No client dies, and no server refuses a true cursor | docs | `clients_keep_running` |
+| `run.json` is 1 s early; nothing outlives a killed drill; a bad key exits 2 with its line; HTTP refusals; `demo --for-s`; `inspect --sflow` | contract | once, by hand |
+
+Each of the 19 checks is also given a corrupted copy of a real record (`corrupt.py`), and each catches it.
+
+Not checked: TLS and tokens (a drill on loopback has neither), the page, real vantages, the BGP, webhook and
+Alertmanager outputs, the hold standing still under unknown, the 500 ms between added targets, `pps` as a lower bound,
+the runbooks, rolling changes, power loss, and fleets above 10,000.
+
+## What was played
+
+Besides the committed scenarios: 32 probes of the format's edges, about 20 probes around findings, 80 random scenarios
+with one fault at a time (76 held; the rest gave findings 10, 11 and 12), and 36 with overlapping faults (all held).
+The random ones found the bug that a hand-written pulse wave, aimed at that very moment, had missed: its round trip
+of 10 ms left too small a window. Generator lag was under 4 ms at p99 in every run that missed a deadline.
+
+## Findings
+
+| | what happened | scenario | outcome |
+|---|---|---|---|
+| 1 | **Verdicts lost.** Two servers had one member. Wiped, it reused `seq` 1 to 3, and the other refused for ever | `two-servers-first-dies` | Fixed: both are members. Rechecked |
+| 2 | A wiped member votes only after copying the history. 2 s later, a second failure missed the deadline: 528 ms of 420 with 400,000 verdicts, 4 s with 2,000,000, none with 100,000 | `rolling-restarts` | **Open**, a stated limit |
+| 3 | A clock step on one of two servers made every region unknown | `two-servers` | Fixed, by its owner's run |
+| 4 | The drill demanded a target of a look-alike flood that has none | `crowds-and-floods` | Fixed. Rechecked |
+| 5 | A /32 is named as its /24, which both judges called innocent | `host-targets` | The drill accepts it now. **The observer does not** |
+| 6 | A flood inside an outage is recorded when it heals, and the observer calls that a false alarm | `flood-in-blackout` | **Kept**: verdicts may not be dropped |
+| 7 | Eight scattered /24s were named as their /16. Fourteen targets, or a carpet on a /12, got no target | `many-targets` | **Open** at the last run |
+| 8 | A flood on 45% of a cell reads clear when a third suppress; the docs' "5% to 30%" counts honest witnesses only | `limits/too-few-witnesses` | The limit cannot be lifted. Wording **open** at the last run |
+| 9 | The drill refuses a bare address as a target, a ramp longer than its surge, a fault of 0 s, 45% liars and an empty cell | | Left: each error is clear |
+| 10 | **A false alarm with no fault.** A flood that began as a clear was being agreed left it half voted. It was chosen up to 19 s later, and the flood that had ended was then shown as new | `flood-meets-clear`, `late-alarm` | Fixed. Rechecked |
+| 11 | Under sampling a clear takes up to 3.3 s, against 2.45 s without | `sampled-pulses` | **Open** at the last run |
+| 12 | A slow sync outlasted the fault that began it, so the next fault made two | `slow-disk-handover` | Fixed in the drill. Rechecked |
+| 13 | A woken `watch` printed a status 1 ms before its verdict | `all-at-once` | Documented, and the check now allows it |
+| 14 | Above a quarter, liars can fill the quorum for a clear while 70% of the honest are silent: a cell of 12 at a third, or of 100 at 0.4 | `limits/liars-fill-the-quorum` | **Open** at the last run |
+| 15 | Since fix 1, two servers stop when either does | `two-servers` | **Kept**; the observer fails both scenarios with two servers |
+| 16 | `/v1/regions` ignores an unknown query parameter, though the docs said otherwise | | **Open** at the last run |
+
+Seen and not filed: reports 1,001 ms late, from clocks up to 30 ms ahead, counted as fresh in 5 reads. That is the
+stated error of a lease. And an output takes one event at a time, at 20 to 30 ms each on the busy disk, so 32 regions
+alarming together took about 2 s to divert.
+
+## The checker's own mistakes
+
+Five scenarios were changed after they failed. Someone else should judge whether that was fair.
+
+- `a-third-lie` demanded that a flood with fewer honest witnesses than liars is never clear, which no system that stays
+  available can give. The original is `limits/too-few-witnesses`; the copy's flood reaches 70% of the cell.
+- `tiny-cells` and `crowds-and-floods` had host targets. Those moved to `host-targets`, so as not to hide new failures.
+- `lone-vantages` and `drowning-far-away` kept a cell short of its quorum between floods, so alarms rightly stayed
+  open and a third of the onsets went untimed. Now all are timed.
+
+Four checks blamed the product wrongly, and were corrected: for a pause of the recorder itself, an output that was still
+busy with earlier events, a `history` that outlasted the cluster, and an alarm raised by distance with few witnesses.
+The flaky output also stops refusing at the scenario's end, since it could not drain 40 regions' events in time.
+
+## The last full run
+
+On 2166689, ten drills at once at a load of 60, in 292 s. No verdict was lost, changed or reordered, no read went back,
+and no check of `watch`, `status`, `history`, `backup` or the controller failed. The detector was still being changed,
+so this run must be repeated on the final commit.
+
+| judge | held | failed |
+|---|---|---|
+| observer | 19 of 28 | `rolling-restarts` and `many-regions` (2), `host-targets` (5), `flood-in-blackout` (6), `many-targets` (7), `sampled-pulses` (11), both with two servers (15), and `full-size` |
+| blackbox, with the drill's audit | 22 of 28 | `rolling-restarts` and `many-regions` (2), `many-targets` (7), `sampled-pulses`, `thin-samples` and `a-third-lie` (11) |
+
+`full-size` missed three deadlines by up to 25 ms while its generator lagged 104 ms at p99; it held in its two other
+runs. `many-regions` held earlier too: this time a wiped server took over 3 s to copy a million verdicts, and its stream
+was still behind when the run ended. Blackbox's count is after the fourth correction above; it was 21 before.
