@@ -3,14 +3,14 @@
 use std::time::{Duration, Instant};
 
 use floodwatch_detect::{Judge, Reporter, phase_of};
-use floodwatch_model::counters::{Counters, SLOT};
+use floodwatch_model::counters::{Counters, Pick, SLOT};
 use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::report::Authenticator;
 use floodwatch_model::target::Target;
 use floodwatch_model::time::{Now, UnixMs};
 use floodwatch_model::topology::{Cell, Seat};
-use floodwatch_model::verdict::Ruling;
+use floodwatch_model::verdict::{FloodKind, Ruling};
 
 const ROSTER: u32 = 1250;
 const SLOTS: u32 = 1000;
@@ -19,7 +19,10 @@ const SLOTS: u32 = 1000;
 fn slot(flood: u64) -> Counters {
     let busiest = [(4, flood), (1, 400), (2, 200), (3, 100)];
     let top = busiest.map(|(k, packets)| Some((Target::of([10, k, 0, 0].into()), packets)));
-    let wide = top.map(|listed| listed.and_then(|(target, packets)| Some((target.parent()?, packets))));
+    let picks = std::array::from_fn(|k| {
+        let kind = (flood * 16 > k as u64 * (2000 + flood)).then_some(FloodKind::Syn);
+        Some(Pick { target: top[if kind.is_some() { 0 } else { 1 + k % 3 }]?.0, kind })
+    });
     let (packets, bytes, syn) = (2000 + flood, 1_500_000 + 64 * flood, 60 + flood);
     Counters {
         samples: packets,
@@ -29,7 +32,7 @@ fn slot(flood: u64) -> Counters {
         udp: 500,
         sources: 300,
         top,
-        wide,
+        picks,
         ..Counters::default()
     }
 }

@@ -3,11 +3,22 @@
 use std::time::Duration;
 
 use crate::target::Target;
+use crate::verdict::FloodKind;
 
 /// The span that one set of counters covers.
 pub const SLOT: Duration = Duration::from_millis(10);
 /// How many destination prefixes a slot names.
 pub const TOP_TARGETS: usize = 4;
+/// How many of its packets a slot describes.
+pub const PICKS: usize = 16;
+
+/// One packet, picked at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pick {
+    pub target: Target,
+    /// The flood that it could be part of: `Syn`, `Amplification`, or `Udp` for other UDP.
+    pub kind: Option<FloodKind>,
+}
 
 /// One slot of traffic. Counts are scaled up by the sampling rate, except `samples` and `sources`.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -27,7 +38,6 @@ pub struct Counters {
     pub sources: u64,
     /// The busiest destination prefixes with their packets, busiest first.
     pub top: [Option<(Target, u64)>; TOP_TARGETS],
-    /// For carpet floods: the two busiest prefixes one step wider (see [`Target::parent`]), then the two
-    /// busiest of those two steps wider, with their packets.
-    pub wide: [Option<(Target, u64)>; TOP_TARGETS],
+    /// For floods on too many prefixes for any to be among the busiest. No packet is picked twice.
+    pub picks: [Option<Pick>; PICKS],
 }

@@ -29,26 +29,48 @@ impl Target {
         Self::masked(self.to_bits(), self.to_bits() & V6, self.prefix_len().saturating_sub(bits).max(1))
     }
 
-    /// The next wider prefix that is counted: /24, /20, /16 in IPv4, and /48, /40, /32 in IPv6.
-    pub fn parent(self) -> Option<Self> {
-        let (step, widest) = self.step_and_widest();
-        (self.prefix_len() > widest).then(|| self.widened(step))
+    /// The narrowest prefix that holds `prefix`, but never shorter than /1.
+    pub fn around(prefix: IpNet) -> Self {
+        let narrow = Self::of(prefix.addr());
+        narrow.widened(narrow.prefix_len().saturating_sub(prefix.prefix_len()))
     }
 
-    /// The number of the prefix one step narrower that holds `inner`; None unless that is strictly inside.
-    pub fn child_holding(self, inner: Self) -> Option<u8> {
-        let (len, (step, _)) = (self.prefix_len(), self.step_and_widest());
-        let differs = (self.to_bits() ^ inner.to_bits()) & (!(u64::MAX >> len) | V6) != 0;
-        (!differs && inner.prefix_len() > len).then(|| (inner.to_bits() << len >> (64 - step)) as u8)
+    /// One of the /24s or /48s inside. `number` wraps around.
+    #[inline]
+    pub fn nth(self, number: u64) -> Self {
+        let (bits, len) = (self.to_bits(), self.narrowest_len());
+        let inside = number << (64 - len) & u64::MAX >> self.prefix_len();
+        Self::masked(bits | inside, bits & V6, len)
     }
 
-    fn step_and_widest(self) -> (u8, u8) {
-        if self.to_bits() & V6 == 0 { (4, 16) } else { (8, 32) }
+    pub fn contains(self, inner: Self) -> bool {
+        inner.prefix_len().checked_sub(self.prefix_len()).is_some_and(|bits| inner.widened(bits) == self)
     }
 
-    /// Whether it is wider than what `of` gives.
+    /// The narrowest prefix that holds both; None if they differ in family or in their first bit.
+    pub fn shared_with(self, other: Self) -> Option<Self> {
+        let alike = (self.to_bits() ^ other.to_bits()).leading_zeros() as u8;
+        let shared = self.widened(self.prefix_len().saturating_sub(alike.min(other.prefix_len())));
+        shared.contains(other).then_some(shared)
+    }
+
+    #[inline]
+    pub fn is_v6(self) -> bool {
+        self.to_bits() & V6 != 0
+    }
+
+    #[inline]
+    fn narrowest_len(self) -> u8 {
+        if self.is_v6() { Self::V6_LEN } else { Self::V4_LEN }
+    }
+
+    /// How many bits shorter it is than what `of` gives.
+    pub fn width(self) -> u8 {
+        self.narrowest_len() - self.prefix_len()
+    }
+
     pub fn is_wide(self) -> bool {
-        self.prefix_len() < if self.to_bits() & V6 == 0 { Self::V4_LEN } else { Self::V6_LEN }
+        self.width() > 0
     }
 
     pub fn prefix_len(self) -> u8 {
@@ -67,6 +89,7 @@ impl Target {
         ((1..=longest).contains(&target.prefix_len()) && target.widened(0) == target).then_some(target)
     }
 
+    #[inline]
     fn masked(address: u64, family: u64, len: u8) -> Self {
         let bits = address & !(u64::MAX >> len) | family | u64::from(len);
         Self(NonZeroU64::new(bits).expect("no prefix is shorter than /1"))
@@ -97,6 +120,16 @@ mod tests {
         assert_eq!(IpNet::from(of("203.0.113.77")).to_string(), "203.0.113.0/24");
         assert_eq!(IpNet::from(of("203.0.113.77").widened(4)).to_string(), "203.0.112.0/20");
         assert_eq!(IpNet::from(of("2001:db8:7:1::9")).to_string(), "2001:db8:7::/48");
+    }
+
+    #[test]
+    fn relates_prefixes_within_one_family() {
+        let wide = Target::around("203.0.112.0/20".parse().unwrap());
+        assert_eq!(wide.nth(17), of("203.0.113.0"));
+        assert_eq!(wide.nth(1).shared_with(wide.nth(8)), Some(wide));
+        assert!(wide.contains(wide.nth(3)) && !wide.nth(0).contains(wide));
+        assert_eq!(of("32.1.13.0").shared_with(of("2001:d00::")), None);
+        assert_eq!(of("1.0.0.0").shared_with(of("129.0.0.0")), None);
     }
 
     #[test]

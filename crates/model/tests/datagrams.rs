@@ -43,7 +43,7 @@ fn report() -> Report {
         scores: [72, 73, 255, 0, 1, 2, 3, 4].map(Score),
         excess_pps: 1_000_000,
         excess_kbps: 512_000,
-        targets: [Some(of("203.0.113.9")), of("2001:db8:7::1").parent(), None, None, None, None],
+        targets: [Some(of("203.0.113.9")), Some(of("2001:db8:7::1").widened(8)), None, None, None, None],
     }
 }
 

@@ -1,19 +1,20 @@
-//! Adds packets up to `Counters`, in seven kilobytes whatever the traffic.
+//! Adds packets up to `Counters`, in four kilobytes whatever the traffic.
 
 use std::hash::BuildHasher;
 
-use floodwatch_model::counters::{Counters, TOP_TARGETS};
+use floodwatch_model::counters::{Counters, PICKS, Pick, TOP_TARGETS};
 use floodwatch_model::target::Target;
+use floodwatch_model::verdict::FloodKind;
 use foldhash::quality::RandomState;
 
-use crate::packet::{Packet, Protocol};
+use crate::packet::{Headers, Packet, Protocol};
 
 #[derive(Default)]
 pub struct Meter {
     sums: Counters,
     sources: Distinct,
-    /// Destination prefixes, their parents, and their parents.
-    targets: [Busiest; 3],
+    targets: Busiest,
+    picks: Reservoir,
     /// Seeded at random, so that an attacker cannot choose addresses that collide.
     hasher: RandomState,
 }
@@ -35,17 +36,44 @@ impl Meter {
         count(&mut sums.reflected, headers.reflected);
         if let Some((source, target)) = headers.addresses {
             self.sources.add(self.hasher.hash_one(source));
-            let widths = std::iter::successors(Some(target), |target| target.parent());
-            for (table, target) in self.targets.iter_mut().zip(widths) {
-                table.add(self.hasher.hash_one(target), target, weight);
-            }
+            self.targets.add(self.hasher.hash_one(target), target, weight);
+            let luck = self.hasher.hash_one(sums.samples) as u32;
+            self.picks.offer(luck, packet.weight, || Pick { target, kind: kind_of(headers) });
         }
     }
 
     pub fn counters(&self) -> Counters {
-        let [top, wide, widest] = self.targets.each_ref().map(Busiest::top);
         let sources = self.sources.estimate().min(self.sums.samples);
-        Counters { sources, top, wide: [wide[0], wide[1], widest[0], widest[1]], ..self.sums }
+        Counters { sources, top: self.targets.top(), picks: self.picks.picks, ..self.sums }
+    }
+}
+
+fn kind_of(headers: &Headers) -> Option<FloodKind> {
+    if headers.syn {
+        Some(FloodKind::Syn)
+    } else if headers.reflected {
+        Some(FloodKind::Amplification)
+    } else {
+        (headers.protocol == Protocol::Udp).then_some(FloodKind::Udp)
+    }
+}
+
+/// Priority sampling (Duffield et al., 2007): keeps the packets with the most weight for their luck.
+#[derive(Default)]
+struct Reservoir {
+    picks: [Option<Pick>; PICKS],
+    priorities: [f32; PICKS],
+    lowest: usize,
+}
+
+impl Reservoir {
+    fn offer(&mut self, luck: u32, weight: u32, pick: impl FnOnce() -> Pick) {
+        let priority = weight as f32 / (luck as f32 + 1.0);
+        if priority > self.priorities[self.lowest] {
+            (self.picks[self.lowest], self.priorities[self.lowest]) = (Some(pick()), priority);
+            // Priorities are never negative, so their bits sort as they do.
+            self.lowest = (0..PICKS).min_by_key(|&place| self.priorities[place].to_bits()).unwrap_or(0);
+        }
     }
 }
 

@@ -53,9 +53,7 @@ impl Bench {
         self.numbers.sort_unstable();
         let agreed = self.numbers.chunk_by(u64::eq).filter(|votes| votes.len() >= needed);
         let agreed: Vec<_> = agreed.filter_map(|votes| Target::from_bits(votes[0])).collect();
-        let covered = |target: &Target| {
-            std::iter::successors(target.parent(), |wide| wide.parent()).any(|wide| agreed.contains(&wide))
-        };
+        let covered = |target: &Target| agreed.iter().any(|wide| wide != target && wide.contains(*target));
         agreed.iter().copied().filter(|target| !covered(target)).collect()
     }
 
@@ -80,7 +78,12 @@ impl Bench {
 /// The kind that `needed` voters name. If several have that many, the order here decides, not the
 /// count, which liars could tip.
 pub(super) fn kind(seats: &[Seat], needed: usize) -> Option<FloodKind> {
-    [FloodKind::Amplification, FloodKind::Syn, FloodKind::Udp]
-        .into_iter()
-        .find(|&kind| voters(seats).filter(|seat| seat.report.kind == Some(kind)).count() >= needed)
+    const AGREEING: [&[FloodKind]; 3] =
+        [&[FloodKind::Amplification], &[FloodKind::Syn], &[FloodKind::Udp, FloodKind::Carpet]];
+    AGREEING.into_iter().find(|kinds| votes(seats, kinds) >= needed).map(|kinds| kinds[0])
+}
+
+/// How many voters name one of these kinds.
+pub(super) fn votes(seats: &[Seat], kinds: &[FloodKind]) -> usize {
+    voters(seats).filter(|seat| seat.report.kind.is_some_and(|kind| kinds.contains(&kind))).count()
 }

@@ -213,10 +213,12 @@ impl Judge {
         })
     }
 
-    /// Whether the evidence has gaps, and the witnesses may still be mostly liars.
+    /// Whether the evidence has gaps, and the witnesses may still be mostly liars. A carpet's
+    /// extent takes longer to show than an alarm may wait.
     fn may_learn_more(&self, evidence: &Evidence) -> bool {
         (evidence.targets.is_empty() || evidence.kind == Some(FloodKind::Volume))
             && self.count.witnesses < self.bounds.witnesses_needed + self.bounds.liars
+            && evidence::votes(&self.seats, &[FloodKind::Carpet]) < self.bounds.witnesses_needed
     }
 
     fn head_count(&self) -> Evidence {

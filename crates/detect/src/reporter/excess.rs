@@ -3,14 +3,16 @@
 //! Liars can add their votes to any mistake that more than the margin of honest vantages make, so a
 //! vantage names a kind or a prefix only when its own samples leave little doubt.
 
-use floodwatch_model::counters::{Counters, SLOT};
+use floodwatch_model::counters::{Counters, Pick, SLOT};
 use floodwatch_model::report::{Axis, NAMED_TARGETS, Report};
 use floodwatch_model::target::Target;
+use floodwatch_model::time::UnixMs;
 use floodwatch_model::verdict::FloodKind;
 
-use super::busiest::{Busiest, Spread};
+use super::busiest::Busiest;
 use super::gauge::Gauge;
 use super::shares::Shares;
+use super::survey::{Survey, Swollen};
 use super::traffic::Traffic;
 
 /// Counts are halved when they cover this many slots, so that they follow a flood that changes.
@@ -18,17 +20,30 @@ const MEMORY_SLOTS: f32 = 100.0;
 /// A class or a prefix has grown if it rises by this, and by this many sampling deviations.
 const LEAST_RISE: f32 = 0.06;
 const SAMPLING_DEVIATIONS: f32 = 2.5;
-/// A prefix that takes less of the excess is a bystander.
+/// A kind must pass more of them, since every report is a new chance and one mistake stays on record.
+const KIND_DEVIATIONS: f32 = 4.0;
+/// A busy prefix that takes less of the excess is left to the survey.
 const LEAST_PART: f32 = 1.0 / 12.0;
-/// A wide prefix is named only if this many prefixes inside it leave a good part of its excess unexplained.
-const FEW: usize = 4;
-const UNEXPLAINED: f32 = 0.35;
+/// The survey is spared while busy prefixes explain this much of the excess.
+const EXPLAINED: f32 = 0.9;
+/// UDP that they explain less of may be a carpet.
+const SCATTERED: f32 = 0.7;
+const MOST_PICKS: usize = 1024;
+/// Far longer than honest clocks differ, so that vantages spend most of it naming the same targets.
+const TURN_MS: u64 = 200;
+/// 2^64 over the golden ratio. Its multiples are spread as evenly as can be.
+const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
 const SMALLEST_PACKET_BYTES: f32 = 28.0;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Excess {
     traffic: Traffic,
     busiest: Busiest,
+    /// Oldest first.
+    picks: Vec<Pick>,
+    /// What the last survey found, and the picks that have come since.
+    surveyed: Vec<Target>,
+    unsurveyed: usize,
 }
 
 impl Excess {
@@ -36,62 +51,114 @@ impl Excess {
         if self.traffic.slots >= MEMORY_SLOTS {
             self.traffic = self.traffic.scaled(0.5);
             self.busiest.halve();
+            self.picks.drain(..self.picks.len() / 2);
         }
         self.traffic += traffic;
-        self.busiest.add(counters);
+        for &(target, packets) in counters.top.iter().flatten() {
+            self.busiest.add(target, packets as f32);
+        }
+        if self.picks.len() + counters.picks.len() > MOST_PICKS {
+            self.picks.drain(..MOST_PICKS / 4);
+        }
+        let before = self.picks.len();
+        self.picks.extend(counters.picks.iter().flatten());
+        self.unsurveyed += self.picks.len() - before;
     }
 
     /// Fills in the report's evidence. `usual` comes from the baseline.
-    pub fn describe(&self, gauge: &Gauge, usual: &Shares, report: &mut Report) {
+    pub fn describe(&mut self, gauge: &Gauge, usual: &Shares, report: &mut Report) {
         let above = (self.traffic.counts / self.traffic.slots - gauge.usual).to_array();
         report.excess_pps = (above[Axis::Packets as usize] / SLOT.as_secs_f32()) as u32;
         // The swings of normal traffic in large packets can hide all the bytes of a flood of small ones.
         let bytes = above[Axis::Bits as usize].max(above[Axis::Packets as usize] * SMALLEST_PACKET_BYTES);
         report.excess_kbps = (bytes * 8e-3 / SLOT.as_secs_f32()) as u32;
-        report.kind = self.kind(gauge);
-        report.targets =
-            Destinations { excess: self, gauge, usual, mix_changed: report.kind.is_some() }.targets();
+        let (kind, swollen) = self.kind(gauge);
+        let (mut targets, explained) = Destinations { excess: self, gauge, usual, swollen }.targets();
+        let is_scattered = explained < SCATTERED && kind == Some(FloodKind::Udp);
+        report.kind = if is_scattered { Some(FloodKind::Carpet) } else { kind };
+        if explained < EXPLAINED {
+            self.survey(gauge, usual, swollen);
+            targets.retain(|&busy| !self.surveyed.iter().any(|found| found.contains(busy)));
+            targets.extend(&self.surveyed);
+        }
+        report.targets = in_turn(targets, report.end);
     }
 
-    fn kind(&self, gauge: &Gauge) -> Option<FloodKind> {
+    fn survey(&mut self, gauge: &Gauge, usual: &Shares, swollen: Swollen) {
+        if self.unsurveyed * 4 > self.picks.len() {
+            let baseline_doubt = gauge.doubt.as_array_ref()[Axis::Destination as usize];
+            self.surveyed = Survey { usual, swollen, baseline_doubt, picks: &self.picks }.targets();
+            self.unsurveyed = 0;
+        }
+    }
+
+    fn kind(&self, gauge: &Gauge) -> (Option<FloodKind>, Swollen) {
         let reading = gauge.read(&self.traffic);
-        let doubt = (reading.sampling * SAMPLING_DEVIATIONS).max(LEAST_RISE.into()) + reading.excused;
+        let doubt = (reading.sampling * KIND_DEVIATIONS).max(LEAST_RISE.into()) + reading.excused;
         let sure = (reading.rise - doubt).to_array();
         let above = (self.traffic.counts - gauge.usual * self.traffic.slots).to_array();
         let grown = |axis: Axis| if sure[axis as usize] > 0.0 { above[axis as usize] } else { 0.0 };
         let (syn, reflected, udp) = (grown(Axis::Syn), grown(Axis::Reflected), grown(Axis::Udp));
-        if syn > udp.max(reflected) {
+        let kind = if syn > udp.max(reflected) {
             Some(FloodKind::Syn)
         } else if reflected > udp / 2.0 {
             Some(FloodKind::Amplification)
         } else {
             (udp > 0.0).then_some(FloodKind::Udp)
-        }
+        };
+        let (syn, reflected, udp) = (syn > 0.0, reflected > 0.0, udp > 0.0);
+        let classes = [(syn, Axis::Syn), (reflected && !udp, Axis::Reflected), (udp, Axis::Udp)];
+        let [usual, now] = [gauge.usual, self.traffic.counts].map(|counts| {
+            let on = |axis: Axis| counts.as_array_ref()[axis as usize];
+            let swollen = classes.iter().filter(|class| class.0).map(|class| on(class.1));
+            swollen.sum::<f32>() / on(Axis::Packets).max(1.0)
+        });
+        let part = (now - usual).max(0.0) / (1.0 - usual).max(f32::EPSILON);
+        (kind, Swollen { syn, reflected, udp, usual, part: part.min(1.0) })
     }
+}
+
+/// A report has room for only a few targets. So all targets stand on a wheel that the clock turns, and
+/// vantages that know the same ones name the same ones.
+fn in_turn(mut targets: Vec<Target>, now: UnixMs) -> [Option<Target>; NAMED_TARGETS] {
+    let turn = now.0 / TURN_MS;
+    let place = |target: &Target| target.to_bits().swap_bytes().wrapping_mul(GOLDEN).rotate_left(32);
+    targets.sort_unstable_by_key(|target| place(target).wrapping_add(turn).wrapping_mul(GOLDEN));
+    std::array::from_fn(|k| targets.get(k).copied())
 }
 
 struct Destinations<'a> {
     excess: &'a Excess,
     gauge: &'a Gauge,
     usual: &'a Shares,
-    mix_changed: bool,
+    swollen: Swollen,
 }
 
 impl Destinations<'_> {
-    /// Those that grew most.
-    fn targets(&self) -> [Option<Target>; NAMED_TARGETS] {
-        let least = (self.packets() - self.usual_packets()).max(0.0) * LEAST_PART;
-        let mut named = [(None, 0.0); NAMED_TARGETS];
-        for (target, packets, spread) in self.excess.busiest.iter().filter(|listed| listed.1 > least) {
+    /// The busy prefixes that grew, and the part of the excess that they take.
+    fn targets(&self) -> (Vec<Target>, f32) {
+        let excess = (self.packets() - self.usual_packets()).max(0.0);
+        let least = excess * LEAST_PART;
+        let (mut named, mut explained) = (Vec::new(), 0.0);
+        for (target, packets) in self.excess.busiest.iter().filter(|listed| listed.1 > least) {
             let above = self.above(target, packets);
-            if above > least
-                && self.has_grown(target, packets)
-                && spread.is_none_or(|spread| self.is_spread(spread, above))
-            {
-                keep_largest(&mut named, Some(target), above);
+            if above > least && self.has_grown(target, packets) && self.is_no_burst(target) {
+                named.push(target);
+                explained += above;
             }
         }
-        named.map(|(target, _)| target)
+        (named, explained / excess.max(1.0))
+    }
+
+    /// Whether its packets are of the flood's kind, or else have kept coming, as a second flood's would.
+    fn is_no_burst(&self, target: Target) -> bool {
+        let Excess { picks, traffic, .. } = self.excess;
+        let is_for_it = |pick: &&Pick| pick.target == target;
+        let has_its_part = |picks: &[Pick]| {
+            picks.iter().filter(is_for_it).count() as f32 > picks.len() as f32 * LEAST_PART / 2.0
+        };
+        self.swollen.dominates(picks.iter().rev().take(MOST_PICKS / 4).filter(is_for_it))
+            || traffic.slots >= MEMORY_SLOTS / 2.0 && picks.chunks(picks.len() / 4 + 1).all(has_its_part)
     }
 
     fn packets(&self) -> f32 {
@@ -118,29 +185,8 @@ impl Destinations<'_> {
         let unit = others.max(usual_packets).sqrt();
         let baseline_doubt = self.gauge.doubt.as_array_ref()[Axis::Destination as usize];
         let doubt = self.sampling_doubt().max(LEAST_RISE * unit) + baseline_doubt * unit;
-        // A wide prefix may hold all of a link's customers, and so most of any burst of normal traffic.
-        let took_most = (self.mix_changed || !target.is_wide())
-            && self.above(target, packets) > 0.75 * (self.packets() - usual_packets);
+        let took_most = self.above(target, packets) > 0.75 * (self.packets() - usual_packets);
         ((1.0 - share) * packets).sqrt() - (share * others).sqrt() > doubt
             || took_most && packets.sqrt() - (1.6 * usual_packets).sqrt() > doubt
-    }
-
-    /// Whether the excess is shown to be spread over `wide`. If a few narrower prefixes might hold it,
-    /// naming `wide` would divert bystanders.
-    fn is_spread(&self, spread: Spread<'_>, above: f32) -> bool {
-        let mut children = *spread.children;
-        children.sort_unstable_by(|a, b| b.total_cmp(a));
-        let unexplained = above - children[..FEW].iter().sum::<f32>();
-        let too_many_to_name = children[NAMED_TARGETS] > children[0] / 8.0;
-        let hidden = if too_many_to_name { 0.0 } else { FEW as f32 * spread.unlisted };
-        unexplained - hidden > (UNEXPLAINED * above).max(self.sampling_doubt().powi(2))
-    }
-}
-
-/// `largest` stays sorted, largest first.
-fn keep_largest<T>(largest: &mut [(T, f32)], item: T, size: f32) {
-    if let Some(place) = largest.iter().position(|&(_, kept)| size > kept) {
-        largest[place..].rotate_right(1);
-        largest[place] = (item, size);
     }
 }

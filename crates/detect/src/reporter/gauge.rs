@@ -8,7 +8,7 @@
 //! amount of traffic with the normal mix. `others` counts as no less than usual, so a class does not
 //! rise because the rest of the traffic went away.
 
-use floodwatch_model::report::{AXES, Axis};
+use floodwatch_model::report::Axis;
 use wide::f32x8;
 
 use super::traffic::{Traffic, VOLUME};
@@ -25,8 +25,10 @@ const LEAST_SHARE: f32 = 0.02;
 /// Variation beyond that of sampling may last for many slots, so it never averages out: a rise must
 /// clear this many of its deviations outright.
 const LASTING_DEVIATIONS: f32 = 3.0;
-/// The most that the UDP axis rises for each rise of the volume. A flood on a link with little UDP comes near it.
-const UDP_PER_VOLUME: f32 = 3.0;
+/// A class may rise this much for each rise of the volume. A flood on a link with little of it comes near that.
+const CLASS_PER_VOLUME: f32 = 3.0;
+/// The part of a class's rise that counts when nothing else marks it as a flood.
+const ALONE: f32 = 0.5;
 
 /// The baseline, in the form that each slot needs.
 #[derive(Clone, Copy, Debug, Default)]
@@ -82,16 +84,26 @@ impl Gauge {
         let others = (f32x8::ONE - VOLUME) * (traffic.on(Axis::Packets) * per_slot - counts);
         let unit = f32x8::ONE / others.fast_max(self.packets.into()).sqrt();
         let rise = (self.own * counts.sqrt() - self.other * others.fast_max(self.usual_others).sqrt()) * unit;
-        // One large download moves the busiest prefix at any time, but brings as many bits as packets.
-        let [packets, bits, ..] = rise.to_array();
-        let mut most = [f32::INFINITY; AXES];
-        most[Axis::Destination as usize] = packets - bits.max(0.0);
-        // Normal traffic moves between TCP and QUIC, but a flood adds to the volume, as far as sampling shows.
         let sampling = unit * SAMPLING * (self.weight.max(traffic.weight()) * per_slot).sqrt();
-        let added = packets.max(bits).max(0.0) + sampling.to_array()[Axis::Packets as usize];
-        most[Axis::Udp as usize] = UDP_PER_VOLUME * added;
-        Reading { rise: rise.fast_min(most.into()), sampling, excused: VOLUME * CROWD + self.doubt }
+        let rise = corroborated(rise, sampling.to_array()[Axis::Packets as usize]);
+        Reading { rise, sampling, excused: VOLUME * CROWD + self.doubt }
     }
+}
+
+/// A whole region's mix can shift at once, so a class's rise counts in full only with another sign of a
+/// flood, as far as sampling (`unsure`) lets that be seen.
+fn corroborated(rise: f32x8, unsure: f32) -> f32x8 {
+    let [packets, bits, _, _, udp, _, _, destination] = rise.to_array();
+    let volume = packets.max(bits).max(0.0);
+    let added = CLASS_PER_VOLUME * (volume + unsure);
+    let mut most = (rise * ALONE).fast_max(added.into()).to_array();
+    // Normal traffic moves between TCP and QUIC, and a crowd may bring either. A flood adds packets of
+    // another size, or for one target, or more than a crowd does.
+    let unlike = (packets - bits).abs().max(destination).max(volume - CROWD) + unsure;
+    most[Axis::Udp as usize] = added.min(unlike.max(ALONE * udp));
+    // One large download moves the busiest prefix at any time, but brings as many bits as packets.
+    most[Axis::Destination as usize] = packets - bits.max(0.0);
+    rise.fast_min(most.into())
 }
 
 impl Reading {

@@ -11,6 +11,7 @@ mod plateau;
 mod scorer;
 mod shares;
 mod slow;
+mod survey;
 mod traffic;
 
 use std::time::Duration;
@@ -89,7 +90,7 @@ impl Reporter {
         let slot = (end.0 % TICK_MS + TICK_MS - self.phase_ms) % TICK_MS / SLOT_MS;
         let copies = self.pace.on_slot(slot as usize, is_witness);
         (copies != [0; JUDGES_PER_CELL]).then(|| Outgoing {
-            report: Report { end, repeating: self.pace.is_repeating(), ..self.scorer.report() },
+            report: Report { repeating: self.pace.is_repeating(), ..self.scorer.report(end) },
             copies,
         })
     }

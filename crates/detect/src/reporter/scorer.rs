@@ -2,6 +2,7 @@
 
 use floodwatch_model::counters::Counters;
 use floodwatch_model::report::{Axes, Axis, Report, Score, Stance};
+use floodwatch_model::time::UnixMs;
 use wide::f32x8;
 
 use super::baseline::{Baseline, LESSON_SLOTS, Lesson};
@@ -62,7 +63,7 @@ impl Scorer {
             self.anomalous = Axes(confirmed.0 | self.slow_anomalous.0);
             self.lesson_is_spoiled |= !self.anomalous.is_empty();
             let is_stirred = self.fast.is_stirred() || self.slow_is_stirred || self.is_anomalous();
-            if is_stirred && !self.is_stirred {
+            if self.is_stirred && !is_stirred {
                 self.excess = Excess::default();
             }
             if is_stirred {
@@ -140,8 +141,8 @@ impl Scorer {
         }
     }
 
-    /// Everything but the stamp and the pace.
-    pub fn report(&self) -> Report {
+    /// Everything but the pace.
+    pub fn report(&mut self, end: UnixMs) -> Report {
         let stance = self.stance();
         // A settled vantage is counted against the budget, so it must not move the median as well.
         let kept = if self.plateau.explains(self.anomalous) { f32x8::ONE - VOLUME } else { f32x8::ONE };
@@ -149,7 +150,7 @@ impl Scorer {
         let confirmed =
             std::array::from_fn(|axis| if self.anomalous.has(axis) { WITNESS_SCORE } else { 0.0 });
         let scores = (self.slow.scores().fast_max(confirmed.into()) * kept).to_array().map(Score::new);
-        let mut report = Report { stance, anomalous: self.anomalous, scores, ..Report::default() };
+        let mut report = Report { end, stance, anomalous: self.anomalous, scores, ..Report::default() };
         if self.is_stirred {
             self.excess.describe(&self.gauge, &self.baseline.shares, &mut report);
         }

@@ -24,10 +24,22 @@ impl Shares {
 
     pub fn add(&mut self, counters: &Counters) {
         self.packets += counters.packets as f32;
-        for &(target, packets) in counters.top.iter().chain(&counters.wide).flatten() {
-            for bucket in self.buckets_of(target) {
-                self.buckets.as_flattened_mut()[bucket] += packets as f32;
+        for &(target, packets) in counters.top.iter().flatten() {
+            self.count(target, packets as f32);
+        }
+        let picks = || counters.picks.iter().flatten().map(|pick| pick.target);
+        let packets = counters.packets as f32 / picks().count() as f32;
+        for target in picks() {
+            let is_listed = counters.top.iter().flatten().any(|&(listed, _)| listed == target);
+            for &width in &widths(target)[usize::from(is_listed)..] {
+                self.count(target.widened(width), packets);
             }
+        }
+    }
+
+    fn count(&mut self, target: Target, packets: f32) {
+        for bucket in self.buckets_of(target) {
+            self.buckets.as_flattened_mut()[bucket] += packets;
         }
     }
 
@@ -39,9 +51,21 @@ impl Shares {
         }
     }
 
+    /// For a prefix of a width that is counted.
     pub fn of(&self, target: Target) -> f32 {
         let [first, second] = self.buckets_of(target).map(|bucket| self.buckets.as_flattened()[bucket]);
         (first.min(second) / self.packets.max(1.0)).min(1.0)
+    }
+
+    /// That of the counted prefix around it; or else of those that hold the sorted targets `inside` it.
+    pub fn of_any(&self, prefix: Target, inside: impl Iterator<Item = Target>) -> f32 {
+        let widths @ [.., widest] = widths(prefix);
+        if let Some(more) = widths.into_iter().find_map(|width| width.checked_sub(prefix.width())) {
+            return self.of(prefix.widened(more));
+        }
+        let mut last = None;
+        let parts = inside.map(|target| target.widened(widest));
+        parts.filter(|&part| last.replace(part) != Some(part)).map(|part| self.of(part)).sum()
     }
 
     pub fn numbers(&self) -> impl Iterator<Item = &f32> {
@@ -55,4 +79,9 @@ impl Shares {
         hash = (hash ^ hash >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
         [(hash >> 57) as usize, ROW + (hash >> 50) as usize % ROW]
     }
+}
+
+/// Those that are counted: /24, /20 and /16 in IPv4, and /48, /40 and /32 in IPv6.
+fn widths(target: Target) -> [u8; 3] {
+    if target.is_v6() { [0, 8, 16] } else { [0, 4, 8] }
 }

@@ -7,7 +7,7 @@ use floodwatch_model::report::Axes;
 use wide::{CmpGt, f32x8};
 
 use super::gauge::{LEAST_RISE, Reading};
-use super::traffic::reaching;
+use super::traffic::{VOLUME, reaching};
 
 /// A vantage whose score reaches this on an axis is a witness on it.
 pub const WITNESS_SCORE: f32 = 4.5;
@@ -29,12 +29,18 @@ const FINER: f32 = 0.6;
 const SAMPLING_DEVIATIONS: f32 = 0.52;
 /// No block scores more, either way, so that two loud ones among the middle ranks make no witness.
 const CEILING: f32 = 16.0;
+/// A whole region's volume can double for a second or two. So until a rise has lasted longer, it must be
+/// larger by this, less some sampling deviations: sparse samples have no power to spare.
+const SPIKE_RISE: f32 = 0.17;
+const SPIKE_DEVIATIONS: f32 = 1.2;
+const SPIKE_BLOCKS: f32 = 25.0;
 const TREND_GAIN: f32 = 0.3;
 const STIRRED_TREND: f32 = 2.0;
 /// From this score on a vantage gathers evidence, since its cell's merged distance may raise an alarm.
 pub(super) const STIRRED_SCORE: f32 = 1.0;
-/// A flood that scored this much has ended when it falls by this factor.
-const STRONG_SCORE: f32 = 30.0;
+/// A flood that scored this much has ended when it falls by this factor. Precise counters need the
+/// lower score, and sparse samples the higher.
+const STRONG_SCORE: [f32; 2] = [12.0, 30.0];
 const FALL: f32 = 6.0;
 
 #[derive(Clone, Debug, Default)]
@@ -49,6 +55,8 @@ pub(super) struct SlowView {
     trend: f32x8,
     /// The highest score that three blocks in a row have reached.
     height: f32x8,
+    /// For how many blocks each axis has been high. A low block halves it.
+    lasted: f32x8,
     /// The last two blocks as they were measured, newest first.
     before: [f32x8; 2],
     blocks: [f32x8; BLOCKS],
@@ -64,11 +72,11 @@ impl SlowView {
         let boundary =
             (reading.sampling * SAMPLING_DEVIATIONS + reading.lasting(spread)).fast_max(LEAST_RISE * FINER);
         let unit = f32x8::splat(WITNESS_SCORE) / boundary;
-        let score = (reading.rise - reading.excused) * unit;
+        let score = self.beyond_spike(reading) * unit;
         let [previous, earlier] = self.before;
         self.before = [score, previous];
         let floor = previous.fast_min(earlier);
-        self.forget_ended_flood(score, score.fast_min(floor));
+        self.forget_ended_flood(score, score.fast_min(floor), reading.sampling * unit);
         let bounded = score.fast_min(CEILING.into()).fast_max((-CEILING).into());
         self.blocks[self.count % BLOCKS] = bounded.fast_min(floor + ABOVE_NEIGHBOURS);
         self.count += 1;
@@ -84,11 +92,21 @@ impl SlowView {
         }
     }
 
-    /// The end of a strong flood is plain at once, however sparse the samples.
-    fn forget_ended_flood(&mut self, score: f32x8, sustained: f32x8) {
+    fn beyond_spike(&mut self, reading: &Reading) -> f32x8 {
+        let rise = reading.rise - reading.excused;
+        self.lasted = rise.cmp_gt(f32x8::ZERO).blend(self.lasted + 1.0, self.lasted * 0.5);
+        let spike = (SPIKE_RISE - reading.sampling * SPIKE_DEVIATIONS).fast_max(f32x8::ZERO) * VOLUME;
+        rise - self.lasted.cmp_gt(f32x8::splat(SPIKE_BLOCKS)).blend(f32x8::ZERO, spike)
+    }
+
+    /// The end of a strong flood is plain at once, however sparse the samples, and so also on the axes
+    /// that it moved less.
+    fn forget_ended_flood(&mut self, score: f32x8, sustained: f32x8, noise: f32x8) {
         self.height = self.height.fast_max(sustained);
-        let ended = self.height.cmp_gt(f32x8::splat(STRONG_SCORE)) & self.height.cmp_gt(score * FALL);
-        if ended.any() {
+        let ended = self.height.cmp_gt(score * FALL);
+        let [least, most] = STRONG_SCORE.map(f32x8::splat);
+        if (ended & self.height.cmp_gt((noise * FALL).fast_max(least).fast_min(most))).any() {
+            self.held = self.held.without(Axes(ended.move_mask() as u8));
             for kept in self.blocks.iter_mut().chain([&mut self.height, &mut self.trend]) {
                 *kept = ended.blend(f32x8::ZERO, *kept);
             }

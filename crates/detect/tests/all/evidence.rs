@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use floodwatch_model::target::Target;
 use floodwatch_model::verdict::FloodKind;
 
-use crate::support::{NORMAL_PACKETS, Packet, Stream, Vantage, flood, normal, target};
+use crate::support::{NORMAL_PACKETS, Packet, Stream, Vantage, flood, normal, syn_flood, target};
 
 fn assert_names(streams: &[Stream], kind: Option<FloodKind>, targets: &[Target]) {
     let mut vantage = Vantage::warm(1, 0);
@@ -31,29 +31,77 @@ fn names_the_kind_and_the_prefix_in_both_families() {
     }
 }
 
+/// All that two vantages name during the first seconds of a flood of 5x. A collision in the sketch of
+/// usual shares may hide a target from one.
+fn ever_named(sampling: u64, seconds: u32, packet: Packet, victims: &[Target]) -> BTreeSet<Target> {
+    let (streams, mut named) = (flood(packet, victims.to_vec(), 4.0), BTreeSet::new());
+    for mut vantage in [0, 1].map(|seed| Vantage::warm(sampling, seed)) {
+        for _ in 0..20 * seconds {
+            vantage.play(0.05, &streams);
+            named.extend(vantage.report.targets.iter().flatten());
+        }
+    }
+    named
+}
+
 #[test]
-fn names_a_carpet_by_its_wide_prefix() {
-    let v4 = |count: u32| (0..count).map(|k| Target::of([198, 18, k as u8, 0].into())).collect::<Vec<_>>();
-    let v6 = (0..256).map(|k| Target::of([0x2001, 0xdb8, 0x700 + k, 0, 0, 0, 0, 0].into())).collect();
-    for (victims, wide) in [(v4(16), "198.18.0.0/20"), (v4(256), "198.18.0.0/16"), (v6, "2001:db8:700::/40")]
-    {
-        let mut vantage = Vantage::warm(1, 0);
-        vantage.play(0.07, &flood(Packet::Udp, victims, 4.0));
-        assert_eq!(vantage.report.targets[0], Some(target(wide)));
+fn names_a_carpet_by_its_own_prefix_and_none_wider() {
+    for wide in ["198.18.0.0/20", "198.18.64.0/18", "198.18.0.0/16", "172.16.0.0/12", "2001:db8:700::/41"] {
+        let wide = target(wide);
+        let victims: Vec<_> = (0..1 << wide.width()).map(|k| wide.nth(k)).collect();
+        for sampling in [1, 1000] {
+            let named = ever_named(sampling, 1, Packet::Udp, &victims);
+            assert!(named.contains(&wide) && named.iter().all(|&it| wide.contains(it)), "{named:x?}");
+        }
     }
 }
 
 #[test]
-fn scattered_victims_do_not_widen_to_their_neighbours() {
-    for count in 2..=6 {
-        let victims: Vec<_> = (0..count).map(|k| Target::of([198, 18, 40 * k, 0].into())).collect();
+fn scattered_victims_are_all_named_and_their_neighbours_never() {
+    for (wide, count) in [2, 6, 8, 14, 32].map(|count| ("198.18.0.0/16", count)).into_iter().chain([
+        ("198.18.0.0/20", 6),
+        ("2001:db8:700::/40", 14),
+        ("2001:db8::/32", 14),
+    ]) {
+        let wide = target(wide);
+        let victims: Vec<_> = (0..count).map(|k| wide.nth((k << wide.width()) / count)).collect();
         for sampling in [1, 100, 1000] {
-            let mut vantage = Vantage::warm(sampling, count.into());
-            for _ in 0..40 {
-                vantage.play(0.05, &flood(Packet::Udp, victims.clone(), 6.0));
-                assert!(vantage.report.targets.iter().flatten().all(|named| victims.contains(named)));
-            }
-            assert_eq!(vantage.report.targets.iter().flatten().count(), victims.len());
+            let named = ever_named(sampling, 5, Packet::Syn, &victims);
+            assert_eq!(named, victims.iter().copied().collect(), "{count} at 1 in {sampling}");
+        }
+    }
+}
+
+#[test]
+fn a_flood_on_a_quarter_of_a_prefix_does_not_name_it() {
+    let victims: Vec<_> = (0..64).map(|k| target("198.18.0.0/16").nth(4 * k)).collect();
+    for sampling in [1, 100, 1000] {
+        assert!(ever_named(sampling, 5, Packet::Udp, &victims).iter().all(|named| victims.contains(named)));
+    }
+}
+
+#[test]
+fn a_burst_of_normal_traffic_during_a_flood_is_no_target_but_a_second_flood_is() {
+    let (victim, other) = (target("203.0.113.0/24"), target("198.18.16.0/24"));
+    let both = |size| [syn_flood(4.0), vec![(Packet::Data, other, size)]].concat();
+    let mut vantage = Vantage::warm(1, 0);
+    for _ in 0..3 {
+        for (seconds, size) in [(0.02, 100.0)].into_iter().chain([(0.05, 0.0); 20]) {
+            vantage.play(seconds, &both(size));
+            assert!(!vantage.report.targets.contains(&Some(other)));
+        }
+    }
+    vantage.play(1.5, &both(2.0));
+    assert!([victim, other].iter().all(|&hit| vantage.report.targets.contains(&Some(hit))));
+}
+
+#[test]
+fn sampling_gives_a_lookalike_flood_no_kind() {
+    for seed in 0..100 {
+        let mut vantage = Vantage::warm(4000, seed);
+        for _ in 0..40 {
+            vantage.play(0.05, &normal(5.0));
+            assert_eq!(vantage.report.kind, None, "seed {seed}");
         }
     }
 }
@@ -71,7 +119,7 @@ fn a_prefix_that_holds_every_customer_is_named_for_a_carpet_but_not_for_a_burst(
     for (packet, expected) in [(Packet::Data, None), (Packet::Udp, Some(target("100.64.0.0/20")))] {
         let mut vantage = Vantage::new(1, 0, None);
         vantage.play(4.0, &usual);
-        vantage.play(0.05, &spread(packet, 20.0).chain(usual.clone()).collect::<Vec<_>>());
+        vantage.play(0.1, &spread(packet, 20.0).chain(usual.clone()).collect::<Vec<_>>());
         assert_eq!(vantage.report.targets[0], expected);
     }
 }

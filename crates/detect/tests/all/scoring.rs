@@ -1,5 +1,5 @@
 use floodwatch_detect::Reporter;
-use floodwatch_model::counters::Counters;
+use floodwatch_model::counters::{Counters, PICKS, Pick};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::note::Relearn;
 use floodwatch_model::report::Stance;
@@ -46,9 +46,9 @@ fn weak_and_lookalike_floods_are_reported_within_two_seconds() {
 
 #[test]
 fn a_witness_is_calm_soon_after_a_strong_flood() {
-    for sampling in [1, 1000] {
+    for (sampling, size) in [(1, 5.0), (1000, 5.0), (256, 2.0)] {
         let mut vantage = Vantage::warm(sampling, 3);
-        vantage.play(3.0, &syn_flood(5.0));
+        vantage.play(3.0, &syn_flood(size));
         vantage.play(0.3, &normal(1.0));
         assert_eq!(vantage.play(3.0, &normal(1.0)), None);
     }
@@ -67,6 +67,38 @@ fn traffic_that_moves_to_udp_without_growing_is_calm() {
     let mut streams = normal(1.0);
     streams[0].0 = Packet::Udp;
     assert_eq!(Vantage::warm(1, 4).play(20.0, &streams), None);
+}
+
+#[test]
+fn a_crowd_that_leans_to_udp_is_calm_but_a_flood_inside_it_is_not() {
+    let mut crowd = normal(1.6);
+    // UDP goes from 30% to 44% of the packets.
+    crowd[2].2 -= 1.6 * 0.14;
+    crowd.push((Packet::Quic, crowd[2].1, 1.6 * 0.14));
+    let mut vantage = Vantage::warm(1, 4);
+    assert_eq!(vantage.play(20.0, &crowd), None);
+    let carpet = (0..256).map(|k| (Packet::Udp, target("198.18.0.0/16").nth(k), 0.5 / 256.0));
+    assert!(vantage.play(2.0, &normal(1.6).into_iter().chain(carpet).collect::<Vec<_>>()).is_some());
+}
+
+#[test]
+fn a_weak_carpet_of_udp_with_the_normal_packet_size_is_still_reported() {
+    let carpet = (0..256).map(|k| target("198.18.0.0/16").nth(k));
+    assert!(Vantage::warm(1, 4).play(2.0, &flood(Packet::Quic, carpet, 0.5)).is_some());
+}
+
+#[test]
+fn a_class_that_triples_without_adding_traffic_is_calm() {
+    let mut streams = normal(1.0);
+    (streams[0].2, streams[4].2) = (0.23, 0.1);
+    assert_eq!(Vantage::warm(1, 4).play(20.0, &streams), None);
+}
+
+#[test]
+fn a_little_over_twice_the_volume_is_a_flood_only_if_it_lasts() {
+    let mut vantage = Vantage::warm(1, 4);
+    assert_eq!(vantage.play(2.0, &normal(2.4)).or(vantage.play(3.0, &normal(1.0))), None);
+    assert!(vantage.play(4.5, &normal(2.4)).is_some());
 }
 
 #[test]
@@ -107,7 +139,8 @@ proptest! {
         let mut reporter = Reporter::new(VantageId(0), 3, Default::default(), None);
         for (slot, &[samples, packets, bytes, udp, icmp, syn, sources, top]) in (0..600).zip(numbers.iter().cycle()) {
             let top = [Some((target("192.0.2.0/24"), top)); 4];
-            let counters = Counters { samples, packets, bytes, udp, icmp, syn, sources, top, wide: top, ..Counters::default() };
+            let picks = [Some(Pick { target: target("192.0.2.0/24"), kind: None }); PICKS];
+            let counters = Counters { samples, packets, bytes, udp, icmp, syn, sources, top, picks, ..Counters::default() };
             reporter.on_slot(UnixMs(START.0 + 10 * slot), Some(&counters));
         }
         let mut restored = Vantage::new(1, 0, reporter.baseline());

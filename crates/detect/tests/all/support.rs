@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use floodwatch_detect::{Baseline, Judge, Outgoing, Reporter};
-use floodwatch_model::counters::{Counters, SLOT};
+use floodwatch_model::counters::{Counters, PICKS, Pick, SLOT};
 use floodwatch_model::finding::Finding;
 use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::names::VantageId;
@@ -15,8 +15,8 @@ use floodwatch_model::target::Target;
 use floodwatch_model::time::{Now, TICK, UnixMs};
 use floodwatch_model::topology::{Cell, Seat};
 use floodwatch_model::verdict::{FloodKind, Ruling};
-use ipnet::IpNet;
 use rand::rngs::SmallRng;
+use rand::seq::index;
 use rand::{Rng, SeedableRng};
 use rand_distr::Poisson;
 
@@ -26,9 +26,7 @@ const SECRET: FleetSecret = FleetSecret([3; 32]);
 pub const NORMAL_PACKETS: f64 = 2000.0;
 
 pub fn target(prefix: &str) -> Target {
-    let prefix: IpNet = prefix.parse().unwrap();
-    let narrow = Target::of(prefix.addr());
-    narrow.widened(narrow.prefix_len() - prefix.prefix_len())
+    Target::around(prefix.parse().unwrap())
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -36,7 +34,28 @@ pub enum Packet {
     Data,
     Syn,
     Udp,
+    /// UDP of the size that normal traffic has on average.
+    Quic,
     Reflected,
+}
+
+impl Packet {
+    fn bytes(self) -> u64 {
+        match self {
+            Self::Syn | Self::Udp => 100,
+            Self::Quic => 840,
+            Self::Data | Self::Reflected => 1200,
+        }
+    }
+
+    fn kind(self) -> Option<FloodKind> {
+        match self {
+            Self::Data => None,
+            Self::Syn => Some(FloodKind::Syn),
+            Self::Udp | Self::Quic => Some(FloodKind::Udp),
+            Self::Reflected => Some(FloodKind::Amplification),
+        }
+    }
 }
 
 /// Packets of one type to one prefix, as a multiple of the normal rate.
@@ -115,29 +134,31 @@ impl Vantage {
 
     fn count(&mut self, streams: &[Stream]) -> Counters {
         let mut counters = Counters::default();
-        let mut levels: [BTreeMap<Target, u64>; 3] = Default::default();
+        let (mut prefixes, mut ends) = (BTreeMap::<Target, u64>::new(), Vec::new());
         for &(packet, to, size) in streams {
             let mean = NORMAL_PACKETS * size / self.sampling as f64;
             let samples = Poisson::new(mean).map_or(0, |poisson| self.rng.sample(poisson) as u64);
             let packets = samples * self.sampling;
             counters.samples += samples;
             counters.packets += packets;
-            counters.bytes += packets * if matches!(packet, Packet::Syn | Packet::Udp) { 100 } else { 1200 };
+            counters.bytes += packets * packet.bytes();
             counters.syn += if packet == Packet::Syn { packets } else { 0 };
-            counters.udp += if matches!(packet, Packet::Udp | Packet::Reflected) { packets } else { 0 };
+            counters.udp += if matches!(packet, Packet::Data | Packet::Syn) { 0 } else { packets };
             counters.reflected += if packet == Packet::Reflected { packets } else { 0 };
-            for (level, prefix) in levels.iter_mut().zip(std::iter::successors(Some(to), |to| to.parent())) {
-                *level.entry(prefix).or_default() += packets;
-            }
+            *prefixes.entry(to).or_default() += packets;
+            ends.push(counters.samples as usize);
         }
-        let [narrow, wider, widest] = levels.map(|level| {
-            let mut busiest: Vec<_> = level.into_iter().filter(|&(_, packets)| packets > 0).collect();
-            busiest.sort_by_key(|&(prefix, packets)| {
-                (u64::MAX - packets, prefix.to_bits().wrapping_mul(self.now.0 | 1))
-            });
-            std::array::from_fn::<_, 4, _>(|rank| busiest.get(rank).copied())
+        let mut busiest: Vec<_> = prefixes.into_iter().filter(|&(_, packets)| packets > 0).collect();
+        busiest.sort_by_key(|&(prefix, packets)| {
+            (u64::MAX - packets, prefix.to_bits().wrapping_mul(self.now.0 | 1))
         });
-        Counters { top: narrow, wide: [wider[0], wider[1], widest[0], widest[1]], ..counters }
+        let samples = counters.samples as usize;
+        let picked = index::sample(&mut self.rng, samples, samples.min(PICKS));
+        for (pick, number) in counters.picks.iter_mut().zip(picked) {
+            let (packet, target, _) = streams[ends.partition_point(|&end| end <= number)];
+            *pick = Some(Pick { target, kind: packet.kind() });
+        }
+        Counters { top: std::array::from_fn(|rank| busiest.get(rank).copied()), ..counters }
     }
 }
 

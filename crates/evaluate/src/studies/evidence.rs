@@ -14,7 +14,10 @@ pub fn run(effort: &Effort) -> Results {
 }
 
 fn demands(sampling: u32) -> Vec<Demand> {
-    let floods = [
+    let scattered =
+        |count| (0..count).map(|k| format!("'198.18.{}.0/24'", k * 256 / count)).collect::<Vec<_>>();
+    let many = [8, 14].map(|count| ("syn", format!("{count} /24s of a /16"), scattered(count).join(", ")));
+    let few = [
         ("udp", "'192.0.2.0/24', '198.51.100.0/24'"),
         ("syn", "'2001:db8:5::/48'"),
         ("amplification", "'192.0.2.0/24'"),
@@ -22,9 +25,12 @@ fn demands(sampling: u32) -> Vec<Demand> {
         ("carpet", "'198.19.0.0/16'"),
         ("carpet", "'2001:db8::/32'"),
         ("mimic", "'192.0.2.0/24'"),
+        ("carpet", "'172.16.0.0/12'"),
+        ("carpet", "'2001:db8::/29'"),
     ];
-    let demand = |(kind, targets): (&'static str, &'static str)| {
-        let what = sampled(&format!("{kind} on {}", targets.replace('\'', "")), sampling);
+    let few = few.map(|(kind, targets)| (kind, targets.replace('\'', ""), targets.to_owned()));
+    let demand = |(kind, name, targets): (&'static str, String, String)| {
+        let what = sampled(&format!("{kind} on {name}"), sampling);
         let cases = move |case: Case| {
             let keys = format!("targets = [{targets}]; at_s = 1.021; for_s = 3");
             let case = case.sampled(sampling).lasting(6.0).flood(kind, 4.0, keys);
@@ -32,5 +38,5 @@ fn demands(sampling: u32) -> Vec<Demand> {
         };
         Demand { measure: Measure::Evidence, ..Demand::new(what, 2000.0, cases) }
     };
-    floods.map(demand).into()
+    few.into_iter().chain(many).map(demand).collect()
 }

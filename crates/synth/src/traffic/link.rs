@@ -9,8 +9,8 @@ use ipnet::IpNet;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use super::attack::{Attack, Block};
-use super::tally::{Lineage, Mix, Tally, lineage};
+use super::attack::Attack;
+use super::tally::{Mix, Tally};
 use super::{Wander, Weather};
 use crate::draw::{Draw, Purpose, stream};
 use crate::scenario::Scenario;
@@ -21,6 +21,8 @@ const SLOTS_PER_TICK: u8 = (TICK.as_millis() / SLOT.as_millis()) as u8;
 const HELD_GAIN: f32 = 0.857;
 /// The other half comes anew with each slot, and five slots leave a fifth of its variance.
 const SLOT_GAIN: f32 = 1.581;
+
+const DESTINATIONS: usize = TOP_TARGETS + 4;
 
 /// In one stream and slot. It keeps the sums of the wildest scenario inside 64 bits.
 const MOST_PACKETS: f32 = 1e12;
@@ -35,7 +37,7 @@ pub(crate) fn customers() -> [IpNet; 2] {
 
 fn any_customer(rng: &mut SmallRng) -> Target {
     let draw: u64 = rng.random();
-    Block::of(customers()[usize::from(draw >> 62 == 0)]).nth(draw)
+    Target::around(customers()[usize::from(draw >> 62 == 0)]).nth(draw)
 }
 
 #[derive(Clone, Debug)]
@@ -43,10 +45,10 @@ pub(crate) struct Link {
     /// In one slot.
     packets: f32,
     mix: Mix,
-    /// Each with its share of what those before it leave.
-    busy: [(Lineage, f32); TOP_TARGETS],
-    /// The share of the rest that each wider prefix around the busiest one takes.
-    neighbours: f32,
+    /// The busy prefixes, two wider ones around the busiest, and all customers.
+    destinations: [Target; DESTINATIONS],
+    /// Each one's share of what those before it leave.
+    shares: [f32; DESTINATIONS - 1],
     noise: f32,
     sampling: u32,
     held: Wander,
@@ -71,16 +73,26 @@ impl Link {
         };
         // A region has a few prefixes that are busy at many of its vantages, as a cache's or a cloud's are.
         let busiest = rng.between(0.03, 0.4);
-        let busy = std::array::from_fn(|rank| {
+        let [first, second, third, fourth] = std::array::from_fn(|rank| {
             let mut popular = stream(scenario.seed, Purpose::Popular, [region, rank]);
-            let target = any_customer(if rng.random_bool(0.6) { &mut popular } else { &mut rng });
-            (lineage(target), busiest / (rank + 1) as f32)
+            any_customer(if rng.random_bool(0.6) { &mut popular } else { &mut rng })
         });
+        let (neighbours, step) = (rng.between(0.02, 0.4), if first.is_v6() { 8 } else { 4 });
+        let [v4, v6] = customers().map(Target::around);
         Self {
             packets,
             mix,
-            busy,
-            neighbours: rng.between(0.02, 0.4),
+            destinations: [
+                first,
+                second,
+                third,
+                fourth,
+                first.widened(step),
+                first.widened(2 * step),
+                v4,
+                v6,
+            ],
+            shares: [busiest, busiest / 2.0, busiest / 3.0, busiest / 4.0, neighbours, neighbours, 0.75],
             noise: traffic.noise as f32,
             sampling: traffic.sampling,
             held: Wander::from_fn(|| 1.0),
@@ -112,15 +124,13 @@ impl Link {
             if attack.is_aimed() {
                 let samples = self.sample(normal_packets * level);
                 let mix = attack.mix(normal_packets * level, self.mix(&wander, weather.now.rate * level));
-                tally.add(samples, &mix, &mut self.rng);
-                attack.aim(samples, &mut tally, &mut self.rng);
+                attack.send(samples, &mix, &mut tally, &mut self.rng);
             } else {
                 crowd += level;
             }
         }
         let samples = self.sample(self.packets * wander.rate * crowd);
-        tally.add(samples, &self.mix(&wander, weather.now.rate * crowd), &mut self.rng);
-        self.spread(samples, wander.busiest, &mut tally);
+        self.spread(samples, &self.mix(&wander, weather.now.rate * crowd), wander.busiest, &mut tally);
         tally.scaled(self.sampling.into())
     }
 
@@ -141,29 +151,22 @@ impl Link {
         }
     }
 
-    /// What the busy prefixes and their neighbours leave is spread too thinly for any to get two samples.
-    fn spread(&mut self, mut samples: u64, mut factor: f32, tally: &mut Tally) {
-        let counts = self.busy.map(|(prefixes, share)| {
-            let count = self.rng.binomial(samples, share * std::mem::replace(&mut factor, 1.0));
-            tally.add_prefix(0, prefixes[0], count);
-            samples -= count;
-            count
+    /// What the busy prefixes leave is spread too thinly for any other to get two samples.
+    fn spread(&mut self, samples: u64, mix: &Mix, mut factor: f32, tally: &mut Tally) {
+        let (mut taken, mut ends) = (0, [0; DESTINATIONS - 1]);
+        for (rank, end) in ends.iter_mut().enumerate() {
+            let share = self.shares[rank] * std::mem::replace(&mut factor, 1.0);
+            let count = self.rng.binomial(samples - taken, share);
+            if rank < TOP_TARGETS {
+                tally.add_prefix(self.destinations[rank], count);
+            }
+            taken += count;
+            *end = taken;
+        }
+        tally.add(samples, mix, &mut self.rng, |number, draw| {
+            self.destinations[ends.iter().map(|&end| usize::from(number >= end)).sum::<usize>()].nth(draw)
         });
-        let mut scattered = samples;
-        for (rank, ((prefixes, _), mut count)) in self.busy.into_iter().zip(counts).enumerate() {
-            for level in [1, 2] {
-                let neighbours = if rank == 0 { self.rng.binomial(samples, self.neighbours) } else { 0 };
-                (count, samples) = (count + neighbours, samples - neighbours);
-                tally.add_prefix(level, prefixes[level], count);
-            }
-        }
-        while scattered > 0 && tally.has_room() {
-            let levels = if scattered <= samples { 3 } else { 1 };
-            for (level, prefix) in lineage(any_customer(&mut self.rng)).into_iter().enumerate().take(levels) {
-                tally.add_prefix(level, prefix, 1);
-            }
-            scattered -= 1;
-        }
+        tally.name_strays();
     }
 }
 
@@ -229,9 +232,9 @@ mod tests {
             for traffic in ["size_sigma = 0", "size_sigma = 0, sampling = 1000"] {
                 let slots = slots(traffic, 1, Some(&attack), 5000);
                 assert_near(spread(&slots, 1).0, 10_000.0);
-                let aimed =
-                    slots.iter().filter_map(|slot| slot.wide[2]).filter(|it| IpNet::from(it.0) == target[0]);
-                assert_near(aimed.map(|(_, packets)| packets as f64).sum::<f64>() / 5000.0, 8000.0);
+                let picks = || slots.iter().flat_map(|slot| slot.picks).flatten();
+                let aimed = picks().filter(|pick| Target::around(target[0]).contains(pick.target));
+                assert_near(aimed.count() as f64 / picks().count() as f64, 0.8);
                 for slot in slots {
                     assert_eq!(slot.tcp + slot.udp + slot.icmp, slot.packets);
                     assert!(

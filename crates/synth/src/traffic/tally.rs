@@ -1,21 +1,17 @@
 //! Adds streams of sampled packets up into one slot's counters.
 
-use floodwatch_model::counters::Counters;
+use floodwatch_model::counters::{Counters, PICKS, Pick};
 use floodwatch_model::target::Target;
+use floodwatch_model::verdict::FloodKind;
+use rand::Rng;
 use rand::rngs::SmallRng;
 
 use crate::draw::{Draw, real, whole};
 
 /// The error of a real vantage's sketch of distinct sources.
 const SKETCH_ERROR: f32 = 0.03;
-
-/// A prefix at each width that is counted, narrowest first.
-pub(super) type Lineage = [Target; 3];
-
-pub(super) fn lineage(target: Target) -> Lineage {
-    let wider = |target: Target| target.parent().unwrap_or(target);
-    [target, wider(target), wider(wider(target))]
-}
+const KINDS: [Option<FloodKind>; 4] =
+    [Some(FloodKind::Syn), Some(FloodKind::Amplification), Some(FloodKind::Udp), None];
 
 /// What a stream's packets are made of. Each share is of the packets that those above it leave.
 #[derive(Clone, Copy, Debug, Default)]
@@ -37,10 +33,19 @@ pub(super) struct Mix {
 pub(super) struct Tally(Counters);
 
 impl Tally {
-    pub fn add(&mut self, samples: u64, mix: &Mix, rng: &mut SmallRng) {
+    /// `destination` turns a sample's number and some random bits into its prefix.
+    #[inline(always)]
+    pub fn add(
+        &mut self,
+        samples: u64,
+        mix: &Mix,
+        rng: &mut SmallRng,
+        destination: impl Fn(u64, u64) -> Target,
+    ) {
         if samples == 0 {
             return;
         }
+        let kept = self.make_room(samples, rng);
         let (sum, n) = (&mut self.0, real(samples));
         let tcp = rng.binomial(samples, mix.tcp);
         let icmp = rng.binomial(samples - tcp, mix.icmp);
@@ -49,29 +54,56 @@ impl Tally {
         sum.tcp += tcp;
         sum.icmp += icmp;
         sum.udp += udp;
-        sum.syn += rng.binomial(tcp, mix.syn);
-        sum.reflected += rng.binomial(udp, mix.reflected);
+        let (syn, reflected) = (rng.binomial(tcp, mix.syn), rng.binomial(udp, mix.reflected));
+        sum.syn += syn;
+        sum.reflected += reflected;
         let bytes = n * mix.mean_bytes + n.sqrt() * mix.bytes_deviation * rng.normal();
         sum.bytes += whole(bytes.clamp(60.0 * n, 1514.0 * n));
         // Exact in the mean if the senders' rates are spread exponentially.
         let new_source = (1.0 + SKETCH_ERROR * rng.normal()) / (1.0 + n / mix.senders);
         sum.sources += 1 + rng.binomial(samples - 1, new_source);
+
+        let picks = &mut sum.picks[kept..sum.samples.min(PICKS as u64) as usize];
+        let picks_all = picks.len() as u64 == samples;
+        for (k, pick) in (0..).zip(picks) {
+            let (numbers, bits): (u64, u64) = rng.random();
+            let number = |draw: u64| ((u128::from(draw) * u128::from(samples)) >> 64) as u64;
+            let kind = [syn, syn + reflected, syn + udp].map(|end| usize::from(number(numbers << 32) >= end));
+            let target = destination(if picks_all { k } else { number(numbers) }, bits);
+            *pick = Some(Pick { target, kind: KINDS[kind.iter().sum::<usize>()] });
+        }
     }
 
-    /// Whether a prefix with a single sample would be named.
-    pub fn has_room(&self) -> bool {
-        self.0.top.contains(&None)
+    /// Drops picks so that `samples` more get their share. Gives how many are kept, at the front.
+    fn make_room(&mut self, samples: u64, rng: &mut SmallRng) -> usize {
+        let Counters { picks, samples: before, .. } = &mut self.0;
+        let (held, all) = ((*before).min(PICKS as u64), *before + samples);
+        if held == 0 || all <= PICKS as u64 {
+            return held as usize;
+        }
+        let least = (PICKS as u64).saturating_sub(samples);
+        let kept = rng.binomial(PICKS as u64, real(*before) / real(all)).clamp(least, held) as usize;
+        // They are dropped from a random place on, since each stream's picks lie together.
+        picks[..held as usize].rotate_left(rng.random_range(0..held as usize));
+        kept
     }
 
-    /// Adds samples to a prefix of the width `level`, and to that level alone.
+    /// Where there is room among the busiest, names picked prefixes that got a single sample.
+    pub fn name_strays(&mut self) {
+        let Counters { top, picks, samples, .. } = &mut self.0;
+        let mut unlisted = *samples - top.iter().flatten().map(|(_, samples)| samples).sum::<u64>();
+        for &Pick { target, .. } in picks.iter().flatten() {
+            match top.iter_mut().find(|entry| entry.is_none_or(|(listed, _)| listed == target)) {
+                Some(Some(_)) => {}
+                Some(room) if unlisted > 0 => (*room, unlisted) = (Some((target, 1)), unlisted - 1),
+                _ => break,
+            }
+        }
+    }
+
     #[inline(always)]
-    pub fn add_prefix(&mut self, level: usize, target: Target, samples: u64) {
-        let busiest = match level {
-            0 => &mut self.0.top[..],
-            1 => &mut self.0.wide[..2],
-            _ => &mut self.0.wide[2..],
-        };
-        rank(busiest, target, samples);
+    pub fn add_prefix(&mut self, target: Target, samples: u64) {
+        rank(&mut self.0.top, target, samples);
     }
 
     pub fn scaled(self, sampling: u64) -> Counters {
@@ -86,7 +118,6 @@ impl Tally {
             syn: sum.syn * sampling,
             reflected: sum.reflected * sampling,
             top: sum.top.map(scale),
-            wide: sum.wide.map(scale),
             ..sum
         }
     }

@@ -41,10 +41,15 @@ fn names_the_busiest_prefixes_among_a_million_others() {
 }
 
 #[test]
-fn names_a_carpet_by_its_wider_prefixes() {
-    let wide = count((0..2560).map(|n| (n, 0x0a_0100 + n % 256))).wide;
-    assert_eq!(wide[0].map(|(target, packets)| (target.prefix_len(), packets)), Some((20, 1600)));
-    assert_eq!(wide[2..], [Some((target(0x0a_0100).widened(8), 25_600)), None]);
+fn picks_packets_evenly_from_the_whole_slot() {
+    let picked = |packets: u32| count((0..packets).map(|n| (n, n))).picks.into_iter().flatten();
+    assert!(picked(5).map(|pick| pick.target).eq((0..5).map(target)));
+    let mut quarters = [0; 4];
+    for pick in (0..250).flat_map(|_| picked(400)) {
+        quarters[(pick.target.to_bits() >> 40) as usize / 100] += 1;
+    }
+    // Seven standard errors.
+    assert!(quarters.iter().all(|count| (800..1200).contains(count)), "{quarters:?}");
 }
 
 #[test]
