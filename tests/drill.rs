@@ -2,15 +2,19 @@
 //!
 //! These run on busy machines, so they demand what must hold at any speed, and no deadline.
 
+mod support;
+
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Output, Stdio};
-use std::time::{Duration, Instant, SystemTime};
+use std::process::{Command, Output, Stdio};
+use std::time::{Duration, SystemTime};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde_json::Value;
 use tempfile::TempDir;
+
+use crate::support::{Process, eventually, floodwatch};
 
 const SMALL_FLEET: &str = "[fleet]\nregions = 2\nvantages = 80\nreaders = 4\n";
 const LIARS: &str = "[[liars]]\nregions = 'all'\nfraction = 0.25\nstrategy = 'invert'\n";
@@ -41,8 +45,8 @@ impl Folder {
     }
 
     fn command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_floodwatch"));
-        command.current_dir(self.0.path()).env("TMPDIR", self.0.path()).args(arguments.split(' '));
+        let mut command = floodwatch(&self.0, arguments);
+        command.env("TMPDIR", self.0.path());
         command
     }
 
@@ -50,8 +54,8 @@ impl Folder {
         self.command(arguments).output().unwrap()
     }
 
-    fn start(&self, arguments: &str) -> Running {
-        Running(self.command(arguments).stdout(Stdio::piped()).spawn().unwrap())
+    fn start(&self, arguments: &str) -> Process {
+        Process::start(self.command(arguments).stdout(Stdio::piped()))
     }
 
     fn processes(&self) -> Vec<procfs::process::Stat> {
@@ -73,31 +77,11 @@ impl Folder {
     }
 }
 
-struct Running(Child);
-
-impl Running {
+impl Process {
     fn summary(mut self) -> Value {
         let summary = serde_json::from_reader(self.0.stdout.take().unwrap()).unwrap();
         self.0.wait().unwrap();
         summary
-    }
-}
-
-impl Drop for Running {
-    fn drop(&mut self) {
-        _ = self.0.kill();
-        _ = self.0.wait();
-    }
-}
-
-fn eventually<T>(what: &str, mut check: impl FnMut() -> Option<T>) -> T {
-    let give_up = Instant::now() + Duration::from_secs(90);
-    loop {
-        if let Some(found) = check() {
-            return found;
-        }
-        assert!(Instant::now() < give_up, "never: {what}");
-        std::thread::sleep(Duration::from_millis(50));
     }
 }
 
@@ -244,7 +228,7 @@ fn not_even_a_paused_server_outlives_a_killed_drill() {
 fn the_demo_flags_a_flood_and_leaves_nothing_at_ctrl_c() {
     let folder = Folder::with_scenario("");
     let output = fs::File::create(folder.path("output")).unwrap();
-    let mut demo = Running(folder.command("demo --vantages 160").stdout(output).spawn().unwrap());
+    let mut demo = Process::start(folder.command("demo --vantages 160").stdout(output));
     let expected = ["http://127.0.0.1:", "regions clear", "ATTACK", "would divert 203.0.113.0/24"];
     eventually("an alarm and a diversion", || {
         let output = fs::read_to_string(folder.path("output")).unwrap();

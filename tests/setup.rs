@@ -1,9 +1,10 @@
 //! `init` and `check`, as an operator runs them.
 
+mod support;
+
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::process::Command;
 
 use floodwatch_config::{ClientFile, ServerConfig, VantageFile};
 use floodwatch_setup::Deployment;
@@ -14,8 +15,7 @@ const FOURTH_MEMBER: &str = "[[server]]\nname = 's3'\nmember = true\nreports = '
 
 /// Standard output, or standard error after exit code 2.
 fn run(dir: &Path, arguments: &str) -> Result<String, String> {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_floodwatch"));
-    let output = command.current_dir(dir).args(arguments.split(' ')).output().unwrap();
+    let output = support::floodwatch(dir, arguments).output().unwrap();
     match output.status.code() {
         Some(0) => Ok(String::from_utf8(output.stdout).unwrap()),
         Some(2) => Err(String::from_utf8(output.stderr).unwrap()),

@@ -2,7 +2,8 @@
 
 use serde_json::Value;
 
-use crate::harness::{A, B, Bench, private_address};
+use crate::harness::{A, B, Bench};
+use crate::support::private_address;
 
 #[test]
 #[ignore = "needs prometheus-alertmanager"]

@@ -3,7 +3,8 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::os::unix::net::UnixStream;
 
-use crate::harness::{A, B, Bench, FLOODWATCH, Process, finish, private_address};
+use crate::harness::{A, B, Bench, finish};
+use crate::support::{FLOODWATCH, Process, private_address};
 
 const V6: &str = "2001:db8:7::/48";
 

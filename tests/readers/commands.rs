@@ -3,7 +3,8 @@
 use serde_json::Value;
 
 use crate::fake_cluster::{Mode, TOKEN};
-use crate::harness::{A, Bench, FLOODWATCH, finish};
+use crate::harness::{A, Bench, finish};
+use crate::support::FLOODWATCH;
 
 #[test]
 fn status_exits_by_the_worst_region() {

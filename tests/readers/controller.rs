@@ -7,7 +7,8 @@ use axum::{Json, Router, routing::post};
 use serde_json::Value;
 
 use crate::fake_cluster::Mode;
-use crate::harness::{A, B, Bench, FLOODWATCH};
+use crate::harness::{A, B, Bench};
+use crate::support::FLOODWATCH;
 
 const LIMITS: &str = "allow = ['203.0.113.0/24', '198.51.100.0/24']\nhold_s = 0.2\n";
 const LOGGER: &str = "[output.log]\nkind = 'command'\nprogram = 'log.sh'\nargs = ['a b; $c']\n";

@@ -1,19 +1,16 @@
 //! A folder and a cluster for each test, and processes that end with it.
 
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, SocketAddr};
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
-use std::sync::atomic::{AtomicU16, Ordering};
-use std::time::{Duration, Instant};
+use std::process::{Command, Stdio};
 
 use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::fake_cluster::{FakeCluster, TOKEN};
+use crate::support::{FLOODWATCH, PAUSE, Process, poll};
 
-pub const FLOODWATCH: &str = env!("CARGO_BIN_EXE_floodwatch");
 pub const A: &str = "203.0.113.0/24";
 pub const B: &str = "198.51.100.0/24";
 
@@ -21,9 +18,6 @@ pub struct Bench {
     pub cluster: FakeCluster,
     dir: TempDir,
 }
-
-/// Killed with SIGKILL when dropped.
-pub struct Process(pub Child);
 
 pub struct Outcome {
     pub code: i32,
@@ -80,7 +74,7 @@ impl Bench {
     /// Its output goes to NAME.out and NAME.err.
     pub fn spawn(&self, name: &str, command: &mut Command) -> Process {
         let log = |ending| File::create(self.path(&format!("{name}.{ending}"))).unwrap();
-        Process(command.stdout(log("out")).stderr(log("err")).spawn().unwrap())
+        Process::start(command.stdout(log("out")).stderr(log("err")))
     }
 
     /// Runs on rules.toml with a state folder of this name, and waits until it has met both regions.
@@ -98,11 +92,8 @@ impl Bench {
 
     #[track_caller]
     pub fn until(&self, what: &str, mut holds: impl FnMut() -> bool) {
-        let deadline = Instant::now() + Duration::from_secs(60);
-        while !holds() {
-            assert!(Instant::now() < deadline, "gave up waiting until {what}\n{}", self.logs());
-            std::thread::sleep(Duration::from_millis(20));
-        }
+        let held = poll(PAUSE, || holds().then_some(()));
+        assert!(held.is_some(), "gave up waiting until {what}\n{}", self.logs());
     }
 
     fn logs(&self) -> String {
@@ -119,24 +110,9 @@ pub fn finish(command: &mut Command) -> Outcome {
     Outcome { code: output.status.code().unwrap(), out: text(output.stdout), err: text(output.stderr) }
 }
 
-/// For a program that must be told where to listen. A port that was merely seen free can be taken before
-/// the program binds it, so each test process has a loopback address of its own.
-pub fn private_address() -> SocketAddr {
-    static NEXT_PORT: AtomicU16 = AtomicU16::new(4_179);
-    let ip = Ipv4Addr::from_bits(Ipv4Addr::new(127, 128, 0, 0).to_bits() + std::process::id());
-    (ip, NEXT_PORT.fetch_add(1, Ordering::Relaxed)).into()
-}
-
 impl Outcome {
     #[track_caller]
     pub fn assert_refused(&self, message: &str) {
         assert!(self.code == 2 && self.err.contains(message), "exit {}: {}", self.code, self.err);
-    }
-}
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        _ = self.0.kill();
-        _ = self.0.wait();
     }
 }

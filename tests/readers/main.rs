@@ -6,4 +6,6 @@ mod commands;
 mod controller;
 mod fake_cluster;
 mod harness;
+#[path = "../support/mod.rs"]
+mod support;
 mod watch;

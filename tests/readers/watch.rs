@@ -7,7 +7,8 @@ use floodwatch_client::{Client, Follower};
 use serde_json::Value;
 
 use crate::fake_cluster::Mode;
-use crate::harness::{A, Bench, FLOODWATCH};
+use crate::harness::{A, Bench};
+use crate::support::FLOODWATCH;
 
 fn lines_of_r0(bench: &Bench, event: &str) -> Vec<Value> {
     let lines = bench.json_lines("watch.out").into_iter();

@@ -1,11 +1,10 @@
-//! Three servers with two regions, each test on a loopback address of its own.
+//! Three servers with two regions, on ports that no other test uses.
 
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::process::{Child, Command};
-use std::sync::atomic::{AtomicU8, Ordering};
-use std::time::{Duration, Instant};
+use std::process::Command;
+use std::time::Duration;
 
 use floodwatch_config::{ClusterFile, ServerFile, parse_toml, read_toml, write_toml};
 use floodwatch_model::status::{RegionStatus, Status, Statuses};
@@ -14,31 +13,23 @@ use floodwatch_setup::Deployment;
 use reqwest::blocking::{Client, RequestBuilder};
 use tempfile::TempDir;
 
+use crate::support::{FLOODWATCH, Process, private_address, wait_for};
+
 pub const SERVERS: std::ops::Range<usize> = 0..3;
 
 pub struct Cluster {
     pub deployment: Deployment,
     pub http: Client,
-    servers: [Option<Child>; 3],
+    servers: [Option<Process>; 3],
     dir: TempDir,
 }
 
-pub fn wait_for(what: &str, mut holds: impl FnMut() -> bool) {
-    let began = Instant::now();
-    while !holds() {
-        assert!(began.elapsed() < Duration::from_secs(60), "gave up waiting for {what}");
-        std::thread::sleep(Duration::from_millis(20));
-    }
-}
-
 fn layout(scheme: &str) -> ClusterFile {
-    static CLUSTERS: AtomicU8 = AtomicU8::new(2);
-    let [low, high, ..] = std::process::id().to_le_bytes();
-    let ip = Ipv4Addr::new(127, high, low, CLUSTERS.fetch_add(1, Ordering::Relaxed));
     let servers = SERVERS.map(|k| {
+        let [reports, peer, api] = std::array::from_fn(|_| private_address());
         format!(
             "[[server]]\nname = 's{k}'\nmember = true\n\
-             reports = '{ip}:1740{k}'\npeer = '{ip}:1741{k}'\napi = '{scheme}://{ip}:1742{k}'\n"
+             reports = '{reports}'\npeer = '{peer}'\napi = '{scheme}://{api}'\n"
         )
     });
     let cells = [(0, "1-20"), (1, "21-40")]
@@ -71,7 +62,7 @@ impl Cluster {
     }
 
     pub fn command(&self, server: usize) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_floodwatch"));
+        let mut command = Command::new(FLOODWATCH);
         command.arg("server").arg("--config").arg(self.file_of(server));
         command
     }
@@ -82,13 +73,11 @@ impl Cluster {
     }
 
     pub fn start_logging_to(&mut self, server: usize, log: File) {
-        self.servers[server] = Some(self.command(server).stderr(log).spawn().unwrap());
+        self.servers[server] = Some(Process::start(self.command(server).stderr(log)));
     }
 
     pub fn kill(&mut self, server: usize) {
-        if let Some(mut child) = self.servers[server].take() {
-            _ = (child.kill(), child.wait());
-        }
+        self.servers[server] = None;
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -188,7 +177,7 @@ impl Cluster {
     }
 
     pub fn resident_kib(&self, server: usize) -> u64 {
-        let pid = self.servers[server].as_ref().unwrap().id();
+        let pid = self.servers[server].as_ref().unwrap().0.id();
         let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
         let line = status.lines().find(|line| line.starts_with("RssAnon:")).unwrap();
         line.split_whitespace().nth(1).unwrap().parse().unwrap()

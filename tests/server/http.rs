@@ -8,8 +8,9 @@ use std::time::Duration;
 use floodwatch_model::status::{Status, VerdictPage};
 use serde_json::Value;
 
-use crate::cluster::{Cluster, wait_for};
+use crate::cluster::Cluster;
 use crate::fleet::Fleet;
+use crate::support::wait_for;
 
 /// Sends the bytes, and returns all that comes back until the server hangs up.
 fn exchange(cluster: &Cluster, request: &[u8]) -> String {

@@ -9,3 +9,5 @@ mod reports;
 mod revisions;
 mod security;
 mod stream;
+#[path = "../support/mod.rs"]
+mod support;

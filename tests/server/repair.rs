@@ -2,18 +2,17 @@
 
 use std::fs;
 use std::os::unix::fs::{MetadataExt, chown};
-use std::process::Command;
 
 use floodwatch_model::status::{Status, VerdictPage};
 use floodwatch_model::verdict::Verdict;
 
-use crate::cluster::{Cluster, SERVERS, wait_for};
+use crate::cluster::{Cluster, SERVERS};
 use crate::fleet::Fleet;
+use crate::support::{floodwatch, wait_for};
 
 /// Runs `floodwatch ledger ARGUMENTS` for one server, and returns all that it printed.
 fn ledger(cluster: &Cluster, server: usize, arguments: &str, exit: i32) -> String {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_floodwatch"));
-    command.arg("ledger").args(arguments.split(' ')).current_dir(cluster.path(""));
+    let mut command = floodwatch(cluster.path(""), &format!("ledger {arguments}"));
     let output = command.env("FLOODWATCH_CONFIG", cluster.file_of(server)).output().unwrap();
     let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     assert_eq!(output.status.code(), Some(exit), "{arguments}: {text}");

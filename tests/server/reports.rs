@@ -11,8 +11,9 @@ use floodwatch_model::status::Status;
 use floodwatch_model::time::LEASE;
 use floodwatch_model::view::RegionView;
 
-use crate::cluster::{Cluster, SERVERS, wait_for};
+use crate::cluster::{Cluster, SERVERS};
 use crate::fleet::{Fleet, calm_now, judges};
+use crate::support::wait_for;
 
 #[test]
 fn bad_datagrams_are_counted_by_reason() {

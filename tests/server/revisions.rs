@@ -4,8 +4,9 @@ use floodwatch_config::{ClusterFile, KeyEntry};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::status::Status;
 
-use crate::cluster::{Cluster, SERVERS, wait_for};
+use crate::cluster::{Cluster, SERVERS};
 use crate::fleet::Fleet;
+use crate::support::wait_for;
 
 fn set_keys(file: &mut ClusterFile, vantages: std::ops::RangeInclusive<u32>, generations: &[u16]) {
     file.keys.retain(|key| !vantages.contains(&key.vantage.0));

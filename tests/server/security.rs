@@ -57,8 +57,8 @@ fn a_peer_needs_its_own_certificate_from_this_cluster() {
     for (identity, refusal) in cases {
         cluster.edit_server(2, |file| file.tls.as_mut().unwrap().identity = identity);
         cluster.restart(2);
-        let address = cluster.api_address(0).ip();
-        cluster.wait_until_logged(0, &format!("no link to s2 at {address}:17412: invalid peer certificate"));
+        let address = &cluster.deployment.cluster().servers[2].peer;
+        cluster.wait_until_logged(0, &format!("no link to s2 at {address}: invalid peer certificate"));
         cluster.wait_until_logged(0, &format!("refused a link from 127.0.0.1: {refusal}"));
         assert_eq!(cluster.metric(0, r#"link_up{peer="s2"}"#), 0.0);
     }

@@ -7,8 +7,9 @@ use floodwatch_model::verdict::{Ruling, Verdict};
 use floodwatch_node::Cursor;
 use reqwest::blocking::Response;
 
-use crate::cluster::{Cluster, wait_for};
+use crate::cluster::Cluster;
 use crate::fleet::Fleet;
+use crate::support::wait_for;
 
 struct Subscriber {
     lines: Lines<BufReader<Response>>,

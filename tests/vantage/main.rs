@@ -3,11 +3,11 @@
 mod capture;
 mod daemon;
 mod pmacct;
+#[path = "../support/mod.rs"]
+mod support;
 
-use std::path::Path;
 use std::process::{Child, Command};
-use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use floodwatch_setup::Deployment;
 use nix::sched::{CloneFlags, unshare};
@@ -15,9 +15,9 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tempfile::TempDir;
 
-const PATIENCE: Duration = Duration::from_secs(60);
+use crate::support::{PATIENCE, floodwatch, poll};
 
-/// Stopped when dropped.
+/// Asked to stop when dropped, since a killed pmacct would leave its plugins running.
 struct Process(Child);
 
 impl Process {
@@ -45,12 +45,6 @@ impl Drop for Process {
     }
 }
 
-fn floodwatch(dir: &Path, arguments: &str) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_floodwatch"));
-    command.current_dir(dir).args(arguments.split(' '));
-    command
-}
-
 fn init(options: &str) -> (TempDir, Deployment) {
     let dir = TempDir::new().unwrap();
     let output = floodwatch(dir.path(), &format!("init . {options}")).output().unwrap();
@@ -69,14 +63,9 @@ fn ip(arguments: &str) {
     assert!(Command::new("ip").args(arguments.split(' ')).status().unwrap().success(), "ip {arguments}");
 }
 
+/// Looks often, since some checks also send the traffic.
 #[track_caller]
-fn wait_for<T>(what: &str, mut check: impl FnMut() -> Option<T>) -> T {
-    let began = Instant::now();
-    loop {
-        if let Some(found) = check() {
-            return found;
-        }
-        assert!(began.elapsed() < PATIENCE, "gave up waiting for {what}");
-        thread::sleep(Duration::from_millis(2));
-    }
+fn wait_for<T>(what: &str, check: impl FnMut() -> Option<T>) -> T {
+    let Some(found) = poll(Duration::from_millis(2), check) else { panic!("gave up waiting for {what}") };
+    found
 }
