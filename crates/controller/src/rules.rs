@@ -100,3 +100,21 @@ fn seconds(key: &str, value: f64, least: f64, most: f64) -> Result<Duration> {
     ensure!((least..=most).contains(&value), "{key} must be from {least} to {most}");
     Ok(Duration::from_secs_f64(value))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn opens_version_1_with_every_key() {
+        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/rules-v1.toml");
+        let rules = Rules::load(&path).unwrap();
+        let Limits { allow, shortest_v4, shortest_v6, max_routes, hold, repeat } = rules.limits().unwrap();
+        assert_eq!((allow.len(), shortest_v4, shortest_v6, max_routes), (2, 22, 40, 7));
+        assert_eq!(
+            [hold, repeat, rules.timeout().unwrap()].map(|time| time.as_secs_f64()),
+            [120.0, 30.0, 2.5]
+        );
+        assert!(rules.output.keys().eq(["pager", "routers", "scrubber", "tickets"]));
+    }
+}

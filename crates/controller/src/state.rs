@@ -129,16 +129,20 @@ mod tests {
     use super::*;
 
     const VERSION_1: &str = include_str!("../tests/fixtures/state-v1.json");
+    const VERSION_1_OWING: &str = include_str!("../tests/fixtures/state-v1-owing.json");
 
     #[test]
     fn opens_and_writes_version_1() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("bgp.json");
-        fs::write(&path, VERSION_1).unwrap();
-        let state = State::load(&path).unwrap();
-        assert!(state.claims[&"203.0.113.0/24".parse().unwrap()].diverted);
-        state.save(&path).unwrap();
-        assert_eq!(fs::read_to_string(&path).unwrap(), VERSION_1.trim_end());
+        for (text, owed) in [(VERSION_1, 0), (VERSION_1_OWING, 3)] {
+            fs::write(&path, text).unwrap();
+            let state = State::load(&path).unwrap();
+            assert!(state.claims[&"203.0.113.0/24".parse().unwrap()].diverted);
+            assert_eq!(state.cursors[&"r3".parse::<RegionName>().unwrap()].owed, owed);
+            state.save(&path).unwrap();
+            assert_eq!(fs::read_to_string(&path).unwrap(), text.trim_end());
+        }
     }
 
     proptest! {

@@ -4,6 +4,7 @@ use proptest::prelude::*;
 
 const CURSOR: &str = include_str!("../fixtures/cursor-v1.txt");
 const NEWS: &[u8] = include_bytes!("../fixtures/news-v1.postcard");
+const OTHERS: &[u8] = include_bytes!("../fixtures/others-v1.postcard");
 
 #[test]
 fn a_version_1_cursor_opens_but_no_part_of_it_that_ends_inside_an_entry() {
@@ -25,6 +26,19 @@ fn version_1_news_opens() {
     );
     assert_eq!(views[0].roster, 12);
     assert_eq!(postcard::to_stdvec(&message).unwrap(), NEWS);
+}
+
+/// The ledger's own messages have their fixture in its crate. This one holds their wrapping.
+#[test]
+fn the_other_version_1_messages_open() {
+    let messages: [Message; 3] = postcard::from_bytes(OTHERS).unwrap();
+    let Message::News { findings, .. } = postcard::from_bytes(NEWS).unwrap() else { panic!("not news") };
+    let no_history = Message::Ledger(floodwatch_ledger::Message::history(Vec::new()));
+    assert_eq!(
+        messages,
+        [no_history, Message::Unrecorded(findings), Message::Relearn("ams".parse().unwrap())]
+    );
+    assert_eq!(postcard::to_stdvec(&messages).unwrap(), OTHERS);
 }
 
 proptest! {

@@ -1,7 +1,7 @@
 //! What two servers tell each other first, and whether they may then talk.
 
 use floodwatch_model::keys::FleetSecret;
-use floodwatch_model::names::{ClusterName, ServerName};
+use floodwatch_model::names::{ClusterName, ServerName, list};
 use floodwatch_model::topology::Topology;
 use serde::{Deserialize, Serialize};
 
@@ -70,7 +70,6 @@ impl Hello {
     /// Both ends reach the same answer. Revisions may differ, so that a change can roll through the
     /// cluster, but never the members: two lists could make two majorities.
     pub fn check(&self, theirs: &Self) -> Result<(), Conflict> {
-        let list = |names: &[ServerName]| names.iter().map(ServerName::as_str).collect::<Vec<_>>().join(", ");
         let same_revision = self.revision == theirs.revision;
         let (older, newer) = if self.revision < theirs.revision { (self, theirs) } else { (theirs, self) };
         if theirs.protocol != self.protocol {
@@ -112,6 +111,13 @@ mod tests {
         change(&mut theirs);
         assert_eq!(ours.check(&theirs).is_ok(), theirs.check(&ours).is_ok());
         ours.check(&theirs)
+    }
+
+    #[test]
+    fn version_1_is_what_this_release_speaks() {
+        let hello: Hello = serde_json::from_slice(FIXTURE).unwrap();
+        assert_eq!(hello.protocol, PROTOCOL);
+        assert_eq!(serde_json::to_vec(&hello).unwrap(), FIXTURE.trim_ascii_end());
     }
 
     #[test]
