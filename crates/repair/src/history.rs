@@ -1,17 +1,15 @@
 //! Commands that read or add verdicts. None of them can lose one.
 
-use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use floodwatch_config::{ServerConfig, folder_of};
+use floodwatch_config::{Draft, ServerConfig};
 use floodwatch_ledger::{Backup, Offline};
 use floodwatch_model::names::{RegionName, list};
 use floodwatch_model::time::Epoch;
 use floodwatch_model::verdict::{Deviations, FloodKind, Ruling, Verdict};
 use serde::Serialize;
-use tempfile::NamedTempFile;
 
 pub fn show(config: &ServerConfig) -> Result<()> {
     let ledger = Offline::open(&config.data_dir, &config.topology)?;
@@ -33,11 +31,9 @@ pub fn backup(config: &ServerConfig, path: &Path) -> Result<()> {
     ensure!(!path.exists(), "{} exists already: choose another name", path.display());
     let ledger = Offline::open(&config.data_dir, &config.topology)?;
     let write = || -> Result<u64> {
-        let file = NamedTempFile::new_in(folder_of(path))?;
-        let count = ledger.backup(&file)?;
-        file.as_file().sync_all()?;
-        file.persist_noclobber(path)?;
-        File::open(folder_of(path))?.sync_all()?;
+        let draft = Draft::new(path)?;
+        let count = ledger.backup(draft.file())?;
+        draft.create()?;
         Ok(count)
     };
     let count = write().with_context(|| format!("writing {}", path.display()))?;

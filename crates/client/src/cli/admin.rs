@@ -5,10 +5,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use floodwatch_config::folder_of;
+use floodwatch_config::Draft;
 use floodwatch_model::names::CellName;
 use reqwest::{Method, Response};
-use tempfile::NamedTempFile;
 use tokio::time::timeout;
 
 use crate::{Client, Error};
@@ -24,19 +23,17 @@ pub async fn relearn(client: &Client, cell: &CellName) -> Result<()> {
 pub async fn backup(client: &Client, path: &Path) -> Result<()> {
     ensure!(!path.exists(), "{} exists already: name a new file", path.display());
     let cannot_write = || format!("cannot write {}", path.display());
-    let mut file = NamedTempFile::new_in(folder_of(path)).with_context(cannot_write)?;
+    let draft = Draft::new(path).with_context(cannot_write)?;
     let (server, mut response) = post(client, "/v1/admin/backup").await?;
     let cut_off = || format!("the copy from {server} was cut off; nothing was saved");
     let mut bytes = 0;
     while let Some(chunk) =
         timeout(PATIENCE, response.chunk()).await.with_context(cut_off)?.with_context(cut_off)?
     {
-        file.write_all(&chunk).with_context(cannot_write)?;
+        draft.file().write_all(&chunk).with_context(cannot_write)?;
         bytes += chunk.len();
     }
-    file.as_file().sync_all().with_context(cannot_write)?;
-    file.persist_noclobber(path).with_context(cannot_write)?;
-    std::fs::File::open(folder_of(path))?.sync_all().with_context(cannot_write)?;
+    draft.create().with_context(cannot_write)?;
     Ok(writeln!(io::stdout(), "saved {bytes} bytes from {server} in {}", path.display())?)
 }
 

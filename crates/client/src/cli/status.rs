@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::ensure;
-use floodwatch_model::names::RegionName;
+use floodwatch_model::names::{RegionName, list};
 use floodwatch_model::status::{RegionStatus, Status, Statuses};
 use futures_util::future::join_all;
 use tokio::time::timeout;
@@ -46,11 +46,10 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
 /// The statuses of the regions named, or all of them if none is.
 pub(super) fn chosen(mut all: Vec<RegionStatus>, names: &[RegionName]) -> anyhow::Result<Vec<RegionStatus>> {
     for name in names {
-        let known = || all.iter().map(|status| status.region.as_str()).collect::<Vec<_>>().join(", ");
         ensure!(
             all.iter().any(|status| status.region == *name),
             "no region is named {name}; there are {}",
-            known()
+            list(all.iter().map(|status| &status.region))
         );
     }
     all.retain(|status| names.is_empty() || names.contains(&status.region));
