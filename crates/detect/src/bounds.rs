@@ -26,12 +26,14 @@ impl Bounds {
         let honest = roster - liars;
         let margin = ((0.04 * n + 0.3 * n.sqrt()) as usize).max(1).min(honest.saturating_sub(liars + 1));
         let witnesses_needed = liars + margin + 1;
+        // Where many may lie, they must not make up a quorum with under a third of the honest vantages.
+        let clear_quorum = (honest - roster / 10).max(liars + honest.div_ceil(3) + 1).min(honest);
         Self {
             roster,
             liars,
             margin,
             witnesses_needed,
-            clear_quorum: honest - roster / 10,
+            clear_quorum,
             relearn_budget: roster.div_ceil(10).min(roster - witnesses_needed.min(roster)),
         }
     }
@@ -55,3 +57,17 @@ impl Bounds {
 
 /// Nearer one half the threshold grows without bound, and the test abstains.
 const MOST_OUTSIDE: f32 = 0.45;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clear_needs_a_third_of_the_honest_and_no_liar() {
+        for (roster, share) in (1..2000).flat_map(|n| [0.0, 0.25, 0.3333, 0.4].map(|share| (n, share))) {
+            let Bounds { liars, clear_quorum, .. } = Bounds::new(roster, share);
+            let honest = roster - liars;
+            assert!(clear_quorum <= honest && 3 * (clear_quorum - liars) >= honest, "{roster} at {share}");
+        }
+    }
+}
