@@ -10,10 +10,11 @@ cost the others nothing, and servers that disagree about the cluster must not fo
 | connections | One TCP connection for each direction; a server sends only on what it dialled | One shared connection | No tie-break when both dial, and a one-way cut is a plain fault on one link |
 | a link that is down or full | Drop the message | Buffer and replay | The node repeats what matters, so a buffer would only deliver stale findings. The queue holds 1,024 |
 | a silent link | Redial after 1 s without a heartbeat | Leave it to TCP | TCP's backoff doubles, so after a long cut it can stay silent for as long again |
+| a dial during a cut | A new attempt every 100 ms beside the earlier ones | One attempt a second | [Measured](real-machines.md): the link is back 0.02 s after the heal, not 0.44 s |
 | a peer comes back | Its call wakes our dialler | Wait for the 100 ms redial | A starting member needs answers from both others before it may vote |
 | the greeting | JSON | postcard, like the messages | Two releases can still tell each other why they disagree |
 
-None of these was built both ways; the reasons are arguments, not measurements.
+Only the dial during a cut was built both ways; the other reasons are arguments, not measurements.
 
 ## Who may talk
 
