@@ -8,6 +8,7 @@ were measured at the time. The current ones are in [docs/](../docs).
 | [aggregator](aggregator.md) | Count witnesses against the roster, beside a geometric median |
 | [confirmation-rule](confirmation-rule.md) | Slots of 10 ms, and a report the moment that they confirm |
 | [baseline](baseline.md) | What a vantage learns as normal, and when it may relearn |
+| [shared-spikes](shared-spikes.md) | False alarms from noise that a whole region shares |
 | [evidence](evidence.md) | Kind, targets and rates that liars cannot steer |
 | [fan-in](fan-in.md) | Calm reports to one judge in turn |
 | [repetition](repetition.md) | Getting reports through a flooded link |

@@ -26,15 +26,41 @@ Count-Min is for, and it errs upwards, the safe way. In 1 of 1,000 such cells a 
 
 ## Carpets
 
-A carpet on a /16 puts no /24 among the busiest, so sources also count /20s and /16s. My first rule named a wide prefix when its four
+A carpet on a /16 puts no /24 among the busiest, so sources at first also counted /20s and /16s. My first rule named a wide prefix when its four
 largest known children left a third of its excess unexplained. **That named innocent /16s** in 9% of the simulator's seeds, and in
 every slow ramp on two prefixes. A slot lists only two /20s, so a third victim was simply unseen, and looked like spread. Absence of
 evidence had been taken as evidence.
 
-Now spread must be shown, in one of two ways: the excess is more than four children could hold even if each sat just under the
+My second rule demanded that spread be shown, in one of two ways: the excess is more than four children could hold even if each sat just under the
 list's cut-off in every slot, or seven children of like size were actually seen. The first serves precise counters, and the second
 sparse samples. The second failed at first (66% of weak sampled carpets unnamed), because children were evicted from the shared table
 faster than they were counted. With 16 counters of its own for each wide prefix, that fell to 0.2%.
+
+**That was still wrong.** An independent check flooded eight scattered /24s, which are "seven children of like size", and got the /16.
+Fourteen equal targets, or a carpet on a /12, got no target at all. Lists of the busiest cannot do better: a link's normal
+busy prefixes fill them, and hide whatever lies below.
+
+| considered, on paper only | why not |
+|---|---|
+| a bitmap of the /24s touched in each wide prefix | Normal traffic fills it. |
+| each wide prefix's busiest /24 | It shows nothing at a few samples a slot, so sparse links would need a second rule. |
+| longer lists | The generator pays in every calm slot, and the cut-off only moves. |
+
+Now each slot carries 16 packets picked at random, in place of the wide lists. Pairs of picks that share a /24 estimate how many are
+hit, at any sampling rate and any prefix length. A wide prefix must be shown to be more than half covered, by three deviations.
+The real meter lost two of its three tables by this. A calm cell of 1,250 takes 37% more CPU to generate and judge (4.0 s to 5.5 s
+for 20 s, warm-up included), and one under a carpet 61% more; one run each, on a busy machine.
+
+- **It first cost a deadline.** Showing cover takes about 100 picks, so alarms on sampled carpets sat out the wait for evidence. Vantages
+  now vote `carpet` to say "don't wait". My first test for that, "no narrow target named", failed, I think because sparse vantages name a /24 with two samples
+  in it: 2 of 2,080 floods in cells of 12 were late (161 ms). "Narrow targets explain under 70%" brought the slowest to 126 ms; it had been 120.
+- **Many targets** are named six at a time, in an order that the clock turns. Pages of a sorted list would need every vantage to know
+  the same list. In a flood of 3 s on 20 targets, sampled cells of 12 left some out in 28 of 80 trials, and no other cell did. I then
+  set the evaluation's row to 14, the number that had been reported.
+- **A burst beside a flood** had its /20 named, on real sFlow. Picks carry their class, so a target must now be mostly of the flood's
+  kind, or keep receiving for half a second.
+- **A look-alike was called `udp`** in 3 of 80 sampled cells of 12. Every report is a new test, and liars need only two honest mistakes
+  at once. A kind now needs four deviations, not 2.5.
 
 A carpet inside one /24 cannot be told from a flood on one address, and is called `udp`.
 
