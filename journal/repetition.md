@@ -49,4 +49,46 @@ half a second between its first missed reports and the end of the lease.
 - **A new witness repeats without being asked.** Loss that begins with the flood is 350 ms from being noticed, so the rows with no notes
   are what such a flood gets. With three extra reports, the alarm at 95% loss took 384 ms. With seven it takes 230 ms.
 
-**Left open.** At 98% loss both ways, the cell is unknown for about 3 s before enough notes get through.
+## Repeats that fed their own loss
+
+**The problem.** The table above takes loss as given. On real machines the reports themselves filled links, judges saw loss that was not
+their sockets', and the repeats kept the links full for good: 4 to 10 times the traffic, and availability down to 19% (not my measurement).
+No test had a link with a capacity. `crates/detect/tests/all/congestion.rs` now has: three cells of 100, three judges each, a queue that drops at
+its tail, and a flood of 5 s in two cells. These are the load, in calm loads, and the time with a finding, over 12 s that begin 6 s (before) or
+8 s (after) past the flood. The link is the senders'; one for each server gave nearly the same. One seed, no liars; three of the cases are kept as tests.
+
+| capacity, in calm loads | queue | before | after |
+|---|---|---|---|
+| 2 | 20 ms | 1.0, 100% | 1.0, 100% |
+| 2 | 300 ms | 27, 100% | 1.0, 100% |
+| 2 | 1.2 s | 4.5, 0% | 1.0, 100% |
+| 1.2 | 20 or 300 ms | 30, 100% | 1.0, 100% |
+| 1.2 | 1.2 s | 12, 0% | 1.0, 100% |
+| 0.6 or 0.85 | 20 or 300 ms | 30, 100% | 1.0, 100% |
+| 0.6 or 0.85 | 1.2 s | 11 to 12, 0% | 1.0, 0%: single copies keep the queue full |
+| 0.4 | 20 or 300 ms | 30, 100% | **23 to 24**, 100% |
+| 0.4 | 1.2 s | 30, 0% | **20**, 0% |
+
+**Kept: all vantages pause their repeats together, and a judge that hears single copies then hushes its cell.** The wire format is unchanged.
+Reports are matched to the pause by their stamps, so a queue does not blur it. Rejected on paper, not run:
+
+- **A limit on total arrivals.** The top level at 95% loss delivers 1.5 calm loads, and so does a full link of that size.
+- **Each judge tests whether more copies bring more.** On a shared link they do, at the other cells' cost. The test must be made by all at once.
+- **Late reports mean overloaded.** A short queue has no late reports, and a flood's queue has them too.
+
+What went wrong on the way:
+
+- **A judge whose reports were all late sent no notes at all**, since a late report did not count as hearing somebody. Vantages kept their level for ever.
+- **Cells woke each other.** Behind 1.2 s of queue, one cell's repeats reached another's judge as gaps after they had ended, and it asked
+  in its turn: load 10, no findings. Waiting for the cell's own old reports to drain changed nothing. Now late vantages count like repeating ones, and
+  such a hush stands until the next pause.
+- **A hush ended by chance** at capacity 0.6 when three missed reports counted as missing (load 13 to 15), so it takes four. Asking a third of the
+  vantages beyond the liars to be heard in the pause left load at up to 2.8, so it is a quarter.
+- I first allowed 6 s for recovery. With 1.2 s of queue that gave 95%, since the queue must drain at 0.2 s a second after the hush. The test allows 8 s.
+
+**The price**, by the command above (its table is from before the pause): at 95% loss the alarm takes 107 ms, against 106, and with 95% of the notes lost
+too the cell is unknown for 491 ms, against 341. In `floodwatch evaluate loss`, the slowest alarms at 95% went from
+143, 126 and 110 ms to 116, 118 and 111, with a finding 100% of the time in both.
+
+**Left open.** At 98% loss both ways, the cell is unknown for 3.4 s before enough notes get through. A link under half of its load still draws repeats.
+The pause needs vantages' clocks to agree to well within its 150 ms. During a hush, heavy loss is answered after 600 ms instead of 350, or after up to 2.5 s behind a long queue.

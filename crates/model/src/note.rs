@@ -10,6 +10,12 @@ pub const MAGIC: [u8; 4] = *b"FWN\x01";
 /// The length of every note.
 pub const LEN: usize = OVERHEAD + 11;
 
+/// Whether a report with this stamp falls in the pause: the first three ticks of every two seconds, in
+/// which no vantage repeats. A link then carries one copy of everything, so judges see if that would do.
+pub fn is_in_pause(stamp: UnixMs) -> bool {
+    stamp.0 % 2000 < 150
+}
+
 /// How well the judge hears the vantage.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hearing {
@@ -20,7 +26,7 @@ pub enum Hearing {
     Gaps,
     /// Nothing has come for most of a lease.
     Nothing,
-    /// The judge is dropping datagrams itself, so repeats would do harm.
+    /// Repeats would do harm: the judge is dropping datagrams itself, or they may be what fills a link.
     Overloaded,
 }
 

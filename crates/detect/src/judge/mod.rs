@@ -8,6 +8,7 @@
 
 mod count;
 mod evidence;
+mod hush;
 mod notes;
 mod seat;
 mod view;
@@ -106,8 +107,10 @@ impl Judge {
     /// `verified` must be for this judge's cell.
     pub fn on_report(&mut self, now: Now, verified: &Verified) -> Result<(), DropReason> {
         let seat = &mut self.seats[verified.seat()];
-        seat.take(now.wall, verified)?;
-        self.post.has_heard = true;
+        let taken = seat.take(now.wall, verified);
+        // Behind a long queue every report is late, and only notes can end the repeats that fill it.
+        self.post.has_heard |= matches!(taken, Ok(()) | Err(DropReason::Late));
+        taken?;
         let axes = seat.report.anomalous;
         if !axes.is_empty() && (seat.vote != Vote::Witness(axes) || self.wait_until.is_some()) {
             self.news += 1;

@@ -5,10 +5,11 @@
 
 use std::time::Duration;
 
-use floodwatch_model::note::{Hearing, Note, Relearn};
-use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::note::{Hearing, Note, Relearn, is_in_pause};
+use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::verdict::Ruling;
 
+use super::hush::Hush;
 use super::seat::Seat;
 use super::{Judge, next_tick};
 
@@ -21,6 +22,8 @@ const DOUBT_BEATS: u8 = 30;
 const GIVE_UP_BEATS: u8 = 80;
 /// Repetition is checked after this many reports. At about one a tick, a third as many would do.
 const PLENTY_REPORTS: u8 = 16;
+/// The reports of one pause arrive within this many beats, however long the queue that they stood in.
+const PAUSE_BEATS: u8 = 6;
 /// A vantage that is heard well gets a note this often. A send costs as much as five receives.
 const ROUTINE_BEATS: usize = 240;
 /// A cell is quiet when this judge has found it clear for this long without a break. That is longer
@@ -36,6 +39,7 @@ pub(super) struct Post {
     pub has_heard: bool,
     next_beat: Mono,
     beats: usize,
+    hush: Hush,
     relearn_until: Mono,
 }
 
@@ -48,6 +52,7 @@ impl Judge {
         }
         self.post.next_beat = next_tick(self.post.next_beat, now.mono);
         self.post.beats += 1;
+        self.post.hush = self.post.hush.next(&self.seats, &self.bounds);
         let cell_is_quiet = self
             .run
             .is_some_and(|run| run.ruling == Ruling::Clear && now.wall.since(run.since) > QUIET_AFTER);
@@ -60,7 +65,7 @@ impl Judge {
         };
         for (index, seat) in self.seats.iter_mut().enumerate() {
             let is_routine = (index + self.post.beats).is_multiple_of(period) && seat.line.is_up();
-            let urgent = seat.line.on_beat(seat.report.repeating, overloaded);
+            let urgent = seat.line.on_beat(seat.report.repeating, overloaded, self.post.hush);
             if let Some(hearing) = urgent.or(is_routine.then_some(Hearing::Enough)) {
                 let Seat { vantage, generation, .. } = *seat;
                 send(
@@ -80,7 +85,9 @@ impl Judge {
 /// How well one vantage is heard.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Line {
-    silent_beats: u8,
+    pub silent_beats: u8,
+    /// Counts down from the last report that was sent in a pause.
+    pub pause_beats: u8,
     reports: u8,
     /// Since `reports` was last reset.
     beats: u8,
@@ -89,25 +96,34 @@ pub(super) struct Line {
 impl Default for Line {
     /// A vantage that was never heard has no address to write to.
     fn default() -> Self {
-        Self { silent_beats: u8::MAX, reports: 0, beats: 0 }
+        Self { silent_beats: u8::MAX, pause_beats: 0, reports: 0, beats: 0 }
     }
 }
 
 impl Line {
-    pub fn on_report(&mut self) {
+    pub fn on_report(&mut self, stamp: UnixMs) {
+        if is_in_pause(stamp) {
+            self.pause_beats = PAUSE_BEATS;
+        }
         self.silent_beats = 0;
         self.reports = self.reports.saturating_add(1);
     }
 
-    fn is_up(&self) -> bool {
+    pub fn is_up(&self) -> bool {
         self.silent_beats < GIVE_UP_BEATS
     }
 
     /// What the vantage needs to be told in this beat, if anything.
-    fn on_beat(&mut self, repeating: bool, overloaded: bool) -> Option<Hearing> {
+    fn on_beat(&mut self, repeating: bool, overloaded: bool, hush: Hush) -> Option<Hearing> {
+        self.pause_beats = self.pause_beats.saturating_sub(1);
+        // All are told at once, since any that went on repeating would starve the rest.
+        if hush == Hush::Begins && self.is_up() {
+            return Some(Hearing::Overloaded);
+        }
         // Reports that the judge dropped itself are not missed.
         self.silent_beats = self.silent_beats.saturating_add((!overloaded).into());
         self.beats = self.beats.saturating_add(1);
+        let overloaded = overloaded || hush != Hush::Off;
         if self.reports >= PLENTY_REPORTS || overloaded && self.reports >= PLENTY_REPORTS / 4 {
             let often = self.beats <= self.reports.saturating_add(2);
             (self.reports, self.beats) = (0, 0);

@@ -62,7 +62,7 @@ impl Seat {
         self.at = report.end.min(now);
         self.arrived = now;
         self.distance = length(self.scores());
-        self.line.on_report();
+        self.line.on_report(report.end);
         if self.is_fresh(now) { Ok(()) } else { Err(DropReason::Late) }
     }
 

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use floodwatch_model::counters::{Counters, SLOT};
 use floodwatch_model::names::VantageId;
-use floodwatch_model::note::{Note, Relearn};
+use floodwatch_model::note::{Note, Relearn, is_in_pause};
 use floodwatch_model::report::{Report, Stance};
 use floodwatch_model::time::{TICK, UnixMs};
 use floodwatch_model::topology::JUDGES_PER_CELL;
@@ -88,7 +88,7 @@ impl Reporter {
         }
         self.was_witness = is_witness;
         let slot = (end.0 % TICK_MS + TICK_MS - self.phase_ms) % TICK_MS / SLOT_MS;
-        let copies = self.pace.on_slot(slot as usize, is_witness);
+        let copies = self.pace.on_slot(slot as usize, is_witness, is_in_pause(end));
         (copies != [0; JUDGES_PER_CELL]).then(|| Outgoing {
             report: Report { repeating: self.pace.is_repeating(), ..self.scorer.report(end) },
             copies,

@@ -80,7 +80,7 @@ impl Pace {
     }
 
     /// The copies for each judge in this slot, which is number `slot` of the vantage's tick.
-    pub fn on_slot(&mut self, slot: usize, is_witness: bool) -> [u8; JUDGES_PER_CELL] {
+    pub fn on_slot(&mut self, slot: usize, is_witness: bool, is_paused: bool) -> [u8; JUDGES_PER_CELL] {
         self.slots += 1;
         if slot == 0 && self.noted.iter().all(|noted| self.slots - noted > UNANSWERED_SLOTS) {
             self.levels[..self.judges].iter_mut().for_each(|level| *level = (*level).max(1));
@@ -92,7 +92,8 @@ impl Pace {
         }
         std::array::from_fn(|judge| {
             let due = judge < self.judges && (news || slot == 0 && (is_witness || judge == self.turn));
-            COPIES[usize::from(self.levels[judge])][slot].max(due.into())
+            let level = if is_paused { 0 } else { self.levels[judge] };
+            COPIES[usize::from(level)][slot].max(due.into())
         })
     }
 }

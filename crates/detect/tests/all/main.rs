@@ -2,6 +2,7 @@
 //! traffic and every kind of liar, are the evaluation's job.
 
 mod baseline;
+mod congestion;
 mod evidence;
 mod judge;
 mod repetition;

@@ -1,12 +1,20 @@
 //! Who is sent what, and how notes change that.
 
 use floodwatch_model::counters::SLOT;
-use floodwatch_model::note::{Hearing, Relearn};
+use floodwatch_model::note::{Hearing, Relearn, is_in_pause};
+use floodwatch_model::report::Report;
 use floodwatch_model::time::{LEASE, TICK};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::support::{Court, Stream, Vantage, calm, normal, syn_flood};
+
+/// Plays on until the next 30 ticks hold no pause.
+fn pass_the_pause(vantage: &mut Vantage) {
+    while (1..=150).any(|slots| is_in_pause(vantage.now + SLOT * slots)) {
+        vantage.slot(Some(&normal(1.0)));
+    }
+}
 
 /// The datagrams for each judge in 30 ticks.
 fn sent(vantage: &mut Vantage, streams: &[Stream]) -> [u32; 3] {
@@ -30,9 +38,11 @@ fn repetition_is_bounded_and_stops_for_an_overloaded_judge() {
     for _ in 0..20 {
         vantage.reporter.on_note(1, &vantage.note(Hearing::Nothing, Relearn::No));
     }
+    pass_the_pause(&mut vantage);
     assert_eq!(sent(&mut vantage, &normal(1.0)), [300; 3]);
     vantage.reporter.on_note(0, &vantage.note(Hearing::Overloaded, Relearn::No));
     vantage.reporter.on_note(1, &vantage.note(Hearing::Nothing, Relearn::No));
+    pass_the_pause(&mut vantage);
     assert_eq!(sent(&mut vantage, &normal(1.0)), [10, 300, 300]);
 }
 
@@ -40,6 +50,7 @@ fn repetition_is_bounded_and_stops_for_an_overloaded_judge() {
 fn a_vantage_that_no_judge_answers_sends_to_all() {
     let mut vantage = Vantage::warm(1, 0);
     vantage.play(17.0, &normal(1.0));
+    pass_the_pause(&mut vantage);
     assert_eq!(sent(&mut vantage, &normal(1.0)), [30; 3]);
 }
 
@@ -79,4 +90,22 @@ fn a_judge_that_was_paused_deaf_or_overloaded_asks_for_no_repeats() {
     (0..60).for_each(|_| tick(TICK, 0..0, false));
     (0..60).for_each(|_| tick(TICK, 0..5, true));
     tick(TICK, 0..100, false);
+}
+
+/// What a judge says over 15 ticks, in which the first `talking` seats claim to repeat, in a pause.
+fn hearings_after_a_pause(talking: u32) -> Vec<Hearing> {
+    let (mut court, mut told) = (Court::new(), Vec::new());
+    court.now = court.now + TICK * 36;
+    court.after(TICK, &[(0..100, calm())]);
+    for _ in 0..15 {
+        court.after(TICK, &[(0..talking, Report { repeating: true, ..calm() })]);
+        court.judge.notes(court.now, false, |seat, note| told.extend((seat == 99).then_some(note.hearing)));
+    }
+    told
+}
+
+#[test]
+fn liars_alone_cannot_hush_a_cell() {
+    assert_eq!(hearings_after_a_pause(25)[..2], [Hearing::Gaps, Hearing::Nothing]);
+    assert_eq!(hearings_after_a_pause(26)[0], Hearing::Overloaded);
 }
