@@ -107,7 +107,7 @@ The generator took 13 to 18 us a report and its tunnels 5 to 8, on other machine
 **The first bottleneck is the tunnel,** not the server: 4.7 to 6 us a datagram against the server's 2.2 to 2.8. In every
 failed run the tunnels were full at one end, while no server used a whole core or dropped a datagram at its sockets.
 
-### Found and not fixed: repeats keep a full link full
+### Found, and fixed only after these runs: repeats keep a full link full
 
 A judge that misses reports asks for [repeats](repetition.md), up to 30 times a calm vantage's rate. It holds back only
 when its own sockets overflow. If the reports themselves fill a link for a moment, as the burst at a flood's onset
@@ -130,9 +130,8 @@ served": the slowest tunnels were full, and a fifth of the datagrams came too la
 
 The collapse fails to unknown, to late or missed alarms, and to alarms that stay open. Repeats cannot simply go: they are what carries
 a region through a link that a flood has filled. Hosts of 5,000 vantages, at about half their tunnel's capacity, held in two runs and
-collapsed in a third. Untried:
-a judge whose reports come late answers `Overloaded`; or all vantages stop repeating together for a moment every few
-seconds, which drains a queue of their own making. Either needs a link of limited capacity in the simulator first.
+collapsed in a third. All vantages now pause their repeats together, and
+a judge that hears single copies then asks for no more. [That fix](repetition.md#repeats-that-fed-their-own-loss) was measured in virtual time; the figures above are from before it.
 
 ### What would limit a million
 

@@ -87,8 +87,10 @@ What went wrong on the way:
 - I first allowed 6 s for recovery. With 1.2 s of queue that gave 95%, since the queue must drain at 0.2 s a second after the hush. The test allows 8 s.
 
 **The price**, by the command above (its table is from before the pause): at 95% loss the alarm takes 107 ms, against 106, and with 95% of the notes lost
-too the cell is unknown for 491 ms, against 341. In `floodwatch evaluate loss`, the slowest alarms at 95% went from
-143, 126 and 110 ms to 116, 118 and 111, with a finding 100% of the time in both.
+too the cell is unknown for 491 ms, against 341. **A flood whose first reports fall in a pause is slower**: with the onset moved there
+(`ONSET_MS` 7973), the alarm took 90, 141 and 194 ms at 80, 90 and 95% loss. The pause is 7.5% of the time. In `floodwatch evaluate loss`, the slowest alarms at 95% went from
+143, 126 and 110 ms to 116, 118 and 111, with a finding 100% of the time in both; its onsets seem to miss that worst case.
+Drills of 10,000 vantages still kept every promise, with 99.99% availability at 95% loss.
 
 **Left open.** At 98% loss both ways, the cell is unknown for 3.4 s before enough notes get through. A link under half of its load still draws repeats.
 The pause needs vantages' clocks to agree to well within its 150 ms. During a hush, heavy loss is answered after 600 ms instead of 350, or after up to 2.5 s behind a long queue.
