@@ -3,6 +3,41 @@
 Runs are on a VM of 32 virtual AMD EPYC cores that ran nothing else. Its host had other tenants, and it showed: the same
 work cost up to half as much again as on the development machine, and varied from minute to minute. Times are in ms.
 
+## All runs
+
+`baseline` is 2a73a31. "Now" is 2d132b3, and da93a37 for the 100,000; both are from before the pause in repeats. Each commit ran its own drill.
+Runs alternated, two scenarios at a time. The 205 s runs were made three at a time with the commits mixed, beside a fourth drill, to fit the
+time that there was. The workloads were given to the project, and `scenarios/speed/` has ours of the same shapes. Times to alarm are those of an
+outside checker that uses HTTP alone, and availability is the drill's, which is stricter. No run had a wrong verdict.
+
+| workload | figure | baseline | now | target |
+|---|---|---|---|---|
+| 320 floods, failing servers | p50/p99/max | 73/82/82, 73/80/87, 73/79/82 | 73/80/82, 72/80/82, 72/78/85 | p99 100: met |
+| | availability, % | 99.96, 99.95, 99.95 | 99.96, 99.95, 99.95 | 99.9: met |
+| | cores | 0.85, 0.84, 0.84 | 0.85, 0.83, 0.82 | |
+| | MB a server | 19, 19, 19 | 20, 21, 20 (worse) | 100: met; an hour was not run here |
+| junk | p50/max | 73/82, 74/86, 73/78 | 74/83, 72/79, 72/83 | deadline: met |
+| | availability, % | 99.98 in each | 99.98 in each | 99.9: met |
+| | cores | 3.08, 3.13, 2.97 | 2.90, 2.76, 2.67 | |
+| 95% lost | alarms within 300 | all | all | met |
+| | availability, % | 99.98 in each | 99.99 in each | 95: met |
+| calm | cores | 0.52, 0.53, 0.52 | 0.48, 0.46, 0.43 | half: **missed**, 1.13 times the vantages a core |
+| | bare loop's cores | 0.195, 0.194, 0.196 | 0.191, 0.191, 0.180 | |
+| | times the bare loop | 2.7, 2.7, 2.7 | 2.5, 2.4, 2.4 | 3: met (2.6 to 3.3 on the busy development machine) |
+| every region flooded | cores | 1.15, 1.18, 1.17 | 1.12, 1.11, 1.05 | |
+| 100,000 vantages | p50/p99/max | 214/384/468, 205/414/498, 176/314/314 | 125/268/333, 127/338/457, 123/242/317 | p99 120: **missed**, and the deadline in every run |
+| | the drill's, of 1,000 readers | 258/477/489, 249/449/523, 219/394/451 | 143/269/349, 141/345/458, 142/247/329 | |
+| | availability, % | 96.4, 96.9, 97.0 | 98.7, 98.5, 98.8 | |
+| | the outside checker's | 100 in each | 99.93, 99.73, 100 (worse) | |
+| | cores | 9.54, 9.60, 9.61 | 9.34, 9.42, 9.28 | 8: **missed** |
+| | generator's lag, p99 | 9, 9, 7 | 344, 467, 279 (worse) | |
+
+The gain at 100,000 comes from the drill's scheduling, described below, and not from a faster server. At 10,000 the time to alarm has not moved.
+The median is under 75 ms, and the p99 is about 5 ms over; 62 to 69 ms pass before a judge can know. The gathering of reports could give back 3 ms
+at most, for a fifth more work in the reading thread (see [ingest](ingest.md)). That trade was not made.
+
+Our own scenarios gave the same figures, within 2 ms at p99 for `failover` and the same spread for `junk`. `large` gave 131/234/400 on 9.03 cores.
+
 ## Miss: 100,000 vantages on one machine
 
 The guess was that the servers' fan-out to 1,000 readers was the gap, and that an idle machine would close most of the rest.
@@ -34,10 +69,14 @@ Trials on the first 6 s of the scenario, by the drill's own figures. Each row ha
 
 In another session, with one run each and most of those changes on, lowering the generator's share of the CPU gave 134/203, 128/223
 and 132/180, against 190/214, 186/214 and 159/217 without. It is kept for large fleets, since real vantages take no core from a
-server. It is a change to the drill, not to the product. Its price is generator lag, which still counts in the time to alarm.
+server. It is a change to the drill, not to the product. Its price is generator lag, which still counts in the time to alarm: up to
+1.5 s in the worst process, where it was 0.16 s. The median fell by 40%, but the ranges of the p99 overlap.
 
 Single runs that did nothing, against about 240/400: six API threads (240/395), three times the reader processes (247/417), and fat LTO
 (236/437). Huge pages for the generator did nothing either (4.83 and 4.35 cores against 4.62 and 4.43, at 40,000 vantages).
+
+With real-time priority on the faster development machine, the same scenario had given a p99 of 127 ms on 6.7 cores (see [drill](drill.md); not
+measured again here). What is left to try: fewer datagrams in a flood's first 160 ms, and separate machines, now that repeats pause.
 
 ## Miss: twice the baseline's vantages for each core
 
@@ -52,7 +91,7 @@ Where three calm servers' time goes (`perf` on the development machine, 500 samp
 | node: findings, heartbeats, links | 12% |
 | API: 41 readers and 60 polls a second | 3% |
 
-Halving the total would leave less than the kernel alone takes now. Everything periodic together is under a quarter. So only a design
+Half of the baseline's 0.52 core is about what the kernel's part alone takes now. Everything periodic together is under a quarter. So only a design
 with fewer datagrams could do it, and the baseline already has the one that costs nothing: calm reports go to one judge in turn.
 
 | idea | cores, against 0.42 and 0.45 | why not |
