@@ -56,11 +56,11 @@ of 10 ms left too small a window. Generator lag was under 4 ms at p99 in every r
 | 4 | The drill demanded a target of a look-alike flood that has none | `crowds-and-floods` | Fixed. Rechecked |
 | 5 | A /32 is named as its /24, which both judges called innocent | `host-targets` | The drill accepts it now. **The observer does not** |
 | 6 | A flood inside an outage is recorded when it heals, and the observer calls that a false alarm | `flood-in-blackout` | **Kept**: verdicts may not be dropped |
-| 7 | Eight scattered /24s were named as their /16. Fourteen targets, or a carpet on a /12, got no target | `many-targets` | **Open** at the last run |
-| 8 | A flood on 45% of a cell reads clear when a third suppress; the docs' "5% to 30%" counts honest witnesses only | `limits/too-few-witnesses` | The limit cannot be lifted. Wording **open** at the last run |
+| 7 | Eight scattered /24s were named as their /16. Fourteen targets, or a carpet on a /12, got no target | `many-targets` | Fixed. The observer passes it |
+| 8 | A flood on 45% of a cell reads clear when a third suppress; the docs' "5% to 30%" counts honest witnesses only | `limits/too-few-witnesses` | The limit cannot be lifted. The docs now say so |
 | 9 | The drill refuses a bare address as a target, a ramp longer than its surge, a fault of 0 s, 45% liars and an empty cell | | Left: each error is clear |
 | 10 | **A false alarm with no fault.** A flood that began as a clear was being agreed left it half voted. It was chosen up to 19 s later, and the flood that had ended was then shown as new | `flood-meets-clear`, `late-alarm` | Fixed. Rechecked |
-| 11 | Under sampling a clear takes up to 3.3 s, against 2.45 s without | `sampled-pulses` | **Open** at the last run |
+| 11 | Under sampling a clear takes up to 3.3 s, against 2.45 s without | `sampled-pulses` | Fixed. The observer passes it |
 | 12 | A slow sync outlasted the fault that began it, so the next fault made two | `slow-disk-handover` | Fixed in the drill. Rechecked |
 | 13 | A woken `watch` printed a status 1 ms before its verdict | `all-at-once` | Documented, and the check now allows it |
 | 14 | Above a quarter, liars can fill the quorum for a clear while 70% of the honest are silent: a cell of 12 at a third, or of 100 at 0.4 | `limits/liars-fill-the-quorum` | **Open** at the last run |
