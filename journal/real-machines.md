@@ -3,6 +3,7 @@
 One machine cannot lose unsynced writes, lose a SYN, or fill a link. So the drill's parts were run on
 separate virtual machines. No run but the control showed a wrong verdict. They found two faults: slow relinking, which is
 fixed, and **a congestion collapse caused by repeats, which was not** when these figures were taken.
+Its fix was tried only [on one machine](#the-fix-on-capped-links-of-one-machine), and **no run on separate machines is later than 68b3e63.**
 
 ## Method
 
@@ -131,7 +132,7 @@ served": the slowest tunnels were full, and a fifth of the datagrams came too la
 The collapse fails to unknown, to late or missed alarms, and to alarms that stay open. Repeats cannot simply go: they are what carries
 a region through a link that a flood has filled. Hosts of 5,000 vantages, at about half their tunnel's capacity, held in two runs and
 collapsed in a third. All vantages now pause their repeats together, and
-a judge that hears single copies then asks for no more. [That fix](repetition.md#repeats-that-fed-their-own-loss) was measured in virtual time; the figures above are from before it.
+a judge that hears single copies then asks for no more. [That fix](repetition.md#repeats-that-fed-their-own-loss) was measured in virtual time and in the next section; the figures above are from before it.
 
 ### What would limit a million
 
@@ -143,3 +144,56 @@ These are projections. A million such vantages send 38 million datagrams a secon
 3. **Findings go to every server,** and one thread on each handles them. That thread took 0.04 of a core with 8 cells
    and 3 servers, 0.08 with 64 and 15, and 0.13 with 640 and 15 (the last two without repeats). A million's 640 cells would fit, but
    its links to hundreds of peers may not. Nothing above 15 servers was tried.
+
+## The fix, on capped links of one machine
+
+We meant to repeat the random faults, the collapse and the carrier on the final code, but two requests for separate virtual machines
+(nine, then six) were turned down. So real power loss is untested since 68b3e63, and the ledger has changed since. For the rest we put each part in a network namespace, joined
+them through routers, and capped links with `tc tbf`. The queues are the kernel's, with no other delay, so the deadline was 168 ms.
+*Before* is 94ceb6c and *after* is eac8619. Each figure is from one run, at a load average of 40 to 80 from other work.
+
+### Links that the reports fill
+
+`curve-10k.toml` cut to 800 vantages, which need 30,000 datagrams a second, or 35 Mbit/s. The caps add up to 30 Mbit/s, with 100 ms of queue.
+
+| what is capped | build | datagrams/s sent | p99 | availability |
+|---|---|---|---|---|
+| the vantages' shared link | before | 296,000 | 237 ms | 99.90% |
+| | after | 38,000 | 215 ms | 99.92% |
+| each server's link, for UDP only | before | 256,000 | 275 ms | 99.86% |
+| | after | 37,000 | 254 ms | 99.88% |
+| each server's link, for all traffic | before | 267,000 | missed | 6% |
+| | after | 32,000 | 36 s | **18%** |
+
+**The collapse is cured:** after the first 6 s, traffic was back at its usual rate. Such a link is still too small, so its queue stays
+full, and nearly every alarm missed the deadline with either build.
+
+**Found and not fixed: reports can starve the links between servers.** In the last two rows TCP shared the full queue, and the servers
+kept losing one another. The middle rows differ only in letting TCP pass. We had blamed the repeats alone for the curve's
+lost availability; this may have had a part. The audit counted six false alarms in the last row, since it knew of no outage. With `--outside-faults` it
+counts none: each was decided during a flood and shown late. Three clears were shown about 3 s late, which is a breach either way.
+
+We could not set off the collapse on a link that was big enough on average. Five runs of the older build, with 800 or 2,400 vantages, caps of 1.1 to 1.2
+times the load and queues of 10 to 200 ms, kept their usual rate. **So the case that failed at 30,000, a burst on a link that is otherwise enough, is
+shown fixed only in virtual time.**
+
+### A link that a flood fills
+
+Two regions of 1,250, a quarter lying, eight floods each. One region's link is capped, with about 50 ms of queue, and filled both ways for
+40 s by our own UDP. Times are that region's, and availability is that of both.
+
+| cap; filler offered upwards, in Mbit/s | build | datagrams/s sent, with the filler's | floods timed | max | availability | generator's worst lag |
+|---|---|---|---|---|---|---|
+| 150; 252 | before | 128,000 | 8 | 148 ms | 99.94% | 0.1 s |
+| 150; 308 | after | 78,000 | 8 | 147 ms | 99.95% | 0.1 s |
+| 30; 181 | before | 571,000 | 8 | 199 ms | 99.87% | 0.6 s |
+| 30; 181 | after | 279,000 | 8 | 188 ms | 95.0% | 1.4 s |
+| 30; 150 | before | 571,000 | 8 | 194 ms | 99.13% | 1.2 s |
+| 30; 138 | after | 243,000 | 8 | 195 ms | 99.47% | 0.9 s |
+| 30; 100, with a queue of 104 packets | before | 582,000 | 1 | 402 ms | 70% | 0.4 s |
+| the same | after | 506,000 | 2 | 294 ms | 77% | 0.2 s |
+
+Alarms get through as fast as before, with fewer repeats. Only the first pair kept every promise; at 30 Mbit/s both builds missed
+deadlines. The busy machine stalled the generator, which probably explains the 95.0%. We ran that pair again with a lighter filler and did not see it,
+but that does not clear the fix. A queue that counts packets, not bytes, gives small reports no advantage: over 97% were lost, and neither build
+carried the region. Its untimed floods began while an alarm was still open. Three earlier runs of the older build are left out, because their generator lagged by 0.4 to 9 s at p99.
