@@ -118,10 +118,15 @@ impl Board {
     }
 
     fn read(&self, now: Now, name: &RegionName, region: &Region) -> RegionStatus {
+        // Every floor is under the true time, so one server whose clock is behind cannot hold it back.
+        let talking = self.streams.values().filter(|stream| now.mono.since(stream.heard) < LEASE);
+        let floor = talking.map(|stream| stream.clock.floor(now.mono)).max().unwrap_or_default();
         let leased = region.said.iter().filter(|&(server, said)| {
             said.status != Status::Unknown
                 && said.seq == region.seq()
-                && said.valid_until_ms.is_some_and(|until| self.streams[server].clock.time(now) < until)
+                && said
+                    .valid_until_ms
+                    .is_some_and(|until| self.streams[server].clock.time(now).max(floor) < until)
         });
         match leased.max_by_key(|(_, said)| said.valid_until_ms) {
             Some((_, said)) => said.clone(),

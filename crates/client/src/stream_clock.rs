@@ -55,7 +55,7 @@ impl StreamClock {
         now.wall.clamp(floor, floor + self.first_answer_took.max(LEAST_DOUBT))
     }
 
-    fn floor(&self, now: Mono) -> UnixMs {
+    pub fn floor(&self, now: Mono) -> UnixMs {
         self.promptest.map_or(UnixMs(0), |(written, arrived)| {
             let passed = now.since(arrived);
             // Rounded up, so that no lease outlasts its end by a part of a millisecond.
