@@ -1,6 +1,6 @@
 # First use, from the docs alone
 
-A session that wrote none of the code installed the Debian package and followed the manual. The hosts were network namespaces on
+A model that wrote none of the code installed the Debian package and followed the manual. The hosts were network namespaces on
 one busy machine (load 35 to 100), with TLS and tokens: three servers, then four, and 12 to 21 vantages from a CSV roster. Eight were fed by pmacct, and the rest
 captured an interface. The traffic was 10,000 real UDP packets a second, and a flood added 20,000. All the vantages saw the same link.
 There was no running systemd, so each unit's own command line ran as the user `floodwatch`.
