@@ -104,6 +104,15 @@ fn a_first_answer_that_was_slow_is_not_fresh() {
 }
 
 #[test]
+fn one_stream_shows_that_anothers_lease_is_over() {
+    let mut board = Board::default();
+    board.on_statuses(at(0, 0), 0, &statuses(0, 1, 0));
+    board.on_statuses(at(3_000, 0), 0, &cut_off(3_000));
+    board.on_statuses(at(3_000, 0), 1, &statuses(1_000, 1, 0));
+    assert_eq!(read(&board, at(3_001, 0)).status, Status::Unknown);
+}
+
+#[test]
 fn one_good_server_is_enough() {
     let mut board = Board::default();
     board.on_statuses(at(0, 0), 0, &statuses(0, 1, 0));
