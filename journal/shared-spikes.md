@@ -21,8 +21,8 @@ The last step gives way as sampling noise grows. Sampled look-alikes in cells of
 the old threshold, and a sampled cell stays exposed to a spike in its rate.
 
 **The price.** An unsampled flood of +50% is flagged in up to 188 ms in a cell of 12, where it was 98; its limit is 2 s. A ten-minute ramp to
-+50% is flagged after 240 s, where it was 191 before any cap. [Evaluation](../docs/evaluation.md) has the calm days and the smallest floods.
-The thresholds were chosen with the five spikes known, and the calm days use the same seeds, so they are not a fresh test.
++50% is flagged after 240 s, where it was 191 before any cap. [Evaluation](../docs/evaluation.md) has the smallest floods.
+The calm days were not measured again in time. The thresholds were chosen with the spikes known, so a fresh test needs another `--seed`.
 
 ## Slow clears under sampling
 
