@@ -96,7 +96,7 @@ round a member opens never affects safety.
 | in round 1 only | 13 missed deadlines in 100,000 |
 | **in rounds 1 to 3** | those 14 seeds pass, and so do 20,000 others |
 
-Time ran out for more: the million has not been repeated since this change.
+The second million, below, ran with this change.
 
 ## The bug that it missed
 
@@ -117,3 +117,11 @@ check's clears differ in epoch, and half of its healings must commit a majority'
 
 One case remains by design: a member that has voted for the clear and is then cut off or paused. Its vote must be
 honoured when it returns, so that clear may be late.
+
+## The second million
+
+Seeds 0 to 999,999 on eac8619 played 9,394,680 faults, 1,150,773 timed floods and 4,052,196 verdicts. None was lost,
+changed, false or late. Two seeds failed, 644235 and 945654, in the same way: a server that had lost the time took a stalled
+finding for fresh, and a reader believed that stream's clock, so an open alarm's expired lease stayed on its screen. The lease's
+`valid_until_ms` was right. A reader now holds each lease against the latest time that either stream has proved. Both seeds
+pass with that; the million was not run a third time.

@@ -43,5 +43,5 @@ once_failed! {
     a_backlog_sets_no_clock_back: 4296;
     a_slow_server_clock_stretches_no_readers_lease: 11233, 17345, 19125, 27042;
     a_regions_traffic_moving_to_udp_is_no_flood: 182408;
-    a_restarted_server_with_a_slow_clock_revives_no_lease_on_a_screen: 644235;
+    a_server_that_lost_the_time_revives_no_lease_on_a_screen: 644235, 945654;
 }
