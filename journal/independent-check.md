@@ -60,12 +60,12 @@ of 10 ms left too small a window. Generator lag was under 4 ms at p99 in every r
 | 8 | A flood on 45% of a cell reads clear when a third suppress; the docs' "5% to 30%" counts honest witnesses only | `limits/too-few-witnesses` | The limit cannot be lifted. The docs now say so |
 | 9 | The drill refuses a bare address as a target, a ramp longer than its surge, a fault of 0 s, 45% liars and an empty cell | | Left: each error is clear |
 | 10 | **A false alarm with no fault.** A flood that began as a clear was being agreed left it half voted. It was chosen up to 19 s later, and the flood that had ended was then shown as new | `flood-meets-clear`, `late-alarm` | Fixed. Rechecked |
-| 11 | Under sampling a clear takes up to 3.3 s, against 2.45 s without | `sampled-pulses` | Fixed. The observer passes it |
+| 11 | Under sampling a clear takes up to 3.3 s, against 2.45 s without | `sampled-pulses` | Fixed there; **one clear still took 3.04 s** in `thin-samples` |
 | 12 | A slow sync outlasted the fault that began it, so the next fault made two | `slow-disk-handover` | Fixed in the drill. Rechecked |
 | 13 | A woken `watch` printed a status 1 ms before its verdict | `all-at-once` | Documented, and the check now allows it |
-| 14 | Above a quarter, liars can fill the quorum for a clear while 70% of the honest are silent: a cell of 12 at a third, or of 100 at 0.4 | `limits/liars-fill-the-quorum` | **Open** at the last run |
+| 14 | Above a quarter, liars can fill the quorum for a clear while 70% of the honest are silent: a cell of 12 at a third, or of 100 at 0.4 | `liars-fill-the-quorum` | Fixed: the quorum takes a third of the honest. Rechecked |
 | 15 | Since fix 1, two servers stop when either does | `two-servers` | **Kept**; the observer fails both scenarios with two servers |
-| 16 | `/v1/regions` ignores an unknown query parameter, though the docs said otherwise | | **Open** at the last run |
+| 16 | `/v1/regions` ignores an unknown query parameter, though the docs said otherwise | | The docs are corrected |
 
 Seen and not filed: reports 1,001 ms late, from clocks up to 30 ms ahead, counted as fresh in 5 reads. That is the
 stated error of a lease. And an output takes one event at a time, at 20 to 30 ms each on the busy disk, so 32 regions
@@ -87,15 +87,14 @@ The flaky output also stops refusing at the scenario's end, since it could not d
 
 ## The last full run
 
-On 2166689, ten drills at once at a load of 60, in 292 s. No verdict was lost, changed or reordered, no read went back,
-and no check of `watch`, `status`, `history`, `backup` or the controller failed. The detector was still being changed,
-so this run must be repeated on the final commit.
+On 109244e, after the last change to the product, ten drills at once, in 285 s. The checker's scenarios and tools were run unchanged,
+by a model that had written part of the code. No verdict was lost, changed or reordered, no read went back, and no check of `watch`,
+`status`, `history`, `backup` or the controller failed.
 
 | judge | held | failed |
 |---|---|---|
-| observer | 19 of 28 | `rolling-restarts` and `many-regions` (2), `host-targets` (5), `flood-in-blackout` (6), `many-targets` (7), `sampled-pulses` (11), both with two servers (15), and `full-size` |
-| blackbox, with the drill's audit | 22 of 28 | `rolling-restarts` and `many-regions` (2), `many-targets` (7), `sampled-pulses`, `thin-samples` and `a-third-lie` (11) |
+| observer | 24 of 29 | `rolling-restarts` (2), `host-targets` (5), `flood-in-blackout` (6), and both with two servers (15) |
+| blackbox, with the drill's audit | 27 of 29 | `rolling-restarts` (2), `thin-samples` (11) |
 
-`full-size` missed three deadlines by up to 25 ms while its generator lagged 104 ms at p99; it held in its two other
-runs. `many-regions` held earlier too: this time a wiped server took over 3 s to copy a million verdicts, and its stream
-was still behind when the run ended. Blackbox's count is after the fourth correction above; it was 21 before.
+An earlier run, on 2166689 at a load of 60, held 19 and 22 of 28. Besides findings 7 and 11, `full-size` then missed three deadlines
+while its generator lagged, and in `many-regions` a wiped server took over 3 s to copy a million verdicts.
