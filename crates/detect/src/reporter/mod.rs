@@ -19,7 +19,7 @@ use std::time::Duration;
 use floodwatch_model::counters::{Counters, SLOT};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::note::{Note, Relearn, is_in_pause};
-use floodwatch_model::report::{Report, Stance};
+use floodwatch_model::report::Report;
 use floodwatch_model::time::{TICK, UnixMs};
 use floodwatch_model::topology::JUDGES_PER_CELL;
 
@@ -57,7 +57,6 @@ pub struct Reporter {
     end: UnixMs,
     /// Whether that slot had counters.
     is_measuring: bool,
-    was_witness: bool,
     pace: Pace,
     scorer: Scorer,
 }
@@ -71,7 +70,6 @@ impl Reporter {
             phase_ms: phase.as_millis() as u64 % TICK_MS,
             end: UnixMs::default(),
             is_measuring: false,
-            was_witness: false,
             pace: Pace::new(judges, vantage.0 as usize % JUDGES_PER_CELL),
             scorer: Scorer::new(saved.unwrap_or_default()),
         }
@@ -82,13 +80,8 @@ impl Reporter {
     pub fn on_slot(&mut self, end: UnixMs, counters: Option<&Counters>) -> Option<Outgoing> {
         self.end = end;
         self.measure(counters);
-        let is_witness = self.scorer.is_anomalous() && self.scorer.stance() == Stance::Voting;
-        if is_witness && !self.was_witness {
-            self.pace.on_news();
-        }
-        self.was_witness = is_witness;
         let slot = (end.0 % TICK_MS + TICK_MS - self.phase_ms) % TICK_MS / SLOT_MS;
-        let copies = self.pace.on_slot(slot as usize, is_witness, is_in_pause(end));
+        let copies = self.pace.on_slot(slot as usize, self.scorer.witnessed(), is_in_pause(end));
         (copies != [0; JUDGES_PER_CELL]).then(|| Outgoing {
             report: Report { repeating: self.pace.is_repeating(), ..self.scorer.report(end) },
             copies,

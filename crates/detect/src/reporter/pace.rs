@@ -1,10 +1,11 @@
 //! When a report goes out, and to which judges.
 //!
-//! A calm vantage sends each tick's report to one judge in turn, and a witness sends it to all. News
-//! does not wait for the tick. A judge that misses reports asks for more, up to a fixed limit. Repeats
-//! are fresh reports in further slots where possible, since losses come in runs.
+//! A report that only renews the last one goes to one judge in turn, whether it is calm or not. A change
+//! goes to all, and a new witness does not wait for the tick. A judge that misses reports asks for more,
+//! up to a fixed limit. Repeats are fresh reports in further slots where possible, since losses come in runs.
 
 use floodwatch_model::note::Hearing;
+use floodwatch_model::report::Axes;
 use floodwatch_model::topology::JUDGES_PER_CELL;
 
 const TICK_SLOTS: usize = 5;
@@ -15,6 +16,8 @@ const TOP_LEVEL: u8 = COPIES.len() as u8 - 1;
 /// Slots after news in which it is sent to all, since a flood may bring loss before any judge can tell.
 /// With the ticks between, that is ten reports in 200 ms: enough for an alarm when 95% are lost.
 const NEWS_SLOTS: [u8; 7] = [0, 2, 4, 7, 10, 13, 16];
+/// After a new anomaly every judge gets this many ticks' reports, by when notes can take over.
+const ANOMALY_TICKS: u8 = 10;
 /// A vantage that no judge has written to for this many slots may be cut off by loss both ways.
 const UNANSWERED_SLOTS: u64 = 2000;
 /// For this many slots a judge's own word outweighs another's.
@@ -25,7 +28,11 @@ pub(super) struct Pace {
     judges: usize,
     turn: usize,
     levels: [u8; JUDGES_PER_CELL],
+    /// The axes that the vantage is a witness on.
+    witnessed: Axes,
     slots_since_news: u8,
+    /// How many more ticks' reports go to every judge.
+    ticks_to_all: u8,
     slots: u64,
     /// The value of `slots` at each judge's last note.
     noted: [u64; JUDGES_PER_CELL],
@@ -37,17 +44,24 @@ impl Pace {
             judges: judges.clamp(1, JUDGES_PER_CELL),
             turn: first_turn,
             levels: [0; JUDGES_PER_CELL],
+            witnessed: Axes::NONE,
             slots_since_news: u8::MAX,
+            ticks_to_all: 0,
             slots: 0,
             noted: [0; JUDGES_PER_CELL],
         }
     }
 
-    /// The vantage has just become a witness.
-    pub fn on_news(&mut self) {
-        // A vantage that hovers at the threshold has news at most a few times a second.
-        if self.slots_since_news > 20 {
-            self.slots_since_news = 0;
+    fn on_witnessed(&mut self, axes: Axes) {
+        let before = std::mem::replace(&mut self.witnessed, axes);
+        if !axes.without(before).is_empty() {
+            self.ticks_to_all = ANOMALY_TICKS;
+            // A vantage that hovers at the threshold has news at most a few times a second.
+            if before.is_empty() && self.slots_since_news > 20 {
+                self.slots_since_news = 0;
+            }
+        } else if axes.is_empty() && !before.is_empty() {
+            self.ticks_to_all = 1;
         }
     }
 
@@ -80,18 +94,21 @@ impl Pace {
     }
 
     /// The copies for each judge in this slot, which is number `slot` of the vantage's tick.
-    pub fn on_slot(&mut self, slot: usize, is_witness: bool, is_paused: bool) -> [u8; JUDGES_PER_CELL] {
+    pub fn on_slot(&mut self, slot: usize, witnessed: Axes, is_paused: bool) -> [u8; JUDGES_PER_CELL] {
+        self.on_witnessed(witnessed);
         self.slots += 1;
         if slot == 0 && self.noted.iter().all(|noted| self.slots - noted > UNANSWERED_SLOTS) {
             self.levels[..self.judges].iter_mut().for_each(|level| *level = (*level).max(1));
         }
-        let news = is_witness && NEWS_SLOTS.contains(&self.slots_since_news);
+        let news = !witnessed.is_empty() && NEWS_SLOTS.contains(&self.slots_since_news);
         self.slots_since_news = self.slots_since_news.saturating_add(1);
+        let to_all = self.ticks_to_all > 0;
         if slot == 0 {
             self.turn = (self.turn + 1) % self.judges;
+            self.ticks_to_all = self.ticks_to_all.saturating_sub(1);
         }
         std::array::from_fn(|judge| {
-            let due = judge < self.judges && (news || slot == 0 && (is_witness || judge == self.turn));
+            let due = judge < self.judges && (news || slot == 0 && (to_all || judge == self.turn));
             let level = if is_paused { 0 } else { self.levels[judge] };
             COPIES[usize::from(level)][slot].max(due.into())
         })

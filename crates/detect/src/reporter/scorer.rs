@@ -127,6 +127,11 @@ impl Scorer {
         !self.anomalous.is_empty()
     }
 
+    /// The axes on which its reports are votes for an attack.
+    pub fn witnessed(&self) -> Axes {
+        if self.is_anomalous() && self.stance() == Stance::Voting { self.anomalous } else { Axes::NONE }
+    }
+
     /// Whether the vantage may be part of the reason for an alarm, by either test.
     pub fn is_suspicious(&self) -> bool {
         self.is_anomalous() || self.slow.reaches(STIRRED_SCORE)

@@ -2,12 +2,12 @@
 
 use floodwatch_model::counters::SLOT;
 use floodwatch_model::note::{Hearing, Relearn, is_in_pause};
-use floodwatch_model::report::Report;
+use floodwatch_model::report::{Axes, Axis, Report};
 use floodwatch_model::time::{LEASE, TICK};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::support::{Court, Stream, Vantage, calm, normal, syn_flood};
+use crate::support::{Court, Packet, Stream, Vantage, calm, flood, normal, syn_flood, target};
 
 /// Plays on until the next 30 ticks hold no pause.
 fn pass_the_pause(vantage: &mut Vantage) {
@@ -25,11 +25,26 @@ fn sent(vantage: &mut Vantage, streams: &[Stream]) -> [u32; 3] {
 }
 
 #[test]
-fn calm_reports_go_in_turn_and_anomalous_ones_to_all() {
+fn changes_go_to_all_judges_and_renewals_in_turn() {
     let mut vantage = Vantage::warm(1, 0);
     assert_eq!(sent(&mut vantage, &normal(1.0)), [10; 3]);
-    // One more calm tick, the news seven times, and the 28 ticks as a witness that it does not fall on.
-    assert_eq!(sent(&mut vantage, &syn_flood(5.0)), [1 + 7 + 28, 7 + 28, 7 + 28]);
+    let mut first_half_second = [0; 3];
+    for outgoing in (0..56).filter_map(|_| vantage.slot(Some(&syn_flood(5.0)))) {
+        let is_witness = u8::from(!outgoing.report.anomalous.is_empty());
+        (0..3).for_each(|judge| first_half_second[judge] += is_witness * outgoing.copies[judge]);
+    }
+    // The news seven times, and the nine ticks that it does not fall on.
+    assert_eq!(first_half_second, [7 + 9; 3]);
+    vantage.play(2.0, &syn_flood(5.0));
+    assert_eq!(sent(&mut vantage, &syn_flood(5.0)), [10; 3]);
+
+    let mut first = |streams: &[Stream], is_it: fn(Axes) -> bool| {
+        let mut sent = (0..300).filter_map(|_| vantage.slot(Some(streams)));
+        sent.find(|outgoing| is_it(outgoing.report.anomalous)).map(|outgoing| outgoing.copies)
+    };
+    let reflected = flood(Packet::Reflected, [target("203.0.113.0/24")], 5.0);
+    assert_eq!(first(&reflected, |axes| axes.has(Axis::Reflected as usize)), Some([1; 3]));
+    assert_eq!(first(&normal(1.0), Axes::is_empty), Some([1; 3]));
 }
 
 #[test]
@@ -76,6 +91,43 @@ fn notes_carry_a_quorum_through_heavy_loss_and_then_end_the_repeats() {
         unknown_slots += u32::from(valid_until <= court.now.wall);
     }
     assert_eq!((unknown_slots, last_second), (0, 75 * 20 / 3));
+}
+
+/// For how many slots after its alarm no judge vouches for a flood, if 95% of the reports and of the
+/// notes are lost from `lossy_from` slots after its onset.
+fn slots_unknown_in_a_flood(lossy_from: u32, seed: u64) -> u32 {
+    let (mut courts, mut rng) = ([(); 3].map(|()| Court::new()), SmallRng::seed_from_u64(seed));
+    let mut vantages: Vec<_> = (0..75).map(|seed| Vantage::warm(100, seed)).collect();
+    let (streams, mut valid_until, mut unknown_slots) = (syn_flood(5.0), None, 0);
+    courts.iter_mut().for_each(|court| court.now.wall = vantages[0].now);
+    for slot in 0..lossy_from + 300 {
+        let mut arrives = || slot < lossy_from || rng.random_bool(0.05);
+        let sent: Vec<_> = vantages.iter_mut().map(|vantage| vantage.slot(Some(&streams))).collect();
+        for (judge, court) in courts.iter_mut().enumerate() {
+            court.now = court.now + SLOT;
+            for (seat, outgoing) in (0..).zip(&sent).filter_map(|(seat, sent)| Some((seat, (*sent)?))) {
+                if (0..outgoing.copies[judge]).any(|_| arrives()) {
+                    court.deliver(seat, outgoing.report).unwrap();
+                }
+            }
+            valid_until = valid_until.max(court.judge.poll(court.now).map(|finding| finding.valid_until));
+            court.judge.notes(court.now, false, |seat, note| {
+                if arrives() {
+                    vantages[seat].reporter.on_note(judge, &note);
+                }
+            });
+        }
+        unknown_slots += u32::from(valid_until.is_some_and(|until| until <= courts[0].now.wall));
+    }
+    assert!(valid_until.is_some());
+    unknown_slots
+}
+
+#[test]
+fn an_alarm_stays_up_when_the_flood_fills_the_link_both_ways() {
+    for (lossy_from, seed) in [7, 30, 100, 150, 200, 250].into_iter().zip(0..) {
+        assert_eq!(slots_unknown_in_a_flood(lossy_from, seed), 0, "from slot {lossy_from}");
+    }
 }
 
 #[test]
