@@ -153,6 +153,11 @@ impl Judge {
         finding
     }
 
+    /// Whether witnesses are appearing faster than chance explains, so that an alarm may be moments away.
+    pub fn is_stirring(&self) -> bool {
+        self.news > self.bounds.margin / 4 && self.ruling() != Some(Ruling::Attack)
+    }
+
     /// When `poll` has work even if no report comes.
     pub fn next_poll(&self) -> Mono {
         self.wait_until.map_or(self.next_tick, |until| until.min(self.next_tick))

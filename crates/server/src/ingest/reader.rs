@@ -18,9 +18,9 @@ use super::sockets::LANES;
 use super::timekeeper::{STEP, Timekeeper};
 
 const BATCH: usize = 64;
-/// An alarm waits half of this on average. Shorter sweeps cost more in wake-ups and cold caches.
+/// Shorter sweeps cost more in wake-ups and cold caches.
 const GATHER: Duration = Duration::from_millis(4);
-/// After a backlog, a whole `GATHER` would only build the next.
+/// A whole `GATHER` would hold up an alarm that is near, or build one backlog after another.
 const BRIEF_GATHER: Duration = Duration::from_micros(500);
 /// A backlog that lasts this long is more than one burst.
 const RELIEF_AFTER: Duration = Duration::from_millis(3);
@@ -30,6 +30,8 @@ pub struct Reader<'a> {
     first_lane: usize,
     relief: Option<Thread>,
     behind_since: Option<Instant>,
+    /// Whether the last sweep found an alarm near.
+    is_stirring: bool,
     headers: MultiHeaders<SockaddrStorage>,
     /// One byte too long, so that an oversized datagram cannot be cut to a valid one.
     buffers: [[u8; LEN + 1]; BATCH],
@@ -45,6 +47,7 @@ impl<'a> Reader<'a> {
             first_lane,
             relief,
             behind_since: None,
+            is_stirring: false,
             headers: MultiHeaders::preallocate(BATCH, None),
             buffers: [[0; LEN + 1]; BATCH],
             reports: vec![Vec::new(); ingest.benches.len()],
@@ -58,11 +61,12 @@ impl<'a> Reader<'a> {
         let mut waits: Vec<_> = lanes.map(|lane| PollFd::new(lane.as_fd(), PollFlags::POLLIN)).collect();
         let mut timekeeper = Timekeeper::default();
         loop {
-            let gather = if self.behind_since.is_some() { BRIEF_GATHER } else { GATHER };
+            let was_behind = self.behind_since.is_some();
             match (self.sweep(), timekeeper.work(self.ingest)) {
                 (BATCH, _) | (_, false) => {}
                 (0, true) => _ = poll(&mut waits, STEP.as_millis() as u16),
-                (_, true) => thread::sleep(gather),
+                (_, true) if was_behind || self.is_stirring => thread::sleep(BRIEF_GATHER),
+                (_, true) => thread::sleep(GATHER),
             }
         }
     }
@@ -114,8 +118,9 @@ impl<'a> Reader<'a> {
 
     /// A cell at a time: a lock for each report would make the processor wait out each cache miss alone.
     fn hand_to_judges(&mut self) {
-        let Self { ingest, reports, dropped, .. } = self;
+        let Self { ingest, reports, dropped, is_stirring, .. } = self;
         let mut accepted = 0;
+        *is_stirring = false;
         for (bench, reports) in ingest.benches.iter().zip(reports).filter(|(_, reports)| !reports.is_empty())
         {
             let mut bench = bench.lock();
@@ -127,6 +132,7 @@ impl<'a> Reader<'a> {
                     Err(reason) => dropped[reason as usize] += 1,
                 }
             }
+            *is_stirring |= bench.judge.is_stirring();
             ingest.poll(&mut bench);
         }
         ingest.metrics.accepted.inc_by(accepted);
