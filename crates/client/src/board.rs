@@ -119,7 +119,7 @@ impl Board {
 
     fn read(&self, now: Now, name: &RegionName, region: &Region) -> RegionStatus {
         // Every floor is under the true time, so one server whose clock is behind cannot hold it back.
-        let talking = self.streams.values().filter(|stream| now.mono.since(stream.heard) < LEASE);
+        let talking = self.streams.values().filter(|stream| stream.is_talking(now));
         let floor = talking.map(|stream| stream.clock.floor(now.mono)).max().unwrap_or_default();
         let leased = region.said.iter().filter(|&(server, said)| {
             said.status != Status::Unknown
@@ -144,8 +144,11 @@ impl Board {
 
     /// What the servers that are still talking say.
     fn current<'a>(&'a self, now: Now, region: &'a Region) -> impl Iterator<Item = &'a RegionStatus> {
-        let talking = move |server| now.mono.since(self.streams[server].heard) < LEASE;
-        region.said.iter().filter(move |(server, _)| talking(*server)).map(|(_, said)| said)
+        region
+            .said
+            .iter()
+            .filter(move |(server, _)| self.streams[server].is_talking(now))
+            .map(|(_, said)| said)
     }
 
     fn why_unknown<'a>(&'a self, now: Now, region: &'a Region) -> &'a str {
@@ -164,6 +167,12 @@ impl Board {
         }
         let current = self.current(now, region).filter(|said| said.seq == region.seq());
         current.filter_map(|said| said.alarm_open).max()
+    }
+}
+
+impl Stream {
+    fn is_talking(&self, now: Now) -> bool {
+        now.mono.since(self.heard) < LEASE
     }
 }
 
