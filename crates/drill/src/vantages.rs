@@ -31,9 +31,10 @@ pub const A_PROCESS: NonZeroUsize = NonZeroUsize::new(1250).expect("not zero");
 const MOST_PROCESSES: usize = 20_000;
 /// A process sends from this many ports in turn. Giving each vantage one would cut the batches short.
 const PORTS: usize = 4;
-/// A process with no more vantages than this would wake for slots far more often than to send. So it
-/// plays a tick ahead of the clock, at the price of heeding notes a tick late.
+/// A process with no more vantages than this wakes too seldom to look for notes on several ports.
 const FEW: usize = 8;
+/// Reports are made at least this long before they are due, so that making them does not delay them.
+const AHEAD: Duration = Duration::from_millis(5);
 /// A fleet this large competes with the servers for the cores of a big machine. So its processes give
 /// way to them, and wake less often. The lag that this causes still counts in the time to alarm.
 const LARGE_FLEET: usize = 50_000;
@@ -106,7 +107,6 @@ enum Travelling {
 
 struct Player {
     fleet: Fleet,
-    ahead: Duration,
     /// The least time from one round of sending to the next.
     rest: Duration,
     servers: Vec<SocketAddr>,
@@ -115,6 +115,8 @@ struct Player {
     /// For each server, the reports to send now, end to end.
     batches: Vec<Vec<u8>>,
     travelling: BTreeMap<UnixMs, Vec<Travelling>>,
+    /// Emptied lists of `travelling`, to be used again.
+    spare: Vec<Vec<Travelling>>,
     delay: Duration,
     plan: Plan,
     tally: Generated,
@@ -124,19 +126,19 @@ struct Player {
 impl Player {
     fn new(stage: &Stage, vantages: Range<usize>) -> Result<Self> {
         let (servers, secret) = (report_addresses(stage)?, stage.deployment.fleet_secret());
-        let (ahead, ports) = if vantages.len() <= FEW { (TICK, 1) } else { (Duration::ZERO, PORTS) };
+        let ports = if vantages.len() <= FEW { 1 } else { PORTS };
         let gives_way = vantages.len() > FEW && stage.scenario().fleet.vantages >= LARGE_FLEET;
         if gives_way {
             children::give_way();
         }
         Ok(Self {
             fleet: Fleet::new(&stage.world, stage.topology(), secret, vantages, clock::now().into()),
-            ahead,
             rest: if gives_way { LARGE_FLEET_REST } else { Duration::ZERO },
             wires: (0..ports).map(|_| Wire::towards(&servers)).collect::<Result<_>>()?,
             batches: vec![Vec::new(); servers.len()],
             servers,
             travelling: BTreeMap::new(),
+            spare: Vec::new(),
             delay: stage.added_delay(),
             plan: Plan::default(),
             tally: Generated::default(),
@@ -152,6 +154,7 @@ impl Player {
             self.take_notes(now);
             self.generate(now);
             self.deliver(now);
+            self.generate(now + AHEAD);
             let arrival = self.travelling.keys().next().copied().unwrap_or(UnixMs(u64::MAX));
             clock::block_until(self.fleet.next_due().min(arrival).max(now + self.rest).into());
         }
@@ -162,22 +165,26 @@ impl Player {
         while let Some((bytes, from)) = self.wires[0].receive(&mut buffer) {
             if let Some(server) = self.servers.iter().position(|&server| server == from) {
                 let note = Travelling::Note { server, bytes: bytes.to_vec() };
-                self.travelling.entry(now + self.delay).or_default().push(note);
+                let due = self.travelling.entry(now + self.delay);
+                due.or_insert_with(|| self.spare.pop().unwrap_or_default()).push(note);
             }
         }
     }
 
-    fn generate(&mut self, now: UnixMs) {
-        self.fleet.step(now + self.ahead, |Datagram { server, bytes, sent, delay, .. }| {
+    /// Each report waits until the true end of its slot, however early it is made.
+    fn generate(&mut self, until: UnixMs) {
+        self.fleet.step_by_ticks(until, |Datagram { server, bytes, sent, delay, .. }| {
             let report = Travelling::Report { server, bytes: bytes.try_into().expect("it sends reports") };
-            self.travelling.entry(sent + delay + self.delay).or_default().push(report);
+            let due = self.travelling.entry(sent + delay + self.delay);
+            due.or_insert_with(|| self.spare.pop().unwrap_or_default()).push(report);
         });
     }
 
     fn deliver(&mut self, now: UnixMs) {
         let Some(&oldest) = self.travelling.keys().next().filter(|&&due| due <= now) else { return };
         while let Some(arrived) = self.travelling.first_entry().filter(|entry| *entry.key() <= now) {
-            for datagram in arrived.remove() {
+            let mut arrived = arrived.remove();
+            for datagram in arrived.drain(..) {
                 match datagram {
                     Travelling::Report { server, bytes } => self.batches[server].extend_from_slice(&bytes),
                     Travelling::Note { server, bytes } => {
@@ -188,6 +195,7 @@ impl Player {
                     }
                 }
             }
+            self.spare.push(arrived);
         }
         for (server, batch) in self.batches.iter_mut().enumerate().filter(|(_, batch)| !batch.is_empty()) {
             if self.plan.until(server, DEAFENS, now.into()).is_none() {

@@ -41,3 +41,21 @@ pub struct Counters {
     /// For floods on too many prefixes for any to be among the busiest. No packet is picked twice.
     pub picks: [Option<Pick>; PICKS],
 }
+
+/// A slot's counters, from a source that may put off the details until they are read. Most slots'
+/// never are.
+pub trait Measured {
+    /// `picks`, and the prefixes in `top` that got a single sample, may be missing.
+    fn counts(&self) -> &Counters;
+    fn in_full(&mut self) -> &Counters;
+}
+
+impl Measured for &Counters {
+    fn counts(&self) -> &Counters {
+        self
+    }
+
+    fn in_full(&mut self) -> &Counters {
+        self
+    }
+}

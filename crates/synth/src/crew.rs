@@ -1,5 +1,6 @@
 //! One cell's vantages: each measures its link through the real reporter, and then speaks, lies or drowns.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use floodwatch_model::counters::SLOT;
 use floodwatch_model::keys::{FleetSecret, VantageKey};
 use floodwatch_model::names::{ServerName, VantageId};
 use floodwatch_model::note::Note;
-use floodwatch_model::time::UnixMs;
+use floodwatch_model::time::{TICK, UnixMs};
 use floodwatch_model::topology::{Cell, Topology};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -19,26 +20,72 @@ use crate::liar::{Liar, Situation};
 use crate::scenario::{Scenario, Strategy};
 use crate::script::Script;
 use crate::search::Coalition;
-use crate::traffic::{Link, Weather};
+use crate::traffic::{Link, Scratch, Weather};
 use crate::world::{Site, World};
 
-pub(crate) const SLOT_MS: u64 = SLOT.as_millis() as u64;
+const SLOT_MS: u64 = SLOT.as_millis() as u64;
+const TICK_MS: u64 = TICK.as_millis() as u64;
+/// Stands for the time from t0 while t0 is unknown: long before it.
+const WARMING_UP_S: f64 = -1e6;
+
+/// How far a vantage is played at one visit.
+#[derive(Clone, Copy)]
+pub(crate) enum Stride {
+    Slot,
+    /// Up to the slot that ends its next tick.
+    Tick,
+}
 
 #[derive(Clone)]
 pub(crate) struct Crew {
     /// Those of the cell that this fleet speaks for. It plays the rest too if liars must overhear them.
     pub vantages: Range<usize>,
     first_played: usize,
-    /// Grouped by the millisecond in which their slots end, which is the order that they are visited in.
-    by_phase: [Vec<Vantage>; SLOT_MS as usize],
-    /// Where each that is played is in `by_phase`.
+    shifts: Vec<Shift>,
+    /// The shifts whose slots end in each millisecond of a slot.
+    shifts_at: [Range<usize>; SLOT_MS as usize],
+    /// Where each that is played is in `shifts`.
     places: Vec<(usize, usize)>,
     /// The cell's judges, as indices into the topology's servers.
     judges: Vec<usize>,
     bounds: Bounds,
     script: Script,
     weather: Weather,
+    /// The time and the t0 that the script and the weather stand at.
+    cued: Option<(UnixMs, Option<UnixMs>)>,
+    scratch: Scratch,
     coalition: Option<Box<Coalition>>,
+    next_plot: UnixMs,
+}
+
+/// The vantages whose ticks end in the same millisecond.
+#[derive(Clone)]
+struct Shift {
+    /// That millisecond's place in a tick of true time.
+    phase: u64,
+    /// The end of their first slot not yet played.
+    next: UnixMs,
+    is_down: bool,
+    vantages: Vec<Vantage>,
+}
+
+impl Shift {
+    /// Gives the shifts in order of their place in a slot, and where each vantage is in them.
+    fn group(vantages: impl Iterator<Item = Vantage>, start: UnixMs) -> (Vec<Self>, Vec<(usize, usize)>) {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for vantage in vantages {
+            let phase = vantage.true_phase();
+            groups.entry((phase % SLOT_MS, phase)).or_default().push(vantage);
+        }
+        let (mut shifts, mut places) = (Vec::new(), BTreeMap::new());
+        for ((_, phase), mut vantages) in groups {
+            vantages.shrink_to_fit();
+            places.extend(vantages.iter().enumerate().map(|(k, vantage)| (vantage.seat, (shifts.len(), k))));
+            let next = UnixMs(start.0 + (phase + SLOT_MS - start.0 % SLOT_MS) % SLOT_MS);
+            shifts.push(Self { phase, next, is_down: false, vantages });
+        }
+        (shifts, places.into_values().collect())
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -68,9 +115,9 @@ impl Vantage {
         }
     }
 
-    /// Its slots end on its phase by its own clock. This is where that falls in true time.
-    fn true_phase(&self) -> usize {
-        (phase_of(self.key.vantage).as_millis() as i64 - self.skew_ms).rem_euclid(SLOT_MS as i64) as usize
+    /// Its ticks end on its phase by its own clock. This is where that falls in true time.
+    fn true_phase(&self) -> u64 {
+        (phase_of(self.key.vantage).as_millis() as i64 - self.skew_ms).rem_euclid(TICK_MS as i64) as u64
     }
 
     /// Like the daemon, it comes back knowing nothing but the baseline that it saved.
@@ -97,6 +144,7 @@ impl Crew {
         topology: &Topology,
         secret: &FleetSecret,
         wanted: &Range<usize>,
+        start: UnixMs,
     ) -> Self {
         let index = |name: &ServerName| topology.servers().iter().position(|server| server.name == *name);
         let judges: Vec<_> = cell.judges.iter().filter_map(index).collect();
@@ -108,18 +156,20 @@ impl Crew {
             Box::new(Coalition::new(cell, topology.tolerated_liars(), secret, victims, rng))
         });
         let played = if coalition.is_some() { site.vantages.clone() } else { vantages.clone() };
-        let mut by_phase: [Vec<_>; SLOT_MS as usize] = Default::default();
-        let place = |number| {
-            let vantage = Vantage::new(world.scenario(), site, number, secret, judges.len());
-            let phase = vantage.true_phase();
-            by_phase[phase].push(vantage);
-            (phase, by_phase[phase].len() - 1)
-        };
+        let (shifts, places) = Shift::group(
+            played.clone().map(|number| Vantage::new(world.scenario(), site, number, secret, judges.len())),
+            start,
+        );
+        let before = |phase: u64| shifts.partition_point(|shift| shift.phase % SLOT_MS < phase);
         Self {
             first_played: played.start,
-            places: played.map(place).collect(),
+            places,
             vantages,
-            by_phase,
+            shifts_at: std::array::from_fn(|phase| before(phase as u64)..before(phase as u64 + 1)),
+            shifts,
+            cued: None,
+            next_plot: UnixMs(start.0.next_multiple_of(SLOT_MS)),
+            scratch: Scratch::default(),
             judges,
             bounds: Bounds::new(cell.roster.len(), topology.tolerated_liars()),
             script,
@@ -128,37 +178,44 @@ impl Crew {
         }
     }
 
-    pub fn is_due(&self, time: UnixMs) -> bool {
-        let phase = (time.0 % SLOT_MS) as usize;
-        !self.by_phase[phase].is_empty() || phase == 0 && self.coalition.is_some()
+    /// When one of its slots next ends.
+    pub fn next_due(&self) -> Option<UnixMs> {
+        self.shifts
+            .iter()
+            .map(|shift| shift.next)
+            .chain(self.coalition.as_ref().map(|_| self.next_plot))
+            .min()
     }
 
-    pub fn step(&mut self, time: UnixMs, at_s: f64, send: &mut impl FnMut(Datagram<'_>)) {
-        if !self.is_due(time) {
-            return;
-        }
-        let was_down = self.script.down;
-        self.script.cue(at_s);
-        if self.script.down {
-            let stopping = self.by_phase.iter_mut().flatten().take_while(|_| !was_down);
-            return stopping.for_each(|vantage| vantage.restart(self.judges.len()));
-        }
-        let Some(mut coalition) = self.coalition.take() else { return self.play(time, send) };
+    /// Plays the slots that end at `time`, and as many more of those vantages' as `stride` says.
+    pub fn step(
+        &mut self,
+        time: UnixMs,
+        t0: Option<UnixMs>,
+        stride: Stride,
+        send: &mut impl FnMut(Datagram<'_>),
+    ) {
+        let Some(mut coalition) = self.coalition.take() else { return self.visit(time, t0, stride, send) };
         let (own, first_judge) = (self.vantages.clone(), self.judges[0]);
         let mut send_own = |datagram: Datagram<'_>| {
             if own.contains(&(datagram.from.0 as usize)) {
                 send(datagram);
             }
         };
-        self.play(time, &mut |datagram| {
+        // Liars who listen must hear everything in order.
+        self.visit(time, t0, Stride::Slot, &mut |datagram| {
             if datagram.server == first_judge {
                 coalition.overhear(datagram.sent + datagram.delay, datagram.bytes);
             }
             send_own(datagram);
         });
-        if time.0.is_multiple_of(SLOT_MS) {
-            coalition.follow(time);
-            self.conspire(&mut coalition, time, send_own);
+        if time == self.next_plot {
+            self.next_plot = time + SLOT;
+            self.cue(time, t0);
+            if !self.script.down {
+                coalition.follow(time);
+                self.conspire(&mut coalition, time, send_own);
+            }
         }
         self.coalition = Some(coalition);
     }
@@ -168,8 +225,12 @@ impl Crew {
             (Strategy::Search, lie) => lie.goal,
             _ => None,
         };
-        let (goals, keys): (Vec<_>, Vec<_>) =
-            self.by_phase.iter().flatten().filter_map(|it| Some((searching(it)?, &it.key))).unzip();
+        let (goals, keys): (Vec<_>, Vec<_>) = self
+            .shifts
+            .iter()
+            .flat_map(|shift| &shift.vantages)
+            .filter_map(|it| Some((searching(it)?, &it.key)))
+            .unzip();
         let Some(&goal) = goals.first() else { return };
         for (bytes, key) in coalition.speak(goal, time, &keys).iter().zip(keys) {
             for &server in &self.judges {
@@ -178,16 +239,52 @@ impl Crew {
         }
     }
 
-    /// Ends a slot for the vantages whose phase this is.
-    fn play(&mut self, time: UnixMs, send: &mut impl FnMut(Datagram<'_>)) {
-        let Self { script, judges, bounds, weather, .. } = self;
-        weather.move_to(time);
-        for vantage in &mut self.by_phase[(time.0 % SLOT_MS) as usize] {
+    fn visit(
+        &mut self,
+        time: UnixMs,
+        t0: Option<UnixMs>,
+        stride: Stride,
+        send: &mut impl FnMut(Datagram<'_>),
+    ) {
+        for shift in self.shifts_at[(time.0 % SLOT_MS) as usize].clone() {
+            let Shift { next, phase, .. } = self.shifts[shift];
+            if next != time {
+                continue;
+            }
+            let more_ms = match stride {
+                Stride::Slot => 0,
+                Stride::Tick => (phase + TICK_MS - 1 - time.0 % TICK_MS) % TICK_MS,
+            };
+            for end in (time.0..=time.0 + more_ms).step_by(SLOT_MS as usize).map(UnixMs) {
+                self.cue(end, t0);
+                self.play(shift, send);
+            }
+        }
+    }
+
+    fn cue(&mut self, time: UnixMs, t0: Option<UnixMs>) {
+        if self.cued.replace((time, t0)) != Some((time, t0)) {
+            self.script.cue(t0.map_or(WARMING_UP_S, |t0| (time.0 as i64 - t0.0 as i64) as f64 / 1000.0));
+            self.weather.move_to(time);
+        }
+    }
+
+    /// Ends a shift's next slot.
+    fn play(&mut self, shift: usize, send: &mut impl FnMut(Datagram<'_>)) {
+        let Self { script, judges, bounds, weather, scratch, .. } = self;
+        let Shift { next, is_down, vantages, .. } = &mut self.shifts[shift];
+        let time = std::mem::replace(next, *next + SLOT);
+        let was_down = std::mem::replace(is_down, script.down);
+        if script.down {
+            let stopping = vantages.iter_mut().take_while(|_| !was_down);
+            return stopping.for_each(|vantage| vantage.restart(judges.len()));
+        }
+        for vantage in vantages {
             let (seat, from, lie) = (vantage.seat, vantage.key.vantage, script.lie(vantage.seat));
             let end = UnixMs(time.0.saturating_add_signed(vantage.skew_ms));
             let honest = lie.is_none_or(|(_, lie)| lie.measures).then(|| {
-                let counters = vantage.link.slot(weather, script.surge(seat), script.floods(seat));
-                vantage.reporter.on_slot(end, Some(&counters))
+                let slot = vantage.link.slot(scratch, weather, script.surge(seat), script.floods(seat));
+                vantage.reporter.on_slot(end, Some(slot))
             });
             if let Some((strategy, lie)) = lie {
                 let honest = honest.flatten().map(|outgoing| outgoing.report);
@@ -213,9 +310,10 @@ impl Crew {
     pub fn on_note(&mut self, id: VantageId, server: usize, bytes: &[u8]) {
         let place = (id.0 as usize).checked_sub(self.first_played).and_then(|k| self.places.get(k));
         let judge = self.judges.iter().position(|&judge| judge == server);
-        let (Some(&(phase, k)), Some(judge)) = (place, judge) else { return };
-        let vantage = &mut self.by_phase[phase][k];
-        if let (false, Ok(note)) = (self.script.down, Note::open(bytes, &vantage.key)) {
+        let (Some(&(shift, k)), Some(judge)) = (place, judge) else { return };
+        let Shift { is_down, vantages, .. } = &mut self.shifts[shift];
+        let vantage = &mut vantages[k];
+        if let (false, Ok(note)) = (*is_down, Note::open(bytes, &vantage.key)) {
             vantage.reporter.on_note(judge, &note);
         }
     }

@@ -10,11 +10,8 @@ use floodwatch_model::note::Note;
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::topology::Topology;
 
-use crate::crew::{Crew, SLOT_MS};
+use crate::crew::{Crew, Stride};
 use crate::world::World;
-
-/// Stands for the time from t0 while t0 is unknown: long before it.
-const WARMING_UP_S: f64 = -1e6;
 
 /// One report on its way to one judge. Those that drowning loses are never handed out.
 #[derive(Clone, Copy, Debug)]
@@ -51,7 +48,7 @@ impl Fleet {
     ) -> Self {
         let crews = (world.sites.iter().zip(topology.cells()))
             .filter(|(site, _)| site.vantages.start < vantages.end && vantages.start < site.vantages.end)
-            .map(|(site, cell)| Crew::new(world, site, cell, topology, secret, &vantages));
+            .map(|(site, cell)| Crew::new(world, site, cell, topology, secret, &vantages, start));
         Self { crews: crews.collect(), next: start, t0: None }
     }
 
@@ -63,23 +60,29 @@ impl Fleet {
 
     /// Plays every millisecond up to and including `now`, in true time, and hands out what is sent.
     /// A `start` in the past warms the baselines up faster than real time.
-    pub fn step(&mut self, now: UnixMs, mut send: impl FnMut(Datagram<'_>)) {
+    pub fn step(&mut self, now: UnixMs, send: impl FnMut(Datagram<'_>)) {
+        self.play(now, Stride::Slot, send);
+    }
+
+    /// Like [`Self::step`], but plays each vantage's whole tick at one visit, since a large fleet
+    /// outgrows any cache. So datagrams come out of order and up to a tick before they are `sent`, and
+    /// notes are heeded up to a tick late.
+    pub fn step_by_ticks(&mut self, now: UnixMs, send: impl FnMut(Datagram<'_>)) {
+        self.play(now, Stride::Tick, send);
+    }
+
+    fn play(&mut self, now: UnixMs, stride: Stride, mut send: impl FnMut(Datagram<'_>)) {
         while self.next <= now {
-            let at_s = self.t0.map_or(WARMING_UP_S, |t0| (self.next.0 as i64 - t0.0 as i64) as f64 / 1000.0);
             for crew in &mut self.crews {
-                crew.step(self.next, at_s, &mut send);
+                crew.step(self.next, self.t0, stride, &mut send);
             }
             self.next.0 += 1;
         }
     }
 
-    /// When a vantage's slot next ends. There is nothing to step until then.
+    /// When the first slot that has not been played ends. There is nothing to step until then.
     pub fn next_due(&self) -> UnixMs {
-        let coming = (0..SLOT_MS).map(|ahead| UnixMs(self.next.0 + ahead));
-        coming
-            .into_iter()
-            .find(|&time| self.crews.iter().any(|crew| crew.is_due(time)))
-            .unwrap_or(self.next + SLOT)
+        self.crews.iter().filter_map(Crew::next_due).min().unwrap_or(self.next + SLOT)
     }
 
     /// Delivers a note from `server`. One that is forged, or for another fleet's vantage, is dropped.

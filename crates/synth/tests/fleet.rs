@@ -8,7 +8,7 @@ use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::report::{Authenticator, Report, Stance};
 use floodwatch_model::time::UnixMs;
-use floodwatch_synth::{Fleet, Scenario, World};
+use floodwatch_synth::{Datagram, Fleet, Scenario, World};
 
 const SECRET: FleetSecret = FleetSecret([3; 32]);
 const T0: UnixMs = UnixMs(1_800_000_004_000);
@@ -28,13 +28,19 @@ fn world(tables: &str) -> World {
     World::new(&Scenario::parse(&text).unwrap())
 }
 
+type Step = fn(&mut Fleet, UnixMs, &mut dyn FnMut(Datagram<'_>));
+
 fn play(world: &World, vantages: Range<usize>) -> Vec<Sent> {
+    play_with(|fleet, now, send| fleet.step(now, send), world, vantages)
+}
+
+fn play_with(step: Step, world: &World, vantages: Range<usize>) -> Vec<Sent> {
     let topology = world.topology(3).unwrap();
     let authenticator = Authenticator::new(topology.cells(), &SECRET);
     let mut fleet = Fleet::new(world, &topology, &SECRET, vantages, T0 - Duration::from_secs(4));
     fleet.set_t0(T0);
     let mut sent = Vec::new();
-    fleet.step(T0 + Duration::from_secs(7), |it| {
+    step(&mut fleet, T0 + Duration::from_secs(7), &mut |it| {
         let report = *authenticator.open(it.bytes).unwrap().report();
         let ms = it.sent.0 as i64 - T0.0 as i64;
         sent.push(Sent { ms, from: it.from, server: it.server, delay: it.delay, report });
@@ -75,6 +81,21 @@ fn a_split_fleet_sends_what_a_whole_one_does() {
     let mut whole = play(&world, 0..40);
     [&mut parts, &mut whole].into_iter().for_each(|sent| sent.sort_by_key(|it| (it.ms, it.from)));
     assert!(whole.len() > 5000 && parts == whole);
+}
+
+#[test]
+fn playing_by_ticks_sends_the_same_and_less_than_a_tick_more() {
+    let world = world(&format!(
+        "{FLOOD}
+        liars = [{{regions = 'all', fraction = 0.25, strategy = 'invert'}}]
+        drowning = [{{regions = 'all', at_s = 1, for_s = 2, fraction = 0.5, loss = 0.3, delay_ms = [5, 90]}}]
+        fault = [{{regions = 'all', action = 'restart-vantages', at_s = 2.5, for_s = 0.023}}]"
+    ));
+    let mut by_ticks = play_with(|fleet, now, send| fleet.step_by_ticks(now, send), &world, 0..40);
+    let mut by_slots = play(&world, 0..40);
+    [&mut by_ticks, &mut by_slots].into_iter().for_each(|sent| sent.sort_by_key(|it| (it.ms, it.from)));
+    let (same, more) = by_ticks.split_at(by_slots.len());
+    assert!(same == by_slots && more.iter().all(|it| (7001..7050).contains(&it.ms)));
 }
 
 #[test]

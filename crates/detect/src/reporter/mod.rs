@@ -16,7 +16,7 @@ mod traffic;
 
 use std::time::Duration;
 
-use floodwatch_model::counters::{Counters, SLOT};
+use floodwatch_model::counters::{Measured, SLOT};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::note::{Note, Relearn, is_in_pause};
 use floodwatch_model::report::Report;
@@ -77,9 +77,9 @@ impl Reporter {
 
     /// Call for every slot, in order; `counters` is None while the traffic source is dead.
     /// Alarms come soonest if slots end at the vantage's phase, give or take whole slots.
-    pub fn on_slot(&mut self, end: UnixMs, counters: Option<&Counters>) -> Option<Outgoing> {
+    pub fn on_slot(&mut self, end: UnixMs, mut counters: Option<impl Measured>) -> Option<Outgoing> {
         self.end = end;
-        self.measure(counters);
+        self.measure(counters.as_mut().map(|it| it as &mut dyn Measured));
         let slot = (end.0 % TICK_MS + TICK_MS - self.phase_ms) % TICK_MS / SLOT_MS;
         let copies = self.pace.on_slot(slot as usize, self.scorer.witnessed(), is_in_pause(end));
         (copies != [0; JUDGES_PER_CELL]).then(|| Outgoing {
@@ -88,9 +88,10 @@ impl Reporter {
         })
     }
 
-    fn measure(&mut self, counters: Option<&Counters>) {
-        match (counters, std::mem::replace(&mut self.is_measuring, counters.is_some())) {
-            (Some(counters), was_measuring) => {
+    fn measure(&mut self, counters: Option<&mut dyn Measured>) {
+        let was_measuring = std::mem::replace(&mut self.is_measuring, counters.is_some());
+        match (counters, was_measuring) {
+            (Some(counters), _) => {
                 if !was_measuring && !self.scorer.baseline.is_usable(self.end) {
                     self.scorer = Scorer::new(Baseline::new(self.vantage));
                 }

@@ -1,6 +1,6 @@
 //! From counters to what a report says: runs both views against the baseline, and feeds the baseline.
 
-use floodwatch_model::counters::Counters;
+use floodwatch_model::counters::Measured;
 use floodwatch_model::report::{Axes, Axis, Report, Score, Stance};
 use floodwatch_model::time::UnixMs;
 use wide::f32x8;
@@ -53,8 +53,8 @@ impl Scorer {
         Self { is_warm: baseline.is_warm(), gauge: baseline.gauge(), baseline, ..Self::default() }
     }
 
-    pub fn on_slot(&mut self, counters: &Counters) {
-        let traffic = Traffic::of(counters);
+    pub fn on_slot(&mut self, slot: &mut dyn Measured) {
+        let traffic = Traffic::of(slot.counts());
         let reading = self.gauge.read(&traffic);
         self.lesson.slot_rises += self.learnable(&reading);
         self.block += traffic;
@@ -67,15 +67,15 @@ impl Scorer {
                 self.excess = Excess::default();
             }
             if is_stirred {
-                self.excess.add(traffic, counters);
+                self.excess.add(traffic, slot.in_full());
             }
             self.is_stirred = is_stirred;
         }
         let ends_block = self.block.slots == BLOCK_SLOTS;
         // The shares are the costliest thing to learn, and a few slots a second keep up with them.
-        let is_due = ends_block && (counters.samples < FEW_SAMPLES || self.lesson.traffic.slots == 0.0);
+        let is_due = ends_block && (slot.counts().samples < FEW_SAMPLES || self.lesson.traffic.slots == 0.0);
         if !self.is_warm || is_due && !self.is_stirred {
-            self.baseline.shares.add(counters);
+            self.baseline.shares.add(slot.in_full());
         }
         if ends_block {
             self.on_block();

@@ -64,7 +64,8 @@ impl Attack {
     }
 
     pub(super) fn send(&self, mut samples: u64, mix: &Mix, tally: &mut Tally, rng: &mut SmallRng) {
-        tally.add(samples, mix, rng, |_, draw| {
+        let counted = tally.count(samples, mix, rng);
+        tally.pick(counted, rng, |_, draw| {
             self.blocks[((draw >> 40) as usize * self.blocks.len()) >> 24].nth(draw)
         });
         for (k, &block) in self.blocks.iter().enumerate() {

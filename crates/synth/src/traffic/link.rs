@@ -1,16 +1,17 @@
 //! The traffic that one vantage watches.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::ops::Range;
 
-use floodwatch_model::counters::{Counters, SLOT, TOP_TARGETS};
+use floodwatch_model::counters::{Counters, Measured, SLOT, TOP_TARGETS};
 use floodwatch_model::target::Target;
 use floodwatch_model::time::TICK;
 use ipnet::IpNet;
-use rand::Rng;
 use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use super::attack::Attack;
-use super::tally::{Mix, Tally};
+use super::tally::{Counted, Mix, Tally};
 use super::{Wander, Weather};
 use crate::draw::{Draw, Purpose, stream};
 use crate::scenario::Scenario;
@@ -106,32 +107,38 @@ impl Link {
     }
 
     /// The next slot. `surge` and each attack's level are multiples of the normal rate.
-    pub fn slot<'a>(
-        &mut self,
+    pub fn slot<'a, 'b>(
+        &'b mut self,
+        scratch: &'b mut Scratch,
         weather: &Weather,
         surge: f32,
         attacks: impl Iterator<Item = (&'a Attack, f32)>,
-    ) -> Counters {
+    ) -> Slot<'b> {
         self.slots_held = (self.slots_held + 1) % SLOTS_PER_TICK;
         if self.slots_held == 0 {
             self.held = Wander::from_fn(|| 1.0 + HELD_GAIN * self.noise * self.rng.heavy());
         }
         let wander = self.held.zip(weather.now, |own, shared| own * shared);
         let normal_packets = self.packets * weather.now.rate;
-        let mut tally = Tally::default();
+        scratch.tally.restart(self.sampling);
         let mut crowd = 1.0 + surge;
         for (attack, level) in attacks {
             if attack.is_aimed() {
                 let samples = self.sample(normal_packets * level);
                 let mix = attack.mix(normal_packets * level, self.mix(&wander, weather.now.rate * level));
-                attack.send(samples, &mix, &mut tally, &mut self.rng);
+                attack.send(samples, &mix, &mut scratch.tally, &mut self.rng);
             } else {
                 crowd += level;
             }
         }
         let samples = self.sample(self.packets * wander.rate * crowd);
-        self.spread(samples, &self.mix(&wander, weather.now.rate * crowd), wander.busiest, &mut tally);
-        tally.scaled(self.sampling.into())
+        // A copy can stay in registers.
+        let mut rng = self.rng.clone();
+        scratch.normal = scratch.tally.count(samples, &self.mix(&wander, weather.now.rate * crowd), &mut rng);
+        scratch.busiest = wander.busiest;
+        self.share_out(0..TOP_TARGETS, &mut rng, scratch);
+        self.rng = rng;
+        Slot { picks_seed: Some(self.rng.random()), link: self, scratch }
     }
 
     fn sample(&mut self, packets: f32) -> u64 {
@@ -151,29 +158,64 @@ impl Link {
         }
     }
 
-    /// What the busy prefixes leave is spread too thinly for any other to get two samples.
-    fn spread(&mut self, samples: u64, mix: &Mix, mut factor: f32, tally: &mut Tally) {
-        let (mut taken, mut ends) = (0, [0; DESTINATIONS - 1]);
-        for (rank, end) in ends.iter_mut().enumerate() {
-            let share = self.shares[rank] * std::mem::replace(&mut factor, 1.0);
-            let count = self.rng.binomial(samples - taken, share);
+    /// Shares samples out among some of the destinations, given where those before them end.
+    #[inline(always)]
+    fn share_out(&self, ranks: Range<usize>, rng: &mut SmallRng, scratch: &mut Scratch) {
+        for rank in ranks {
+            let (taken, factor) =
+                if rank == 0 { (0, scratch.busiest) } else { (scratch.ends[rank - 1], 1.0) };
+            let count = rng.binomial(scratch.normal.samples - taken, self.shares[rank] * factor);
+            scratch.ends[rank] = taken + count;
+            // What the busy prefixes leave is spread too thinly for any other to get two samples.
             if rank < TOP_TARGETS {
-                tally.add_prefix(self.destinations[rank], count);
+                scratch.tally.add_prefix(self.destinations[rank], count);
             }
-            taken += count;
-            *end = taken;
         }
-        tally.add(samples, mix, &mut self.rng, |number, draw| {
-            self.destinations[ends.iter().map(|&end| usize::from(number >= end)).sum::<usize>()].nth(draw)
-        });
-        tally.name_strays();
+    }
+}
+
+/// Where a slot is worked out. One serves any number of links.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Scratch {
+    tally: Tally,
+    normal: Counted,
+    /// The factor on the busiest prefix's share.
+    busiest: f32,
+    /// Where each destination's samples end, with those of normal traffic in that order.
+    ends: [u64; DESTINATIONS - 1],
+}
+
+/// Picking among normal traffic costs as much as all of the counts, so it waits until it is asked for.
+pub(crate) struct Slot<'a> {
+    link: &'a Link,
+    scratch: &'a mut Scratch,
+    /// Until the picks are made. They have their own stream, so that asking changes no later slot.
+    picks_seed: Option<u64>,
+}
+
+impl Measured for Slot<'_> {
+    fn counts(&self) -> &Counters {
+        &self.scratch.tally.counters
+    }
+
+    fn in_full(&mut self) -> &Counters {
+        if let Some(seed) = self.picks_seed.take() {
+            let rng = &mut SmallRng::seed_from_u64(seed);
+            self.link.share_out(TOP_TARGETS..DESTINATIONS - 1, rng, self.scratch);
+            let Scratch { tally, normal, ends, .. } = self.scratch;
+            tally.pick(*normal, rng, |number, draw| {
+                let rank: usize = ends.iter().map(|&end| usize::from(number >= end)).sum();
+                self.link.destinations[rank].nth(draw)
+            });
+            tally.name_strays();
+        }
+        self.counts()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use floodwatch_model::time::UnixMs;
-    use rand::SeedableRng;
 
     use super::*;
     use crate::scenario::Kind;
@@ -183,7 +225,8 @@ mod tests {
         let (mut link, mut weather) = (Link::new(&scenario, 0, vantage), Weather::new(&scenario, 0));
         let slot = |k| {
             weather.move_to(UnixMs(10 * k));
-            link.slot(&weather, 0.0, attack.map(|attack| (attack, 4.0)).into_iter())
+            let attacks = attack.map(|attack| (attack, 4.0)).into_iter();
+            *link.slot(&mut Scratch::default(), &weather, 0.0, attacks).in_full()
         };
         (0..count).map(slot).collect()
     }

@@ -9,7 +9,7 @@ mod tally;
 mod weather;
 
 pub(crate) use self::attack::Attack;
-pub(crate) use self::link::{Link, customers};
+pub(crate) use self::link::{Link, Scratch, customers};
 pub(crate) use self::weather::Weather;
 
 /// Factors on the normal values of everything that wanders.
