@@ -1,4 +1,4 @@
-//! Times the generator without its sockets: `cost SCENARIO VANTAGES SECONDS` plays the first so many.
+//! Times the generator without its sockets: `play SCENARIO VANTAGES SECONDS` plays the first so many.
 
 use std::time::{Duration, Instant};
 
@@ -11,7 +11,7 @@ const T0: UnixMs = UnixMs(1_800_000_000_000);
 
 fn main() -> Result<()> {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
-    let [path, vantages, seconds] = &arguments[..] else { bail!("usage: cost SCENARIO VANTAGES SECONDS") };
+    let [path, vantages, seconds] = &arguments[..] else { bail!("usage: play SCENARIO VANTAGES SECONDS") };
     let (vantages, seconds): (usize, u64) = (vantages.parse()?, seconds.parse()?);
     let world = World::new(&Scenario::parse(&std::fs::read_to_string(path)?)?);
     let start = T0 - WARM_UP - Duration::from_secs(1);
