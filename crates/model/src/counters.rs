@@ -45,7 +45,7 @@ pub struct Counters {
 /// A slot's counters, from a source that may put off the details until they are read. Most slots'
 /// never are.
 pub trait Measured {
-    /// `picks`, and the prefixes in `top` that got a single sample, may be missing.
+    /// `picks` may be missing, and so may all of `top` but a busiest prefix with several samples.
     fn counts(&self) -> &Counters;
     fn in_full(&mut self) -> &Counters;
 }

@@ -1,13 +1,20 @@
 //! Random draws. Each subject has its own stream, so that no draw depends on which process makes it.
 
+use std::ops::{Add, Mul};
+
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, RngCore, SeedableRng};
 use rand_distr::StandardNormal;
+use wide::{CmpGe, CmpGt, f32x8};
 
 /// From this mean up, a count is drawn from a normal curve corrected for skew. The exact samplers of
 /// `rand_distr` need a set-up for each new mean, and every draw here has a new one.
 const LARGE_MEAN: f32 = 10.0;
+/// What rounding to a whole number adds to a variance.
+const ROUNDING: f32 = 1.0 / 12.0;
+/// Rounding can leave the sum of a distribution's chances just short of a draw, so a walk stops here.
+const NO_CHANCE: f32 = 1e-9;
 
 /// What a stream is for.
 #[derive(Clone, Copy)]
@@ -48,6 +55,7 @@ pub(crate) trait Draw: Rng {
     }
 
     /// Mean 0 and deviation 1, with tails that fall as x^-4: one draw in 800 lies beyond 5.
+    #[inline(always)]
     fn heavy(&mut self) -> f32 {
         let calm = 1.0 - self.random::<f32>();
         self.normal() / (2.0 * calm.sqrt()).sqrt()
@@ -58,11 +66,31 @@ pub(crate) trait Draw: Rng {
         least * (most / least).powf(self.random())
     }
 
-    fn poisson(&mut self, mean: f32) -> u64 {
-        if mean >= LARGE_MEAN {
-            return skewed(self.normal(), mean, mean, 1.0);
+    /// Up to eight counts at once, since a branch on each one's size costs more than its arithmetic.
+    #[inline(always)]
+    fn poissons<const N: usize>(&mut self, means: [f32; N]) -> [u64; N] {
+        let means = lanes::<N>(|k| means[k]);
+        let is_large = means.cmp_ge(f32x8::splat(LARGE_MEAN));
+        let mut counts = f32x8::ZERO;
+        if is_large.any() {
+            let z = lanes::<N>(|_| self.normal());
+            counts = is_large & skewed(z, (means - ROUNDING).sqrt(), means, 1.0);
         }
-        invert(self.random(), (-mean).exp(), |k| mean / (k + 1.0))
+        let small = !is_large & means;
+        if small.cmp_gt(f32x8::ZERO).any() {
+            let (mut left, mut chances) = (lanes::<N>(|_| self.random()), (-small).exp());
+            for next in 1u8.. {
+                let is_likely = chances.cmp_gt(f32x8::splat(NO_CHANCE));
+                let goes_on = is_likely & left.cmp_ge(chances);
+                if goes_on.none() {
+                    break;
+                }
+                counts += goes_on & f32x8::ONE;
+                left -= chances;
+                chances = is_likely & (chances * (small * f32::from(next).recip()));
+            }
+        }
+        std::array::from_fn(|k| whole(counts.as_array_ref()[k]))
     }
 
     #[inline(always)]
@@ -72,7 +100,7 @@ pub(crate) trait Draw: Rng {
         let count = if trials == 0 || p <= 0.0 {
             0
         } else if n * p >= LARGE_MEAN {
-            skewed(self.normal(), n * p, n * p * (1.0 - p), 1.0 - 2.0 * p)
+            whole(skewed(self.normal(), (n * p * (1.0 - p) - ROUNDING).sqrt(), n * p, 1.0 - 2.0 * p))
         } else {
             // Here 64 trials mean a small p, so three terms of ln(1 - p) are enough.
             let none = if trials < 64 {
@@ -89,18 +117,29 @@ pub(crate) trait Draw: Rng {
 
 impl<R: Rng> Draw for R {}
 
-/// The Cornish-Fisher expansion. `lean` is the third cumulant over the variance. Rounding to a
-/// whole number adds a twelfth to the variance.
-fn skewed(z: f32, mean: f32, variance: f32, lean: f32) -> u64 {
-    let rest = lean * (z * z - 1.0) * (1.0 / 6.0) + 0.5;
-    whole((variance - 1.0 / 12.0).sqrt() * z + (mean + rest))
+/// The first `N` lanes, and zeros.
+#[inline(always)]
+fn lanes<const N: usize>(mut lane: impl FnMut(usize) -> f32) -> f32x8 {
+    let mut lanes = [0.0; 8];
+    for (k, value) in lanes[..N].iter_mut().enumerate() {
+        *value = lane(k);
+    }
+    lanes.into()
+}
+
+/// The Cornish-Fisher expansion, ready to be rounded down. `lean` is the third cumulant over the variance.
+#[inline(always)]
+fn skewed<T>(z: T, deviation: T, mean: T, lean: f32) -> T
+where
+    T: Copy + From<f32> + Add<Output = T> + Mul<Output = T>,
+{
+    deviation * z + (mean + z * z * T::from(lean / 6.0) + T::from(0.5 - lean / 6.0))
 }
 
 /// Walks up a distribution, given the chance of 0 and the ratio of each chance to the one before.
 fn invert(mut left: f32, mut chance: f32, ratio: impl Fn(f32) -> f32) -> u64 {
     let mut count = 0.0;
-    // Rounding can leave the chances' sum just short of the draw.
-    while left >= chance && chance > 1e-9 {
+    while left >= chance && chance > NO_CHANCE {
         left -= chance;
         chance *= ratio(count);
         count += 1.0;
@@ -109,10 +148,12 @@ fn invert(mut left: f32, mut chance: f32, ratio: impl Fn(f32) -> f32) -> u64 {
 }
 
 /// x86 converts signed integers in one instruction, and unsigned ones in a dozen.
+#[inline(always)]
 pub(crate) fn real(count: u64) -> f32 {
     count as i64 as f32
 }
 
+#[inline(always)]
 pub(crate) fn whole(count: f32) -> u64 {
     (count as i64).max(0) as u64
 }
@@ -144,7 +185,8 @@ mod tests {
     #[test]
     fn counts_match_the_exact_samplers() {
         for mean in [0.2, 2.0, 9.9, 10.0, 40.0, 2000.0] {
-            let ours = sample(|rng| rng.poisson(mean as f32) as f64);
+            // Its neighbours must make no difference.
+            let ours = sample(|rng| rng.poissons([0.0, 7.0, mean as f32, 500.0])[2] as f64);
             let exact = rand_distr::Poisson::new(mean).unwrap();
             assert_alike(&ours, &sample(|rng| rng.sample(exact)), mean, f64::sqrt(mean));
         }

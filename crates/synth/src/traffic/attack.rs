@@ -63,11 +63,13 @@ impl Attack {
         }
     }
 
-    pub(super) fn send(&self, mut samples: u64, mix: &Mix, tally: &mut Tally, rng: &mut SmallRng) {
-        let counted = tally.count(samples, mix, rng);
+    /// `mean` is how many samples it gives on average.
+    pub(super) fn send(&self, mean: f32, mix: &Mix, tally: &mut Tally, rng: &mut SmallRng) {
+        let counted = tally.count(mean, mix, rng);
         tally.pick(counted, rng, |_, draw| {
             self.blocks[((draw >> 40) as usize * self.blocks.len()) >> 24].nth(draw)
         });
+        let mut samples = counted.samples;
         for (k, &block) in self.blocks.iter().enumerate() {
             let share = rng.binomial(samples, 1.0 / (self.blocks.len() - k) as f32);
             cover(block, share, tally, rng);

@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng};
 use super::attack::Attack;
 use super::tally::{Counted, Mix, Tally};
 use super::{Wander, Weather};
-use crate::draw::{Draw, Purpose, stream};
+use crate::draw::{Draw, Purpose, real, stream};
 use crate::scenario::Scenario;
 
 const SLOTS_PER_TICK: u8 = (TICK.as_millis() / SLOT.as_millis()) as u8;
@@ -124,26 +124,29 @@ impl Link {
         let mut crowd = 1.0 + surge;
         for (attack, level) in attacks {
             if attack.is_aimed() {
-                let samples = self.sample(normal_packets * level);
+                let mean = self.mean_samples(normal_packets * level);
                 let mix = attack.mix(normal_packets * level, self.mix(&wander, weather.now.rate * level));
-                attack.send(samples, &mix, &mut scratch.tally, &mut self.rng);
+                attack.send(mean, &mix, &mut scratch.tally, &mut self.rng);
             } else {
                 crowd += level;
             }
         }
-        let samples = self.sample(self.packets * wander.rate * crowd);
+        let mean = self.mean_samples(self.packets * wander.rate * crowd);
         // A copy can stay in registers.
         let mut rng = self.rng.clone();
-        scratch.normal = scratch.tally.count(samples, &self.mix(&wander, weather.now.rate * crowd), &mut rng);
+        scratch.normal = scratch.tally.count(mean, &self.mix(&wander, weather.now.rate * crowd), &mut rng);
         scratch.busiest = wander.busiest;
-        self.share_out(0..TOP_TARGETS, &mut rng, scratch);
+        self.share_out(0..1, &mut rng, scratch);
+        let shared = if self.first_stays_busiest(scratch) { 1 } else { TOP_TARGETS };
+        self.share_out(1..shared, &mut rng, scratch);
         self.rng = rng;
-        Slot { picks_seed: Some(self.rng.random()), link: self, scratch }
+        Slot { picks_seed: Some(self.rng.random()), link: self, scratch, shared }
     }
 
-    fn sample(&mut self, packets: f32) -> u64 {
+    #[inline(always)]
+    fn mean_samples(&mut self, packets: f32) -> f32 {
         let jitter = (1.0 + SLOT_GAIN * self.noise * self.rng.heavy()).max(0.0);
-        self.rng.poisson((packets * jitter).min(MOST_PACKETS) / self.sampling as f32)
+        (packets * jitter).min(MOST_PACKETS) / self.sampling as f32
     }
 
     /// More legitimate traffic comes from more senders.
@@ -156,6 +159,13 @@ impl Link {
             senders: self.mix.senders * wander.sources * crowd,
             ..self.mix
         }
+    }
+
+    /// Whether the other prefixes can wait: none has one chance in 10^8 of passing the first.
+    fn first_stays_busiest(&self, scratch: &Scratch) -> bool {
+        let (first, samples) = (scratch.ends[0], scratch.normal.samples);
+        let second = real(samples - first) * self.shares[1];
+        samples == scratch.tally.counters.samples && real(first) > second + 6.0 * (second.sqrt() + 1.0)
     }
 
     /// Shares samples out among some of the destinations, given where those before them end.
@@ -189,6 +199,8 @@ pub(crate) struct Scratch {
 pub(crate) struct Slot<'a> {
     link: &'a Link,
     scratch: &'a mut Scratch,
+    /// How many destinations have had their share.
+    shared: usize,
     /// Until the picks are made. They have their own stream, so that asking changes no later slot.
     picks_seed: Option<u64>,
 }
@@ -201,7 +213,7 @@ impl Measured for Slot<'_> {
     fn in_full(&mut self) -> &Counters {
         if let Some(seed) = self.picks_seed.take() {
             let rng = &mut SmallRng::seed_from_u64(seed);
-            self.link.share_out(TOP_TARGETS..DESTINATIONS - 1, rng, self.scratch);
+            self.link.share_out(self.shared..DESTINATIONS - 1, rng, self.scratch);
             let Scratch { tally, normal, ends, .. } = self.scratch;
             tally.pick(*normal, rng, |number, draw| {
                 let rank: usize = ends.iter().map(|&end| usize::from(number >= end)).sum();

@@ -28,6 +28,18 @@ pub(super) struct Mix {
     pub senders: f32,
 }
 
+impl Mix {
+    /// Into SYNs, other TCP, ICMP, reflected UDP and other UDP.
+    #[inline(always)]
+    fn split(&self, packets: f32) -> [f32; 5] {
+        let split = |packets: f32, share: f32| [share, 1.0 - share].map(|it| packets * it.clamp(0.0, 1.0));
+        let [tcp, others] = split(packets, self.tcp);
+        let [icmp, udp] = split(others, self.icmp);
+        let ([syn, other_tcp], [reflected, other_udp]) = (split(tcp, self.syn), split(udp, self.reflected));
+        [syn, other_tcp, icmp, reflected, other_udp]
+    }
+}
+
 /// A stream's samples in one slot, as far as picking among them needs.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Counted {
@@ -48,16 +60,17 @@ impl Tally {
         *self = Self { counters: Counters::default(), sampling: sampling.into() };
     }
 
+    /// Adds a stream that gives `mean` samples on average. A Poisson count that is split at random is
+    /// a sum of independent ones, so no class's draw waits for another's.
     #[inline(always)]
-    pub fn count(&mut self, samples: u64, mix: &Mix, rng: &mut SmallRng) -> Counted {
+    pub fn count(&mut self, mean: f32, mix: &Mix, rng: &mut SmallRng) -> Counted {
+        let [syn, other_tcp, icmp, reflected, other_udp] = rng.poissons(mix.split(mean));
+        let (tcp, udp) = (syn + other_tcp, reflected + other_udp);
+        let samples = tcp + icmp + udp;
         if samples == 0 {
             return Counted::default();
         }
         let (sum, sampling, n) = (&mut self.counters, self.sampling, real(samples));
-        let tcp = rng.binomial(samples, mix.tcp);
-        let icmp = rng.binomial(samples - tcp, mix.icmp);
-        let udp = samples - tcp - icmp;
-        let (syn, reflected) = (rng.binomial(tcp, mix.syn), rng.binomial(udp, mix.reflected));
         let bytes = n * mix.mean_bytes + n.sqrt() * mix.bytes_deviation * rng.normal();
         // Exact in the mean if the senders' rates are spread exponentially.
         let new_source = (1.0 + SKETCH_ERROR * rng.normal()) / (1.0 + n / mix.senders);
