@@ -25,6 +25,7 @@ impl Target {
     }
 
     /// The enclosing prefix that is `bits` shorter, but never shorter than /1.
+    #[inline]
     pub fn widened(self, bits: u8) -> Self {
         Self::masked(self.to_bits(), self.to_bits() & V6, self.prefix_len().saturating_sub(bits).max(1))
     }
@@ -43,11 +44,13 @@ impl Target {
         Self::masked(bits | inside, bits & V6, len)
     }
 
+    #[inline]
     pub fn contains(self, inner: Self) -> bool {
         inner.prefix_len().checked_sub(self.prefix_len()).is_some_and(|bits| inner.widened(bits) == self)
     }
 
     /// The narrowest prefix that holds both; None if they differ in family or in their first bit.
+    #[inline]
     pub fn shared_with(self, other: Self) -> Option<Self> {
         let alike = (self.to_bits() ^ other.to_bits()).leading_zeros() as u8;
         let shared = self.widened(self.prefix_len().saturating_sub(alike.min(other.prefix_len())));
@@ -83,6 +86,7 @@ impl Target {
     }
 
     /// Refuses anything that `of` and `widened` cannot make, so each prefix has one spelling.
+    #[inline]
     pub fn from_bits(bits: u64) -> Option<Self> {
         let longest = if bits & V6 == 0 { Self::V4_LEN } else { Self::V6_LEN };
         let target = Self(NonZeroU64::new(bits)?);

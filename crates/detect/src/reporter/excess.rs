@@ -3,7 +3,7 @@
 //! Liars can add their votes to any mistake that more than the margin of honest vantages make, so a
 //! vantage names a kind or a prefix only when its own samples leave little doubt.
 
-use floodwatch_model::counters::{Counters, Pick, SLOT};
+use floodwatch_model::counters::{Counters, SLOT};
 use floodwatch_model::report::{Axis, NAMED_TARGETS, Report};
 use floodwatch_model::target::Target;
 use floodwatch_model::time::UnixMs;
@@ -11,6 +11,7 @@ use floodwatch_model::verdict::FloodKind;
 
 use super::busiest::Busiest;
 use super::gauge::Gauge;
+use super::picked::{OTHER_UDP, Picked, REFLECTED, SYN};
 use super::shares::Shares;
 use super::survey::{Survey, Swollen};
 use super::traffic::Traffic;
@@ -40,7 +41,7 @@ pub(super) struct Excess {
     traffic: Traffic,
     busiest: Busiest,
     /// Oldest first.
-    picks: Vec<Pick>,
+    picks: Vec<Picked>,
     /// What the last survey found, and the picks that have come since.
     surveyed: Vec<Target>,
     unsurveyed: usize,
@@ -61,7 +62,7 @@ impl Excess {
             self.picks.drain(..MOST_PICKS / 4);
         }
         let before = self.picks.len();
-        self.picks.extend(counters.picks.iter().flatten());
+        self.picks.extend(counters.picks.iter().flatten().map(Picked::new));
         self.unsurveyed += self.picks.len() - before;
     }
 
@@ -114,7 +115,9 @@ impl Excess {
             swollen.sum::<f32>() / on(Axis::Packets).max(1.0)
         });
         let part = (now - usual).max(0.0) / (1.0 - usual).max(f32::EPSILON);
-        (kind, Swollen { syn, reflected, udp, usual, part: part.min(1.0) })
+        let classes =
+            (u8::from(syn) * SYN) | (u8::from(reflected || udp) * REFLECTED) | (u8::from(udp) * OTHER_UDP);
+        (kind, Swollen { classes, usual, part: part.min(1.0) })
     }
 }
 
@@ -153,11 +156,12 @@ impl Destinations<'_> {
     /// Whether its packets are of the flood's kind, or else have kept coming, as a second flood's would.
     fn is_no_burst(&self, target: Target) -> bool {
         let Excess { picks, traffic, .. } = self.excess;
-        let is_for_it = |pick: &&Pick| pick.target == target;
-        let has_its_part = |picks: &[Pick]| {
-            picks.iter().filter(is_for_it).count() as f32 > picks.len() as f32 * LEAST_PART / 2.0
+        let is_for_it = |pick: Picked| pick.is_for(target);
+        let has_its_part = |picks: &[Picked]| {
+            picks.iter().filter(|&&pick| is_for_it(pick)).count() as f32
+                > picks.len() as f32 * LEAST_PART / 2.0
         };
-        self.swollen.dominates(picks.iter().rev().take(MOST_PICKS / 4).filter(is_for_it))
+        self.swollen.dominates(&picks[picks.len().saturating_sub(MOST_PICKS / 4)..], is_for_it)
             || traffic.slots >= MEMORY_SLOTS / 2.0 && picks.chunks(picks.len() / 4 + 1).all(has_its_part)
     }
 

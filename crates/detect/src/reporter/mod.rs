@@ -7,6 +7,7 @@ mod fast;
 mod gauge;
 mod habit;
 mod pace;
+mod picked;
 mod plateau;
 mod scorer;
 mod shares;

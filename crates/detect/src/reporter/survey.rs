@@ -4,10 +4,9 @@
 //! only if the flood is shown to cover more than half of it. The test is the birthday problem: the fewer
 //! prefixes a flood hits, the more pairs of picks share one. Too few picks show nothing, and name nothing.
 
-use floodwatch_model::counters::Pick;
 use floodwatch_model::target::Target;
-use floodwatch_model::verdict::FloodKind;
 
+use super::picked::Picked;
 use super::shares::Shares;
 
 /// A prefix has grown if it has this many times its normal picks, and some sampling deviations more.
@@ -26,9 +25,7 @@ const COARSE_BITS: u8 = 8;
 /// The classes of packets that a flood has swollen.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Swollen {
-    pub syn: bool,
-    pub reflected: bool,
-    pub udp: bool,
+    pub classes: u8,
     /// Their share of normal traffic.
     pub usual: f32,
     /// The share of all packets that their growth makes up.
@@ -36,26 +33,19 @@ pub(super) struct Swollen {
 }
 
 impl Swollen {
-    pub fn is_none(&self) -> bool {
-        !(self.syn || self.reflected || self.udp)
-    }
-
     /// Any packet may be part of a flood with the normal mix.
-    fn includes(&self, pick: &Pick) -> bool {
-        self.is_none()
-            || match pick.kind {
-                Some(FloodKind::Syn) => self.syn,
-                Some(FloodKind::Amplification) => self.reflected || self.udp,
-                Some(_) => self.udp,
-                None => false,
-            }
+    fn includes(&self, pick: Picked) -> bool {
+        pick.is_of(if self.classes == 0 { u8::MAX } else { self.classes })
     }
 
-    /// Whether these picks are nearer to the flood's mix than to the normal one. A burst of normal
+    /// Whether the chosen picks are nearer to the flood's mix than to the normal one. A burst of normal
     /// traffic that meets a flood makes a bystander grow too.
-    pub fn dominates<'a>(&self, picks: impl Iterator<Item = &'a Pick>) -> bool {
-        let midway = (1.0 + self.usual) / 2.0;
-        self.is_none() || picks.map(|pick| f32::from(self.includes(pick)) - midway).sum::<f32>() > 0.0
+    pub fn dominates(&self, picks: &[Picked], is_chosen: impl Fn(Picked) -> bool) -> bool {
+        // With no branch, since neither test can be predicted.
+        let (chosen, included) = picks.iter().fold((0, 0), |(chosen, included), &pick| {
+            (chosen + u32::from(is_chosen(pick)), included + u32::from(is_chosen(pick) & self.includes(pick)))
+        });
+        self.classes == 0 || included as f32 > chosen as f32 * (1.0 + self.usual) / 2.0
     }
 }
 
@@ -64,28 +54,28 @@ pub(super) struct Survey<'a> {
     pub swollen: Swollen,
     /// How far the root of a usual share may be too low.
     pub baseline_doubt: f32,
-    pub picks: &'a [Pick],
+    pub picks: &'a [Picked],
 }
 
 impl Survey<'_> {
     pub fn targets(&self) -> Vec<Target> {
         let mut picks = self.picks.to_vec();
-        picks.sort_unstable_by_key(|pick| pick.target.to_bits() >> 1 | u64::from(pick.target.is_v6()) << 63);
+        picks.sort_unstable();
         let mut found = Vec::new();
-        for tree in picks.chunk_by(|a, b| a.target.shared_with(b.target).is_some()) {
+        for tree in picks.chunk_by(|a, &b| a.is_near(b, 1)) {
             self.search(tree, &mut found);
         }
         found
     }
 
-    fn search(&self, picks: &[Pick], found: &mut Vec<Target>) {
-        let Some(prefix) = around(picks).filter(|_| picks.len() >= FEWEST_PICKS) else { return };
+    fn search(&self, picks: &[Picked], found: &mut Vec<Target>) {
+        let Some(prefix) = (picks.len() >= FEWEST_PICKS).then(|| around(picks)).flatten() else { return };
         if !prefix.is_wide() {
             found.extend(self.is_hit(picks).then_some(prefix));
             return;
         }
-        let low = prefix.nth(0).widened(prefix.width() - 1);
-        let halves: [_; 2] = picks.split_at(picks.partition_point(|pick| low.contains(pick.target))).into();
+        let is_low = |pick: &Picked| pick.is_near(picks[0], prefix.prefix_len() + 1);
+        let halves: [_; 2] = picks.split_at(picks.partition_point(is_low)).into();
         let is_carpet = prefix.width() >= LEAST_WIDTH
             && halves.iter().all(|half| half.len() * 4 >= picks.len())
             && halves.iter().all(|half| self.is_hit(half))
@@ -98,27 +88,29 @@ impl Survey<'_> {
     }
 
     /// How many picks normal traffic would give the prefix around these.
-    fn normal(&self, picks: &[Pick]) -> f32 {
-        let inside = picks.iter().map(|pick| pick.target);
+    fn normal(&self, picks: &[Picked]) -> f32 {
+        let inside = picks.iter().map(|pick| pick.target());
         let share = around(picks).map_or(0.0, |prefix| self.usual.of_any(prefix, inside));
         (share.sqrt() + self.baseline_doubt).powi(2).min(1.0)
             * (1.0 - self.swollen.part)
             * self.picks.len() as f32
     }
 
-    fn is_hit(&self, picks: &[Pick]) -> bool {
+    fn is_hit(&self, picks: &[Picked]) -> bool {
         (picks.len() as f32).sqrt() - (GROWTH * self.normal(picks)).sqrt() > GROWTH_DEVIATIONS * 0.5
-            && self.swollen.dominates(picks.iter())
+            && self.swollen.dominates(picks, |_| true)
     }
 
     /// Whether fewer pairs share a part of `prefix` than a flood on half of the parts would give.
-    fn is_covered(&self, prefix: Target, picks: &[Pick]) -> bool {
+    fn is_covered(&self, prefix: Target, picks: &[Picked]) -> bool {
         let flood = (1.0 - self.normal(picks) / picks.len() as f32).max(0.0);
-        let suspects: Vec<_> = picks.iter().filter(|pick| self.swollen.includes(pick)).collect();
+        let mut suspects = picks.to_vec();
+        suspects.retain(|&pick| self.swollen.includes(pick));
         let pairs = |count: usize| (count * count.saturating_sub(1) / 2) as f32;
         [0, prefix.width().saturating_sub(COARSE_BITS)].into_iter().all(|part_width| {
             let parts = f32::from(prefix.width() - part_width).exp2().min(MOST_PARTS);
-            let runs = suspects.chunk_by(|a, b| a.target.widened(part_width) == b.target.widened(part_width));
+            let part_len = prefix.prefix_len() + prefix.width() - part_width;
+            let runs = suspects.chunk_by(|a, &b| a.is_near(b, part_len));
             let sharing: f32 = runs.map(|run| pairs(run.len())).sum();
             let on_half = pairs(suspects.len()) * (1.0 + flood * flood) / parts;
             on_half.sqrt() - sharing.sqrt() > SPREAD_DEVIATIONS * 0.5
@@ -127,6 +119,6 @@ impl Survey<'_> {
 }
 
 /// The narrowest prefix that holds all of these sorted picks.
-fn around(picks: &[Pick]) -> Option<Target> {
-    picks.first()?.target.shared_with(picks.last()?.target)
+fn around(picks: &[Picked]) -> Option<Target> {
+    picks.first()?.target().shared_with(picks.last()?.target())
 }
