@@ -113,6 +113,15 @@ pub(crate) trait Draw: Rng {
         };
         if flipped { trials.saturating_sub(count) } else { count.min(trials) }
     }
+
+    /// The heads among so many tosses of a coin.
+    #[inline(always)]
+    fn heads(&mut self, tosses: u64) -> u64 {
+        match tosses {
+            ..64 => (self.next_u64() & ((1 << tosses) - 1)).count_ones().into(),
+            _ => self.binomial(tosses, 0.5),
+        }
+    }
 }
 
 impl<R: Rng> Draw for R {}
@@ -194,6 +203,12 @@ mod tests {
             let ours = sample(|rng| rng.binomial(n, p as f32) as f64);
             let (exact, mean) = (rand_distr::Binomial::new(n, p).unwrap(), n as f64 * p);
             assert_alike(&ours, &sample(|rng| rng.sample(exact) as f64), mean, (mean * (1.0 - p)).sqrt());
+        }
+        for n in [1, 63, 64] {
+            let (ours, exact) =
+                (sample(|rng| rng.heads(n) as f64), rand_distr::Binomial::new(n, 0.5).unwrap());
+            let mean = n as f64 / 2.0;
+            assert_alike(&ours, &sample(|rng| rng.sample(exact) as f64), mean, (mean / 2.0).sqrt());
         }
     }
 

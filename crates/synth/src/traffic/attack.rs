@@ -10,17 +10,29 @@ use crate::draw::Draw;
 use crate::scenario::Kind;
 
 /// Up to this many of a carpet's prefixes are counted in each slot. The others are no busier.
-const CARPET_PREFIXES: u64 = 16;
+const CARPET_PREFIXES: usize = 16;
 
 /// Spreads samples evenly over a prefix.
 fn cover(block: Target, mut samples: u64, tally: &mut Tally, rng: &mut SmallRng) {
+    if !block.is_wide() {
+        return tally.add_prefix(block, samples);
+    }
     let (first, prefixes) = (u64::from(rng.random::<u32>()), 1u64 << block.width());
-    let counted = prefixes.min(CARPET_PREFIXES);
+    let counted = prefixes.min(CARPET_PREFIXES as u64) as usize;
+    let mut counts = [0; CARPET_PREFIXES];
+    counts[0] = rng.binomial(samples, counted as f32 / prefixes as f32);
+    // Halving again and again, so that few draws wait for another.
+    for parts in (0..counted.ilog2()).map(|halvings| 1 << halvings) {
+        for k in 0..parts {
+            counts[parts + k] = rng.heads(counts[k]);
+            counts[k] -= counts[parts + k];
+        }
+    }
     // Where most prefixes go uncounted, those counted stand for the ones that got a packet.
-    let least = u64::from(prefixes > counted);
-    for k in 0..counted {
-        let count = rng.binomial(samples, 1.0 / (prefixes - k) as f32).max(least).min(samples);
-        tally.add_prefix(block.nth(first + k), count);
+    let least = u64::from(prefixes > counted as u64);
+    for (number, &count) in (first..).zip(&counts[..counted]) {
+        let count = count.max(least).min(samples);
+        tally.add_prefix(block.nth(number), count);
         samples -= count;
     }
 }

@@ -16,7 +16,7 @@ use super::{Wander, Weather};
 use crate::draw::{Draw, Purpose, real, stream};
 use crate::scenario::Scenario;
 
-const SLOTS_PER_TICK: u8 = (TICK.as_millis() / SLOT.as_millis()) as u8;
+const SLOTS_PER_TICK: usize = (TICK.as_millis() / SLOT.as_millis()) as usize;
 /// Half of a tick's variance comes from a level that holds for a tick, which a short confirmation
 /// cannot average away. A tick straddles two levels, which leaves 0.68 of their variance.
 const HELD_GAIN: f32 = 0.857;
@@ -24,6 +24,7 @@ const HELD_GAIN: f32 = 0.857;
 const SLOT_GAIN: f32 = 1.581;
 
 const DESTINATIONS: usize = TOP_TARGETS + 4;
+const V6_SHARE: f32 = 0.25;
 
 /// In one stream and slot. It keeps the sums of the wildest scenario inside 64 bits.
 const MOST_PACKETS: f32 = 1e12;
@@ -48,12 +49,16 @@ pub(crate) struct Link {
     mix: Mix,
     /// The busy prefixes, two wider ones around the busiest, and all customers.
     destinations: [Target; DESTINATIONS],
-    /// Each one's share of what those before it leave.
-    shares: [f32; DESTINATIONS - 1],
+    /// Each busy prefix's share of what those before it leave.
+    shares: [f32; TOP_TARGETS],
+    /// Where each wider destination's part of the rest ends, from 0 to 1.
+    wide_ends: [f32; DESTINATIONS - TOP_TARGETS - 1],
     noise: f32,
     sampling: u32,
     held: Wander,
-    slots_held: u8,
+    /// On the rate in each slot that `held` lasts. Drawn together, they do not hold their slots up.
+    jitters: [f32; SLOTS_PER_TICK],
+    slots_held: usize,
     rng: SmallRng,
 }
 
@@ -79,6 +84,7 @@ impl Link {
             any_customer(if rng.random_bool(0.6) { &mut popular } else { &mut rng })
         });
         let (neighbours, step) = (rng.between(0.02, 0.4), if first.is_v6() { 8 } else { 4 });
+        let beyond = (1.0 - neighbours).powi(2);
         let [v4, v6] = customers().map(Target::around);
         Self {
             packets,
@@ -93,10 +99,12 @@ impl Link {
                 v4,
                 v6,
             ],
-            shares: [busiest, busiest / 2.0, busiest / 3.0, busiest / 4.0, neighbours, neighbours, 0.75],
+            shares: [busiest, busiest / 2.0, busiest / 3.0, busiest / 4.0],
+            wide_ends: [neighbours, 1.0 - beyond, 1.0 - beyond * V6_SHARE],
             noise: traffic.noise as f32,
             sampling: traffic.sampling,
             held: Wander::from_fn(|| 1.0),
+            jitters: [1.0; SLOTS_PER_TICK],
             slots_held: rng.random_range(0..SLOTS_PER_TICK),
             rng,
         }
@@ -117,6 +125,7 @@ impl Link {
         self.slots_held = (self.slots_held + 1) % SLOTS_PER_TICK;
         if self.slots_held == 0 {
             self.held = Wander::from_fn(|| 1.0 + HELD_GAIN * self.noise * self.rng.heavy());
+            self.jitters = std::array::from_fn(|_| self.jitter());
         }
         let wander = self.held.zip(weather.now, |own, shared| own * shared);
         let normal_packets = self.packets * weather.now.rate;
@@ -124,14 +133,15 @@ impl Link {
         let mut crowd = 1.0 + surge;
         for (attack, level) in attacks {
             if attack.is_aimed() {
-                let mean = self.mean_samples(normal_packets * level);
+                let jitter = self.jitter();
+                let mean = self.mean_samples(normal_packets * level * jitter);
                 let mix = attack.mix(normal_packets * level, self.mix(&wander, weather.now.rate * level));
                 attack.send(mean, &mix, &mut scratch.tally, &mut self.rng);
             } else {
                 crowd += level;
             }
         }
-        let mean = self.mean_samples(self.packets * wander.rate * crowd);
+        let mean = self.mean_samples(self.packets * wander.rate * crowd * self.jitters[self.slots_held]);
         // A copy can stay in registers.
         let mut rng = self.rng.clone();
         scratch.normal = scratch.tally.count(mean, &self.mix(&wander, weather.now.rate * crowd), &mut rng);
@@ -143,10 +153,12 @@ impl Link {
         Slot { picks_seed: Some(self.rng.random()), link: self, scratch, shared }
     }
 
-    #[inline(always)]
-    fn mean_samples(&mut self, packets: f32) -> f32 {
-        let jitter = (1.0 + SLOT_GAIN * self.noise * self.rng.heavy()).max(0.0);
-        (packets * jitter).min(MOST_PACKETS) / self.sampling as f32
+    fn jitter(&mut self) -> f32 {
+        (1.0 + SLOT_GAIN * self.noise * self.rng.heavy()).max(0.0)
+    }
+
+    fn mean_samples(&self, packets: f32) -> f32 {
+        packets.min(MOST_PACKETS) / self.sampling as f32
     }
 
     /// More legitimate traffic comes from more senders.
@@ -168,7 +180,8 @@ impl Link {
         samples == scratch.tally.counters.samples && real(first) > second + 6.0 * (second.sqrt() + 1.0)
     }
 
-    /// Shares samples out among some of the destinations, given where those before them end.
+    /// Gives some of the busy prefixes their samples, after those before them. What they all leave is
+    /// spread too thinly for any other to get two.
     #[inline(always)]
     fn share_out(&self, ranks: Range<usize>, rng: &mut SmallRng, scratch: &mut Scratch) {
         for rank in ranks {
@@ -176,10 +189,7 @@ impl Link {
                 if rank == 0 { (0, scratch.busiest) } else { (scratch.ends[rank - 1], 1.0) };
             let count = rng.binomial(scratch.normal.samples - taken, self.shares[rank] * factor);
             scratch.ends[rank] = taken + count;
-            // What the busy prefixes leave is spread too thinly for any other to get two samples.
-            if rank < TOP_TARGETS {
-                scratch.tally.add_prefix(self.destinations[rank], count);
-            }
+            scratch.tally.add_prefix(self.destinations[rank], count);
         }
     }
 }
@@ -191,15 +201,15 @@ pub(crate) struct Scratch {
     normal: Counted,
     /// The factor on the busiest prefix's share.
     busiest: f32,
-    /// Where each destination's samples end, with those of normal traffic in that order.
-    ends: [u64; DESTINATIONS - 1],
+    /// Where each busy prefix's samples end, with those of normal traffic in that order.
+    ends: [u64; TOP_TARGETS],
 }
 
 /// Picking among normal traffic costs as much as all of the counts, so it waits until it is asked for.
 pub(crate) struct Slot<'a> {
     link: &'a Link,
     scratch: &'a mut Scratch,
-    /// How many destinations have had their share.
+    /// How many busy prefixes have had their share.
     shared: usize,
     /// Until the picks are made. They have their own stream, so that asking changes no later slot.
     picks_seed: Option<u64>,
@@ -213,11 +223,13 @@ impl Measured for Slot<'_> {
     fn in_full(&mut self) -> &Counters {
         if let Some(seed) = self.picks_seed.take() {
             let rng = &mut SmallRng::seed_from_u64(seed);
-            self.link.share_out(self.shared..DESTINATIONS - 1, rng, self.scratch);
+            self.link.share_out(self.shared..TOP_TARGETS, rng, self.scratch);
             let Scratch { tally, normal, ends, .. } = self.scratch;
             tally.pick(*normal, rng, |number, draw| {
                 let rank: usize = ends.iter().map(|&end| usize::from(number >= end)).sum();
-                self.link.destinations[rank].nth(draw)
+                let along = real(draw >> 40) / real(1 << 24);
+                let wider: usize = self.link.wide_ends.iter().map(|&end| usize::from(along >= end)).sum();
+                self.link.destinations[rank + wider * usize::from(rank == TOP_TARGETS)].nth(draw)
             });
             tally.name_strays();
         }
