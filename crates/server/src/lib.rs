@@ -15,6 +15,7 @@ mod driver;
 mod gate;
 mod host;
 mod ingest;
+mod memory;
 mod metrics;
 mod peers;
 mod tls;
@@ -46,6 +47,7 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
     let (requests, asked) = mpsc::channel(QUEUE);
     let (publish, feeds) = watch::channel(None);
 
+    memory::keep_trimming()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let _inside = runtime.enter();
     let peers = Peers::start(&config, &metrics, inputs.clone())?;

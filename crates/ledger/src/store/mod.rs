@@ -28,8 +28,8 @@ const FILE_NAME: &str = "ledger.redb";
 const LOCK_NAME: &str = "ledger.lock";
 /// A process that was just killed holds its lock for a moment more.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
-/// The kernel's cache holds the rest, so memory does not grow with the history.
-const CACHE_BYTES: usize = 8 << 20;
+/// Enough for the pages of a commit. The kernel caches the file anyway, so more would only cost memory.
+const CACHE_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Debug)]
 pub struct Store(Arc<Opened>);
