@@ -8,6 +8,7 @@ use floodwatch_model::verdict::Verdict;
 use serde::{Deserialize, Serialize};
 
 use crate::incarnations::Incarnations;
+use crate::run::Run;
 use crate::slot::Tip;
 
 /// What a disk knows about the members, its own included.
@@ -44,7 +45,7 @@ impl Stored {
 pub struct Batch {
     pub(crate) changes: Stored,
     /// They continue each region's history with no gap.
-    pub(crate) verdicts: Vec<Arc<Verdict>>,
+    pub(crate) runs: Vec<Run>,
 }
 
 /// A disk for simulations: clone it to roll it back later.
@@ -67,8 +68,8 @@ impl MemoryStore {
 
     pub fn write(&mut self, batch: &Batch) {
         self.stored.update(batch.changes.clone());
-        for verdict in &batch.verdicts {
-            self.history.entry(verdict.region.clone()).or_default().push(verdict.clone());
+        for verdict in batch.runs.iter().flat_map(|run| run.iter()) {
+            self.history.entry(verdict.region.clone()).or_default().push(Arc::new(verdict.clone()));
         }
     }
 

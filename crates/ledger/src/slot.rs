@@ -81,7 +81,12 @@ impl Tip {
     }
 
     pub fn is_followed_by(&self, verdict: &Verdict) -> bool {
-        verdict.seq.checked_sub(1) == Some(self.seq())
-            && self.head.as_ref().is_none_or(|head| head.epoch < verdict.epoch)
+        self.head.as_ref().map_or(verdict.seq == 1, |head| follows(head, verdict))
     }
+}
+
+pub fn follows(earlier: &Verdict, later: &Verdict) -> bool {
+    later.seq.checked_sub(1) == Some(earlier.seq)
+        && earlier.epoch < later.epoch
+        && earlier.region == later.region
 }

@@ -164,7 +164,7 @@ impl Server {
                 self.writing.push_back(batch);
                 effects.writes += 1;
             }
-            Action::Chosen(verdict) => effects.shown.push(Verdict::clone(&verdict)),
+            Action::Chosen(verdicts) => effects.shown.extend_from_slice(&verdicts),
             Action::ReadDone(id) => effects.read_done = Some((id, self.seq())),
             Action::SendHistory { to, region, after, limit } => {
                 // Short pages, so that catching up takes several.

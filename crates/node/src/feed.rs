@@ -15,7 +15,7 @@ use serde::Serialize;
 use crate::cursor::Cursor;
 
 /// How many of a region's newest verdicts a feed holds. They may not be in this server's store yet.
-const RECENT: usize = 32;
+pub(crate) const RECENT: usize = 32;
 
 /// A value that is turned into JSON at most once, however many readers are sent it.
 #[derive(Debug)]

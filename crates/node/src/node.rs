@@ -9,10 +9,10 @@ use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::status::{RegionStatus, Statuses};
 use floodwatch_model::time::{Mono, Now, TICK};
 use floodwatch_model::topology::{MAX_REGIONS, Topology};
-use floodwatch_model::verdict::{Ruling, Verdict};
+use floodwatch_model::verdict::Ruling;
 use floodwatch_model::view::{CellView, ClusterView, RegionView, ServerView};
 
-use crate::feed::Feed;
+use crate::feed::{Feed, RECENT};
 use crate::message::Message;
 use crate::outbox::Outbox;
 use crate::peers::{Peer, Peers};
@@ -121,7 +121,10 @@ impl Node {
 
     pub fn on_message(&mut self, now: Now, from: &ServerName, message: Message) {
         match message {
-            Message::Ledger(message) => self.ledger.on_message(from, message),
+            Message::Ledger(message) => {
+                self.ledger.set_time(now.mono);
+                self.ledger.on_message(from, message);
+            }
             Message::News { ready, clock, findings, views } => {
                 self.peers.insert(from, Peer { heard: now.mono, ready, clock });
                 if let Some(finding) = findings.last() {
@@ -280,6 +283,7 @@ impl Node {
 
     /// Proposals wait until the ledger is idle, so that a page of history costs one and not thousands.
     fn poll_ledger(&mut self, now: Now) -> Option<Action> {
+        self.ledger.set_time(now.mono);
         loop {
             match self.ledger.poll() {
                 Some(ledger::Action::Send { to, message }) => {
@@ -289,9 +293,10 @@ impl Node {
                 Some(ledger::Action::SendHistory { to, region, after, limit }) => {
                     return Some(Action::SendHistory { to, region, after, limit });
                 }
-                Some(ledger::Action::Chosen(verdict)) => {
-                    self.stirred.insert(verdict.region.clone());
-                    self.publisher.show(Verdict::clone(&verdict));
+                Some(ledger::Action::Chosen(verdicts)) => {
+                    self.stirred.insert(verdicts[0].region.clone());
+                    let recent = &verdicts[verdicts.len().saturating_sub(RECENT)..];
+                    recent.iter().for_each(|verdict| self.publisher.show(verdict.clone()));
                     self.feed_due = true;
                 }
                 Some(ledger::Action::ReadDone(id)) => {

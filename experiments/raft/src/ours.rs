@@ -112,7 +112,9 @@ impl Shell {
                 });
             }
             Action::Chosen(chosen) => {
-                self.world.learn(self.me, Record { seq: chosen.seq, mark: chosen.evidence.pps });
+                for verdict in chosen.iter() {
+                    self.world.learn(self.me, Record { seq: verdict.seq, mark: verdict.evidence.pps });
+                }
             }
             Action::ReadDone(_) => {}
         }

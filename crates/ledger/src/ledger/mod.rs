@@ -10,6 +10,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use floodwatch_model::names::{RegionName, ServerName, list};
+use floodwatch_model::time::Mono;
 use floodwatch_model::verdict::Verdict;
 
 use crate::catch_up::CatchUp;
@@ -20,15 +21,16 @@ use crate::reads::{ReadId, Reads};
 use crate::recovery::{Quorum, Recovery};
 use crate::region::Region;
 use crate::roles::Roles;
+use crate::run::Run;
 
-/// A verdict that a majority has synced. Only the ledger makes one.
+/// Consecutive verdicts of one region, which a majority has synced. Only the ledger makes one.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Chosen(Arc<Verdict>);
+pub struct Chosen(Run);
 
 impl Deref for Chosen {
-    type Target = Verdict;
+    type Target = [Verdict];
 
-    fn deref(&self) -> &Verdict {
+    fn deref(&self) -> &[Verdict] {
         &self.0
     }
 }
@@ -42,7 +44,7 @@ pub enum Action {
     /// Write and sync this, then call [`Ledger::on_synced`]. If that fails, stop the process. No other
     /// write comes until then.
     Write(Batch),
-    /// Comes for every verdict after the stored heads, in order. Our own disk may not have it yet.
+    /// Together they hold every verdict after the stored heads, in order. Our own disk may not have them yet.
     Chosen(Chosen),
     /// Every read up to this one is done: the heads are behind nothing shown before it began.
     ReadDone(ReadId),
@@ -108,13 +110,15 @@ pub struct Ledger {
     synced: Stored,
     writing: Option<Stored>,
     unwritten_regions: BTreeSet<RegionName>,
-    unwritten_verdicts: Vec<Arc<Verdict>>,
+    unwritten_runs: Vec<Run>,
+    unwritten_weight: usize,
     /// Regions with news that has not been acted on.
     stirred: BTreeSet<RegionName>,
     /// Starting members and their nonces, until their incarnations are synced here.
     joiners: BTreeMap<ServerName, u64>,
     reads: Reads,
     catch_up: CatchUp,
+    now: Mono,
     actions: VecDeque<Action>,
     settled: bool,
     planted: Planted,
@@ -144,11 +148,13 @@ impl Ledger {
             synced: stored,
             writing: None,
             unwritten_regions: BTreeSet::new(),
-            unwritten_verdicts: Vec::new(),
+            unwritten_runs: Vec::new(),
+            unwritten_weight: 0,
             stirred: BTreeSet::new(),
             joiners: BTreeMap::new(),
             reads,
             catch_up: CatchUp::default(),
+            now: Mono::default(),
             actions: VecDeque::new(),
             settled: false,
             planted: Planted::default(),
@@ -217,6 +223,11 @@ impl Ledger {
             Phase::Running | Phase::Learner => self.repeat(),
             _ => {}
         }
+    }
+
+    /// The time only paces catching up. If it stands still, every link looks idle.
+    pub fn set_time(&mut self, now: Mono) {
+        self.now = now;
     }
 
     pub fn on_synced(&mut self) {

@@ -1,7 +1,5 @@
 //! Taking in what other servers say.
 
-use std::sync::Arc;
-
 use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_model::verdict::Verdict;
 
@@ -12,7 +10,8 @@ use crate::planted::Bug;
 use crate::reads::ReadId;
 use crate::recovery::Recovery;
 use crate::region::Region;
-use crate::slot::{Slot, Tip};
+use crate::run::{Run, weight};
+use crate::slot::Tip;
 
 impl Ledger {
     pub fn on_message(&mut self, from: &ServerName, Message { lives, body }: Message) {
@@ -85,15 +84,15 @@ impl Ledger {
             Body::Fetch { region, after, limit } => {
                 self.actions.push_back(Action::SendHistory { to: from.clone(), region, after, limit });
             }
-            Body::History(verdicts) => self.on_history(verdicts),
+            Body::History(verdicts) => self.on_history(from, verdicts),
             Body::Read { .. } | Body::Reach { .. } | Body::Welcome { .. } => {}
         }
     }
 
     fn on_tip(&mut self, from: &ServerName, region: &RegionName, tip: Tip) {
         let seq = tip.seq();
-        if let Some(head) = &tip.head {
-            self.learn(head.clone());
+        if let Some(head) = tip.head.as_deref().filter(|_| seq > seq_of(&self.regions, region)) {
+            self.learn(vec![head.clone()]);
         }
         self.note_head(from, region, seq);
         let ours = self.stir(region);
@@ -118,13 +117,10 @@ impl Ledger {
         }
     }
 
-    fn on_history(&mut self, verdicts: Vec<Verdict>) {
-        let Some(region) = verdicts.first().map(|verdict| verdict.region.clone()) else { return };
-        let before = seq_of(&self.regions, &region);
-        verdicts.into_iter().for_each(|verdict| self.learn(Arc::new(verdict)));
-        // A repeated page must not start a second chain of requests.
-        if seq_of(&self.regions, &region) > before {
-            self.catch_up.on_page(&region);
+    fn on_history(&mut self, from: &ServerName, page: Vec<Verdict>) {
+        let head = page.first().map_or(0, |first| seq_of(&self.regions, &first.region));
+        if let Some(page) = self.catch_up.on_page(from, page, head, self.now) {
+            self.learn(page);
         }
     }
 
@@ -134,14 +130,21 @@ impl Ledger {
         }
     }
 
-    /// Takes a chosen verdict, if it is the region's next. So no history ever has a gap.
-    pub(super) fn learn(&mut self, verdict: Arc<Verdict>) {
-        let region = self.regions.entry(verdict.region.clone()).or_default();
-        if region.tip.is_followed_by(&verdict) {
-            *region = Region::new(Tip { head: Some(verdict.clone()), slot: Slot::default() });
-            self.unwritten_regions.insert(verdict.region.clone());
-            self.unwritten_verdicts.push(verdict.clone());
-            self.actions.push_back(Action::Chosen(Chosen(verdict)));
+    /// Takes chosen verdicts as far as they continue their region's history, and then the pages that
+    /// were waiting for them. So no history ever has a gap.
+    pub(super) fn learn(&mut self, verdicts: Vec<Verdict>) {
+        let Some(name) = verdicts.first().map(|first| first.region.clone()) else { return };
+        let region = self.regions.entry(name.clone()).or_default();
+        let mut next = Some(verdicts);
+        while let Some(verdicts) = next {
+            if let Some(run) = Run::after(&region.tip, verdicts).filter(|run| run[0].region == name) {
+                *region = Region::new(run.tip());
+                self.unwritten_regions.insert(name.clone());
+                self.unwritten_weight += weight(&run);
+                self.unwritten_runs.push(run.clone());
+                self.actions.push_back(Action::Chosen(Chosen(run)));
+            }
+            next = self.catch_up.take_held(&name, region.tip.seq());
         }
     }
 }

@@ -1,9 +1,9 @@
 //! Acting on what has been taken in. It runs once for a burst of inputs, so that they share a write.
 
 use std::mem;
+use std::sync::Arc;
 
 use super::{Action, Ledger, Phase, seq_of};
-use crate::catch_up::WINDOW;
 use crate::durable::{Batch, Stored};
 use crate::message::{Body, Welcome};
 use crate::planted::Bug;
@@ -26,7 +26,7 @@ impl Ledger {
         for name in mem::take(&mut self.stirred) {
             let region = self.regions.entry(name.clone()).or_default();
             if let Some(verdict) = region.chosen(self.roles.majority()) {
-                self.learn(verdict);
+                self.learn(vec![Arc::unwrap_or_clone(verdict)]);
             } else if self.phase == Phase::Running && region.advance(&self.roles, self.planted) {
                 self.unwritten_regions.insert(name);
             }
@@ -82,10 +82,9 @@ impl Ledger {
     }
 
     fn fetch(&mut self) {
-        if self.unwritten_verdicts.len() < WINDOW {
-            for (source, request) in self.catch_up.take_requests(|region| seq_of(&self.regions, region)) {
-                self.send(&source, request);
-            }
+        let seq_of = |region: &_| seq_of(&self.regions, region);
+        for (source, request) in self.catch_up.take_requests(seq_of, self.unwritten_weight, self.now) {
+            self.send(&source, request);
         }
     }
 
@@ -115,8 +114,8 @@ impl Ledger {
         let regions = regions.map(|name| (name.clone(), self.regions[&name].tip.clone())).collect();
         let changes = Stored { tenure: self.tenure.clone(), regions };
         self.writing = Some(changes.clone());
-        let verdicts = mem::take(&mut self.unwritten_verdicts);
-        self.actions.push_back(Action::Write(Batch { changes, verdicts }));
+        self.actions.push_back(Action::Write(Batch { changes, runs: mem::take(&mut self.unwritten_runs) }));
+        self.unwritten_weight = 0;
         // The verdicts just taken may have been holding back a fetch.
         self.settled = false;
         if self.planted.has(Bug::ShowBeforeSync) {

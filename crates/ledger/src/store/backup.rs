@@ -12,7 +12,6 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{Store, StoreError};
-use crate::catch_up::WINDOW;
 
 const VERSION: u32 = 1;
 const MAX_LINE_BYTES: u64 = 1 << 20;
@@ -63,7 +62,7 @@ impl Store {
         let mut page = Vec::new().into_iter();
         (1..=head.seq).map(move |seq| {
             if page.len() == 0 {
-                page = self.page(&head.region, seq - 1, WINDOW)?.into_iter();
+                page = self.page(&head.region, seq - 1, usize::MAX)?.into_iter();
             }
             page.next()
                 .ok_or_else(|| StoreError::Corrupt(format!("verdict {seq} of {} is missing", head.region)))

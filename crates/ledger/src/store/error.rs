@@ -62,4 +62,4 @@ macro_rules! from_redb {
     )*};
 }
 
-from_redb!(CommitError, DatabaseError, StorageError, TableError, TransactionError);
+from_redb!(CommitError, CursorError, DatabaseError, StorageError, TableError, TransactionError);

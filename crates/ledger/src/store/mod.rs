@@ -112,7 +112,7 @@ impl Store {
     fn rewrite(&self, owner: &Owner, stored: &Stored) -> Result<(), StoreError> {
         let txn = self.0.database.begin_write()?;
         tables::put_owner(&txn, owner)?;
-        tables::put_batch(&txn, &Batch { changes: stored.clone(), verdicts: Vec::new() })?;
+        tables::put_batch(&txn, &Batch { changes: stored.clone(), runs: Vec::new() })?;
         Ok(txn.commit()?)
     }
 

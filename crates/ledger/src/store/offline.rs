@@ -1,21 +1,20 @@
 //! What can be done to the ledger of a stopped server.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
-use std::mem;
 use std::path::Path;
-use std::sync::Arc;
+use std::{mem, slice};
 
-use floodwatch_model::names::ServerName;
+use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_model::topology::Topology;
 use floodwatch_model::verdict::Verdict;
 use redb::backends::FileBackend;
 
 use super::tables::Owner;
 use super::{Backup, FILE_NAME, Store, StoreError};
-use crate::catch_up::WINDOW;
+use crate::catch_up::BUDGET;
 use crate::durable::{Batch, Stored};
-use crate::slot::{Slot, Tip};
+use crate::run::{Run, weight};
 
 /// Unlike a server's start, opening it never sets a corrupt file aside, and allows other members.
 pub struct Offline {
@@ -90,23 +89,36 @@ impl Offline {
         &mut self,
         verdicts: impl Iterator<Item = Result<Verdict, StoreError>>,
     ) -> Result<u64, StoreError> {
-        let (mut unwritten, mut count) = (Vec::new(), 0);
+        let (mut unwritten, mut held, mut count) = (BTreeMap::<_, Vec<_>>::new(), 0, 0);
         for verdict in verdicts {
-            let verdict = Arc::new(verdict?);
-            let tip = self.stored.regions.entry(verdict.region.clone()).or_default();
-            if !tip.is_followed_by(&verdict) {
-                return Err(StoreError::Misfit { region: verdict.region.clone(), seq: verdict.seq });
-            }
-            *tip = Tip { head: Some(verdict.clone()), slot: Slot::default() };
-            unwritten.push(verdict);
+            let verdict = verdict?;
+            held += weight(slice::from_ref(&verdict));
             count += 1;
-            if unwritten.len() == WINDOW {
-                self.store
-                    .write(&Batch { changes: self.stored.clone(), verdicts: mem::take(&mut unwritten) })?;
+            unwritten.entry(verdict.region.clone()).or_default().push(verdict);
+            if held >= BUDGET / 4 {
+                self.write(mem::take(&mut unwritten))?;
+                held = 0;
             }
         }
-        self.store.write(&Batch { changes: self.stored.clone(), verdicts: unwritten })?;
+        self.write(unwritten)?;
         Ok(count)
+    }
+
+    fn write(&mut self, histories: BTreeMap<RegionName, Vec<Verdict>>) -> Result<(), StoreError> {
+        let mut batch = Batch { changes: self.stored.clone(), runs: Vec::new() };
+        for (region, verdicts) in histories {
+            let (tip, count) = (batch.changes.regions.entry(region.clone()).or_default(), verdicts.len());
+            let run = Run::after(tip, verdicts);
+            let fitting = run.as_ref().map_or(0, |run| run.len());
+            let Some(run) = run.filter(|_| fitting == count) else {
+                return Err(StoreError::Misfit { region, seq: tip.seq() + fitting as u64 + 1 });
+            };
+            *tip = run.tip();
+            batch.runs.push(run);
+        }
+        self.store.write(&batch)?;
+        self.stored = batch.changes;
+        Ok(())
     }
 }
 

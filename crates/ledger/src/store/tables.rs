@@ -1,8 +1,9 @@
 //! The stored format: postcard records in redb tables.
 
 use std::collections::BTreeSet;
+use std::ops::Bound;
 
-use crc::{CRC_32_ISCSI, Crc};
+use crc::{CRC_32_ISCSI, Crc, Table};
 use floodwatch_model::names::{ClusterName, RegionName, ServerName};
 use floodwatch_model::topology::Topology;
 use floodwatch_model::verdict::Verdict;
@@ -18,9 +19,9 @@ const FORMAT: u32 = 1;
 const META: TableDefinition<&str, &[u8]> = TableDefinition::new("meta");
 const TIPS: TableDefinition<&str, &[u8]> = TableDefinition::new("tips");
 /// redb verifies its own checksums only at a start. A verdict that rots later must not be served or spread.
-static CRC: Crc<u32> = Crc::<u32>::new(&CRC_32_ISCSI);
+static CRC: Crc<u32, Table<16>> = Crc::<u32, Table<16>>::new(&CRC_32_ISCSI);
 /// A page ends at about this size, so that it holds up no link for long.
-const PAGE_BYTES: usize = 512 << 10;
+const PAGE_BYTES: usize = 128 << 10;
 
 /// Whose ledger a store holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,15 +66,34 @@ pub fn put_batch(txn: &WriteTransaction, batch: &Batch) -> Result<(), StoreError
     let mut tips = txn.open_table(TIPS)?;
     for (region, tip) in &batch.changes.regions {
         tips.insert(region.as_str(), postcard::to_stdvec(tip)?.as_slice())?;
-        let mut verdicts = batch.verdicts.iter().filter(|verdict| verdict.region == *region).peekable();
-        if verdicts.peek().is_some() {
-            let mut table = txn.open_table(history(&history_name(region)))?;
-            for verdict in verdicts {
-                table.insert(verdict.seq, postcard::to_stdvec_crc32(verdict, CRC.digest())?.as_slice())?;
-            }
+    }
+    let mut record = Vec::new();
+    for runs in batch.runs.chunk_by(|a, b| a[0].region == b[0].region) {
+        let mut table = txn.open_table(history(&history_name(&runs[0][0].region)))?;
+        // A cursor fills each leaf once, where an insert would rebuild it for every verdict.
+        let mut end = table.upper_bound_mut(Bound::<u64>::Unbounded)?;
+        for verdict in runs.iter().flat_map(|run| run.iter()) {
+            encode(verdict, &mut record)?;
+            end.insert_before(verdict.seq, record.as_slice())?;
         }
+        end.close()?;
     }
     Ok(())
+}
+
+/// A record is a verdict in postcard, and then its CRC in little-endian.
+fn encode(verdict: &Verdict, record: &mut Vec<u8>) -> Result<(), StoreError> {
+    record.clear();
+    postcard::to_io(verdict, &mut *record)?;
+    record.extend(CRC.checksum(record).to_le_bytes());
+    Ok(())
+}
+
+fn decode(record: &[u8]) -> Result<Verdict, StoreError> {
+    match record.split_last_chunk() {
+        Some((body, crc)) if CRC.checksum(body).to_le_bytes() == *crc => Ok(postcard::from_bytes(body)?),
+        _ => Err(StoreError::Corrupt("a verdict's checksum is wrong".into())),
+    }
 }
 
 /// Nothing, if the store is new.
@@ -104,10 +124,10 @@ pub fn get_page(
         Err(TableError::TableDoesNotExist(_)) => return Ok(Vec::new()),
         table => table?,
     };
-    let (mut page, mut bytes) = (Vec::new(), 0);
+    let (mut page, mut bytes) = (Vec::with_capacity(limit.min(PAGE_BYTES / 64)), 0);
     for entry in table.range(after.saturating_add(1)..)?.take(limit) {
         let (_, record) = entry?;
-        let verdict: Verdict = postcard::from_bytes_crc32(record.value(), CRC.digest())?;
+        let verdict = decode(record.value())?;
         if verdict.region != *region || verdict.seq != after + 1 + page.len() as u64 {
             return Err(StoreError::Corrupt(format!("the history of {region} is out of order")));
         }

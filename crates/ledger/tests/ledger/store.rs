@@ -1,7 +1,5 @@
 //! The store, through real files: what it keeps, what it refuses, and what it does with damage.
 
-mod common;
-
 use std::fs;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -9,13 +7,14 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use common::{history, topology, verdict};
 use floodwatch_ledger::{Action, Backup, Ledger, Offline, Roles, Store, StoreError, Stored, preload};
 use floodwatch_model::verdict::Verdict;
 use proptest::prelude::*;
 use redb::backends::FileBackend;
 use redb::{BackendError, StorageBackend};
 use tempfile::{TempDir, tempdir};
+
+use crate::made_up::{history, topology, verdict};
 
 fn open(dir: &Path) -> Result<(Store, Stored), StoreError> {
     Store::open(dir, &topology("test", "a"), FileBackend::new)
@@ -59,7 +58,7 @@ fn commit(store: &Store, stored: Stored, next: Verdict) -> Result<Vec<Verdict>, 
     while let Some(action) = ledger.poll() {
         match action {
             Action::Write(batch) => store.write(&batch).map(|()| ledger.on_synced())?,
-            Action::Chosen(verdict) => shown.push(Verdict::clone(&verdict)),
+            Action::Chosen(verdicts) => shown.extend_from_slice(&verdicts),
             _ => {}
         }
     }
@@ -188,7 +187,7 @@ fn a_restore_adds_what_is_missing_and_refuses_a_different_past() {
 #[test]
 fn the_first_formats_still_open() {
     let dir = tempdir().unwrap();
-    fs::write(dir.path().join("ledger.redb"), include_bytes!("fixtures/ledger-v1.redb")).unwrap();
+    fs::write(dir.path().join("ledger.redb"), include_bytes!("../fixtures/ledger-v1.redb")).unwrap();
     let (store, stored) = open(dir.path()).unwrap();
     assert!(whole(&store).into_iter().eq(history(3)));
     // The file was taken between a vote for this verdict and the news of its choice.
@@ -196,7 +195,7 @@ fn the_first_formats_still_open() {
     assert_eq!(commit(&store, stored, rival).unwrap(), [verdict("r0", 4)]);
 
     let dir = tempdir().unwrap();
-    assert_eq!(restore(dir.path(), "test", include_bytes!("fixtures/backup-v1.jsonl")).unwrap(), 6);
+    assert_eq!(restore(dir.path(), "test", include_bytes!("../fixtures/backup-v1.jsonl")).unwrap(), 6);
     assert!(whole(&open(dir.path()).unwrap().0).into_iter().eq(history(3)));
 }
 
@@ -228,7 +227,7 @@ proptest! {
 
     #[test]
     fn nothing_is_taken_from_a_damaged_backup(at: prop::sample::Index, junk: Vec<u8>, cut: bool) {
-        let (dir, good) = (tempdir().unwrap(), include_bytes!("fixtures/backup-v1.jsonl"));
+        let (dir, good) = (tempdir().unwrap(), include_bytes!("../fixtures/backup-v1.jsonl"));
         let mut bytes = good.to_vec();
         damage(&mut bytes, at, &junk, cut);
         let restored = restore(dir.path(), "test", &bytes);

@@ -1,78 +1,17 @@
 //! The wire format, and ledgers fed with damaged messages.
 
-mod common;
-
 use std::collections::VecDeque;
 
-use common::{history, topology, verdict};
-use floodwatch_ledger::{Action, Ledger, MemoryStore, Message, Roles, Standing};
-use floodwatch_model::names::ServerName;
+use floodwatch_ledger::{MemoryStore, Standing};
 use floodwatch_model::verdict::Verdict;
 use proptest::prelude::*;
 
-/// Sender, receiver and message.
-type Letter = (usize, usize, Message);
-
-struct Trio {
-    names: Vec<ServerName>,
-    ledgers: Vec<Ledger>,
-    disks: [MemoryStore; 3],
-    delivered: Vec<Letter>,
-}
-
-impl Trio {
-    fn new() -> Self {
-        let names = topology("test", "a b c").members().cloned().collect();
-        let mut trio = Self { names, ledgers: Vec::new(), disks: Default::default(), delivered: Vec::new() };
-        trio.ledgers = (0..3).map(|k| trio.start(k, 1)).collect();
-        trio.settle();
-        trio
-    }
-
-    fn start(&self, k: usize, nonce: u64) -> Ledger {
-        Ledger::new(Roles::of(&topology("test", "a b c"), &self.names[k]), self.disks[k].stored(), nonce)
-    }
-
-    fn poll(&mut self, k: usize, wire: &mut VecDeque<Letter>) {
-        let index = |to| self.names.iter().position(|name| *name == to).unwrap();
-        while let Some(action) = self.ledgers[k].poll() {
-            match action {
-                Action::Send { to, message } => wire.push_back((k, index(to), message)),
-                Action::SendHistory { to, region, after, limit } => {
-                    wire.push_back((
-                        k,
-                        index(to),
-                        Message::history(self.disks[k].page(&region, after, limit)),
-                    ));
-                }
-                Action::Write(batch) => {
-                    self.disks[k].write(&batch);
-                    self.ledgers[k].on_synced();
-                }
-                Action::Chosen(_) | Action::ReadDone(_) => {}
-            }
-        }
-    }
-
-    fn settle(&mut self) {
-        let mut wire = VecDeque::new();
-        (0..3).for_each(|k| self.poll(k, &mut wire));
-        while let Some((from, to, message)) = wire.pop_front() {
-            self.delivered.push((from, to, message.clone()));
-            self.ledgers[to].on_message(&self.names[from], message);
-            self.poll(to, &mut wire);
-        }
-    }
-
-    fn commit(&mut self, verdict: Verdict) {
-        self.ledgers[0].propose(verdict);
-        self.settle();
-    }
-}
+use crate::made_up::{history, verdict};
+use crate::trio::{Letter, Trio};
 
 /// Every message of a first boot, four commits and the return of a wiped member.
 fn recorded() -> Vec<Letter> {
-    postcard::from_bytes(include_bytes!("fixtures/messages-v1.postcard")).unwrap()
+    postcard::from_bytes(include_bytes!("../fixtures/messages-v1.postcard")).unwrap()
 }
 
 #[test]

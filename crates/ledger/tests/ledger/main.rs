@@ -1,0 +1,7 @@
+//! The ledger and its store, through their public interface.
+
+mod catch_up;
+mod made_up;
+mod messages;
+mod store;
+mod trio;
