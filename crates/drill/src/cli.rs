@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use floodwatch_audit::UnixUs;
 use floodwatch_model::time::UnixMs;
+use floodwatch_setup::layout::{Host, parse_host};
 
 use crate::children::{self, Child};
 use crate::stage::{self, RECORDS, Stage};
@@ -46,9 +47,9 @@ pub enum Part {
         #[arg(long)]
         dir: PathBuf,
         /// A host for servers. They are dealt out in turn: s0 to the first, s1 to the second, ...
-        #[arg(long = "host", value_name = "HOST", required = true, value_delimiter = ',')]
-        hosts: Vec<String>,
-        /// A host's servers take three ports each, from here up
+        #[arg(long = "host", value_name = "HOST", required = true, value_delimiter = ',', value_parser = parse_host)]
+        hosts: Vec<Host>,
+        /// A host's first server takes three ports from here up, and each further one lies 10 higher
         #[arg(long, default_value_t = 7400)]
         base_port: u16,
     },

@@ -5,23 +5,17 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use floodwatch_config::{
-    Address, CellEntry, ClusterFile, ServerConfig, ServerEntry, Version, read_text, replace,
-};
+use floodwatch_config::{CellEntry, ClusterFile, ServerConfig, Version, read_text, replace};
 use floodwatch_model::time::{Epoch, UnixMs};
 use floodwatch_model::verdict::{Evidence, FloodKind, Ruling, Verdict};
 use floodwatch_setup::Deployment;
+use floodwatch_setup::layout::{self, Addresses, Host};
 use floodwatch_synth::{Scenario, World};
 
 use crate::clock;
 use crate::stage::{self, DEPLOYMENT, SCENARIO, Stage};
 
-/// Where others reach one server.
-pub struct Addresses {
-    pub reports: Address,
-    pub peer: Address,
-    pub api: Address,
-}
+const MEMBERS: usize = 3;
 
 /// A scenario's text, and what it says.
 pub fn read_scenario(file: &Path) -> Result<(String, Scenario)> {
@@ -31,9 +25,16 @@ pub fn read_scenario(file: &Path) -> Result<(String, Scenario)> {
 }
 
 /// Writes the folder for a run on real hosts, and says what is to run where.
-pub fn for_hosts(file: &Path, dir: &Path, hosts: &[String], base_port: u16) -> Result<()> {
+pub fn for_hosts(file: &Path, dir: &Path, hosts: &[Host], base_port: u16) -> Result<()> {
     let (text, scenario) = read_scenario(file)?;
-    let addresses = on_hosts(hosts, base_port, scenario.fleet.servers)?;
+    let servers = scenario.fleet.servers;
+    ensure!(
+        hosts.len() <= servers,
+        "{} hosts for {servers} servers: raise `servers` in [fleet]",
+        hosts.len()
+    );
+    let dealt: Vec<_> = hosts.iter().cycle().take(servers).cloned().collect();
+    let addresses = layout::on_hosts(&dealt, base_port)?;
     let _folder = stage::claim(dir)?;
     let stage = prepare(dir, &text, &scenario, addresses)?;
     let mut out = std::io::stdout();
@@ -48,45 +49,15 @@ pub fn for_hosts(file: &Path, dir: &Path, hosts: &[String], base_port: u16) -> R
     Ok(())
 }
 
-/// Deals the servers out to `hosts`. Each takes the next three ports on its host.
-fn on_hosts(hosts: &[String], base_port: u16, servers: usize) -> Result<Vec<Addresses>> {
-    ensure!(
-        hosts.len() <= servers,
-        "{} hosts for {servers} servers: raise `servers` in [fleet]",
-        hosts.len()
-    );
-    (0..servers)
-        .map(|server| {
-            let host = &hosts[server % hosts.len()];
-            let earlier = (0..server).filter(|other| hosts[other % hosts.len()] == *host).count();
-            let port = |k| format!("{host}:{}", usize::from(base_port) + 3 * earlier + k).parse();
-            let [reports, api, peer] = [0, 1, 2].map(|k| port(k).map_err(anyhow::Error::msg));
-            Ok(Addresses { reports: reports?, api: api?, peer: peer? })
-        })
-        .collect()
-}
-
 /// Fills a claimed folder. `text` is the scenario's file, of which it keeps a copy.
 pub fn prepare(dir: &Path, text: &str, scenario: &Scenario, servers: Vec<Addresses>) -> Result<Stage> {
     let world = World::new(scenario);
-    let members = servers.len().min(3);
-    let scheme = if servers.iter().all(|server| server.api.is_loopback()) { "http" } else { "https" };
-    let entry = |(k, server): (usize, Addresses)| {
-        Ok(ServerEntry {
-            name: format!("s{k}").parse()?,
-            domain: None,
-            member: k < members,
-            reports: server.reports,
-            peer: server.peer,
-            api: format!("{scheme}://{}", server.api).parse()?,
-        })
-    };
     let cluster = ClusterFile {
         version: Version,
         name: "drill".parse()?,
         revision: 1,
         tolerated_liars: scenario.fleet.tolerated_liars,
-        servers: servers.into_iter().enumerate().map(entry).collect::<Result<_>>()?,
+        servers: layout::entries(servers, MEMBERS)?,
         cells: world.cells().iter().map(CellEntry::from).collect(),
         keys: Vec::new(),
     };

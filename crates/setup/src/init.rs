@@ -3,15 +3,12 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use floodwatch_config::{Address, CellEntry, ClusterFile, ServerEntry, VantageIds, Version, read_text};
+use floodwatch_config::{CellEntry, ClusterFile, VantageIds, Version, read_text};
 use floodwatch_model::names::{ClusterName, VantageId};
 use floodwatch_model::topology::{DEFAULT_TOLERATED_LIARS, MAX_REGIONS, MAX_SERVERS, MAX_VANTAGES};
-use url::Host;
 
+use crate::layout::{self, Host, parse_host};
 use crate::{Deployment, roster};
-
-/// The ports of two servers on one host lie this far apart.
-const PORT_STRIDE: usize = 10;
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -42,7 +39,7 @@ pub struct Args {
     /// Without --roster: this many vantages, numbered from 1 and split evenly
     #[arg(long, default_value_t = 12, conflicts_with = "roster", value_parser = up_to(MAX_VANTAGES))]
     vantages: u32,
-    /// Reports arrive on this UDP port; the API and the links between servers use the next two TCP ports
+    /// Reports arrive on this UDP port; the API takes the next port, and the links between servers the one after
     #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..))]
     base_port: u16,
     /// The share of each cell that may lie
@@ -52,12 +49,6 @@ pub struct Args {
 
 fn up_to(most: usize) -> clap::builder::RangedI64ValueParser<u32> {
     clap::value_parser!(u32).range(1..=most as i64)
-}
-
-fn parse_host(text: &str) -> Result<Host> {
-    let text = text.trim();
-    let host = text.parse().map(Host::Ipv6).or_else(|_| Host::parse(text));
-    host.context("give a host name or an IP address, with no port")
 }
 
 pub fn run(args: &Args) -> Result<()> {
@@ -94,34 +85,15 @@ impl Args {
     fn cluster(&self, cells: Vec<CellEntry>) -> Result<ClusterFile> {
         let loopback = vec![Host::Ipv4([127, 0, 0, 1].into()); self.servers as usize];
         let hosts = if self.hosts.is_empty() { &loopback } else { &self.hosts };
+        let members = if hosts.len() >= 5 { 5 } else { 3 };
         Ok(ClusterFile {
             version: Version,
             name: self.name.clone(),
             revision: 1,
             tolerated_liars: self.tolerated_liars,
-            servers: (0..hosts.len()).map(|index| self.server(hosts, index)).collect::<Result<_>>()?,
+            servers: layout::entries(layout::on_hosts(hosts, self.base_port)?, members)?,
             cells,
             keys: Vec::new(),
-        })
-    }
-
-    fn server(&self, hosts: &[Host], index: usize) -> Result<ServerEntry> {
-        let host = &hosts[index];
-        let neighbours = hosts[..index].iter().filter(|other| *other == host).count();
-        let address = |offset: usize| -> Result<Address> {
-            let port = usize::from(self.base_port) + PORT_STRIDE * neighbours + offset;
-            Ok(Address { host: host.clone(), port: port.try_into().context("--base-port is too high")? })
-        };
-        let members = if hosts.len() >= 5 { 5 } else { 3 };
-        let api = address(1)?;
-        let scheme = if api.is_loopback() { "http" } else { "https" };
-        Ok(ServerEntry {
-            name: format!("s{index}").parse()?,
-            domain: (!api.is_loopback()).then(|| host.to_string()),
-            member: index < members,
-            reports: address(0)?,
-            peer: address(2)?,
-            api: format!("{scheme}://{api}").parse()?,
         })
     }
 

@@ -5,6 +5,7 @@ mod check;
 pub mod cli;
 mod deployment;
 mod init;
+pub mod layout;
 mod roster;
 
 pub use deployment::Deployment;
