@@ -9,4 +9,4 @@ mod reporter;
 pub use bounds::Bounds;
 pub use judge::{Judge, MAX_CLOCK_SKEW};
 pub use median::{geometric_median, length};
-pub use reporter::{Baseline, Outgoing, Reporter, WARM_UP, WITNESS_SCORE, phase_of};
+pub use reporter::{Baseline, Outgoing, Reporter, WARM_UP, WITNESS_SCORE, fast_view, phase_of};

@@ -2,13 +2,14 @@
 
 use std::collections::VecDeque;
 
+use floodwatch_detect::fast_view;
+use floodwatch_model::report::Axis;
+
 pub const SYN_SHARE: f64 = 0.03;
 const BURST_MS: u64 = 50;
 const WINDOW_MS: u64 = 160;
-/// These three are the shipped fast view's.
-const LEAST_RISE: f64 = 0.18;
-const REFERENCE: f64 = 0.5;
-const ENOUGH: f64 = 3.0;
+const REFERENCE: f64 = fast_view::REFERENCE as f64;
+const ENOUGH: f64 = fast_view::ENOUGH as f64;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Rule {
@@ -36,7 +37,8 @@ impl Confirmer {
     pub fn push(&mut self, syn: f64, others: f64) -> bool {
         let others = others.max((1.0 - SYN_SHARE) * self.usual_samples);
         let rise = 2.0 * (((1.0 - SYN_SHARE) * syn).sqrt() - (SYN_SHARE * others).sqrt());
-        let boundary = (2.0 * LEAST_RISE * others.max(self.usual_samples).sqrt()).max(REFERENCE);
+        let least_rise = f64::from(fast_view::LEAST_RISE.to_array()[Axis::Syn as usize]);
+        let boundary = (2.0 * least_rise * others.max(self.usual_samples).sqrt()).max(REFERENCE);
         self.evidence.push_front((rise - boundary).clamp(-ENOUGH, ENOUGH));
         self.evidence.truncate((WINDOW_MS / self.slot_ms) as usize);
         match self.rule {

@@ -17,9 +17,9 @@ const BURST_SLOTS: usize = 6;
 /// Evidence older than the deadline is left to the slow view.
 const WINDOW: usize = 16;
 /// Sampling deviations that a slot must rise by to be evidence.
-const REFERENCE: f32 = 0.5;
+pub const REFERENCE: f32 = 0.5;
 /// Deviations of evidence that confirm. No slot counts for more, either way.
-const ENOUGH: f32 = 3.0;
+pub const ENOUGH: f32 = 3.0;
 
 #[derive(Clone, Debug, Default)]
 #[repr(C)]

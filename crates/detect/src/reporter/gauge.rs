@@ -17,7 +17,7 @@ use super::traffic::{Traffic, VOLUME};
 const CROWD: f32 = 0.3;
 /// The least rise that the fast view counts, however precise the counters: 2.6 times the volume, or
 /// SYNs up from 3% to 13% of normal packets. Sources and destinations shift most in normal traffic.
-pub(super) const LEAST_RISE: f32x8 = f32x8::new([0.32, 0.32, 0.18, 0.18, 0.17, 0.18, 0.26, 0.26]);
+pub const LEAST_RISE: f32x8 = f32x8::new([0.32, 0.32, 0.18, 0.18, 0.17, 0.18, 0.26, 0.26]);
 /// The deviation of the root of a count of samples. Packets differ in size, which adds to it for bits.
 const SAMPLING: f32x8 = f32x8::new([0.5, 0.7, 0.5, 0.5, 0.5, 0.5, 0.5, 0.5]);
 /// No class counts as rarer than this, so that a trickle of a new kind of packet is not a flood.

@@ -29,6 +29,12 @@ use self::pace::Pace;
 use self::scorer::Scorer;
 pub use self::slow::WITNESS_SCORE;
 
+/// The fast view's thresholds, so that rival rules can be tried on equal terms.
+pub mod fast_view {
+    pub use super::fast::{ENOUGH, REFERENCE};
+    pub use super::gauge::LEAST_RISE;
+}
+
 const TICK_MS: u64 = TICK.as_millis() as u64;
 const SLOT_MS: u64 = SLOT.as_millis() as u64;
 /// A note about an older report than this is taken to be a replay.
