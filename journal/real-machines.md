@@ -168,7 +168,7 @@ them through routers, and capped links with `tc tbf`. The queues are the kernel'
 **The collapse is cured:** after the first 6 s, traffic was back at its usual rate. Such a link is still too small, so its queue stays
 full, and nearly every alarm missed the deadline with either build.
 
-**Found and not fixed: reports can starve the links between servers.** In the last two rows TCP shared the full queue, and the servers
+**Found, and [fixed later](full-links.md): reports can starve the links between servers.** In the last two rows TCP shared the full queue, and the servers
 kept losing one another. The middle rows differ only in letting TCP pass. We had blamed the repeats alone for the curve's
 lost availability; this may have had a part. The audit counted six false alarms in the last row, since it knew of no outage. With `--outside-faults` it
 counts none: each was decided during a flood and shown late. Three clears were shown about 3 s late, which is a breach either way.

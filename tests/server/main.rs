@@ -3,6 +3,7 @@
 mod cluster;
 mod fleet;
 mod http;
+mod loss;
 mod output;
 mod repair;
 mod reports;

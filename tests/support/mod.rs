@@ -8,6 +8,8 @@ use std::process::{Child, Command};
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
+use nix::sched::{CloneFlags, unshare};
+
 pub const FLOODWATCH: &str = env!("CARGO_BIN_EXE_floodwatch");
 /// Only a test that fails waits this long, so it is generous enough for two busy cores.
 pub const PATIENCE: Duration = Duration::from_secs(90);
@@ -18,6 +20,22 @@ pub fn floodwatch(dir: impl AsRef<Path>, arguments: &str) -> Command {
     let mut command = Command::new(FLOODWATCH);
     command.current_dir(dir).args(arguments.split(' '));
     command
+}
+
+/// Runs an outside program, which must succeed.
+pub fn run(program: &str, arguments: &str) {
+    let status = Command::new(program).args(arguments.split(' ')).status();
+    assert!(status.is_ok_and(|status| status.success()), "{program} {arguments}");
+}
+
+pub fn ip(arguments: &str) {
+    run("ip", arguments);
+}
+
+/// Moves this thread, and whatever it starts, to a network of its own that no packet can leave.
+pub fn enter_private_network() {
+    unshare(CloneFlags::CLONE_NEWNET).expect("a network namespace needs root");
+    ip("link set lo up");
 }
 
 /// Killed with SIGKILL when dropped.

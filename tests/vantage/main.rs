@@ -10,12 +10,11 @@ use std::process::{Child, Command};
 use std::time::Duration;
 
 use floodwatch_setup::Deployment;
-use nix::sched::{CloneFlags, unshare};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tempfile::TempDir;
 
-use crate::support::{PATIENCE, floodwatch, poll};
+use crate::support::{PATIENCE, enter_private_network, floodwatch, ip, poll};
 
 /// Asked to stop when dropped, since a killed pmacct would leave its plugins running.
 struct Process(Child);
@@ -51,16 +50,6 @@ fn init(options: &str) -> (TempDir, Deployment) {
     assert!(output.status.success(), "{output:?}");
     let deployment = Deployment::open(dir.path()).unwrap();
     (dir, deployment)
-}
-
-/// Moves this thread, and whatever it starts, to a network of its own that no packet can leave.
-fn enter_private_network() {
-    unshare(CloneFlags::CLONE_NEWNET).expect("a network namespace needs root");
-    ip("link set lo up");
-}
-
-fn ip(arguments: &str) {
-    assert!(Command::new("ip").args(arguments.split(' ')).status().unwrap().success(), "ip {arguments}");
 }
 
 /// Looks often, since some checks also send the traffic.

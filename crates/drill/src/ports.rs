@@ -30,7 +30,7 @@ impl Ports {
         let [claim, reports, api, peer] =
             [0, 1, 2, 3].map(|k| SocketAddr::from((Ipv4Addr::LOCALHOST, first + k)));
         let claim = TcpListener::bind(claim).ok()?;
-        let free = UdpSocket::bind(reports).is_ok()
+        let free = [reports, peer].iter().all(|port| UdpSocket::bind(port).is_ok())
             && [api, peer].iter().all(|port| TcpListener::bind(port).is_ok());
         free.then_some(Self { listen: Listen { reports, peer, api }, _claim: claim })
     }

@@ -13,7 +13,7 @@ use floodwatch_audit::UnixUs;
 use floodwatch_synth::scenario::Action;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::sync::mpsc;
 
 use crate::clock;
@@ -35,13 +35,26 @@ pub struct Link {
     pub plan: Arc<OnceLock<Plan>>,
 }
 
+/// A server whose TCP resends also sends datagrams to the port that it dialled. They must neither get
+/// round a cut nor reach another program, so the link holds that UDP port too, and never reads it.
+async fn bind_both() -> io::Result<(TcpListener, UdpSocket)> {
+    loop {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+        match UdpSocket::bind(listener.local_addr()?).await {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => {}
+            bound => return Ok((listener, bound?)),
+        }
+    }
+}
+
 impl Link {
     /// Serves for as long as the runtime lasts, at the address that it returns.
     pub async fn open(self) -> io::Result<SocketAddr> {
-        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+        let (listener, sink) = bind_both().await?;
         let address = listener.local_addr()?;
         let link = Arc::new(self);
         tokio::spawn(async move {
+            let _sink = sink;
             loop {
                 match listener.accept().await {
                     Ok((near, _)) => drop(tokio::spawn(link.clone().carry(near))),

@@ -22,11 +22,14 @@ pub struct Metrics {
     pub disk: DiskMetrics,
     pub peer_gate: GateMetrics,
     pub api_gate: GateMetrics,
+    pub foreign_datagrams: Counter,
     pub subscribers: Gauge,
     pub ready: Gauge,
     link_up: Labelled<Gauge>,
     link_conflict: Labelled<Gauge>,
     link_dropped: Labelled<Counter>,
+    link_strained: Labelled<Gauge>,
+    link_detoured: Labelled<Counter>,
     region_status: Labelled<Gauge>,
     region_alarm_open: Labelled<Gauge>,
     region_seq: Labelled<Gauge>,
@@ -56,6 +59,8 @@ pub struct LinkMetrics {
     pub up: Gauge,
     pub conflict: Gauge,
     pub dropped: Counter,
+    pub strained: Gauge,
+    pub detoured: Counter,
 }
 
 impl Metrics {
@@ -77,11 +82,14 @@ impl Metrics {
             disk: DiskMetrics { write_seconds, full: add(r, "disk_full", "1 while a write waits for space") },
             peer_gate: gate("peer"),
             api_gate: gate("api"),
+            foreign_datagrams: add(r, "peer_datagrams_refused", "Datagrams on the peer port from no peer"),
             subscribers: add(r, "subscribers", "Open event streams"),
             ready: add(r, "ready", "1 if caught up and backed by a majority of the ledger"),
             link_up: add(r, "link_up", "1 if the link to the peer is up"),
             link_conflict: add(r, "link_conflict", "1 if the peer's configuration conflicts with this one"),
             link_dropped: add(r, "link_messages_dropped", "Messages lost to a link that was down or full"),
+            link_strained: add(r, "link_strained", "1 while TCP to the peer loses packets, so UDP helps"),
+            link_detoured: add(r, "link_messages_detoured", "Messages that came from the peer by UDP"),
             region_status: add(r, "region_status", "1 for the region's status, 0 for the others"),
             region_alarm_open: add(r, "region_alarm_open", "1 if the newest known verdict is an attack"),
             region_seq: add(r, "region_seq", "The seq of the newest confirmed verdict"),
@@ -98,6 +106,8 @@ impl Metrics {
             up: get(&self.link_up, &labels),
             conflict: get(&self.link_conflict, &labels),
             dropped: get(&self.link_dropped, &labels),
+            strained: get(&self.link_strained, &labels),
+            detoured: get(&self.link_detoured, &labels),
         }
     }
 

@@ -5,11 +5,13 @@ use floodwatch_model::names::{ClusterName, ServerName, list};
 use floodwatch_model::topology::Topology;
 use serde::{Deserialize, Serialize};
 
+use super::detour::Key;
+
 /// Rises when the framing or the encoding of messages changes.
 const PROTOCOL: u32 = 1;
 
 /// Sent as JSON, so that any two versions can at least tell each other why they disagree.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Hello {
     protocol: u32,
     cluster: ClusterName,
@@ -23,6 +25,9 @@ pub struct Hello {
     /// A one-way function of the fleet secret.
     #[serde(with = "hex")]
     secret: [u8; 32],
+    /// Only from the server that dialled. A release without detours ignores it, and sends none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub detour: Option<Key>,
 }
 
 /// Worded from the side of the server that logs it.
@@ -64,7 +69,12 @@ impl Hello {
             servers: topology.servers().iter().map(|s| s.name.clone()).collect(),
             topology: topology.digest(),
             secret: blake3::derive_key("floodwatch fleet secret fingerprint v1", &secret.0),
+            detour: None,
         }
+    }
+
+    pub fn with_detour(&self, key: Key) -> Self {
+        Self { detour: Some(key), ..self.clone() }
     }
 
     /// Both ends reach the same answer. Revisions may differ, so that a change can roll through the
@@ -118,6 +128,16 @@ mod tests {
         let hello: Hello = serde_json::from_slice(FIXTURE).unwrap();
         assert_eq!(hello.protocol, PROTOCOL);
         assert_eq!(serde_json::to_vec(&hello).unwrap(), FIXTURE.trim_ascii_end());
+    }
+
+    #[test]
+    fn a_key_for_the_detour_leaves_the_greeting_at_version_1() {
+        let key = format!(r#"{{"id":1,"secret":"{}","next":2}}"#, "ab".repeat(32));
+        let plain: Hello = serde_json::from_slice(FIXTURE).unwrap();
+        let keyed = serde_json::to_string(&plain.with_detour(serde_json::from_str(&key).unwrap())).unwrap();
+        let fields = str::from_utf8(FIXTURE).unwrap().trim_end().strip_suffix('}').unwrap();
+        assert_eq!(keyed, format!(r#"{fields},"detour":{key}}}"#));
+        assert!(plain.detour.is_none() && serde_json::from_str::<Hello>(&keyed).unwrap().detour.is_some());
     }
 
     #[test]

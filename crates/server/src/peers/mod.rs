@@ -1,13 +1,17 @@
 //! Links between servers. Each server dials every other, and sends only on what it dialled.
 //!
-//! A link may lose messages while it is down or full. The node repeats whatever matters.
+//! A link may lose messages while it is down or full. The node repeats whatever matters. On a lossy path a
+//! message also takes a detour, so it may come twice, or be overtaken.
 
+mod detour;
 mod doorman;
 mod hello;
 mod knock;
 mod wire;
 
 use std::collections::{BTreeMap, HashMap};
+use std::io::{self, ErrorKind};
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -16,15 +20,17 @@ use floodwatch_config::{Address, ServerConfig};
 use floodwatch_model::names::ServerName;
 use floodwatch_node::Message;
 use parking_lot::Mutex;
+use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::timeout;
 use tracing::{info, warn};
 
+use self::detour::Detour;
 use self::doorman::Doorman;
 use self::hello::{Conflict, Hello};
 use self::knock::knock;
-use self::wire::{Wire, promptly};
+use self::wire::{STUCK, Wire, promptly};
 use crate::driver::Input;
 use crate::gate::{Gate, Pass};
 use crate::metrics::{LinkMetrics, Metrics};
@@ -38,7 +44,13 @@ const REPEAT_COMPLAINT: Duration = Duration::from_secs(60);
 const MAX_COMPLAINTS: usize = 512;
 
 /// The sending ends of all links.
-pub struct Peers(BTreeMap<ServerName, (mpsc::Sender<Message>, LinkMetrics)>);
+pub struct Peers(BTreeMap<ServerName, Link>);
+
+struct Link {
+    queue: mpsc::Sender<Message>,
+    detour: Arc<Detour>,
+    metrics: LinkMetrics,
+}
 
 /// What the links' tasks share.
 struct Local {
@@ -47,6 +59,7 @@ struct Local {
     doorman: Doorman,
     /// Tells a dialler that its peer is back.
     redial: BTreeMap<ServerName, Notify>,
+    detours: BTreeMap<ServerName, Arc<Detour>>,
     complaints: Mutex<HashMap<String, Instant>>,
 }
 
@@ -55,29 +68,34 @@ impl Peers {
     pub fn start(config: &ServerConfig, metrics: &Metrics, inputs: mpsc::Sender<Input>) -> Result<Self> {
         let gate = Gate::bind(config.listen.peer, MAX_CONNECTIONS, metrics.peer_gate.clone())
             .with_context(|| format!("cannot listen for peers on {}", config.listen.peer))?;
+        let detour = |peer: &ServerName| (peer.clone(), Arc::new(Detour::new(metrics.link(peer))));
         let local = Arc::new(Local {
             hello: Hello::new(&config.topology, config.name.clone(), &config.fleet_secret),
             tls: config.peer_tls.as_ref().map(MutualTls::new).transpose().context("in [tls]")?,
             redial: config.peers.keys().map(|name| (name.clone(), Notify::new())).collect(),
+            detours: config.peers.keys().map(detour).collect(),
             doorman: Doorman::default(),
             complaints: Mutex::default(),
         });
         let mut links = BTreeMap::new();
         for (peer, address) in &config.peers {
             let ((sender, queue), metrics) = (mpsc::channel(QUEUE), metrics.link(peer));
-            links.insert(peer.clone(), (sender, metrics.clone()));
+            let detour = local.detours[peer].clone();
+            links.insert(peer.clone(), Link { queue: sender, detour, metrics: metrics.clone() });
             tokio::spawn(local.clone().keep_dialling(peer.clone(), address.clone(), queue, metrics));
         }
+        let (detours, foreign) = (local.detours.clone(), metrics.foreign_datagrams.clone());
+        tokio::spawn(detour::serve(config.listen.peer, detours, inputs.clone(), foreign));
         tokio::spawn(local.keep_accepting(gate, inputs));
         Ok(Self(links))
     }
 
     /// Never waits. A server that only a newer revision lists has no link yet.
     pub fn send(&self, to: &ServerName, message: Message) {
-        if let Some((queue, metrics)) = self.0.get(to)
-            && queue.try_send(message).is_err()
-        {
-            metrics.dropped.inc();
+        let Some(link) = self.0.get(to) else { return };
+        link.detour.offer(&message);
+        if link.queue.try_send(message).is_err() {
+            link.metrics.dropped.inc();
         }
     }
 
@@ -105,8 +123,14 @@ impl Local {
                         warn!("lost the link to {peer}: {error:#}");
                     }
                     metrics.up.set(0);
+                    self.detours[&peer].on_unlinked();
                 }
-                Err(error) => self.complain(format!("no link to {peer} at {address}: {error:#}")),
+                Err(error) => {
+                    if is_refusal(&error) {
+                        self.detours[&peer].on_refused();
+                    }
+                    self.complain(format!("no link to {peer} at {address}: {error:#}"));
+                }
             }
             while queue.try_recv().is_ok() {
                 metrics.dropped.inc();
@@ -121,15 +145,18 @@ impl Local {
         self.doorman.expect(peer, address.ip());
         let tcp = promptly(knock(|| TcpStream::connect(address))).await?;
         tcp.set_nodelay(true)?;
+        SockRef::from(&tcp).set_tcp_user_timeout(Some(STUCK))?;
+        let (detour, connection) = (&self.detours[peer], tcp.as_fd().try_clone_to_owned()?);
         let stream = match &self.tls {
             Some(tls) => promptly(tls.connect(peer, tcp)).await?,
             None => Box::new(tcp),
         };
-        let (wire, theirs) = Wire::greet(stream, &self.hello).await?;
+        let (wire, theirs) = Wire::greet(stream, &self.hello.with_detour(detour.key())).await?;
         self.hello.check(&theirs)?;
         if theirs.server != *peer {
             return Err(Conflict::WrongServer { wanted: peer.clone(), found: theirs.server }.into());
         }
+        detour.on_linked(address, connection);
         Ok(wire)
     }
 
@@ -163,6 +190,9 @@ impl Local {
             credential.check_holder(&theirs.server)?;
         }
         self.hello.check(&theirs).with_context(|| format!("server {}", theirs.server))?;
+        if let Some((detour, key)) = self.detours.get(&theirs.server).zip(theirs.detour) {
+            detour.trust(key);
+        }
         Ok((wire, theirs.server))
     }
 
@@ -175,4 +205,9 @@ impl Local {
             complaints.insert(trouble, Instant::now());
         }
     }
+}
+
+/// Whether a dial failed on an answer, and not for lack of one.
+fn is_refusal(error: &anyhow::Error) -> bool {
+    error.is::<Conflict>() || error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::ConnectionRefused)
 }

@@ -21,6 +21,8 @@ use crate::tls::Stream;
 const HEARTBEAT: Duration = Duration::from_millis(250);
 /// After this much silence, a new connection is quicker than TCP's own backoff.
 const SILENCE: Duration = Duration::from_secs(1);
+/// Heartbeats may still come while what this server sends is stuck, and TCP would back off for minutes.
+pub const STUCK: Duration = Duration::from_secs(5);
 const MAX_HELLO_BYTES: usize = 32 << 10;
 const MAX_FRAME_BYTES: usize = 16 << 20;
 

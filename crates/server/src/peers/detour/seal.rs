@@ -1,0 +1,196 @@
+//! Messages as small encrypted datagrams.
+//!
+//! ```text
+//! key id (4) | message number (6) | piece (1) | pieces (1) | ChaCha20-Poly1305 of the piece | tag (16)
+//! ```
+//!
+//! The header is the nonce, so it is authenticated too. It is never used for two different pieces, since a
+//! key belongs to one process and one peer, and its numbers only rise. A new layout needs a new field in
+//! the greeting.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use serde::{Deserialize, Serialize};
+
+/// A full queue that counts bytes has room for a small packet far more often than for a large one.
+const PIECE_BYTES: usize = 160;
+pub const MAX_DATAGRAM_BYTES: usize = NONCE_LEN + PIECE_BYTES + 16;
+/// Only long pages of history are larger, and they can wait for TCP.
+const MAX_PIECES: usize = 128;
+/// How many messages are remembered. Anything older is refused, as it may be a replay.
+const WINDOW: usize = 1024;
+
+/// What a receiver needs to open one sender's datagrams. It travels in the greeting, inside TLS.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Key {
+    id: u32,
+    #[serde(with = "hex")]
+    secret: [u8; 32],
+    /// The number of the sender's next message, so that a restarted receiver refuses earlier ones.
+    next: u64,
+}
+
+impl Key {
+    fn cipher(&self) -> LessSafeKey {
+        LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, &self.secret).expect("the key has 32 bytes"))
+    }
+}
+
+pub struct Sealer {
+    key: Key,
+    cipher: LessSafeKey,
+}
+
+impl Sealer {
+    pub fn random() -> Self {
+        Self::new(Key { id: rand::random(), secret: rand::random(), next: 0 })
+    }
+
+    fn new(key: Key) -> Self {
+        Self { cipher: key.cipher(), key }
+    }
+
+    pub fn key(&self) -> Key {
+        self.key.clone()
+    }
+
+    /// Gives no datagram for a message that is too large.
+    pub fn seal(&mut self, message: &[u8]) -> Vec<Bytes> {
+        let pieces = message.len().div_ceil(PIECE_BYTES);
+        if pieces > MAX_PIECES {
+            return Vec::new();
+        }
+        let number = self.key.next;
+        self.key.next += 1;
+        let seal = |(piece, plain): (usize, &[u8])| {
+            let mut header = [0; NONCE_LEN];
+            header[..4].copy_from_slice(&self.key.id.to_be_bytes());
+            header[4..10].copy_from_slice(&number.to_be_bytes()[2..]);
+            [header[10], header[11]] = [piece as u8, pieces as u8];
+            let (nonce, mut body) = (Nonce::assume_unique_for_key(header), plain.to_vec());
+            self.cipher.seal_in_place_append_tag(nonce, Aad::empty(), &mut body).expect("a piece is small");
+            [&header[..], &body].concat().into()
+        };
+        message.chunks(PIECE_BYTES).enumerate().map(seal).collect()
+    }
+}
+
+/// The datagram is not from the holder of this key.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Foreign;
+
+pub struct Opener {
+    /// Its `next` is the lowest number that is still accepted.
+    key: Key,
+    cipher: LessSafeKey,
+    /// The pieces so far. None once the message has been handed on.
+    recent: BTreeMap<u64, Option<BTreeMap<u8, Vec<u8>>>>,
+}
+
+impl Opener {
+    pub fn new(key: Key) -> Self {
+        Self { cipher: key.cipher(), key, recent: BTreeMap::new() }
+    }
+
+    pub fn has(&self, key: &Key) -> bool {
+        self.key.secret == key.secret
+    }
+
+    /// Gives each message once, when its last missing piece comes.
+    pub fn open(&mut self, datagram: &[u8]) -> Result<Option<Vec<u8>>, Foreign> {
+        let (&header, sealed) = datagram.split_first_chunk::<NONCE_LEN>().ok_or(Foreign)?;
+        if header[..4] != self.key.id.to_be_bytes() {
+            return Err(Foreign);
+        }
+        let (nonce, mut body) = (Nonce::assume_unique_for_key(header), sealed.to_vec());
+        let plain = self.cipher.open_in_place(nonce, Aad::empty(), &mut body).map_err(|_| Foreign)?;
+        let [_, _, _, _, number @ .., piece, pieces] = header;
+        let number = number.iter().fold(0, |number, &byte| number << 8 | u64::from(byte));
+        Ok(self.assemble(number, piece, pieces, plain))
+    }
+
+    fn assemble(&mut self, number: u64, piece: u8, pieces: u8, plain: &[u8]) -> Option<Vec<u8>> {
+        if self.recent.len() > WINDOW {
+            self.key.next = self.recent.pop_first()?.0 + 1;
+        }
+        if number < self.key.next {
+            return None;
+        }
+        let held = self.recent.entry(number).or_insert_with(|| Some(BTreeMap::new()));
+        held.as_mut()?.insert(piece, plain.to_vec());
+        Some(held.take_if(|held| held.len() == usize::from(pieces))?.into_values().flatten().collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn pair() -> (Sealer, Opener) {
+        let sealer = Sealer::random();
+        let opener = Opener::new(sealer.key());
+        (sealer, opener)
+    }
+
+    #[test]
+    fn version_1_is_what_this_release_speaks() {
+        let fixture = include_str!("../../../tests/fixtures/detour-v1.json");
+        let (key, datagrams): (Key, Vec<String>) = serde_json::from_str(fixture).unwrap();
+        let message: Vec<u8> = (0..200).collect();
+        let sealed = Sealer::new(key.clone()).seal(&message);
+        assert_eq!(sealed.iter().map(hex::encode).collect::<Vec<_>>(), datagrams);
+        let mut opener = Opener::new(key);
+        let opened: Vec<_> = sealed.iter().map(|datagram| opener.open(datagram)).collect();
+        assert_eq!(opened, [Ok(None), Ok(Some(message))]);
+    }
+
+    #[test]
+    fn a_replay_is_refused_however_late_and_after_a_restart() {
+        let (mut sealer, mut opener) = pair();
+        let first = sealer.seal(b"first").remove(0);
+        assert_eq!(opener.open(&first), Ok(Some(b"first".into())));
+        for _ in 0..2 * WINDOW {
+            assert_eq!(opener.open(&first), Ok(None));
+            assert_eq!(opener.open(&sealer.seal(b"next")[0]), Ok(Some(b"next".into())));
+        }
+        assert!(opener.recent.len() <= WINDOW + 1);
+        assert_eq!(Opener::new(sealer.key()).open(&first), Ok(None));
+    }
+
+    #[test]
+    fn a_message_past_the_limit_is_left_to_tcp() {
+        let sealed = |bytes| Sealer::random().seal(&vec![0; bytes]).len();
+        assert_eq!([0, 1].map(|over| sealed(MAX_PIECES * PIECE_BYTES + over)), [MAX_PIECES, 0]);
+    }
+
+    proptest! {
+        #[test]
+        fn copies_in_any_order_give_the_message_once(message in vec(any::<u8>(), 1..2000), seed: u64) {
+            use rand::prelude::*;
+            let (mut sealer, mut opener) = pair();
+            let sealed = sealer.seal(&message);
+            prop_assert!(sealed.iter().all(|datagram| datagram.len() <= MAX_DATAGRAM_BYTES));
+            let mut copies: Vec<_> = sealed.iter().chain(&sealed).collect();
+            copies.shuffle(&mut SmallRng::seed_from_u64(seed));
+            let opened: Vec<_> = copies.iter().filter_map(|copy| opener.open(copy).unwrap()).collect();
+            prop_assert_eq!(opened, [message]);
+        }
+
+        #[test]
+        fn damage_and_junk_are_foreign(at in 0..33_usize, flip in 1..=255_u8, junk in vec(any::<u8>(), 0..300)) {
+            let (mut sealer, mut opener) = pair();
+            let whole = sealer.seal(b"alarm").remove(0);
+            let mut damaged = whole.to_vec();
+            damaged[at] ^= flip;
+            for bad in [&damaged, &whole[..at], &junk, &Sealer::random().seal(b"alarm")[0]] {
+                prop_assert_eq!(opener.open(bad), Err(Foreign));
+            }
+            prop_assert_eq!(opener.open(&whole), Ok(Some(b"alarm".into())));
+        }
+    }
+}
