@@ -4,11 +4,13 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use axum::response::sse::{Event, Sse};
 use floodwatch_node::{Cursor, Feed, Step, Subscriber};
+use futures_util::TryStreamExt;
 use tokio::sync::watch;
 
 use super::Api;
@@ -17,6 +19,8 @@ use super::error::{Answer, Refusal};
 
 /// How many missed verdicts a subscriber holds at once.
 const PAGE: usize = 128;
+/// The most events in one chunk.
+const BURST: usize = 16;
 
 /// Follow verdicts and statuses
 ///
@@ -41,7 +45,14 @@ pub async fn stream(State(api): State<Arc<Api>>, headers: HeaderMap) -> Answer<i
         Some((Ok::<_, Infallible>(follower.next().await?), follower))
     });
     // The header asks a reverse proxy not to hold events back.
-    Ok(([("x-accel-buffering", "no")], Sse::new(events)))
+    Ok(([("x-accel-buffering", "no")], Sse::new(events).into_response().map(in_bursts)))
+}
+
+/// Joins the events that are ready into one chunk. A client wakes for each chunk, and between a verdict
+/// and its status it must show unknown.
+fn in_bursts(events: Body) -> Body {
+    let bursts = events.into_data_stream().try_ready_chunks(BURST);
+    Body::from_stream(bursts.map_ok(|events| events.concat()))
 }
 
 struct Follower {
