@@ -30,14 +30,17 @@ pub enum Malformed {
 /// One sender inside an exporter, such as a line card. Each numbers and batches its datagrams by itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Agent {
-    address: IpAddr,
+    pub address: IpAddr,
     sub_agent: u32,
 }
 
 /// The port that took a sample, with its running counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Sampler {
+    /// The port's number, with its kind in higher bits unless it is an interface.
     pub id: u64,
+    /// The interface by which the packet came in, if the agent knows.
+    pub input: Option<u32>,
     /// Samples that it has made.
     pub sequence: u32,
     /// Packets that could have been sampled.
@@ -120,7 +123,8 @@ fn flow_sample(mut sample: Xdr, expanded: bool) -> Result<Sample, Malformed> {
     if weight == 0 {
         return Err(Malformed::ZeroRate);
     }
-    let _ports = sample.take(if expanded { 16 } else { 8 })?;
+    let input = if expanded { sample.words::<4>()?[1] } else { sample.words::<2>()?[0] };
+    let input = (input != 0).then_some(input);
     // The records all describe one packet. The raw header knows most, and the others fill in for it.
     let (mut length, mut headers) = (None, None);
     for _ in 0..sample.u32()? {
@@ -139,7 +143,7 @@ fn flow_sample(mut sample: Xdr, expanded: bool) -> Result<Sample, Malformed> {
         }
     }
     let packet = Packet { weight, length: length.unwrap_or(0), headers: headers.unwrap_or_default() };
-    Ok(Sample::Flow(packet, Sampler { id, sequence, pool, drops }))
+    Ok(Sample::Flow(packet, Sampler { id, input, sequence, pool, drops }))
 }
 
 fn counter_sample(mut sample: Xdr, expanded: bool, mut each: impl FnMut(Sample)) -> Result<(), Malformed> {

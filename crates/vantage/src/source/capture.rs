@@ -6,16 +6,16 @@ use std::os::fd::{AsFd, BorrowedFd};
 use anyhow::Context;
 use floodwatch_model::time::Mono;
 use nix::errno::Errno;
+use nix::libc::{ARPHRD_ETHER, ARPHRD_LOOPBACK};
+use nix::sys::socket::LinkAddr;
 use socket2::{Domain, Socket, Type};
 
-use super::{Inbox, Source};
-use crate::packet::{Headers, Link, Packet};
+use super::{Inbox, Source, merged};
+use crate::packet::{Link, Packet};
 use crate::timeline::Timeline;
 
 /// Enough for tags, labels, IPv6 with extension headers, and the TCP flags.
 const KEPT_BYTES: usize = 192;
-/// The kernel removes the link's own header, which makes every kind of link look alike.
-const ETHERNET_HEADER_LEN: u32 = 14;
 
 pub struct Capture {
     inbox: Inbox,
@@ -27,9 +27,11 @@ pub struct Capture {
 
 impl Capture {
     pub fn open(interface: &str) -> anyhow::Result<Self> {
-        let socket = Socket::new(Domain::PACKET, Type::DGRAM, None)
+        // Only a raw socket says how a frame was merged. And behind two VLAN tags, a cooked one names the
+        // innermost protocol but leaves the second tag in.
+        let socket = Socket::new(Domain::PACKET, Type::RAW, None)
             .context("cannot open a packet socket: capture needs CAP_NET_RAW")?;
-        let inbox = Inbox::new(socket, KEPT_BYTES)?;
+        let inbox = Inbox::new(socket, merged::PREFIX_LEN + KEPT_BYTES)?;
         sys::attach(&inbox.socket, interface).with_context(|| format!("cannot capture on {interface:?}"))?;
         Ok(Self { inbox, interface: interface.into(), attached: true, packets: Vec::new(), drops: 0 })
     }
@@ -54,17 +56,19 @@ impl Source for Capture {
         self.packets.clear();
         let received = self.inbox.receive(|message| {
             let address = message.from.as_ref().and_then(|from| from.as_link_addr());
-            let link =
-                address.map_or(Link::Unknown, |address| Link::EtherType(u16::from_be(address.protocol())));
-            let headers = Headers::read(link, message.bytes).unwrap_or_default();
-            self.packets.push(Packet {
-                weight: 1,
-                length: message.length as u32 + ETHERNET_HEADER_LEN,
-                headers,
-            });
+            let link = address.map_or(Link::Unknown, link_of);
+            self.packets.extend(merged::packets(link, message.bytes, message.length));
         });
         self.attached &= received != Err(Errno::ENETDOWN);
-        let more = if received == Err(Errno::ENETDOWN) { false } else { received? };
+        let more = match received {
+            Err(Errno::ENETDOWN) => false,
+            // The kernel could not describe how a frame was merged, and has dropped it.
+            Err(Errno::EINVAL) => {
+                self.packets.push(Packet { weight: 1, length: 0, headers: Default::default() });
+                true
+            }
+            received => received?,
+        };
         if !self.packets.is_empty() {
             let dropped = sys::take_dropped(&self.inbox.socket)?;
             self.drops += dropped;
@@ -84,6 +88,14 @@ impl Source for Capture {
     }
 }
 
+/// Tunnels and point-to-point links have no header of their own.
+fn link_of(address: &LinkAddr) -> Link {
+    match address.hatype() {
+        ARPHRD_ETHER | ARPHRD_LOOPBACK => Link::Ethernet,
+        _ => Link::EtherType(u16::from_be(address.protocol())),
+    }
+}
+
 /// The calls of packet(7) and netdevice(7) that neither nix nor socket2 wraps.
 #[allow(unsafe_code)]
 mod sys {
@@ -95,6 +107,7 @@ mod sys {
     use nix::net::if_::if_nametoindex;
     use socket2::Socket;
 
+    const PACKET_VNET_HDR: c_int = 15;
     const PACKET_IGNORE_OUTGOING: c_int = 23;
 
     /// Receives what arrives on the interface, whoever it is addressed to, as a mirror port needs.
@@ -104,6 +117,7 @@ mod sys {
         let promiscuous = libc::packet_mreq { mr_ifindex: index, mr_type, mr_alen: 0, mr_address: [0; 8] };
         set_option(socket, libc::PACKET_ADD_MEMBERSHIP, &promiscuous)?;
         set_option(socket, PACKET_IGNORE_OUTGOING, &(1 as c_int))?;
+        set_option(socket, PACKET_VNET_HDR, &(1 as c_int))?;
         let address = libc::sockaddr_ll {
             sll_family: libc::AF_PACKET as u16,
             sll_protocol: (libc::ETH_P_ALL as u16).to_be(),

@@ -8,6 +8,7 @@ use anyhow::Context;
 use floodwatch_model::time::Mono;
 use nix::sys::socket::SockaddrStorage;
 
+use super::entrances::Entrances;
 use super::ports::Ports;
 use super::samplers::Samplers;
 use super::{Inbox, Source};
@@ -25,6 +26,7 @@ const MAX_SEQUENCE_JUMP: u32 = 1 << 20;
 #[derive(Default)]
 pub struct Exporter {
     agents: Vec<Heard>,
+    entrances: Entrances,
     packets: Vec<Packet>,
     last_sampled: Option<Mono>,
     drops: Drops,
@@ -68,18 +70,24 @@ impl Exporter {
         let Some(sender) = self.admit(now, datagram.agent, datagram.sequence) else { return };
         let heard = &mut self.agents[sender];
         self.packets.clear();
+        let mut sampled = false;
         let decoded = datagram.samples(|sample| match sample {
             Sample::Counters(count) => heard.ports.on_count(now, count),
+            // Hosts send samples of their applications' requests in the same form.
+            Sample::Flow(Packet { length: 0, .. }, _) => {}
             Sample::Flow(packet, sampler) => {
-                heard.sampling_rate = packet.weight;
+                (sampled, heard.sampling_rate) = (true, packet.weight);
                 let samples = heard.samplers.stands_for(now, sampler, packet.weight);
                 self.drops.samples += samples - 1.0;
-                self.packets.push(Packet { weight: (f64::from(packet.weight) * samples) as u32, ..packet });
+                if self.entrances.counts(now, heard.agent, sampler) {
+                    let weight = (f64::from(packet.weight) * samples) as u32;
+                    self.packets.push(Packet { weight, ..packet });
+                }
             }
         });
         self.drops.malformed += u64::from(decoded.is_err());
         // Delivering nothing vouches for an idle link, which takes proof.
-        if !self.packets.is_empty() {
+        if sampled {
             self.last_sampled = Some(now);
         } else if decoded.is_err() {
             return;
@@ -87,8 +95,8 @@ impl Exporter {
             self.drops.unsampled += u64::from(self.last_sampled.is_none_or(|at| now.since(at) > MAX_GAP));
             return;
         }
-        let lost = std::mem::take(&mut heard.lost);
-        timeline.deliver(now, sender, &self.packets, lost * self.packets.len().max(1) as u64);
+        let per_datagram = if sampled { self.packets.len() as u64 } else { 1 };
+        timeline.deliver(now, sender, &self.packets, std::mem::take(&mut heard.lost) * per_datagram);
     }
 
     /// The agent's number as a sender, unless the datagram must not count.

@@ -1,7 +1,9 @@
 //! Where a running vantage's packets come from.
 
 mod capture;
+mod entrances;
 mod exporter;
+mod merged;
 mod ports;
 mod samplers;
 

@@ -7,7 +7,7 @@ use floodwatch_model::time::Mono;
 
 use crate::sflow::PortCount;
 
-const MAX_PORTS: usize = 4096;
+pub const MAX_PORTS: usize = 4096;
 /// A port that is no longer polled has been removed.
 const MEMORY: Duration = Duration::from_secs(120);
 /// With more samples due in a second, a second without one is not chance.

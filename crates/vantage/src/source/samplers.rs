@@ -24,11 +24,15 @@ pub struct Samplers(BTreeMap<u64, Followed>);
 
 struct Followed {
     latest: Sampler,
+    /// Whether the pool had grown by the latest sample. If not, its next step is more than one sample's.
+    pool_is_current: bool,
     /// When the present window may end, and the counts at its start.
     window: (Mono, Sampler),
-    /// For each of the last windows, how many samples were due for each that was made or said to be dropped.
+    /// The drops that were counted in this window.
+    believed: f64,
+    /// For each of the last windows, how many samples went uncounted for each that was made.
     shortfalls: [f64; WINDOWS],
-    /// The least of them, and at least 1.
+    /// The least of them, and at least 0.
     lasting: f64,
 }
 
@@ -39,28 +43,34 @@ impl Samplers {
         let has_room = self.0.len() < MAX_SAMPLERS;
         let Some(followed) = self.0.get_mut(&sampler.id) else {
             if has_room {
-                let shortfalls = [1.0; WINDOWS];
-                self.0.insert(
-                    sampler.id,
-                    Followed { latest: sampler, window: (now + WINDOW, sampler), shortfalls, lasting: 1.0 },
-                );
+                self.0.insert(sampler.id, Followed::new(now, sampler));
             }
             return 1.0;
         };
-        f64::from(1 + followed.declared(sampler, rate)) * followed.undeclared(now, sampler, rate)
+        1.0 + followed.declared(sampler, rate) + followed.undeclared(now, sampler, rate)
     }
 }
 
 impl Followed {
+    fn new(now: Mono, latest: Sampler) -> Self {
+        let (window, shortfalls) = ((now + WINDOW, latest), [0.0; WINDOWS]);
+        Self { latest, pool_is_current: false, window, believed: 0.0, shortfalls, lasting: 0.0 }
+    }
+
     /// The drops just before this sample. Some agents repeat one count of drops on all their ports, so it
-    /// is believed only as far as the pool bears it out.
-    fn declared(&mut self, sampler: Sampler, rate: u32) -> u32 {
+    /// is believed only as far as the pool bears it out. What is not believed here shows as a shortfall.
+    fn declared(&mut self, sampler: Sampler, rate: u32) -> f64 {
         let earlier = std::mem::replace(&mut self.latest, sampler);
-        if sampler.drops == earlier.drops {
-            return 0;
+        let pool_was_current = std::mem::replace(&mut self.pool_is_current, sampler.pool != earlier.pool);
+        if sampler.drops == earlier.drops || !pool_was_current {
+            return 0.0;
         }
+        let made = growth(sampler.sequence, earlier.sequence).max(1);
         let due = growth(sampler.pool, earlier.pool).div_ceil(rate);
-        growth(sampler.drops, earlier.drops).min(due.saturating_sub(1))
+        let dropped = f64::from(growth(sampler.drops, earlier.drops).min(due.saturating_sub(made)));
+        self.believed += dropped;
+        // Samples in lost datagrams have their share, which the timeline makes up for.
+        dropped / f64::from(made)
     }
 
     fn undeclared(&mut self, now: Mono, sampler: Sampler, rate: u32) -> f64 {
@@ -68,12 +78,13 @@ impl Followed {
         if now >= ends && sampler.pool != first.pool {
             let due = f64::from(growth(sampler.pool, first.pool)) / f64::from(rate);
             let made = f64::from(growth(sampler.sequence, first.sequence));
-            let known = made + f64::from(growth(sampler.drops, first.drops));
+            let known = made + std::mem::take(&mut self.believed);
+            let surely_due = due / (1.0 + DEVIATIONS / known.sqrt());
             self.shortfalls.rotate_left(1);
             // An agent that does not number its samples shows no shortfall.
-            self.shortfalls[0] = if made > 0.0 { due / (known + DEVIATIONS * known.sqrt()) } else { 1.0 };
+            self.shortfalls[0] = if made > 0.0 { (surely_due - known) / made } else { 0.0 };
             self.window = (now + WINDOW, sampler);
-            self.lasting = self.shortfalls.into_iter().fold(f64::MAX, f64::min).max(1.0);
+            self.lasting = self.shortfalls.into_iter().fold(f64::MAX, f64::min).max(0.0);
         }
         self.lasting
     }

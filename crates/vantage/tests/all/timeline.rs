@@ -8,7 +8,7 @@ use floodwatch_vantage::source::Exporter;
 use floodwatch_vantage::timeline::Timeline;
 use proptest::prelude::*;
 
-use crate::build::{counter_sample, damaged, datagram, plain_sample, words};
+use crate::build::{counter_sample, damaged, datagram, flow_sample, plain_sample, tagged, words};
 
 /// When it arrives, in milliseconds, and the datagram.
 type Arrival = (u64, Vec<u8>);
@@ -220,23 +220,36 @@ fn samples_that_the_router_dropped_count_as_far_as_the_pool_agrees() {
     }
 }
 
-/// One sample each millisecond at 1 in 100, from a port with `pps(ms)`, whose pool is read every `pool_ms`.
-fn capped(pool_ms: u32, pps: impl Fn(u32) -> u32) -> Vec<Given> {
-    let (mut packets, mut pool) = (u32::MAX - 50_000, 0);
+/// One sample each millisecond at 1 in 100, from a port with `pps(ms)`. Its pool is read every `pool_ms`, and
+/// its drops every `drops_ms`, if ever.
+fn capped(pool_ms: u32, drops_ms: Option<u32>, pps: impl Fn(u32) -> u32) -> Vec<Arrival> {
+    let (mut packets, mut pool, mut dropped, mut drops) = (u32::MAX - 50_000, 0, 0, 0);
     let arrival = |ms: u32| {
         packets = packets.wrapping_add(pps(ms) / 1000);
+        dropped += pps(ms) / 100_000 - 1;
         pool = if ms.is_multiple_of(pool_ms) { packets } else { pool };
+        drops = if drops_ms.is_some_and(|every| ms.is_multiple_of(every)) { dropped } else { drops };
         let mut sample = plain_sample(100);
-        sample[8..24].copy_from_slice(&words(&[ms, 7, 100, pool]));
+        sample[8..28].copy_from_slice(&words(&[ms, 7, 100, pool, drops]));
         (ms.into(), datagram(0, ms, &[sample]))
     };
-    play((0..9000).map(arrival).collect(), 9000)
+    (0..9000).map(arrival).collect()
+}
+
+fn tenfold_flood(ms: u32) -> u32 {
+    if (2001..6000).contains(&ms) { 1_000_000 } else { 100_000 }
 }
 
 #[test]
-fn samples_that_the_router_drops_without_saying_so_show_in_the_pool() {
-    for (pool_ms, seen_ms) in [(1, 3600), (1000, 5100)] {
-        let given = capped(pool_ms, |ms| if (2000..6000).contains(&ms) { 1_000_000 } else { 100_000 });
+fn samples_that_the_router_drops_show_in_the_pool_however_seldom_it_owns_up() {
+    for (pool_ms, drops_ms, seen_ms) in [
+        (1, None, 3600),
+        (1000, None, 5100),
+        (1000, Some(1), 5100),
+        (1000, Some(1000), 5100),
+        (1, Some(1000), 3600),
+    ] {
+        let given = play(capped(pool_ms, drops_ms, tenfold_flood), 9000);
         assert_steady(within(&given, 100..2000), 1000);
         assert_steady(within(&given, seen_ms..6000), 9000);
         assert_steady(within(&given, 7100..8900), 1000);
@@ -244,8 +257,42 @@ fn samples_that_the_router_drops_without_saying_so_show_in_the_pool() {
 }
 
 #[test]
+fn drops_that_a_lost_datagram_would_have_declared_count_once() {
+    let given = play(capped(1, Some(1), tenfold_flood).into_iter().step_by(2).collect(), 9000);
+    assert_steady(within(&given, 2100..5900), 10_000);
+}
+
+/// A line card with one port, which samples each millisecond a packet that came in by `input`.
+fn port(port: u32, input: u32, span_ms: Range<u64>) -> Vec<Arrival> {
+    let mut sample = plain_sample(100);
+    sample[12..16].copy_from_slice(&words(&[port]));
+    sample[28..32].copy_from_slice(&words(&[input]));
+    span_ms.map(|ms| (ms, datagram(port, ms as u32, std::slice::from_ref(&sample)))).collect()
+}
+
+#[test]
+fn a_packet_that_is_sampled_on_its_way_in_and_out_counts_once() {
+    let given = play([port(7, 7, 0..3000), port(8, 7, 0..8000)].concat(), 8000);
+    assert_steady(within(&given, 100..2900), 1000);
+    assert_steady(within(&given, 6000..7900), 1000);
+
+    let given = play([port(7, 7, 0..3000), port(8, 9, 0..3000)].concat(), 3000);
+    assert_steady(within(&given, 100..2900), 2000);
+}
+
+#[test]
+fn samples_of_an_applications_requests_are_not_packets() {
+    let request = [flow_sample(100, &[tagged(2206, &[&[0; 64]])])];
+    let requests = (0..3000).map(|ms| (ms, datagram(1, ms as u32, &request))).collect::<Vec<_>>();
+    let given = play([agent(0, 100, 1, 0..1000), requests].concat(), 3000);
+    assert_steady(within(&given, 100..900), 1000);
+    assert_unknown(within(&given, 1100..2900));
+}
+
+#[test]
 fn a_burst_that_shows_only_in_the_pool_is_not_stretched() {
-    let given = capped(1, |ms| if (1980..2030).contains(&ms) { 50_000_000 } else { 100_000 });
+    let given =
+        play(capped(1, None, |ms| if (1980..2030).contains(&ms) { 50_000_000 } else { 100_000 }), 9000);
     assert_steady(within(&given, 100..8900), 1000);
 }
 
