@@ -48,4 +48,9 @@ fn an_alert_fires_while_the_alarm_is_open_even_across_restarts() {
     until_none_fires();
     bench.cluster.attack("r0", &[A]);
     until_one_alert_names(A);
+
+    // To an Alertmanager whose clock is behind, a clear ends in the future, and the later end wins.
+    bench.cluster.world().last_epoch += 60;
+    bench.cluster.clear("r0");
+    until_none_fires();
 }

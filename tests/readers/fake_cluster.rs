@@ -42,7 +42,7 @@ pub struct World {
     pub drowning: bool,
     pub backups_break: bool,
     pub relearned: Vec<String>,
-    last_epoch: u64,
+    pub last_epoch: u64,
 }
 
 type Server = (usize, Arc<Mutex<World>>);

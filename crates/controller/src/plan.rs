@@ -49,7 +49,7 @@ struct Progress {
     named_since_next: bool,
 }
 
-/// When the output first and last acknowledged a diversion, or an alarm, for this cause.
+/// When the output first and last acknowledged a diversion, or a verdict, for this cause.
 #[derive(Debug)]
 struct Told {
     cause: Cause,
@@ -267,7 +267,7 @@ impl Plan {
             .map(|(prefix, claim, _)| Action::Release(claim.route(prefix)))
     }
 
-    /// The diversions and open alarms that are due again, longest unsaid first. A new cause is due at once.
+    /// The diversions and verdicts that are due again, longest unsaid first. A new cause is due at once.
     fn reminders(&self, now: Mono, statuses: &[RegionStatus]) -> impl Iterator<Item = Action> {
         let due = |told: Option<&Told>| told.is_none_or(|told| told.is_due(now, self.limits.repeat));
         let last = |told: Option<&Told>| told.map(|told| told.last);
@@ -275,12 +275,12 @@ impl Plan {
             let told = Some(progress.told.as_ref()?).filter(|told| told.cause == claim.cause);
             due(told).then(|| (last(told), Action::Divert(claim.route(prefix))))
         });
-        let alarms = self.state.cursors.iter().filter_map(|(region, Cursor { verdict, delivered, .. })| {
+        let verdicts = self.state.cursors.iter().filter_map(|(region, Cursor { verdict, delivered, .. })| {
             let told = self.reported.get(region);
-            (*delivered && verdict.status == Ruling::Attack && due(told) && !dropped(statuses, region))
+            (*delivered && due(told) && stands(&self.state, statuses, verdict))
                 .then(|| (last(told), Action::Verdict(verdict.clone())))
         });
-        let mut reminders: Vec<_> = routes.chain(alarms).collect();
+        let mut reminders: Vec<_> = routes.chain(verdicts).collect();
         reminders.sort_by_key(|&(told, _)| told);
         reminders.into_iter().map(|(_, action)| action)
     }
@@ -296,6 +296,17 @@ fn spares(state: &State, statuses: &[RegionStatus], region: &RegionName, prefix:
     // An attack that names no target yet may be on any.
     verdict.status == Ruling::Clear
         || !(targets.is_empty() || targets.iter().any(|&target| overlap(target, prefix).is_some()))
+}
+
+/// An alarm stands until it is known to be over. A clear needs proof, since repeating an old one would end
+/// an alert that a better informed controller has raised.
+fn stands(state: &State, statuses: &[RegionStatus], verdict: &Verdict) -> bool {
+    match verdict.status {
+        Ruling::Attack => !dropped(statuses, &verdict.region),
+        Ruling::Clear => {
+            statuses.iter().any(|status| known(status) && state.verdict_of(status) == Some(verdict))
+        }
+    }
 }
 
 /// A working cluster that does not list a region will never call it clear.

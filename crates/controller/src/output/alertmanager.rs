@@ -1,7 +1,8 @@
 //! One alert for each region, firing while its alarm is open.
 //!
 //! Alertmanager knows an alert by its labels, so all that changes during a flood is an annotation. It
-//! keeps alerts in memory only, so the plan's reminders are what brings them back after its restart.
+//! keeps alerts in memory only, so the plan's reminders are what brings them back after its restart. They
+//! also repeat a clear, which Alertmanager acknowledges but ignores while its own clock is before the clear's.
 
 use std::path::Path;
 use std::time::Duration;

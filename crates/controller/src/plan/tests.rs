@@ -353,6 +353,23 @@ fn an_output_that_forgets_is_reminded() {
     assert_eq!((Vec::from_iter(rig.routes), rig.reported), (nets(&[C]), rig.ledger));
 }
 
+#[test]
+fn a_clear_is_repeated_only_while_the_region_is_known_to_be_clear() {
+    let mut rig = Rig::new(limits());
+    rig.clear("r0");
+    for unknown in [true, false] {
+        rig.unknown = unknown;
+        rig.reported.clear();
+        rig.wait(60);
+        assert_eq!(rig.reported.is_empty(), unknown);
+    }
+    rig.record("r0", Ruling::Attack, &[A]);
+    rig.lag = 1;
+    rig.reported.clear();
+    rig.wait(60);
+    assert_eq!(rig.reported, []);
+}
+
 #[derive(Clone, Debug)]
 enum Step {
     Attack(&'static str, Vec<&'static str>),
