@@ -42,7 +42,7 @@ pub struct Options {
     /// Draw other cells and other traffic
     #[arg(long, default_value_t = 1)]
     seed: u32,
-    /// Cell-days of calm traffic; each costs about two minutes of one core [default: 1, or 0.01 if quick]
+    /// Cell-days of calm traffic, each about two minutes of one core; `spikes` searches 124 for each [default: 1, or 0.01 if quick]
     #[arg(long, value_parser = days)]
     days: Option<f64>,
     /// How many threads to use [default: one for each core]

@@ -55,10 +55,15 @@ impl Rig {
     /// How long before t0 the vantages start.
     pub const LEAD: Duration = WARM_UP.saturating_add(LEASE);
 
+    /// When the vantages start.
+    pub fn start(seed: u64) -> UnixMs {
+        UnixMs(FIRST_START.0 + seed % 100_000 * START_STRIDE_MS)
+    }
+
     pub fn new(scenario: &Scenario) -> Self {
         let world = World::new(scenario);
         let topology = world.topology(1).expect("a checked scenario has a valid topology");
-        let start = UnixMs(FIRST_START.0 + scenario.seed % 100_000 * START_STRIDE_MS);
+        let start = Self::start(scenario.seed);
         let t0 = start + Self::LEAD;
         let mut fleet = Fleet::new(&world, &topology, &SECRET, 0..scenario.fleet.vantages, start);
         fleet.set_t0(t0);

@@ -22,4 +22,5 @@ pub use scenario::Scenario;
 pub use schedule::{Schedule, Spell};
 pub use script::share_of;
 pub use search::now as true_clocks;
+pub use traffic::Spike;
 pub use world::{TrueFlood, World, fits};

@@ -1,5 +1,7 @@
 //! False alarms over many days of calm traffic, while every tolerated liar claims a flood.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use floodwatch_detect::Bounds;
 use rayon::prelude::*;
 
@@ -8,33 +10,57 @@ use crate::case::{Case, QUARTER, THIRD, Threat};
 use crate::review::Review;
 use crate::table::{Results, entry};
 
-const DAY_S: f64 = 86_400.0;
-/// Each size of cell, its share of the days, and the hours of one run. A day costs in proportion to
-/// the roster, so most go to small cells, where chance has the best hope too.
-const SIZES: [(usize, f64, f64); 3] = [(1250, 0.01, 1.0), (100, 0.05, 3.0), (12, 0.94, 12.0)];
+pub const DAY_S: f64 = 86_400.0;
+const PROGRESS_TRIALS: usize = 20;
+/// Each size of cell, its share of the days, and the minutes of one trial. A day costs in proportion to
+/// the roster, so most go to small cells, where chance has the best hope too. No trial takes much over a
+/// minute of a core, and each is ten times as long as a baseline takes to mature, or more.
+const SIZES: [(usize, f64, f64); 3] = [(1250, 0.003, 10.0), (100, 0.03, 60.0), (12, 0.967, 360.0)];
 /// The days are played with a quarter lying, and this share of them again with a third.
-const THREATS: [(Threat, f64); 2] = [(QUARTER, 1.0), (THIRD, 0.25)];
-/// The runs take turns.
+pub const THREATS: [(Threat, f64); 2] = [(QUARTER, 1.0), (THIRD, 0.25)];
+/// The trials take turns.
 const SAMPLINGS: [u32; 4] = [1, 1000, 1, 100];
 
-fn cases(effort: &Effort, (roster, share, hours): (usize, f64, f64)) -> impl Iterator<Item = Case> {
-    THREATS.into_iter().flat_map(move |(threat, part)| {
-        let total_s = effort.days * share * part * DAY_S;
-        let runs = (total_s / (hours * 3600.0)).ceil();
-        (0..runs as usize).map(move |run| {
-            let case = Case::new(roster, threat, effort.seed * 10_000 + run as u64).liars("raise");
-            case.lasting((total_s / runs).ceil()).with_daily_curve().sampled(SAMPLINGS[run % SAMPLINGS.len()])
-        })
-    })
+/// The rows are interleaved, so that all advance together. No two trials share a seed, and so a spike.
+fn cases(effort: &Effort) -> Vec<Case> {
+    let mut cases = Vec::new();
+    for (roster, share, minutes) in SIZES {
+        for (threat, part) in THREATS {
+            let total_s = effort.days * share * part * DAY_S;
+            let trials = (total_s / (minutes * 60.0)).ceil();
+            for trial in 0..trials as usize {
+                let seed = effort.seed * 1_000_000 + cases.len() as u64;
+                let case = calm(Case::new(roster, threat, seed), trial).lasting((total_s / trials).ceil());
+                cases.push((trial as f64 / trials, case));
+            }
+        }
+    }
+    cases.sort_by(|(a, _), (b, _)| a.total_cmp(b));
+    cases.into_iter().map(|(_, case)| case).collect()
+}
+
+pub fn calm(case: Case, trial: usize) -> Case {
+    case.liars("raise").with_daily_curve().sampled(SAMPLINGS[trial % SAMPLINGS.len()])
 }
 
 pub fn run(effort: &Effort) -> Results {
-    let cases: Vec<_> = SIZES.into_iter().flat_map(|size| cases(effort, size)).collect();
+    let cases = cases(effort);
+    let done = AtomicUsize::new(0);
     let play = |case: &Case| {
         let rig = case.play();
+        let Case { roster, threat, seed, .. } = case;
+        for alarm in &rig.courts[0].trace.alarms {
+            eprintln!("calm: false alarm in a cell of {roster} at {}, seed {seed}, {alarm}", threat.name);
+        }
+        let done = done.fetch_add(1, Ordering::Relaxed) + 1;
+        if done.is_multiple_of(PROGRESS_TRIALS) {
+            eprintln!("calm: {done} of {} trials", cases.len());
+        }
         (Review::of(&rig), rig.courts[0].trace.nearest.witnesses as usize)
     };
-    let played: Vec<_> = cases.par_iter().with_max_len(1).map(|case| (case, play(case))).collect();
+    // A bridge hands the trials out in order.
+    let mut played: Vec<_> = cases.iter().par_bridge().map(|case| (case, play(case))).collect();
+    played.sort_by_key(|(case, _)| case.seed);
     let mut results = Results::default();
     played.iter().for_each(|(case, (review, _))| results.note("calm", case, &review.faults(0.0)));
     let row = |((roster, ..), threat): ((usize, f64, f64), _)| {

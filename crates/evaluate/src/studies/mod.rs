@@ -9,6 +9,7 @@ mod liars;
 mod life;
 mod loss;
 mod smallest;
+mod spikes;
 mod targets;
 mod traps;
 
@@ -37,6 +38,8 @@ pub enum Study {
     Smallest,
     /// False alarms over days of calm
     Calm,
+    /// False alarms over years of calm, of which only the largest shared spikes are played
+    Spikes,
 }
 
 /// How much to try.
@@ -75,6 +78,7 @@ impl Study {
             Self::Life => life::run(effort),
             Self::Smallest => smallest::run(effort),
             Self::Calm => calm::run(effort),
+            Self::Spikes => spikes::run(effort),
         }
     }
 }

@@ -10,6 +10,7 @@ mod weather;
 
 pub(crate) use self::attack::Attack;
 pub(crate) use self::link::{Link, Scratch, customers};
+pub use self::weather::Spike;
 pub(crate) use self::weather::Weather;
 
 /// Factors on the normal values of everything that wanders.
