@@ -133,6 +133,15 @@ impl Baseline {
         lesson.traffic.on(Axis::Packets) < VANISHED * usual && usual >= packets.max(samples * self.weight())
     }
 
+    /// How far the packets that are not UDP lie below their count of the last minute, as a rise.
+    pub(super) fn shortfall(&self, traffic: &Traffic) -> f32 {
+        let others = |counts: [f32; AXES]| {
+            (counts[Axis::Packets as usize] - counts[Axis::Udp as usize]).max(0.0).sqrt()
+        };
+        let packets = self.seen.levels[Axis::Packets as usize].max(FEWEST_SAMPLES);
+        (others(self.seen.levels) - others((traffic.counts / traffic.slots).into())) / packets.sqrt()
+    }
+
     pub(super) fn gauge(&self) -> Gauge {
         Gauge::new(
             f32x8::new(self.normal.levels).max(LEAST),

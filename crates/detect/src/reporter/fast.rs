@@ -31,9 +31,9 @@ pub(super) struct FastView {
 }
 
 impl FastView {
-    /// Takes one slot, and gives the confirmed axes.
-    pub fn push(&mut self, reading: &Reading, spread: f32x8) -> Axes {
-        let boundary = (reading.sampling * REFERENCE + reading.lasting(spread)).fast_max(LEAST_RISE);
+    /// Takes one slot, and gives the confirmed axes. Only a rise above `swell` is evidence.
+    pub fn push(&mut self, reading: &Reading, spread: f32x8, swell: f32x8) -> Axes {
+        let boundary = (reading.sampling * REFERENCE + reading.lasting(spread)).fast_max(LEAST_RISE) + swell;
         let deviations = (reading.rise - reading.excused - boundary) / reading.sampling.fast_max(spread);
         let evidence = deviations.fast_min(ENOUGH.into()).fast_max((-ENOUGH).into());
         self.newest = (self.newest + 1) % WINDOW;

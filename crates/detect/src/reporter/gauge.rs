@@ -39,6 +39,8 @@ pub(super) struct Gauge {
     pub usual: f32x8,
     /// The packets that one sample stands for.
     pub weight: f32,
+    /// How far the packets other than UDP have lately given way, as a rise.
+    pub receded: f32,
     /// How far the baseline itself may be too low, as a rise.
     pub doubt: f32x8,
     /// The learned deviation of a slot's rise.
@@ -70,6 +72,7 @@ impl Gauge {
             packets,
             usual: normal * (VOLUME + class * packets),
             weight,
+            receded: 0.0,
             doubt,
             slot_spread,
             own: own.into(),
@@ -85,7 +88,9 @@ impl Gauge {
         let unit = f32x8::ONE / others.fast_max(self.packets.into()).sqrt();
         let rise = (self.own * counts.sqrt() - self.other * others.fast_max(self.usual_others).sqrt()) * unit;
         let sampling = unit * SAMPLING * (self.weight.max(traffic.weight()) * per_slot).sqrt();
-        let rise = corroborated(rise, sampling.to_array()[Axis::Packets as usize]);
+        let unsure = sampling.to_array()[Axis::Packets as usize];
+        // Once other packets have been giving way for a while, the doubt counts against a flood.
+        let rise = corroborated(rise, (unsure - self.receded).max(-unsure));
         Reading { rise, sampling, excused: VOLUME * CROWD + self.doubt }
     }
 }

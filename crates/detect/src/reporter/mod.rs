@@ -6,6 +6,8 @@ mod excess;
 mod fast;
 mod gauge;
 mod habit;
+mod history;
+mod level;
 mod pace;
 mod picked;
 mod plateau;

@@ -10,9 +10,10 @@ use super::excess::Excess;
 use super::fast::FastView;
 use super::gauge::{Gauge, Reading};
 use super::habit::Habit;
+use super::history::History;
 use super::plateau::Plateau;
 use super::slow::{BLOCK_SLOTS, STIRRED_SCORE, SlowView, WITNESS_SCORE};
-use super::traffic::{Traffic, VOLUME};
+use super::traffic::{Traffic, VOLUME, mask_of};
 
 /// From this score on a vantage stops learning.
 const SUSPICIOUS_SCORE: f32 = 2.0;
@@ -42,6 +43,7 @@ pub(super) struct Scorer {
     block: Traffic,
     lesson: Lesson,
     fast: FastView,
+    history: History,
     slow: SlowView,
     /// Holds the slots since the vantage was last not stirred.
     excess: Excess,
@@ -59,7 +61,8 @@ impl Scorer {
         self.lesson.slot_rises += self.learnable(&reading);
         self.block += traffic;
         if self.is_warm {
-            let confirmed = self.habit.filter(self.fast.push(&reading, self.gauge.slot_spread));
+            let confirmed =
+                self.habit.filter(self.fast.push(&reading, self.gauge.slot_spread, self.history.swell));
             self.anomalous = Axes(confirmed.0 | self.slow_anomalous.0);
             self.lesson_is_spoiled |= !self.anomalous.is_empty();
             let is_stirred = self.fast.is_stirred() || self.slow_is_stirred || self.is_anomalous();
@@ -88,7 +91,9 @@ impl Scorer {
         self.lesson.block_rises += self.learnable(&reading);
         self.lesson.traffic += block;
         if self.is_warm {
-            self.slow.push(&reading, self.baseline.block_spread());
+            let spread = self.baseline.block_spread();
+            self.history.push(&reading, spread, self.baseline.shortfall(&block), self.fast.is_stirred());
+            self.slow.push(&reading, spread);
             // A quiet cell has no alarm to lose, and a baseline that stopped here would never move again.
             let may_follow = self.cell_is_quiet && self.baseline.is_mature();
             self.lesson_is_spoiled |= self.slow.reaches(SUSPICIOUS_SCORE) && !may_follow;
@@ -97,6 +102,7 @@ impl Scorer {
         if self.lesson.traffic.slots == LESSON_SLOTS {
             self.on_second();
         }
+        self.gauge.receded = self.history.receded;
     }
 
     fn learnable(&self, reading: &Reading) -> f32x8 {
@@ -152,9 +158,8 @@ impl Scorer {
         // A settled vantage is counted against the budget, so it must not move the median as well.
         let kept = if self.plateau.explains(self.anomalous) { f32x8::ONE - VOLUME } else { f32x8::ONE };
         // The slow view takes a second to show what the fast one has already confirmed.
-        let confirmed =
-            std::array::from_fn(|axis| if self.anomalous.has(axis) { WITNESS_SCORE } else { 0.0 });
-        let scores = (self.slow.scores().fast_max(confirmed.into()) * kept).to_array().map(Score::new);
+        let confirmed = mask_of(self.anomalous) & f32x8::splat(WITNESS_SCORE);
+        let scores = (self.slow.scores().fast_max(confirmed) * kept).to_array().map(Score::new);
         let mut report = Report { end, stance, anomalous: self.anomalous, scores, ..Report::default() };
         if self.is_stirred {
             self.excess.describe(&self.gauge, &self.baseline.shares, &mut report);

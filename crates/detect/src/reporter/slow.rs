@@ -7,7 +7,8 @@ use floodwatch_model::report::Axes;
 use wide::{CmpGt, f32x8};
 
 use super::gauge::{LEAST_RISE, Reading};
-use super::traffic::{VOLUME, reaching};
+use super::level::Level;
+use super::traffic::{VOLUME, mask_of, reaching};
 
 /// A vantage whose score reaches this on an axis is a witness on it.
 pub const WITNESS_SCORE: f32 = 4.5;
@@ -31,7 +32,7 @@ const SAMPLING_DEVIATIONS: f32 = 0.52;
 const CEILING: f32 = 16.0;
 /// A whole region's volume can double for a second or two. So until a rise has lasted longer, it must be
 /// larger by this, less some sampling deviations: sparse samples have no power to spare.
-const SPIKE_RISE: f32 = 0.17;
+const SPIKE_RISE: f32 = 0.14;
 const SPIKE_DEVIATIONS: f32 = 1.2;
 const SPIKE_BLOCKS: f32 = 25.0;
 const TREND_GAIN: f32 = 0.3;
@@ -59,6 +60,7 @@ pub(super) struct SlowView {
     lasted: f32x8,
     /// The last two blocks as they were measured, newest first.
     before: [f32x8; 2],
+    level: Level,
     blocks: [f32x8; BLOCKS],
 }
 
@@ -78,11 +80,18 @@ impl SlowView {
         let floor = previous.fast_min(earlier);
         self.forget_ended_flood(score, score.fast_min(floor), reading.sampling * unit);
         let bounded = score.fast_min(CEILING.into()).fast_max((-CEILING).into());
+        let ended = self.level.push(bounded, reading.sampling.fast_max(spread) * unit);
+        if ended.any() {
+            // The axis stays held, so that a flood which only dipped is soon a flood again.
+            self.forget(ended & mask_of(self.held));
+        }
         self.blocks[self.count % BLOCKS] = bounded.fast_min(floor + ABOVE_NEIGHBOURS);
         self.count += 1;
         self.trend += (bounded - self.trend) * TREND_GAIN;
         // The score ends with the flood, as far as two blocks can tell.
-        self.scores = middle_mean(&self.blocks).fast_min(score.fast_max(previous) + reading.sampling * unit);
+        let window = middle_mean(&self.blocks).fast_min(score.fast_max(previous) + reading.sampling * unit);
+        // A level is a plain mean, which bursts can lift. So it may keep a score up, but never raises one.
+        self.scores = window.fast_max(self.scores.fast_min(self.level.lasting()));
         let held = self.held.0 & reaching(self.scores, HOLD_SCORE).0;
         self.anomalous = Axes(held | reaching(self.scores, WITNESS_SCORE).0);
         if !self.anomalous.is_empty() {
@@ -107,9 +116,14 @@ impl SlowView {
         let [least, most] = STRONG_SCORE.map(f32x8::splat);
         if (ended & self.height.cmp_gt((noise * FALL).fast_max(least).fast_min(most))).any() {
             self.held = self.held.without(Axes(ended.move_mask() as u8));
-            for kept in self.blocks.iter_mut().chain([&mut self.height, &mut self.trend]) {
-                *kept = ended.blend(f32x8::ZERO, *kept);
-            }
+            self.forget(ended);
+        }
+    }
+
+    fn forget(&mut self, ended: f32x8) {
+        self.level.forget(ended);
+        for kept in self.blocks.iter_mut().chain([&mut self.height, &mut self.trend]) {
+            *kept = ended.blend(f32x8::ZERO, *kept);
         }
     }
 

@@ -14,6 +14,11 @@ pub(super) fn reaching(values: f32x8, limit: f32) -> Axes {
     Axes(values.cmp_ge(f32x8::splat(limit)).move_mask() as u8)
 }
 
+/// A mask that is set in the lanes of `axes`.
+pub(super) fn mask_of(axes: Axes) -> f32x8 {
+    f32x8::new(std::array::from_fn(|axis| f32::from_bits(if axes.has(axis) { u32::MAX } else { 0 })))
+}
+
 /// The sum of some slots.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Traffic {

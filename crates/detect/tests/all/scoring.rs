@@ -6,7 +6,7 @@ use floodwatch_model::report::Stance;
 use floodwatch_model::time::UnixMs;
 use proptest::prelude::*;
 
-use crate::support::{Packet, START, Vantage, flood, normal, syn_flood, target};
+use crate::support::{Packet, START, Stream, Vantage, flood, normal, syn_flood, target};
 
 #[test]
 fn a_strong_flood_is_reported_in_its_seventh_slot_at_every_phase() {
@@ -99,6 +99,54 @@ fn a_little_over_twice_the_volume_is_a_flood_only_if_it_lasts() {
     let mut vantage = Vantage::warm(1, 4);
     assert_eq!(vantage.play(2.0, &normal(2.4)).or(vantage.play(3.0, &normal(1.0))), None);
     assert!(vantage.play(4.5, &normal(2.4)).is_some());
+}
+
+/// Up for a second and down for a second, as a spike of a region's shared noise goes.
+fn is_spike_reported(vantage: &mut Vantage, traffic: impl Fn(f64) -> Vec<Stream>) -> bool {
+    let heights = (-100..100).map(|slot| 1.0 - f64::from(slot).abs() / 100.0).chain([0.0; 100]);
+    heights.into_iter().any(|height| vantage.play(0.01, &traffic(height)).is_some())
+}
+
+#[test]
+fn volume_that_triples_at_once_is_a_flood_but_a_passing_swell_is_not() {
+    assert!(!is_spike_reported(&mut Vantage::warm(1, 4), |height| normal(1.0 + 2.0 * height)));
+    assert_eq!(Vantage::warm(1, 4).play(0.2, &normal(3.0)), Some(70));
+}
+
+#[test]
+fn sparse_samples_seldom_take_a_passing_move_to_udp_for_a_flood() {
+    let moved = |height: f64| {
+        let mut streams = normal(1.0);
+        streams[..3].iter_mut().for_each(|stream| stream.2 *= 1.0 - 0.6 * height);
+        streams.push((Packet::Quic, streams[0].1, 0.67 * 0.6 * height));
+        streams
+    };
+    let reported = (0..100).filter(|&seed| is_spike_reported(&mut Vantage::warm(500, seed), moved)).count();
+    assert!(reported <= 4, "{reported} of 100, where the margin is 7");
+}
+
+#[test]
+fn a_witness_of_a_lasting_faint_flood_stays_one_through_a_dip() {
+    let mut vantage = Vantage::warm(1, 4);
+    assert!(vantage.play(10.0, &syn_flood(0.07)).is_some());
+    for _ in 0..10 {
+        vantage.play(0.1, &syn_flood(0.02));
+        assert!(!vantage.report.anomalous.is_empty());
+    }
+    vantage.play(1.0, &normal(1.0));
+    assert_eq!(vantage.play(3.0, &normal(1.0)), None);
+}
+
+#[test]
+fn most_witnesses_with_few_samples_are_calm_half_a_second_after_a_weak_flood() {
+    let lingers = |&seed: &u32| {
+        let mut vantage = Vantage::warm(1000, seed);
+        assert!(vantage.play(5.0, &syn_flood(0.25)).is_some());
+        vantage.play(0.5, &normal(1.0));
+        !vantage.report.anomalous.is_empty()
+    };
+    let lingering = (0..100).filter(lingers).count();
+    assert!(lingering <= 15, "{lingering} of 100");
 }
 
 #[test]
