@@ -16,7 +16,8 @@ use self::source::{Ask, Source};
 use crate::message::Body;
 use crate::run::weight;
 
-/// The most weight that is asked for, held or waiting for a write. As much again may be in a write.
+/// The weight that may be asked for, held or waiting for a write, and half as much more to fill gaps. The
+/// write in flight is besides.
 pub const BUDGET: usize = 16 << 20;
 
 /// What is known of one region that we are behind in.
@@ -60,15 +61,20 @@ impl CatchUp {
         if let Some(source) = self.sources.iter_mut().find(|source| source.name == *from) {
             source.on_page(&first.region, after, now);
         }
-        let has_room = self.held() < BUDGET;
-        if let Some(lag) = self.lags.get_mut(&first.region) {
-            self.verdict_weight = weight / page.len();
-            if after > head && has_room {
-                lag.held.entry(after).or_insert((page, weight));
-                return None;
-            }
+        self.verdict_weight = weight / page.len();
+        if after <= head {
+            return Some(page);
         }
-        (after <= head).then_some(page)
+        let mut total = self.held() + weight;
+        let held = &mut self.lags.get_mut(&first.region)?.held;
+        held.insert(after, (page, weight));
+        // Pages can be heavier than was guessed. The furthest go, to be asked for again.
+        while total > BUDGET
+            && let Some((_, (_, weight))) = held.pop_last()
+        {
+            total -= weight;
+        }
+        None
     }
 
     /// A held page that is no longer ahead of `head`.
@@ -90,17 +96,17 @@ impl CatchUp {
         now: Mono,
     ) -> Vec<(ServerName, Body)> {
         self.forget_what_is_known(&seq_of);
-        let asked: usize = self.sources.iter().map(Source::load).sum();
-        let mut room = BUDGET.saturating_sub(asked + self.held() + unwritten);
-        // Held pages may have taken all the room, and only the gap before them frees it.
-        room = room.max((asked == 0 && unwritten < BUDGET).into());
+        let mut used = unwritten + self.sources.iter().map(Source::load).sum::<usize>();
+        let unheld = BUDGET.saturating_sub(self.held());
         let mut requests = Vec::new();
         for (region, lag) in &self.lags {
-            if room == 0 || self.sources.iter().all(|source| source.room() == 0) {
+            if used >= BUDGET || self.sources.iter().all(|source| source.room() == 0) {
                 break;
             }
             for (mut after, end) in gaps(region, lag, &self.sources, seq_of(region)) {
-                while after < end && room > 0 {
+                // Held pages may take all the room, and only filling the gaps before them frees it.
+                let room = if end == u64::MAX { unheld } else { unheld.max(BUDGET / 2) };
+                while after < end && used < room {
                     let Some(source) = choose(&mut self.sources, lag, after) else { break };
                     let each = self.verdict_weight.max(size_of::<Verdict>());
                     let most = (end.min(lag.heads[&source.name]) - after).try_into().unwrap_or(usize::MAX);
@@ -109,7 +115,7 @@ impl CatchUp {
                     source.ask(Ask { region: region.clone(), after, last, weight }, now);
                     requests
                         .push((source.name.clone(), Body::Fetch { region: region.clone(), after, limit }));
-                    (after, room) = (last, room.saturating_sub(weight));
+                    (after, used) = (last, used + weight);
                 }
             }
         }

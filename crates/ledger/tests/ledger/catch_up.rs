@@ -137,13 +137,14 @@ fn a_source_that_dies_costs_one_timeout() {
     assert!(transfer.now < 500 * MS, "{:?}", transfer.now);
 }
 
+/// Many pages are cut short at once, and those behind them fill the room for pages that come early.
 #[test]
-fn large_verdicts_are_asked_for_in_shorter_pages() {
-    let light = (1..=1_000).map(|seq| verdict("r0", seq));
-    let heavy = (1_001..=30_000).map(|seq| with_most_targets(verdict("r0", seq)));
-    let mut transfer = Transfer::new(light.chain(heavy).collect(), 20, 1_000.0);
+fn a_history_that_turns_to_large_verdicts_does_not_crawl() {
+    let light = (1..=200_000).map(|seq| verdict("r0", seq));
+    let heavy = (200_001..=230_000).map(|seq| with_most_targets(verdict("r0", seq)));
+    let mut transfer = Transfer::new(light.chain(heavy).collect(), 20, 10_000.0);
     transfer.run(on_time);
-    assert!(transfer.longest_wait_after(transfer.now * 3 / 4) < 50 * MS);
+    assert!(transfer.now < 60 * transfer.round_trip, "{:?}", transfer.now);
 }
 
 proptest! {

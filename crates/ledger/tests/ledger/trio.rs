@@ -37,11 +37,14 @@ impl Trio {
             match action {
                 Action::Send { to, message } => wire.push_back((k, index(to), message)),
                 Action::SendHistory { to, region, after, limit } => {
-                    wire.push_back((
-                        k,
-                        index(to),
-                        Message::history(self.disks[k].page(&region, after, limit)),
-                    ));
+                    let mut page = self.disks[k].page(&region, after, limit);
+                    // As a real store does, it cuts short a page of large verdicts.
+                    page.truncate(if page.iter().any(|v| v.evidence.targets.len() > 100) {
+                        80
+                    } else {
+                        limit
+                    });
+                    wire.push_back((k, index(to), Message::history(page)));
                 }
                 Action::Write(batch) => {
                     self.disks[k].write(&batch);
