@@ -4,6 +4,7 @@ mod backup;
 mod error;
 mod offline;
 mod tables;
+mod truthful;
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, BufReader};
@@ -22,6 +23,7 @@ pub use self::backup::Backup;
 pub use self::error::StoreError;
 pub use self::offline::{Offline, preload};
 use self::tables::Owner;
+use self::truthful::Truthful;
 use crate::durable::{Batch, Stored};
 
 const FILE_NAME: &str = "ledger.redb";
@@ -125,7 +127,8 @@ impl Store {
 }
 
 fn open_checked<B: StorageBackend>(path: &Path, disk: impl Fn(File) -> B) -> Result<Database, StoreError> {
-    let backend = disk(open_file(path)?);
+    let file = open_file(path)?;
+    let backend = Truthful { disk: disk(file.try_clone()?), file };
     thread::scope(|scope| {
         // The check jumps about the file. After a reboot it is faster if the kernel's cache is filled in order.
         scope.spawn(|| io::copy(&mut BufReader::with_capacity(1 << 20, File::open(path)?), &mut io::sink()));

@@ -16,17 +16,17 @@ use tempfile::{TempDir, tempdir};
 
 use crate::made_up::{history, topology, verdict};
 
-fn open(dir: &Path) -> Result<(Store, Stored), StoreError> {
+pub fn open(dir: &Path) -> Result<(Store, Stored), StoreError> {
     Store::open(dir, &topology("test", "a"), FileBackend::new)
 }
 
-fn preloaded(count: u64) -> TempDir {
+pub fn preloaded(count: u64) -> TempDir {
     let dir = tempdir().unwrap();
     preload(dir.path(), &topology("test", "a"), history(count)).unwrap();
     dir
 }
 
-fn whole(store: &Store) -> Vec<Verdict> {
+pub fn whole(store: &Store) -> Vec<Verdict> {
     let mut all = Vec::new();
     for region in ["r0", "r1"] {
         let start = all.len();
@@ -39,19 +39,19 @@ fn whole(store: &Store) -> Vec<Verdict> {
     all
 }
 
-fn backup_of(dir: &Path) -> Vec<u8> {
+pub fn backup_of(dir: &Path) -> Vec<u8> {
     let mut bytes = Vec::new();
     open(dir).unwrap().0.backup(&mut bytes).unwrap();
     bytes
 }
 
-fn restore(dir: &Path, cluster: &str, bytes: &[u8]) -> Result<u64, StoreError> {
+pub fn restore(dir: &Path, cluster: &str, bytes: &[u8]) -> Result<u64, StoreError> {
     fs::write(dir.join("backup"), bytes).unwrap();
     Offline::open_or_create(dir, &topology(cluster, "a"))?.restore(&mut Backup::open(&dir.join("backup"))?)
 }
 
 /// Runs a one-member ledger until it has nothing to do, and returns what it showed.
-fn commit(store: &Store, stored: Stored, next: Verdict) -> Result<Vec<Verdict>, StoreError> {
+pub fn commit(store: &Store, stored: Stored, next: Verdict) -> Result<Vec<Verdict>, StoreError> {
     let mut ledger = Ledger::new(Roles::of(&topology("test", "a"), &"a".parse().unwrap()), stored, 1);
     ledger.propose(next);
     let mut shown = Vec::new();
