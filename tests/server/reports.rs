@@ -13,7 +13,7 @@ use floodwatch_model::view::RegionView;
 
 use crate::cluster::{Cluster, SERVERS};
 use crate::fleet::{Fleet, calm_now, judges};
-use crate::support::wait_for;
+use crate::support::{enter_private_network, wait_for};
 
 #[test]
 fn bad_datagrams_are_counted_by_reason() {
@@ -66,7 +66,22 @@ fn an_alarm_outlives_every_server_and_silence_reads_unknown() {
 
 #[test]
 fn one_server_passes_an_order_to_relearn_to_every_judge() {
-    let cluster = Cluster::running();
+    relearn_is_told_by_every_judge(Cluster::running());
+}
+
+/// A firewall lets a reply through only if it comes from where the report went.
+#[test]
+#[ignore = "needs root and iproute2"]
+fn a_server_that_listens_on_every_address_answers_from_the_one_that_was_used() {
+    enter_private_network();
+    let cluster = Cluster::write("http");
+    for (k, judge) in SERVERS.zip(judges(&cluster)) {
+        cluster.edit_server(k, |file| file.listen_reports = Some(([0; 4], judge.port()).into()));
+    }
+    relearn_is_told_by_every_judge(cluster.started());
+}
+
+fn relearn_is_told_by_every_judge(cluster: Cluster) {
     let fleet = Fleet::start(&cluster);
     cluster.wait_until_reading(Status::Clear);
     assert_eq!(cluster.admin(0, "/v1/admin/cells/c9/relearn").send().unwrap().status(), 404);
@@ -74,6 +89,7 @@ fn one_server_passes_an_order_to_relearn_to_every_judge() {
     let mut told_by = HashSet::new();
     wait_for("a note from each judge", || {
         told_by.extend(fleet.note().filter(|(_, note)| note.relearn == Relearn::Now).map(|(judge, _)| judge));
-        told_by == judges(&cluster).into_iter().collect()
+        told_by.len() == SERVERS.len()
     });
+    assert_eq!(told_by, judges(&cluster).into_iter().collect());
 }

@@ -3,11 +3,11 @@
 //! It shares no thread, socket or queue with verdicts but the channel that carries its findings, whose
 //! rate the judges bound. However much arrives here, the most that can happen is that reports are lost.
 
+mod origin;
 mod reader;
 mod sockets;
 mod timekeeper;
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -21,6 +21,7 @@ use floodwatch_model::topology::Cell;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
+use self::origin::Origin;
 use self::reader::Reader;
 use self::sockets::{LANES, Sockets};
 use crate::driver::Input;
@@ -45,7 +46,7 @@ pub struct Ingest {
 struct Bench {
     judge: Judge,
     /// For each seat, the source of its last accepted report. A replay cannot redirect its notes.
-    sources: Vec<Option<SocketAddr>>,
+    sources: Vec<Option<Origin>>,
 }
 
 impl Ingest {

@@ -4,16 +4,18 @@
 //! gather between sweeps. A reader that stays behind wakes the next, which sleeps again once it is not needed.
 
 use std::io::IoSliceMut;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::UdpSocket;
 use std::os::fd::{AsFd, AsRawFd};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use floodwatch_model::report::{DropReason, LEN, Verified};
+use nix::libc::in_pktinfo;
 use nix::poll::{PollFd, PollFlags, poll};
 use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg};
 
 use super::Ingest;
+use super::origin::Origin;
 use super::sockets::LANES;
 use super::timekeeper::{STEP, Timekeeper};
 
@@ -36,7 +38,7 @@ pub struct Reader<'a> {
     /// One byte too long, so that an oversized datagram cannot be cut to a valid one.
     buffers: [[u8; LEN + 1]; BATCH],
     /// For each cell, the reports of this sweep and where they came from.
-    reports: Vec<Vec<(Verified, Option<SocketAddr>)>>,
+    reports: Vec<Vec<(Verified, Option<Origin>)>>,
     dropped: [u64; DropReason::ALL.len()],
 }
 
@@ -48,7 +50,7 @@ impl<'a> Reader<'a> {
             relief,
             behind_since: None,
             is_stirring: false,
-            headers: MultiHeaders::preallocate(BATCH, None),
+            headers: MultiHeaders::preallocate(BATCH, Some(nix::cmsg_space!(in_pktinfo))),
             buffers: [[0; LEN + 1]; BATCH],
             reports: vec![Vec::new(); ingest.benches.len()],
             dropped: Default::default(),
@@ -103,7 +105,7 @@ impl<'a> Reader<'a> {
         let mut taken = [(&[][..], None); BATCH];
         let mut count = 0;
         for (place, datagram) in taken.iter_mut().zip(datagrams) {
-            *place = (datagram.iovs().next().unwrap_or_default(), datagram.address.as_ref().and_then(source));
+            *place = (datagram.iovs().next().unwrap_or_default(), Origin::of(&datagram));
             count += 1;
         }
         ingest.authenticator.prefetch(taken[..count].iter().map(|(bytes, _)| *bytes));
@@ -140,9 +142,4 @@ impl<'a> Reader<'a> {
             counter.inc_by(std::mem::take(count));
         }
     }
-}
-
-fn source(address: &SockaddrStorage) -> Option<SocketAddr> {
-    let v4 = address.as_sockaddr_in().map(|&v4| v4.into());
-    v4.or_else(|| address.as_sockaddr_in6().map(|&v6| v6.into()))
 }

@@ -6,7 +6,7 @@
 //! so a liar's spam can crowd out only the vantages that share its lane.
 
 use std::io;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 
 use floodwatch_model::report::{DropReason, LEN, MAGIC};
@@ -63,6 +63,9 @@ impl Sockets {
 fn join(address: SocketAddr, prepare: impl Fn(&Socket) -> io::Result<()>) -> io::Result<UdpSocket> {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
     socket.set_reuse_port(true)?;
+    if address.ip() == Ipv4Addr::UNSPECIFIED {
+        setsockopt(&socket, sockopt::Ipv4PacketInfo, &true)?;
+    }
     prepare(&socket)?;
     socket.bind(&address.into())?;
     Ok(socket.into())

@@ -4,7 +4,6 @@
 //! reader's cache in each tick.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -12,6 +11,7 @@ use floodwatch_model::note::Note;
 use floodwatch_model::report::DropReason;
 use floodwatch_model::time::{LEASE, Mono};
 
+use super::origin::Origin;
 use super::{Bench, Ingest};
 use crate::driver::Input;
 
@@ -24,7 +24,7 @@ const NOTES_AT_ONCE: usize = 64;
 #[derive(Default)]
 pub struct Timekeeper {
     kernel: KernelDrops,
-    notes: VecDeque<(SocketAddr, Note)>,
+    notes: VecDeque<(Origin, Note)>,
     step_due: Mono,
     views_due: Mono,
 }
@@ -71,11 +71,11 @@ impl Timekeeper {
     }
 }
 
-fn send(ingest: &Ingest, to: SocketAddr, note: &Note) {
+fn send(ingest: &Ingest, to: Origin, note: &Note) {
     let sealed = ingest.authenticator.seal_note(note);
     // Lanes take turns, since each has its own small buffer for sending.
     let lane = &ingest.sockets.lanes[note.vantage.0 as usize % ingest.sockets.lanes.len()];
-    if sealed.is_some_and(|sealed| lane.send_to(&sealed, to).is_ok()) {
+    if sealed.is_some_and(|sealed| to.answer(lane, &sealed).is_ok()) {
         ingest.metrics.notes.inc();
     }
 }
