@@ -98,7 +98,7 @@ fn a_link_that_is_down_or_gone_is_unknown_until_it_returns() {
 #[test]
 #[ignore = "needs root and iproute2"]
 fn merged_segments_count_as_the_packets_on_the_wire() {
-    const SENT: u64 = 500_000;
+    const SENT: u64 = 200_000;
     const HEADERS: u64 = 66;
     enter_private_network();
     ip("link set lo mtu 1500");

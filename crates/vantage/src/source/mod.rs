@@ -12,7 +12,7 @@ use std::os::fd::{AsFd, AsRawFd};
 
 use floodwatch_model::time::Mono;
 use nix::errno::Errno;
-use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, setsockopt, sockopt};
+use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg};
 use socket2::Socket;
 
 pub use self::capture::Capture;
@@ -21,7 +21,7 @@ use crate::timeline::Timeline;
 
 /// Messages for each system call.
 const BATCH: usize = 32;
-/// Holds a lump of some thousand datagrams. The kernel spends it only while they wait.
+/// Holds a lump of some thousand datagrams. The kernel caps it at `net.core.rmem_max`.
 const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
 
 /// Readable when traffic waits.
@@ -50,9 +50,7 @@ struct Message<'a> {
 
 impl Inbox {
     fn new(socket: Socket, message_bytes: usize) -> io::Result<Self> {
-        // The first needs CAP_NET_ADMIN; the second is capped by net.core.rmem_max.
-        setsockopt(&socket, sockopt::RcvBufForce, &RECEIVE_BUFFER_BYTES)
-            .or_else(|_| socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES))?;
+        socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
         let headers = MultiHeaders::preallocate(BATCH, None);
         Ok(Self { socket, headers, buffers: vec![0; BATCH * message_bytes] })
     }
