@@ -45,6 +45,8 @@ pub(super) struct Excess {
     /// What the last survey found, and the picks that have come since.
     surveyed: Vec<Target>,
     unsurveyed: usize,
+    /// Room for a report's candidates, kept so that reports do not allocate.
+    named: Vec<Target>,
 }
 
 impl Excess {
@@ -74,7 +76,8 @@ impl Excess {
         let bytes = above[Axis::Bits as usize].max(above[Axis::Packets as usize] * SMALLEST_PACKET_BYTES);
         report.excess_kbps = (bytes * 8e-3 / SLOT.as_secs_f32()) as u32;
         let (kind, swollen) = self.kind(gauge);
-        let (mut targets, explained) = Destinations { excess: self, gauge, usual, swollen }.targets();
+        let mut targets = std::mem::take(&mut self.named);
+        let explained = Destinations { excess: self, gauge, usual, swollen }.list(&mut targets);
         let is_scattered = explained < SCATTERED && kind == Some(FloodKind::Udp);
         report.kind = if is_scattered { Some(FloodKind::Carpet) } else { kind };
         if explained < EXPLAINED {
@@ -82,7 +85,8 @@ impl Excess {
             targets.retain(|&busy| !self.surveyed.iter().any(|found| found.contains(busy)));
             targets.extend(&self.surveyed);
         }
-        report.targets = in_turn(targets, report.end);
+        report.targets = in_turn(&mut targets, report.end);
+        self.named = targets;
     }
 
     fn survey(&mut self, gauge: &Gauge, usual: &Shares, swollen: Swollen) {
@@ -123,7 +127,7 @@ impl Excess {
 
 /// A report has room for only a few targets. So all targets stand on a wheel that the clock turns, and
 /// vantages that know the same ones name the same ones.
-fn in_turn(mut targets: Vec<Target>, now: UnixMs) -> [Option<Target>; NAMED_TARGETS] {
+fn in_turn(targets: &mut [Target], now: UnixMs) -> [Option<Target>; NAMED_TARGETS] {
     let turn = now.0 / TURN_MS;
     let place = |target: &Target| target.to_bits().swap_bytes().wrapping_mul(GOLDEN).rotate_left(32);
     targets.sort_unstable_by_key(|target| place(target).wrapping_add(turn).wrapping_mul(GOLDEN));
@@ -138,11 +142,12 @@ struct Destinations<'a> {
 }
 
 impl Destinations<'_> {
-    /// The busy prefixes that grew, and the part of the excess that they take.
-    fn targets(&self) -> (Vec<Target>, f32) {
+    /// Lists the busy prefixes that grew, and gives the part of the excess that they take.
+    fn list(&self, named: &mut Vec<Target>) -> f32 {
+        named.clear();
         let excess = (self.packets() - self.usual_packets()).max(0.0);
         let least = excess * LEAST_PART;
-        let (mut named, mut explained) = (Vec::new(), 0.0);
+        let mut explained = 0.0;
         for (target, packets) in self.excess.busiest.iter().filter(|listed| listed.1 > least) {
             let above = self.above(target, packets);
             if above > least && self.has_grown(target, packets) && self.is_no_burst(target) {
@@ -150,7 +155,7 @@ impl Destinations<'_> {
                 explained += above;
             }
         }
-        (named, explained / excess.max(1.0))
+        explained / excess.max(1.0)
     }
 
     /// Whether its packets are of the flood's kind, or else have kept coming, as a second flood's would.

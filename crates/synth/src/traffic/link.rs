@@ -284,6 +284,27 @@ mod tests {
     }
 
     #[test]
+    fn asking_for_picks_changes_no_count() {
+        // A prefix with one sample counts for nothing.
+        let counts = |slot: &Counters| {
+            let busiest = slot.top[0].filter(|&(_, packets)| packets > slot.packets / slot.samples);
+            Counters { top: [busiest, None, None, None], picks: Default::default(), ..*slot }
+        };
+        for traffic in ["sampling = 1", "sampling = 30", "sampling = 1000"] {
+            let scenario = Scenario::parse(&format!("duration_s = 1\ntraffic = {{{traffic}}}")).unwrap();
+            let (mut weather, mut scratch) = (Weather::new(&scenario, 0), Scratch::default());
+            for vantage in 0..50 {
+                let mut link = Link::new(&scenario, 0, vantage);
+                for (k, asked) in (0..).zip(slots(traffic, vantage, None, 500)) {
+                    weather.move_to(UnixMs(10 * k));
+                    let unasked = link.slot(&mut scratch, &weather, 0.0, std::iter::empty());
+                    assert_eq!(counts(unasked.counts()), counts(&asked));
+                }
+            }
+        }
+    }
+
+    #[test]
     fn vantages_are_uneven() {
         let mut rates: Vec<_> = (0..2000).map(|vantage| spread(&slots("", vantage, None, 20), 1).0).collect();
         rates.sort_by(f64::total_cmp);
