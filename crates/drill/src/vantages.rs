@@ -156,7 +156,9 @@ impl Player {
             self.deliver(now);
             self.generate(now + AHEAD);
             let arrival = self.travelling.keys().next().copied().unwrap_or(UnixMs(u64::MAX));
-            clock::block_until(self.fleet.next_due().min(arrival).max(now + self.rest).into());
+            // So that a small process wakes once for a report, not once to make it and once to send it.
+            let unmade = self.fleet.next_due() + self.delay.min(TICK);
+            clock::block_until(unmade.min(arrival).max(now + self.rest).into());
         }
     }
 

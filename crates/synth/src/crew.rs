@@ -239,6 +239,7 @@ impl Crew {
         }
     }
 
+    /// Plays the shifts that are due. One that has been played ahead is passed over.
     fn visit(
         &mut self,
         time: UnixMs,
