@@ -67,7 +67,8 @@ that was far behind had not written its record, so the worst lag was left out. T
 
 The guess that it was bound by cache misses, since every vantage's state is visited 100 times a second, was mostly
 wrong. Playing squads of 32, 80 or 320 vantages five slots at a time gave 1.84, 1.81 and 1.80 cores against 2.01.
-A tenth was not worth heeding notes 50 ms late, so it was dropped.
+A tenth was not worth heeding notes 50 ms late, so it was dropped. It came back for large fleets: see
+[the generator's cost](generator-cost.md).
 
 It was kept where it pays. A process with one vantage spent 36 us on each of its 100 wake-ups a second: 4.05 cores
 for 1,250 processes, at 1.3 MB of private memory each. Such a process now plays a tick ahead, and wakes only to send:

@@ -62,6 +62,7 @@ never look at it. With the detector's own savings that took the generator for 10
 
 Two cheaper ideas were turned down because they make traffic kinder: means in place of draws on unsampled
 links (a small link has 20 packets in a slot, so it is sampled by nature), and prefixes drawn once a tick.
+The chain was later shortened with the same distributions: see [the generator's cost](generator-cost.md).
 
 ## What it leaves out
 
