@@ -66,6 +66,21 @@ impl MemoryStore {
         &self.stored.regions
     }
 
+    /// Whether it would bring `verdict` to a recovery, in its history or as a vote.
+    pub fn holds(&self, verdict: &Verdict) -> bool {
+        let vote = self.stored.regions.get(&verdict.region).and_then(|tip| tip.slot.voted());
+        vote.is_some_and(|ballot| *ballot.verdict == *verdict)
+            || self
+                .history
+                .get(&verdict.region)
+                .is_some_and(|history| history.iter().any(|v| **v == *verdict))
+    }
+
+    /// Whether it holds a vote that was cast, not merged, in a slot not yet known to be decided.
+    pub fn has_open_vote(&self) -> bool {
+        self.stored.regions.values().any(|tip| tip.slot.vote.as_ref().is_some_and(|vote| vote.cast))
+    }
+
     pub fn write(&mut self, batch: &Batch) {
         self.stored.update(batch.changes.clone());
         for verdict in batch.runs.iter().flat_map(|run| run.iter()) {

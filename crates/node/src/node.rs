@@ -194,6 +194,10 @@ impl Node {
         self.quorum.confirmed_for(now.mono).is_some()
     }
 
+    pub fn standing(&self) -> Standing {
+        self.ledger.standing()
+    }
+
     /// None for a region that is not configured. A cell whose judges are all silent is left out.
     pub fn region_view(&self, now: Now, region: &RegionName) -> Option<RegionView> {
         let cells = self.topology.cells_of(region).filter_map(|cell| self.views.get(now.mono, &cell.name));
@@ -327,7 +331,7 @@ impl Node {
     fn status(&self, now: Now, name: &RegionName) -> RegionStatus {
         let head = self.publisher.head(name);
         let Some(confirmed_for) = self.quorum.confirmed_for(now.mono) else {
-            let reason = match self.ledger.standing() {
+            let reason = match self.standing() {
                 Standing::Ready => Reason::NoQuorum,
                 standing => Reason::Ledger(standing.to_string()),
             };

@@ -14,7 +14,7 @@ pub struct Disk {
     written: Vec<Batch>,
     /// One at most, unless a planted bug does not wait for its syncs.
     in_flight: VecDeque<Batch>,
-    /// It has lost something, and its server has not caught up since. So has a disk that is brand new.
+    /// It has lost something, and has not synced a recovery since. So has a disk that is brand new.
     pub harmed: bool,
 }
 

@@ -35,6 +35,8 @@ pub enum Harm {
         from: u8,
         stalls: bool,
     },
+    /// Its links open and close as a siege has it.
+    Besieged,
     /// Cut from servers, vantages and readers.
     Isolate,
     /// Hears no reports.

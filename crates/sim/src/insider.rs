@@ -13,6 +13,7 @@ use floodwatch_model::verdict::{Ruling, Verdict};
 use floodwatch_node::Feed;
 
 use crate::Breach;
+use crate::machine::Machine;
 use crate::readers::Reader;
 use crate::time::{T0, ms, unix_ms};
 
@@ -74,6 +75,21 @@ impl Insider {
             }
         }
         self.offered.len() > before
+    }
+
+    /// A verdict on too few disks is lost only if just those are left out next, which a run seldom lives
+    /// to see. So each must be on a majority all the time, counting disks that are still being made good.
+    pub fn on_disks(&mut self, at: UnixUs, machines: &[Machine]) {
+        let disks = || machines.iter().filter(|machine| machine.member).map(|machine| &machine.disk);
+        let copies = |verdict| disks().filter(|disk| disk.harmed || disk.store.holds(verdict)).count();
+        let thin = self.offered.iter().find(|(_, verdict)| 2 * copies(verdict) <= disks().count());
+        if let Some((region, seq)) = thin.map(|(name, _)| name.clone()) {
+            self.breach(
+                Promise::Durable,
+                at,
+                format_args!("{region} #{seq} is not on a majority of the disks"),
+            );
+        }
     }
 
     /// What a reader's screen shows must not step back, nor outlast its lease by more than the `doubt`

@@ -19,6 +19,8 @@ use std::time::Duration;
 
 use floodwatch_audit::{Promise, Record};
 
+pub use crate::plan::is_siege;
+
 /// A mistake made on purpose, to show that a checker can fail. All but the first are made in the
 /// simulator's own wiring, so the product holds no code for them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,5 +1,6 @@
 //! When, and how often, a message between two servers arrives.
 
+use std::array;
 use std::time::Duration;
 
 use floodwatch_audit::UnixUs;
@@ -15,11 +16,17 @@ pub struct Network {
     delay: Duration,
     /// The last arrival on each directed link, which keeps a sound link in order.
     last: [[UnixUs; MAX_SERVERS]; MAX_SERVERS],
+    /// The directed links that a siege has closed.
+    closed: [[bool; MAX_SERVERS]; MAX_SERVERS],
 }
 
 impl Network {
     pub fn new(delay: Duration) -> Self {
-        Self { delay, last: Default::default() }
+        Self { delay, last: Default::default(), closed: Default::default() }
+    }
+
+    pub fn open_only(&mut self, is_open: impl Fn(usize, usize) -> bool) {
+        self.closed = array::from_fn(|from| array::from_fn(|to| !is_open(from, to)));
     }
 
     /// One way, between any two machines. Never above the scenario's.
@@ -37,6 +44,9 @@ impl Network {
         to: usize,
         rng: &mut impl Rng,
     ) -> [Option<UnixUs>; 2] {
+        if self.closed[from][to] {
+            return [None; 2];
+        }
         let mut leaves = now;
         let mut rough = None;
         for fault in machines[from].faults.iter().chain(&machines[to].faults) {

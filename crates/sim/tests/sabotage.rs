@@ -1,22 +1,36 @@
 //! Each checker can fail: a mistake made on purpose breaks the promise that it should.
 
 use floodwatch_audit::Promise;
+use floodwatch_ledger::Bug::{IncarnationFromDisk, NoPurge, ShowBeforeSync, StartersVouch};
 use floodwatch_node::Bug;
-use floodwatch_sim::{Sabotage, run};
+use floodwatch_sim::{Sabotage, is_siege, run};
 use rayon::prelude::*;
 
 /// Far more than any of these needs. The search stops at the first seed that catches it.
-const SEEDS: u64 = 5000;
+const SEEDS: usize = 20_000;
+
+fn is_caught_among(seeds: impl Iterator<Item = u64>, sabotage: Sabotage, promise: Promise) {
+    let breaks = |seed, sabotage| run(seed, sabotage).breaches.iter().any(|breach| breach.promise == promise);
+    let seeds: Vec<_> = seeds.take(SEEDS).collect();
+    let caught = seeds.into_par_iter().any(|seed| breaks(seed, Some(sabotage)) && !breaks(seed, None));
+    assert!(caught, "no seed saw {sabotage:?} break \"{promise}\"");
+}
 
 fn is_caught(sabotage: Sabotage, promise: Promise) {
-    let breaks = |seed, sabotage| run(seed, sabotage).breaches.iter().any(|breach| breach.promise == promise);
-    let caught = (0..SEEDS).into_par_iter().any(|seed| breaks(seed, Some(sabotage)) && !breaks(seed, None));
-    assert!(caught, "no seed saw {sabotage:?} break \"{promise}\"");
+    is_caught_among(0.., sabotage, promise);
 }
 
 #[test]
 fn showing_before_syncing_loses_a_shown_verdict() {
-    is_caught(Sabotage::Planted(Bug::Ledger(floodwatch_ledger::Bug::ShowBeforeSync)), Promise::Durable);
+    is_caught(Sabotage::Planted(Bug::Ledger(ShowBeforeSync)), Promise::Durable);
+}
+
+#[test]
+fn shortcuts_in_recovery_leave_a_shown_verdict_on_too_few_disks() {
+    for bug in [IncarnationFromDisk, NoPurge, StartersVouch] {
+        let sieges = (0..).filter(|&seed| is_siege(seed));
+        is_caught_among(sieges, Sabotage::Planted(Bug::Ledger(bug)), Promise::Durable);
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod faults;
 mod serve;
+mod siege;
 
 use std::time::Duration;
 
@@ -41,6 +42,8 @@ enum Event {
     Start(usize),
     FaultStarts(Fault),
     FaultEnds(Fault),
+    SiegeShifts,
+    Ambushed(usize),
     Input(usize, Input),
 }
 
@@ -57,6 +60,7 @@ pub struct Cluster {
     insider: Insider,
     /// Every fault so far, planned or not.
     faults: Vec<Fault>,
+    siege_shifts: UnixUs,
 }
 
 impl Cluster {
@@ -75,6 +79,9 @@ impl Cluster {
         (0..plan.topology.servers().len())
             .for_each(|k| agenda.add(now + draw_ms(&mut rng, 0..50), Event::Start(k)));
         plan.faults.iter().for_each(|&fault| agenda.add(fault.span.start, Event::FaultStarts(fault)));
+        if plan.weather == Weather::Siege {
+            agenda.add(T0, Event::SiegeShifts);
+        }
         Self {
             network: Network::new(plan.delay()),
             machines: plan
@@ -86,6 +93,7 @@ impl Cluster {
             readers: Readers::new(lasting, plan.delay(), &mut rng),
             insider: Insider::default(),
             faults: Vec::new(),
+            siege_shifts: T0,
             plan,
             sabotage,
             rng,
@@ -109,6 +117,8 @@ impl Cluster {
                 Event::Start(server) => self.start(server),
                 Event::FaultStarts(fault) => self.start_fault(fault),
                 Event::FaultEnds(fault) => self.end_fault(fault),
+                Event::SiegeShifts => self.shift_siege(),
+                Event::Ambushed(server) => self.rob(server),
                 Event::Input(server, input) => self.deliver(server, input),
             }
         }

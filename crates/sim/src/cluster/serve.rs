@@ -1,10 +1,11 @@
 //! Gives a server its inputs and carries out its actions, in place of the daemon's sockets and threads.
 
+use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_audit::Promise;
-use floodwatch_ledger as ledger;
+use floodwatch_ledger::{self as ledger, Standing};
 use floodwatch_model::finding::Finding;
 use floodwatch_model::names::ServerName;
 use floodwatch_model::time::Now;
@@ -94,6 +95,10 @@ impl Cluster {
             Input::Synced { .. } => {
                 machine.disk.sync();
                 process.node.on_synced();
+                if process.node.standing() == Standing::Ready && mem::take(&mut machine.disk.harmed) {
+                    self.insider.on_disks(self.now, &self.machines);
+                }
+                self.ambush(server);
                 self.strike_at_write(server);
             }
         }
@@ -172,9 +177,7 @@ impl Cluster {
     fn publish(&mut self, server: usize, feed: Arc<Feed>) {
         debug!("{} says {}", self.stamp(server), feed.statuses().json());
         self.stream(server, &feed);
-        let machine = &mut self.machines[server];
-        machine.disk.harmed &= !feed.is_confirmed();
-        machine.process.as_mut().expect("it has just acted").feed = Some(feed);
+        self.machines[server].process.as_mut().expect("it has just acted").feed = Some(feed);
     }
 
     fn stream(&mut self, server: usize, feed: &Arc<Feed>) {
@@ -189,6 +192,7 @@ impl Cluster {
             &mut self.rng,
         );
         if self.insider.on_feed(self.now, server, clocks_are_right, feed) {
+            self.insider.on_disks(self.now, &self.machines);
             // The hardest read for a server is one that begins just as another has shown a verdict.
             let shown = self.now + self.plan.delay() + Duration::from_micros(1);
             let other = self.rng.random_range(0..self.machines.len());

@@ -29,6 +29,8 @@ pub enum Weather {
     Storm,
     /// No faults, but a flood returns at about the moment when its clear is being agreed.
     Rebound,
+    /// Few links are open at a time, and members lose the votes that they have just synced. It binds as a storm.
+    Siege,
 }
 
 /// The sizes that the scenario and the configuration must agree on.
@@ -56,11 +58,16 @@ pub struct Plan {
     pub run: Span,
 }
 
+pub fn is_siege(seed: u64) -> bool {
+    seed % 16 == 7
+}
+
 impl Plan {
     pub fn draw(seed: u64, rng: &mut impl Rng) -> Self {
         let weather = match rng.random_range(0..10) {
             // Not drawn, so that the seeds that once failed keep their plans.
             _ if seed % 16 == 15 => Weather::Rebound,
+            _ if is_siege(seed) => Weather::Siege,
             0..3 => Weather::Fair,
             3 => Weather::Change(Change::draw(rng)),
             _ => Weather::Storm,
@@ -76,6 +83,7 @@ impl Plan {
             Weather::Fair => plan.add_faults_in_turn(rng),
             Weather::Change(change) => change.add_to(&mut plan, rng),
             Weather::Storm => plan.add_faults_at_once(rng),
+            Weather::Siege => plan.add_to_all(Harm::Besieged),
             Weather::Rebound => {}
         }
         plan
@@ -126,12 +134,16 @@ impl Plan {
         // Slow, uneven links hold each step of a commit open long enough for a fault to land in it.
         let rough = Harm::Rough { loss: rng.random_range(0..40), delay: draw_ms(rng, 0..150) };
         if rng.random() {
-            self.faults.extend((0..self.topology.servers().len()).map(|server| Fault {
-                server,
-                harm: rough,
-                span: self.run,
-            }));
+            self.add_to_all(rough);
         }
+    }
+
+    fn add_to_all(&mut self, harm: Harm) {
+        self.faults.extend((0..self.topology.servers().len()).map(|server| Fault {
+            server,
+            harm,
+            span: self.run,
+        }));
     }
 
     fn add_fault(&mut self, span: Span, rng: &mut impl Rng) {
@@ -147,6 +159,7 @@ impl Shape {
         let mut pick = |choices: &[(usize, usize)]| *choices.choose(rng).expect("not empty");
         let (members, servers) = match weather {
             Weather::Change(change) => pick(change.servers()),
+            Weather::Siege => pick(&[(3, 4), (3, 4), (5, 5), (5, 6)]),
             _ => pick(&[
                 (3, 3),
                 (3, 3),
