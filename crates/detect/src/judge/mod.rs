@@ -34,7 +34,7 @@ pub const MAX_CLOCK_SKEW: Duration = Duration::from_millis(100);
 /// honest reports to supply them, which is no later than it would have come had the liars kept quiet.
 const EVIDENCE_WAIT: Duration = TICK;
 /// An open alarm stays open down to this part of the distance threshold, so that it does not flap.
-const HOLD: f32 = 0.6;
+const HOLD: f32 = 0.4;
 
 /// An unbroken series of findings with one ruling.
 #[derive(Clone, Copy, Debug)]

@@ -8,7 +8,7 @@
 use wide::{CmpGt, CmpLt, f32x8};
 
 /// A mean score below this is no rise.
-const LEAST_SCORE: f32 = 1.0;
+const LEAST_SCORE: f32 = 0.5;
 /// A rise has lasted after this many blocks, which no spike of a region's shared noise does.
 const LASTING_BLOCKS: f32 = 30.0;
 const MEMORY_BLOCKS: f32 = 50.0;
