@@ -35,6 +35,8 @@ const CEILING: f32 = 16.0;
 const SPIKE_RISE: f32 = 0.14;
 const SPIKE_DEVIATIONS: f32 = 1.2;
 const SPIKE_BLOCKS: f32 = 25.0;
+/// Once it has lasted, it may dip this far under a crowd's and still count, or the score would flicker.
+const LASTED_SLACK: f32 = 0.05;
 const TREND_GAIN: f32 = 0.3;
 const STIRRED_TREND: f32 = 2.0;
 /// From this score on a vantage gathers evidence, since its cell's merged distance may raise an alarm.
@@ -103,7 +105,8 @@ impl SlowView {
 
     fn beyond_spike(&mut self, reading: &Reading) -> f32x8 {
         let rise = reading.rise - reading.excused;
-        self.lasted = rise.cmp_gt(f32x8::ZERO).blend(self.lasted + 1.0, self.lasted * 0.5);
+        let low = self.lasted.cmp_gt(f32x8::splat(SPIKE_BLOCKS)) & f32x8::splat(-LASTED_SLACK);
+        self.lasted = rise.cmp_gt(low).blend(self.lasted + 1.0, self.lasted * 0.5);
         let spike = (SPIKE_RISE - reading.sampling * SPIKE_DEVIATIONS).fast_max(f32x8::ZERO) * VOLUME;
         rise - self.lasted.cmp_gt(f32x8::splat(SPIKE_BLOCKS)).blend(f32x8::ZERO, spike)
     }
