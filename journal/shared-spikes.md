@@ -22,10 +22,46 @@ the old threshold, and a sampled cell stays exposed to a spike in its rate.
 
 **The price.** An unsampled flood of +50% is flagged in up to 188 ms in a cell of 12, where it was 98; its limit is 2 s. A ten-minute ramp to
 +50% is flagged after 240 s, where it was 191 before any cap. [Evaluation](../docs/evaluation.md) has the smallest floods.
-The calm days were not measured again in time. The thresholds were chosen with the spikes known, so a fresh test needs another `--seed`.
+
+## Counting alarms that rare
+
+Three reruns of 90 days never finished, and a finished one would have said little: zero or one alarm. But the shared noise is a function
+of the seed and the second alone, and a day of it takes 10 ms to draw, against a minute or more to play a cell of 12. So I searched
+20,000 days for spikes, and played a fresh cell through each, from a minute before. That became `evaluate spikes`. It assumes that
+smaller spikes, and chance in single vantages, raise nothing; `evaluate calm` is the check on that.
+
+Alarms / spikes played, in cells of 12 with liars claiming a flood, by the spike's peak. No spike under 2 raised one in these cells.
+
+| spike | sampling | 2 to 2.3 | to 2.6 | to 3 | more | after the fixes below |
+|---|---|---|---|---|---|---|
+| rate | 1 | 0/47 | 0/44 | 21/22 | 6/6 | 2, above 3 |
+| packet size | 1 | 0/35 | 0/40 | 6/27 | 5/6 | 0 |
+| UDP share | 1 | 0/40 | 0/45 | 0/18 | 0/3 | 0 |
+| UDP share | 1,000 | 19/40 | 42/45 | 17/18 | 3/3 | 4 |
+
+All spikes from 2.3 up were played, and about a third of those from 2. That makes one alarm in 500 days unsampled, and one in 150 at 1 in
+1,000. A run of 90 days would have passed more often than not, with two defects left in:
+
+- **Volume that crept up passed the fast view,** which cannot tell the top of a swell from a step. It now measures from the lower of the
+  last two blocks. The lowest of three was 100 ms staler, and left 8 alarms where two left 1. A higher threshold was the other option,
+  but every look-alike of 3x would then wait for the slow view. Now only those that take 200 ms or more to arrive do: a ramp of
+  half a second is flagged 1.2 s after its top, where it was 0.1 s. To keep those inside 2 s, the slow view's allowance for a spike
+  went from 2.8 to 2.7 times.
+- **Sampled vantages gave UDP the benefit of the doubt,** since one slot cannot show whether volume rose. But in such a spike the other
+  packets give way, which a flood does not cause, and a few blocks show that well. The doubt is now withdrawn in proportion.
+
+My first form of that fix cost floods twice over, and only runs on hundreds of seeds showed it. Measured against the baseline, which
+follows a slow flood's volume faster than its mix, the others seemed to give way, and 3 of 20 slow ramps were never flagged. It is now
+measured against the last minute's mean. And with no dead zone, noise made 4 of 400 weak sampled floods late, where none was. With one
+block's deviation as the dead zone it is 5 of 1,600, against 4 without the fix.
+
+Shared noise of 8% in a crowd still alarms, in about 15 of 200 cells of 100, all by distance. Counting volume as lasting only from 1.9
+times made no difference, so I took that out. Five bursts a second, and liars beside a tenth of links rerouted, I left alone: the first
+does more than double the volume, and the second is more honest witnesses than the margin.
 
 ## Slow clears under sampling
 
 At 1 in 256 an alarm closed up to 1.1 s late. The slow view forgot an ended flood only on axes that had scored 30, and sampling noise kept
 the others above the score that holds a witness. Now the end of a flood on one axis clears every axis that fell as far, and precise
 counters need to have scored only 12. Attack findings in `scenarios/mixed/sampled-pulses.toml` end 0.3 s after each flood.
+That was not enough for sparser samples: see [holding an alarm](holding-an-alarm.md).
