@@ -51,7 +51,7 @@ of 10 ms left too small a window. Generator lag was under 4 ms at p99 in every r
 | | what happened | scenario | outcome |
 |---|---|---|---|
 | 1 | **Verdicts lost.** Two servers had one member. Wiped, it reused `seq` 1 to 3, and the other refused for ever | `two-servers-first-dies` | Fixed: both are members. Rechecked |
-| 2 | A wiped member votes only after copying the history. 2 s later, a second failure missed the deadline: 528 ms of 420 with 400,000 verdicts, 4 s with 2,000,000, none with 100,000 | `rolling-restarts` | **Open**, a stated limit |
+| 2 | A wiped member votes only after copying the history. 2 s later, a second failure missed the deadline: 528 ms of 420 with 400,000 verdicts, 4 s with 2,000,000, none with 100,000 | `rolling-restarts` | [Fixed](catching-up.md) for both sizes, by its owner's runs. A longer history remains a stated limit |
 | 3 | A clock step on one of two servers made every region unknown | `two-servers` | Fixed, by its owner's run |
 | 4 | The drill demanded a target of a look-alike flood that has none | `crowds-and-floods` | Fixed. Rechecked |
 | 5 | A /32 is named as its /24, which both judges called innocent | `host-targets` | The drill accepts it now. **The observer does not** |

@@ -19,6 +19,7 @@ A wiped member could vote as soon as it has the heads, and fill in the past late
 while old verdicts had one copy fewer, and an operator would go on to the next machine. It also keeps the store simple:
 the head is the last record. The cost is that the member is out for the whole transfer, 12 to 15 s for 10 million verdicts
 on loopback. The others kept the deadline meanwhile (`scenarios/long-history.toml`: 84 floods, the slowest 94 ms).
+The copy has since been made faster: see [catching up](catching-up.md).
 
 ## Two wiped members of three
 

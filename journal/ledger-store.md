@@ -19,6 +19,7 @@ That was enough, and quick repair was never built. The limit: the time grows wit
 30 million verdicts warm, or 17 million cold (extrapolated), and a slower disk lowers the second figure.
 
 Memory is flat because redb's cache is cut to 8 MB: 19 MB resident after such a start, 36 MB while fetching it all.
+It is now 256 KiB: see [memory](memory.md).
 
 ## Rot after the start
 

@@ -125,3 +125,23 @@ changed, false or late. Two seeds failed, 644235 and 945654, in the same way: a 
 finding for fresh, and a reader believed that stream's clock, so an open alarm's expired lease stayed on its screen. The lease's
 `valid_until_ms` was right. A reader now holds each lease against the latest time that either stream has proved. Both seeds
 pass with that; the million was not run a third time.
+
+## Reaching the recovery bugs
+
+I had thought that they needed better faults. They needed a better check as well. A bug in recovery leaves a shown verdict on
+too few disks, and it is lost only if just those are left out of the next majority. The simulator can count disks, so it now does,
+whenever a verdict is first shown or a member has recovered. The siege is a weather that opens a few links at a time, and robs a
+member of a vote that only a few have heard.
+
+| seeds that catch it | the count alone, of 4,000 seeds | with the siege, of 20,000 sieges |
+|---|---|---|
+| `ShowBeforeSync` | 3,308 (19 in 1,000 before) | most |
+| `StartersVouch` | 2 | 49 |
+| `NoPurge` | 0 | 53 |
+| `IncarnationFromDisk` | 0 | 31 |
+| `MergedVoteCounts`, `OwnedBallot` | 0 | 0 |
+| the real ledger | 0 | 0 |
+
+The last two bugs leave the verdict on enough disks, and break the order of ballots. Only a second choice shows that.
+A disk now counts as harmed until its recovery is synced, not until its server's first confirmed status, so the next one may be
+taken sooner than before.
