@@ -33,6 +33,8 @@ Purging the package also left its units enabled, as dangling links. That was see
 - **Segments from the MTU** would need no raw socket, but are wrong for the small packets that floods are made of.
   With real receive offload on a veth pair, 83 frames counted as 2,078 packets, which was exactly the sender's count. A tun
   device, which has no link header, counted 10 of 10.
+- My first fix for drops believed them only if the pool moved with every sample. That delayed by 1.5 s a router that updates
+  it every 10 ms, which had been right before. Now a pool that moved within a tick is enough.
 - **Dropping every sample taken on the way out** would blind a router that samples only there.
 
 ## Checked, and found to hold

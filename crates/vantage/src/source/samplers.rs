@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use floodwatch_model::time::Mono;
+use floodwatch_model::time::{Mono, TICK};
 
 use crate::sflow::Sampler;
 
@@ -24,8 +24,8 @@ pub struct Samplers(BTreeMap<u64, Followed>);
 
 struct Followed {
     latest: Sampler,
-    /// Whether the pool had grown by the latest sample. If not, its next step is more than one sample's.
-    pool_is_current: bool,
+    /// When the pool last grew, and whether that was at the latest sample.
+    pool_grew: (Mono, bool),
     /// When the present window may end, and the counts at its start.
     window: (Mono, Sampler),
     /// The drops that were counted in this window.
@@ -47,22 +47,24 @@ impl Samplers {
             }
             return 1.0;
         };
-        1.0 + followed.declared(sampler, rate) + followed.undeclared(now, sampler, rate)
+        1.0 + followed.declared(now, sampler, rate) + followed.undeclared(now, sampler, rate)
     }
 }
 
 impl Followed {
     fn new(now: Mono, latest: Sampler) -> Self {
         let (window, shortfalls) = ((now + WINDOW, latest), [0.0; WINDOWS]);
-        Self { latest, pool_is_current: false, window, believed: 0.0, shortfalls, lasting: 0.0 }
+        Self { latest, pool_grew: (now, false), window, believed: 0.0, shortfalls, lasting: 0.0 }
     }
 
     /// The drops just before this sample. Some agents repeat one count of drops on all their ports, so it
     /// is believed only as far as the pool bears it out. What is not believed here shows as a shortfall.
-    fn declared(&mut self, sampler: Sampler, rate: u32) -> f64 {
+    fn declared(&mut self, now: Mono, sampler: Sampler, rate: u32) -> f64 {
         let earlier = std::mem::replace(&mut self.latest, sampler);
-        let pool_was_current = std::mem::replace(&mut self.pool_is_current, sampler.pool != earlier.pool);
-        if sampler.drops == earlier.drops || !pool_was_current {
+        let (grew, at_latest) = self.pool_grew;
+        self.pool_grew = if sampler.pool == earlier.pool { (grew, false) } else { (now, true) };
+        // A pool that stood still for long would heap a lasting flood on one sample, as if it were a burst.
+        if sampler.drops == earlier.drops || !at_latest && now.since(grew) > TICK {
             return 0.0;
         }
         let made = growth(sampler.sequence, earlier.sequence).max(1);

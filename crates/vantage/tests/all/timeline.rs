@@ -257,6 +257,12 @@ fn samples_that_the_router_drops_show_in_the_pool_however_seldom_it_owns_up() {
 }
 
 #[test]
+fn drops_that_are_declared_within_a_tick_count_at_once() {
+    let given = play(capped(10, Some(10), tenfold_flood), 9000);
+    assert_steady(within(&given, 2100..5900), 10_000);
+}
+
+#[test]
 fn drops_that_a_lost_datagram_would_have_declared_count_once() {
     let given = play(capped(1, Some(1), tenfold_flood).into_iter().step_by(2).collect(), 9000);
     assert_steady(within(&given, 2100..5900), 10_000);
