@@ -30,7 +30,7 @@ list of 32 recent verdicts, for each.
 | 2,000,000, the same | | 1.6 to 1.7 s |
 | 400,000, TLS over real TCP at 65 ms | 3.4 to 3.7 s | 1.35 to 1.46 s |
 | 400,000, all links sharing 20 Mbit/s | 12.5 s | 7.1 s |
-| 10 million on loopback | 11.1 s | 3.0 to 4.3 s just before that run; 4.6 to 7.3 s at other times |
+| 10 million on loopback | 11.1 s | 3.0 to 4.3 s just before that run, with the first pacing; 4.6 to 7.3 s later, for about the same processor time |
 | peak memory of the copier, 10 million | 36 MB | 50 to 55 MB |
 | ten learners at once, 2 million each | | 3.0 s; each source peaked under 20 MB |
 
@@ -44,7 +44,7 @@ There the aim of well under 1 s is missed: a fresh connection doubles from 14 kB
 | Send stored bytes, or blocks of them | The copier must still find each record and check that it follows. The profile is flat, with no function above 6%, and the writer is the slowest stage. It needs a new wire version, and so a stop of the whole cluster. As it is, old and new servers copy from each other, and their backups are identical. |
 | Compress pages | Also a new version. Under slow start each halving saves one round trip, and made-up histories would flatter it. |
 | Sync once, at the end | A write already takes whatever has come, up to 160,000 verdicts, and an interrupted copy keeps what it has. |
-| A faster check at a start | It takes 0.55 to 0.75 s for 10 million, two thirds of it in the kernel, and a wiped member has nothing to check. |
+| A faster check at a start | It takes 0.55 to 0.75 s for 10 million, most of it in the kernel, and a wiped member has nothing to check. |
 
 ## Pacing, and what I got wrong
 

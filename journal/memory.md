@@ -6,7 +6,7 @@ the binary's own pages.
 
 | run | result |
 |---|---|
-| 14,848 verdicts in 200 s, in 128 regions | 3.7 to 8.0 MB while each region's 32 recent verdicts filled, then 1.4 MB more. With a cache of 256 KiB that second rise was 0.2 MB. |
+| 14,848 verdicts in 200 s, in 128 regions | 3.7 to 8.0 MB while each region's 32 recent verdicts filled, then 1.4 MB more. With a cache of 256 KiB that second rise was 0.1 to 0.4 MB. |
 | heaptrack, over 120 cuts and pauses in 240 s | The live heap stayed between 2.2 and 3.1 MB, and fell to 2.0 MB afterwards. So nothing leaks with a verdict or a reconnect. |
 | `smaps`, in the same run | 1.0 MB of growth, spread over seven of glibc's arenas. |
 
