@@ -1,4 +1,4 @@
-//! A vantage process: a range of the scenario's vantages, in real time, on real sockets.
+//! A vantage process: a share of the scenario's vantages, in real time, on real sockets.
 //!
 //! It also plays their side of the network: delay, and the loss of all that goes to a deaf server.
 
@@ -13,7 +13,7 @@ use floodwatch_audit::{Span, UnixUs};
 use floodwatch_model::report::LEN;
 use floodwatch_model::time::{TICK, UnixMs};
 use floodwatch_synth::scenario::Action;
-use floodwatch_synth::{Datagram, Fleet, WARM_UP};
+use floodwatch_synth::{Datagram, Fleet, PHASES, Share, WARM_UP};
 use hdrhistogram::Histogram;
 
 use crate::children::{self, Child};
@@ -31,45 +31,59 @@ pub const A_PROCESS: NonZeroUsize = NonZeroUsize::new(1250).expect("not zero");
 const MOST_PROCESSES: usize = 20_000;
 /// A process sends from this many ports in turn. Giving each vantage one would cut the batches short.
 const PORTS: usize = 4;
-/// A process with no more vantages than this wakes too seldom to look for notes on several ports.
+/// A process with no more vantages than this wakes too seldom to look for notes on several ports,
+/// and so does one that plays a single phase.
 const FEW: usize = 8;
 /// Reports are made at least this long before they are due, so that making them does not delay them.
 const AHEAD: Duration = Duration::from_millis(5);
 /// A fleet this large competes with the servers for the cores of a big machine. So its processes give
-/// way to them, and wake less often. The lag that this causes still counts in the time to alarm.
+/// way to them. The lag that this causes still counts in the time to alarm.
 const LARGE_FLEET: usize = 50_000;
-const LARGE_FLEET_REST: Duration = Duration::from_millis(3);
 
-/// Starts a process for each `per_process` of `vantages`.
+/// Starts a process for about each `per_process` of `vantages`.
 pub fn start(
     shared: &Shared,
     vantages: Range<usize>,
     per_process: usize,
     linger: Duration,
 ) -> Result<Vec<Child>> {
-    let count = vantages.len().div_ceil(per_process);
+    let shares = shares(vantages, per_process);
+    let count = shares.len();
     ensure!(
         count <= MOST_PROCESSES,
         "that is {count} processes, of {MOST_PROCESSES} at most: raise --per-process"
     );
-    let start = |range: Range<usize>| {
+    let start = |Share { vantages: range, phase }| {
         let mut command = shared.command("vantages");
         command.arg(format!("--range={}-{}", range.start, range.end - 1));
+        command.args(phase.map(|phase| format!("--phase={phase}")));
         command
             .arg(format!("--per-process={per_process}"))
             .arg(format!("--linger-s={}", linger.as_secs_f64()));
         Child::start(format!("the process of vantage {}", range.start), &mut command)
     };
-    children::shares(vantages, per_process).map(start).collect()
+    shares.into_iter().map(start).collect()
 }
 
-/// Plays `vantages` until `linger` after the scenario's end, and writes a record at that end.
-pub fn run(shared: &Shared, stage: Stage, vantages: Range<usize>, linger: Duration) -> Result<()> {
+/// Where there are processes enough, each takes one phase of a long range. It then wakes once a slot
+/// with full batches, and a flood's work falls on ten processes and not on one.
+fn shares(vantages: Range<usize>, per_process: usize) -> Vec<Share> {
+    let in_phases = per_process * PHASES as usize;
+    if per_process <= FEW || vantages.len() < in_phases {
+        return children::shares(vantages, per_process).map(Share::from).collect();
+    }
+    let phases =
+        |range: Range<usize>| (0..PHASES).map(move |k| Share { vantages: range.clone(), phase: Some(k) });
+    children::shares(vantages, in_phases).flat_map(phases).collect()
+}
+
+/// Plays `share` until `linger` after the scenario's end, and writes a record at that end.
+pub fn run(shared: &Shared, stage: Stage, share: Share, linger: Duration) -> Result<()> {
     if let Some(t0) = shared.t0() {
         let lead_s = t0.seconds_from(clock::now());
         ensure!(lead_s > WARM_UP.as_secs_f64(), "t0 is {lead_s:.1} s away, too soon to learn what is normal");
     }
-    let mut player = Player::new(&stage, vantages.clone())?;
+    let mut player = Player::new(&stage, share.clone())?;
     let t0 = loop {
         match shared.t0() {
             Some(t0) => break t0,
@@ -83,8 +97,12 @@ pub fn run(shared: &Shared, stage: Stage, vantages: Range<usize>, linger: Durati
 
     player.play_until(run.start);
     let cpu_s = || Usage::of(std::process::id()).cpu_s;
-    player.tally =
-        Generated { vantages: vantages.len(), processes: 1, cpu_s: -cpu_s(), ..Generated::default() };
+    player.tally = Generated {
+        vantages: player.fleet.vantage_count(),
+        processes: 1,
+        cpu_s: -cpu_s(),
+        ..Generated::default()
+    };
     player.lag_us.reset();
     player.play_until(run.end);
     let generated = Generated {
@@ -93,7 +111,7 @@ pub fn run(shared: &Shared, stage: Stage, vantages: Range<usize>, linger: Durati
         lag_max_ms: player.lag_us.max() as f64 / 1e3,
         ..player.tally
     };
-    let name = format!("vantages-{}", vantages.start);
+    let name = format!("vantages-{}-{}", share.vantages.start, share.phase.unwrap_or(0));
     RecordFile { t0, part: Part::Vantages(generated) }.write(&shared.records(), &name)?;
     player.play_until(run.end + linger);
     Ok(())
@@ -107,8 +125,6 @@ enum Travelling {
 
 struct Player {
     fleet: Fleet,
-    /// The least time from one round of sending to the next.
-    rest: Duration,
     servers: Vec<SocketAddr>,
     /// The first is the one in use.
     wires: Vec<Wire>,
@@ -124,16 +140,14 @@ struct Player {
 }
 
 impl Player {
-    fn new(stage: &Stage, vantages: Range<usize>) -> Result<Self> {
+    fn new(stage: &Stage, share: Share) -> Result<Self> {
         let (servers, secret) = (report_addresses(stage)?, stage.deployment.fleet_secret());
-        let ports = if vantages.len() <= FEW { 1 } else { PORTS };
-        let gives_way = vantages.len() > FEW && stage.scenario().fleet.vantages >= LARGE_FLEET;
-        if gives_way {
+        let ports = if share.vantages.len() <= FEW || share.phase.is_some() { 1 } else { PORTS };
+        if share.vantages.len() > FEW && stage.scenario().fleet.vantages >= LARGE_FLEET {
             children::give_way();
         }
         Ok(Self {
-            fleet: Fleet::new(&stage.world, stage.topology(), secret, vantages, clock::now().into()),
-            rest: if gives_way { LARGE_FLEET_REST } else { Duration::ZERO },
+            fleet: Fleet::new(&stage.world, stage.topology(), secret, share, clock::now().into()),
             wires: (0..ports).map(|_| Wire::towards(&servers)).collect::<Result<_>>()?,
             batches: vec![Vec::new(); servers.len()],
             servers,
@@ -158,7 +172,7 @@ impl Player {
             let arrival = self.travelling.keys().next().copied().unwrap_or(UnixMs(u64::MAX));
             // So that a small process wakes once for a report, not once to make it and once to send it.
             let unmade = self.fleet.next_due() + self.delay.min(TICK);
-            clock::block_until(unmade.min(arrival).max(now + self.rest).into());
+            clock::block_until(unmade.min(arrival).into());
         }
     }
 

@@ -15,7 +15,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 
 use crate::draw::{Purpose, stream};
-use crate::fleet::Datagram;
+use crate::fleet::{Datagram, Share};
 use crate::liar::{Liar, Situation};
 use crate::scenario::{Scenario, Strategy};
 use crate::script::Script;
@@ -40,12 +40,10 @@ pub(crate) enum Stride {
 pub(crate) struct Crew {
     /// Those of the cell that this fleet speaks for. It plays the rest too if liars must overhear them.
     pub vantages: Range<usize>,
-    first_played: usize,
     shifts: Vec<Shift>,
     /// The shifts whose slots end in each millisecond of a slot.
     shifts_at: [Range<usize>; SLOT_MS as usize],
-    /// Where each that is played is in `shifts`.
-    places: Vec<(usize, usize)>,
+    places: Places,
     /// The cell's judges, as indices into the topology's servers.
     judges: Vec<usize>,
     bounds: Bounds,
@@ -57,6 +55,9 @@ pub(crate) struct Crew {
     coalition: Option<Box<Coalition>>,
     next_plot: UnixMs,
 }
+
+/// Where each vantage that is played is in a crew's shifts.
+type Places = BTreeMap<VantageId, (usize, usize)>;
 
 /// The vantages whose ticks end in the same millisecond.
 #[derive(Clone)]
@@ -71,20 +72,22 @@ struct Shift {
 
 impl Shift {
     /// Gives the shifts in order of their place in a slot, and where each vantage is in them.
-    fn group(vantages: impl Iterator<Item = Vantage>, start: UnixMs) -> (Vec<Self>, Vec<(usize, usize)>) {
+    fn group(vantages: impl Iterator<Item = Vantage>, start: UnixMs) -> (Vec<Self>, Places) {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for vantage in vantages {
-            let phase = vantage.true_phase();
+            let phase = true_phase(vantage.key.vantage, vantage.skew_ms);
             groups.entry((phase % SLOT_MS, phase)).or_default().push(vantage);
         }
         let (mut shifts, mut places) = (Vec::new(), BTreeMap::new());
         for ((_, phase), mut vantages) in groups {
             vantages.shrink_to_fit();
-            places.extend(vantages.iter().enumerate().map(|(k, vantage)| (vantage.seat, (shifts.len(), k))));
+            places.extend(
+                vantages.iter().enumerate().map(|(k, vantage)| (vantage.key.vantage, (shifts.len(), k))),
+            );
             let next = UnixMs(start.0 + (phase + SLOT_MS - start.0 % SLOT_MS) % SLOT_MS);
             shifts.push(Self { phase, next, is_down: false, vantages });
         }
-        (shifts, places.into_values().collect())
+        (shifts, places)
     }
 }
 
@@ -100,24 +103,28 @@ struct Vantage {
     luck: SmallRng,
 }
 
+fn skew_ms(scenario: &Scenario, number: usize) -> i64 {
+    let most_ms = scenario.traffic.clock_skew_ms as i64;
+    stream(scenario.seed, Purpose::Clock, [number, 0]).random_range(-most_ms..=most_ms)
+}
+
+/// A vantage's ticks end on its phase by its own clock. This is where that falls in true time.
+fn true_phase(id: VantageId, skew_ms: i64) -> u64 {
+    (phase_of(id).as_millis() as i64 - skew_ms).rem_euclid(TICK_MS as i64) as u64
+}
+
 impl Vantage {
     fn new(scenario: &Scenario, site: &Site, number: usize, secret: &FleetSecret, judges: usize) -> Self {
         let id = VantageId(number as u32);
-        let most_ms = scenario.traffic.clock_skew_ms as i64;
         Self {
             seat: number - site.vantages.start,
             key: secret.key(id, 0),
-            skew_ms: stream(scenario.seed, Purpose::Clock, [number, 0]).random_range(-most_ms..=most_ms),
+            skew_ms: skew_ms(scenario, number),
             link: Link::new(scenario, site.region, number),
             reporter: Reporter::new(id, judges, phase_of(id), None),
             liar: None,
             luck: stream(scenario.seed, Purpose::Luck, [number, 0]),
         }
-    }
-
-    /// Its ticks end on its phase by its own clock. This is where that falls in true time.
-    fn true_phase(&self) -> u64 {
-        (phase_of(self.key.vantage).as_millis() as i64 - self.skew_ms).rem_euclid(TICK_MS as i64) as u64
     }
 
     /// Like the daemon, it comes back knowing nothing but the baseline that it saved.
@@ -137,32 +144,39 @@ impl Vantage {
 }
 
 impl Crew {
+    /// None if another share plays the whole cell.
     pub fn new(
         world: &World,
         site: &Site,
         cell: &Cell,
         topology: &Topology,
         secret: &FleetSecret,
-        wanted: &Range<usize>,
+        Share { vantages: wanted, phase }: &Share,
         start: UnixMs,
-    ) -> Self {
+    ) -> Option<Self> {
         let index = |name: &ServerName| topology.servers().iter().position(|server| server.name == *name);
         let judges: Vec<_> = cell.judges.iter().filter_map(index).collect();
         let vantages = site.vantages.start.max(wanted.start)..site.vantages.end.min(wanted.end);
         let script = Script::new(world, site);
+        if script.has_search() && phase.is_some_and(|phase| phase > 0) {
+            return None;
+        }
         let coalition = script.has_search().then(|| {
             let victims = world.floods().filter(|flood| flood.cells.contains(&cell.name)).collect();
             let rng = stream(world.scenario().seed, Purpose::Search, [site.vantages.start, 0]);
             Box::new(Coalition::new(cell, topology.tolerated_liars(), secret, victims, rng))
         });
-        let played = if coalition.is_some() { site.vantages.clone() } else { vantages.clone() };
+        let (played, phase) = if coalition.is_some() { (&site.vantages, None) } else { (&vantages, *phase) };
+        let phase_in_slot =
+            |number| true_phase(VantageId(number as u32), skew_ms(world.scenario(), number)) % SLOT_MS;
+        let played =
+            played.clone().filter(|&number| phase.is_none_or(|phase| phase == phase_in_slot(number)));
         let (shifts, places) = Shift::group(
-            played.clone().map(|number| Vantage::new(world.scenario(), site, number, secret, judges.len())),
+            played.map(|number| Vantage::new(world.scenario(), site, number, secret, judges.len())),
             start,
         );
         let before = |phase: u64| shifts.partition_point(|shift| shift.phase % SLOT_MS < phase);
-        Self {
-            first_played: played.start,
+        Some(Self {
             places,
             vantages,
             shifts_at: std::array::from_fn(|phase| before(phase as u64)..before(phase as u64 + 1)),
@@ -175,7 +189,11 @@ impl Crew {
             script,
             coalition,
             weather: Weather::new(world.scenario(), site.region),
-        }
+        })
+    }
+
+    pub fn vantage_count(&self) -> usize {
+        self.places.keys().filter(|id| self.vantages.contains(&(id.0 as usize))).count()
     }
 
     /// When one of its slots next ends.
@@ -309,9 +327,8 @@ impl Crew {
     }
 
     pub fn on_note(&mut self, id: VantageId, server: usize, bytes: &[u8]) {
-        let place = (id.0 as usize).checked_sub(self.first_played).and_then(|k| self.places.get(k));
         let judge = self.judges.iter().position(|&judge| judge == server);
-        let (Some(&(shift, k)), Some(judge)) = (place, judge) else { return };
+        let (Some(&(shift, k)), Some(judge)) = (self.places.get(&id), judge) else { return };
         let Shift { is_down, vantages, .. } = &mut self.shifts[shift];
         let vantage = &mut vantages[k];
         if let (false, Ok(note)) = (*is_down, Note::open(bytes, &vantage.key)) {

@@ -26,6 +26,24 @@ pub struct Datagram<'a> {
     pub delay: Duration,
 }
 
+/// The vantages that one fleet plays.
+#[derive(Clone, Debug)]
+pub struct Share {
+    pub vantages: Range<usize>,
+    /// Keeps only those whose slots end in this millisecond of [`PHASES`]. A cell with searching
+    /// liars is costly to replay, so all of it counts as phase 0.
+    pub phase: Option<u64>,
+}
+
+/// The milliseconds in a slot.
+pub const PHASES: u64 = SLOT.as_millis() as u64;
+
+impl From<Range<usize>> for Share {
+    fn from(vantages: Range<usize>) -> Self {
+        Self { vantages, phase: None }
+    }
+}
+
 /// What each vantage sends follows from the seed, `start`, t0 and the notes that it gets, however
 /// the world is split into fleets. The searching liars are the exception: each fleet that has one
 /// replays its whole cell for them to overhear, but hears only its own vantages' notes.
@@ -43,13 +61,18 @@ impl Fleet {
         world: &World,
         topology: &Topology,
         secret: &FleetSecret,
-        vantages: Range<usize>,
+        share: impl Into<Share>,
         start: UnixMs,
     ) -> Self {
+        let share @ Share { vantages, .. } = &share.into();
         let crews = (world.sites.iter().zip(topology.cells()))
             .filter(|(site, _)| site.vantages.start < vantages.end && vantages.start < site.vantages.end)
-            .map(|(site, cell)| Crew::new(world, site, cell, topology, secret, &vantages, start));
+            .filter_map(|(site, cell)| Crew::new(world, site, cell, topology, secret, share, start));
         Self { crews: crews.collect(), next: start, t0: None }
+    }
+
+    pub fn vantage_count(&self) -> usize {
+        self.crews.iter().map(Crew::vantage_count).sum()
     }
 
     /// Fixes the scenario's t0. Until then, and before it, the fleet is warming up. After the

@@ -8,7 +8,7 @@ use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::report::{Authenticator, Report, Stance};
 use floodwatch_model::time::UnixMs;
-use floodwatch_synth::{Datagram, Fleet, Scenario, World};
+use floodwatch_synth::{Datagram, Fleet, PHASES, Scenario, Share, World};
 
 const SECRET: FleetSecret = FleetSecret([3; 32]);
 const T0: UnixMs = UnixMs(1_800_000_004_000);
@@ -30,11 +30,11 @@ fn world(tables: &str) -> World {
 
 type Step = fn(&mut Fleet, UnixMs, &mut dyn FnMut(Datagram<'_>));
 
-fn play(world: &World, vantages: Range<usize>) -> Vec<Sent> {
+fn play(world: &World, vantages: impl Into<Share>) -> Vec<Sent> {
     play_with(|fleet, now, send| fleet.step(now, send), world, vantages)
 }
 
-fn play_with(step: Step, world: &World, vantages: Range<usize>) -> Vec<Sent> {
+fn play_with(step: Step, world: &World, vantages: impl Into<Share>) -> Vec<Sent> {
     let topology = world.topology(3).unwrap();
     let authenticator = Authenticator::new(topology.cells(), &SECRET);
     let mut fleet = Fleet::new(world, &topology, &SECRET, vantages, T0 - Duration::from_secs(4));
@@ -81,6 +81,18 @@ fn a_split_fleet_sends_what_a_whole_one_does() {
     let mut whole = play(&world, 0..40);
     [&mut parts, &mut whole].into_iter().for_each(|sent| sent.sort_by_key(|it| (it.ms, it.from)));
     assert!(whole.len() > 5000 && parts == whole);
+}
+
+#[test]
+fn a_fleet_split_by_phase_sends_what_a_whole_one_does() {
+    for liars in ["strategy = 'invert'", "strategy = 'search', goal = 'flap', at_s = 3"] {
+        let world = world(&format!("{FLOOD}\nliars = [{{regions = 'all', fraction = 0.25, {liars}}}]"));
+        let shares = (0..PHASES).map(|phase| Share { vantages: 0..40, phase: Some(phase) });
+        let mut parts: Vec<_> = shares.flat_map(|share| play(&world, share)).collect();
+        let mut whole = play(&world, 0..40);
+        [&mut parts, &mut whole].into_iter().for_each(|sent| sent.sort_by_key(|it| (it.ms, it.from)));
+        assert!(whole.len() > 5000 && parts == whole, "{liars}");
+    }
 }
 
 #[test]
