@@ -40,7 +40,7 @@ pub struct Store(Arc<Opened>);
 struct Opened {
     database: Database,
     cluster: ClusterName,
-    /// Our own lock, as a wrapped backend may not pass on redb's.
+    /// Our own lock, as a wrapped backend may not pass on redb's. Its length is [`Truthful`]'s mark.
     _lock: File,
 }
 
@@ -82,7 +82,7 @@ impl Store {
         disk: impl Fn(File) -> B,
     ) -> Result<(Self, Owner, Stored), StoreError> {
         let lock = lock(dir)?;
-        let database = open_checked(&dir.join(FILE_NAME), disk)?;
+        let database = open_checked(&dir.join(FILE_NAME), lock.try_clone()?, disk)?;
         let found = tables::get_stored(&database.begin_read()?)?;
         let store = Self(Arc::new(Opened { database, cluster: wanted.cluster.clone(), _lock: lock }));
         let Some((owner, stored)) = found else {
@@ -126,9 +126,12 @@ impl Store {
     }
 }
 
-fn open_checked<B: StorageBackend>(path: &Path, disk: impl Fn(File) -> B) -> Result<Database, StoreError> {
-    let file = open_file(path)?;
-    let backend = Truthful { disk: disk(file.try_clone()?), file };
+fn open_checked<B: StorageBackend>(
+    path: &Path,
+    lock: File,
+    disk: impl Fn(File) -> B,
+) -> Result<Database, StoreError> {
+    let backend = Truthful::open(open_file(path)?, lock, disk)?;
     thread::scope(|scope| {
         // The check jumps about the file. After a reboot it is faster if the kernel's cache is filled in order.
         scope.spawn(|| io::copy(&mut BufReader::with_capacity(1 << 20, File::open(path)?), &mut io::sink()));
