@@ -39,7 +39,8 @@ pub struct Agent {
 pub struct Sampler {
     /// The port's number, with its kind in higher bits unless it is an interface.
     pub id: u64,
-    /// The interface by which the packet came in, if the agent knows.
+    /// The interface by which the packet came in, if the agent knows. None too if the packet left by that
+    /// interface, since nothing then says on which way it was sampled.
     pub input: Option<u32>,
     /// Samples that it has made.
     pub sequence: u32,
@@ -123,8 +124,12 @@ fn flow_sample(mut sample: Xdr, expanded: bool) -> Result<Sample, Malformed> {
     if weight == 0 {
         return Err(Malformed::ZeroRate);
     }
-    let input = if expanded { sample.words::<4>()?[1] } else { sample.words::<2>()?[0] };
-    let input = (input != 0).then_some(input);
+    let [input, output] = if expanded {
+        sample.words().map(|[_, input, _, output]| [input, output])?
+    } else {
+        sample.words()?
+    };
+    let input = (input != 0 && input != output).then_some(input);
     // The records all describe one packet. The raw header knows most, and the others fill in for it.
     let (mut length, mut headers) = (None, None);
     for _ in 0..sample.u32()? {

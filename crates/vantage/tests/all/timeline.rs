@@ -268,21 +268,27 @@ fn drops_that_a_lost_datagram_would_have_declared_count_once() {
     assert_steady(within(&given, 2100..5900), 10_000);
 }
 
-/// A line card with one port, which samples each millisecond a packet that came in by `input`.
-fn port(port: u32, input: u32, span_ms: Range<u64>) -> Vec<Arrival> {
+/// A line card with one port, which samples each millisecond a packet that passed these two ports.
+fn port(port: u32, way: [u32; 2], span_ms: Range<u64>) -> Vec<Arrival> {
     let mut sample = plain_sample(100);
     sample[12..16].copy_from_slice(&words(&[port]));
-    sample[28..32].copy_from_slice(&words(&[input]));
+    sample[28..36].copy_from_slice(&words(&way));
     span_ms.map(|ms| (ms, datagram(port, ms as u32, std::slice::from_ref(&sample)))).collect()
 }
 
 #[test]
 fn a_packet_that_is_sampled_on_its_way_in_and_out_counts_once() {
-    let given = play([port(7, 7, 0..3000), port(8, 7, 0..8000)].concat(), 8000);
+    let given = play([port(7, [7, 8], 0..3000), port(8, [7, 8], 0..8000)].concat(), 8000);
     assert_steady(within(&given, 100..2900), 1000);
     assert_steady(within(&given, 6000..7900), 1000);
 
-    let given = play([port(7, 7, 0..3000), port(8, 9, 0..3000)].concat(), 3000);
+    let given = play([port(7, [7, 8], 0..3000), port(8, [9, 8], 0..3000)].concat(), 3000);
+    assert_steady(within(&given, 100..2900), 2000);
+}
+
+#[test]
+fn a_packet_that_leaves_by_the_port_that_it_came_in_by_hides_no_others() {
+    let given = play([port(7, [7, 7], 0..3000), port(8, [7, 8], 0..3000)].concat(), 3000);
     assert_steady(within(&given, 100..2900), 2000);
 }
 
