@@ -8,6 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 use floodwatch_config::{VantageFile, write_toml};
 use floodwatch_model::report::{Authenticator, Report, Stance};
 use floodwatch_model::time::UnixMs;
+use floodwatch_vantage::state::Saved;
 use nix::sys::signal::Signal;
 use tempfile::TempDir;
 
@@ -19,6 +20,8 @@ enum Traffic {
     Flood,
     /// Calm, from an address that is not the exporter's.
     Foreign,
+    /// Only the counters of a port that carries nothing.
+    Idle,
 }
 
 struct Bench {
@@ -53,7 +56,7 @@ impl Bench {
         wait_for(what, || {
             let due = self.began.elapsed().as_millis() as u32;
             for sequence in sent..due {
-                router.send_to(&datagram(sequence, traffic == Traffic::Flood), self.sflow).unwrap();
+                router.send_to(&datagram(sequence, traffic), self.sflow).unwrap();
             }
             sent = due;
             let mut buffer = [0; 256];
@@ -74,7 +77,7 @@ fn start(dir: &TempDir) -> (Process, SocketAddr) {
 }
 
 /// A TCP packet to some customer and, in a flood, ten times as many SYNs to 203.0.113.7, as decoded records.
-fn datagram(sequence: u32, flood: bool) -> Vec<u8> {
+fn datagram(sequence: u32, traffic: Traffic) -> Vec<u8> {
     let sample = |rate, size, destination, flags| {
         [
             1,
@@ -99,8 +102,13 @@ fn datagram(sequence: u32, flood: bool) -> Vec<u8> {
             0,
         ]
     };
+    let flood = traffic == Traffic::Flood;
     let mut words = vec![5, 1, 1, 0, sequence, 0, if flood { 11 } else { 1 }];
-    words.extend(sample(100, 1000, 0xc612_0000 | (sequence % 256) << 8, 0x10));
+    if traffic == Traffic::Idle {
+        words.extend([2, 108, sequence, 1, 1, 1, 88, 1].into_iter().chain([0; 21]));
+    } else {
+        words.extend(sample(100, 1000, 0xc612_0000 | (sequence % 256) << 8, 0x10));
+    }
     words.extend(sample(100, 40, 0xcb00_7107, 0x02).repeat(if flood { 10 } else { 0 }));
     words.into_iter().flat_map(u32::to_be_bytes).collect()
 }
@@ -134,6 +142,23 @@ fn a_vantage_that_hears_only_strangers_abstains() {
         reports == 20
     });
     bench.play_until(Traffic::Calm, "a calm report again", is_calm);
+}
+
+#[test]
+fn a_feed_that_never_had_traffic_is_not_calm_and_does_not_learn_a_flood() {
+    let bench = Bench::new();
+    let has_learned = || {
+        let id = VantageFile::load(&bench.dir.path().join("lone.toml")).unwrap().key.vantage;
+        Saved::load(&bench.dir.path().join("lone.baseline"), id).unwrap().baseline.is_some()
+    };
+    let mut reports = 0;
+    bench.play_until(Traffic::Idle, "some reports with a baseline", |report| {
+        assert_eq!(report.stance, Stance::Abstaining);
+        reports += u32::from(has_learned());
+        reports == 30
+    });
+    bench.play_until(Traffic::Flood, "a witness", |report| votes(report) && !report.anomalous.is_empty());
+    bench.play_until(Traffic::Idle, "a calm report", is_calm);
 }
 
 #[test]

@@ -19,8 +19,9 @@ use nix::sys::signalfd::SignalFd;
 use tracing::warn;
 
 use crate::clock::Clock;
-use crate::health::Health;
+use crate::health::{Health, State};
 use crate::judges::Judges;
+use crate::proof::Proof;
 use crate::source::Source;
 use crate::state::Saved;
 use crate::timeline::Timeline;
@@ -36,6 +37,7 @@ struct Daemon<S> {
     clock: Clock,
     timeline: Timeline,
     reporter: Reporter,
+    proof: Proof,
     judges: Judges,
     addresses: Receiver<(usize, SocketAddr)>,
     vantage: VantageId,
@@ -63,6 +65,7 @@ pub fn run(file: VantageFile, state: PathBuf, source: impl Source) -> Result<()>
         clock,
         timeline: Timeline::new(now),
         reporter: Reporter::new(vantage, judges, phase_of(vantage), saved.baseline),
+        proof: Proof::default(),
         judges: Judges::new(file.key, judges),
         addresses: spawn_resolvers(file.judges),
         vantage,
@@ -104,9 +107,11 @@ impl<S: Source> Daemon<S> {
     fn report(&mut self, now: Mono) {
         while let Some(slot) = self.timeline.next_slot(now) {
             self.health.on_slot(now, &slot);
+            slot.counters.iter().for_each(|counters| self.proof.on_slot(counters));
             let end = self.clock.stamp(slot.end);
             let outgoing = self.reporter.on_slot(end, slot.counters.as_ref());
-            if let Some(outgoing) = outgoing.filter(|_| now.since(slot.end) < LEASE) {
+            if let Some(mut outgoing) = outgoing.filter(|_| now.since(slot.end) < LEASE) {
+                self.proof.qualify(&mut outgoing.report);
                 self.judges.send(&outgoing);
             }
         }
@@ -115,7 +120,12 @@ impl<S: Source> Daemon<S> {
     fn do_chores(&mut self, now: Mono) {
         self.next_chores = now + CHORES_EVERY;
         let state = self.to_save();
-        self.health.check(state.baseline.is_some(), self.reporter.traffic_has_vanished());
+        self.health.check(match state.baseline {
+            _ if !self.proof.has_had_traffic => State::Unproven,
+            _ if self.reporter.traffic_has_vanished() => State::Vanished,
+            Some(_) => State::Reporting,
+            None => State::Learning,
+        });
         self.health.log_problems(now, || [self.source.take_drops(), self.judges.take_trouble()]);
         if now >= self.next_save && state.baseline.is_some() && self.saver.try_send(state).is_ok() {
             self.next_save = now + SAVE_EVERY;

@@ -14,8 +14,9 @@ const LATE: Duration = Duration::from_millis(150);
 const LATE_CHECKS: u32 = 5;
 
 #[derive(Clone, Copy, PartialEq)]
-enum State {
+pub enum State {
     Blind,
+    Unproven,
     Learning,
     Vanished,
     Reporting,
@@ -36,17 +37,13 @@ impl Health {
     }
 
     /// Call it at intervals that are longer than a living source's gaps.
-    pub fn check(&mut self, has_baseline: bool, traffic_has_vanished: bool) {
+    pub fn check(&mut self, unless_blind: State) {
         let delay = self.worst_delay.take();
-        let state = match delay {
-            None => State::Blind,
-            Some(_) if traffic_has_vanished => State::Vanished,
-            Some(_) if has_baseline => State::Reporting,
-            Some(_) => State::Learning,
-        };
+        let state = if delay.is_some() { unless_blind } else { State::Blind };
         if self.state.replace(state) != Some(state) {
             match state {
                 State::Blind => warn!("abstaining: the traffic source is silent or down"),
+                State::Unproven => warn!("abstaining: no traffic has been seen yet"),
                 State::Learning => info!("abstaining: learning the baseline"),
                 State::Vanished => warn!("abstaining: under a hundredth of the usual traffic is left"),
                 State::Reporting => info!("reporting"),

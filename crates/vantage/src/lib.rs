@@ -12,6 +12,7 @@ pub mod inspect;
 mod judges;
 pub mod meter;
 pub mod packet;
+mod proof;
 pub mod sflow;
 pub mod source;
 pub mod state;
