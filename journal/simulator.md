@@ -145,3 +145,13 @@ member of a vote that only a few have heard.
 The last two bugs leave the verdict on enough disks, and break the order of ballots. Only a second choice shows that.
 A disk now counts as harmed until its recovery is synced, not until its server's first confirmed status, so the next one may be
 taken sooner than before.
+
+## The third million
+
+Seeds 3,000,000 to 3,999,999 on 6e7ff23, with the new catch-up, the count of disks and the sieges, played 9,399,073 faults,
+1,156,359 timed floods and 4,054,776 verdicts. None was lost, changed, false or late. One seed failed, 3907424.
+
+Of two servers, one had its clock stepped back by 2.2 s while no reports came. Its judge took its last reports for fresh again,
+so its clock seemed to be one that vantages agree with, and had two votes. The healthy server set its own clock back, and for
+150 ms vouched for a clear whose `valid_until_ms`, which was right, had passed 1.7 s before. Revived reports have stamps that
+stand still, so a clock now has its second vote only for 250 ms after a new stamp. The judge still revives them.

@@ -109,7 +109,7 @@ impl Node {
     /// Takes a finding of one of this server's own judges.
     pub fn on_finding(&mut self, now: Now, finding: Finding) {
         self.take_finding(now, &finding);
-        self.peers.on_finding(&self.me, finding.seen);
+        self.peers.on_finding(now.mono, &self.me, finding.seen);
         self.outbox.add_finding(finding);
     }
 
@@ -128,7 +128,7 @@ impl Node {
             Message::News { ready, clock, findings, views } => {
                 self.peers.insert(from, Peer { heard: now.mono, ready, clock });
                 if let Some(finding) = findings.last() {
-                    self.peers.on_finding(from, finding.seen);
+                    self.peers.on_finding(now.mono, from, finding.seen);
                 }
                 findings.iter().for_each(|finding| self.take_finding(now, finding));
                 views.iter().for_each(|view| self.views.add(now.mono, from, view));

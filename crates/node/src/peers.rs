@@ -10,6 +10,8 @@ use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
 const UNREACHABLE_AFTER: Duration = Duration::from_millis(500);
 /// How long our clock must look ahead before it is believed to be.
 const AHEAD_FOR: Duration = Duration::from_millis(500);
+/// How long a new stamp backs a clock. Short of [`AHEAD_FOR`], so that one alone sets no clock back.
+const BACKING: Duration = Duration::from_millis(250);
 
 #[derive(Debug)]
 pub(crate) struct Peer {
@@ -25,8 +27,8 @@ pub(crate) struct Peers {
     /// Of all reachable clocks, ours included, at the last comparison. The later of two in the middle.
     median: Now,
     ahead_since: Option<Mono>,
-    /// The `seen` of each server's last finding, this one's included.
-    findings: BTreeMap<ServerName, UnixMs>,
+    /// The newest `seen` of each server's findings, this one's included, and until when it backs its clock.
+    findings: BTreeMap<ServerName, (UnixMs, Mono)>,
 }
 
 impl Peer {
@@ -40,8 +42,12 @@ impl Peers {
         self.peers.insert(name.clone(), peer);
     }
 
-    pub(crate) fn on_finding(&mut self, judge: &ServerName, seen: UnixMs) {
-        self.findings.insert(judge.clone(), seen);
+    pub(crate) fn on_finding(&mut self, now: Mono, judge: &ServerName, seen: UnixMs) {
+        let (last, backs_until) = self.findings.entry(judge.clone()).or_insert((seen, now));
+        // A clock that steps back makes old reports look fresh, but their stamps stand still.
+        if seen > *last || last.since(seen) >= LEASE {
+            (*last, *backs_until) = (seen, now + BACKING);
+        }
     }
 
     /// None for a peer that cannot be reached.
@@ -58,10 +64,9 @@ impl Peers {
     /// takes to drain.
     pub(crate) fn compare_clocks(&mut self, now: Now, me: &ServerName) {
         let votes = |server: &ServerName, clock: UnixMs| {
-            let is_backed = self
-                .findings
-                .get(server)
-                .is_some_and(|&seen| clock.since(seen).max(seen.since(clock)) < LEASE);
+            let is_backed = self.findings.get(server).is_some_and(|&(seen, until)| {
+                now.mono < until && clock.since(seen).max(seen.since(clock)) < LEASE
+            });
             std::iter::repeat_n(clock, 1 + usize::from(is_backed))
         };
         let reachable = self.peers.iter().filter(|(_, peer)| peer.is_reachable(now.mono));
@@ -78,5 +83,31 @@ impl Peers {
         let median = self.median.wall + now.mono.since(self.median.mono);
         let is_ahead = self.ahead_since.is_some_and(|since| now.mono.since(since) >= AHEAD_FOR);
         Now { wall: if is_ahead { median } else { now.wall.max(median) }, ..now }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwatch_model::time::TICK;
+
+    use super::*;
+
+    /// Whether a second of news sets our clock back, from the only peer, whose clock is 2 s behind ours.
+    fn is_set_back(seen_at: impl Fn(UnixMs) -> UnixMs) -> bool {
+        let (me, peer, mut peers) = ("s0".parse().unwrap(), "s1".parse().unwrap(), Peers::default());
+        (0..20).any(|tick| {
+            let now = Now { wall: UnixMs(10_000) + tick * TICK, mono: Mono(tick * TICK) };
+            let clock = now.wall - 2 * LEASE;
+            peers.insert(&peer, Peer { heard: now.mono, ready: true, clock });
+            peers.on_finding(now.mono, &peer, seen_at(clock));
+            peers.compare_clocks(now, &me);
+            peers.correct(now).wall < now.wall
+        })
+    }
+
+    #[test]
+    fn only_reports_that_keep_coming_back_a_peers_clock() {
+        assert!(is_set_back(|clock| clock - TICK));
+        assert!(!is_set_back(|_| UnixMs(8_200)));
     }
 }

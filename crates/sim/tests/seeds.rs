@@ -44,4 +44,5 @@ once_failed! {
     a_slow_server_clock_stretches_no_readers_lease: 11233, 17345, 19125, 27042;
     a_regions_traffic_moving_to_udp_is_no_flood: 182408;
     a_server_that_lost_the_time_revives_no_lease_on_a_screen: 644235, 945654;
+    reports_revived_by_a_clock_step_set_no_other_clock_back: 3907424;
 }
