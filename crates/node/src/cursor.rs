@@ -50,10 +50,15 @@ impl FromIterator<(RegionName, u64)> for Cursor {
 
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        // Each subscriber makes one for most verdicts of a burst, where a `write!` for each region is slow.
+        let (mut text, mut digits) = (String::with_capacity(16 * self.0.len()), itoa::Buffer::new());
+        text.push_str(VERSION);
+        for (region, seq) in self.iter() {
+            text.extend(["~", region.as_str(), ":", digits.format(seq)]);
+        }
         // The closing mark keeps a cursor that was cut short from passing for an earlier one.
-        f.write_str(VERSION)?;
-        self.iter().try_for_each(|(region, seq)| write!(f, "~{region}:{seq}"))?;
-        f.write_str("~")
+        text.push('~');
+        f.write_str(&text)
     }
 }
 

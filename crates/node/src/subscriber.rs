@@ -108,8 +108,11 @@ impl Subscriber {
         let verdict = if let Some(verdict) = self.page.pop_front() {
             Shared::new(verdict)
         } else {
-            let behind =
-                heads().find(|&(region, head)| head > cursor.seq(region) && !self.starved.contains(region));
+            // Walking both lists together is far cheaper than looking up each region.
+            let in_step = cursor.iter().zip(heads()).take_while(|(own, head)| own == head).count();
+            let behind = heads()
+                .skip(in_step)
+                .find(|&(region, head)| head > cursor.seq(region) && !self.starved.contains(region));
             let Some((region, _)) = behind else {
                 self.in_step = cursor.iter().eq(heads());
                 return None;
