@@ -18,6 +18,7 @@ mod ingest;
 mod memory;
 mod metrics;
 mod peers;
+mod priority;
 mod tls;
 
 use std::collections::VecDeque;
@@ -53,6 +54,7 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
     let peers = Peers::start(&config, &metrics, inputs.clone())?;
     let (disk, stored) = Disk::open(&config, &*host, metrics.disk.clone(), inputs.clone())?;
     let ingest = Ingest::start(&config, clock.clone(), metrics.ingest.clone(), inputs)?;
+    priority::wake_promptly();
     let api = api::start(&config, NodeHandle { requests, feeds }, disk.archive(), metrics.clone())?;
     let ServerConfig { name, topology, listen, .. } = config;
     info!(reports = %listen.reports, peers = %listen.peer, api = %listen.api, "server {name} is listening");

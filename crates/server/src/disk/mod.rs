@@ -85,6 +85,7 @@ fn worker<Job: Send + 'static>(
 ) -> Result<mpsc::Sender<Job>> {
     let ((sender, mut jobs), store) = (mpsc::channel(queue), store.clone());
     thread::Builder::new().name(name.into()).spawn(move || {
+        crate::priority::wake_promptly();
         while let Some(job) = jobs.blocking_recv() {
             _ = inputs.blocking_send(work(&store, job).unwrap_or_else(Input::DiskFailed));
         }
