@@ -260,7 +260,9 @@ def evidence_is_sound(facts: Facts) -> Breaches:
         floods = [s.table for s in record.spans("flood", new["region"]) if s.start - 0.15 < at < s.end + 3]
         if not floods:
             yield f"{name}: no flood at {at:.3f}"
-        proven = evidence["witnesses"] > int(tolerated * evidence["roster"]) or evidence["distance"] > 2
+        # An alarm opens only beyond the honest radius of docs/detection.md, and is then held nearer.
+        far = 2 + (3.5 / evidence["roster"] ** 0.5 if old["status"] == "clear" else 0)
+        proven = evidence["witnesses"] > int(tolerated * evidence["roster"]) or evidence["distance"] > far
         if not proven or not evidence["witnesses"] <= evidence["heard"] <= evidence["roster"]:
             yield f"{name}: {evidence}"
         alike = {"mimic": ["volume"], "carpet": ["carpet", "udp"]}

@@ -67,7 +67,9 @@ mod tests {
         for (roster, share) in (1..2000).flat_map(|n| [0.0, 0.25, 0.3333, 0.4].map(|share| (n, share))) {
             let Bounds { liars, clear_quorum, .. } = Bounds::new(roster, share);
             let honest = roster - liars;
-            assert!(clear_quorum <= honest && 3 * (clear_quorum - liars) >= honest, "{roster} at {share}");
+            // At 0.4, the quorum would need a liar if it asked for more than a third.
+            let least = honest + usize::from(share < 0.4);
+            assert!(clear_quorum <= honest && 3 * (clear_quorum - liars) >= least, "{roster} at {share}");
         }
     }
 }

@@ -18,8 +18,8 @@ const CELLS: usize = 3;
 const CALM_LOAD: f64 = (CELLS * SEATS) as f64 / 5.0;
 /// In slots. Two cells see a flood, which more than doubles the reports.
 const BURST: std::ops::Range<usize> = 100..600;
-/// From 8 s after it: a wait for the pause, its way through the queue, and then the queue must drain.
-const COUNTED: std::ops::Range<usize> = 1400..2600;
+/// From 6 s after it: a wait for the pause, its way through the queue, and then the queue must drain.
+const COUNTED: std::ops::Range<usize> = 1200..2400;
 const SHORT_QUEUE: f64 = 2.0;
 const LONG_QUEUE: f64 = 120.0;
 
