@@ -8,7 +8,7 @@ reread each caveat in the docs. Every fault in the first table had a test that f
 
 | what we assumed | what is so | effect, as the test showed it | fix |
 |---|---|---|---|
-| Exiting on a failed sync is enough. | Linux keeps the unwritten pages, marked clean. The next start checks them in the cache, finds them whole and builds on them. | Later syncs succeeded. After a remount **0 of 1,201 verdicts** were left on that server. | The file is dropped from the cache when a sync fails. |
+| Exiting on a failed sync is enough. | Linux keeps the unwritten pages, marked clean. The next start checks them in the cache, finds them whole and builds on them. | Later syncs succeeded. After a remount **0 of 1,201 verdicts** were left on that server. | The next start drops the file from the cache. |
 | Alertmanager ends an alert when it acknowledges a clear. | `Alert.Merge` keeps the later `endsAt` unless the new one is already past by its own clock. | With its clock 3 s behind, the alert went on firing; its end was a week away. By the source, a few tens of milliseconds are enough. | A confirmed clear is repeated, as alarms are. |
 | Drops that a router declares are counted. | They were believed only as far as the pool had grown since the last sample, and what was not believed still excused the shortfall. | With either count updated once a second, **a tenfold flood read as calm**. | Only believed drops excuse a shortfall. |
 | Lost datagrams and dropped samples are separate losses. | The next sample declares the lost ones' drops too. | 1.9 times the true rate, which is meant to be a lower bound. | Drops are shared out over the gap in the samples' numbers. |
@@ -23,8 +23,8 @@ Purging the package also left its units enabled, as dangling links. That was see
 ### Choices, and wrong guesses
 
 - **When to drop the cache.** At every start would also cover a process that is killed between the failed sync and the
-  drop. But it makes every start a cold one, which [takes](ledger-store.md) up to twice as long on a fast disk. So that
-  double fault remains. It ends as a corrupt file on one member, which is noticed and fetched again.
+  drop. But it makes every start a cold one, which [takes](ledger-store.md) up to twice as long on a fast disk. So it is now
+  dropped at those starts that [follow an unfinished sync](second-review.md).
 - My first test of it passed without the fix: the sync that failed was the one with which redb grows its file, which
   nothing refers to yet. `strace` showed that. With the fix, this kernel's default ext4 mount then refuses to read the
   lost blocks until a remount. The server does not start meanwhile, which is safe.
@@ -64,10 +64,8 @@ flagged a flood that was under way, from their saved baselines.
 
 ## Known, and left
 
-None of these shows a wrong verdict, except perhaps the first.
+None of these shows a wrong verdict. Three that stood here were [fixed later](second-review.md).
 
-- A mirror port that has a carrier but has never had a packet reads clear. It cannot be told from an idle link.
-- All three units run as one user, so a vantage or a controller's command on a server's host can read the fleet secret.
 - A host name that has only an IPv6 address needs `listen_*`, since a name binds IPv4.
 - A seventh tab of the page does not load in Chromium, which allows six connections to a server. HTTP/2 would end that.
 - sFlow headers of PPP or SONET count for their size only.

@@ -73,7 +73,7 @@ alarming together took about 2 s to divert.
 
 ## The checker's own mistakes
 
-Five scenarios were changed after they failed. Someone else should judge whether that was fair.
+Five scenarios were changed after they failed. [A second review](second-review.md#checks-that-had-been-changed) judged whether that was fair.
 
 - `a-third-lie` demanded that a flood with fewer honest witnesses than liars is never clear, which no system that stays
   available can give. The original is `limits/too-few-witnesses`; the copy's flood reaches 70% of the cell.

@@ -84,7 +84,7 @@ What went wrong on the way:
   such a hush stands until the next pause.
 - **A hush ended by chance** at capacity 0.6 when three missed reports counted as missing (load 13 to 15), so it takes four. Asking a third of the
   vantages beyond the liars to be heard in the pause left load at up to 2.8, so it is a quarter.
-- I first allowed 6 s for recovery. With 1.2 s of queue that gave 95%, since the queue must drain at 0.2 s a second after the hush. The test allows 8 s.
+- I first allowed 6 s for recovery. With 1.2 s of queue that gave 95%, since the queue must drain at 0.2 s a second after the hush. The test allowed 8 s, until a steady witness stopped sending to every judge. It now passes at 6 s.
 
 **The price**, by the command above (its table is from before the pause): at 95% loss the alarm takes 107 ms, against 106, and with 95% of the notes lost
 too the cell is unknown for 491 ms, against 341. **A flood whose first reports fall in a pause is slower**: with the onset moved there

@@ -7,17 +7,19 @@ use floodwatch_sim::{Sabotage, is_siege, run};
 use rayon::prelude::*;
 
 /// Far more than any of these needs. The search stops at the first seed that catches it.
-const SEEDS: usize = 20_000;
+const SEEDS: u64 = 5000;
+/// Mistakes in recovery show more rarely.
+const SIEGES: usize = 20_000;
 
 fn is_caught_among(seeds: impl Iterator<Item = u64>, sabotage: Sabotage, promise: Promise) {
     let breaks = |seed, sabotage| run(seed, sabotage).breaches.iter().any(|breach| breach.promise == promise);
-    let seeds: Vec<_> = seeds.take(SEEDS).collect();
+    let seeds: Vec<_> = seeds.collect();
     let caught = seeds.into_par_iter().any(|seed| breaks(seed, Some(sabotage)) && !breaks(seed, None));
     assert!(caught, "no seed saw {sabotage:?} break \"{promise}\"");
 }
 
 fn is_caught(sabotage: Sabotage, promise: Promise) {
-    is_caught_among(0.., sabotage, promise);
+    is_caught_among(0..SEEDS, sabotage, promise);
 }
 
 #[test]
@@ -28,7 +30,7 @@ fn showing_before_syncing_loses_a_shown_verdict() {
 #[test]
 fn shortcuts_in_recovery_leave_a_shown_verdict_on_too_few_disks() {
     for bug in [IncarnationFromDisk, NoPurge, StartersVouch] {
-        let sieges = (0..).filter(|&seed| is_siege(seed));
+        let sieges = (0..).filter(|&seed| is_siege(seed)).take(SIEGES);
         is_caught_among(sieges, Sabotage::Planted(Bug::Ledger(bug)), Promise::Durable);
     }
 }
