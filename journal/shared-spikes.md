@@ -55,6 +55,9 @@ follows a slow flood's volume faster than its mix, the others seemed to give way
 measured against the last minute's mean. And with no dead zone, noise made 4 of 400 weak sampled floods late, where none was. With one
 block's deviation as the dead zone it is 5 of 1,600, against 4 without the fix.
 
+On the final code and an unused seed, 112 calm cell-days raised no alarm, and nor did the spikes of 13,950 more. The table above would predict
+one or two of the latter, so that zero is partly luck.
+
 Shared noise of 8% in a crowd still alarms, in about 15 of 200 cells of 100, all by distance. Counting volume as lasting only from 1.9
 times made no difference, so I took that out. Five bursts a second, and liars beside a tenth of links rerouted, I left alone: the first
 does more than double the volume, and the second is more honest witnesses than the margin.
