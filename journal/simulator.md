@@ -155,3 +155,13 @@ Of two servers, one had its clock stepped back by 2.2 s while no reports came. I
 so its clock seemed to be one that vantages agree with, and had two votes. The healthy server set its own clock back, and for
 150 ms vouched for a clear whose `valid_until_ms`, which was right, had passed 1.7 s before. Revived reports have stamps that
 stand still, so a clock now has its second vote only for 250 ms after a new stamp. The judge still revives them.
+
+## Two seeds that still fail
+
+Seeds 4,000,000 to 4,749,999 ran on that fix. No verdict was lost or changed. Two failed, as they do without the fix, and
+came too late to mend. Neither is a named test yet.
+
+| seed | what is known |
+|---|---|
+| 4120803 | **A duel that one fault keeps going.** Of five members, one hears only s4 and is heard only by s2 and s3. Two rival alarms ran through 70 rounds in the 1.7 s until the cut healed, and all servers read unknown for the last 0.4 s. The rule for leaving a round, in `ledger/src/region.rs`, is the suspect. |
+| 4450650 | The audit calls a target innocent. A judge named it during a real flood, kept it through a 4 s outage, and it was recorded afterwards. Probably the audit's allowance is too short, but that is not confirmed. |
