@@ -17,7 +17,7 @@ from .corrupt import caught
 from .record import Record
 
 
-def examine(binary: str, out: Path, source: Path) -> tuple[str, dict[str, list[str]], set[str]]:
+def examine(binary: str, out: Path, loss: int | None, source: Path) -> tuple[str, dict[str, list[str]], set[str]]:
     """A summary, the breaches, and the checks that noticed damage done to a copy of the record."""
     if source.is_dir():
         record = Record.load(source)
@@ -25,7 +25,7 @@ def examine(binary: str, out: Path, source: Path) -> tuple[str, dict[str, list[s
         folder = Path(tempfile.mkdtemp(prefix=f"{source.stem}-", dir=out))
         shutil.copy(source, folder / "scenario.toml")
         try:
-            record = clients.record(binary, folder)
+            record = clients.record(binary, folder) if loss is None else clients.record_apart(binary, folder, loss)
         except RuntimeError as error:
             return str(folder), {"drill": [str(error)]}, set()
         record.save(folder)
@@ -40,11 +40,13 @@ def main() -> int:
     parser.add_argument("--binary", default="target/release/floodwatch")
     parser.add_argument("--out", type=Path, default=Path("target/blackbox"), help="where each run's folder goes")
     parser.add_argument("--jobs", type=int, default=1, help="drills at once; allow two cores for each")
+    parser.add_argument("--peer-loss", type=int, metavar="PERCENT", help="with TLS, in a private network; needs root")
     args = parser.parse_args()
     args.out.mkdir(parents=True, exist_ok=True)
     failures, proven = 0, set[str]()
+    play = partial(examine, args.binary, args.out.resolve(), args.peer_loss)
     with ProcessPoolExecutor(args.jobs) as pool:
-        for summary, breaches, noticed in pool.map(partial(examine, args.binary, args.out.resolve()), args.scenarios):
+        for summary, breaches, noticed in pool.map(play, args.scenarios):
             print("BROKEN" if breaches else "held  ", summary, flush=True)
             for promise, cases in breaches.items():
                 print(f"    {promise} ({len(cases)}): {'; '.join(cases[:4])}", flush=True)

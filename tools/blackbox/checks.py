@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from ipaddress import ip_network
 from itertools import pairwise
 
-from .record import ALLOW, HOLD_S, SETTLE_S, Entry, Json, Record
+from .record import ALLOW, HOLD_S, SETTLE_S, Entry, Json, Record, Span
 
 Breaches = Iterator[str]
 Check = Callable[["Facts"], Breaches]
@@ -30,6 +30,10 @@ def where(entry: Entry, region: str = "") -> str:
 def inside(prefix: str, others: list[str]) -> bool:
     inner = ip_network(prefix)
     return any(inner.overlaps(o) and inner.prefixlen >= o.prefixlen for o in map(ip_network, others))
+
+
+def overlapping(spans: list[Span], start: float, end: float) -> list[Span]:
+    return [s for s in spans if s.start < end and start < s.end]
 
 
 class Facts:
@@ -276,6 +280,48 @@ def evidence_is_sound(facts: Facts) -> Breaches:
 
 
 @check
+def targets_are_added_slowly(facts: Facts) -> Breaches:
+    """An open alarm that has targets gets more at most once in 500 ms, which is ten epochs."""
+    for old, new in facts.news():
+        adds = old["status"] == new["status"] == "attack" and old["evidence"]["targets"]
+        if adds and new["epoch"] < old["epoch"] + 10:
+            yield f"{new['region']} #{new['seq']}: {new['epoch'] - old['epoch']} epochs after the last"
+
+
+@check
+def every_flood_is_named(facts: Facts) -> Breaches:
+    """A plain flood's one target is named within 2 s, even if it lands in an alarm that another flood opened."""
+    record = facts.record
+    for region, verdicts in facts.ledger.items():
+        for span in record.spans("flood", region):
+            targets, due = span.table.get("targets", []), span.start + 2 + record.network_s
+            plain = span.table["kind"] in ("udp", "syn", "amplification") and span.table["intensity"] >= 1
+            plain &= len(targets) == 1 and span.table.get("seen_by", 1) >= 0.7 and not span.table.get("ramp_s")
+            others = [s for s in overlapping(record.spans("flood", region), span.start, due) if s != span]
+            # A prefix with a small share of the packets is a stated blind spot.
+            plain &= sum(s.table["intensity"] for s in others) < 10 * span.table["intensity"]
+            blind = record.spans("drowning", region) + record.spans("fault", region)
+            if plain and due < span.end and record.working(span.start, due) and not overlapping(blind, span.start, due):
+                named = verdicts.get(facts.highest(region, due), {}).get("evidence", {}).get("targets", [])
+                if not any(ip_network(targets[0]).overlaps(ip_network(prefix)) for prefix in named):
+                    yield f"{region}: {targets[0]} from {span.start:.3f}, but {named} at {due:.3f}"
+
+
+@check
+def rates_are_lower_bounds(facts: Facts) -> Breaches:
+    """No alarm claims more packets than its floods have. The truth is known where all vantages are of one size."""
+    record = facts.record
+    traffic = record.scenario.get("traffic", {})
+    for _, verdict in facts.news() if traffic.get("size_sigma") == 0 else ():
+        at, evidence = record.decided(verdict), verdict["evidence"]
+        floods = [s.table for s in overlapping(record.spans("flood", verdict["region"]), at - 3, at + 0.15)]
+        added = sum(f["intensity"] * f.get("seen_by", 1) for f in floods)
+        truth = added * traffic.get("median_pps", 200_000) * evidence["roster"]
+        if verdict["status"] == "attack" and evidence["pps"] > truth:
+            yield f"{verdict['region']} #{verdict['seq']}: {evidence['pps']} pps of {truth:.0f}"
+
+
+@check
 def outputs_get_every_verdict(facts: Facts) -> Breaches:
     """At least once, in order, unaltered and under one key, through kills and refusals."""
     for actions in facts.outputs():
@@ -353,6 +399,19 @@ def releases_wait_for_the_hold(facts: Facts) -> Breaches:
                 for named, opened, closed in spans:
                     if named == prefix and opened + lag + facts.record.network_s < entry.got < closed + HOLD_S - LAG_S:
                         yield f"{where(entry)}: {prefix}, named from {opened:.3f} to {closed:.3f}"
+
+
+@check
+def holds_stand_still_under_unknown(facts: Facts) -> Breaches:
+    """A prefix is not released while its region has been silent for longer than a lease."""
+    record = facts.record
+    for entry in (e for e in facts.outputs()[0] if e.body["event"] == "release"):
+        for span in record.spans("drowning", entry.body["region"]):
+            silent = span.table["fraction"] == 1 and span.table.get("loss") == 1
+            # A controller that has just started tells the output again what it had decided before.
+            settled = any(life.asked + 1 < entry.got < life.got for life in record.of("exit", "controller"))
+            if silent and settled and span.start + 1 + record.network_s + LAG_S < entry.got < span.end:
+                yield f"{where(entry)}: {entry.body['prefix']}"
 
 
 def judge(record: Record) -> dict[str, list[str]]:

@@ -3,6 +3,7 @@
 import json
 import random
 import signal
+import ssl
 import subprocess
 import threading
 import time
@@ -10,18 +11,19 @@ import tomllib
 import urllib.error
 import urllib.request
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from functools import partial
 from http.client import HTTPException
 from pathlib import Path
 from typing import Any
 
+from . import apart
 from .record import ALLOW, HOLD_S, SETTLE_S, Entry, Json, Record
 
 # Logs the time and the event. Until the Unix time in $2, it refuses about one delivery in three.
 HOOK = """event=$(cat); [ "$(date +%s)" -lt "$2" ] && [ $((1$(date +%N) % 3)) = 0 ] && exit 1
 echo "$(date +%s.%N) $1 $3 $4 $event" >> "$0" """
-DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 @contextmanager
@@ -33,12 +35,19 @@ def running(command: list[str], **options: Any) -> Iterator["subprocess.Popen[st
             process.kill()
 
 
+def trust(folder: Path, api: str) -> list[urllib.request.HTTPSHandler]:
+    if not api.startswith("https:"):
+        return []
+    return [urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=folder / "run/deployment/ca.pem"))]
+
+
 class Clients:
     def __init__(self, binary: str, folder: Path, scenario: Json) -> None:
         run = json.loads((folder / "run/run.json").read_text())
         self.binary, self.folder = binary, folder
         self.apis = [server["api"] for server in run["servers"]]
         self.headers = {"Authorization": f"Bearer {run['token']}"} if run["token"] else {}
+        self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), *trust(folder, self.apis[0]))
         self.record = Record(scenario, run["t0_unix_ms"] / 1000, [])
         self.duration = float(scenario["duration_s"])
         self.newest: dict[str, int] = {}
@@ -58,7 +67,7 @@ class Clients:
         """The HTTP status and body; 0 for no answer."""
         try:
             request = urllib.request.Request(self.apis[server] + path, headers=self.headers)
-            with DIRECT.open(request, timeout=3) as reply:
+            with self.opener.open(request, timeout=3) as reply:
                 return reply.status, reply.read()
         except urllib.error.HTTPError as refusal:
             return refusal.code, b""
@@ -90,7 +99,7 @@ class Clients:
         request = urllib.request.Request(self.apis[server] + "/v1/stream", headers=headers)
         asked, fields = self.now(), dict[str, str]()
         try:
-            with DIRECT.open(request, timeout=2) as reply:
+            with self.opener.open(request, timeout=2) as reply:
                 for line in reply:
                     if line != b"\n":
                         name, _, value = line.decode().partition(":")
@@ -264,4 +273,19 @@ def record(binary: str, folder: Path) -> Record:
         clients = Clients(binary, folder, tomllib.loads(scenario.read_text()))
         clients.play()
         clients.note("drill", "exit", 0, {"early": drill.wait(60) or None})
+        return clients.record
+
+
+def record_apart(binary: str, folder: Path, loss_percent: int) -> Record:
+    """The same with TLS and tokens, and with loss between the servers."""
+    with (folder / "drill.log").open("w") as log, ThreadPoolExecutor(1) as pool:
+        drill = apart.Drill(binary, folder, log)
+        drill.prepare(loss_percent)
+        result = pool.submit(drill.play)
+        while not (folder / "run/run.json").exists():
+            with suppress(TimeoutError):
+                raise RuntimeError(f"the drill ended with {result.result(0.02)} before it began")
+        clients = Clients(binary, folder, drill.plan.scenario)
+        clients.play()
+        clients.note("drill", "exit", 0, {"early": result.result() or None})
         return clients.record

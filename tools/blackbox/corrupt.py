@@ -45,10 +45,14 @@ DAMAGES: dict[Check, Damage] = {
     checks.readiness_is_honest: edit("poll", "ready", lambda _: {"code": 200}),
     checks.alarms_close_on_time: shift(-1, lambda e: e.kind == "verdict" and e.body["status"] == "clear"),
     checks.evidence_is_sound: edit("follow", "verdict", lambda v: {"evidence": v["evidence"] | {"witnesses": 0}}),
+    checks.targets_are_added_slowly: edit("follow", "verdict", lambda v: {"epoch": v["epoch"] // 99 * 99}),
+    checks.every_flood_is_named: edit("follow", "verdict", lambda v: {"evidence": v["evidence"] | {"targets": []}}),
+    checks.rates_are_lower_bounds: edit("follow", "verdict", lambda v: {"evidence": v["evidence"] | {"pps": 10**12}}),
     checks.outputs_get_every_verdict: drop(lambda e: e.body.get("event") == "verdict" and e.body["seq"] % 4 == 0),
     checks.diversions_are_justified: drop(lambda e: e.body.get("event") == "release"),
     checks.open_alarms_are_diverted: shift(1.5, lambda e: e.body.get("event") == "divert"),
     checks.releases_wait_for_the_hold: shift(-1, lambda e: e.body.get("event") == "release"),
+    checks.holds_stand_still_under_unknown: shift(-2, lambda e: e.body.get("event") == "release"),
 }
 
 
