@@ -38,6 +38,34 @@ That made the operator's commands small. None needs a message or a quorum:
 
 Not detectable: most members rolled back at once, or every member wiped when no member holds a history.
 
+## Three losses during one recovery
+
+**Not fixed.** Rerunning the manual's commands showed that `check -- dig --members 5 --seeds 200` now fails on seed 87, with two verdicts
+shown under one number. The recovery's rule had not changed. Presumably the new catch-up, which sends other messages, made the same seeds take other paths.
+I logged every input along the failing path and replayed it:
+
+1. s0, s1 and s2 choose A. s3 and s4 hear nothing of it.
+2. s0 and s1 are wiped, and s2 restarts. Only two members run, so each starter needs an answer from all four others.
+3. s0 gets s1's answer, which is empty.
+4. s2 and s1 recover, and both hold A. Only s0's disk is still lost.
+5. s2 is wiped, and gives s0 an empty answer.
+6. s0 has four answers, and none holds A. It starts, and chooses B with s3 and s4.
+
+The rule "all have answered, so every intact disk has spoken" takes the answers to be true at one moment, and they need not be.
+So five members survive two losses during any one recovery, which is less than two at once. With three members the two are the same,
+since a member with a lost disk has only intact peers.
+
+By reading, not by test: once any history exists, the mark above stops three wipes, since too few answers carry it. An old disk carries
+the mark, and would get past.
+
+| option | verdict, by reasoning only |
+|---|---|
+| keep a member's earlier answer when a later one holds less | It would pass this seed, in which s2 had answered with A before step 5. That answer can be lost, so it only hides the fault. |
+| ask everyone twice | It takes more losses to fool, but a member can be wiped again between its answers, and look the same. |
+| ask twice, with each answer naming its sender's start | Likely right: the same starts in both rounds were all there at one moment. It changes the peer protocol. |
+
+For now the manual states the narrower assumption, and the check is left to fail.
+
 ## Two servers
 
 The ledger first allowed 1, 3 or 5 members, so two servers meant one member and one learner. Wiping the member lost the
