@@ -40,7 +40,7 @@ Not detectable: most members rolled back at once, or every member wiped when no 
 
 ## Three losses during one recovery
 
-**Not fixed.** Rerunning the manual's commands showed that `check -- dig --members 5 --seeds 200` now fails on seed 87, with two verdicts
+Rerunning the manual's commands showed that `check -- dig --members 5 --seeds 200` failed on seed 87, with two verdicts
 shown under one number. The recovery's rule had not changed. Presumably the new catch-up, which sends other messages, made the same seeds take other paths.
 I logged every input along the failing path and replayed it:
 
@@ -52,7 +52,7 @@ I logged every input along the failing path and replayed it:
 6. s0 has four answers, and none holds A. It starts, and chooses B with s3 and s4.
 
 The rule "all have answered, so every intact disk has spoken" takes the answers to be true at one moment, and they need not be.
-So five members survive two losses during any one recovery, which is less than two at once. With three members the two are the same,
+So five members survived two losses during any one recovery, which is less than two at once. With three members the two are the same,
 since a member with a lost disk has only intact peers.
 
 By reading, not by test: once any history exists, the mark above stops three wipes, since too few answers carry it. An old disk carries
@@ -62,9 +62,17 @@ the mark, and would get past.
 |---|---|
 | keep a member's earlier answer when a later one holds less | It would pass this seed, in which s2 had answered with A before step 5. That answer can be lost, so it only hides the fault. |
 | ask everyone twice | It takes more losses to fool, but a member can be wiped again between its answers, and look the same. |
-| ask twice, with each answer naming its sender's start | Likely right: the same starts in both rounds were all there at one moment. It changes the peer protocol. |
+| ask twice, with each answer naming its sender's start | **Chosen** (`roll.rs`): the same starts in both passes were all there at one moment. |
+| narrow the promise to "two during any one recovery" | The manual said so for a quarter of an hour. An operator cannot see when that holds. |
 
-For now the manual states the narrower assumption, and the check is left to fail.
+The roll call is two new kinds of message, sent only by one of five members that cannot find three running ones. So smaller clusters,
+and upgrades of one member at a time, never meet them, and the protocol kept its number. It costs such a start two more round trips
+in each round.
+
+That the seed passes proves little, since any change moves the seeds' paths. So the six steps are a scripted schedule, played in both of
+the recovery's rounds: it breaks a promise with `NoRollCall` planted, and not without. `dig` then held on its 200 seeds (626,728 situations),
+and the simulator on 30,000 fresh ones. The fault had outlived the design's 17 million runs, which harmed one disk at a time, and
+3.75 million simulated ones.
 
 ## Two servers
 

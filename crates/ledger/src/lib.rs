@@ -22,6 +22,7 @@ mod reads;
 mod recovery;
 mod region;
 mod roles;
+mod roll;
 mod run;
 mod slot;
 mod store;

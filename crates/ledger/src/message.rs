@@ -65,6 +65,18 @@ pub enum Body {
         limit: usize,
     },
     History(Vec<Verdict>),
+    /// A `Join` whose answer must name its sender's process.
+    Roll {
+        nonce: u64,
+        pass: u64,
+    },
+    /// `start` is the sender's own nonce.
+    Present {
+        nonce: u64,
+        pass: u64,
+        start: u64,
+        welcome: Welcome,
+    },
 }
 
 /// How far a member has got in one region: see [`Tip::seq`] and [`Tip::reach`].

@@ -12,18 +12,21 @@ pub enum Bug {
     NoPurge,
     /// A starting member's answer counts like a running member's.
     StartersVouch,
+    /// Starting members' answers count even if they were given at different moments.
+    NoRollCall,
     /// A write counts as synced as soon as it is issued.
     ShowBeforeSync,
 }
 
 #[cfg(feature = "planted")]
 impl Bug {
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::MergedVoteCounts,
         Self::OwnedBallot,
         Self::IncarnationFromDisk,
         Self::NoPurge,
         Self::StartersVouch,
+        Self::NoRollCall,
         Self::ShowBeforeSync,
     ];
 }

@@ -15,12 +15,13 @@ use floodwatch_modelcheck::server::{Input, Shape};
 const INSTANT: Duration = Duration::from_nanos(1);
 
 /// A ready cluster in which nothing moves unless the script says so.
-struct Script(Cluster);
+/// The number counts restarts.
+struct Script(Cluster, u64);
 
 impl Script {
     fn play(members: usize, bug: Option<Bug>, script: fn(&mut Self)) -> Option<Breach> {
         let mut this =
-            Self(Cluster::new(Shape { members, learners: 1, bug }, Pace::default(), Pace::default(), 0));
+            Self(Cluster::new(Shape { members, learners: 1, bug }, Pace::default(), Pace::default(), 0), 0);
         this.0.run_for(Duration::from_secs(1));
         this.settle();
         script(&mut this);
@@ -59,9 +60,18 @@ impl Script {
         self.0.open_only(Pace::default(), |from, to| {
             [from, to].iter().all(|k| *k == member || helpers.contains(k))
         });
-        self.0.apply(member, Input::Restart { disk, nonce: 1 });
+        self.1 += 1;
+        self.0.apply(member, Input::Restart { disk, nonce: self.1 });
         self.0.run_until(INSTANT, |cluster| cluster.servers[member].standing() == Standing::CatchingUp);
         self.0.open_only(Pace::default(), |_, _| false);
+        self.settle();
+    }
+
+    /// A starting member asks `helpers`, who say nothing to one another.
+    fn ask(&mut self, member: usize, helpers: &[usize]) {
+        let is_link = |one, other| one == member && helpers.contains(&other);
+        self.0.open_only(Pace::default(), |from, to| is_link(from, to) || is_link(to, from));
+        self.0.apply(member, Input::Tick);
         self.settle();
     }
 
@@ -131,6 +141,26 @@ fn two_wiped_members_cannot_vouch_for_each_other() {
         script.wipe(1, &[]);
         script.meet(&[3, 4, 0, 1]);
         script.meet(&[3, 4, 0, 1]);
+    });
+}
+
+#[test]
+fn answers_from_different_moments_prove_nothing() {
+    only_the_bug_breaks(5, Bug::NoRollCall, Breach::StaleRead, |script| {
+        script.propose(0, 1);
+        script.meet(&[0, 1, 2]);
+        script.wipe(0, &[]);
+        script.wipe(1, &[]);
+        // In each of member 0's two rounds, one holder of the verdict answers with an empty disk and
+        // recovers, and then the other loses its disk. No more than two are ever lost.
+        for (first, second) in [(1, 2), (2, 1)] {
+            script.ask(0, &[first, 3, 4]);
+            script.ask(first, &[second, 3, 4]);
+            assert_eq!(script.0.servers[first].standing(), Standing::Ready);
+            script.wipe(second, &[]);
+            script.ask(0, &[second]);
+        }
+        script.meet(&[0, 3, 4]);
     });
 }
 

@@ -114,8 +114,8 @@ pub struct Ledger {
     unwritten_weight: usize,
     /// Regions with news that has not been acted on.
     stirred: BTreeSet<RegionName>,
-    /// Starting members and their nonces, until their incarnations are synced here.
-    joiners: BTreeMap<ServerName, u64>,
+    /// Starting members, the pass of any roll call, and their nonces, until their incarnations are synced here.
+    joiners: BTreeMap<(ServerName, Option<u64>), u64>,
     reads: Reads,
     catch_up: CatchUp,
     now: Mono,
@@ -185,7 +185,7 @@ impl Ledger {
             Phase::Diverged(region) => Standing::Diverged(region.clone()),
             Phase::Starting(recovery) => match recovery.quorum(&self.roles, &self.synced, self.planted) {
                 Quorum::Reached => Standing::CatchingUp,
-                Quorum::Missing(members) => Standing::Waiting(members),
+                Quorum::Missing(members) | Quorum::Unconfirmed(members) => Standing::Waiting(members),
                 Quorum::Lost => Standing::LostMajority,
             },
         }

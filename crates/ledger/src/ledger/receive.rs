@@ -8,7 +8,7 @@ use crate::incarnations::Incarnations;
 use crate::message::{Body, Message, Reach, Welcome};
 use crate::planted::Bug;
 use crate::reads::ReadId;
-use crate::recovery::Recovery;
+use crate::recovery::{Recovery, awaited};
 use crate::region::Region;
 use crate::run::{Run, weight};
 use crate::slot::Tip;
@@ -24,9 +24,9 @@ impl Ledger {
         let counts = match body {
             Body::Read { .. } | Body::Fetch { .. } => true,
             _ if !self.roles.is_member(from) => false,
-            Body::Join { .. } | Body::History(_) => true,
+            Body::Join { .. } | Body::Roll { .. } | Body::History(_) => true,
             Body::Tip(..) | Body::Reach { .. } => current(from),
-            Body::Welcome { .. } => current(from) && current(&self.roles.me),
+            Body::Welcome { .. } | Body::Present { .. } => current(from) && current(&self.roles.me),
         };
         if counts {
             self.on_body(from, body);
@@ -58,7 +58,7 @@ impl Ledger {
     pub(super) fn take_next_incarnation(&mut self) {
         let me = &self.roles.me;
         self.tenure.lives.raise(me, self.tenure.lives.of(me).saturating_add(1));
-        self.phase = Phase::Starting(Recovery::second_round());
+        self.phase = Phase::Starting(Recovery::second_round(self.tenure.lives.of(me)));
     }
 
     fn forget(&mut self, member: &ServerName) {
@@ -78,14 +78,28 @@ impl Ledger {
                 self.reads.on_answer(from, id, regions);
             }
             Body::Join { nonce } => {
-                self.joiners.insert(from.clone(), nonce);
+                self.joiners.insert((from.clone(), None), nonce);
+            }
+            Body::Roll { nonce, pass } => {
+                self.joiners.insert((from.clone(), Some(pass)), nonce);
+            }
+            Body::Present { nonce, pass, start, welcome } if nonce == self.nonce => {
+                self.on_welcome(from, welcome.clone());
+                if let Phase::Starting(recovery) = &mut self.phase {
+                    recovery.roll.on_answer(
+                        from,
+                        pass,
+                        (start, welcome),
+                        &awaited(&self.roles, &self.synced),
+                    );
+                }
             }
             Body::Welcome { nonce, welcome } if nonce == self.nonce => self.on_welcome(from, welcome),
             Body::Fetch { region, after, limit } => {
                 self.actions.push_back(Action::SendHistory { to: from.clone(), region, after, limit });
             }
             Body::History(verdicts) => self.on_history(from, verdicts),
-            Body::Read { .. } | Body::Reach { .. } | Body::Welcome { .. } => {}
+            Body::Read { .. } | Body::Reach { .. } | Body::Welcome { .. } | Body::Present { .. } => {}
         }
     }
 

@@ -7,7 +7,7 @@ use super::{Action, Ledger, Phase, seq_of};
 use crate::durable::{Batch, Stored};
 use crate::message::{Body, Welcome};
 use crate::planted::Bug;
-use crate::recovery::Quorum;
+use crate::recovery::{Quorum, awaited};
 
 impl Ledger {
     pub(super) fn settle(&mut self) {
@@ -44,13 +44,20 @@ impl Ledger {
         let caught_up = tips.all(|(region, tip)| tip.seq() <= seq_of(&self.regions, region));
         drop(tips);
         if reached && caught_up {
-            recovery.take_welcomes().for_each(|welcome| self.merge(welcome));
+            let welcomes: Vec<_> = recovery.welcomes().cloned().collect();
+            welcomes.into_iter().for_each(|welcome| self.merge(welcome));
             self.tenure.joined = true;
             self.tenure.excused.clear();
             self.phase = Phase::Merged;
         } else {
+            let pass = recovery.take_roll_call(&self.roles, &self.synced, self.planted);
             for member in recovery.take_unasked(&self.roles) {
                 self.send(&member, Body::Join { nonce: self.nonce });
+            }
+            if let Some(pass) = pass {
+                for member in awaited(&self.roles, &self.synced) {
+                    self.send(&member, Body::Roll { nonce: self.nonce, pass });
+                }
             }
         }
     }
@@ -71,13 +78,17 @@ impl Ledger {
         if self.synced.tenure.lives != self.tenure.lives {
             return;
         }
-        for (member, nonce) in mem::take(&mut self.joiners) {
+        for ((member, pass), nonce) in mem::take(&mut self.joiners) {
             let welcome = Welcome {
                 running: self.phase == Phase::Running,
                 joined: self.synced.tenure.joined,
                 regions: self.synced.regions.clone(),
             };
-            self.send(&member, Body::Welcome { nonce, welcome });
+            let answer = match pass {
+                None => Body::Welcome { nonce, welcome },
+                Some(pass) => Body::Present { nonce, pass, start: self.nonce, welcome },
+            };
+            self.send(&member, answer);
         }
     }
 

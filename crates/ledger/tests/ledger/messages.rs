@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use floodwatch_ledger::{MemoryStore, Standing};
+use floodwatch_ledger::{MemoryStore, Message, Standing};
 use floodwatch_model::verdict::Verdict;
 use proptest::prelude::*;
 
@@ -25,6 +25,18 @@ fn the_first_format_is_still_understood() {
     }
     assert_eq!(trio.ledgers[1].standing(), Standing::Ready);
     assert!(trio.ledgers[1].heads().eq(&[verdict("r0", 2), verdict("r1", 2)]));
+}
+
+/// The fixture is a roll call and its answer, from a member that holds one verdict.
+#[test]
+fn a_roll_call_is_answered_as_it_first_was() {
+    let (call, answer): (Message, Message) =
+        postcard::from_bytes(include_bytes!("../fixtures/roll-call-v1.postcard")).unwrap();
+    let (mut trio, mut wire) = (Trio::new(), VecDeque::new());
+    trio.commit(verdict("r0", 1));
+    trio.ledgers[0].on_message(&trio.names[1], call);
+    trio.poll(0, &mut wire);
+    assert_eq!(wire, [(0, 1, answer)]);
 }
 
 #[test]
