@@ -101,6 +101,14 @@ impl Truth {
         truth
     }
 
+    /// Any of the `servers` may have been faulty at any time, so only the safety promises bind.
+    pub fn allow_unlisted_faults(&mut self, servers: usize) {
+        let always = Span::new(UnixUs(0), UnixUs(u64::MAX));
+        self.faulty.push(always);
+        self.outages.push(always);
+        self.absent.extend((0..servers).map(|server| (server, always)));
+    }
+
     /// How far a time stamped by a vantage may be from the same time as a reader recorded it.
     /// Stamps are rounded to a slot.
     pub(crate) fn clock_error(&self) -> Duration {

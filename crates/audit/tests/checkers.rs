@@ -283,6 +283,21 @@ fn a_clear_is_not_shown_seconds_after_its_epoch_unless_a_server_was_faulty() {
 }
 
 #[test]
+fn unlisted_faults_excuse_an_old_clear_but_nothing_unsafe() {
+    let breaks = |promises, flaw: fn(&mut Run)| {
+        breaks(promises, |run| {
+            flaw(run);
+            run.truth.allow_unlisted_faults(2);
+        });
+    };
+    breaks(&[], |run| run.rewrite(3, |clear| clear.epoch = UnixMs(T0 + 4_600).epoch()));
+    breaks(&[Durable], |run| run.edit(1, 2, |verdict| verdict.evidence.pps += 1));
+    breaks(&[ForwardOnly], |run| run.insert(2_100, Told::Verdict(run.ledger[1].clone())));
+    breaks(&[NoFalseAlarm], |run| run.truth.floods[0].targets = vec!["198.51.100.0/24".parse().unwrap()]);
+    breaks(&[NoFalseClear], |run| *run = Run::showing(&[(2_080, Ruling::Attack), (4_000, Ruling::Clear)]));
+}
+
+#[test]
 fn the_slowest_reader_sets_the_time_and_takes_its_faster_stream() {
     let (mut record, mut slow) = (Run::flawless().record(0), Run::flawless());
     for (stream, delay) in slow.streams.iter_mut().zip([30, 60]) {

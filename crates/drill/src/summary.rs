@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use floodwatch_audit::{Record, Report, Span, TimesToAlarm, Truth, UnixUs, audit};
+use floodwatch_audit::{Record, Report, TimesToAlarm, Truth, UnixUs, audit};
 use serde::Serialize;
 
 use crate::cli::milliseconds;
@@ -23,7 +23,7 @@ const NOTABLE_LAG_MS: f64 = 10.0;
 #[derive(clap::Args, Default)]
 pub struct Conditions {
     /// Servers failed at times that the scenario does not list. Times to alarm and availability are
-    /// then measured but not demanded; all else still is
+    /// then measured but not demanded, and a clear may come late; the four safety checks still bind
     #[arg(long)]
     outside_faults: bool,
     /// How far apart the clocks of the hosts of vantages and readers may be
@@ -88,9 +88,7 @@ fn truth(stage: &Stage, t0: UnixUs, conditions: &Conditions) -> Truth {
     let mut truth = Truth { reader_skew: conditions.host_skew_ms, ..Truth::of(&stage.world, t0) };
     Plan::new(&stage.world, stage.topology(), t0).add_to(&mut truth, stage.topology());
     if conditions.outside_faults {
-        let always = Span::new(UnixUs(0), UnixUs(u64::MAX));
-        truth.outages.push(always);
-        truth.absent.extend((0..stage.server_count()).map(|server| (server, always)));
+        truth.allow_unlisted_faults(stage.server_count());
     }
     truth
 }
