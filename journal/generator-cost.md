@@ -48,12 +48,24 @@ sampled flood varies 3 to 4% less, and its percentile is up to 7% lower, since s
 | touching a group's state first, so that cache misses overlap | 6% of the code's time at 30,000 vantages, for a method in each of five types that must follow their layout |
 | one codegen unit | 4% in calm, none in a flood |
 | 3,125 vantages in a process | 3.7 cores against 4.6 to 4.9 at 25,000, but a flooded process fell 126 ms behind |
-| sending every 2 ms, or 3 | 3.9 and 3.6 cores against 4.6 to 4.9 at 1 ms. The 3 ms stay for large fleets |
-| splitting the fleet by phase, so that a process wakes once a slot | Not built. By count it makes as many system calls as the 3 ms do, and it changes what a range means |
+| sending every 2 ms, or 3 | 3.9 and 3.6 cores against 4.6 to 4.9 at 1 ms. The split by phase, below, replaced it |
 
 The guess that most of the time was cache misses was wrong at first: one thread took no longer for each vantage with 12,500
 than with 1,250. It was chains of square roots and mispredicted branches. And a flooded slot cost six times a calm one, so the fifth
 of the fleet that is flooded cost more than the rest.
+
+## Splitting by phase
+
+This was first set aside, since by count it saves no system calls. That missed the point. A process that plays one cell takes the whole of that cell's
+flood at once, and falls behind just when its reports are being timed. Now ten processes share a long range, each with the vantages whose slots end in one
+millisecond of the ten. Each wakes once a slot, and a flood's work is spread over all ten. One run each, of the first 17 s of the 100,000, with a drill of 10,000 running beside it:
+
+| split | onset to the first finding, p50 / p90 / p99 | time to alarm, p50 / p99 | generator's cores |
+|---|---|---|---|
+| by range, sending every 3 ms | 73 / 106 / 199 | 130/266 | 15.2 |
+| **by phase** | 72 / 78 / 94 | 120/156 | 13.8 |
+| by phase, with 2,500 to a process | 81 / 100 / 150 | 153/211 | 12.3 |
+| by phase, at the servers' priority | 77 / 93 / 111 | 191/304 | 13.7 |
 
 ## The priority stays
 

@@ -5,94 +5,91 @@ work cost up to half as much again as on the development machine, and varied fro
 
 ## All runs
 
-`baseline` is 2a73a31. "Now" is 2d132b3, and da93a37 for the 100,000; both are from before the pause in repeats. Each commit ran its own drill.
-Runs alternated, two scenarios at a time. The 205 s runs were made three at a time with the commits mixed, beside a fourth drill, to fit the
-time that there was. The workloads were given to the project, and `scenarios/speed/` has ours of the same shapes. Times to alarm are those of an
-outside checker that uses HTTP alone, and availability is the drill's, which is stricter. No run had a wrong verdict.
+`baseline` is 2a73a31, and "now" is 5c327df. Each commit ran its own drill, and runs alternated. `failover`, `calm` and `all-flooded` are ours, from `scenarios/speed/`.
+The other workloads were given to the project, which has its own of the same shapes. `failover` ran beside the junk and then the loss, and the rest ran alone.
+Times to alarm are those of an outside checker that uses HTTP alone, and availability is the drill's, which is stricter. The drill found no wrong verdict in any run.
 
 | workload | figure | baseline | now | target |
 |---|---|---|---|---|
-| 320 floods, failing servers | p50/p99/max | 73/82/82, 73/80/87, 73/79/82 | 73/80/82, 72/80/82, 72/78/85 | p99 100: met |
-| | availability, % | 99.96, 99.95, 99.95 | 99.96, 99.95, 99.95 | 99.9: met |
-| | cores | 0.85, 0.84, 0.84 | 0.85, 0.83, 0.82 | |
-| | MB a server | 19, 19, 19 | 20, 21, 20 (worse) | 100: met; an hour was not run here |
-| junk | p50/max | 73/82, 74/86, 73/78 | 74/83, 72/79, 72/83 | deadline: met |
-| | availability, % | 99.98 in each | 99.98 in each | 99.9: met |
-| | cores | 3.08, 3.13, 2.97 | 2.90, 2.76, 2.67 | |
+| 160 floods, failing servers | p50/p99/max | 74/80/80, 74/80/82, 74/86/87 | 74/81/81, 74/84/84, 74/81/82 | p99 100: met; no gain |
+| | availability, % | 99.96, 99.95, 99.95 | 99.99 in each | 99.9: met |
+| | cores | 0.81, 0.81, 0.83 | 0.84, 0.87, 0.85 (worse) | |
+| junk | p50/max | 73/78, 73/77, 75/89 | 72/76, 71/78, 72/78 | deadline: met |
+| | availability, % | 99.98 in each | 99.99 in each | 99.9: met |
+| | cores | 2.84, 2.85, 3.40 | 2.92, 2.93, 3.03 | |
 | 95% lost | alarms within 300 | all | all | met |
-| | availability, % | 99.98 in each | 99.99 in each | 95: met |
-| calm | cores | 0.52, 0.53, 0.52 | 0.48, 0.46, 0.43 | half: **missed**, 1.13 times the vantages a core |
-| | bare loop's cores | 0.195, 0.194, 0.196 | 0.191, 0.191, 0.180 | |
-| | times the bare loop | 2.7, 2.7, 2.7 | 2.5, 2.4, 2.4 | 3: met (2.6 to 3.3 on the busy development machine) |
-| every region flooded | cores | 1.15, 1.18, 1.17 | 1.12, 1.11, 1.05 | |
-| 100,000 vantages | p50/p99/max | 214/384/468, 205/414/498, 176/314/314 | 125/268/333, 127/338/457, 123/242/317 | p99 120: **missed**, and the deadline in every run |
-| | the drill's, of 1,000 readers | 258/477/489, 249/449/523, 219/394/451 | 143/269/349, 141/345/458, 142/247/329 | |
-| | availability, % | 96.4, 96.9, 97.0 | 98.7, 98.5, 98.8 | |
-| | the outside checker's | 100 in each | 99.93, 99.73, 100 (worse) | |
-| | cores | 9.54, 9.60, 9.61 | 9.34, 9.42, 9.28 | 8: **missed** |
-| | generator's lag, p99 | 9, 9, 7 | 344, 467, 279 (worse) | |
+| | availability, % | 99.98, 99.98, 99.99 | 99.99 in each | 95: met |
+| | cores | 0.96, 0.94, 0.87 | 1.05, 1.09, 1.01 (worse) | |
+| calm | cores | 0.45, 0.52, 0.44 | 0.55, 0.47, 0.51 (worse) | half: **missed**, with no gain |
+| | bare loop's cores | 0.181, 0.192, 0.173 | 0.206, 0.181, 0.197 | |
+| | times the bare loop | 2.5, 2.7, 2.5 | 2.7, 2.6, 2.6 | 3: met |
+| every region flooded | cores | 1.00, 1.05, 0.97 | 0.63, 0.60, 0.64 | 1.6 times the vantages a core |
+| | slowest of 8 alarms | 80, 79, 77 | 84, 82, 84 (worse) | |
+| 100,000 vantages | p50/p99 | 482/missed, 1404/2522, 363/962 | 116/203, 116/166, 121/183 | p99 120: **missed** |
+| | the drill's, of 1,000 readers | 588/missed, 1828/3442, 407/1074 | 120/167, 121/161, 121/171 | |
+| | alarms of 512 past the deadline | most | 8, 9, 27 | |
+| | availability, % | 68.9, 7.5, 92.1 | 99.6 in each | |
+| | cores | 6.0, 3.0, 8.0, starved | 9.75, 9.61, 10.09 | 8: **missed** |
+| | generator's cores | 21.5, 20.9, 20.9 | 13.1, 13.0, 13.6 | |
 
-The gain at 100,000 comes from the drill's scheduling, described below, and not from a faster server. At 10,000 the time to alarm has not moved.
-The median is under 75 ms, and the p99 is about 5 ms over; 62 to 69 ms pass before a judge can know. The gathering of reports could give back 3 ms
-at most, for a fifth more work in the reading thread (see [ingest](ingest.md)). That trade was not made.
+The gain at 100,000 comes mostly from the [generator](generator-cost.md), and not from a faster server. The host was slow: on another day the baseline
+had kept up, at 214/384, and calm had cost 2d132b3 an eighth less than the baseline. In two of the baseline's runs the outside checker also reported attacks that outlasted
+their floods, and in one a verdict that no history gave; those servers were overloaded, and the runs were not examined further.
 
-Our own scenarios gave the same figures, within 2 ms at p99 for `failover` and the same spread for `junk`. `large` gave 131/234/400 on 9.03 cores.
+Shortening the gathering of reports while witnesses appear gave a p99 of 79, 79 and 82 against 84, 80 and 82, over 64 floods each, for no more CPU. It is kept, though the table
+above cannot show it. 62 to 69 ms pass before a judge can know.
 
 ## Miss: 100,000 vantages on one machine
 
-The guess was that the servers' fan-out to 1,000 readers was the gap, and that an idle machine would close most of the rest.
-Both were wrong. With 15 readers the p99 was still 433 ms. The machine was simply full:
+The first guess was that the servers' fan-out to 1,000 readers was the gap, and that an idle machine would close most of the rest.
+Both were wrong. With 15 readers the p99 was still 433 ms. The machine was simply full, with the generator on 19 to 23 cores.
 
-| who | cores | threads waiting for a core |
-|---|---|---|
-| generator, 80 processes | 19 to 23 | 26 to 34 |
-| servers: reading reports, 3.85 million a second | 4.9 to 7.7 | 41 to 67 |
-| servers: API | 1.1 to 1.5 | 8 to 23 |
-| servers: node, links and disk | 0.8 to 1.0 | 9 to 18 |
-| readers | 0.9 to 1.5 | 2 to 6 |
+The load is 3.5 million datagrams a second, not 2 million: the liars send every report to all three judges, and floods begin in eight regions at once, about twice a second.
+The servers now take 9 to 10 cores and the generator 13, which seems to leave room. But an onset adds about 2 million datagrams a second for 160 ms, the generator's work on the flood, and up to
+16,000 stream writes (by arithmetic), so the machine fills just while the alarm is timed. Timestamps inside the servers, over three runs of 192 floods:
 
-The load is 3.85 million datagrams a second, not 2 million: the liars send every report to all three judges, and a fifth of
-the regions are flooded at any time. In `perf`, on the development machine, 40% of all samples were user code in the generator,
-readers and nodes (nearly all the generator's, with no function over 7%), and 32% their kernel time, mostly cutting up and delivering
-datagrams. Two thirds of the servers' reading was the kernel's. Each onset adds a burst of reports, then one of 16,000 stream writes.
-
-Trials on the first 6 s of the scenario, by the drill's own figures. Each row has the changes above it unless it says "alone".
-
-| change | p50 / p99, each run | generator's cores | kept |
+| step | p50 | p99 | with 10,000 vantages |
 |---|---|---|---|
-| none | 372/630, 250/425, 288/445 | 20.4 to 21.6 | |
-| alone: generator under `SCHED_BATCH` | 334/507, 199/266, 374/691 | 20.3 to 21.4 | no: noise |
-| alone: generator sends every 2 ms | 243/412, 227/380, 287/438 | 19.9 to 20.1 | |
-| both, and a second reading thread only after 15 ms of backlog | 223/345, 240/330, 322/443 | 19.2 to 20.4 | no: noise |
-| reading threads at nice 5 | 175/230, 210/276, 232/408 | 19.0 to 19.6 | no: within the range, and other programs on a server would outrank detection |
-| every 3 ms, and the next vantage prefetched | 184/268, 173/197, 190/252 | 17.0 to 18.0 | the 3 ms; prefetching saved 7% of the generator but needs `unsafe` |
+| onset to the stamps that decide | 62 | 65 to 66 | the same |
+| to the first judge's finding | 8 to 9 | 16 to 23 | 4 |
+| to the first server that shows the verdict | 12 to 13 | 33 to 38 | 2 to 4 |
+| to the last of 15 servers | 7 to 8 | 17 to 23 | under 1 |
+| to the slowest of 1,000 readers, by difference | 26 to 28 | | about 2 |
 
-In another session, with one run each and most of those changes on, lowering the generator's share of the CPU gave 134/203, 128/223
-and 132/180, against 190/214, 186/214 and 159/217 without. It is kept for large fleets, since real vantages take no core from a
-server. It is a change to the drill, not to the product. Its price is generator lag, which still counts in the time to alarm: up to
-1.5 s in the worst process, where it was 0.16 s. The median fell by 40%, but the ranges of the p99 overlap.
+With 6,400 vantages and the same servers, regions and readers, the whole takes 80 at the median. So about 40 ms is waiting for a core, a little at each of some ten wake-ups.
+Of the servers' CPU, in `perf`, three quarters is reading reports, and two thirds of that is the kernel's.
 
-Single runs that did nothing, against about 240/400: six API threads (240/395), three times the reader processes (247/417), and fat LTO
-(236/437). Huge pages for the generator did nothing either (4.83 and 4.35 cores against 4.62 and 4.43, at 40,000 vantages).
+Trials on the first 17 s, three runs each on the quiet VM:
 
-With real-time priority on the faster development machine, the same scenario had given a p99 of 127 ms on 6.7 cores (see [drill](drill.md); not
-measured again here). What is left to try: fewer datagrams in a flood's first 160 ms, and separate machines, now that repeats pause.
+| change | p50 / p99, each run | p99 until the last server has it | kept |
+|---|---|---|---|
+| none | 212/407 (the host stalled), 122/164, 121/148 | 348, 141, 130 | |
+| time slices of 0.2 ms for the threads that carry verdicts | 123/152, 120/142, 116/142 | 124, 115, 127 | yes: `priority.rs` |
+| a rest of 8 ms between rounds of stream writes | 129/152, 115/139, 120/159 | 134, 114, 131 | no: within the range |
+| four times the reader processes | 133/181, 123/159, 122/163 | 160, 142, 153 | no |
+| reading threads at nice 10 | 117/152, 116/155, 115/153 | 148, 131, 135 | no: other programs on a server would outrank detection |
+| all four | 128/227, 114/160, 115/148 | 184, 140, 133 | no |
+
+Earlier, `SCHED_BATCH`, huge pages and prefetching for the generator, six API threads, and fat LTO each did nothing that stood out from the noise. Lowering the generator's priority
+did, and the drill does so from 50,000 vantages up, since real vantages take no core from a server. Its lag still counts in the time to alarm.
+
+Two changes would lighten the onset, and were turned down. Liars could keep to the honest schedule, which would save a million datagrams a second, but that makes the test easier and the product no better.
+And a new witness could hold its repeats back for 50 ms, but by arithmetic that costs 20 to 30 ms whenever a flood does drown reports, which is the case that the product exists for.
 
 ## Miss: twice the baseline's vantages for each core
 
-Where three calm servers' time goes (`perf` on the development machine, 500 samples, so each share is good to a few points):
+Where three calm servers' time goes (`perf` on the development machine, 6 s at 8,000 samples a second):
 
 | what | share |
 |---|---|
-| the kernel, for the reading thread: `recvmmsg`, of which about 8 points are sleeping and waking | 55% |
-| looking up keys and seats, nearly all cache misses | 17% |
-| authenticating, counting, medians | 11% |
-| notes and timers | 2% |
-| node: findings, heartbeats, links | 12% |
-| API: 41 readers and 60 polls a second | 3% |
+| the kernel, for the reading thread. Half of it is in the functions that first touch, copy and free buffers that another core wrote | 49% |
+| looking up keys and seats, authenticating and judging | 25% |
+| node: findings, heartbeats, links | 18% |
+| API: 41 readers and 60 polls a second | 8% |
 
-Half of the baseline's 0.52 core is about what the kernel's part alone takes now. Everything periodic together is under a quarter. So only a design
-with fewer datagrams could do it, and the baseline already has the one that costs nothing: calm reports go to one judge in turn.
+So the kernel's part alone is half of the baseline's cost, and everything else would have to be free. Only a design with fewer datagrams could
+do it, and the baseline already has the one that costs nothing: calm reports go to one judge in turn. Under a lasting flood there was such a design left, and
+[it gave 1.6 times](fan-in.md#steady-witnesses-take-turns-too).
 
 | idea | cores, against 0.42 and 0.45 | why not |
 |---|---|---|

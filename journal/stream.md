@@ -42,3 +42,17 @@ at about 80 ms, the slowest server's first delivery 17 ms later, and 3 to 13 ms 
 core. None of the variants was kept. They deserve a second trial on separate machines, where a server's link could be the limit.
 
 The 2,000 streams cost about 0.5 core over all 15 servers.
+
+## One chunk for a burst
+
+The same workload read unknown for 0.3% of the time with no fault to explain it, and 1% at 100,000 vantages: up to 30 ms for each verdict.
+Each event was its own HTTP chunk, and a client's library hands over one chunk at a wake-up. A busy reader therefore took the verdict,
+served its other streams, and only then took the status. In between it must show unknown. The events that are ready now go as one chunk.
+
+| two runs each, at real-time priority on a busy VM | availability | p50 / p99, ms |
+|---|---|---|
+| a chunk for each event | 99.67%, 99.71% | 82/96, 80/101 |
+| **joined** | 99.91%, 99.91% | 80/98, 80/228 |
+| joined, with a rest of 4 ms after each feed | 99.92%, 99.91% | 82/115, 82/94 |
+
+The 228 was one burst, and is not explained. Joining did nothing for the time to alarm, and nor did the rest.
