@@ -70,3 +70,26 @@ The sum of the claims without the f largest can never exceed what the honest van
 silent liars make it drop the busiest honest ones. The simulator saw 7% of the truth in a first verdict; the evaluation, 76% once a whole
 cell of 1,250 had reported. With a real exporter the bits once came out as 0, because normal traffic's swings outweighed a flood of
 62-byte packets. They are now at least 28 bytes for each excess packet.
+
+## Figures of the wrong time
+
+The black-box check found a verdict that said `syn`, 899 Mpps, seven seconds after that flood had given way to 80 Mpps of UDP (its figures).
+A server merged each flood's findings and kept the peak. Keeping only the newest would have moved the error to late alarms, which are
+dated by their onset. So a flood now keeps two sets of figures, its opening and its latest, each with its time, and a verdict sums only those
+within 200 ms of each other. The tests found two more of the kind: a late alarm added up floods that never overlapped, and a member that
+heard only a flood's end dated those figures to its start. That alarm is now dated to its figures.
+
+I first relayed both sets as two findings. The detour shuffles findings and sends each alone, so a relayed flood stays one finding, with the figures of its `since`.
+
+Verdicts that add targets came 4 epochs apart in a test. The rest was measured by the clock, but the epoch came from the flood's last finding.
+Waiting for a later finding would lose a brief flood's target, so the epoch is raised, which can put off that clear by up to 500 ms.
+The rest also runs from when the server learned of the last verdict, since a late alarm's epoch is long past.
+
+## A real target that the audit calls innocent
+
+In simulator seed 4450650 the only member is cut off from 0.25 s to 4.22 s. The other server sees a SYN flood on 198.18.196.0/24 until 0.58 s,
+and UDP floods from 1.3 s. The member returns, and dates the alarm to 4.2 s by its own judge. Then the kept flood arrives, and the next verdict adds its targets.
+The audit accepts only targets of floods that ended at most 3 s before the alarm's epoch, and does not stretch that by an outage, as it does for the alarm itself.
+Had the kept flood come first, it would have accepted the same targets. The product is right to name them. The audit is unchanged.
+
+The race has another side, from reading the code: once any alarm is recorded, a kept flood counts as covered, and is no longer relayed. Its targets may then never be named.

@@ -1,7 +1,10 @@
 //! The floods that judges have seen in one region, each with the interval that it lasted.
 
+use std::cmp::Reverse;
+use std::time::Duration;
+
 use floodwatch_model::finding::Finding;
-use floodwatch_model::time::LEASE;
+use floodwatch_model::time::{LEASE, TICK, UnixMs};
 use floodwatch_model::verdict::Evidence;
 
 /// The most prefixes that one verdict names. Those named first stay.
@@ -9,21 +12,85 @@ pub(crate) const MAX_TARGETS: usize = 256;
 /// The most floods of one cell that wait for an alarm. One alarm covers them all, so more would
 /// only add targets.
 const MAX_PER_CELL: usize = 8;
+/// Findings this close describe the same traffic: a flood takes a few ticks to reach every judge.
+const MOMENT: Duration = Duration::from_millis(200);
 
-/// One attack finding for each flood, merged over judges and ticks. Sorted by cell, then by arrival.
+/// A flood's kind and rates at one time.
+#[derive(Clone, Debug)]
+pub(crate) struct Figures {
+    pub(crate) at: UnixMs,
+    evidence: Evidence,
+}
+
+impl Figures {
+    fn strength(&self) -> (u64, u32) {
+        (self.evidence.pps, self.evidence.witnesses)
+    }
+}
+
+/// One flood in one cell, merged over judges and ticks. Its kind and rates may change while it lasts.
+#[derive(Debug)]
+pub(crate) struct Flood {
+    /// Its whole interval, and every target that was ever named.
+    pub(crate) whole: Finding,
+    /// The strongest of its first moment, or else the earliest that this server heard.
+    opening: Figures,
+    pub(crate) latest: Figures,
+}
+
+impl Flood {
+    /// For an alarm that follows a clear at `covered`.
+    pub(crate) fn first_after(&self, covered: UnixMs) -> &Figures {
+        if self.opening.at > covered { &self.opening } else { &self.latest }
+    }
+
+    /// With the figures of its `since`, since that dates a late alarm.
+    pub(crate) fn relayed(&self, covered: UnixMs) -> Finding {
+        let Figures { at, evidence } = self.first_after(covered);
+        let evidence = Evidence { targets: self.whole.evidence.targets.clone(), ..evidence.clone() };
+        Finding { since: date(self.whole.since, *at), evidence, ..self.whole.clone() }
+    }
+
+    fn extend(&mut self, finding: &Finding, figures: Figures) {
+        let whole = &mut self.whole;
+        whole.since = whole.since.min(finding.since);
+        whole.seen = whole.seen.max(finding.seen);
+        whole.valid_until = whole.valid_until.max(finding.valid_until);
+        add_targets(&mut whole.evidence, &finding.evidence);
+        let early = |f: &Figures| (Reverse(f.at.max(whole.since + MOMENT)), f.strength());
+        if early(&figures) > early(&self.opening) {
+            self.opening = figures.clone();
+        }
+        // Within a tick the judge that hears most is believed.
+        let late = |f: &Figures| ((f.at + TICK).min(whole.seen), f.strength());
+        if late(&figures) >= late(&self.latest) {
+            self.latest = figures;
+        }
+    }
+}
+
+/// The onset, unless the earliest figures at hand are `measured` too long after it to describe it.
+pub(crate) fn date(onset: UnixMs, measured: UnixMs) -> UnixMs {
+    if measured <= onset + MOMENT { onset } else { measured }
+}
+
+/// Sorted by cell, then by arrival.
 #[derive(Debug, Default)]
-pub(crate) struct Floods(Vec<Finding>);
+pub(crate) struct Floods(Vec<Flood>);
 
 impl Floods {
-    pub(crate) fn add(&mut self, finding: &Finding) {
-        let start = self.0.partition_point(|flood| flood.cell < finding.cell);
-        let end = self.0.partition_point(|flood| flood.cell <= finding.cell);
-        let touches =
-            |flood: &&mut Finding| finding.since <= flood.seen + LEASE && flood.since <= finding.seen + LEASE;
+    /// The finding's figures are those of the time `at`.
+    pub(crate) fn add(&mut self, finding: &Finding, at: UnixMs) {
+        let figures = Figures { at, evidence: Evidence { targets: Vec::new(), ..finding.evidence } };
+        let start = self.0.partition_point(|flood| flood.whole.cell < finding.cell);
+        let end = self.0.partition_point(|flood| flood.whole.cell <= finding.cell);
+        let touches = |Flood { whole, .. }: &&mut Flood| {
+            finding.since <= whole.seen + LEASE && whole.since <= finding.seen + LEASE
+        };
         if let Some(flood) = self.0[start..end].iter_mut().rfind(touches) {
-            return extend(flood, finding);
+            return flood.extend(finding, figures);
         }
-        self.0.insert(end, finding.clone());
+        self.0.insert(end, Flood { whole: finding.clone(), opening: figures.clone(), latest: figures });
         if end - start == MAX_PER_CELL {
             // The first dates the alarm, and the last holds off the clear.
             self.0.remove(start + 1);
@@ -31,24 +98,12 @@ impl Floods {
     }
 
     pub(crate) fn retain(&mut self, keep: impl Fn(&Finding) -> bool) {
-        self.0.retain(keep);
+        self.0.retain(|flood| keep(&flood.whole));
     }
 
-    pub(crate) fn iter(&self) -> impl Iterator<Item = &Finding> + Clone {
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &Flood> + Clone {
         self.0.iter()
     }
-}
-
-/// Keeps the figures of the flood's peak, and every target that was ever named.
-fn extend(flood: &mut Finding, finding: &Finding) {
-    flood.since = flood.since.min(finding.since);
-    flood.seen = flood.seen.max(finding.seen);
-    flood.valid_until = flood.valid_until.max(finding.valid_until);
-    let (held, new) = (&mut flood.evidence, &finding.evidence);
-    if (new.pps, new.witnesses) > (held.pps, held.witnesses) {
-        *held = Evidence { targets: std::mem::take(&mut held.targets), ..new.clone() };
-    }
-    add_targets(held, new);
 }
 
 /// Returns whether any was added.
@@ -78,12 +133,20 @@ pub(crate) fn sum<'a>(cells: impl Iterator<Item = &'a Evidence> + Clone) -> Evid
     })
 }
 
-/// The evidence for an alarm over `floods`, which are sorted by cell, on top of the targets `named` so far.
-pub(crate) fn evidence(floods: &[&Finding], named: Option<&Evidence>) -> Evidence {
-    let cells = floods.chunk_by(|a, b| a.cell == b.cell);
-    let mut total =
-        sum(cells.filter_map(|cell| cell.iter().map(|flood| &flood.evidence).max_by_key(|e| e.pps)));
-    for evidence in named.into_iter().chain(floods.iter().map(|flood| &flood.evidence)) {
+/// The evidence for an alarm over `floods`, which are sorted by cell: those of their `figures` that
+/// describe `time`, and all their targets on top of those `named` so far.
+pub(crate) fn evidence(
+    floods: &[&Flood],
+    figures: impl Fn(&Flood) -> &Figures,
+    time: UnixMs,
+    named: Option<&Evidence>,
+) -> Evidence {
+    let cells = floods.chunk_by(|a, b| a.whole.cell == b.whole.cell).filter_map(|cell| {
+        let all = cell.iter().map(|flood| figures(flood));
+        all.filter(|f| f.at <= time + MOMENT && time <= f.at + MOMENT).max_by_key(|f| f.strength())
+    });
+    let mut total = sum(cells.map(|figures| &figures.evidence));
+    for evidence in named.into_iter().chain(floods.iter().map(|flood| &flood.whole.evidence)) {
         add_targets(&mut total, evidence);
     }
     total

@@ -21,6 +21,7 @@ pub enum Message {
         views: Vec<CellView>,
     },
     /// Floods that no recorded alarm overlaps, repeated to the members until one does.
+    /// Each has the kind and rates of its `since`, not of its `seen`.
     Unrecorded(Vec<Finding>),
     /// An operator's command, for the cell's judges.
     Relearn(CellName),

@@ -277,8 +277,8 @@ impl Node {
 
     fn repeat_unrecorded(&mut self, now: Now) {
         let floods =
-            self.regions.iter().flat_map(|(name, region)| region.unrecorded(now, self.ledger.head(name)));
-        let floods: Vec<_> = floods.cloned().collect();
+            self.regions.iter().flat_map(|(name, region)| region.to_relay(now, self.ledger.head(name)));
+        let floods: Vec<_> = floods.collect();
         for to in self.topology.members().filter(|&member| *member != self.me && !floods.is_empty()) {
             self.actions
                 .push_back(Action::Send { to: to.clone(), message: Message::Unrecorded(floods.clone()) });
@@ -298,7 +298,11 @@ impl Node {
                     return Some(Action::SendHistory { to, region, after, limit });
                 }
                 Some(ledger::Action::Chosen(verdicts)) => {
-                    self.stirred.insert(verdicts[0].region.clone());
+                    let name = &verdicts[0].region;
+                    if let Some(region) = self.regions.get_mut(name) {
+                        region.on_recorded(now.mono);
+                    }
+                    self.stirred.insert(name.clone());
                     let recent = &verdicts[verdicts.len().saturating_sub(RECENT)..];
                     recent.iter().for_each(|verdict| self.publisher.show(verdict.clone()));
                     self.feed_due = true;

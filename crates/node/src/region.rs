@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use floodwatch_model::finding::Finding;
 use floodwatch_model::names::{CellName, RegionName};
-use floodwatch_model::time::{CALM_BEFORE_CLEAR, Epoch, LEASE, Now, UnixMs};
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, Epoch, LEASE, Mono, Now, UnixMs};
 use floodwatch_model::verdict::{Evidence, Ruling, Verdict};
 
 use crate::clock::{ReportClock, Time};
-use crate::floods::{self, Floods};
+use crate::floods::{self, Flood, Floods};
 use crate::status::{Lease, Reason, is_alarm};
 
 /// How long a region still reads clear after a flood is seen, while the alarm is being recorded.
@@ -32,12 +32,20 @@ pub(crate) struct Region {
     calm: BTreeMap<CellName, Option<Finding>>,
     floods: Floods,
     clock: ReportClock,
+    /// When this server learned of the head, which can be long after its epoch.
+    recorded: Mono,
 }
 
 impl Region {
     pub(crate) fn new(name: RegionName, cells: impl Iterator<Item = CellName>) -> Self {
         let calm = cells.map(|cell| (cell, None)).collect();
-        Self { name, calm, floods: Floods::default(), clock: ReportClock::default() }
+        Self {
+            name,
+            calm,
+            floods: Floods::default(),
+            clock: ReportClock::default(),
+            recorded: Mono::default(),
+        }
     }
 
     /// Takes a finding straight from its judge. A flood counts even in a cell that this server's
@@ -45,7 +53,7 @@ impl Region {
     pub(crate) fn on_finding(&mut self, now: Now, finding: &Finding) {
         self.clock.observe(finding.seen, now.mono);
         match (finding.ruling, self.calm.get_mut(&finding.cell)) {
-            (Ruling::Attack, _) => self.floods.add(finding),
+            (Ruling::Attack, _) => self.floods.add(finding, finding.seen),
             (Ruling::Clear, Some(Some(calm))) => extend_calm(calm, finding),
             (Ruling::Clear, Some(calm)) => *calm = Some(finding.clone()),
             (Ruling::Clear, None) => {}
@@ -55,8 +63,12 @@ impl Region {
     /// Takes a flood that another server kept. It may be of any age, so it says nothing about the time.
     pub(crate) fn on_relayed(&mut self, flood: &Finding) {
         if flood.ruling == Ruling::Attack {
-            self.floods.add(flood);
+            self.floods.add(flood, flood.since);
         }
+    }
+
+    pub(crate) fn on_recorded(&mut self, now: Mono) {
+        self.recorded = now;
     }
 
     pub(crate) fn time(&self, now: Now) -> Option<Time> {
@@ -95,15 +107,21 @@ impl Region {
     }
 
     /// The floods that no recorded alarm overlaps.
-    pub(crate) fn unrecorded(&self, now: Now, head: Option<&Verdict>) -> impl Iterator<Item = &Finding> {
+    fn unrecorded(&self, now: Now, head: Option<&Verdict>) -> impl Iterator<Item = &Flood> {
         let covered = self.covered(now, head);
-        self.floods.iter().filter(move |flood| flood.seen > covered)
+        self.floods.iter().filter(move |flood| flood.whole.seen > covered)
+    }
+
+    /// The unrecorded floods, as [`Self::on_relayed`] takes them.
+    pub(crate) fn to_relay(&self, now: Now, head: Option<&Verdict>) -> impl Iterator<Item = Finding> {
+        let covered = self.covered(now, head);
+        self.unrecorded(now, head).map(move |flood| flood.relayed(covered))
     }
 
     /// The floods whose leases have not run out.
-    fn ongoing(&self, now: Now) -> impl Iterator<Item = &Finding> {
+    fn ongoing(&self, now: Now) -> impl Iterator<Item = &Flood> {
         let time = self.time(now).map_or(now.wall, |time| time.now);
-        self.floods.iter().filter(move |flood| flood.valid_until > time)
+        self.floods.iter().filter(move |flood| flood.whole.valid_until > time)
     }
 
     /// The verdict that should follow `head`, if any.
@@ -119,25 +137,33 @@ impl Region {
         Some(Verdict { region: self.name.clone(), seq, epoch: epoch.max(seen.epoch()), status, evidence })
     }
 
-    /// Dated by the first finding, however long the ledger was away.
+    /// Dated and described by the first finding at hand, however long the ledger was away.
     fn alarm(&self, now: Now, head: Option<&Verdict>) -> Option<(Ruling, UnixMs, Evidence)> {
         let floods: Vec<_> = self.unrecorded(now, head).collect();
-        let since = floods.iter().map(|flood| flood.since).min()?;
-        Some((Ruling::Attack, since, floods::evidence(&floods, None)))
+        let since = floods.iter().map(|flood| flood.whole.since).min()?;
+        let covered = self.covered(now, head);
+        let measured = floods.iter().map(|flood| flood.first_after(covered).at).min()?;
+        let evidence = floods::evidence(&floods, |flood| flood.first_after(covered), measured, None);
+        Some((Ruling::Attack, floods::date(since, measured), evidence))
     }
 
     fn more_targets(&self, now: Now, alarm: &Verdict) -> Option<(Ruling, UnixMs, Evidence)> {
         let named = &alarm.evidence.targets;
-        let news = |flood: &Finding| flood.evidence.targets.iter().any(|t| named.binary_search(t).is_err());
-        let rested =
-            self.time(now)?.now >= self.decided(now, Some(alarm)).unwrap_or_default() + TARGETS_INTERVAL;
+        let news =
+            |flood: &Flood| flood.whole.evidence.targets.iter().any(|t| named.binary_search(t).is_err());
+        let rest = if named.is_empty() { Duration::ZERO } else { TARGETS_INTERVAL };
+        let due = self.decided(now, Some(alarm)).unwrap_or_default() + rest;
+        let rested = self.time(now)?.now >= due && now.mono.since(self.recorded) >= rest;
         if !(named.is_empty() || rested) || named.len() >= floods::MAX_TARGETS || !self.ongoing(now).any(news)
         {
             return None;
         }
         let floods: Vec<_> = self.ongoing(now).collect();
-        let seen = floods.iter().map(|flood| flood.seen).max()?;
-        Some((Ruling::Attack, seen, floods::evidence(&floods, Some(&alarm.evidence))))
+        let seen = floods.iter().map(|flood| flood.whole.seen).max()?;
+        let measured = floods.iter().map(|flood| flood.latest.at).max()?;
+        let evidence = floods::evidence(&floods, |flood| &flood.latest, measured, Some(&alarm.evidence));
+        // A flood that ended during the rest is named all the same, as it was last seen.
+        Some((Ruling::Attack, seen.max(due), evidence))
     }
 
     /// Any judge's attack finding restarts the wait, so one that hears less overrules no one. The
@@ -148,7 +174,7 @@ impl Region {
         let cells = self.calm.values().flatten();
         let seen = cells.clone().map(|calm| calm.seen).min()?;
         let disturbances =
-            self.floods.iter().map(|flood| flood.seen).chain(cells.clone().map(|calm| calm.since));
+            self.floods.iter().map(|flood| flood.whole.seen).chain(cells.clone().map(|calm| calm.since));
         let calm_since = disturbances.fold(self.decided(now, alarm).unwrap_or_default(), UnixMs::max);
         (alarm.is_none() || seen >= calm_since + CALM_BEFORE_CLEAR)
             .then(|| (Ruling::Clear, seen, floods::sum(cells.map(|calm| &calm.evidence))))
@@ -176,11 +202,11 @@ impl Region {
         };
         let calm = self.calm_lease(time);
         let until = if is_alarm(head) {
-            match self.ongoing(now).map(|flood| flood.valid_until).max() {
+            match self.ongoing(now).map(|flood| flood.whole.valid_until).max() {
                 Some(flooded) => flooded.max(calm.unwrap_or(flooded)),
                 None => calm.map_err(explain)?,
             }
-        } else if let Some(since) = self.unrecorded(now, head).map(|flood| flood.since).min() {
+        } else if let Some(since) = self.unrecorded(now, head).map(|flood| flood.whole.since).min() {
             let grace = calm.ok().min(Some(since.max(self.covered(now, head)) + RECORDING_GRACE));
             grace.filter(|&until| until > time.now).ok_or(Reason::AlarmPending)?
         } else {

@@ -11,7 +11,7 @@ use floodwatch_model::names::{RegionName, ServerName, VantageId};
 use floodwatch_model::status::RegionStatus;
 use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::{Cell, Seat, Server, Topology};
-use floodwatch_model::verdict::{Evidence, Ruling, Verdict};
+use floodwatch_model::verdict::{Evidence, FloodKind, Ruling, Verdict};
 use floodwatch_node::{Action, Feed, Message, Node, Ticket};
 
 const START: UnixMs = UnixMs(1_800_000_000_000);
@@ -42,6 +42,11 @@ pub fn finding(cell: &str, ruling: Ruling, seen: UnixMs) -> Finding {
     }
 }
 
+fn aimed(mut finding: Finding, targets: &[&str]) -> Finding {
+    finding.evidence.targets = targets.iter().map(|target| target.parse().unwrap()).collect();
+    finding
+}
+
 pub struct Host {
     pub name: ServerName,
     pub node: Node,
@@ -52,7 +57,7 @@ pub struct Host {
     pub clock_error_ms: i64,
     pub cut_off: bool,
     /// What its judges find each tick.
-    findings: Vec<Finding>,
+    pub findings: Vec<Finding>,
 }
 
 pub struct Cluster {
@@ -120,9 +125,17 @@ impl Cluster {
     }
 
     fn find(&mut self, host: usize, cell: &str, ruling: Ruling, targets: &[&str]) {
-        let mut finding = finding(cell, ruling, self.time());
-        finding.evidence.targets = targets.iter().map(|target| target.parse().unwrap()).collect();
-        self.find_nothing(host, cell);
+        self.keep_finding(host, aimed(finding(cell, ruling, self.time()), targets));
+    }
+
+    pub fn find_flood_of(&mut self, host: usize, cell: &str, target: &str, (kind, pps): (FloodKind, u64)) {
+        let evidence = Evidence { kind: Some(kind), pps, ..Evidence::default() };
+        let flood = Finding { evidence, ..finding(cell, Ruling::Attack, self.time()) };
+        self.keep_finding(host, aimed(flood, &[target]));
+    }
+
+    fn keep_finding(&mut self, host: usize, finding: Finding) {
+        self.find_nothing(host, finding.cell.as_str());
         self.hosts[host].findings.push(finding.clone());
         let now = self.now(host);
         self.hosts[host].node.on_finding(now, finding);
