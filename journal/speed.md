@@ -70,6 +70,8 @@ Trials on the first 17 s, three runs each on the quiet VM:
 | reading threads at nice 10 | 117/152, 116/155, 115/153 | 148, 131, 135 | no: other programs on a server would outrank detection |
 | all four | 128/227, 114/160, 115/148 | 184, 140, 133 | no |
 
+On the development machine, idle, the same code ran on 8.3 cores. The outside checker saw 105/156/157 with every promise held, and then 110/157/189 with the deadline missed.
+
 Earlier, `SCHED_BATCH`, huge pages and prefetching for the generator, six API threads, and fat LTO each did nothing that stood out from the noise. Lowering the generator's priority
 did, and the drill does so from 50,000 vantages up, since real vantages take no core from a server. Its lag still counts in the time to alarm.
 
