@@ -118,6 +118,9 @@ and repeats then ran at 2 to 6 times the load for 9 s before they ended. We did 
 
 Two more runs were void by our mistakes: two hosts started their vantages too late (73% available), and a leftover step stopped the servers (0%).
 
+**Whether larger hosts would hold is still open.** We meant to repeat both scenarios on e8d5cec, with a process for each vantage, eight vantage hosts of 8 cores and servers of 4,
+and then to cut the power of a ledger of five members. Our one request for those 12 machines was turned down, so none of it ran.
+
 ## The first round
 
 Commits up to 68b3e63, on up to 31 machines of 2 to 8 cores.
