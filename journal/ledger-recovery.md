@@ -74,6 +74,14 @@ the recovery's rounds: it breaks a promise with `NoRollCall` planted, and not wi
 and the simulator on 30,000 fresh ones. The fault had outlived the design's 17 million runs, which harmed one disk at a time, and
 3.75 million simulated ones.
 
+A second reader, by reasoning alone, found three more things, and all are fixed:
+
+- The first version called all four. Running members of the older release cannot answer, so three upgraded members restarting beside them would have waited for ever.
+  A running member's answer needs no second pass, so now only starting ones are called.
+- The schedule never finished two passes, so it did not test the comparison of starts. `roll.rs` has a test for that.
+- An older hole: the waiver of `start-without` stayed on the disk until the recovery ended, so restoring a copy from that time revived it, after the dead member had come back and voted.
+  It now leaves the disk when the new incarnation is taken, and is void if a peer knows a later one.
+
 ## Two servers
 
 The ledger first allowed 1, 3 or 5 members, so two servers meant one member and one learner. Wiping the member lost the

@@ -101,6 +101,22 @@ fn a_member_starts_without_a_dead_one_only_when_told_to_and_only_once() {
 }
 
 #[test]
+fn an_old_copy_of_a_disk_does_not_bring_a_waiver_back() {
+    let (mut cluster, past) = with_history();
+    [2, 0].into_iter().for_each(|k| cluster.kill(k));
+    ledger(&cluster, 0, "start-without s2 --accept-risk", 0);
+    let file = cluster.path("data/s0/ledger.redb");
+    let copy = fs::read(&file).unwrap();
+    cluster.restart(0);
+    goes_on_from(&cluster, &[0, 1], &past);
+
+    cluster.kill(0);
+    fs::write(&file, copy).unwrap();
+    cluster.restart(0);
+    wait_for_reason(&cluster, 0, "waiting for ledger members s2");
+}
+
+#[test]
 fn a_dead_member_is_replaced_by_one_of_another_name() {
     let (mut cluster, past) = with_history();
     wipe(&mut cluster, 2);

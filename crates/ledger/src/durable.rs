@@ -17,7 +17,7 @@ pub struct Tenure {
     pub lives: Incarnations,
     /// Whether a recovery has ever finished on this disk, or an operator has vouched for it.
     pub joined: bool,
-    /// Members that an operator has declared dead. The next recovery does not wait for them.
+    /// Members that an operator has declared dead. The next recovery does not wait for them, unless this disk is an old copy.
     pub excused: BTreeSet<ServerName>,
 }
 

@@ -36,15 +36,38 @@ pub struct Recovery {
     pub numbered: bool,
     welcomes: BTreeMap<ServerName, Welcome>,
     asked: BTreeSet<ServerName>,
-    pub roll: Roll,
+    roll: Roll,
+    /// Members that an operator has declared dead.
+    pub excused: BTreeSet<ServerName>,
 }
 
 impl Recovery {
-    pub fn second_round(life: u64) -> Self {
-        Self { numbered: true, roll: Roll::of_incarnation(life), ..Self::default() }
+    pub fn first_round(excused: BTreeSet<ServerName>) -> Self {
+        Self { excused, ..Self::default() }
+    }
+
+    pub fn second_round(life: u64, excused: BTreeSet<ServerName>) -> Self {
+        Self { numbered: true, roll: Roll::of_incarnation(life), excused, ..Self::default() }
+    }
+
+    /// An answer to the roll call, whose welcome `on_welcome` has had.
+    pub fn on_present(&mut self, member: &ServerName, pass: u64, start: u64, welcome: Welcome) {
+        let called = self.starters();
+        self.roll.on_answer(member, pass, (start, welcome), &called);
+    }
+
+    fn starters(&self) -> Vec<ServerName> {
+        self.welcomes
+            .iter()
+            .filter(|(_, welcome)| !welcome.running)
+            .map(|(member, _)| member.clone())
+            .collect()
     }
 
     pub fn on_welcome(&mut self, member: &ServerName, welcome: Welcome) {
+        if welcome.running {
+            self.roll.forget(member);
+        }
         self.welcomes.insert(member.clone(), welcome);
     }
 
@@ -66,7 +89,7 @@ impl Recovery {
 
     /// Everything to merge.
     pub fn welcomes(&self) -> impl Iterator<Item = &Welcome> {
-        self.welcomes.values().chain(self.roll.agreed().into_iter().flatten())
+        self.welcomes.values().chain(self.roll.agreed().values())
     }
 
     /// Whether enough running members have answered to overlap every past majority.
@@ -81,8 +104,8 @@ impl Recovery {
         if self.is_vouched_for(roles, planted) {
             return Quorum::Reached;
         }
-        let awaited = || awaited(roles, ours).into_iter();
-        let missing: Vec<_> = awaited().filter(|member| !self.welcomes.contains_key(member)).collect();
+        let is_awaited = |m: &&ServerName| !self.welcomes.contains_key(*m) && !self.excused.contains(*m);
+        let missing: Vec<_> = roles.other_members().filter(is_awaited).cloned().collect();
         if !missing.is_empty() {
             return Quorum::Missing(missing);
         }
@@ -91,28 +114,19 @@ impl Recovery {
         let mut tips =
             self.welcomes().flat_map(|welcome| welcome.regions.values()).chain(ours.regions.values());
         if joined < roles.overlap() && tips.any(|tip| tip.reach() > 0) {
-            Quorum::Lost
-        } else if needs_roll(roles, ours) && self.roll.agreed().is_none() && !planted.has(Bug::NoRollCall) {
-            Quorum::Unconfirmed(awaited().filter(|member| !self.roll.has_answer(member)).collect())
-        } else {
-            Quorum::Reached
+            return Quorum::Lost;
         }
+        // Where only one disk may be lost, either ours is intact or all the others are, whenever they answer.
+        let needs_roll = roles.overlap() > 2 && !planted.has(Bug::NoRollCall);
+        let mut unconfirmed = self.starters();
+        unconfirmed.retain(|member| needs_roll && !self.roll.agreed().contains_key(member));
+        if unconfirmed.is_empty() { Quorum::Reached } else { Quorum::Unconfirmed(unconfirmed) }
     }
 
-    /// The pass of the roll call to ask about now, if the quorum rests on starting members.
-    pub fn take_roll_call(&mut self, roles: &Roles, ours: &Stored, planted: Planted) -> Option<u64> {
-        let all_answered = matches!(self.quorum(roles, ours, planted), Quorum::Unconfirmed(_));
-        (all_answered || self.roll.agreed().is_some()).then(|| self.roll.take_question())?
+    /// Whom to ask about which pass of the roll call now, if the quorum rests on starting members.
+    pub fn take_roll_call(&mut self, quorum: &Quorum) -> Vec<(ServerName, u64)> {
+        let is_called = matches!(quorum, Quorum::Unconfirmed(_)) || !self.roll.agreed().is_empty();
+        let Some(pass) = is_called.then(|| self.roll.take_question()).flatten() else { return Vec::new() };
+        self.starters().into_iter().map(|member| (member, pass)).collect()
     }
-}
-
-/// The other members, but for those that an operator has declared dead.
-pub fn awaited(roles: &Roles, ours: &Stored) -> Vec<ServerName> {
-    roles.other_members().filter(|member| !ours.tenure.excused.contains(*member)).cloned().collect()
-}
-
-/// Where only one disk may be lost, either ours is intact or all the others are, whenever they answer.
-/// And a single answer is of one moment.
-fn needs_roll(roles: &Roles, ours: &Stored) -> bool {
-    roles.overlap() > 2 && awaited(roles, ours).len() > 1
 }

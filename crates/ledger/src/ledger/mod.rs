@@ -138,7 +138,11 @@ impl Ledger {
         Self {
             roles: Arc::new(roles),
             nonce,
-            phase: if member { Phase::Starting(Recovery::default()) } else { Phase::Learner },
+            phase: if member {
+                Phase::Starting(Recovery::first_round(stored.tenure.excused.clone()))
+            } else {
+                Phase::Learner
+            },
             tenure: stored.tenure.clone(),
             regions: stored
                 .regions

@@ -1,5 +1,7 @@
 //! Taking in what other servers say.
 
+use std::mem;
+
 use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_model::verdict::Verdict;
 
@@ -8,7 +10,7 @@ use crate::incarnations::Incarnations;
 use crate::message::{Body, Message, Reach, Welcome};
 use crate::planted::Bug;
 use crate::reads::ReadId;
-use crate::recovery::{Recovery, awaited};
+use crate::recovery::Recovery;
 use crate::region::Region;
 use crate::run::{Run, weight};
 use crate::slot::Tip;
@@ -49,16 +51,25 @@ impl Ledger {
 
     /// An earlier start of ours got no further than telling a minority its number, and that number is
     /// above ours. We cannot just adopt it, since our next start might not hear of it.
+    ///
+    /// Or our disk is an old copy. Then any waiver on it was for an earlier start, and is void.
     fn on_outnumbered(&mut self) {
-        if !matches!(&self.phase, Phase::Starting(recovery) if !recovery.numbered) {
-            self.take_next_incarnation();
+        self.tenure.excused.clear();
+        if let Phase::Starting(recovery) = &mut self.phase {
+            recovery.excused.clear();
+            if !recovery.numbered {
+                return;
+            }
         }
+        self.take_next_incarnation();
     }
 
+    /// A waiver leaves the disk here, so that no copy holds both it and the number that it was used for.
     pub(super) fn take_next_incarnation(&mut self) {
         let me = &self.roles.me;
         self.tenure.lives.raise(me, self.tenure.lives.of(me).saturating_add(1));
-        self.phase = Phase::Starting(Recovery::second_round(self.tenure.lives.of(me)));
+        let excused = mem::take(&mut self.tenure.excused);
+        self.phase = Phase::Starting(Recovery::second_round(self.tenure.lives.of(me), excused));
     }
 
     fn forget(&mut self, member: &ServerName) {
@@ -86,12 +97,7 @@ impl Ledger {
             Body::Present { nonce, pass, start, welcome } if nonce == self.nonce => {
                 self.on_welcome(from, welcome.clone());
                 if let Phase::Starting(recovery) = &mut self.phase {
-                    recovery.roll.on_answer(
-                        from,
-                        pass,
-                        (start, welcome),
-                        &awaited(&self.roles, &self.synced),
-                    );
+                    recovery.on_present(from, pass, start, welcome);
                 }
             }
             Body::Welcome { nonce, welcome } if nonce == self.nonce => self.on_welcome(from, welcome),

@@ -7,7 +7,7 @@ use super::{Action, Ledger, Phase, seq_of};
 use crate::durable::{Batch, Stored};
 use crate::message::{Body, Welcome};
 use crate::planted::Bug;
-use crate::recovery::{Quorum, awaited};
+use crate::recovery::Quorum;
 
 impl Ledger {
     pub(super) fn settle(&mut self) {
@@ -35,7 +35,8 @@ impl Ledger {
 
     fn recover(&mut self) {
         let Phase::Starting(recovery) = &mut self.phase else { return };
-        let reached = recovery.quorum(&self.roles, &self.synced, self.planted) == Quorum::Reached;
+        let quorum = recovery.quorum(&self.roles, &self.synced, self.planted);
+        let reached = quorum == Quorum::Reached;
         if !recovery.numbered && (reached || self.planted.has(Bug::IncarnationFromDisk)) {
             self.take_next_incarnation();
             return self.recover();
@@ -47,17 +48,14 @@ impl Ledger {
             let welcomes: Vec<_> = recovery.welcomes().cloned().collect();
             welcomes.into_iter().for_each(|welcome| self.merge(welcome));
             self.tenure.joined = true;
-            self.tenure.excused.clear();
             self.phase = Phase::Merged;
         } else {
-            let pass = recovery.take_roll_call(&self.roles, &self.synced, self.planted);
+            let called = recovery.take_roll_call(&quorum);
             for member in recovery.take_unasked(&self.roles) {
                 self.send(&member, Body::Join { nonce: self.nonce });
             }
-            if let Some(pass) = pass {
-                for member in awaited(&self.roles, &self.synced) {
-                    self.send(&member, Body::Roll { nonce: self.nonce, pass });
-                }
+            for (member, pass) in called {
+                self.send(&member, Body::Roll { nonce: self.nonce, pass });
             }
         }
     }
