@@ -136,6 +136,9 @@ Then, on the same commit:
 |---|---|
 | `large/thirty-thousand`, alone, by the observer and the audit | Held: 105 ms at most, with a round trip of 10 ms |
 | `lossy-links` and `lossy-restarts` with `--peer-loss 10` | Both held: 79 ms at most |
-| 15 random scenarios that had shown findings 17 and 18 | 14 held. In the other, one verdict called a flood `volume` (19) |
+| 15 random scenarios that had shown findings 17 and 18 | 14 held. In the other, one verdict called a SYN flood `volume` while 95% of its reports were lost (19) |
+
+The ledger's recovery changed once more afterwards, in 5e44f07. On that code only the 16 scenarios with a wipe or a rollback
+were played again, by blackbox with the audit. All held.
 
 The run before, on d19852d, had the same four failures with the observer. Blackbox held 39: findings 17 and 18 were not fixed yet, and 19 showed.
