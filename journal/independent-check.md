@@ -138,7 +138,8 @@ Then, on the same commit:
 | `lossy-links` and `lossy-restarts` with `--peer-loss 10` | Both held: 79 ms at most |
 | 15 random scenarios that had shown findings 17 and 18 | 14 held. In the other, one verdict called a SYN flood `volume` while 95% of its reports were lost (19) |
 
-The ledger's recovery changed once more afterwards, in 5e44f07. On that code only the 16 scenarios with a wipe or a rollback
-were played again, by blackbox with the audit. All held.
+The ledger's recovery changed once more afterwards, in 5e44f07, so the 45 were played again on that code, unchanged, by a model that had written part of it.
+Again no verdict was lost, changed or reordered. The observer held 40: the same four failed, and so did `spikes-then-floods`, where a flood of 1.1x that began
+in a burst missed its deadline of 180 ms by under 1 ms. Blackbox held 43, with wrong kinds (19) in `rough-endings` and `spikes-then-floods`.
 
 The run before, on d19852d, had the same four failures with the observer. Blackbox held 39: findings 17 and 18 were not fixed yet, and 19 showed.

@@ -8,8 +8,8 @@ of time and availability, and **the pause in repeats only partly cures the conge
 
 - AMD EPYC virtual machines with 2 to 4 cores, one server on each, TLS on, an MTU of 1,500, and 1 to 3 ms between any two unless more is stated.
   Commands are in [the drill's manual](../docs/drill.md#on-several-hosts), and scenarios in `scenarios/hosts/`. Each figure is from one run, and all but a trial of 15 s are here.
-- Random faults ran on 9eb9ce1, and the rest on 5c327df. **The ledger's recovery changed after both**, in 0a73ab1, and that has met no real power cut.
-- We asked for up to 82 machines at once and got 53. Two requests were turned down.
+- Random faults ran on 9eb9ce1, and the rest on 5c327df. **The ledger's recovery changed after both**, in 0a73ab1 and 5e44f07, and that has met no real power cut.
+- We asked for up to 82 machines at once and got 53. Four requests were turned down.
 - **All traffic passes through a tunnel process on each machine,** which uses one core at most. A server's host of 2 cores had almost no idle time at about
   130,000 datagrams a second, and the processors differed by up to a factor of 2.
 - The clocks began up to 58 ms apart and drifted by up to 20 ppm. We stepped them to one host's and corrected their rates. After the runs that we checked,
@@ -119,7 +119,7 @@ and repeats then ran at 2 to 6 times the load for 9 s before they ended. We did 
 Two more runs were void by our mistakes: two hosts started their vantages too late (73% available), and a leftover step stopped the servers (0%).
 
 **Whether larger hosts would hold is still open.** We meant to repeat both scenarios on e8d5cec, with a process for each vantage, eight vantage hosts of 8 cores and servers of 4,
-and then to cut the power of a ledger of five members. Our one request for those 12 machines was turned down, so none of it ran.
+and then to cut the power of a ledger of five members. Our request for those 12 machines was turned down, and so was a later one for six small ones, so none of it ran.
 
 ## The first round
 

@@ -71,6 +71,7 @@ Trials on the first 17 s, three runs each on the quiet VM:
 | all four | 128/227, 114/160, 115/148 | 184, 140, 133 | no |
 
 On the development machine, idle, the same code ran on 8.3 cores. The outside checker saw 105/156/157 with every promise held, and then 110/157/189 with the deadline missed.
+On 5e44f07, later, it saw 98/140/141, while the drill's 1,000 readers saw 101/119/119 on 7.4 cores. In the same quiet spell the 320 floods with failing servers took 69/72/73, and the junk 69/71/71.
 
 Earlier, `SCHED_BATCH`, huge pages and prefetching for the generator, six API threads, and fat LTO each did nothing that stood out from the noise. Lowering the generator's priority
 did, and the drill does so from 50,000 vantages up, since real vantages take no core from a server. Its lag still counts in the time to alarm.
