@@ -165,3 +165,6 @@ came too late to mend. Neither is a named test yet.
 |---|---|
 | 4120803 | **A duel that one fault keeps going.** Of five members, one hears only s4 and is heard only by s2 and s3. Two rival alarms ran through 70 rounds in the 1.7 s until the cut healed, and all servers read unknown for the last 0.4 s. The rule for leaving a round, in `ledger/src/region.rs`, is the suspect. |
 | 4450650 | The audit calls a target innocent. A judge named it during a real flood, kept it through a 4 s outage, and it was recorded afterwards. The audit's window is too short: see [evidence.md](evidence.md#a-real-target-that-the-audit-calls-innocent). |
+
+On 5e44f07 a further million, from seed 20,000,000, had no failure. Seed 4120803 passes there too, but nothing was done about the duel, so other changes have
+only moved its path; replay it on 6f3e977. Seed 4450650 still fails.
