@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use floodwatch_audit::{Span, UnixUs};
+use floodwatch_model::counters::SLOT_MS;
 use floodwatch_model::report::LEN;
 use floodwatch_model::time::{TICK, UnixMs};
 use floodwatch_synth::scenario::Action;
-use floodwatch_synth::{Datagram, Fleet, PHASES, Share, WARM_UP};
+use floodwatch_synth::{Datagram, Fleet, Share, WARM_UP};
 use hdrhistogram::Histogram;
 
 use crate::children::{self, Child};
@@ -68,12 +69,12 @@ pub fn start(
 /// Where there are processes enough, each takes one phase of a long range. It then wakes once a slot
 /// with full batches, and a flood's work falls on ten processes and not on one.
 fn shares(vantages: Range<usize>, per_process: usize) -> Vec<Share> {
-    let in_phases = per_process * PHASES as usize;
+    let in_phases = per_process * SLOT_MS as usize;
     if per_process <= FEW || vantages.len() < in_phases {
         return children::shares(vantages, per_process).map(Share::from).collect();
     }
     let phases =
-        |range: Range<usize>| (0..PHASES).map(move |k| Share { vantages: range.clone(), phase: Some(k) });
+        |range: Range<usize>| (0..SLOT_MS).map(move |k| Share { vantages: range.clone(), phase: Some(k) });
     children::shares(vantages, in_phases).flat_map(phases).collect()
 }
 

@@ -6,7 +6,8 @@ use crate::target::Target;
 use crate::verdict::FloodKind;
 
 /// The span that one set of counters covers.
-pub const SLOT: Duration = Duration::from_millis(10);
+pub const SLOT: Duration = Duration::from_millis(SLOT_MS);
+pub const SLOT_MS: u64 = 10;
 /// How many destination prefixes a slot names.
 pub const TOP_TARGETS: usize = 4;
 /// How many of its packets a slot describes.

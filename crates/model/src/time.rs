@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 /// How often a vantage reports.
-pub const TICK: Duration = Duration::from_millis(50);
+pub const TICK: Duration = Duration::from_millis(TICK_MS);
+pub const TICK_MS: u64 = 50;
 /// How long a report may support a status, from the end of the time that it measured.
 pub const LEASE: Duration = Duration::from_secs(1);
 /// How long a region must be calm before an alarm ends.
@@ -21,7 +22,7 @@ pub struct UnixMs(pub u64);
 
 impl UnixMs {
     pub fn epoch(self) -> Epoch {
-        Epoch(self.0 / TICK.as_millis() as u64)
+        Epoch(self.0 / TICK_MS)
     }
 
     /// Zero if `earlier` is later.
@@ -60,7 +61,7 @@ pub struct Epoch(pub u64);
 
 impl Epoch {
     pub fn start(self) -> UnixMs {
-        UnixMs(self.0.saturating_mul(TICK.as_millis() as u64))
+        UnixMs(self.0.saturating_mul(TICK_MS))
     }
 }
 

@@ -5,11 +5,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use floodwatch_detect::{Bounds, Outgoing, Reporter, phase_of};
-use floodwatch_model::counters::SLOT;
+use floodwatch_model::counters::{SLOT, SLOT_MS};
 use floodwatch_model::keys::{FleetSecret, VantageKey};
 use floodwatch_model::names::{ServerName, VantageId};
 use floodwatch_model::note::Note;
-use floodwatch_model::time::{TICK, UnixMs};
+use floodwatch_model::time::{TICK_MS, UnixMs};
 use floodwatch_model::topology::{Cell, Topology};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -23,8 +23,6 @@ use crate::search::Coalition;
 use crate::traffic::{Link, Scratch, Weather};
 use crate::world::{Site, World};
 
-const SLOT_MS: u64 = SLOT.as_millis() as u64;
-const TICK_MS: u64 = TICK.as_millis() as u64;
 /// Stands for the time from t0 while t0 is unknown: long before it.
 const WARMING_UP_S: f64 = -1e6;
 

@@ -30,13 +30,10 @@ pub struct Datagram<'a> {
 #[derive(Clone, Debug)]
 pub struct Share {
     pub vantages: Range<usize>,
-    /// Keeps only those whose slots end in this millisecond of [`PHASES`]. A cell with searching
+    /// Keeps only those whose slots end in this millisecond of `SLOT_MS`. A cell with searching
     /// liars is costly to replay, so all of it counts as phase 0.
     pub phase: Option<u64>,
 }
-
-/// The milliseconds in a slot.
-pub const PHASES: u64 = SLOT.as_millis() as u64;
 
 impl From<Range<usize>> for Share {
     fn from(vantages: Range<usize>) -> Self {

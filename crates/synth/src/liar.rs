@@ -5,16 +5,16 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use floodwatch_detect::{Bounds, MAX_CLOCK_SKEW, Outgoing};
-use floodwatch_model::counters::SLOT;
+use floodwatch_model::counters::{SLOT, SLOT_MS};
 use floodwatch_model::report::{AXES, Axes, Report, Score, Stance};
 use floodwatch_model::target::Target;
-use floodwatch_model::time::{TICK, UnixMs};
+use floodwatch_model::time::{TICK, TICK_MS, UnixMs};
 use floodwatch_model::topology::JUDGES_PER_CELL;
 use floodwatch_model::verdict::FloodKind;
 
 use crate::scenario::Strategy;
 
-const SPAM_PER_SLOT: u64 = 20 * SLOT.as_millis() as u64 / TICK.as_millis() as u64;
+const SPAM_PER_SLOT: u64 = 20 * SLOT_MS / TICK_MS;
 /// Deviations a second.
 const CREEP: f32 = 0.5;
 /// Replayed this late, a report is still inside its lease.

@@ -17,7 +17,7 @@ mod world;
 
 pub use floodwatch_detect::WARM_UP;
 
-pub use fleet::{Datagram, Fleet, PHASES, Share};
+pub use fleet::{Datagram, Fleet, Share};
 pub use scenario::Scenario;
 pub use schedule::{Schedule, Spell};
 pub use script::share_of;

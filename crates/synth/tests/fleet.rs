@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
+use floodwatch_model::counters::SLOT_MS;
 use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::report::{Authenticator, Report, Stance};
 use floodwatch_model::time::UnixMs;
-use floodwatch_synth::{Datagram, Fleet, PHASES, Scenario, Share, World};
+use floodwatch_synth::{Datagram, Fleet, Scenario, Share, World};
 
 const SECRET: FleetSecret = FleetSecret([3; 32]);
 const T0: UnixMs = UnixMs(1_800_000_004_000);
@@ -87,7 +88,7 @@ fn a_split_fleet_sends_what_a_whole_one_does() {
 fn a_fleet_split_by_phase_sends_what_a_whole_one_does() {
     for liars in ["strategy = 'invert'", "strategy = 'search', goal = 'flap', at_s = 3"] {
         let world = world(&format!("{FLOOD}\nliars = [{{regions = 'all', fraction = 0.25, {liars}}}]"));
-        let shares = (0..PHASES).map(|phase| Share { vantages: 0..40, phase: Some(phase) });
+        let shares = (0..SLOT_MS).map(|phase| Share { vantages: 0..40, phase: Some(phase) });
         let mut parts: Vec<_> = shares.flat_map(|share| play(&world, share)).collect();
         let mut whole = play(&world, 0..40);
         [&mut parts, &mut whole].into_iter().for_each(|sent| sent.sort_by_key(|it| (it.ms, it.from)));

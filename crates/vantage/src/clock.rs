@@ -2,10 +2,9 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
-use floodwatch_model::counters::SLOT;
+use floodwatch_model::counters::{SLOT, SLOT_MS};
 use floodwatch_model::time::{Mono, UnixMs};
 
-const SLOT_MS: u64 = SLOT.as_millis() as u64;
 /// How far apart two readings may be, and still count as taken together.
 const READING_ERROR: Duration = Duration::from_millis(1);
 

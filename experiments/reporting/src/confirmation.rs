@@ -1,7 +1,7 @@
 //! The honest vantages of one cell of 1,250, drawn as plain Poisson traffic so that slots can have any length.
 
 use floodwatch_detect::Bounds;
-use floodwatch_model::time::TICK;
+use floodwatch_model::time::TICK_MS;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::{LogNormal, Poisson};
@@ -9,7 +9,6 @@ use rayon::prelude::*;
 
 use crate::rules::{Confirmer, Rule, SYN_SHARE};
 
-const TICK_MS: u64 = TICK.as_millis() as u64;
 const MEDIAN_PACKETS_PER_MS: f64 = 200.0;
 const EARLIEST_ONSET_MS: f64 = 200.0;
 const END_MS: u64 = 600;

@@ -19,11 +19,11 @@ mod traffic;
 
 use std::time::Duration;
 
-use floodwatch_model::counters::{Measured, SLOT};
+use floodwatch_model::counters::{Measured, SLOT_MS};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::note::{Note, Relearn, is_in_pause};
 use floodwatch_model::report::Report;
-use floodwatch_model::time::{TICK, UnixMs};
+use floodwatch_model::time::{TICK_MS, UnixMs};
 use floodwatch_model::topology::JUDGES_PER_CELL;
 
 pub use self::baseline::{Baseline, WARM_UP};
@@ -37,8 +37,6 @@ pub mod fast_view {
     pub use super::gauge::LEAST_RISE;
 }
 
-const TICK_MS: u64 = TICK.as_millis() as u64;
-const SLOT_MS: u64 = SLOT.as_millis() as u64;
 /// A note about an older report than this is taken to be a replay.
 const NOTE_LIFE: Duration = Duration::from_secs(5);
 
