@@ -183,6 +183,42 @@ fn each_fault_on_every_server_holds_an_alarm_back() {
     }
 }
 
+/// Three members would stop at either pair of faults.
+#[test]
+fn five_members_go_on_with_two_out() {
+    let tables = [
+        flood("r0", 0.5, 5.0),
+        fault("wipe", "[0]", 0.0, 6.0),
+        fault("rollback", "[2]", 0.0, 6.0),
+        flood("r1", 9.0, 5.0),
+        fault("cut", "[1, 3]", 9.0, 5.0) + "to = 'all'\n",
+    ];
+    let tables = tables.concat().replace("eventually", "deadline");
+    let folder =
+        Folder::with_scenario(&format!("duration_s = 14\n{SMALL_FLEET}servers = 5\nmembers = 5\n{tables}"));
+    let summary = folder.start("drill scenario.toml --json").summary();
+    assert_right(&summary, 3);
+    for onset in [0, 1] {
+        assert!(summary["onsets"][onset]["took_ms"].as_f64().unwrap() < 4500.0, "{summary:#}");
+    }
+}
+
+/// The only member needs no answer, so it gets a verdict out though it hears nobody.
+#[test]
+fn a_cut_closes_only_the_direction_that_it_names() {
+    let took_ms = |direction: &str| {
+        let tables = fault("cut", "[0]", 0.0, 4.0)
+            + direction
+            + &flood("r0", 0.2, 4.0).replace("eventually", "deadline");
+        let folder = Folder::with_scenario(&format!("duration_s = 5\n{SMALL_FLEET}members = 1\n{tables}"));
+        let summary = folder.start("drill scenario.toml --json").summary();
+        assert_right(&summary, 1);
+        summary["onsets"][0]["took_ms"].as_f64().unwrap()
+    };
+    assert!(took_ms("to = 'all'\n") > 3750.0);
+    assert!(took_ms("from = 'all'\n") < 3750.0);
+}
+
 #[test]
 fn losing_every_disk_at_once_is_caught() {
     for action in ["wipe", "rollback"] {

@@ -36,7 +36,7 @@ class Drill:
     def __init__(self, binary: str, folder: Path, log: IO[str]) -> None:
         self.binary, self.folder, self.run, self.log = binary, folder, folder / "run", log
         self.plan = Record(tomllib.loads((folder / "scenario.toml").read_text()), time.time() + WARM_UP_S, [])
-        self.hosts = [f"192.0.2.{n + 1}" for n in range(self.plan.scenario["fleet"].get("servers", 3))]
+        self.hosts = [f"192.0.2.{n + 1}" for n in range(self.plan.servers)]
         self.children = ExitStack()
 
     def part(self, *words: str) -> "subprocess.Popen[bytes]":

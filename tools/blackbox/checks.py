@@ -99,7 +99,7 @@ def streams_lose_nothing(facts: Facts) -> Breaches:
             if key in position and seq != position[key] + (entry.kind == "verdict"):
                 yield f"{where(entry, item['region'])}: {entry.kind} #{seq} after #{position[key]}"
             position[key] = seq
-    servers = range(facts.record.scenario.get("fleet", {}).get("servers", 3))
+    servers = range(facts.record.servers)
     for client in ["hop", *WATCHERS, *(f"{role}/{n}" for role in ("follow", "late") for n in servers)]:
         for region in facts.ledger:
             if position.get((client, region)) != facts.highest(region):
@@ -166,7 +166,7 @@ def commands_show_nothing_stale(facts: Facts) -> Breaches:
         blind = [s for s in record.spans("flood", region) if s.table.get("expect") != "eventually"]
         blind += [s for s in record.spans("fault", region) if s.table["action"] == "restart-vantages"]
         blind += [s for s in record.spans("fault") if s.table.get("servers") == "all" and "disk" not in s.table["action"]
-                  and s.table["action"] not in ("clock-step", "split")]  # fmt: skip
+                  and s.table["action"] not in ("clock-step", "split", "cut")]  # fmt: skip
         for (since, shown), (until, _) in pairwise([*lines, (float("inf"), "")]):
             for span in blind if shown == "clear" else ():
                 if max(since, span.start + 1 + record.skew_s + LAG_S) < min(until, span.end):
@@ -185,7 +185,7 @@ def status_exits_truthfully(facts: Facts) -> Breaches:
 
 @check
 def one_failure_is_not_felt(facts: Facts) -> Breaches:
-    """With one server out, commands still work, and `watch` has each verdict about as soon as anyone."""
+    """With a server out, or two of five, commands still work, and `watch` has each verdict about as soon as anyone."""
     record = facts.record
     for entry in record.of("status", "status") + record.of("page", "history", "backup"):
         regions = entry.body.get("regions", [])
@@ -195,7 +195,8 @@ def one_failure_is_not_felt(facts: Facts) -> Breaches:
             yield f"{where(entry)}: no confirmed answer"
     for entry in record.of("verdict", "watch"):
         first = facts.shown_at[entry.body["region"], entry.body["seq"]]
-        if first > 0 and record.awake(first, entry.got) > record.network_s + LAG_S and record.working(first, entry.got):
+        late = record.awake(first, entry.got) > record.delay_s(first, entry.got) + LAG_S
+        if first > 0 and late and record.working(first, entry.got):
             yield f"{where(entry, entry.body['region'])}: {entry.got - first:.3f} s late"
 
 
@@ -220,6 +221,21 @@ def streams_keep_beating(facts: Facts) -> Breaches:
                 yield f"{client}: no status from {a:.3f} to {b:.3f}"
 
 
+def is_split_off(record: Record, server: int, fault: Json) -> bool:
+    """Whether the fault leaves the server's own side without a majority, and closes one direction to all the rest."""
+    everyone = range(record.servers)
+    side, to, from_ = (
+        set(everyone if fault.get(key) == "all" else fault.get(key, [])) for key in ("servers", "to", "from")
+    )
+    if server not in side or fault["action"] not in ("split", "cut"):
+        return False
+    if fault["action"] == "split" or set(everyone) - {server} in (to - {server}, from_ - {server}):
+        side = {server}
+    elif set(everyone) not in (side | to, side | from_):
+        return False
+    return 2 * len(side & set(range(record.members))) <= record.members
+
+
 @check
 def readiness_is_honest(facts: Facts) -> Breaches:
     """A server that is split off is not ready, and an untroubled cluster is."""
@@ -228,9 +244,9 @@ def readiness_is_honest(facts: Facts) -> Breaches:
         server, faults = int(entry.client.split("/")[1]), record.faults(entry.asked, entry.got)
         if entry.body["code"] != 200 and not faults:
             yield f"{where(entry)}: not ready"
-        for span in faults if entry.body["code"] == 200 and record.scenario["fleet"].get("servers", 3) > 2 else ():
-            cut = span.table["action"] == "split" and span.table["servers"] in ("all", [server])
-            if cut and span.start + 1 + LAG_S < entry.asked and entry.got < span.end:
+        for span in faults if entry.body["code"] == 200 else ():
+            throughout = span.start + 1 + LAG_S < entry.asked and entry.got < span.end
+            if throughout and is_split_off(record, server, span.table):
                 yield f"{where(entry)}: ready with no quorum"
 
 
@@ -374,7 +390,7 @@ def open_alarms_are_diverted(facts: Facts) -> Breaches:
     for prefix, opened, closed in alarms(facts):
         for life in record.of("exit", "controller"):
             start = max(opened, life.asked)
-            due = start + 1 + record.network_s
+            due = start + 1 + record.delay_s(start, start + 1)
             for entry in actions:
                 if due - LAG_S < entry.got <= due:
                     due = entry.got + LAG_S

@@ -14,6 +14,8 @@ HOLD_S = 1.5
 ALLOW = ["0.0.0.0/1", "128.0.0.0/2", "192.0.0.0/5", "200.0.0.0/5", "2000::/3"]
 # After the scenario: time for the cluster to heal, the last alarm to close and its hold to pass.
 SETTLE_S = 9.0
+# A client leaves a server that is silent or confirms nothing for a second, once its last lease has ended.
+MOVE_S = 2.0
 
 
 @dataclass(slots=True)
@@ -93,14 +95,27 @@ class Record:
         spans = self.spans("fault")
         return [s for s in spans if "servers" in s.table and s.start <= end and start <= s.end + 3]
 
-    def working(self, start: float, end: float) -> bool:
-        """Whether no more than one server of three or more is faulty or recovering."""
+    def faulty(self, start: float, end: float) -> int:
+        """The most servers that may be faulty or recovering. Each turn of "busiest" may be another server."""
         hit = [s.table["servers"] for s in self.faults(start, end)]
-        if not hit:
-            return True
-        one_server = hit[0] == "busiest" if len(hit) == 1 else False
-        one_server |= isinstance(hit[0], list) and len(hit[0]) == 1 and all(h == hit[0] for h in hit)
-        return one_server and self.scenario.get("fleet", {}).get("servers", 3) >= 3
+        listed = {server for servers in hit if isinstance(servers, list) for server in servers}
+        return self.servers if "all" in hit else len(listed) + hit.count("busiest")
+
+    def working(self, start: float, end: float) -> bool:
+        """Whether the ledger can spare all those: one server with three members, and two with five."""
+        return self.faulty(start, end) <= (self.members - 1) // 2
+
+    def delay_s(self, start: float, end: float) -> float:
+        """The network's delay, and the time to move on if both of a client's servers may have failed."""
+        return self.network_s + (MOVE_S if self.faulty(start, end) > 1 else 0)
+
+    @property
+    def servers(self) -> int:
+        return int(self.scenario.get("fleet", {}).get("servers", 3))
+
+    @property
+    def members(self) -> int:
+        return int(self.scenario.get("fleet", {}).get("members", min(self.servers, 3)))
 
     @property
     def network_s(self) -> float:

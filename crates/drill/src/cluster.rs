@@ -22,7 +22,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::children::{self, Child};
 use crate::cli::Shared;
-use crate::plan::{CUTS, Plan};
+use crate::plan::{CUTS, Plan, Route};
 use crate::ports::Ports;
 use crate::prepare::prepare;
 use crate::proxy::Link;
@@ -72,7 +72,7 @@ impl Cluster {
         let network = Network { scenario, plan: Arc::default() };
         let mut addresses = Vec::new();
         for (server, Ports { listen, .. }) in ports.iter().enumerate() {
-            let api = network.route(listen.api, vec![server], &[Action::Isolate]).await?;
+            let api = network.route(listen.api, Route::Api(server)).await?;
             addresses.push(Addresses {
                 reports: listen.reports.into(),
                 peer: listen.peer.into(),
@@ -84,7 +84,7 @@ impl Cluster {
             let mut file: ServerFile = read_toml(&stage.server_config(from))?;
             file.listen_api = Some(ports[from].listen.api);
             for (to, peer) in stage.topology().servers().iter().enumerate().filter(|&(to, _)| to != from) {
-                let address = network.route(ports[to].listen.peer, vec![from, to], CUTS).await?;
+                let address = network.route(ports[to].listen.peer, Route::Peer { from, to }).await?;
                 file.peers.insert(peer.name.clone(), address.into());
             }
             write_toml(&stage.server_config(from), &file)?;
@@ -182,16 +182,12 @@ struct Network<'a> {
 
 impl Network<'_> {
     /// The address by which to reach `to`: its own, unless the scenario delays or may cut the link.
-    async fn route(
-        &self,
-        to: SocketAddr,
-        servers: Vec<usize>,
-        cut_by: &'static [Action],
-    ) -> Result<SocketAddr> {
+    async fn route(&self, to: SocketAddr, route: Route) -> Result<SocketAddr> {
+        let cut_by = if matches!(route, Route::Api(_)) { &[Action::Isolate] } else { CUTS };
         let delay = Duration::from_secs_f64(self.scenario.network.rtt_ms / 2e3);
         if delay.is_zero() && !self.scenario.faults.iter().any(|fault| cut_by.contains(&fault.action)) {
             return Ok(to);
         }
-        Ok(Link { to, delay, servers, cut_by, plan: self.plan.clone() }.open().await?)
+        Ok(Link { to, delay, route, plan: self.plan.clone() }.open().await?)
     }
 }

@@ -132,8 +132,7 @@ mod tests {
 
     #[test]
     fn only_the_named_servers_clock_is_ahead() {
-        let fault =
-            Fault { server: 1, action: Action::ClockStep, span: Span::new(UnixUs(0), UnixUs(u64::MAX)) };
+        let fault = Fault::new(1, Action::ClockStep, Span::new(UnixUs(0), UnixUs(u64::MAX)));
         let plan = Arc::new(OnceLock::from(Plan { faults: vec![fault] }));
         let wall = |server| {
             FaultyHost { real: SystemHost::default(), faults: Faults { server, plan: plan.clone() } }

@@ -9,6 +9,7 @@ mod clock;
 mod cluster;
 mod demo;
 mod drill;
+mod excuses;
 mod faulty_host;
 mod junk;
 mod plan;

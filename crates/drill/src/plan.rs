@@ -1,27 +1,50 @@
 //! Which server suffers what, and when. Every part works out the same plan from the stage and t0.
 
-use std::time::Duration;
-
-use floodwatch_audit::{Span, Truth, UnixUs};
+use floodwatch_audit::{Span, UnixUs};
 use floodwatch_model::topology::Topology;
 use floodwatch_synth::World;
-use floodwatch_synth::scenario::Action;
+use floodwatch_synth::scenario::{Action, Servers};
 
 /// The actions that end a server's process.
 pub const KILLS: &[Action] = &[Action::Kill, Action::Wipe, Action::Rollback];
-/// The actions that cut a server off from the others.
-pub const CUTS: &[Action] = &[Action::Split, Action::Isolate];
+/// The actions that cut links between servers.
+pub const CUTS: &[Action] = &[Action::Cut, Action::Split, Action::Isolate];
 /// The actions that keep datagrams from a server.
 pub const DEAFENS: &[Action] = &[Action::Deaf, Action::Isolate];
 
-/// A restarted server needs its peers for this long, so another fault by then is a second fault.
-const REJOIN: Duration = Duration::from_secs(2);
+/// The connections that one party dials to a server. A server sends only on those that it dialled.
+#[derive(Clone, Copy)]
+pub enum Route {
+    Peer { from: usize, to: usize },
+    Api(usize),
+}
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Fault {
     pub server: usize,
     pub action: Action,
     pub span: Span,
+    /// The peers that a `Cut` keeps from hearing this server.
+    pub to: Vec<usize>,
+    /// The peers that a `Cut` keeps this server from hearing.
+    pub from: Vec<usize>,
+}
+
+impl Fault {
+    pub fn new(server: usize, action: Action, span: Span) -> Self {
+        Self { server, action, span, to: Vec::new(), from: Vec::new() }
+    }
+
+    pub fn cuts(&self, route: Route) -> bool {
+        match (self.action, route) {
+            (Action::Cut, Route::Peer { from, to }) => {
+                from == self.server && self.to.contains(&to) || to == self.server && self.from.contains(&from)
+            }
+            (Action::Split | Action::Isolate, Route::Peer { from, to }) => [from, to].contains(&self.server),
+            (Action::Isolate, Route::Api(server)) => server == self.server,
+            _ => false,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -35,10 +58,14 @@ impl Plan {
         let mut faults = Vec::new();
         for fault in &world.scenario().faults {
             for spell in fault.schedule(world.scenario().duration_s).spells() {
-                let servers =
-                    fault.servers.iter().flat_map(|servers| world.servers_hit(servers, spell, topology));
-                let (action, span) = (fault.action, Span::of(spell, t0));
-                faults.extend(servers.map(|server| Fault { server, action, span }));
+                let hit = |servers: &Option<Servers>| -> Vec<_> {
+                    servers.iter().flat_map(|servers| world.servers_hit(servers, spell, topology)).collect()
+                };
+                faults.extend(hit(&fault.servers).into_iter().map(|server| Fault {
+                    to: hit(&fault.to),
+                    from: hit(&fault.from),
+                    ..Fault::new(server, fault.action, Span::of(spell, t0))
+                }));
             }
         }
         faults.sort_by_key(|fault| fault.span);
@@ -53,80 +80,16 @@ impl Plan {
 
     /// If one of `actions` is in force on `server` at `time`, when it ends.
     pub fn until(&self, server: usize, actions: &[Action], time: UnixUs) -> Option<UnixUs> {
+        self.last_end(time, |fault| fault.server == server && actions.contains(&fault.action))
+    }
+
+    /// If `route` is cut at `time`, when that ends.
+    pub fn cut_until(&self, route: Route, time: UnixUs) -> Option<UnixUs> {
+        self.last_end(time, |fault| fault.cuts(route))
+    }
+
+    fn last_end(&self, time: UnixUs, counts: impl Fn(&Fault) -> bool) -> Option<UnixUs> {
         let begun = self.faults.iter().take_while(|fault| fault.span.start <= time);
-        let ends = begun.filter(|f| f.server == server && actions.contains(&f.action)).map(|f| f.span.end);
-        ends.max().filter(|&end| time < end)
-    }
-
-    /// Says what these faults forbid and what they excuse.
-    pub fn add_to(&self, truth: &mut Truth, topology: &Topology) {
-        let members = topology.members().count();
-        let member_of_at_most = |most, server: usize| topology.servers()[server].member && members <= most;
-        let out = |fault: &Fault| match KILLS.contains(&fault.action) {
-            true => fault.span.extended(REJOIN),
-            false => fault.span,
-        };
-        for (k, fault) in self.faults.iter().enumerate() {
-            let Fault { server, action, span } = *fault;
-            if CUTS.contains(&action) && !member_of_at_most(1, server) {
-                truth.cut_off.push((server, span));
-            }
-            if KILLS.contains(&action) || matches!(action, Action::Pause | Action::Isolate) {
-                truth.absent.push((server, span));
-            }
-            truth.faulty.push(span);
-            // Of two members each is needed to commit, but either can judge and tell the time for both.
-            let still_votes = matches!(action, Action::Deaf | Action::ClockStep);
-            if member_of_at_most(if still_votes { 1 } else { 2 }, server) {
-                truth.outages.push(span);
-            }
-            let others =
-                self.faults[..k].iter().filter(|other| other.server != server && out(other).overlaps(span));
-            truth.outages.extend(others.map(|other| Span::new(span.start, span.end.max(other.span.end))));
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use floodwatch_synth::Scenario;
-
-    use super::*;
-
-    const T0: UnixUs = UnixUs(1_000_000_000);
-
-    /// Takes (at_s, for_s, server, action).
-    fn outages(servers: usize, faults: &[(u32, u32, usize, &str)]) -> Vec<(f64, f64)> {
-        let mut text = format!("duration_s = 60\n[fleet]\nservers = {servers}\n");
-        for (at_s, for_s, server, action) in faults {
-            text += &format!(
-                "[[fault]]\nat_s = {at_s}\nfor_s = {for_s}\nservers = [{server}]\naction = '{action}'\n"
-            );
-        }
-        let world = World::new(&Scenario::parse(&text).unwrap());
-        let (topology, mut truth) = (world.topology(servers).unwrap(), Truth::default());
-        Plan::new(&world, &topology, T0).add_to(&mut truth, &topology);
-        truth.outages.iter().map(|span| (span.start.seconds_from(T0), span.end.seconds_from(T0))).collect()
-    }
-
-    #[test]
-    fn one_server_at_a_time_excuses_nothing() {
-        assert_eq!(
-            outages(3, &[(1, 2, 0, "kill"), (2, 2, 0, "pause"), (5, 2, 1, "wipe"), (10, 1, 2, "split")]),
-            []
-        );
-    }
-
-    #[test]
-    fn a_second_server_or_the_only_one_is_an_outage() {
-        assert_eq!(outages(3, &[(1, 5, 0, "pause"), (2, 1, 1, "deaf")]), [(2.0, 6.0)]);
-        assert_eq!(outages(3, &[(1, 1, 0, "kill"), (3, 1, 1, "split")]), [(3.0, 4.0)]);
-        assert_eq!(outages(1, &[(1, 1, 0, "pause")]), [(1.0, 2.0)]);
-    }
-
-    #[test]
-    fn one_of_two_is_an_outage_only_if_it_cannot_vote() {
-        let faults = [(1, 1, 0, "deaf"), (5, 1, 1, "clock-step"), (10, 1, 1, "slow-disk")];
-        assert_eq!(outages(2, &faults), [(10.0, 11.0)]);
+        begun.filter(|fault| counts(fault)).map(|fault| fault.span.end).max().filter(|&end| time < end)
     }
 }

@@ -15,8 +15,6 @@ use floodwatch_synth::{Scenario, World};
 use crate::clock;
 use crate::stage::{self, DEPLOYMENT, SCENARIO, Stage};
 
-const MEMBERS: usize = 3;
-
 /// A scenario's text, and what it says.
 pub fn read_scenario(file: &Path) -> Result<(String, Scenario)> {
     let text = read_text(file)?;
@@ -57,7 +55,7 @@ pub fn prepare(dir: &Path, text: &str, scenario: &Scenario, servers: Vec<Address
         name: "drill".parse()?,
         revision: 1,
         tolerated_liars: scenario.fleet.tolerated_liars,
-        servers: layout::entries(servers, MEMBERS)?,
+        servers: layout::entries(servers, scenario.fleet.members())?,
         cells: world.cells().iter().map(CellEntry::from).collect(),
         keys: Vec::new(),
     };

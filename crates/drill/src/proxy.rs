@@ -10,14 +10,13 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use floodwatch_audit::UnixUs;
-use floodwatch_synth::scenario::Action;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::sync::mpsc;
 
 use crate::clock;
-use crate::plan::Plan;
+use crate::plan::{Plan, Route};
 
 const CHUNK_BYTES: usize = 16 << 10;
 /// The most that is on its way in one direction. Beyond it the sender waits, as for a full window.
@@ -28,9 +27,7 @@ pub struct Link {
     pub to: SocketAddr,
     /// One way.
     pub delay: Duration,
-    /// It is cut while one of `cut_by` is in force on one of `servers`.
-    pub servers: Vec<usize>,
-    pub cut_by: &'static [Action],
+    pub route: Route,
     /// Empty until t0 is known.
     pub plan: Arc<OnceLock<Plan>>,
 }
@@ -66,8 +63,7 @@ impl Link {
     }
 
     fn cut_until(&self) -> Option<UnixUs> {
-        let (plan, now) = (self.plan.get()?, clock::now());
-        self.servers.iter().filter_map(|&server| plan.until(server, self.cut_by, now)).max()
+        self.plan.get()?.cut_until(self.route, clock::now())
     }
 
     async fn whole(&self) {
@@ -123,23 +119,24 @@ impl Link {
 #[cfg(test)]
 mod tests {
     use floodwatch_audit::Span;
+    use floodwatch_synth::scenario::Action;
 
     use super::*;
-    use crate::plan::{CUTS, Fault};
+    use crate::plan::Fault;
 
     const CUT: Duration = Duration::from_millis(300);
 
     async fn link(delay: Duration) -> (SocketAddr, TcpListener, Arc<OnceLock<Plan>>) {
         let far = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
         let (to, plan) = (far.local_addr().unwrap(), Arc::<OnceLock<Plan>>::default());
-        let near = Link { to, delay, servers: vec![0, 1], cut_by: CUTS, plan: plan.clone() }.open().await;
+        let near = Link { to, delay, route: Route::Peer { from: 0, to: 1 }, plan: plan.clone() }.open().await;
         (near.unwrap(), far, plan)
     }
 
     /// Returns when it heals.
     fn cut(plan: &OnceLock<Plan>, length: Duration) -> UnixUs {
         let span = Span::new(clock::now(), clock::now() + length);
-        plan.set(Plan { faults: vec![Fault { server: 1, action: Action::Split, span }] }).unwrap();
+        plan.set(Plan { faults: vec![Fault::new(1, Action::Split, span)] }).unwrap();
         span.end
     }
 

@@ -34,6 +34,11 @@ const HISTORY_PATIENCE: Duration = Duration::from_secs(30);
 /// How many of a server's latest bodies are recognised without parsing.
 const RECENT_BODIES: usize = 32;
 
+/// The servers that a reader subscribes to.
+pub fn followed(reader: usize, servers: usize) -> impl Iterator<Item = usize> {
+    (0..servers.min(2)).map(move |lane| (reader + lane) % servers)
+}
+
 /// Starts a process for each `A_PROCESS` of `readers`.
 pub fn start(shared: &Shared, readers: Range<usize>, settle: Duration) -> Result<Vec<Child>> {
     let start = |range: Range<usize>| {
@@ -59,9 +64,9 @@ pub fn run(
     LocalSet::new().block_on(&runtime, async {
         let mut tasks = JoinSet::new();
         for reader in readers.clone() {
-            for lane in 0..servers.min(2) {
+            for (lane, server) in followed(reader, servers).enumerate() {
                 let stream = StreamId::Reader { reader: reader as u32, lane: lane as u8 };
-                let mut listener = Listener::new(&client, (reader + lane) % servers, stream, &notebook);
+                let mut listener = Listener::new(&client, server, stream, &notebook);
                 tasks.spawn_local(async move { listener.listen().await });
             }
         }

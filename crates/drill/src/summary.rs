@@ -11,6 +11,7 @@ use floodwatch_audit::{Record, Report, TimesToAlarm, Truth, UnixUs, audit};
 use serde::Serialize;
 
 use crate::cli::milliseconds;
+use crate::excuses;
 use crate::plan::Plan;
 use crate::records::{self, Generated, Junked, Part, RecordFile};
 use crate::stage::Stage;
@@ -86,7 +87,7 @@ impl Summary {
 
 fn truth(stage: &Stage, t0: UnixUs, conditions: &Conditions) -> Truth {
     let mut truth = Truth { reader_skew: conditions.host_skew_ms, ..Truth::of(&stage.world, t0) };
-    Plan::new(&stage.world, stage.topology(), t0).add_to(&mut truth, stage.topology());
+    excuses::add_to(&mut truth, &Plan::new(&stage.world, stage.topology(), t0), &stage.scenario().fleet);
     if conditions.outside_faults {
         truth.allow_unlisted_faults(stage.server_count());
     }

@@ -13,6 +13,7 @@ const MAX_TABLES: usize = 1000;
 const MAX_REPEATS: u32 = 100_000;
 const MAX_TARGETS: usize = 64;
 const MAX_READERS: usize = 10_000;
+const MEMBERS: [usize; 4] = [1, 2, 3, 5];
 const SHARE: RangeInclusive<f64> = 0.0..=1.0;
 const INTENSITY: RangeInclusive<f64> = 0.0..=10_000.0;
 const SPAN_S: RangeInclusive<f64> = 0.0..=YEAR_S;
@@ -88,11 +89,16 @@ impl Table {
         }
     }
 
-    fn servers(self, servers: &Servers, fleet: &Layout) -> Checked {
+    fn servers(self, key: &'static str, servers: &Servers, fleet: &Layout) -> Checked {
         match servers {
             Servers::All | Servers::Busiest => Ok(()),
-            Servers::Listed(listed) => self.numbers("servers", listed, "", fleet.servers),
+            Servers::Listed(listed) => self.numbers(key, listed, "", fleet.servers),
         }
+    }
+
+    fn fixed_servers(self, key: &'static str, servers: &Servers, fleet: &Layout) -> Checked {
+        self.require(*servers != Servers::Busiest, key, "must be \"all\" or a list")?;
+        self.servers(key, servers, fleet)
     }
 
     fn schedule(self, schedule: Schedule) -> Checked {
@@ -147,8 +153,7 @@ pub(super) fn check(scenario: &Scenario) -> Checked {
         at.within("delay_ms", least, 0.0..=most)
     })?;
     each("junk", &scenario.junk, |at, junk| {
-        at.require(junk.servers != Servers::Busiest, "servers", "must be \"all\" or a list")?;
-        at.servers(&junk.servers, fleet)?;
+        at.fixed_servers("servers", &junk.servers, fleet)?;
         at.schedule(junk.schedule(until_s))?;
         at.within("pps", junk.pps, 0.0..=1e8)
     })?;
@@ -162,6 +167,10 @@ fn check_fleet(fleet: &Layout) -> Checked {
     at.within("region_skew", fleet.region_skew, 0.0..=10.0)?;
     at.within("cells_per_region", fleet.cells_per_region, 1..=MAX_CELLS / fleet.regions)?;
     at.within("servers", fleet.servers, 1..=MAX_SERVERS)?;
+    let (members, servers) = (fleet.members(), fleet.servers);
+    at.require(MEMBERS.contains(&members), "members", format_args!("is {members}: use 1, 2, 3 or 5"))?;
+    let fix = format_args!("is {members}, but servers is {servers}: every member is a server");
+    at.require(members <= servers, "members", fix)?;
     at.within("readers", fleet.readers, 0..=MAX_READERS)?;
     at.within("history", fleet.history, 0..=1_000_000_000)?;
     at.within("tolerated_liars", fleet.tolerated_liars, 0.0..=MAX_TOLERATED_LIARS)?;
@@ -204,12 +213,27 @@ fn check_flood(at: Table, flood: &Flood, scenario: &Scenario) -> Checked {
 
 fn check_fault(at: Table, fault: &Fault, scenario: &Scenario) -> Checked {
     at.schedule(fault.schedule(scenario.duration_s))?;
+    check_cut(at, fault, &scenario.fleet)?;
     match (fault.action == Action::RestartVantages, &fault.servers, &fault.regions) {
         (true, None, Some(regions)) => at.regions(regions, &scenario.fleet),
         (true, Some(_), _) => at.require(false, "servers", "does not go with restart-vantages: use regions"),
         (true, None, None) => at.require(false, "regions", "is missing"),
-        (false, Some(servers), None) => at.servers(servers, &scenario.fleet),
+        (false, Some(servers), None) => at.servers("servers", servers, &scenario.fleet),
         (false, _, Some(_)) => at.require(false, "regions", "goes only with restart-vantages: use servers"),
         (false, None, None) => at.require(false, "servers", "is missing"),
     }
+}
+
+fn check_cut(at: Table, fault: &Fault, fleet: &Layout) -> Checked {
+    let is_cut = fault.action == Action::Cut;
+    for (key, peers) in [("to", &fault.to), ("from", &fault.from)] {
+        let Some(peers) = peers else { continue };
+        at.require(is_cut, key, "goes only with action = \"cut\"")?;
+        at.fixed_servers(key, peers, fleet)?;
+        let alone = matches!(peers, Servers::Listed(listed) if listed.len() == 1);
+        let itself = alone && fault.servers.as_ref() == Some(peers);
+        at.require(!itself, key, "lists only the server itself: list its peers")?;
+    }
+    let named = fault.to.is_some() || fault.from.is_some();
+    at.require(named || !is_cut, "action", "is \"cut\": name the peers with to, from or both")
 }

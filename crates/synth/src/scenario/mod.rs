@@ -62,6 +62,8 @@ pub struct Layout {
     pub region_skew: f64,
     pub cells_per_region: usize,
     pub servers: usize,
+    /// Read it with [`Self::members`].
+    members: Option<usize>,
     pub readers: usize,
     /// Verdicts already in the ledger at the start.
     pub history: u64,
@@ -76,6 +78,7 @@ impl Default for Layout {
             region_skew: 0.0,
             cells_per_region: 1,
             servers: 3,
+            members: None,
             readers: 41,
             history: 0,
             tolerated_liars: floodwatch_model::topology::DEFAULT_TOLERATED_LIARS,
@@ -84,6 +87,11 @@ impl Default for Layout {
 }
 
 impl Layout {
+    /// How many of the servers, from the first, vote in the ledger.
+    pub fn members(&self) -> usize {
+        self.members.unwrap_or(self.servers.min(3))
+    }
+
     /// How many vantages each region gets. Rounding the running total keeps the sum exact.
     pub fn region_sizes(&self) -> Vec<usize> {
         let weight = |region: usize| (region as f64 + 1.0).powf(-self.region_skew);
@@ -309,6 +317,10 @@ pub struct Fault {
     pub servers: Option<Servers>,
     /// Present for `RestartVantages` alone.
     pub regions: Option<Regions>,
+    /// For `Cut` alone: those who do not hear `servers`. Never `Busiest`.
+    pub to: Option<Servers>,
+    /// For `Cut` alone: those whom `servers` do not hear. Never `Busiest`.
+    pub from: Option<Servers>,
     #[serde(default = "one")]
     pub repeat: u32,
     #[serde(default)]
@@ -322,6 +334,7 @@ pub enum Action {
     Pause,
     Isolate,
     Split,
+    Cut,
     Wipe,
     Rollback,
     Deaf,

@@ -1,0 +1,163 @@
+//! What a plan's faults forbid, and what they excuse.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use floodwatch_audit::{Span, Truth};
+use floodwatch_synth::scenario::{Action, Layout};
+
+use crate::plan::{CUTS, Fault, KILLS, Plan, Route};
+use crate::readers;
+
+/// A restarted server needs its peers for this long, so another fault by then is a second fault.
+const REJOIN: Duration = Duration::from_secs(2);
+
+pub fn add_to(truth: &mut Truth, plan: &Plan, fleet: &Layout) {
+    let mut in_force: Vec<&Fault> = Vec::new();
+    for fault in &plan.faults {
+        let Fault { server, action, span, .. } = *fault;
+        if CUTS.contains(&action) && is_cut_off(fault, plan, fleet) {
+            truth.cut_off.push((server, span));
+        }
+        if is_absent(action) {
+            truth.absent.push((server, span));
+        }
+        truth.faulty.push(span);
+        // Of two members each is needed to commit, but either can judge and tell the time for both.
+        let still_votes = matches!(action, Action::Deaf | Action::ClockStep);
+        if server < fleet.members() && fleet.members() <= if still_votes { 1 } else { 2 } {
+            truth.outages.push(span);
+        }
+        in_force.retain(|earlier| out(earlier).contains(span.start));
+        in_force.push(fault);
+        if is_too_much(&in_force, fleet) {
+            // A member that restarts meanwhile may have to wait for the last of the others.
+            let others = in_force.iter().filter(|other| other.server != server);
+            let end = others.fold(span.end, |end, other| end.max(other.span.end));
+            truth.outages.push(Span::new(span.start, end));
+        }
+    }
+}
+
+fn is_absent(action: Action) -> bool {
+    KILLS.contains(&action) || matches!(action, Action::Pause | Action::Isolate)
+}
+
+/// When its server counts as failed.
+fn out(fault: &Fault) -> Span {
+    if KILLS.contains(&fault.action) { fault.span.extended(REJOIN) } else { fault.span }
+}
+
+/// Five members can spare two servers, which also leaves each cell a judge. But a reader that follows
+/// just those two is owed nothing.
+fn is_too_much(faults: &[&Fault], fleet: &Layout) -> bool {
+    let faulty: BTreeSet<_> = faults.iter().map(|fault| fault.server).collect();
+    let fails_readers = |server| {
+        let mut suffered = faults.iter().filter(|fault| fault.server == server);
+        suffered.any(|fault| is_absent(fault.action) || CUTS.contains(&fault.action))
+    };
+    let is_stranded = |reader| readers::followed(reader, fleet.servers).all(fails_readers);
+    match faulty.len() {
+        0 | 1 => false,
+        2 if fleet.members() == 5 => (0..fleet.readers.clamp(1, fleet.servers)).any(is_stranded),
+        _ => true,
+    }
+}
+
+/// Whether, for all of `fault`, its server can exchange messages with no majority, even by way of others.
+fn is_cut_off(fault: &Fault, plan: &Plan, fleet: &Layout) -> bool {
+    let throughout = |other: &&Fault| other.span.overlap(fault.span) == fault.span;
+    let cuts: Vec<_> = plan.faults.iter().filter(throughout).collect();
+    let is_open = |from, to| !cuts.iter().any(|cut| cut.cuts(Route::Peer { from, to }));
+    let told = reached(fault.server, fleet.servers, is_open);
+    let heard = reached(fault.server, fleet.servers, |to, from| is_open(from, to));
+    2 * told.intersection(&heard).filter(|&&server| server < fleet.members()).count() <= fleet.members()
+}
+
+fn reached(first: usize, servers: usize, leads: impl Fn(usize, usize) -> bool) -> BTreeSet<usize> {
+    let (mut reached, mut edge) = (BTreeSet::from([first]), vec![first]);
+    while let Some(near) = edge.pop() {
+        edge.extend((0..servers).filter(|&far| leads(near, far) && reached.insert(far)));
+    }
+    reached
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwatch_audit::UnixUs;
+    use floodwatch_synth::{Scenario, World};
+
+    use super::*;
+
+    const T0: UnixUs = UnixUs(1_000_000_000);
+    const FIVE: &str = "servers = 5, members = 5";
+
+    fn truth(fleet: &str, faults: &str) -> Truth {
+        let text = format!("duration_s = 60\nfleet = {{ {fleet} }}\nfault = [{faults}]");
+        let (world, mut truth) = (World::new(&Scenario::parse(&text).unwrap()), Truth::default());
+        let fleet = &world.scenario().fleet;
+        add_to(&mut truth, &Plan::new(&world, &world.topology(fleet.members()).unwrap(), T0), fleet);
+        truth
+    }
+
+    /// Takes (at_s, for_s, server, action).
+    fn outages(fleet: &str, faults: &[(u32, u32, usize, &str)]) -> Vec<(f64, f64)> {
+        let tables = faults.iter().map(|(at_s, for_s, server, action)| {
+            format!("{{ at_s = {at_s}, for_s = {for_s}, servers = [{server}], action = '{action}' }},")
+        });
+        let outages = truth(fleet, &tables.collect::<String>()).outages;
+        outages.iter().map(|span| (span.start.seconds_from(T0), span.end.seconds_from(T0))).collect()
+    }
+
+    #[test]
+    fn one_server_at_a_time_excuses_nothing() {
+        let faults = [(1, 2, 0, "kill"), (2, 2, 0, "pause"), (5, 2, 1, "wipe"), (10, 1, 2, "split")];
+        assert_eq!(outages("", &faults), []);
+    }
+
+    #[test]
+    fn a_second_server_or_the_only_one_is_an_outage() {
+        assert_eq!(outages("", &[(1, 5, 0, "pause"), (2, 1, 1, "deaf")]), [(2.0, 6.0)]);
+        assert_eq!(outages("", &[(1, 1, 0, "kill"), (3, 1, 1, "split")]), [(3.0, 4.0)]);
+        assert_eq!(outages("servers = 5", &[(1, 2, 0, "kill"), (2, 1, 2, "kill")]), [(2.0, 3.0)]);
+        assert_eq!(outages("servers = 1", &[(1, 1, 0, "pause")]), [(1.0, 2.0)]);
+    }
+
+    #[test]
+    fn one_of_two_is_an_outage_only_if_it_cannot_vote() {
+        let faults = [(1, 1, 0, "deaf"), (5, 1, 1, "clock-step"), (10, 1, 1, "slow-disk")];
+        assert_eq!(outages("servers = 2", &faults), [(10.0, 11.0)]);
+    }
+
+    #[test]
+    fn five_members_spare_two_and_not_three() {
+        let two = [(1, 9, 0, "wipe"), (1, 1, 2, "kill"), (5, 1, 3, "split")];
+        assert_eq!(outages(FIVE, &two), []);
+        assert_eq!(outages(FIVE, &[two[0], two[1], (3, 1, 3, "deaf")]), [(3.0, 10.0)]);
+    }
+
+    #[test]
+    fn two_of_five_are_an_outage_if_a_reader_has_no_other() {
+        let neighbours = [(1, 2, 3, "kill"), (2, 2, 4, "split")];
+        assert_eq!(outages(FIVE, &neighbours), [(2.0, 4.0)]);
+        assert_eq!(outages(&format!("{FIVE}, readers = 3"), &neighbours), []);
+        assert_eq!(outages(FIVE, &[neighbours[0], (2, 2, 4, "deaf")]), []);
+    }
+
+    #[test]
+    fn a_server_is_cut_off_when_no_way_leads_to_a_majority_and_back() {
+        let cases: [(_, _, &[usize]); 7] = [
+            (FIVE, "action = 'cut', servers = [0], to = 'all'", &[0]),
+            (FIVE, "action = 'cut', servers = [0], from = 'all'", &[0]),
+            (FIVE, "action = 'cut', servers = [0], to = [1, 2, 3], from = [2, 3, 4]", &[]),
+            (FIVE, "action = 'cut', servers = [0, 1], to = [2, 3, 4]", &[0, 1]),
+            (FIVE, "action = 'cut', servers = [2, 3, 4], to = [0, 1], from = [0, 1]", &[]),
+            ("servers = 2", "action = 'split', servers = [1]", &[1]),
+            ("members = 1", "action = 'isolate', servers = [0, 1]", &[1]),
+        ];
+        for (fleet, fault, expected) in cases {
+            let cut_off = truth(fleet, &format!("{{ at_s = 1, for_s = 2, {fault} }}")).cut_off;
+            assert_eq!(cut_off.iter().map(|(server, _)| *server).collect::<Vec<_>>(), expected, "{fault}");
+        }
+    }
+}
