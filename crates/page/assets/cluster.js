@@ -1,6 +1,7 @@
 // Talks to the servers: follows two streams, and asks whichever server answers for the rest.
 
 import { now, sleep } from "./clock.js";
+import { share } from "./share.js";
 
 const SILENCE_MS = 1500;
 const RETRY_MS = 200;
@@ -87,17 +88,19 @@ export class Cluster {
     let heard = now();
     const watchdog = setInterval(() => now() - heard > SILENCE_MS && hangUp.abort(), RETRY_MS);
     const clockCheck = setInterval(async () => (offset = await this.#clockOffset(base).catch(() => offset)), CLOCK_CHECK_MS);
-    try {
-      for await (const { event, data } of events(await this.#fetch(base, "/v1/stream", hangUp.signal))) {
-        heard = now();
-        this.#live.add(base);
-        if (event === "verdict") this.#board.addVerdict(JSON.parse(data));
-        if (event === "status") {
-          /** @type {Statuses} */
-          const statuses = JSON.parse(data);
-          this.#board.addStatuses(source, statuses, Math.min(heard, statuses.now_ms + offset));
-        }
+    /** @param {{event: string | undefined, data: string}} message */
+    const hear = ({ event, data }) => {
+      heard = now();
+      this.#live.add(base);
+      if (event === "verdict") this.#board.addVerdict(JSON.parse(data));
+      if (event === "status") {
+        /** @type {Statuses} */
+        const statuses = JSON.parse(data);
+        this.#board.addStatuses(source, statuses, Math.min(heard, statuses.now_ms + offset));
       }
+    };
+    try {
+      await share(base, (signal) => events(this.#fetch(base, "/v1/stream", signal)), hear, hangUp.signal);
     } finally {
       clearInterval(watchdog);
       clearInterval(clockCheck);
@@ -143,10 +146,10 @@ export class Cluster {
 
 /**
  * Server-sent events as Floodwatch writes them, with one data line each. EventSource cannot send a token.
- * @param {Response} response
+ * @param {Promise<Response>} response
  */
 async function* events(response) {
-  const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
+  const reader = (await response).body?.pipeThrough(new TextDecoderStream()).getReader();
   let rest = "";
   for (let chunk; (chunk = (await reader?.read())?.value) !== undefined; ) {
     const blocks = (rest + chunk).split("\n\n");

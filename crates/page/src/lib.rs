@@ -19,6 +19,7 @@ pub fn asset(path: &str) -> Option<Asset> {
         "/dom.js" => (SCRIPT, include_str!("../assets/dom.js")),
         "/main.js" => (SCRIPT, include_str!("../assets/main.js")),
         "/region.js" => (SCRIPT, include_str!("../assets/region.js")),
+        "/share.js" => (SCRIPT, include_str!("../assets/share.js")),
         "/wall.js" => (SCRIPT, include_str!("../assets/wall.js")),
         "/words.js" => (SCRIPT, include_str!("../assets/words.js")),
         _ => return None,
