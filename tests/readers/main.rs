@@ -5,6 +5,7 @@ mod bgp;
 mod commands;
 mod controller;
 mod fake_cluster;
+mod files;
 mod harness;
 #[path = "../support/mod.rs"]
 mod support;

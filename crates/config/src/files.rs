@@ -1,13 +1,14 @@
 //! Reads and writes the small files that Floodwatch keeps.
 
 use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::Read;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tempfile::{NamedTempFile, PersistError};
+
+use crate::replace;
 
 const MAX_FILE_MIB: u64 = 16;
 
@@ -66,51 +67,6 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
 /// Writes as `replace` does.
 pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
     replace(path, toml::to_string(value)?.as_bytes())
-}
-
-/// Replaces a file atomically. Only its owner may read the new one.
-pub fn replace(path: &Path, contents: &[u8]) -> Result<()> {
-    let replace = || Ok(Draft::holding(path, contents)?.file.persist(path).map(drop)?);
-    (replace() as Result<()>).with_context(|| format!("cannot write {}", path.display()))
-}
-
-/// Like `replace`, and after a power loss the file is whole: the new one, once this has returned.
-pub fn replace_durably(path: &Path, contents: &[u8]) -> Result<()> {
-    let replace = || Draft::holding(path, contents)?.finish(NamedTempFile::persist);
-    replace().with_context(|| format!("cannot write {}", path.display()))
-}
-
-/// A file that takes its name only when it is whole. Dropped before that, it leaves nothing.
-pub struct Draft<'a> {
-    file: NamedTempFile,
-    path: &'a Path,
-}
-
-impl<'a> Draft<'a> {
-    pub fn new(path: &'a Path) -> io::Result<Self> {
-        Ok(Self { file: NamedTempFile::new_in(folder_of(path))?, path })
-    }
-
-    fn holding(path: &'a Path, contents: &[u8]) -> io::Result<Self> {
-        let draft = Self::new(path)?;
-        draft.file().write_all(contents)?;
-        Ok(draft)
-    }
-
-    pub fn file(&self) -> &File {
-        self.file.as_file()
-    }
-
-    /// Durably, and never over another file.
-    pub fn create(self) -> io::Result<()> {
-        self.finish(NamedTempFile::persist_noclobber)
-    }
-
-    fn finish(self, name: fn(NamedTempFile, &'a Path) -> Result<File, PersistError>) -> io::Result<()> {
-        self.file().sync_all()?;
-        name(self.file, self.path)?;
-        File::open(folder_of(self.path))?.sync_all()
-    }
 }
 
 /// The folder against which a file's relative paths are read.

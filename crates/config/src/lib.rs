@@ -6,6 +6,7 @@
 mod address;
 mod client;
 mod cluster;
+mod durable;
 mod files;
 mod ids;
 mod secret;
@@ -15,9 +16,8 @@ mod vantage;
 pub use address::Address;
 pub use client::ClientFile;
 pub use cluster::{CellEntry, ClusterFile, KeyEntry, ServerEntry};
-pub use files::{
-    Draft, Version, folder_of, parse_toml, read_text, read_toml, replace, replace_durably, write_toml,
-};
+pub use durable::{Draft, make_private_folder, replace, replace_durably};
+pub use files::{Version, folder_of, parse_toml, read_text, read_toml, write_toml};
 pub use ids::VantageIds;
 pub use secret::Secret;
 pub use server::{ApiCertificate, Identity, Listen, PeerTls, ServerConfig, ServerFile, peer_tls_name};

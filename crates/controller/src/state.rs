@@ -1,12 +1,11 @@
 //! What a worker remembers through a crash, and the folder that holds it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, DirBuilder, File, TryLockError};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use floodwatch_config::{Version, read_text, replace_durably};
+use floodwatch_config::{Version, make_private_folder, read_text, replace_durably};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::RegionStatus;
 use floodwatch_model::verdict::Verdict;
@@ -83,8 +82,8 @@ pub struct StateDir {
 impl StateDir {
     /// Waits while another controller has the folder, which makes this one its standby.
     pub fn lock(path: &Path) -> Result<Self> {
+        make_private_folder(path)?;
         let open = || {
-            DirBuilder::new().recursive(true).mode(0o700).create(path)?;
             let lock = File::create(path.join("lock"))?;
             match lock.try_lock() {
                 Err(TryLockError::WouldBlock) => {

@@ -1,14 +1,12 @@
 //! A deployment's folder: `cluster.toml` and `secrets.toml`, and the files that are issued from them.
 
 use std::collections::BTreeMap;
-use std::fs::DirBuilder;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_config::{
-    CellEntry, ClientFile, ClusterFile, Secret, ServerEntry, ServerFile, VantageFile, Version, read_toml,
-    replace, replace_durably, write_toml,
+    CellEntry, ClientFile, ClusterFile, Secret, ServerEntry, ServerFile, VantageFile, Version,
+    make_private_folder, read_toml, replace, replace_durably, write_toml,
 };
 use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::names::{ServerName, VantageId};
@@ -188,9 +186,4 @@ impl Deployment {
 
 pub(crate) fn server_path(dir: &Path, name: &ServerName) -> PathBuf {
     dir.join(format!("server-{name}.toml"))
-}
-
-fn make_private_folder(dir: &Path) -> Result<()> {
-    let made = DirBuilder::new().recursive(true).mode(0o700).create(dir);
-    made.with_context(|| format!("cannot make the folder {}", dir.display()))
 }

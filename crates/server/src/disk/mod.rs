@@ -3,13 +3,11 @@
 mod archive;
 mod patient;
 
-use std::fs::DirBuilder;
-use std::os::unix::fs::DirBuilderExt;
 use std::thread;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use floodwatch_config::ServerConfig;
+use floodwatch_config::{ServerConfig, make_private_folder};
 use floodwatch_ledger::{Batch, Store, Stored};
 use floodwatch_model::names::{RegionName, ServerName};
 use tokio::sync::mpsc;
@@ -45,8 +43,7 @@ impl Disk {
         inputs: mpsc::Sender<Input>,
     ) -> Result<(Self, Stored)> {
         let dir = &config.data_dir;
-        let made = DirBuilder::new().recursive(true).mode(0o700).create(dir);
-        made.with_context(|| format!("cannot make the folder {}", dir.display()))?;
+        make_private_folder(dir)?;
         let patient = |file| Patient { disk: host.disk(file), full: metrics.full.clone() };
         let (store, stored) = Store::open(dir, &config.topology, patient)
             .with_context(|| format!("cannot open the ledger in {}", dir.display()))?;
