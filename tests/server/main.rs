@@ -4,6 +4,7 @@ mod cluster;
 mod fleet;
 mod http;
 mod loss;
+mod names;
 mod output;
 mod repair;
 mod reports;

@@ -1,6 +1,6 @@
 //! Where a server is reached.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::str::FromStr;
 use std::{fmt, io};
 
@@ -20,19 +20,24 @@ impl Address {
         Some(Self { host: url.host()?.to_owned(), port: url.port_or_known_default()? })
     }
 
-    /// Looks the name up, which blocks. A name's IPv4 address comes first, as `listen` binds IPv4.
+    /// Looks the name up, which blocks. Of the addresses that have a route, IPv4 comes first, since a server
+    /// may listen on no other.
     pub fn resolve(&self) -> io::Result<SocketAddr> {
-        let found = self.to_string().to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
+        let found = self.to_string().to_socket_addrs()?.min_by_key(|&at| (!has_route(at), at.is_ipv6()));
         found.ok_or_else(|| io::Error::other(format!("{self} has no address")))
     }
 
     /// What a server that is reached here binds, unless told otherwise. A host's own name often
-    /// resolves to loopback on that host, so a name means every interface.
+    /// resolves to loopback on that host, so a name means every interface, and both families where the
+    /// kernel has both.
     pub fn listen(&self) -> SocketAddr {
         let ip: IpAddr = match &self.host {
             Host::Ipv4(ip) => (*ip).into(),
             Host::Ipv6(ip) => (*ip).into(),
             Host::Domain(name) if name == "localhost" => Ipv4Addr::LOCALHOST.into(),
+            Host::Domain(_) if UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok() => {
+                Ipv6Addr::UNSPECIFIED.into()
+            }
             Host::Domain(_) => Ipv4Addr::UNSPECIFIED.into(),
         };
         SocketAddr::new(ip, self.port)
@@ -41,6 +46,12 @@ impl Address {
     pub fn is_loopback(&self) -> bool {
         self.listen().ip().is_loopback()
     }
+}
+
+/// Connecting a UDP socket asks the routes, and sends nothing.
+fn has_route(to: SocketAddr) -> bool {
+    let any = if to.is_ipv4() { IpAddr::from(Ipv4Addr::UNSPECIFIED) } else { Ipv6Addr::UNSPECIFIED.into() };
+    UdpSocket::bind((any, 0)).and_then(|socket| socket.connect(to)).is_ok()
 }
 
 impl From<SocketAddr> for Address {

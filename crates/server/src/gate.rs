@@ -9,7 +9,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
+use socket2::Type;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+use crate::bind::socket_for;
 
 const BACKLOG: u32 = 4096;
 /// How long to wait when the process is out of files or memory.
@@ -41,7 +44,7 @@ pub struct Pass {
 impl Gate {
     /// Must be called inside the runtime that will accept.
     pub fn bind(address: SocketAddr, most: usize, metrics: GateMetrics) -> io::Result<Self> {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        let socket = TcpSocket::from_std_stream(socket_for(address, Type::STREAM)?.into());
         socket.set_reuseaddr(true)?;
         socket.set_nodelay(true)?;
         socket.bind(address)?;
@@ -64,6 +67,8 @@ impl Gate {
 
     /// One source may take a quarter of the places. Loopback, where a proxy may stand for all, is exempt.
     fn admit(&self, from: SocketAddr) -> Option<Pass> {
+        // A listener on both families sees IPv4 addresses in IPv6's form.
+        let from = SocketAddr::new(from.ip().to_canonical(), from.port());
         let Occupancy { by_source, metrics } = &*self.occupancy;
         let (source, mut by_source) = (source(from), by_source.lock());
         let held = by_source.get(&source).copied().unwrap_or(0);
@@ -88,7 +93,7 @@ impl Drop for Pass {
 
 /// An IPv6 host can use any address of its /64.
 fn source(from: SocketAddr) -> IpAddr {
-    match from.ip().to_canonical() {
+    match from.ip() {
         IpAddr::V6(ip) if !ip.is_loopback() => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
         ip => ip,
     }

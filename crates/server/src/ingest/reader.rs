@@ -10,7 +10,7 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use floodwatch_model::report::{DropReason, LEN, Verified};
-use nix::libc::in_pktinfo;
+use nix::libc::in6_pktinfo;
 use nix::poll::{PollFd, PollFlags, poll};
 use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg};
 
@@ -50,7 +50,7 @@ impl<'a> Reader<'a> {
             relief,
             behind_since: None,
             is_stirring: false,
-            headers: MultiHeaders::preallocate(BATCH, Some(nix::cmsg_space!(in_pktinfo))),
+            headers: MultiHeaders::preallocate(BATCH, Some(nix::cmsg_space!(in6_pktinfo))),
             buffers: [[0; LEN + 1]; BATCH],
             reports: vec![Vec::new(); ingest.benches.len()],
             dropped: Default::default(),

@@ -6,14 +6,16 @@
 //! so a liar's spam can crowd out only the vantages that share its lane.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 
 use floodwatch_model::report::{DropReason, LEN, MAGIC};
 use nix::libc::{self, sock_filter, sock_fprog};
 use nix::sys::socket::{setsockopt, sockopt};
-use socket2::{Domain, SockFilter, Socket, Type};
+use socket2::{SockFilter, Socket, Type};
 use tracing::warn;
+
+use crate::bind;
 
 const LANE_BITS: u32 = 4;
 /// One lane's share of a cell is less than the tenth that a clear quorum can spare.
@@ -34,7 +36,7 @@ impl Sockets {
     /// With a secret `salt`, nobody can aim at a lane, and a liar has other neighbours at each judge.
     pub fn bind(address: SocketAddr, salt: u32) -> io::Result<Self> {
         // A shared port would silently let a second server take some of the reports. A plain bind refuses.
-        let address = UdpSocket::bind(address)?.local_addr()?;
+        let address = bind::udp(address)?.local_addr()?;
         let lane = |_| join(address, |socket| socket.set_recv_buffer_size(LANE_BUFFER_BYTES));
         let lanes: Vec<_> = (0..LANES).map(lane).collect::<io::Result<_>>()?;
         let mut program = sorter(salt);
@@ -61,10 +63,12 @@ impl Sockets {
 
 /// The kernel numbers a port's sockets in the order in which they join.
 fn join(address: SocketAddr, prepare: impl Fn(&Socket) -> io::Result<()>) -> io::Result<UdpSocket> {
-    let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
+    let socket = bind::socket_for(address, Type::DGRAM)?;
     socket.set_reuse_port(true)?;
-    if address.ip() == Ipv4Addr::UNSPECIFIED {
-        setsockopt(&socket, sockopt::Ipv4PacketInfo, &true)?;
+    match address {
+        _ if !address.ip().is_unspecified() => {}
+        SocketAddr::V4(_) => setsockopt(&socket, sockopt::Ipv4PacketInfo, &true)?,
+        SocketAddr::V6(_) => setsockopt(&socket, sockopt::Ipv6RecvPacketInfo, &true)?,
     }
     prepare(&socket)?;
     socket.bind(&address.into())?;

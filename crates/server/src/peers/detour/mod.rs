@@ -28,6 +28,7 @@ use self::lanes::Lanes;
 pub use self::seal::Key;
 use self::seal::{Foreign, MAX_DATAGRAM_BYTES, Opener, Sealer};
 use self::strain::Strain;
+use crate::bind;
 use crate::driver::Input;
 use crate::metrics::LinkMetrics;
 
@@ -136,7 +137,7 @@ pub async fn serve(
     inputs: mpsc::Sender<Input>,
     foreign: Counter,
 ) {
-    let socket = match UdpSocket::bind(listen).await {
+    let socket = match bind::udp(listen).and_then(UdpSocket::from_std) {
         Ok(socket) => Arc::new(socket),
         Err(error) => return warn!("cannot use UDP {listen}, so loss will slow the links to peers: {error}"),
     };
