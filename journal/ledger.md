@@ -44,7 +44,31 @@ I landed rule 1 believing that a duel would die out in a round or two. It did no
 another leaves it, each then sees the other's vote as the rival, and they leapfrog. The full simulator met it within
 58 seeds (seven rounds, 290 ms). Rule 3 was my guess at the best of both, and was worse than either.
 
-Still open: a member that dies during the commit itself can stretch it to 4.1 round trips (p99 3.8 with three members).
+### Members that only some can hear
+
+Rule 5 judged "no majority could carry it" by the members that one hears, which assumes that all hear the same ones. One simulator
+seed in millions showed a duel of 70 rounds among five. `check latency` had no such trouble, so I added two: each link of one member is cut
+or not at random (*half cut*), and the same for two members from the middle of the commit. Both then failed to commit in 30 s, within 20,000 seeds.
+
+A member that hears the half-cut one counts three who allow a ballot, and votes. One that does not counts two, and leaves at the same
+moment. Each then finds the other's vote in its way. Nothing in the rule waited, so nothing ended it.
+
+p99 / worst, in round trips of 65 ms. The first two rows are of 20,000 and 10,000 commits, and the rest of 100,000.
+
+| after round 1 | 3, one dies midway | 5, half cut | 5, two half cut midway |
+|---|---|---|---|
+| rule 5 | 3.8 / 4.1 | 4.5 / **never** | 3.1 / **never** |
+| rule 5 to round 3, then wait out the ticks unless three are known to object | 3.8 / 4.1 | 4.5 / 5.0 | 3.1 / 6.0 |
+| never vote against a higher vote, and leave at once | 3.3 / 3.6 | 3.6 / 5.1 | 3.2 / 27 |
+| that in round 2, then wait out the ticks | 3.3 / 3.6 | 3.6 / 4.3; but 215 ms on a 2 ms link | 3.2 / 8.1 |
+| **that in rounds 2 and 3, then wait out the ticks** | **3.3 / 3.6** | **3.6 / 5.1; 18 ms on a 2 ms link** | **3.2 / 9.1** |
+| the same, but leave at once if three are known to object | 3.3 / 3.6 | 3.6 / 6.0 | 3.2 / 8.9 |
+
+The third row is rule 1 again, which I had thrown out. It is bad in round 1, where a vote and a higher promise cross all the time, and good
+afterwards: with all five healthy it moved only the worst of 20,000, from 2.6 to 3.1. Only the waiting guarantees an end. In a late round whoever
+opened the ballot can vote for it unless a vote has turned up since, and any vote that a connected majority hears in time is followed.
+
+Still slow: two half-cut members of five can cost the wait, about 300 ms on a short link.
 
 ## The veto on a clear
 

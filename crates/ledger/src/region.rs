@@ -11,6 +11,7 @@
 //! that vote's, a member here opens the next round with it.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use floodwatch_model::names::ServerName;
@@ -23,8 +24,10 @@ use crate::slot::{Ballot, Slot, Tip, Vote};
 
 /// How long, besides one tick for each round, a ballot may wait for a member that could still carry it.
 const PATIENCE_TICKS: u32 = 2;
-/// The rounds that a member leaves at once when one promise is missing.
-const HASTY_ROUNDS: u32 = 3;
+/// The rounds that a member leaves as soon as it knows of a higher vote for another verdict. Members that
+/// hear different others can outrun each other for ever, so later rounds are left only when their time is
+/// up. That time grows, until a vote reaches a majority within it.
+const HASTY_ROUNDS: RangeInclusive<u32> = 2..=3;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Region {
@@ -128,22 +131,23 @@ impl Region {
         // A vote proves that nothing else was, or will be, chosen below it.
         let proven = slots().filter_map(Slot::voted).filter(|vote| vote.verdict == ballot.verdict).max();
         let allowing = || slots().filter(|slot| slot.voted() <= proven);
+        let rival = self.highest_vote().filter(|vote| vote.verdict != ballot.verdict);
+        // This ballot was opened for the highest vote, and a higher one has turned up. Whoever cannot
+        // carry it past that vote is leaving, and a vote of ours would only give them a new rival.
+        let is_outrun = rival.is_some() && HASTY_ROUNDS.contains(&ballot.round);
         let majority = roles.majority();
-        if proven == Some(&ballot) || allowing().filter(promised).count() >= majority {
+        if proven == Some(&ballot) || (!is_outrun && allowing().filter(promised).count() >= majority) {
             self.tip.slot.vote = Some(Vote { ballot, cast: true });
             return;
         }
-        // Leaving a ballot that others may yet carry is how duels start, so we leave it only if they
-        // cannot. But with one promise missing its member may be dead, and then those who have not voted
-        // go ahead: if it lives, the voters follow its vote before they hear from us.
+        // Leaving a ballot that others may yet carry is how duels start, so we leave the first only if
+        // those we hear cannot. But with one promise missing its member may be dead, and then those who have
+        // not voted go ahead: if it lives, the voters follow its vote before they hear from us.
         let promises = slots().filter(promised).count();
-        let hopeless = allowing().count() < majority || self.ticks_to_hold == 0;
-        // Not for long, though: two voters that cannot hear each other would have us run between them.
-        let impatient = ballot.round <= HASTY_ROUNDS
-            && promises + 1 >= roles.members.len()
-            && self.tip.slot.vote.is_none();
-        let rival = self.highest_vote().filter(|vote| vote.verdict != ballot.verdict);
-        if let Some(rival) = rival.filter(|_| promises >= majority && (hopeless || impatient)) {
+        let impatient = promises + 1 >= roles.members.len() && self.tip.slot.vote.is_none();
+        let is_given_up = ballot.round == 1 && (allowing().count() < majority || impatient);
+        let leaves = is_given_up || is_outrun || self.ticks_to_hold == 0;
+        if let Some(rival) = rival.filter(|_| promises >= majority && leaves) {
             self.promise(Ballot { round: ballot.round.saturating_add(1), verdict: rival.verdict.clone() });
         }
     }

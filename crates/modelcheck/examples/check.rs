@@ -103,15 +103,18 @@ fn random(args: &Search, run: fn(Shape, u64) -> Result<usize, Breach>, found: &s
 }
 
 fn latency(rtt: Duration, seeds: u64) {
-    println!("members  trouble      p50    p99    max  (round trips)");
+    println!("members  trouble          p50    p99  p99.9    max  (round trips)");
     for members in [3, 5] {
         for trouble in Trouble::ALL {
             let mut times: Vec<_> =
                 (0..seeds).into_par_iter().map(|seed| commit_time(members, rtt, trouble, seed)).collect();
             times.sort();
-            let [p50, p99, max] = [0.5, 0.99, 1.0]
+            let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0]
                 .map(|q| times[((times.len() - 1) as f64 * q) as usize].div_duration_f64(rtt));
-            println!("{members:<8} {:<10} {p50:>5.2}  {p99:>5.2}  {max:>5.2}", format!("{trouble:?}"));
+            println!(
+                "{members:<8} {:<14} {p50:>5.2}  {p99:>5.2}  {p999:>5.2}  {max:>5.2}",
+                format!("{trouble:?}")
+            );
         }
     }
 }

@@ -72,10 +72,14 @@ impl Cluster {
         self.events.insert((self.now + delay, self.scheduled), (server, input));
     }
 
-    /// Cuts all of a server's links. What is already on its way still arrives.
-    pub fn isolate(&mut self, server: usize) {
-        self.links[server].fill(Pace::CUT);
-        self.links.iter_mut().for_each(|links| links[server] = Pace::CUT);
+    /// Cuts each link to or from a server with this chance. What is already on its way still arrives.
+    pub fn cut_links(&mut self, server: usize, chance: f64) {
+        for (from, to) in (0..self.servers.len()).flat_map(|other| [(server, other), (other, server)]) {
+            // A certain chance takes no draw.
+            if self.rng.random_bool(chance) {
+                self.links[from][to] = Pace::CUT;
+            }
+        }
     }
 
     /// Gives the open links this pace, and cuts the rest.

@@ -22,10 +22,15 @@ pub enum Trouble {
     GoesMidway,
     /// Each sync takes 500 ms.
     SlowDisk,
+    /// Each of its links, in each direction, is cut or not at random.
+    HalfCut,
+    /// The same, from a random moment of the commit, for as many members as may be out at once.
+    HalfCutMidway,
 }
 
 impl Trouble {
-    pub const ALL: [Self; 4] = [Self::None, Self::Gone, Self::GoesMidway, Self::SlowDisk];
+    pub const ALL: [Self; 6] =
+        [Self::None, Self::Gone, Self::GoesMidway, Self::SlowDisk, Self::HalfCut, Self::HalfCutMidway];
 }
 
 /// From the first proposal by an untroubled member until the last server that can hear has the verdict.
@@ -36,26 +41,28 @@ pub fn commit_time(members: usize, rtt: Duration, trouble: Trouble, seed: u64) -
         Cluster::new(shape, Pace::new(rtt.mul_f64(0.475), rtt / 20), Pace::new(SYNC, SYNC), seed);
     assert!(cluster.run_until(PATIENCE, |c| c.servers.iter().all(|s| s.standing() == Standing::Ready)));
     let victim = cluster.rng.random_range(0..members);
+    let count = if trouble == Trouble::HalfCutMidway { members / 2 } else { 1 };
+    let victims: Vec<_> = (victim..victim + count).map(|member| member % members).collect();
     let mut first = Duration::MAX;
     for member in 0..members {
         let (delay, mark) = (rtt.mul_f64(cluster.rng.random()), cluster.rng.random());
         cluster.schedule(delay, member, Input::Propose { status: Ruling::Attack, mark });
-        if member != victim || trouble == Trouble::None {
+        if !victims.contains(&member) || trouble == Trouble::None {
             first = first.min(cluster.now + delay);
         }
     }
+    if matches!(trouble, Trouble::GoesMidway | Trouble::HalfCutMidway) {
+        let delay = rtt.mul_f64(cluster.rng.random_range(0.0..1.5));
+        cluster.run_for(delay);
+    }
     match trouble {
         Trouble::None => {}
-        Trouble::Gone => cluster.isolate(victim),
-        Trouble::GoesMidway => {
-            let delay = rtt.mul_f64(cluster.rng.random_range(0.0..1.5));
-            cluster.run_for(delay);
-            cluster.isolate(victim);
-        }
+        Trouble::Gone | Trouble::GoesMidway => cluster.cut_links(victim, 1.0),
+        Trouble::HalfCut | Trouble::HalfCutMidway => victims.iter().for_each(|&k| cluster.cut_links(k, 0.5)),
         Trouble::SlowDisk => cluster.disks[victim] = Pace::new(Duration::from_millis(500), Duration::ZERO),
     }
-    let deaf = matches!(trouble, Trouble::Gone | Trouble::GoesMidway).then_some(victim);
-    let all_have_it = |c: &Cluster| (0..shape.servers()).all(|k| Some(k) == deaf || c.servers[k].seq() > 0);
+    let is_cut = |k| victims.contains(&k) && !matches!(trouble, Trouble::None | Trouble::SlowDisk);
+    let all_have_it = |c: &Cluster| (0..shape.servers()).all(|k| is_cut(k) || c.servers[k].seq() > 0);
     assert!(cluster.run_until(PATIENCE, all_have_it), "no commit with seed {seed}");
     assert_eq!(cluster.promises.breach, None);
     cluster.now.saturating_sub(first)

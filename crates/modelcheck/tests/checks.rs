@@ -64,3 +64,12 @@ fn a_death_in_mid_commit_makes_nobody_wait_for_a_tick() {
         assert!(times.max().unwrap() < Duration::from_millis(15));
     }
 }
+
+#[test]
+fn members_that_only_some_can_hear_keep_no_duel_going() {
+    let rtt = Duration::from_millis(65);
+    for (trouble, worst) in [(Trouble::HalfCut, 5.2), (Trouble::HalfCutMidway, 10.0)] {
+        let slowest = (0..3000).map(|seed| commit_time(5, rtt, trouble, seed)).max().unwrap();
+        assert!(slowest < rtt.mul_f64(worst), "{trouble:?}: {slowest:?}");
+    }
+}
