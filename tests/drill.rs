@@ -14,7 +14,7 @@ use nix::unistd::Pid;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::support::{Process, eventually, floodwatch};
+use crate::support::{FLOODWATCH, Process, eventually, floodwatch};
 
 const SMALL_FLEET: &str = "[fleet]\nregions = 2\nvantages = 80\nreaders = 4\n";
 const LIARS: &str = "[[liars]]\nregions = 'all'\nfraction = 0.25\nstrategy = 'invert'\n";
@@ -217,6 +217,35 @@ fn a_cut_closes_only_the_direction_that_it_names() {
     };
     assert!(took_ms("to = 'all'\n") > 3750.0);
     assert!(took_ms("from = 'all'\n") < 3750.0);
+}
+
+/// The alarm has ended by the first cut, so only the disks can tell of it afterwards.
+#[test]
+#[ignore = "needs root"]
+fn cutting_every_servers_power_loses_nothing() {
+    let tables = [
+        flood("r0", 0.0, 0.5),
+        fault("power-cut", "'all'", 3.5, 0.1),
+        flood("r1", 5.0, 3.0),
+        fault("wipe", "[1]", 5.5, 0.1),
+        fault("power-cut", "[1]", 5.7, 0.1),
+    ];
+    let folder =
+        Folder::with_scenario(&format!("duration_s = 8\n{SMALL_FLEET}history = 1001\n{}", tables.concat()));
+    assert_right(&folder.start("drill scenario.toml --json").summary(), 3);
+    assert_eq!(fs::read_dir(folder.path(".")).unwrap().count(), 1, "only the scenario is left");
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_power_cut_is_refused_without_the_right_to_mount() {
+    let folder = Folder::with_scenario(&format!("duration_s = 1\n{}", fault("power-cut", "[0]", 0.0, 1.0)));
+    let mut drill = Command::new("setpriv");
+    drill.args(["--bounding-set=-all", FLOODWATCH, "drill", "scenario.toml", "--run-dir", "run"]);
+    let output = drill.current_dir(&folder.0).output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8(output.stderr).unwrap().contains("power-cut needs root"));
+    assert!(!folder.path("run").exists());
 }
 
 #[test]

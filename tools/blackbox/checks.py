@@ -215,7 +215,7 @@ def streams_keep_beating(facts: Facts) -> Breaches:
     record = facts.record
     for client in {entry.client for entry in record.of("status", "follow")}:
         for a, b in pairwise(e.got for e in record.of("status", "follow") if e.client == client):
-            stoppers = ("kill", "wipe", "rollback", "pause", "isolate")
+            stoppers = ("kill", "power-cut", "wipe", "rollback", "pause", "isolate")
             silent = b - a > 0.25 + LAG_S and record.awake(a, b) > 0.25 + LAG_S
             if silent and not any(s.table["action"] in stoppers for s in record.faults(a, b)):
                 yield f"{client}: no status from {a:.3f} to {b:.3f}"

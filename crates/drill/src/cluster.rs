@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use floodwatch_audit::UnixUs;
 use floodwatch_client::Client;
-use floodwatch_config::{ServerFile, read_toml, write_toml};
+use floodwatch_config::{ServerConfig, ServerFile, read_toml, write_toml};
 use floodwatch_model::status::Status;
 use floodwatch_model::time::{TICK, UnixMs};
 use floodwatch_setup::layout::Addresses;
@@ -22,9 +22,10 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::children::{self, Child};
 use crate::cli::Shared;
+use crate::disk::{Disk, OwnMounts};
 use crate::plan::{CUTS, Plan, Route};
 use crate::ports::Ports;
-use crate::prepare::prepare;
+use crate::prepare::{preload_history, prepare};
 use crate::proxy::Link;
 use crate::servers::Server;
 use crate::stage::{self, Run, RunServer, Stage};
@@ -67,6 +68,7 @@ pub struct Cluster {
 
 impl Cluster {
     pub async fn start(dir: &Path, text: &str, scenario: &Scenario, per_process: usize) -> Result<Self> {
+        let mounts = scenario.has_fault(&[Action::PowerCut]).then(OwnMounts::enter).transpose()?;
         let folder = stage::claim(dir)?;
         let ports = (0..scenario.fleet.servers).map(|_| Ports::claim()).collect::<Result<Vec<_>>>()?;
         let network = Network { scenario, plan: Arc::default() };
@@ -89,8 +91,12 @@ impl Cluster {
             }
             write_toml(&stage.server_config(from), &file)?;
         }
+        let disk = |server| mounts.as_ref().map(|mounts| move_to_disk(&stage, server, mounts)).transpose();
+        let disks = (0..ports.len()).map(disk).collect::<Result<Vec<_>>>()?;
+        preload_history(&stage)?;
+        let servers = disks.into_iter().enumerate().map(|(server, disk)| Server::start(&stage, server, disk));
         Ok(Self {
-            servers: (0..ports.len()).map(|server| Server::start(&stage, server)).collect::<Result<_>>()?,
+            servers: servers.collect::<Result<_>>()?,
             vantages: vantages::start(&Shared::at(dir), 0..scenario.fleet.vantages, per_process, FOR_EVER)?,
             client: stage.client()?,
             stage,
@@ -108,7 +114,7 @@ impl Cluster {
     /// Then it chooses t0, and announces it.
     pub async fn warm_up(&mut self, mut progress: impl FnMut(usize)) -> Result<UnixUs> {
         self.await_clear(&mut progress).await?;
-        if self.stage.scenario().faults.iter().any(|fault| fault.action == Action::Rollback) {
+        if self.stage.scenario().has_fault(&[Action::Rollback]) {
             self.servers.iter_mut().try_for_each(Server::snapshot)?;
             self.await_clear(&mut progress).await?;
         }
@@ -156,6 +162,8 @@ impl Cluster {
         let plan = self.plan.get().unwrap_or(&no_plan);
         loop {
             let now = clock::now();
+            // Disks take time to cut and to mount, and servers that fail together must not wait for that.
+            self.servers.iter_mut().for_each(|server| server.kill_if_due(plan, now));
             self.servers.iter_mut().try_for_each(|server| server.follow(plan, now))?;
             children::have_finished(&mut self.vantages)?;
             if now >= end {
@@ -174,6 +182,16 @@ impl Drop for Cluster {
     }
 }
 
+/// Mounts a disk where a server's data folder would be, and gives the server a folder on that disk.
+fn move_to_disk(stage: &Stage, server: usize, mounts: &OwnMounts) -> Result<Disk> {
+    let config = stage.server_config(server);
+    let disk = mounts.new_disk(&ServerConfig::load(&config)?.data_dir, stage.scenario().fleet.history)?;
+    let mut file: ServerFile = read_toml(&config)?;
+    file.data_dir.push("data");
+    write_toml(&config, &file)?;
+    Ok(disk)
+}
+
 /// The TCP side of the scenario's network.
 struct Network<'a> {
     scenario: &'a Scenario,
@@ -185,7 +203,7 @@ impl Network<'_> {
     async fn route(&self, to: SocketAddr, route: Route) -> Result<SocketAddr> {
         let cut_by = if matches!(route, Route::Api(_)) { &[Action::Isolate] } else { CUTS };
         let delay = Duration::from_secs_f64(self.scenario.network.rtt_ms / 2e3);
-        if delay.is_zero() && !self.scenario.faults.iter().any(|fault| cut_by.contains(&fault.action)) {
+        if delay.is_zero() && !self.scenario.has_fault(cut_by) {
             return Ok(to);
         }
         Ok(Link { to, delay, route, plan: self.plan.clone() }.open().await?)

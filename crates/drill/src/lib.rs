@@ -8,6 +8,7 @@ pub mod cli;
 mod clock;
 mod cluster;
 mod demo;
+mod disk;
 mod drill;
 mod excuses;
 mod faulty_host;

@@ -6,7 +6,7 @@ use floodwatch_synth::World;
 use floodwatch_synth::scenario::{Action, Servers};
 
 /// The actions that end a server's process.
-pub const KILLS: &[Action] = &[Action::Kill, Action::Wipe, Action::Rollback];
+pub const KILLS: &[Action] = &[Action::Kill, Action::PowerCut, Action::Wipe, Action::Rollback];
 /// The actions that cut links between servers.
 pub const CUTS: &[Action] = &[Action::Cut, Action::Split, Action::Isolate];
 /// The actions that keep datagrams from a server.

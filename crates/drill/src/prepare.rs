@@ -35,6 +35,7 @@ pub fn for_hosts(file: &Path, dir: &Path, hosts: &[Host], base_port: u16) -> Res
     let addresses = layout::on_hosts(&dealt, base_port)?;
     let _folder = stage::claim(dir)?;
     let stage = prepare(dir, &text, &scenario, addresses)?;
+    preload_history(&stage)?;
     let mut out = std::io::stdout();
     for (k, server) in stage.deployment.cluster().servers.iter().enumerate() {
         let (host, config) = (&server.peer.host, stage.server_config(k));
@@ -62,16 +63,15 @@ pub fn prepare(dir: &Path, text: &str, scenario: &Scenario, servers: Vec<Address
     let deployment = Deployment::create(&dir.join(DEPLOYMENT), cluster)?;
     deployment.write_servers_and_clients()?;
     replace(&dir.join(SCENARIO), text.as_bytes())?;
-    let stage = Stage { dir: dir.into(), world, deployment };
-    if scenario.fleet.history > 0 {
-        preload_history(&stage)?;
-    }
-    Ok(stage)
+    Ok(Stage { dir: dir.into(), world, deployment })
 }
 
 /// Gives every server the same past: alarms and clears in turn, a tick apart, ending in clears.
-fn preload_history(stage: &Stage) -> Result<()> {
+pub fn preload_history(stage: &Stage) -> Result<()> {
     let (total, regions) = (stage.scenario().fleet.history, stage.topology().regions());
+    if total == 0 {
+        return Ok(());
+    }
     let last_epoch = UnixMs::from(clock::now() - Duration::from_secs(60)).epoch().0;
     ensure!(total < last_epoch, "history is {total}: there have not been that many ticks");
     let past = || {

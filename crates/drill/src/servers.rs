@@ -14,6 +14,7 @@ use procfs::process::Process;
 
 use crate::children::{self, Child};
 use crate::cli::Shared;
+use crate::disk::Disk;
 use crate::faulty_host;
 use crate::plan::{KILLS, Plan};
 use crate::stage::{LOGS, Stage};
@@ -32,6 +33,8 @@ pub struct Server {
     log: PathBuf,
     data_dir: PathBuf,
     process: Child,
+    /// Only in a scenario that cuts power.
+    disk: Option<Disk>,
     state: State,
     /// When the process was started.
     started: UnixUs,
@@ -42,10 +45,11 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn start(stage: &Stage, number: usize) -> Result<Self> {
+    pub fn start(stage: &Stage, number: usize, disk: Option<Disk>) -> Result<Self> {
+        disk.iter().try_for_each(Disk::sync)?;
         let (dir, config) = (stage.dir.clone(), stage.server_config(number));
         let data_dir = ServerConfig::load(&config)?.data_dir;
-        let faulty = stage.scenario().faults.iter().any(|fault| faulty_host::ACTIONS.contains(&fault.action));
+        let faulty = stage.scenario().has_fault(faulty_host::ACTIONS);
         let command = Box::new(move || {
             let mut command =
                 if faulty { Shared::at(&dir).command("server") } else { children::floodwatch(["server"]) };
@@ -59,7 +63,7 @@ impl Server {
         let process = spawn(number, command(), &log)?;
         let (state, started, former, latest) =
             (State::Running, UnixUs(0), Usage::default(), Usage::default());
-        Ok(Self { number, command, log, data_dir, process, state, started, former, latest })
+        Ok(Self { number, command, log, data_dir, process, disk, state, started, former, latest })
     }
 
     pub fn process(&mut self) -> &mut Child {
@@ -82,10 +86,28 @@ impl Server {
         }
         copy_folder(&self.data_dir, &self.snapshot_dir())?;
         self.process.signal(Signal::SIGCONT);
-        Ok(())
+        self.disk.iter().try_for_each(Disk::sync)
     }
 
-    /// Puts the process in the state that the plan gives it at `now`. Fails if it has crashed.
+    /// The kills that have begun since the process started. Asking that, and not what is in force,
+    /// catches one that was over in an instant.
+    fn kills(&self, plan: &Plan, now: UnixUs) -> Vec<Action> {
+        (plan.faults.iter())
+            .filter(|fault| fault.server == self.number && KILLS.contains(&fault.action))
+            .filter(|fault| self.started < fault.span.start && fault.span.start <= now)
+            .map(|fault| fault.action)
+            .collect()
+    }
+
+    /// A process that has crashed is left for `follow` to find.
+    pub fn kill_if_due(&mut self, plan: &Plan, now: UnixUs) {
+        if self.state != State::Down && self.process.ended().is_none() && !self.kills(plan, now).is_empty() {
+            self.usage();
+            self.turn(State::Down, Signal::SIGKILL);
+        }
+    }
+
+    /// After `kill_if_due`, does the rest of what the plan says for `now`. Fails if it has crashed.
     pub fn follow(&mut self, plan: &Plan, now: UnixUs) -> Result<()> {
         if let Some(status) = self.process.ended().filter(|_| self.state != State::Down) {
             let log = fs::read_to_string(&self.log).unwrap_or_default();
@@ -95,16 +117,9 @@ impl Server {
         }
         let has = |actions| plan.until(self.number, actions, now).is_some();
         let (killed, paused) = (has(KILLS), has(&[Action::Pause]));
-        // Asking what has begun, and not what is in force, catches a kill that was over in an instant.
-        let begun: Vec<_> = (plan.faults.iter())
-            .filter(|fault| fault.server == self.number && KILLS.contains(&fault.action))
-            .filter(|fault| self.started < fault.span.start && fault.span.start <= now)
-            .map(|fault| fault.action)
-            .collect();
-        if !begun.is_empty() && self.state != State::Down {
-            self.usage();
-            self.process.signal(Signal::SIGKILL);
-            self.state = State::Down;
+        let begun = self.kills(plan, now);
+        if begun.contains(&Action::PowerCut) {
+            self.disk.iter_mut().try_for_each(Disk::cut_power)?;
         }
         match self.state {
             State::Down if !killed => self.restart(&begun, now)?,
@@ -122,10 +137,14 @@ impl Server {
 
     fn restart(&mut self, killed_by: &[Action], now: UnixUs) -> Result<()> {
         self.process.wait()?;
-        match killed_by.iter().rfind(|&&action| action != Action::Kill) {
-            Some(Action::Wipe) => remove_folder(&self.data_dir)?,
-            Some(_) => copy_folder(&self.snapshot_dir(), &self.data_dir)?,
-            None => {}
+        self.disk.iter_mut().try_for_each(Disk::restore_power)?;
+        if let Some(harm) = killed_by.iter().rfind(|action| matches!(action, Action::Wipe | Action::Rollback))
+        {
+            match harm {
+                Action::Wipe => remove_folder(&self.data_dir)?,
+                _ => copy_folder(&self.snapshot_dir(), &self.data_dir)?,
+            }
+            self.disk.iter().try_for_each(Disk::sync)?;
         }
         self.process = spawn(self.number, (self.command)(), &self.log)?;
         self.former = self.former.and(std::mem::take(&mut self.latest));

@@ -50,6 +50,10 @@ impl Scenario {
         check::check(&scenario).map_err(|problem| problem.located_in(text))?;
         Ok(scenario)
     }
+
+    pub fn has_fault(&self, actions: &[Action]) -> bool {
+        self.faults.iter().any(|fault| actions.contains(&fault.action))
+    }
 }
 
 /// The `[fleet]` table.
@@ -331,6 +335,7 @@ pub struct Fault {
 #[serde(rename_all = "kebab-case")]
 pub enum Action {
     Kill,
+    PowerCut,
     Pause,
     Isolate,
     Split,
