@@ -85,11 +85,16 @@ Verdicts that add targets came 4 epochs apart in a test. The rest was measured b
 Waiting for a later finding would lose a brief flood's target, so the epoch is raised, which can put off that clear by up to 500 ms.
 The rest also runs from when the server learned of the last verdict, since a late alarm's epoch is long past.
 
-## A real target that the audit calls innocent
+## A real target that the audit called innocent
 
 In simulator seed 4450650 the only member is cut off from 0.25 s to 4.22 s. The other server sees a SYN flood on 198.18.196.0/24 until 0.58 s,
 and UDP floods from 1.3 s. The member returns, and dates the alarm to 4.2 s by its own judge. Then the kept flood arrives, and the next verdict adds its targets.
-The audit accepts only targets of floods that ended at most 3 s before the alarm's epoch, and does not stretch that by an outage, as it does for the alarm itself.
-Had the kept flood come first, it would have accepted the same targets. The product is right to name them. The audit is unchanged.
+The audit accepted only targets of floods that ended at most 3 s before the alarm's epoch, and did not stretch that by an outage, as it does for the alarm itself.
+Had the kept flood come first, it would have accepted the same targets. With no outage the alarm would have named them too, and kept them until its clear, so the product is right.
 
-The race has another side, from reading the code: once any alarm is recorded, a kept flood counts as covered, and is no longer relayed. Its targets may then never be named.
+The check was replaced. An outage now stretches a flood's window, and in return no alarm may name a flood that an earlier clear has closed, which the old
+check allowed for 3 s after the flood. 60,000 fresh seeds passed it.
+
+The race has another side: once any alarm is recorded, a kept flood counts as covered. If it has ended, its targets are never named. I left that. A server that heals
+under an open alarm knows only the head, so it cannot tell a flood that nobody recorded from one that an earlier alarm and its clear dealt with, and naming the second
+would divert a calm prefix. Naming the first would divert a calm prefix too.

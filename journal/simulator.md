@@ -156,15 +156,15 @@ so its clock seemed to be one that vantages agree with, and had two votes. The h
 150 ms vouched for a clear whose `valid_until_ms`, which was right, had passed 1.7 s before. Revived reports have stamps that
 stand still, so a clock now has its second vote only for 250 ms after a new stamp. The judge still revives them.
 
-## Two seeds that still fail
+## Two seeds in 750,000
 
-Seeds 4,000,000 to 4,749,999 ran on that fix. No verdict was lost or changed. Two failed, as they do without the fix, and
-came too late to mend. Neither is a named test yet.
+Seeds 4,000,000 to 4,749,999 ran on that fix. No verdict was lost or changed. Two failed, as they do without the fix.
 
-| seed | what is known |
+| seed | what it was |
 |---|---|
-| 4120803 | **A duel that one fault keeps going.** Of five members, one hears only s4 and is heard only by s2 and s3. Two rival alarms ran through 70 rounds in the 1.7 s until the cut healed, and all servers read unknown for the last 0.4 s. The rule for leaving a round, in `ledger/src/region.rs`, is the suspect. |
-| 4450650 | The audit calls a target innocent. A judge named it during a real flood, kept it through a 4 s outage, and it was recorded afterwards. The audit's window is too short: see [evidence.md](evidence.md#a-real-target-that-the-audit-calls-innocent). |
+| 4120803 | **A duel that one fault kept going.** Of five members, one heard only s4 and was heard only by s2 and s3. Two rival alarms ran through 70 rounds in the 1.7 s until the cut healed. |
+| 4450650 | The audit called a real target innocent: see [evidence.md](evidence.md#a-real-target-that-the-audit-called-innocent). |
 
-On 5e44f07 a further million, from seed 20,000,000, had no failure. Seed 4120803 passes there too, but nothing was done about the duel, so other changes have
-only moved its path; replay it on 6f3e977. Seed 4450650 still fails.
+On 5e44f07 a further million, from seed 20,000,000, had no failure, and seed 4120803 passed. Nothing had been done about the duel: other changes had only
+moved its path. A test of the ledger alone, with such cuts, then met it within 3,000 seeds, and [it is fixed](ledger.md#members-that-only-some-can-hear).
+A fault that the whole simulator meets once in millions can be common in a small model that is aimed at it.

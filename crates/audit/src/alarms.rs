@@ -41,8 +41,8 @@ fn decided(case: &Case, verdict: &Verdict) -> UnixUs {
     UnixUs::from(verdict.epoch.start()) + TICK + case.truth.clock_error()
 }
 
-fn alarm_has_a_flood(case: &Case, &Shown { verdict, at }: &Shown, report: &mut Report) {
-    let truth = case.truth;
+fn alarm_has_a_flood(case: &Case, shown: &Shown, report: &mut Report) {
+    let (truth, &Shown { verdict, at }) = (case.truth, shown);
     let (name, seq, when) = (&verdict.region, verdict.seq, case.when(at));
     // An outage may hold back an alarm, but only one that was decided during a flood.
     let explains = |flood: &Flood| {
@@ -54,17 +54,30 @@ fn alarm_has_a_flood(case: &Case, &Shown { verdict, at }: &Shown, report: &mut R
     if !truth.floods_in(name).any(explains) {
         return report.breach(NoFalseAlarm, format_args!("{name} #{seq} at {when} had no flood"));
     }
-    // While an alarm is open its targets only grow, so it may still name those of an earlier flood.
-    let earlier = case.number(name).into_iter().flat_map(|region| case.shown[region].range(..seq).rev());
-    let opened = earlier.map(|(_, shown)| shown.verdict).take_while(|v| v.status == Ruling::Attack).last();
-    // One that was held back is dated by its first flood, and names those that came while it waited too.
-    let closes = at.max(decided(case, verdict) + TICK);
-    let alarm = Span::new(decided(case, opened.unwrap_or(verdict)), closes);
-    let floods = || truth.floods_in(name).filter(|flood| flood.span.extended(RECOVERY).overlaps(alarm));
-    for named in &verdict.evidence.targets {
-        if !floods().flat_map(|flood| &flood.targets).any(|target| fits(named, target)) {
-            report.breach(NoFalseAlarm, format_args!("{name} #{seq} at {when} named the innocent {named}"));
-        }
+    targets_had_a_flood(case, shown, report);
+}
+
+/// While an alarm is open its targets only grow, so it may still name those of an earlier flood, unless a
+/// clear has closed that one.
+fn targets_had_a_flood(case: &Case, &Shown { verdict, at }: &Shown, report: &mut Report) {
+    let truth = case.truth;
+    let (name, seq, when) = (&verdict.region, verdict.seq, case.when(at));
+    let earlier = || {
+        let region = case.number(name).into_iter();
+        region.flat_map(|region| case.shown[region].range(..seq).rev()).map(|(_, shown)| shown.verdict)
+    };
+    let opened = earlier().take_while(|v| v.status == Ruling::Attack).last().unwrap_or(verdict);
+    let cleared =
+        earlier().find(|v| v.status == Ruling::Clear).map(|clear| UnixUs::from(clear.epoch.start()));
+    // One that an outage held back names the floods that came while it waited, whichever of them dates it.
+    let alarm = Span::new(decided(case, opened), at.max(decided(case, verdict) + TICK));
+    let belongs = |flood: &&Flood| {
+        stretched(flood.span.extended(RECOVERY), truth.excuses()).overlaps(alarm)
+            && cleared.is_none_or(|cleared| cleared < flood.span.extended(LEASE).end)
+    };
+    let hit = || truth.floods_in(name).filter(belongs).flat_map(|flood| &flood.targets);
+    for named in verdict.evidence.targets.iter().filter(|named| !hit().any(|target| fits(named, target))) {
+        report.breach(NoFalseAlarm, format_args!("{name} #{seq} at {when} named the innocent {named}"));
     }
 }
 

@@ -224,6 +224,32 @@ fn an_alarm_needs_a_flood_even_in_an_outage() {
 }
 
 #[test]
+fn an_alarm_names_an_earlier_floods_target_only_if_an_outage_kept_that_flood_from_being_closed() {
+    // Every alarm here names the target of the first flood, which ends at 5 s.
+    let breaks = |promises, changes: &[(u64, Ruling)], second: u64, outage: Option<Span>| {
+        breaks(promises, |run| {
+            *run = Run::showing(changes);
+            let (span, targets) = (span(second, 14_000), vec!["198.51.100.0/24".parse().unwrap()]);
+            run.truth.floods.push(Flood { span, targets, ..run.truth.floods[0].clone() });
+            run.truth.outages.extend(outage);
+        });
+    };
+    let held_back = [(12_080, Ruling::Attack), (16_000, Ruling::Clear)];
+    breaks(&[NoFalseClear], &held_back, 12_000, Some(span(1_000, 12_000)));
+    breaks(&[NoFalseAlarm, NoFalseClear], &held_back, 12_000, Some(span(1_000, 8_000)));
+    let closed = |second: u64| {
+        [
+            (2_080, Ruling::Attack),
+            (7_000, Ruling::Clear),
+            (second + 80, Ruling::Attack),
+            (16_000, Ruling::Clear),
+        ]
+    };
+    breaks(&[NoFalseAlarm], &closed(12_000), 12_000, Some(span(1_000, 12_000)));
+    breaks(&[NoFalseAlarm], &closed(7_200), 7_200, None);
+}
+
+#[test]
 fn clear_needs_fresh_calm_data_and_a_quorum() {
     breaks(&[NoFalseClear], |run| *run = Run::showing(&[(2_080, Ruling::Attack), (4_000, Ruling::Clear)]));
     breaks(&[NoFalseClear], |run| run.insert(9_000, Told::Status(status(&run.ledger[2], 9_200))));

@@ -45,4 +45,6 @@ once_failed! {
     a_regions_traffic_moving_to_udp_is_no_flood: 182408;
     a_server_that_lost_the_time_revives_no_lease_on_a_screen: 644235, 945654;
     reports_revived_by_a_clock_step_set_no_other_clock_back: 3907424;
+    a_member_that_only_some_hear_keeps_no_duel_going: 4120803;
+    a_flood_kept_through_an_outage_may_lend_its_target_to_a_later_alarm: 4450650;
 }
