@@ -100,7 +100,7 @@ export class Cluster {
       }
     };
     try {
-      await share(base, (signal) => events(this.#fetch(base, "/v1/stream", signal)), hear, hangUp.signal);
+      await share(base, (signal) => bursts(this.#fetch(base, "/v1/stream", signal)), (burst) => burst.forEach(hear), hangUp.signal);
     } finally {
       clearInterval(watchdog);
       clearInterval(clockCheck);
@@ -146,16 +146,15 @@ export class Cluster {
 
 /**
  * Server-sent events as Floodwatch writes them, with one data line each. EventSource cannot send a token.
+ * Those that arrive together stay together, since a draw between a verdict and its status shows unknown.
  * @param {Promise<Response>} response
  */
-async function* events(response) {
+async function* bursts(response) {
   const reader = (await response).body?.pipeThrough(new TextDecoderStream()).getReader();
   let rest = "";
   for (let chunk; (chunk = (await reader?.read())?.value) !== undefined; ) {
     const blocks = (rest + chunk).split("\n\n");
     rest = blocks.pop() ?? "";
-    for (const block of blocks) {
-      yield { event: /^event: ?(.*)/m.exec(block)?.[1], data: /^data: ?(.*)/m.exec(block)?.[1] ?? "" };
-    }
+    yield blocks.map((block) => ({ event: /^event: ?(.*)/m.exec(block)?.[1], data: /^data: ?(.*)/m.exec(block)?.[1] ?? "" }));
   }
 }

@@ -35,9 +35,10 @@ async function open(t, { token, browserTime = SERVER_TIME } = {}) {
   );
   const base = (index) => `http://127.0.0.1:${servers[index].address().port}`;
   await Promise.all(servers.map((server) => once(server, "listening")));
-  const page = await browser.newPage();
+  const profile = await browser.newContext();
+  const page = await profile.newPage();
   t.after(async () => {
-    await page.close();
+    await profile.close();
     for (const server of servers) server.close().closeAllConnections();
   });
   await page.clock.install({ time: browserTime - 60_000 });
@@ -46,10 +47,11 @@ async function open(t, { token, browserTime = SERVER_TIME } = {}) {
 
   let marker = 0;
   /** Returns once the page has taken the status in, which a marker region sent along with it shows. */
-  async function say(index, status, seq, { lease = 1000, ...more } = {}) {
+  async function say(index, status, seq, { lease = 1000, verdict, ...more } = {}) {
     const region = { region: "eu", status, seq, reason: null, alarm_open: status === "attack", valid_until_ms: serverTime + lease, ...more };
     const mark = { ...region, region: `marker${++marker}` };
-    streams[index].write(`event: status\ndata: ${JSON.stringify({ regions: [region, mark], now_ms: serverTime })}\n\n`);
+    const before = verdict ? `event: verdict\ndata: ${JSON.stringify(verdict)}\n\n` : "";
+    streams[index].write(`${before}event: status\ndata: ${JSON.stringify({ regions: [region, mark], now_ms: serverTime })}\n\n`);
     do await draw(page);
     while (!(await tile(page, mark.region).count()));
   }
@@ -59,7 +61,13 @@ async function open(t, { token, browserTime = SERVER_TIME } = {}) {
       serverTime += 20;
     }
   }
-  return { page, say, connected, changeToken: (next) => (token = next) };
+  /** A newer tab takes the streams, so `page` hears them second hand. */
+  async function openAnotherTab() {
+    streams.length = 0;
+    await (await profile.newPage()).goto(base(0));
+    await connected();
+  }
+  return { page, say, connected, openAnotherTab, changeToken: (next) => (token = next) };
 }
 
 const limit = { timeout: 120_000 };
@@ -95,6 +103,28 @@ test("after a sleep, neither the old status nor one that waited in a buffer read
   await page.clock.setSystemTime(SERVER_TIME + 600_000);
   assert.equal(await readsNow(page, "eu"), "unknown");
   await say(1, "clear", 2);
+  assert.equal(await readsNow(page, "eu"), "unknown");
+});
+
+test("a tab that is fed by another never blinks, steps back or outstays a lease", limit, async (t) => {
+  const { page, say, connected, openAnotherTab } = await open(t);
+  await connected();
+  await openAnotherTab();
+  await say(0, "attack", 1);
+  // A draw may come after any message.
+  const drawn = await page.evaluateHandle(() => {
+    const drawn = { channel: new BroadcastChannel(location.origin), classes: [] };
+    drawn.channel.onmessage = () => {
+      document.dispatchEvent(new Event("visibilitychange"));
+      drawn.classes.push(document.querySelector('[data-region="eu"]').className);
+    };
+    return drawn;
+  });
+  await say(0, "clear", 2, { verdict: { region: "eu", seq: 2, status: "clear" } });
+  assert.deepEqual(await drawn.evaluate(({ classes }) => classes), ["tile clear"]);
+  await say(1, "attack", 1);
+  assert.equal(await readsNow(page, "eu"), "clear");
+  await page.clock.runFor(1000);
   assert.equal(await readsNow(page, "eu"), "unknown");
 });
 
