@@ -95,7 +95,15 @@ fn a_backup_is_whole_or_absent() {
     assert_eq!(bench.run("backup monday").code, 0);
     assert_eq!(bench.read("monday"), "the whole ledger");
     bench.run("backup monday").assert_refused("exists already");
-    bench.cluster.world().backups_break = true;
+    bench.cluster.world().backups_break = [true; 3];
     bench.run("backup tuesday").assert_refused("cut off");
     assert!(!bench.path("tuesday").exists());
+}
+
+#[test]
+fn a_backup_that_is_cut_off_starts_again_from_the_next_server() {
+    let bench = Bench::new();
+    bench.cluster.world().backups_break = [true, true, false];
+    assert!(bench.run("backup monday").out.contains(&bench.cluster.urls[2]));
+    assert_eq!(bench.read("monday"), "the whole ledger");
 }

@@ -40,7 +40,7 @@ pub struct World {
     pub modes: [Mode; 3],
     /// Whether regions read unknown, though their verdicts are confirmed.
     pub drowning: bool,
-    pub backups_break: bool,
+    pub backups_break: [bool; 3],
     pub relearned: Vec<String>,
     pub last_epoch: u64,
 }
@@ -186,8 +186,8 @@ async fn events(State((index, world)): State<Server>, headers: HeaderMap) -> Res
     Sse::new(batches.flatten().map(|event| Ok::<_, Infallible>(event.unwrap()))).into_response()
 }
 
-async fn backup(State((_, world)): State<Server>) -> Body {
-    let breaks = world.lock().unwrap().backups_break;
+async fn backup(State((index, world)): State<Server>) -> Body {
+    let breaks = world.lock().unwrap().backups_break[index];
     let chunks = [Ok("the whole "), if breaks { Err("broken") } else { Ok("ledger") }];
     Body::from_stream(stream::iter(chunks).then(async |chunk| {
         sleep(Duration::from_millis(20)).await;

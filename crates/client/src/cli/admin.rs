@@ -15,38 +15,51 @@ use crate::{Client, Error};
 const PATIENCE: Duration = Duration::from_secs(30);
 
 pub async fn relearn(client: &Client, cell: &CellName) -> Result<()> {
-    let (server, _) = post(client, &format!("/v1/admin/cells/{cell}/relearn")).await?;
+    let path = format!("/v1/admin/cells/{cell}/relearn");
+    let (server, _) = in_turn(client, async |server| Ok(post(client, server, &path).await?)).await?;
     Ok(writeln!(io::stdout(), "{server} is telling the vantages of {cell} to relearn")?)
 }
 
-/// The file appears only when it is whole and synced, so a cut-off copy never passes for a backup.
 pub async fn backup(client: &Client, path: &Path) -> Result<()> {
     ensure!(!path.exists(), "{} exists already: name a new file", path.display());
+    let (server, bytes) = in_turn(client, async |server| copy(client, server, path).await).await?;
+    Ok(writeln!(io::stdout(), "saved {bytes} bytes from {server} in {}", path.display())?)
+}
+
+/// The file appears only when it is whole and synced, so a cut-off copy never passes for a backup.
+async fn copy(client: &Client, server: usize, path: &Path) -> Result<usize> {
     let cannot_write = || format!("cannot write {}", path.display());
+    let cut_off = || Error::unavailable(&client.servers()[server], anyhow!("the copy was cut off"));
     let draft = Draft::new(path).with_context(cannot_write)?;
-    let (server, mut response) = post(client, "/v1/admin/backup").await?;
-    let cut_off = || format!("the copy from {server} was cut off; nothing was saved");
+    let mut response = post(client, server, "/v1/admin/backup").await?;
     let mut bytes = 0;
     while let Some(chunk) =
-        timeout(PATIENCE, response.chunk()).await.with_context(cut_off)?.with_context(cut_off)?
+        timeout(PATIENCE, response.chunk()).await.ok().and_then(Result::ok).ok_or_else(cut_off)?
     {
         draft.file().write_all(&chunk).with_context(cannot_write)?;
         bytes += chunk.len();
     }
     draft.create().with_context(cannot_write)?;
-    Ok(writeln!(io::stdout(), "saved {bytes} bytes from {server} in {}", path.display())?)
+    Ok(bytes)
 }
 
-/// Asks one server at a time, because these requests have effects or are costly.
-async fn post<'a>(client: &'a Client, path: &str) -> Result<(&'a str, Response), Error> {
+async fn post(client: &Client, server: usize, path: &str) -> Result<Response, Error> {
+    let answer = timeout(PATIENCE, client.send(server, client.request(server, Method::POST, path))).await;
+    answer.map_err(|_| Error::unavailable(&client.servers()[server], anyhow!("no answer")))?
+}
+
+/// Asks one server at a time, because these requests have effects or are costly. It goes on to the next
+/// only after a failure that is the server's.
+async fn in_turn<T>(client: &Client, ask: impl AsyncFn(usize) -> Result<T>) -> Result<(&str, T)> {
     let mut errors = Vec::new();
     for (server, url) in client.servers().iter().enumerate() {
-        match timeout(PATIENCE, client.send(server, client.request(server, Method::POST, path))).await {
-            Ok(Ok(response)) => return Ok((url, response)),
-            Ok(Err(error)) if !error.is_transient() => return Err(error),
-            Ok(Err(error)) => errors.push(error),
-            Err(_) => errors.push(Error::unavailable(url, anyhow!("no answer"))),
+        match ask(server).await {
+            Ok(answer) => return Ok((url, answer)),
+            Err(error) => match error.downcast::<Error>()? {
+                error if error.is_transient() => errors.push(error),
+                error => return Err(error.into()),
+            },
         }
     }
-    Err(Error::AllFailed(errors))
+    Err(Error::AllFailed(errors).into())
 }
