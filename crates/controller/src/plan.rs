@@ -25,6 +25,9 @@ use crate::state::{Claim, Cursor, State};
 
 const FIRST_REMINDER: Duration = Duration::from_secs(1);
 
+/// What the regions read. Every event is chosen afresh, so a search for each claim would add up in a wide attack.
+type Statuses<'a> = BTreeMap<&'a RegionName, &'a RegionStatus>;
+
 #[derive(Debug)]
 pub struct Plan {
     limits: Limits,
@@ -160,14 +163,30 @@ impl Plan {
     /// second for the hold to run at full speed.
     pub fn next(&mut self, now: Mono, statuses: &[RegionStatus]) -> Option<Event> {
         self.progress.values_mut().for_each(|progress| progress.named_since_next = false);
+        let statuses = &statuses.iter().map(|status| (&status.region, status)).collect();
         self.admit(statuses);
         self.run_holds(now, statuses);
         let news = self.new_diversions().chain(self.new_verdicts()).chain(self.releases(statuses));
-        (news.map(|action| Event::new(action, false)))
-            .chain(self.reminders(now, statuses).map(|action| Event::new(action, true)))
-            .filter(|event| self.retries.may_try(now, &event.key))
-            // Failed events go last and take turns, or two that hang would use up all the time.
-            .min_by_key(|event| (event.repeat, self.retries.last_failed(&event.key)))
+        self.choose(now, news, false).or_else(|| self.choose(now, self.reminders(now, statuses), true))
+    }
+
+    /// A diversion that `next` has admitted and that has not been tried. With no news since, `next` would
+    /// choose it too, but only after a review of every region.
+    pub fn next_diversion(&self, now: Mono) -> Option<Event> {
+        self.choose(now, self.new_diversions(), false).filter(|event| !self.has_failed(event))
+    }
+
+    /// The first that has not failed. Failed events take turns, or two that hang would use up all the time.
+    fn choose(&self, now: Mono, actions: impl Iterator<Item = Action>, repeat: bool) -> Option<Event> {
+        let mut failed = Vec::new();
+        for event in actions.map(|action| Event::new(action, repeat)) {
+            match self.retries.last_failed(&event.key) {
+                None => return Some(event),
+                Some(at) if self.retries.may_try(now, &event.key) => failed.push((at, event)),
+                Some(_) => {}
+            }
+        }
+        failed.into_iter().min_by_key(|&(at, _)| at).map(|(_, event)| event)
     }
 
     fn claim(&mut self, verdict: &Verdict) {
@@ -198,10 +217,10 @@ impl Plan {
     }
 
     /// Diverts for alarms that are open, even in an unknown region, but not for those met in catching up.
-    fn admit(&mut self, statuses: &[RegionStatus]) {
+    fn admit(&mut self, statuses: &Statuses) {
         let mut diverted = self.state.claims.values().filter(|claim| claim.diverted).count();
         let caught_up: Vec<_> =
-            statuses.iter().filter(|status| self.state.verdict_of(status).is_some()).collect();
+            statuses.values().filter(|status| self.state.verdict_of(status).is_some()).collect();
         for status in caught_up {
             for prefix in self.wanted.get(&status.region).into_iter().flatten() {
                 let Some(claim) = self.state.claims.get_mut(prefix).filter(|claim| !claim.diverted) else {
@@ -218,7 +237,7 @@ impl Plan {
     }
 
     /// Only time between two sights of calm counts, and no more of it than a lease vouches for.
-    fn run_holds(&mut self, now: Mono, statuses: &[RegionStatus]) {
+    fn run_holds(&mut self, now: Mono, statuses: &Statuses) {
         let passed = self.reviewed.replace(now).map_or(Duration::ZERO, |then| now.since(then).min(LEASE));
         for (&prefix, claim) in &self.state.claims {
             let unharmed = claim.regions.iter().all(|region| spares(&self.state, statuses, region, prefix));
@@ -253,12 +272,12 @@ impl Plan {
     }
 
     /// A claim that was never diverted is released too, because a second controller may have diverted it.
-    fn releases(&self, statuses: &[RegionStatus]) -> impl Iterator<Item = Action> {
+    fn releases(&self, statuses: &Statuses) -> impl Iterator<Item = Action> {
         // An alarm that has not been read yet may name any prefix.
         let unread = |status: &RegionStatus| {
             status.alarm_open == Some(true) && self.state.verdict_of(status).is_none()
         };
-        let behind = statuses.iter().any(unread);
+        let behind = statuses.values().copied().any(unread);
         let held = move |progress: &Progress| {
             behind || !progress.unharmed_now || progress.unharmed_for < self.limits.hold
         };
@@ -268,7 +287,7 @@ impl Plan {
     }
 
     /// The diversions and verdicts that are due again, longest unsaid first. A new cause is due at once.
-    fn reminders(&self, now: Mono, statuses: &[RegionStatus]) -> impl Iterator<Item = Action> {
+    fn reminders(&self, now: Mono, statuses: &Statuses) -> impl Iterator<Item = Action> {
         let due = |told: Option<&Told>| told.is_none_or(|told| told.is_due(now, self.limits.repeat));
         let last = |told: Option<&Told>| told.map(|told| told.last);
         let routes = self.claims().filter_map(|(prefix, claim, progress)| {
@@ -287,8 +306,8 @@ impl Plan {
 }
 
 /// Whether `region` is known, right now, not to be flooding `prefix`.
-fn spares(state: &State, statuses: &[RegionStatus], region: &RegionName, prefix: IpNet) -> bool {
-    let Some(status) = statuses.iter().find(|status| status.region == *region) else {
+fn spares(state: &State, statuses: &Statuses, region: &RegionName, prefix: IpNet) -> bool {
+    let Some(status) = statuses.get(region) else {
         return dropped(statuses, region);
     };
     let Some(verdict) = state.verdict_of(status).filter(|_| known(status)) else { return false };
@@ -300,18 +319,18 @@ fn spares(state: &State, statuses: &[RegionStatus], region: &RegionName, prefix:
 
 /// An alarm stands until it is known to be over. A clear needs proof, since repeating an old one would end
 /// an alert that a better informed controller has raised.
-fn stands(state: &State, statuses: &[RegionStatus], verdict: &Verdict) -> bool {
+fn stands(state: &State, statuses: &Statuses, verdict: &Verdict) -> bool {
     match verdict.status {
         Ruling::Attack => !dropped(statuses, &verdict.region),
-        Ruling::Clear => {
-            statuses.iter().any(|status| known(status) && state.verdict_of(status) == Some(verdict))
-        }
+        Ruling::Clear => statuses
+            .get(&verdict.region)
+            .is_some_and(|status| known(status) && state.verdict_of(status) == Some(verdict)),
     }
 }
 
 /// A working cluster that does not list a region will never call it clear.
-fn dropped(statuses: &[RegionStatus], region: &RegionName) -> bool {
-    statuses.iter().any(known) && statuses.iter().all(|status| status.region != *region)
+fn dropped(statuses: &Statuses, region: &RegionName) -> bool {
+    !statuses.contains_key(region) && statuses.values().copied().any(known)
 }
 
 fn known(status: &RegionStatus) -> bool {

@@ -33,7 +33,11 @@ impl Worker {
     pub fn new(client: Client, plan: Plan, output: Output, path: Option<PathBuf>) -> Self {
         let feed = Feed::new(&client, plan.state().cursors.values().map(|cursor| &cursor.verdict));
         let file = |path| StateFile { path, saved: State::default(), tried: Instant::now(), failing: false };
-        Self { intake: Intake { client, feed, plan, reads: JoinSet::new() }, output, file: path.map(file) }
+        Self {
+            intake: Intake { client, feed, plan, reads: JoinSet::new(), has_news: true },
+            output,
+            file: path.map(file),
+        }
     }
 
     pub async fn run(mut self) {
@@ -83,12 +87,19 @@ struct Intake {
     plan: Plan,
     /// Pages of the history that the plan is missing.
     reads: JoinSet<Vec<Vec<Verdict>>>,
+    /// Whether anything has come since the plan last reviewed the regions.
+    has_news: bool,
 }
 
 impl Intake {
     fn next_event(&mut self) -> Option<Event> {
         while self.take_in().now_or_never().is_some() {}
         let now = clock::now();
+        if !std::mem::take(&mut self.has_news)
+            && let Some(event) = self.plan.next_diversion(now.mono)
+        {
+            return Some(event);
+        }
         self.plan.next(now.mono, &self.feed.board().statuses(now))
     }
 
@@ -120,6 +131,7 @@ impl Intake {
                 pages.expect("a read does not panic").into_iter().for_each(|page| self.plan.on_history(page));
             }
         }
+        self.has_news = true;
     }
 
     fn on_update(&mut self, update: Update) {

@@ -105,7 +105,12 @@ impl Rig {
 
     fn next(&mut self) -> Option<Event> {
         self.take_in();
-        self.plan.next(self.now, &self.statuses())
+        let event = self.plan.next(self.now, &self.statuses());
+        let untried = |event: &Event| {
+            matches!(event.action, Action::Divert(_)) && !event.repeat && !self.plan.has_failed(event)
+        };
+        assert_eq!(self.plan.next_diversion(self.now), event.clone().filter(untried));
+        event
     }
 
     fn obey(&mut self, event: &Event) {
