@@ -2,6 +2,7 @@
 //! network delay."
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use floodwatch_model::status::Status;
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, TICK};
@@ -115,11 +116,11 @@ fn alarms_end(case: &Case, report: &mut Report) {
 }
 
 /// For each reader and region, the attack verdicts that either stream carried, as (arrival, seq).
-struct Arrivals(Vec<Vec<Vec<(UnixUs, u64)>>>);
+struct Arrivals(BTreeMap<u32, Vec<Vec<(UnixUs, u64)>>>);
 
 impl Arrivals {
     fn new(case: &Case) -> Self {
-        let of_reader = |streams: Vec<&[_]>| {
+        let of_reader = |(reader, streams): (u32, Vec<&[_]>)| {
             let mut arrivals = vec![Vec::new(); case.truth.regions.len()];
             for event in streams.into_iter().flatten() {
                 if let Some((region, verdict)) =
@@ -128,17 +129,18 @@ impl Arrivals {
                     arrivals[region].push((event.at, verdict.seq));
                 }
             }
-            arrivals
+            (reader, arrivals)
         };
-        Self(case.readers().into_values().map(of_reader).collect())
+        Self(case.readers().into_iter().map(of_reader).collect())
     }
 
-    /// When the last reader first had an alarm numbered after `seq`. `None` if one never did.
-    fn slowest(&self, region: usize, seq: u64) -> Option<UnixUs> {
+    /// When the last reader that `counts` first had an alarm numbered after `seq`. `None` if one never did.
+    fn slowest(&self, region: usize, seq: u64, counts: impl Fn(u32) -> bool) -> Option<UnixUs> {
         let first = |reader: &Vec<Vec<(UnixUs, u64)>>| {
             reader[region].iter().filter(|arrival| arrival.1 > seq).map(|arrival| arrival.0).min()
         };
-        self.0.iter().map(first).collect::<Option<Vec<_>>>()?.into_iter().max()
+        let counted = self.0.iter().filter(|&(&reader, _)| counts(reader)).map(|(_, arrivals)| arrivals);
+        counted.map(first).collect::<Option<Vec<_>>>()?.into_iter().max()
     }
 }
 
@@ -149,7 +151,10 @@ fn flood_has_an_alarm(case: &Case, arrivals: &Arrivals, flood: &Flood, report: &
     let limit = if timed { 3 * TICK } else { flood.span.length() } + truth.network_delay;
     let before = case.highest_before(region, onset - truth.reader_skew);
     let open = case.shown[region].get(&before).is_some_and(|shown| shown.verdict.status == Ruling::Attack);
-    let excused = truth.excuses().any(|excuse| excuse.overlaps(Span::new(onset, onset + limit)));
+    let due = Span::new(onset, onset + limit);
+    let is_owed = |reader| !truth.strandings(reader).any(|span| span.overlaps(due));
+    let excused =
+        truth.excuses().any(|excuse| excuse.overlaps(due)) || !arrivals.0.keys().copied().any(is_owed);
     if open {
         report.untimed_onsets += usize::from(timed);
         return;
@@ -160,19 +165,20 @@ fn flood_has_an_alarm(case: &Case, arrivals: &Arrivals, flood: &Flood, report: &
         .filter(|verdict| verdict.seq > before && verdict.status == Ruling::Attack)
         .take_while(|verdict| UnixUs::from(verdict.epoch.start()) < during.end)
         .collect();
-    let took = arrivals.slowest(region, before).filter(|_| !alarms.is_empty()).map(|at| at.since(onset));
-    let took_ms = took.map_or(f64::INFINITY, |took| took.as_secs_f64() * 1e3);
+    let took = |at: Option<UnixUs>| at.filter(|_| !alarms.is_empty()).map(|at| at.since(onset));
+    let in_ms = |took: Option<Duration>| took.map_or(f64::INFINITY, |took| took.as_secs_f64() * 1e3);
     if timed {
         report.onsets.push(Onset {
             region: name.clone(),
             at_s: onset.seconds_from(truth.run.start),
-            took_ms,
+            took_ms: in_ms(took(arrivals.slowest(region, before, |_| true))),
         });
     }
     if excused {
         return;
     }
-    let when = case.when(onset);
+    let took = took(arrivals.slowest(region, before, is_owed));
+    let (when, took_ms) = (case.when(onset), in_ms(took));
     if took.is_none_or(|took| took > limit + truth.reader_skew) {
         report.breach(
             Deadline,

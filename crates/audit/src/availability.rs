@@ -22,21 +22,25 @@ pub(crate) fn check(case: &Case, report: &mut Report) {
 fn regions_are_known(case: &Case, report: &mut Report) {
     let truth = case.truth;
     let mut gaps = vec![Vec::new(); truth.regions.len()];
-    for streams in case.readers().values() {
-        find_gaps(case, streams, &mut gaps);
+    let mut unstranded = gaps.clone();
+    for (&reader, streams) in &case.readers() {
+        let strandings = union(truth.strandings(reader));
+        for (region, own) in find_gaps(case, streams).into_iter().enumerate() {
+            unstranded[region].extend(own.iter().flat_map(|gap| gap.outside(&strandings)));
+            gaps[region].extend(own);
+        }
     }
     let length =
         |spans: &[Span]| spans.iter().map(|span| span.overlap(truth.run).length().as_secs_f64()).sum::<f64>();
     let (mut unknown_s, mut unexcused_s, mut owed_s) = (0.0, 0.0, 0.0);
-    for (name, gaps) in truth.regions.iter().zip(gaps) {
+    for ((name, gaps), unstranded) in truth.regions.iter().zip(gaps).zip(unstranded) {
         let faint =
             truth.floods_in(name).filter(|flood| flood.expect != Expect::Deadline).map(|flood| flood.span);
         let hindered = spans_of(&truth.hindered, name).chain(faint).map(|span| span.extended(RECOVERY));
         let excuses = union(hindered.chain(truth.excuses()));
-        let gaps = union(gaps);
-        unknown_s += length(&gaps);
+        unknown_s += length(&union(gaps));
         owed_s += length(&[truth.run]) - length(&excuses);
-        let blamed = gaps.into_iter().filter(|gap| gap.length() > truth.handover);
+        let blamed = union(unstranded).into_iter().filter(|gap| gap.length() > truth.handover);
         unexcused_s += length(&union(blamed.chain(excuses.iter().copied()))) - length(&excuses);
     }
     report.availability = 1.0 - unknown_s / (length(&[truth.run]) * truth.regions.len() as f64);
@@ -75,8 +79,9 @@ impl View {
     }
 }
 
-/// Adds to each region's `gaps` the times at which this reader showed unknown.
-fn find_gaps(case: &Case, streams: &[&[Event]], gaps: &mut [Vec<Span>]) {
+/// For each region, the times at which this reader showed unknown.
+fn find_gaps(case: &Case, streams: &[&[Event]]) -> Vec<Vec<Span>> {
+    let mut gaps = vec![Vec::new(); case.truth.regions.len()];
     let mut events: Vec<_> = streams
         .iter()
         .enumerate()
@@ -96,9 +101,10 @@ fn find_gaps(case: &Case, streams: &[&[Event]], gaps: &mut [Vec<Span>]) {
             }
         }
     }
-    for (view, gaps) in views.iter().zip(gaps) {
+    for (view, gaps) in views.iter().zip(&mut gaps) {
         gaps.push(Span::new(view.known_until, case.truth.run.end));
     }
+    gaps
 }
 
 fn reads_are_answered(case: &Case, report: &mut Report) {

@@ -95,6 +95,13 @@ impl Span {
         Self { end: self.end + by, ..self }
     }
 
+    /// Its parts before, between and after `others`, which are in order. Some may be empty.
+    pub(crate) fn outside(self, others: &[Self]) -> impl Iterator<Item = Self> {
+        let starts = [self.start].into_iter().chain(others.iter().map(|other| other.end));
+        let ends = others.iter().map(|other| other.start).chain([self.end]);
+        starts.zip(ends).map(move |(start, end)| self.overlap(Self { start, end }))
+    }
+
     pub(crate) fn without_first(self, part: Duration) -> Self {
         Self { start: self.start + part, ..self }
     }

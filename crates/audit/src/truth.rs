@@ -1,5 +1,6 @@
 //! What was really done to the cluster, and so what it owed its readers.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use floodwatch_model::counters::SLOT;
@@ -55,6 +56,8 @@ pub struct Truth {
     pub absent: Vec<(usize, Span)>,
     /// Any server has any fault. If it alone holds a vote, that slot may be finished only afterwards.
     pub faulty: Vec<Span>,
+    /// Both of a reader's servers fail it, so that it is owed nothing, though other readers are.
+    pub stranded: BTreeMap<u32, Vec<Span>>,
     /// More is broken than the cluster tolerates: only the safety promises bind.
     pub outages: Vec<Span>,
 }
@@ -117,6 +120,11 @@ impl Truth {
 
     pub(crate) fn floods_in(&self, region: &RegionName) -> impl Iterator<Item = &Flood> {
         self.floods.iter().filter(move |flood| flood.region == *region)
+    }
+
+    /// Each time that `reader` is stranded, with its recovery.
+    pub(crate) fn strandings(&self, reader: u32) -> impl Iterator<Item = Span> {
+        self.stranded.get(&reader).into_iter().flatten().map(|span| span.extended(RECOVERY))
     }
 
     /// Each outage, with its recovery.

@@ -324,6 +324,27 @@ fn unlisted_faults_excuse_an_old_clear_but_nothing_unsafe() {
 }
 
 #[test]
+fn a_stranded_reader_excuses_only_itself_and_only_meanwhile() {
+    // Reader 1 hears nothing from 1 s until 6 s.
+    let report = |stranded: (u32, Span)| {
+        let (mut record, mut cut_off) = (Run::flawless().record(0), Run::flawless());
+        for stream in &mut cut_off.streams {
+            stream.retain(|(ms, told)| !(1_000..6_000).contains(ms) || matches!(told, Told::Verdict(_)));
+            stream.iter_mut().filter(|event| event.0 > 1_000).for_each(|event| event.0 = event.0.max(6_000));
+        }
+        assert!(record.merge(cut_off.record(1)));
+        cut_off.truth.stranded.insert(stranded.0, vec![stranded.1]);
+        audit(&record, &cut_off.truth)
+    };
+    let broken = |stranded| report(stranded).broken.into_keys().collect::<Vec<_>>();
+    assert_eq!(broken((1, span(1_000, 6_000))), []);
+    assert_eq!(broken((0, span(1_000, 6_000))), [Deadline, Progress]);
+    assert_eq!(broken((1, span(1_000, 2_000))), [Progress]);
+    let figures = report((1, span(1_000, 6_000)));
+    assert!(figures.times_to_alarm().unwrap().max_ms == 4_000.0 && figures.availability < 0.8);
+}
+
+#[test]
 fn the_slowest_reader_sets_the_time_and_takes_its_faster_stream() {
     let (mut record, mut slow) = (Run::flawless().record(0), Run::flawless());
     for (stream, delay) in slow.streams.iter_mut().zip([30, 60]) {

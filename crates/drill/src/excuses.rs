@@ -30,12 +30,27 @@ pub fn add_to(truth: &mut Truth, plan: &Plan, fleet: &Layout) {
         }
         in_force.retain(|earlier| out(earlier).contains(span.start));
         in_force.push(fault);
-        if is_too_much(&in_force, fleet) {
-            // A member that restarts meanwhile may have to wait for the last of the others.
-            let others = in_force.iter().filter(|other| other.server != server);
-            let end = others.fold(span.end, |end, other| end.max(other.span.end));
-            truth.outages.push(Span::new(span.start, end));
-        }
+        excuse_overlap(truth, fault, &in_force, fleet);
+    }
+}
+
+/// For a `fault` that begins while others are `in_force`. Five members can spare two servers, which also
+/// leaves each cell a judge, but not each reader a server.
+fn excuse_overlap(truth: &mut Truth, fault: &Fault, in_force: &[&Fault], fleet: &Layout) {
+    let others = || in_force.iter().filter(|other| other.server != fault.server);
+    // A member that restarts meanwhile may have to wait for the last of the others.
+    let span =
+        Span { end: others().map(|other| other.span.end).fold(fault.span.end, Ord::max), ..fault.span };
+    let fails_readers = |server| {
+        let mut suffered = in_force.iter().filter(|fault| fault.server == server);
+        suffered.any(|fault| is_absent(fault.action) || CUTS.contains(&fault.action))
+    };
+    match others().map(|other| other.server).collect::<BTreeSet<_>>().len() {
+        0 => {}
+        1 if fleet.members() == 5 => (0..fleet.readers.max(1))
+            .filter(|&reader| readers::followed(reader, fleet.servers).all(fails_readers))
+            .for_each(|reader| truth.stranded.entry(reader as u32).or_default().push(span)),
+        _ => truth.outages.push(span),
     }
 }
 
@@ -46,22 +61,6 @@ fn is_absent(action: Action) -> bool {
 /// When its server counts as failed.
 fn out(fault: &Fault) -> Span {
     if KILLS.contains(&fault.action) { fault.span.extended(REJOIN) } else { fault.span }
-}
-
-/// Five members can spare two servers, which also leaves each cell a judge. But a reader that follows
-/// just those two is owed nothing.
-fn is_too_much(faults: &[&Fault], fleet: &Layout) -> bool {
-    let faulty: BTreeSet<_> = faults.iter().map(|fault| fault.server).collect();
-    let fails_readers = |server| {
-        let mut suffered = faults.iter().filter(|fault| fault.server == server);
-        suffered.any(|fault| is_absent(fault.action) || CUTS.contains(&fault.action))
-    };
-    let is_stranded = |reader| readers::followed(reader, fleet.servers).all(fails_readers);
-    match faulty.len() {
-        0 | 1 => false,
-        2 if fleet.members() == 5 => (0..fleet.readers.clamp(1, fleet.servers)).any(is_stranded),
-        _ => true,
-    }
 }
 
 /// Whether, for all of `fault`, its server can exchange messages with no majority, even by way of others.
@@ -137,11 +136,14 @@ mod tests {
     }
 
     #[test]
-    fn two_of_five_are_an_outage_if_a_reader_has_no_other() {
-        let neighbours = [(1, 2, 3, "kill"), (2, 2, 4, "split")];
-        assert_eq!(outages(FIVE, &neighbours), [(2.0, 4.0)]);
-        assert_eq!(outages(&format!("{FIVE}, readers = 3"), &neighbours), []);
-        assert_eq!(outages(FIVE, &[neighbours[0], (2, 2, 4, "deaf")]), []);
+    fn two_of_five_excuse_only_the_readers_that_have_no_other() {
+        let stranded = |action| {
+            let fault = format!("{{ at_s = 1, for_s = 2, servers = [3, 4], action = '{action}' }}");
+            let truth = truth(&format!("{FIVE}, readers = 10"), &fault);
+            assert_eq!(truth.outages, []);
+            truth.stranded.into_keys().collect::<Vec<_>>()
+        };
+        assert_eq!([stranded("kill"), stranded("split"), stranded("deaf")], [&[3, 8][..], &[3, 8], &[]]);
     }
 
     #[test]
