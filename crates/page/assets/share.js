@@ -13,6 +13,11 @@
  * @param {AbortSignal} signal
  */
 export async function share(name, open, hear, signal) {
+  // A page that a proxy serves over plain HTTP is given no locks.
+  if (!isSecureContext) {
+    for await (const event of open(signal)) hear(event);
+    return;
+  }
   const channel = new BroadcastChannel(name);
   channel.onmessage = ({ data }) => hear(data);
   /** @param {AbortSignal} until */
@@ -23,8 +28,7 @@ export async function share(name, open, hear, signal) {
     }
   }
   try {
-    // A page that a proxy serves over plain HTTP is given no locks.
-    await (isSecureContext ? inTurns(name, relay, signal) : relay(signal));
+    await inTurns(name, relay, signal);
   } finally {
     channel.close();
   }

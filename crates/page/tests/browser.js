@@ -5,7 +5,7 @@ import { chromium } from "playwright-core";
 
 export function launch() {
   const executablePath = process.env.CHROMIUM ?? execFileSync("sh", ["-c", "command -v chromium"]).toString().trim();
-  return chromium.launch({ executablePath, args: ["--disable-quic"] });
+  return chromium.launch({ executablePath, args: ["--disable-quic", "--no-proxy-server", "--host-resolver-rules=MAP proxy.test 127.0.0.1"] });
 }
 
 export const tile = (page, region) => page.locator(`.tile[data-region="${region}"]`);

@@ -14,7 +14,7 @@ const browser = await launch();
 after(() => browser.close());
 
 /** Two servers that say only what the test tells them to, and a page whose clocks stand still. */
-async function open(t, { token, browserTime = SERVER_TIME } = {}) {
+async function open(t, { token, host = "127.0.0.1", browserTime = SERVER_TIME } = {}) {
   const streams = [];
   let serverTime = SERVER_TIME;
   const servers = [0, 1].map((index) =>
@@ -33,7 +33,7 @@ async function open(t, { token, browserTime = SERVER_TIME } = {}) {
       response.end(JSON.stringify(answer));
     }).listen(0, "127.0.0.1"),
   );
-  const base = (index) => `http://127.0.0.1:${servers[index].address().port}`;
+  const base = (index) => `http://${host}:${servers[index].address().port}`;
   await Promise.all(servers.map((server) => once(server, "listening")));
   const profile = await browser.newContext();
   const page = await profile.newPage();
@@ -126,6 +126,14 @@ test("a tab that is fed by another never blinks, steps back or outstays a lease"
   assert.equal(await readsNow(page, "eu"), "clear");
   await page.clock.runFor(1000);
   assert.equal(await readsNow(page, "eu"), "unknown");
+});
+
+test("works without the locks that a browser denies to plain HTTP off loopback", limit, async (t) => {
+  const { page, say, connected } = await open(t, { host: "proxy.test" });
+  assert.equal(await page.evaluate(() => navigator.locks), undefined);
+  await connected();
+  await say(1, "clear", 2);
+  assert.equal(await readsNow(page, "eu"), "clear");
 });
 
 test("asks for the token, and shows a server's words as text", limit, async (t) => {
