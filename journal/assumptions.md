@@ -16,7 +16,7 @@ reread each caveat in the docs. Every fault in the first table had a test that f
 | A flow sample is a packet. | Hosts send applications' requests in the same form. | They counted as packets, and vouched for a dead source. | Ignored. |
 | Operators turn receive offload off, as the docs asked. | It is on by default. | 500 kB of TCP, at least 345 packets, counted as 74. | `PACKET_VNET_HDR` gives the size of the segments. |
 | A cooked packet socket names the protocol with which its data begins. | Since `vlan_get_protocol_dgram` it names the one behind all tags, and leaves the second tag in. | A SYN behind two tags had no protocol and no target. | A raw socket. |
-| A note leaves from the address that the report went to. | On 0.0.0.0, which a host name binds, the routes choose. | Notes came from another address. A stateful firewall would drop them, and `relearn` with them. | `IP_PKTINFO`, on that bind only. |
+| A note leaves from the address that the report went to. | On 0.0.0.0, which a host name then bound, the routes choose. | Notes came from another address. A stateful firewall would drop them, and `relearn` with them. | `IP_PKTINFO`, on that bind only. |
 
 Purging the package also left its units enabled, as dangling links. That was seen by hand, and fixed.
 
@@ -29,7 +29,7 @@ Purging the package also left its units enabled, as dangling links. That was see
   nothing refers to yet. `strace` showed that. With the fix, this kernel's default ext4 mount then refuses to read the
   lost blocks until a remount. The server does not start meanwhile, which is safe.
 - **`IP_PKTINFO`** costs 48 to 61 ns a datagram in a bare `recvmmsg` loop (three runs), about 2.5% of what a server
-  spends on one. It was not timed in a server. A bind to `[::]`, which is never the default, still lets the routes choose.
+  spends on one. It was not timed in a server.
 - **Segments from the MTU** would need no raw socket, but are wrong for the small packets that floods are made of.
   With real receive offload on a veth pair, 83 frames counted as 2,078 packets, which was exactly the sender's count. A tun
   device, which has no link header, counted 10 of 10.
@@ -62,25 +62,46 @@ server, the controller, one vantage, all vantages and the relay; a restart and a
 the hold. Installing a new build restarted nothing. After a reboot the units retried until their addresses existed, and then
 flagged a flood that was under way, from their saved baselines.
 
+## Left at first, and fixed later
+
+None of these showed a wrong verdict. Each has a test that failed before its fix. Three more were fixed in the
+[second review](second-review.md).
+
+| fault | fix |
+|---|---|
+| A seventh tab of the page did not load. | [Tabs share their streams](page-leases.md#many-tabs). |
+| A host name bound only IPv4, so servers with IPv6 names never formed a cluster. | A name binds `[::]` for both families, whatever `bindv6only` says. |
+| A host with only IPv6 chose the IPv4 address of a name that has both. | An address with a route comes first. |
+| On `[::]`, the routes chose the address that notes left from. | `IPV6_PKTINFO`, which serves IPv4 there too. |
+| Each kill in a save or a backup left a draft for good. | A draft is locked while in use. A process's first write in a folder removes those that are not. |
+| A new state folder was not synced into the one above. | One function makes folders and syncs them, for the controller, the server and `init`. |
+
+- **Looking up the server's own name** to choose a family would make its start depend on DNS, and Debian maps a host's own
+  name to 127.0.1.1 whatever others see. IPv4 still comes first for those who dial, since an older server listens on nothing else.
+- **`[::]`** cost 14 to 72 ns a datagram more than 0.0.0.0, of about 680, in a bare `recvmmsg` loop (three runs). It was not
+  timed in a server.
+- **`O_TMPFILE`** leaves no draft, but NFS lacks it, and backups go there. One fixed name for each file's draft would not
+  clear away Monday's backup on Tuesday. Drafts that 0.2.0 left, named `.tmp` and six characters, cannot be told from other
+  programs' files, and stay.
+
 ## Known, and left
 
-None of these shows a wrong verdict. Three that stood here were [fixed later](second-review.md).
-
-- A host name that has only an IPv6 address needs `listen_*`, since a name binds IPv4.
-- A seventh tab of the page does not load in Chromium, which allows six connections to a server. HTTP/2 would end that.
-- sFlow headers of PPP or SONET count for their size only.
-- A kill in the middle of a save leaves a small `.tmp` file that nothing removes. The controller does not sync the folder
-  above a state folder that it has just made.
+- sFlow headers of PPP or SONET count for their size only. etherparse does not read them, and there was no such exporter to
+  test against. The limit is in the docs.
 - `net.core.rmem_max` stays a step for the operator. Too little drops only telemetry.
 
-Plumbing is meant to be one library call. The vantage's attempt to force its buffer past that limit is gone. These remain:
+Plumbing is meant to be one library call. The vantage's attempt to force its buffer past that limit is gone. These were each
+looked at again, and removing any would cost users something:
 
 | where | what | why it stays |
 |---|---|---|
-| `server/src/ingest/sockets.rs` | Goes on without its sorting program if the kernel refuses it | A server that runs slower is better than none. |
-| `drill/src/wire.rs` | Turns segmentation offload off if a send fails | Test equipment. |
-| `ledger/src/store/mod.rs` | Retries its lock, and ignores folders above that it cannot sync | See [the store](ledger-store.md). |
+| `server/src/ingest/sockets.rs` | Goes on without its sorting program if the kernel refuses it | Envoy's issue 36005 reports such a refusal. A server that runs slower is better than none. |
+| `config/src/address.rs` | Binds 0.0.0.0 for a name if there is no IPv6 socket | A host booted with `ipv6.disable=1` must still start. Seen with a preloaded library that refused the family. |
+| `drill/src/wire.rs` | Turns segmentation offload off if a send fails | A device without checksum offload refuses it, and only a send shows that. From the kernel's rule; not met here. |
+| `ledger/src/store/mod.rs` | Retries its lock | A killed server holds it a moment more, so a prompt restart would fail. See [the store](ledger-store.md). |
+| `ledger/src/store/mod.rs` | Ignores folders above that it cannot sync | It syncs them all, since systemd or an operator may have just made them, and some are closed to it. |
 | `page/assets/cluster.js` | Parses events by hand | `EventSource` cannot send a token, and the page has no build step. |
+| `page/assets/share.js` | Reads its own stream if the browser gives it no locks | A proxy may serve the page over plain HTTP. |
 
 ## Not checked
 

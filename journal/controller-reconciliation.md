@@ -81,6 +81,32 @@ The property test found one bug, on its fourth run after retries became independ
 retry, a prefix whose own region had gone calm was released, though another region's alarm, not yet read, named it. The
 old order of events had hidden this. Now nothing is released while any open alarm is unread.
 
+## Many regions at once
+
+The independent check saw 20 to 30 ms for each event on a busy disk, and the suspect was a sync for each. It was not that.
+
+A drill flooded every region at the same instant, each on its own /24. One controller had two outputs: a two-line bash script,
+and a webhook in Python. The table has the longest time from a verdict's arrival at another reader to its `divert`. For a slow
+disk, a preloaded library added 12 ms to each of the controller's syncs. These are single runs of the `dev` profile, on the
+32-core VM at a load of 27 to 45, and every target was diverted in each.
+
+| regions | webhook, before | after | after, slow disk | command, before | after | syncs, for both outputs |
+|---|---|---|---|---|---|---|
+| 8 | 13 ms | 13 ms | 61 ms | 40 ms | 47 ms | 10 |
+| 32 | 36 ms | 31 ms | 75 ms | 156 ms | 154 ms | 10 |
+| 200 | 450 ms | 166 ms | 185 ms | 925 ms | 804 ms | 14 |
+
+- **Syncs are shared already.** All that arrives during one save is in the next.
+- **A command costs what the command costs.** The script took 4.1 ms a run from a shell loop, which is the whole of its
+  804 ms. The check's own hook starts several programs and appends to a file: 8.5 ms a run on that day's disk.
+- **Choosing the next event was ours,** and showed only at 200. It reviewed every region, searched the statuses for each claim,
+  and made the key of every pending event. Look-ups and an early stop cut the process's CPU time from 5.8 to 3.9 s a run, and left
+  the review. Now admitted diversions go out back to back until news comes. Two more pairs of runs at 200 gave the webhook 442
+  against 120 ms, and 568 against 386 ms.
+
+Running commands side by side would shorten the rest. It was not tried: the docs promise one at a time, and a script that edits a
+router's configuration may rely on that.
+
 ## Timing the whole path
 
 `crates/controller/examples/sflow_to_command.rs` plays routers into real vantages and stops the clock in the

@@ -100,7 +100,7 @@ the 30,000 ran beside it, a restarted controller took 1.5 s to divert.
 
 Seen and not filed: reports 1,001 ms late, from clocks up to 30 ms ahead, counted as fresh in 5 reads. That is the
 stated error of a lease. And an output takes one event at a time, at 20 to 30 ms each on the busy disk, so 32 regions
-alarming together took about 2 s to divert.
+alarming together took about 2 s to divert. That was [timed later](controller-reconciliation.md#many-regions-at-once).
 
 ## The checker's own mistakes
 
