@@ -34,7 +34,7 @@ impl Address {
         let ip: IpAddr = match &self.host {
             Host::Ipv4(ip) => (*ip).into(),
             Host::Ipv6(ip) => (*ip).into(),
-            Host::Domain(name) if name == "localhost" => Ipv4Addr::LOCALHOST.into(),
+            Host::Domain(_) if self.is_loopback() => Ipv4Addr::LOCALHOST.into(),
             Host::Domain(_) if UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok() => {
                 Ipv6Addr::UNSPECIFIED.into()
             }
@@ -44,7 +44,11 @@ impl Address {
     }
 
     pub fn is_loopback(&self) -> bool {
-        self.listen().ip().is_loopback()
+        match &self.host {
+            Host::Ipv4(ip) => ip.is_loopback(),
+            Host::Ipv6(ip) => ip.is_loopback(),
+            Host::Domain(name) => name == "localhost",
+        }
     }
 }
 
