@@ -76,6 +76,8 @@ fn history_reads_every_page() {
     assert_eq!(seqs(""), Vec::from_iter((1..=31).chain([1])));
     assert_eq!(seqs("r0 --after 28"), [29, 30, 31]);
     assert_eq!(seqs("--last 2"), [30, 31, 1]);
+    bench.cluster.world().answers_break = [true, true, false];
+    assert_eq!(seqs("r0"), Vec::from_iter(1..=31));
 
     bench.cluster.world().ledger.remove(10);
     bench.run("history").assert_refused("its history has a gap");
@@ -95,7 +97,7 @@ fn a_backup_is_whole_or_absent() {
     assert_eq!(bench.run("backup monday").code, 0);
     assert_eq!(bench.read("monday"), "the whole ledger");
     bench.run("backup monday").assert_refused("exists already");
-    bench.cluster.world().backups_break = [true; 3];
+    bench.cluster.world().answers_break = [true; 3];
     bench.run("backup tuesday").assert_refused("cut off");
     assert!(!bench.path("tuesday").exists());
 }
@@ -103,7 +105,7 @@ fn a_backup_is_whole_or_absent() {
 #[test]
 fn a_backup_that_is_cut_off_starts_again_from_the_next_server() {
     let bench = Bench::new();
-    bench.cluster.world().backups_break = [true, true, false];
+    bench.cluster.world().answers_break = [true, true, false];
     assert!(bench.run("backup monday").out.contains(&bench.cluster.urls[2]));
     assert_eq!(bench.read("monday"), "the whole ledger");
 }

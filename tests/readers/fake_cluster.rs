@@ -40,7 +40,8 @@ pub struct World {
     pub modes: [Mode; 3],
     /// Whether regions read unknown, though their verdicts are confirmed.
     pub drowning: bool,
-    pub backups_break: [bool; 3],
+    /// Which servers cut off their backups and pages of history.
+    pub answers_break: [bool; 3],
     pub relearned: Vec<String>,
     pub last_epoch: u64,
 }
@@ -150,14 +151,14 @@ async fn gate(State((index, world)): State<Server>, request: Request, next: Next
 
 /// Pages are short, as they may be.
 async fn history(
-    State((_, world)): State<Server>,
+    State((index, world)): State<Server>,
     Path(region): Path<String>,
     Query(query): Query<BTreeMap<String, u64>>,
-) -> Json<VerdictPage> {
+) -> Body {
     let wanted = |verdict: &&Verdict| verdict.region.as_str() == region && verdict.seq > query["after"];
-    Json(VerdictPage {
-        verdicts: world.lock().unwrap().ledger.iter().filter(wanted).take(7).cloned().collect(),
-    })
+    let world = world.lock().unwrap();
+    let page = VerdictPage { verdicts: world.ledger.iter().filter(wanted).take(7).cloned().collect() };
+    in_halves(json!(page).to_string(), world.answers_break[index])
 }
 
 /// The cursor is a position in the ledger.
@@ -187,10 +188,14 @@ async fn events(State((index, world)): State<Server>, headers: HeaderMap) -> Res
 }
 
 async fn backup(State((index, world)): State<Server>) -> Body {
-    let breaks = world.lock().unwrap().backups_break[index];
-    let chunks = [Ok("the whole "), if breaks { Err("broken") } else { Ok("ledger") }];
+    in_halves("the whole ledger".into(), world.lock().unwrap().answers_break[index])
+}
+
+fn in_halves(mut text: String, breaks: bool) -> Body {
+    let rest = text.split_off(text.len() / 2);
+    let chunks = [Ok(text), if breaks { Err("broken") } else { Ok(rest) }];
     Body::from_stream(stream::iter(chunks).then(async |chunk| {
-        sleep(Duration::from_millis(20)).await;
+        sleep(Duration::from_millis(10)).await;
         chunk
     }))
 }
