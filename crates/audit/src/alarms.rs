@@ -70,10 +70,14 @@ fn targets_had_a_flood(case: &Case, &Shown { verdict, at }: &Shown, report: &mut
     let opened = earlier().take_while(|v| v.status == Ruling::Attack).last().unwrap_or(verdict);
     let cleared =
         earlier().find(|v| v.status == Ruling::Clear).map(|clear| UnixUs::from(clear.epoch.start()));
-    // One that an outage held back names the floods that came while it waited, whichever of them dates it.
+    // One that was held back is dated by its first flood, and names those that came while it waited too.
     let alarm = Span::new(decided(case, opened), at.max(decided(case, verdict) + TICK));
+    let lasting = |flood: &Flood| flood.span.extended(RECOVERY);
+    // Or it is dated to the end of an outage, through which one flood ran into the next. Across a longer calm
+    // a clear would have parted them, so an outage alone excuses no target.
     let belongs = |flood: &&Flood| {
-        stretched(flood.span.extended(RECOVERY), truth.excuses()).overlaps(alarm)
+        stretched(lasting(flood), truth.excuses()).overlaps(alarm)
+            && stretched(lasting(flood), truth.floods_in(name).map(lasting)).overlaps(alarm)
             && cleared.is_none_or(|cleared| cleared < flood.span.extended(LEASE).end)
     };
     let hit = || truth.floods_in(name).filter(belongs).flat_map(|flood| &flood.targets);

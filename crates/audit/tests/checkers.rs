@@ -224,7 +224,7 @@ fn an_alarm_needs_a_flood_even_in_an_outage() {
 }
 
 #[test]
-fn an_alarm_names_an_earlier_floods_target_only_if_an_outage_kept_that_flood_from_being_closed() {
+fn an_alarm_names_an_earlier_floods_target_only_if_the_two_ran_together_through_an_outage() {
     // Every alarm here names the target of the first flood, which ends at 5 s.
     let breaks = |promises, changes: &[(u64, Ruling)], second: u64, outage: Option<Span>| {
         breaks(promises, |run| {
@@ -235,8 +235,11 @@ fn an_alarm_names_an_earlier_floods_target_only_if_an_outage_kept_that_flood_fro
         });
     };
     let held_back = [(12_080, Ruling::Attack), (16_000, Ruling::Clear)];
-    breaks(&[NoFalseClear], &held_back, 12_000, Some(span(1_000, 12_000)));
-    breaks(&[NoFalseAlarm, NoFalseClear], &held_back, 12_000, Some(span(1_000, 8_000)));
+    breaks(&[NoFalseClear], &held_back, 5_700, Some(span(1_000, 12_000)));
+    breaks(&[NoFalseAlarm, NoFalseClear], &held_back, 5_700, Some(span(1_000, 8_000)));
+    breaks(&[NoFalseAlarm, NoFalseClear], &held_back, 12_000, Some(span(1_000, 12_000)));
+    // Nor does a later outage revive the target of a flood that was never flagged.
+    breaks(&[NoFalseAlarm, NoFalseClear, Deadline], &held_back, 12_000, Some(span(7_900, 12_000)));
     let closed = |second: u64| {
         [
             (2_080, Ruling::Attack),
