@@ -55,3 +55,34 @@ read its file. No traffic was played.
 | `lone-vantages`, `drowning-far-away` | More onsets are timed. But the second no longer has 40% of a cell late for 24 s on end. |
 | An alarm raised by distance | Rightly accepted, but any distance over 2 passed. An opening alarm must now be beyond the honest radius. |
 | The other corrections to `tools/blackbox` | Fair: they excuse only the recorder's own pauses, a busy output and the run's end. |
+
+## A later reading: recovery, duels and an alarm's targets
+
+Another model read the roll call, the waiver, the rule for leaving a ballot, and the audit of targets. Each fault below was played, and all are older than those changes but the last.
+
+| fault | schedule | found by |
+|---|---|---|
+| One member's attack is not enough | Of three, s0 votes for a clear, tells only s1, and dies. s1 has promised a higher clear, and s2 wants none. Knowing of a vote, s1 bids nothing; short of promises, it cannot leave. It lasts until s2 wants something. | reading, then 1 run in 20,000 |
+| A start waits for a dead member's verdict | Of five, only s1's welcome names a verdict, and s1 dies. The others learn it during a short cut. Running members are never asked again, so the starter has no source until the region's next verdict. | reading |
+| Growing reads as a lost majority | `replace` from one member to three: the kept disks are fewer than the new overlap. | reading, then real processes |
+| Shrinking hides a lost disk | `replace` from five to three, or three to two, with one staying disk empty. The marks are counted against the new, smaller overlap, and **a verdict changes**. | reading |
+| A waiver among two members | It leaves no majority, yet was accepted. It is used before any peer can void it, so an old copy reads ready. If the other disk is then lost, **a verdict changes**. | reading |
+| The roll call waits for the excused | A member that was declared dead answers once while starting, and dies again. | reading |
+
+The searches had missed them because `wander` healed every member before it asked for progress, and knew no operator's command.
+
+What held, with throwaway searches on the ledger alone:
+
+- **Duels.** A connected majority, any fixed one-way cuts among the rest, round trips of 2 to 550 ms, loss, slow disks, and slots left half done by clears and restarts.
+  Of 480,000 runs each, these had no commit in 60 s: 36 with the old rule, 4 with old and new members mixed, and 1 with the new rule, which is the first fault above.
+  No verdict changed. The waiting has a price on long links: at 550 ms the p99.9 of three members rose from 1.9 to 2.3 s.
+- **Waivers.** 180,000 runs of restarts, wipes, old disks and waivers, with three and five members, lost nothing, and every member started once all were healed. Old disks
+  met waivers only on the waiver's own member, since the rest is the stated risk. The waiver's test fails on the code before its fix, and passes after.
+- **0.1.0 beside 0.2.0.** If five mixed members all restart at once, the roll call does reach old ones, which drop the link as malformed. All 24 such starts
+  on loopback finished, most in 0.3 s and the slowest in 2.8 s, against 0.1 s unmixed.
+
+**The audit of targets.** The old check was wrong to fail seed 4450650: its two floods were 0.7 s apart, and a server takes those for one. The new check
+was stricter about clears: a build that adds ended floods' targets to an alarm fails it in 8 of 4,000 seeds, and never failed the old one. But it was looser about outages.
+It passed an alarm that named a flood which had ended 7 s, or any time, before, even one that was over before the outage began. Now floods must also
+lead from that one to the alarm, with no gap of over 3 s. That still fails the 8 seeds, and passed 100,000 fresh ones. A gap of 2 to 3 s inside an outage is still excused,
+as findings outlast their flood.
