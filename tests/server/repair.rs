@@ -135,6 +135,33 @@ fn a_dead_member_is_replaced_by_one_of_another_name() {
 }
 
 #[test]
+fn one_member_grows_to_three_and_shrinks_again_in_steps() {
+    let make_members = |cluster: &Cluster, count: usize| {
+        cluster.edit_cluster(|file| {
+            file.revision += 1;
+            file.servers.iter_mut().enumerate().for_each(|(k, server)| server.member = k < count);
+        });
+    };
+    let cluster = Cluster::write("http");
+    make_members(&cluster, 1);
+    cluster.preload(100);
+    let mut cluster = cluster.started();
+    let past = history(&cluster, 0);
+
+    SERVERS.for_each(|k| cluster.kill(k));
+    make_members(&cluster, 3);
+    assert!(ledger(&cluster, 0, "replace --accept-risk", 2).contains("from 1 to 2 to 3"));
+    for count in [2, 3, 2, 1] {
+        SERVERS.for_each(|k| cluster.kill(k));
+        make_members(&cluster, count);
+        SERVERS.for_each(|k| _ = ledger(&cluster, k, "replace --accept-risk", 0));
+        SERVERS.for_each(|k| cluster.restart(k));
+        SERVERS.for_each(|k| assert_eq!(history(&cluster, k), past));
+    }
+    goes_on_from(&cluster, &[0, 1, 2], &past);
+}
+
+#[test]
 fn a_lost_majority_waits_for_an_operator() {
     let (mut cluster, past) = with_history();
     (1..3).for_each(|k| wipe(&mut cluster, k));

@@ -33,5 +33,5 @@ pub use message::Message;
 #[cfg(feature = "planted")]
 pub use planted::Bug;
 pub use reads::ReadId;
-pub use roles::Roles;
+pub use roles::{Roles, overlap};
 pub use store::{Backup, Offline, Store, StoreError, preload};

@@ -20,9 +20,8 @@ impl Roles {
         self.members.len() / 2 + 1
     }
 
-    /// This many members include one of every majority. It is less than a majority only with two members.
     pub(crate) fn overlap(&self) -> usize {
-        self.members.len() - self.majority() + 1
+        overlap(self.members.len())
     }
 
     pub(crate) fn is_member(&self, server: &ServerName) -> bool {
@@ -32,4 +31,9 @@ impl Roles {
     pub(crate) fn other_members(&self) -> impl Iterator<Item = &ServerName> {
         self.members.iter().filter(|member| **member != self.me)
     }
+}
+
+/// This many of the members include one of every majority. It is less than a majority only with two members.
+pub fn overlap(members: usize) -> usize {
+    members.div_ceil(2)
 }

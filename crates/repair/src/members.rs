@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use floodwatch_config::ServerConfig;
-use floodwatch_ledger::{Offline, StoreError};
+use floodwatch_ledger::{Offline, StoreError, overlap};
 use floodwatch_model::names::{ServerName, list};
 
 use crate::history::print_heads;
@@ -43,10 +43,16 @@ pub fn replace(config: &ServerConfig, accepted: bool) -> Result<ExitCode> {
     }
     let kept = &old & &new;
     ensure!(
-        kept.len() > old.len() / 2,
+        kept.len() >= overlap(old.len()),
         "most of the members {} would go, and a verdict may be held by them alone: change fewer at a time, \
          or see `floodwatch ledger recover --help`",
         list(&old)
+    );
+    ensure!(
+        kept.len() >= overlap(new.len()),
+        "most of the members {} would be new, which cannot be told from a lost majority: add fewer at a time, \
+         from 1 to 2 to 3 to 5, and start them all after each step",
+        list(&new)
     );
     print_heads(&ledger);
     let risk = format!(
