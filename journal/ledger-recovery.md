@@ -82,6 +82,16 @@ A second reader, by reasoning alone, found three more things, and all are fixed:
 - An older hole: the waiver of `start-without` stayed on the disk until the recovery ended, so restoring a copy from that time revived it, after the dead member had come back and voted.
   It now leaves the disk when the new incarnation is taken, and is void if a peer knows a later one.
 
+## Two starts that never ended
+
+A later reader found both, and neither gives a wrong answer.
+
+- A starting member never asked a running one again. If the only member whose welcome named a verdict died before sending it, the starter waited for it,
+  though the others had finished that slot since. While it is behind, it now asks for their heads each tick.
+- Growing from one member to three, by the runbook, ended in "most members have lost their disks": the two new disks have no mark. Marking them would hide a wipe
+  of the one disk that matters, and a mark for "this disk alone vouches" would change the format. So `replace` now refuses such a step, and the ledger grows
+  from 1 to 2 to 3 to 5. The same rule lets one of two members go, which the old one refused for no reason.
+
 ## Two servers
 
 The ledger first allowed 1, 3 or 5 members, so two servers meant one member and one learner. Wiping the member lost the

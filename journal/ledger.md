@@ -84,6 +84,11 @@ in which a clear is agreed. A million simulator seeds passed it; the [independen
 random scenarios at a 65 ms round trip. A member now supports a clear only if it is dated within the 2 s of calm that its own
 wish vouches for, and otherwise outbids it.
 
+A second reader found one more stall there. A member voted for a clear, told one other, and died. That one had promised a higher clear, so it could not follow
+the vote, and knowing of a vote kept it from bidding its attack. The third knew of no vote and wanted nothing, so the two never committed. Now a vote below
+one's own promise holds back no attack. The random search had missed it because it demanded progress only after healing *every* link, and the dead member's
+return ends the stall. It now also asks a bare majority to go on, with all other wishes withdrawn. That finds the old rule in 1 of 15,000 runs; without the withdrawals, in none of 5,000.
+
 ## Reads
 
 A read needs no write-back, since voters repeat themselves until the slot ends. Each member answers with the highest

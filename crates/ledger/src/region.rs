@@ -110,7 +110,9 @@ impl Region {
             Ruling::Attack => !promised.max(offered).is_some_and(Ballot::is_attack),
             Ruling::Clear => promised.is_none_or(|promised| outdates(&bid.verdict, promised)),
         };
-        (needed && self.highest_vote().is_none()).then_some(bid)
+        // A vote below our promise may be known to us alone, and we cannot follow it. So it holds back no attack.
+        let is_free = self.highest_vote().is_none_or(|vote| bid.is_attack() && Some(vote) < promised);
+        (needed && is_free).then_some(bid)
     }
 
     fn promise(&mut self, ballot: Ballot) {

@@ -15,7 +15,7 @@ pub enum Breach {
     StaleRead,
     /// After healing, a server's history is not what was shown.
     Lost,
-    /// After healing, the cluster did not commit and read in time.
+    /// A majority that was in touch did not commit and read in time.
     Stuck,
 }
 
@@ -30,6 +30,10 @@ pub struct Promises {
 impl Promises {
     pub fn reads_open(&self) -> bool {
         !self.reads.is_empty()
+    }
+
+    pub fn is_reading(&self, server: usize) -> bool {
+        self.reads.iter().any(|(reader, ..)| *reader == server)
     }
 
     pub fn observe(&mut self, server: usize, effects: &Effects) {

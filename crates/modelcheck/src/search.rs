@@ -10,14 +10,21 @@ use crate::server::Shape;
 use crate::storm::{Proposals, Storm};
 
 const WANDER_MOVES: usize = 600;
+const MOVES_PER_TRIAL: usize = 20;
 const DIGS: usize = 25_000;
 const MOVES_PER_DIG: usize = 4;
 
-/// One long run over many slots. It ends by healing, and then demands progress and a whole history.
+/// One long run over many slots. Now and then a copy of it must go on with a bare majority. It ends by
+/// healing, and then demands progress and a whole history.
 /// Returns how many verdicts it showed.
 pub fn wander(shape: Shape, seed: u64) -> Result<usize, Breach> {
     let mut storm = Storm::new(shape, Proposals::Any, seed);
-    (0..WANDER_MOVES).try_for_each(|_| storm.step())?;
+    for moves in 1..=WANDER_MOVES {
+        storm.step()?;
+        if moves % MOVES_PER_TRIAL == 0 {
+            storm.clone().go_on_with_a_majority()?;
+        }
+    }
     storm.heal()
 }
 

@@ -192,6 +192,31 @@ impl Storm {
         self.cluster.open_only(calm(), |_, _| false);
     }
 
+    /// Joins a bare majority of the running members, if there is one. They must commit one member's attack
+    /// and finish its read, whatever state the others have left them in.
+    pub fn go_on_with_a_majority(&mut self) -> Result<(), Breach> {
+        let (cluster, majority) = (&mut self.cluster, self.shape.members / 2 + 1);
+        cluster.disks.fill(calm());
+        // What is still on its way may send a member back into recovery.
+        cluster.run_for(bad().jitter * 3);
+        let running = (0..self.shape.members).filter(|&k| cluster.servers[k].standing() == Standing::Ready);
+        let few = running.choose_multiple(&mut cluster.rng, majority);
+        let Some(&proposer) = few.choose(&mut cluster.rng).filter(|_| few.len() == majority) else {
+            return Ok(());
+        };
+        few.iter().for_each(|&member| cluster.apply(member, Input::Withdraw));
+        cluster.open_only(calm(), |from, to| few.contains(&from) && few.contains(&to));
+        let target = few.iter().map(|&k| cluster.servers[k].seq()).max().unwrap_or(0) + 1;
+        let mut went_on = cluster.run_until(HEALING, |c| c.servers[proposer].seq() + 1 >= target);
+        cluster.apply(proposer, Input::Propose { status: Ruling::Attack, mark: 0 });
+        went_on &= cluster.run_until(HEALING, |c| few.iter().all(|&k| c.servers[k].seq() >= target));
+        cluster.apply(proposer, Input::Read);
+        went_on &= cluster.run_until(HEALING, |c| !c.promises.is_reading(proposer));
+        let is_running = |&k: &usize| cluster.servers[k].standing() == Standing::Ready;
+        let is_stuck = !went_on && few.iter().all(is_running);
+        cluster.promises.breach.or(is_stuck.then_some(Breach::Stuck)).map_or(Ok(()), Err)
+    }
+
     /// Returns how many verdicts were shown.
     pub fn heal(&mut self) -> Result<usize, Breach> {
         let cluster = &mut self.cluster;

@@ -83,6 +83,10 @@ impl CatchUp {
         (*first.key() <= head).then(|| first.remove().0)
     }
 
+    pub fn is_behind(&self) -> bool {
+        !self.lags.is_empty()
+    }
+
     pub fn on_tick(&mut self) {
         let given_up: Vec<_> = self.sources.extract_if(.., Source::on_tick).collect();
         self.sources.extend(given_up);

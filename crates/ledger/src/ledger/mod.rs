@@ -223,7 +223,10 @@ impl Ledger {
         self.catch_up.on_tick();
         self.regions.values_mut().for_each(Region::on_tick);
         match &mut self.phase {
-            Phase::Starting(recovery) => recovery.on_tick(),
+            Phase::Starting(recovery) => {
+                recovery.on_tick();
+                self.ask_for_heads();
+            }
             Phase::Running | Phase::Learner => self.repeat(),
             _ => {}
         }
@@ -260,6 +263,15 @@ impl Ledger {
                 self.repeat();
             }
             _ => {}
+        }
+    }
+
+    /// The member whose welcome named a verdict may die, and the others learn it only after their welcomes.
+    fn ask_for_heads(&mut self) {
+        if self.catch_up.is_behind() {
+            for member in self.roles.clone().other_members() {
+                self.send(member, Body::Read { nonce: self.nonce, id: ReadId::default() });
+            }
         }
     }
 

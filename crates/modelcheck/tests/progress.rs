@@ -1,0 +1,78 @@
+//! Schedules after which a majority that is in touch must go on without the member that has died.
+
+use std::time::Duration;
+
+use floodwatch_ledger::Standing;
+use floodwatch_model::verdict::Ruling;
+use floodwatch_modelcheck::cluster::{Cluster, Pace};
+use floodwatch_modelcheck::server::{Input, Shape};
+
+/// Long enough for any number of instant steps, and too short for a tick.
+const INSTANT: Duration = Duration::from_nanos(1);
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// Ready, and with every link cut.
+fn ready(members: usize) -> Cluster {
+    let mut cluster = Cluster::new(Shape::members(members), Pace::default(), Pace::default(), 0);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.open_only(Pace::default(), |_, _| false);
+    cluster
+}
+
+/// Gives a member an input while only these links are open.
+fn step(cluster: &mut Cluster, member: usize, input: Input, links: &[(usize, usize)]) {
+    cluster.open_only(Pace::default(), |from, to| links.contains(&(from, to)));
+    cluster.apply(member, input);
+    cluster.run_for(INSTANT);
+}
+
+fn heal_without(cluster: &mut Cluster, dead: usize) {
+    cluster.open_only(Pace::default(), |from, to| from != dead && to != dead);
+}
+
+#[test]
+fn one_members_attack_is_enough_though_it_alone_heard_a_vote_for_a_clear() {
+    let clear = |mark| Input::Propose { status: Ruling::Clear, mark };
+    let mut cluster = ready(3);
+    step(&mut cluster, 1, clear(8), &[]);
+    step(&mut cluster, 0, clear(4), &[]);
+    // Member 0 votes on 2's promise. Only 1 hears of it, and has promised a higher clear.
+    step(&mut cluster, 2, clear(4), &[(2, 0), (0, 1)]);
+    step(&mut cluster, 2, Input::Withdraw, &[]);
+    step(&mut cluster, 1, Input::Propose { status: Ruling::Attack, mark: 1 }, &[]);
+    heal_without(&mut cluster, 0);
+    assert!(cluster.run_until(PATIENCE, |cluster| cluster.servers[1].seq() > 0));
+}
+
+#[test]
+fn a_start_outlives_the_only_member_that_told_it_of_a_verdict() {
+    let mut cluster = ready(5);
+    // Members 1, 2 and 3 vote, and only 1 hears all three votes.
+    let star = [(1, 2), (2, 1), (1, 3), (3, 1)];
+    step(&mut cluster, 1, Input::Propose { status: Ruling::Attack, mark: 1 }, &[(1, 2), (1, 3)]);
+    cluster.disks[1] = Pace::new(INSTANT * 10, Duration::ZERO);
+    (2..4).for_each(|member| step(&mut cluster, member, Input::Tick, &star));
+    cluster.run_for(INSTANT * 10);
+    cluster.open_only(Pace::default(), |_, _| false);
+    cluster.run_for(INSTANT * 10);
+    assert_eq!(cluster.servers.iter().map(|server| server.seq()).collect::<Vec<_>>(), [0, 1, 0, 0, 0]);
+
+    // Member 0 restarts and has all four welcomes of its second round, but 1 dies before it sends the verdict.
+    cluster.disks[1] = Pace::default();
+    let hop = INSTANT * 1000;
+    cluster.open_only(Pace::new(hop, Duration::ZERO), |from, to| from == 0 || to == 0);
+    cluster.links[0][1] = Pace::CUT;
+    cluster.apply(0, Input::Restart { disk: None, nonce: 1 });
+    cluster.links[0][1] = cluster.links[1][0];
+    cluster.run_for(hop * 5 / 2);
+    cluster.links[0][1] = Pace::CUT;
+    cluster.run_for(hop * 2);
+    assert_eq!(cluster.servers[0].standing(), Standing::CatchingUp);
+
+    // The other three finish the slot during a short cut.
+    cluster.open_only(Pace::default(), |from, to| from > 1 && to > 1);
+    cluster.run_for(Duration::from_millis(200));
+    assert!(cluster.servers[2..].iter().all(|server| server.seq() == 1));
+    heal_without(&mut cluster, 1);
+    assert!(cluster.run_until(PATIENCE, |cluster| cluster.servers[0].standing() == Standing::Ready));
+}
