@@ -92,8 +92,8 @@ and UDP floods from 1.3 s. The member returns, and dates the alarm to 4.2 s by i
 The audit accepted only targets of floods that ended at most 3 s before the alarm's epoch, and did not stretch that by an outage, as it does for the alarm itself.
 Had the kept flood come first, it would have accepted the same targets. With no outage the alarm would have named them too, and kept them until its clear, so the product is right.
 
-The check was replaced. An outage now stretches a flood's window, and in return no alarm may name a flood that an earlier clear has closed, which the old
-check allowed for 3 s after the flood. 60,000 fresh seeds passed it.
+The check was replaced. An outage now stretches a flood's window, if floods [lead from it to the alarm](second-review.md#a-later-reading-recovery-duels-and-an-alarms-targets), and in return no alarm may name a flood that an earlier clear has closed, which the old
+check allowed for 3 s after the flood.
 
 The race has another side: once any alarm is recorded, a kept flood counts as covered. If it has ended, its targets are never named. I left that. A server that heals
 under an open alarm knows only the head, so it cannot tell a flood that nobody recorded from one that an earlier alarm and its clear dealt with, and naming the second

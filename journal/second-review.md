@@ -71,6 +71,9 @@ Another model read the roll call, the waiver, the rule for leaving a ballot, and
 
 The searches had missed them because `wander` healed every member before it asked for progress, and knew no operator's command.
 
+Five are fixed, each with a test. The shrinking is only guarded: `replace` refuses on the disk that is empty or not caught up, and an operator who starts the others anyway
+loses the verdict. To have the ledger notice, the staying members would have to tell the empty one that its mark is needed, and a welcome has no field for that.
+
 What held, with throwaway searches on the ledger alone:
 
 - **Duels.** A connected majority, any fixed one-way cuts among the rest, round trips of 2 to 550 ms, loss, slow disks, and slots left half done by clears and restarts.

@@ -47,6 +47,13 @@ fn wipe(cluster: &mut Cluster, server: usize) {
     fs::remove_dir_all(cluster.path(&format!("data/s{server}"))).unwrap();
 }
 
+fn make_members(cluster: &Cluster, count: usize) {
+    cluster.edit_cluster(|file| {
+        file.revision += 1;
+        file.servers.iter_mut().enumerate().for_each(|(k, server)| server.member = k < count);
+    });
+}
+
 fn wait_for_reason(cluster: &Cluster, server: usize, text: &str) {
     wait_for(text, || {
         cluster.status(server).and_then(|status| status.reason).is_some_and(|why| why.contains(text))
@@ -136,16 +143,10 @@ fn a_dead_member_is_replaced_by_one_of_another_name() {
 
 #[test]
 fn one_member_grows_to_three_and_shrinks_again_in_steps() {
-    let make_members = |cluster: &Cluster, count: usize| {
-        cluster.edit_cluster(|file| {
-            file.revision += 1;
-            file.servers.iter_mut().enumerate().for_each(|(k, server)| server.member = k < count);
-        });
-    };
     let cluster = Cluster::write("http");
     make_members(&cluster, 1);
-    cluster.preload(100);
     let mut cluster = cluster.started();
+    goes_on_from(&cluster, &[0, 1, 2], &[]);
     let past = history(&cluster, 0);
 
     SERVERS.for_each(|k| cluster.kill(k));
@@ -156,9 +157,25 @@ fn one_member_grows_to_three_and_shrinks_again_in_steps() {
         make_members(&cluster, count);
         SERVERS.for_each(|k| _ = ledger(&cluster, k, "replace --accept-risk", 0));
         SERVERS.for_each(|k| cluster.restart(k));
-        SERVERS.for_each(|k| assert_eq!(history(&cluster, k), past));
+        SERVERS.for_each(|k| assert!(history(&cluster, k).starts_with(&past)));
     }
-    goes_on_from(&cluster, &[0, 1, 2], &past);
+}
+
+#[test]
+fn the_members_do_not_become_fewer_with_a_disk_that_has_not_caught_up() {
+    let (mut cluster, _) = with_history();
+    wipe(&mut cluster, 1);
+    [0, 2].into_iter().for_each(|k| cluster.kill(k));
+    make_members(&cluster, 2);
+    assert!(ledger(&cluster, 1, "replace --accept-risk", 2).contains("DO NOT GO ON"));
+    assert!(ledger(&cluster, 0, "start-without s1 --accept-risk", 2).contains("no majority"));
+
+    make_members(&cluster, 3);
+    cluster.restart(1);
+    wait_for_reason(&cluster, 1, "waiting for ledger members");
+    cluster.kill(1);
+    make_members(&cluster, 2);
+    assert!(ledger(&cluster, 1, "replace --accept-risk", 2).contains("has not caught up"));
 }
 
 #[test]

@@ -56,10 +56,11 @@ impl Recovery {
         self.roll.on_answer(member, pass, (start, welcome), &called);
     }
 
+    /// One that was declared dead may answer once and die again, so it is not among them.
     fn starters(&self) -> Vec<ServerName> {
         self.welcomes
             .iter()
-            .filter(|(_, welcome)| !welcome.running)
+            .filter(|(member, welcome)| !welcome.running && !self.excused.contains(*member))
             .map(|(member, _)| member.clone())
             .collect()
     }
@@ -128,5 +129,24 @@ impl Recovery {
         let is_called = matches!(quorum, Quorum::Unconfirmed(_)) || !self.roll.agreed().is_empty();
         let Some(pass) = is_called.then(|| self.roll.take_question()).flatten() else { return Vec::new() };
         self.starters().into_iter().map(|member| (member, pass)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_roll_call_waits_for_no_member_that_was_declared_dead() {
+        let members: Vec<ServerName> =
+            ["s0", "s1", "s2", "s3", "s4"].map(|name| name.parse().unwrap()).into();
+        let mut recovery = Recovery::first_round(members[3..].iter().cloned().collect());
+        for (member, running) in [(1, true), (2, false), (4, false)] {
+            recovery
+                .on_welcome(&members[member], Welcome { running, joined: true, regions: BTreeMap::new() });
+        }
+        let roles = Roles { me: members[0].clone(), members, learners: Vec::new() };
+        let quorum = recovery.quorum(&roles, &Stored::default(), Planted::default());
+        assert_eq!(quorum, Quorum::Unconfirmed(vec![roles.members[2].clone()]));
     }
 }

@@ -3,12 +3,16 @@
 use std::collections::BTreeSet;
 use std::process::ExitCode;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use floodwatch_config::ServerConfig;
 use floodwatch_ledger::{Offline, StoreError, overlap};
 use floodwatch_model::names::{ServerName, list};
 
 use crate::history::print_heads;
+
+/// Fewer members need fewer disks that have held the history, so they would not notice this one's loss.
+const UNREADY: &str = "If the members become fewer, DO NOT GO ON with a staying member that has lost its disk: \
+                       verdicts would be lost. Undo the change, and wait until that member is ready";
 
 pub fn start_without(config: &ServerConfig, dead: BTreeSet<ServerName>, accepted: bool) -> Result<ExitCode> {
     let (me, members) = (&config.name, configured(config));
@@ -19,7 +23,7 @@ pub fn start_without(config: &ServerConfig, dead: BTreeSet<ServerName>, accepted
         list(&members)
     );
     ensure!(
-        dead.len() <= members.len() / 2,
+        dead.len() < overlap(members.len()),
         "that leaves no majority: bring up new machines, and see `floodwatch ledger recover --help`"
     );
     let mut ledger = Offline::open(&config.data_dir, &config.topology)?;
@@ -35,7 +39,10 @@ pub fn start_without(config: &ServerConfig, dead: BTreeSet<ServerName>, accepted
 }
 
 pub fn replace(config: &ServerConfig, accepted: bool) -> Result<ExitCode> {
-    let mut ledger = Offline::open(&config.data_dir, &config.topology)?;
+    let mut ledger = match Offline::open(&config.data_dir, &config.topology) {
+        Err(missing @ StoreError::Missing(_)) => bail!("{missing}. A new member needs no command. {UNREADY}"),
+        opened => opened?,
+    };
     let (old, new) = (ledger.members().clone(), configured(config));
     if old == new {
         println!("nothing to do: the members of this ledger and of cluster.toml are both {}", list(&new));
@@ -54,10 +61,14 @@ pub fn replace(config: &ServerConfig, accepted: bool) -> Result<ExitCode> {
          from 1 to 2 to 3 to 5, and start them all after each step",
         list(&new)
     );
+    ensure!(
+        ledger.joined() || new.len() >= old.len() || !new.contains(&config.name),
+        "this disk has not caught up with the ledger. {UNREADY}"
+    );
     print_heads(&ledger);
     let risk = format!(
         "The members change from {} to {}. The ledger will start when all of the new members answer. That is \
-         safe if the disks of {} are the ones that they last ran on. If one is an older copy, a verdict that \
+         safe if the disks of {} are the ones that they last ran on. If one is empty or an older copy, a verdict that \
          only a leaving member holds may be lost, and its number used again.",
         list(&old),
         list(&new),
