@@ -27,11 +27,13 @@ done
 
 # What a host's part is started under, such as taskset.
 under=("" "" "" "" "")
+# Further changes to the scenario, for sed.
+edit=
 
 # play VANTAGES SECONDS PER_PROCESS: starts a drill with floods in its first 17 s, and returns 3 s before t0.
 play() {
     sed "s/^vantages = .*/vantages = $1/; s/^duration_s = .*/duration_s = $2/; s/^repeat = .*/repeat = 3/
-        ${EDIT:-}" "$curve" > scenario.toml
+        $edit" "$curve" > scenario.toml
     "$floodwatch" drill-part prepare scenario.toml --dir run --host 10.9.0.2,10.9.1.2,10.9.2.2 > /dev/null
     local part=(--dir run --t0-ms $(($(date +%s%3N) + 14000)) --out out)
     for host in 0 1 2; do

@@ -9,6 +9,7 @@
 mod count;
 mod evidence;
 mod hush;
+mod line;
 mod notes;
 mod seat;
 mod view;

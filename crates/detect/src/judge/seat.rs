@@ -5,7 +5,7 @@ use floodwatch_model::report::{AXES, Axes, DropReason, Report, Score, Verified};
 use floodwatch_model::time::{LEASE, UnixMs};
 
 use super::MAX_CLOCK_SKEW;
-use super::notes::Line;
+use super::line::Line;
 use crate::median::length;
 
 /// How a seat counted at the last count.
@@ -57,13 +57,14 @@ impl Seat {
                 DropReason::Replayed
             });
         }
-        self.report = *report;
         self.generation = verified.generation();
         self.at = report.end.min(now);
         self.arrived = now;
+        let is_late = !self.is_fresh(now);
+        self.line.on_report(self.vantage, report, &self.report, is_late);
+        self.report = *report;
         self.distance = length(self.scores());
-        self.line.on_report(report.end);
-        if self.is_fresh(now) { Ok(()) } else { Err(DropReason::Late) }
+        if is_late { Err(DropReason::Late) } else { Ok(()) }
     }
 
     pub fn is_fresh(&self, now: UnixMs) -> bool {

@@ -21,9 +21,9 @@ use std::time::Duration;
 
 use floodwatch_model::counters::{Measured, SLOT_MS};
 use floodwatch_model::names::VantageId;
-use floodwatch_model::note::{Note, Relearn, is_in_pause};
+use floodwatch_model::note::{Hearing, Note, Relearn, is_in_pause};
 use floodwatch_model::report::Report;
-use floodwatch_model::time::{TICK_MS, UnixMs};
+use floodwatch_model::time::{LEASE, TICK_MS, UnixMs};
 use floodwatch_model::topology::JUDGES_PER_CELL;
 
 pub use self::baseline::{Baseline, WARM_UP};
@@ -39,11 +39,23 @@ pub mod fast_view {
 
 /// A note about an older report than this is taken to be a replay.
 const NOTE_LIFE: Duration = Duration::from_secs(5);
+/// But the longer a queue, the more it matters that the repeats which fill it can be stopped.
+const OVERLOADED_LIFE: Duration = Duration::from_secs(15);
 
 /// Where in the tick a vantage reports, in whole milliseconds. Any run of ids is spread evenly.
 pub fn phase_of(vantage: VantageId) -> Duration {
     let turn = u64::from(vantage.0.wrapping_mul(0x9e37_79b9));
     Duration::from_millis((turn * TICK_MS) >> 32)
+}
+
+/// Which slot of its tick ends at `end`, for a vantage with that phase.
+fn slot_of(end: UnixMs, phase_ms: u64) -> usize {
+    ((end.0 % TICK_MS + TICK_MS - phase_ms) % TICK_MS / SLOT_MS) as usize
+}
+
+/// Whether only the top level of repetition, or news, would send a report with this stamp.
+pub(crate) fn is_top_level_slot(vantage: VantageId, stamp: UnixMs) -> bool {
+    pace::only_the_top_level_uses(slot_of(stamp, phase_of(vantage).as_millis() as u64))
 }
 
 /// A report to seal and send.
@@ -87,8 +99,8 @@ impl Reporter {
     pub fn on_slot(&mut self, end: UnixMs, mut counters: Option<impl Measured>) -> Option<Outgoing> {
         self.end = end;
         self.measure(counters.as_mut().map(|it| it as &mut dyn Measured));
-        let slot = (end.0 % TICK_MS + TICK_MS - self.phase_ms) % TICK_MS / SLOT_MS;
-        let copies = self.pace.on_slot(slot as usize, self.scorer.witnessed(), is_in_pause(end));
+        let slot = slot_of(end, self.phase_ms);
+        let copies = self.pace.on_slot(slot, self.scorer.witnessed(), is_in_pause(end));
         (copies != [0; JUDGES_PER_CELL]).then(|| Outgoing {
             report: Report { repeating: self.pace.is_repeating(), ..self.scorer.report(end) },
             copies,
@@ -112,10 +124,13 @@ impl Reporter {
 
     /// `judge` is the sender's place among the cell's judges.
     pub fn on_note(&mut self, judge: usize, note: &Note) {
-        if self.end.since(note.newest) > NOTE_LIFE {
+        let age = self.end.since(note.newest);
+        if age <= NOTE_LIFE || age <= OVERLOADED_LIFE && note.hearing == Hearing::Overloaded {
+            self.pace.on_note(judge, note.hearing, age >= LEASE);
+        }
+        if age > NOTE_LIFE {
             return;
         }
-        self.pace.on_note(judge, note.hearing);
         self.scorer.on_note(note.cell_is_quiet);
         let relearn = match note.relearn {
             Relearn::No => false,

@@ -3,6 +3,7 @@
 //! A report that only renews the last one goes to one judge in turn, whether it is calm or not. A change
 //! goes to all, and a new witness does not wait for the tick. A judge that misses reports asks for more,
 //! up to a fixed limit. Repeats are fresh reports in further slots where possible, since losses come in runs.
+//! A judge whose queue makes every report late gets fewer than usual, so that the queue drains.
 
 use floodwatch_model::note::Hearing;
 use floodwatch_model::report::Axes;
@@ -22,6 +23,15 @@ const ANOMALY_TICKS: u8 = 10;
 const UNANSWERED_SLOTS: u64 = 2000;
 /// For this many slots a judge's own word outweighs another's.
 const TRUSTED_SLOTS: u64 = 100;
+/// A judge that is being spared gets one renewal in so many ticks. A longer gap would look like loss.
+const SPARING_TICKS: u8 = 5;
+/// For this many ticks, which at three fifths of the load drains most of a second of queue, or more.
+const SPARED_TICKS: u8 = 50;
+
+/// Judges go by this to tell who is at the top level, so those slots are part of the protocol.
+pub(super) fn only_the_top_level_uses(slot: usize) -> bool {
+    COPIES[usize::from(TOP_LEVEL) - 1][slot] == 0
+}
 
 #[derive(Clone, Debug)]
 pub(super) struct Pace {
@@ -33,6 +43,10 @@ pub(super) struct Pace {
     slots_since_news: u8,
     /// How many more ticks' reports go to every judge.
     ticks_to_all: u8,
+    /// How many more ticks each judge is spared for.
+    spared_ticks: [u8; JUDGES_PER_CELL],
+    /// Since each judge's last renewal.
+    idle_ticks: [u8; JUDGES_PER_CELL],
     slots: u64,
     /// The value of `slots` at each judge's last note.
     noted: [u64; JUDGES_PER_CELL],
@@ -47,6 +61,8 @@ impl Pace {
             witnessed: Axes::NONE,
             slots_since_news: u8::MAX,
             ticks_to_all: 0,
+            spared_ticks: [0; JUDGES_PER_CELL],
+            idle_ticks: [0; JUDGES_PER_CELL],
             slots: 0,
             noted: [0; JUDGES_PER_CELL],
         }
@@ -65,7 +81,8 @@ impl Pace {
         }
     }
 
-    pub fn on_note(&mut self, judge: usize, hearing: Hearing) {
+    /// `is_behind` says that the newest report which the judge knew of is too old to count.
+    pub fn on_note(&mut self, judge: usize, hearing: Hearing, is_behind: bool) {
         if judge >= self.judges {
             return;
         }
@@ -76,11 +93,16 @@ impl Pace {
             Hearing::Nothing => TOP_LEVEL,
             Hearing::Overloaded => 0,
         };
+        if hearing == Hearing::Overloaded && is_behind {
+            self.spared_ticks[judge] = SPARED_TICKS;
+        }
+        // A judge that goes on asking for what it is already sent has a trouble of its own.
+        let has_risen = level > self.levels[judge];
         (self.levels[judge], self.noted[judge]) = (level, self.slots);
         for other in 0..self.judges {
             let quiet = self.slots - self.noted[other];
             // The loss is probably on the vantage's own link, and has taken the others' notes.
-            let shares_loss = hearing == Hearing::Nothing && quiet > TRUSTED_SLOTS;
+            let shares_loss = hearing == Hearing::Nothing && has_risen && quiet > TRUSTED_SLOTS;
             // The link is good, so a judge that says nothing is down, and repeats would swamp its return.
             let is_down = level == 0 && quiet > UNANSWERED_SLOTS;
             if shares_loss || is_down {
@@ -108,9 +130,22 @@ impl Pace {
             self.ticks_to_all = self.ticks_to_all.saturating_sub(1);
         }
         std::array::from_fn(|judge| {
-            let due = judge < self.judges && (news || slot == 0 && (to_all || judge == self.turn));
+            let is_renewed = slot == 0 && self.renews(judge, to_all || judge == self.turn);
+            let due = judge < self.judges && (news || is_renewed);
             let level = if is_paused { 0 } else { self.levels[judge] };
             COPIES[usize::from(level)][slot].max(due.into())
         })
+    }
+
+    /// Whether that judge gets this tick's report. Call once a tick.
+    fn renews(&mut self, judge: usize, is_its_turn: bool) -> bool {
+        let (spared, idle) = (&mut self.spared_ticks[judge], &mut self.idle_ticks[judge]);
+        *spared = spared.saturating_sub(1);
+        *idle += 1;
+        let is_due = *idle >= SPARING_TICKS || is_its_turn && *spared == 0;
+        if is_due {
+            *idle = 0;
+        }
+        is_due
     }
 }

@@ -5,6 +5,7 @@ mod baseline;
 mod congestion;
 mod evidence;
 mod judge;
+mod network;
 mod repetition;
 mod scoring;
 mod support;

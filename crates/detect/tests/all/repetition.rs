@@ -1,13 +1,15 @@
 //! Who is sent what, and how notes change that.
 
+use std::time::Duration;
+
 use floodwatch_model::counters::SLOT;
-use floodwatch_model::note::{Hearing, Relearn, is_in_pause};
+use floodwatch_model::note::{Hearing, Note, Relearn, is_in_pause};
 use floodwatch_model::report::{Axes, Axis, Report};
 use floodwatch_model::time::{LEASE, TICK};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::support::{Court, Packet, Stream, Vantage, calm, flood, normal, syn_flood, target};
+use crate::support::{Court, Packet, Stream, Vantage, calm, flood, normal, syn_flood, target, witness};
 
 /// Plays on until the next 30 ticks hold no pause.
 fn pass_the_pause(vantage: &mut Vantage) {
@@ -160,4 +162,65 @@ fn hearings_after_a_pause(talking: u32) -> Vec<Hearing> {
 fn liars_alone_cannot_hush_a_cell() {
     assert_eq!(hearings_after_a_pause(25)[..2], [Hearing::Gaps, Hearing::Nothing]);
     assert_eq!(hearings_after_a_pause(26)[0], Hearing::Overloaded);
+}
+
+/// What seat 0, whose ticks end with the judge's, is told in the second after these reports. Each comes
+/// with its age, a tick after the last.
+fn hearings_after(reports: &[(Duration, Report)]) -> Vec<Hearing> {
+    let (mut court, mut told) = (Court::new(), Vec::new());
+    court.after(TICK * 4, &[(0..100, calm())]);
+    court.now = court.now + LEASE * 2;
+    for tick in 0..reports.len() + 20 {
+        court.after(TICK, &[(1..100, calm())]);
+        if let Some(&(age, report)) = reports.get(tick) {
+            let _late = court.deliver(0, Report { end: court.now.wall - age, ..report });
+        }
+        court.judge.notes(court.now, false, |seat, note| told.extend((seat == 0).then_some(note.hearing)));
+    }
+    told.dedup();
+    told
+}
+
+#[test]
+fn a_vantage_is_asked_for_more_only_if_it_has_more_to_give() {
+    let (repeat, asked) = (Report { repeating: true, ..calm() }, [Hearing::Gaps, Hearing::Nothing]);
+    // Only the top level sends in a tick's fourth slot, and a new witness at any level.
+    assert_eq!(hearings_after(&[(SLOT * 2, repeat)]), []);
+    assert_eq!(hearings_after(&[(SLOT, repeat)]), asked);
+    assert_eq!(hearings_after(&[(SLOT * 2, calm())]), asked);
+    assert_eq!(hearings_after(&[(SLOT * 2, Report { repeating: true, ..witness("203.0.113.0/24") })]), asked);
+}
+
+#[test]
+fn a_vantage_whose_reports_keep_coming_late_is_told_to_send_less() {
+    assert_eq!(hearings_after(&[(LEASE, calm()); 4]), [Hearing::Overloaded]);
+    assert_eq!(hearings_after(&[(LEASE, calm()); 2]), [Hearing::Gaps, Hearing::Nothing]);
+}
+
+#[test]
+fn a_judge_that_is_behind_is_spared_for_a_while_but_gets_the_news() {
+    let mut vantage = Vantage::warm(1, 0);
+    let behind = |vantage: &Vantage| Note {
+        newest: vantage.now - LEASE * 6,
+        ..vantage.note(Hearing::Overloaded, Relearn::No)
+    };
+    vantage.reporter.on_note(0, &behind(&vantage));
+    assert_eq!(sent(&mut vantage, &normal(1.0)), [6, 10, 10]);
+    vantage.play(1.5, &normal(1.0));
+    assert_eq!(sent(&mut vantage, &normal(1.0)), [10; 3]);
+    vantage.reporter.on_note(0, &behind(&vantage));
+    let mut reports = (0..30).filter_map(|_| vantage.slot(Some(&syn_flood(5.0))));
+    assert_eq!(reports.find(|outgoing| !outgoing.report.anomalous.is_empty()).unwrap().copies, [1; 3]);
+}
+
+#[test]
+fn a_judge_that_keeps_asking_brings_no_more_repeats_on_the_others() {
+    let mut vantage = Vantage::warm(1, 0);
+    for (judge, hearing) in [(0, Hearing::Nothing), (1, Hearing::Overloaded), (2, Hearing::Overloaded)] {
+        vantage.reporter.on_note(judge, &vantage.note(hearing, Relearn::No));
+    }
+    vantage.play(2.0, &normal(1.0));
+    vantage.reporter.on_note(0, &vantage.note(Hearing::Nothing, Relearn::No));
+    pass_the_pause(&mut vantage);
+    assert_eq!(sent(&mut vantage, &normal(1.0)), [300, 10, 10]);
 }

@@ -131,7 +131,13 @@ impl<'a> Reader<'a> {
             for (report, source) in reports.drain(..) {
                 match bench.judge.on_report(now, &report) {
                     Ok(()) => (bench.sources[report.seat()], accepted) = (source, accepted + 1),
-                    Err(reason) => dropped[reason as usize] += 1,
+                    Err(reason) => {
+                        dropped[reason as usize] += 1;
+                        // A server that starts behind a long queue has no other way to end the repeats in it.
+                        if reason == DropReason::Late {
+                            bench.sources[report.seat()] = bench.sources[report.seat()].or(source);
+                        }
+                    }
                 }
             }
             *is_stirring |= bench.judge.is_stirring();
