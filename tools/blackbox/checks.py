@@ -404,7 +404,7 @@ def open_alarms_are_diverted(facts: Facts) -> Breaches:
 @check
 def releases_wait_for_the_hold(facts: Facts) -> Breaches:
     """A diverted prefix is not released in an alarm that names it, nor within the hold that follows."""
-    spans = list(alarms(facts))
+    record, spans = facts.record, list(alarms(facts))
     for actions, lag in zip(facts.outputs(), (LAG_S, 2), strict=True):
         diverted: dict[str, float] = {}
         for entry in (e for e in actions if "prefix" in e.body):
@@ -412,8 +412,10 @@ def releases_wait_for_the_hold(facts: Facts) -> Breaches:
             if entry.body["event"] == "divert":
                 diverted[prefix] = entry.got
             elif diverted.pop(prefix, None) is not None:
-                for named, opened, closed in spans:
-                    if named == prefix and opened + lag + facts.record.network_s < entry.got < closed + HOLD_S - LAG_S:
+                for opened, closed in (span[1:] for span in spans if span[0] == prefix):
+                    # With more than three servers, an alarm can pass by both of those that the controller follows.
+                    lease = 1 if record.servers > 3 and record.faulty(opened, opened + lag) > 1 else 0
+                    if opened + lag + lease + record.network_s < entry.got < closed + HOLD_S - LAG_S:
                         yield f"{where(entry)}: {prefix}, named from {opened:.3f} to {closed:.3f}"
 
 

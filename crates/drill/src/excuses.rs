@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use floodwatch_audit::{Span, Truth};
+use floodwatch_audit::{Span, Truth, UnixUs};
 use floodwatch_synth::scenario::{Action, Layout};
 
 use crate::plan::{CUTS, Fault, KILLS, Plan, Route};
@@ -11,6 +11,8 @@ use crate::readers;
 
 /// A restarted server needs its peers for this long, so another fault by then is a second fault.
 const REJOIN: Duration = Duration::from_secs(2);
+/// A server whose clock jumps ahead reads unknown for this long, until it believes its peers.
+const OUTVOTED: Duration = Duration::from_millis(600);
 
 pub fn add_to(truth: &mut Truth, plan: &Plan, fleet: &Layout) {
     let mut in_force: Vec<&Fault> = Vec::new();
@@ -38,19 +40,36 @@ pub fn add_to(truth: &mut Truth, plan: &Plan, fleet: &Layout) {
 /// leaves each cell a judge, but not each reader a server.
 fn excuse_overlap(truth: &mut Truth, fault: &Fault, in_force: &[&Fault], fleet: &Layout) {
     let others = || in_force.iter().filter(|other| other.server != fault.server);
-    // A member that restarts meanwhile may have to wait for the last of the others.
-    let span =
-        Span { end: others().map(|other| other.span.end).fold(fault.span.end, Ord::max), ..fault.span };
-    let fails_readers = |server| {
-        let mut suffered = in_force.iter().filter(|fault| fault.server == server);
-        suffered.any(|fault| is_absent(fault.action) || CUTS.contains(&fault.action))
-    };
     match others().map(|other| other.server).collect::<BTreeSet<_>>().len() {
         0 => {}
-        1 if fleet.members() == 5 => (0..fleet.readers.max(1))
-            .filter(|&reader| readers::followed(reader, fleet.servers).all(fails_readers))
-            .for_each(|reader| truth.stranded.entry(reader as u32).or_default().push(span)),
-        _ => truth.outages.push(span),
+        1 if fleet.members() == 5 => {
+            let back = |server| {
+                in_force
+                    .iter()
+                    .filter(|fault| fault.server == server)
+                    .filter_map(|fault| serves_again(fault))
+                    .max()
+            };
+            for reader in 0..fleet.readers.max(1) {
+                let first_back = readers::followed(reader, fleet.servers).map(back).min().flatten();
+                if let Some(end) = first_back.filter(|&end| end > fault.span.start) {
+                    truth.stranded.entry(reader as u32).or_default().push(Span { end, ..fault.span });
+                }
+            }
+        }
+        _ => {
+            // A member that restarts meanwhile may have to wait for the last of the others.
+            let end = others().map(|other| other.span.end).fold(fault.span.end, Ord::max);
+            truth.outages.push(Span { end, ..fault.span });
+        }
+    }
+}
+
+/// `None` if the fault does not keep its server from serving readers.
+fn serves_again(fault: &Fault) -> Option<UnixUs> {
+    match fault.action {
+        Action::ClockStep => Some(fault.span.end.min(fault.span.start + OUTVOTED)),
+        action => (is_absent(action) || CUTS.contains(&action)).then(|| out(fault).end),
     }
 }
 
@@ -83,7 +102,6 @@ fn reached(first: usize, servers: usize, leads: impl Fn(usize, usize) -> bool) -
 
 #[cfg(test)]
 mod tests {
-    use floodwatch_audit::UnixUs;
     use floodwatch_synth::{Scenario, World};
 
     use super::*;
@@ -136,14 +154,18 @@ mod tests {
     }
 
     #[test]
-    fn two_of_five_excuse_only_the_readers_that_have_no_other() {
-        let stranded = |action| {
-            let fault = format!("{{ at_s = 1, for_s = 2, servers = [3, 4], action = '{action}' }}");
-            let truth = truth(&format!("{FIVE}, readers = 10"), &fault);
-            assert_eq!(truth.outages, []);
-            truth.stranded.into_keys().collect::<Vec<_>>()
-        };
-        assert_eq!([stranded("kill"), stranded("split"), stranded("deaf")], [&[3, 8][..], &[3, 8], &[]]);
+    fn two_of_five_excuse_only_the_readers_that_have_no_other_and_until_one_is_back() {
+        let cases = [("kill", Some(6.0)), ("split", Some(4.0)), ("clock-step", Some(2.6)), ("deaf", None)];
+        for (action, end_s) in cases {
+            let faults = format!(
+                "{{ at_s = 1, for_s = 9, servers = [3], action = 'pause' }},
+                 {{ at_s = 2, for_s = 2, servers = [4], action = '{action}' }}"
+            );
+            let truth = truth(&format!("{FIVE}, readers = 10"), &faults);
+            let ends = truth.stranded.iter().map(|(&reader, spans)| (reader, spans[0].end.seconds_from(T0)));
+            let expected = end_s.into_iter().flat_map(|end_s| [(3, end_s), (8, end_s)]);
+            assert!(ends.eq(expected) && truth.outages.is_empty(), "{action}: {truth:?}");
+        }
     }
 
     #[test]
