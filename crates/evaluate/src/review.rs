@@ -39,6 +39,10 @@ pub struct Review {
     pub unnamed: usize,
     /// Alarms that gave a wrong kind, or never the right one.
     pub misnamed: usize,
+    /// Floods for which a verdict could have given a wrong kind.
+    pub miscalled: usize,
+    /// Floods whose first finding gave no kind.
+    pub uncalled: usize,
     /// The largest rate that an alarm gave, as a share of the true one.
     pub rate_share: f64,
     pub unknown_s: f64,
@@ -93,6 +97,8 @@ impl Review {
         // A flood that starts during another's alarm has no time of its own.
         let timed = flood.expect != Expect::NotClear && flagged_s >= start_s;
         let most_pps = alarms.iter().map(|alarm| alarm.most_pps).max().unwrap_or(0);
+        let own = Spell { start_s, end_s: next_s.min(end_s + AFTERMATH_S) };
+        let kinds = || trace.recordable.kinds(own);
         let took_ms = (flagged_s - start_s) * 1000.0;
         Self {
             times_ms: timed.then_some(took_ms).into_iter().collect(),
@@ -104,6 +110,8 @@ impl Review {
             lingered_s: alarms.last().map_or(0.0, |alarm| alarm.end_s - end_s),
             unnamed: usize::from(!alarms.is_empty() && !names_every_target(flood, &alarms)),
             misnamed: usize::from(!alarms.is_empty() && !names_the_kind(flood, &alarms)),
+            miscalled: usize::from(kinds().flatten().any(|kind| !is_true_of(flood, kind))),
+            uncalled: usize::from(kinds().next() == Some(None)),
             rate_share: most_pps as f64 / (normal_pps * flood.intensity),
             ..Self::default()
         }
@@ -133,6 +141,10 @@ impl Review {
         ])
     }
 
+    pub fn kind_faults(&self) -> Vec<String> {
+        counted([(self.miscalled, "wrong".into())])
+    }
+
     /// Where the evidence was incomplete or untrue.
     pub fn evidence_faults(&self) -> Vec<String> {
         counted([
@@ -160,12 +172,14 @@ fn names_every_target(flood: &TrueFlood, alarms: &[&Alarm]) -> bool {
     flood.kind == Kind::Mimic || flood.targets.iter().all(|target| named().any(|named| fits(named, target)))
 }
 
-/// Until enough witnesses agree on a kind, an alarm may say no more than that there is volume.
 fn names_the_kind(flood: &TrueFlood, alarms: &[&Alarm]) -> bool {
     let (right, kinds) = (FloodKind::from(flood.kind), || alarms.iter().flat_map(|alarm| &alarm.kinds));
-    let partly_right =
-        |kind| kind == FloodKind::Volume || (right, kind) == (FloodKind::Carpet, FloodKind::Udp);
-    kinds().any(|&kind| kind == right) && kinds().all(|&kind| kind == right || partly_right(kind))
+    kinds().any(|&kind| kind == right) && kinds().all(|&kind| is_true_of(flood, kind))
+}
+
+/// A carpet is a UDP flood too.
+fn is_true_of(flood: &TrueFlood, kind: FloodKind) -> bool {
+    kind == flood.kind.into() || (flood.kind, kind) == (Kind::Carpet, FloodKind::Udp)
 }
 
 impl Sum for Review {
@@ -182,6 +196,8 @@ impl Sum for Review {
                 framings: sum.framings + other.framings,
                 unnamed: sum.unnamed + other.unnamed,
                 misnamed: sum.misnamed + other.misnamed,
+                miscalled: sum.miscalled + other.miscalled,
+                uncalled: sum.uncalled + other.uncalled,
                 rate_share: sum.rate_share.max(other.rate_share),
                 unknown_s: sum.unknown_s + other.unknown_s,
                 played_s: sum.played_s + other.played_s,

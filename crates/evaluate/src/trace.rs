@@ -5,7 +5,7 @@ use std::fmt;
 
 use floodwatch_model::finding::Finding;
 use floodwatch_model::status::Status;
-use floodwatch_model::time::UnixMs;
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, UnixMs};
 use floodwatch_model::topology::JUDGES_PER_CELL;
 use floodwatch_model::verdict::{Evidence, FloodKind, Ruling};
 use floodwatch_synth::Spell;
@@ -13,6 +13,8 @@ use ipnet::IpNet;
 
 /// Attack findings come every tick, so a longer gap ends an alarm.
 const GAP_S: f64 = 0.2;
+/// A server may open an alarm with any of the findings that come within this time of the first.
+const OPENING_S: f64 = 0.2;
 
 /// An unbroken run of attack findings from any of the judges.
 #[derive(Clone, Debug, Default)]
@@ -32,6 +34,32 @@ impl fmt::Display for Alarm {
     }
 }
 
+/// The findings that a verdict could be made of: those that open an alarm, and those that add a target.
+#[derive(Clone, Debug, Default)]
+pub struct Recordable {
+    opened_s: f64,
+    closes_s: Option<f64>,
+    named: BTreeSet<IpNet>,
+    kinds: Vec<(f64, Option<FloodKind>)>,
+}
+
+impl Recordable {
+    fn on_attack(&mut self, at_s: f64, evidence: &Evidence) {
+        if self.closes_s.replace(at_s + CALM_BEFORE_CLEAR.as_secs_f64()).is_none_or(|it| at_s > it) {
+            (self.opened_s, self.named) = (at_s, BTreeSet::new());
+        }
+        let named = self.named.len();
+        self.named.extend(&evidence.targets);
+        if at_s <= self.opened_s + OPENING_S || self.named.len() > named {
+            self.kinds.push((at_s, evidence.kind));
+        }
+    }
+
+    pub fn kinds(&self, span: Spell) -> impl Iterator<Item = Option<FloodKind>> {
+        self.kinds.iter().filter(move |(at_s, _)| (span.start_s..span.end_s).contains(at_s)).map(|it| it.1)
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Trace {
     t0: UnixMs,
@@ -40,6 +68,7 @@ pub struct Trace {
     /// Attack while any judge's latest finding is a valid attack; otherwise clear while any is a valid clear.
     changes: Vec<(f64, Status)>,
     pub alarms: Vec<Alarm>,
+    pub recordable: Recordable,
     /// The highest gauges in any clear finding: how near the cell came to an alarm.
     pub nearest: Evidence,
 }
@@ -52,6 +81,7 @@ impl Trace {
             holds_until: UnixMs(0),
             changes: vec![(f64::NEG_INFINITY, Status::Unknown)],
             alarms: Vec::new(),
+            recordable: Recordable::default(),
             nearest: Evidence::default(),
         }
     }
@@ -66,6 +96,7 @@ impl Trace {
             return;
         }
         let at_s = self.seconds(time);
+        self.recordable.on_attack(at_s, &evidence);
         if self.alarms.last().is_none_or(|alarm| at_s > alarm.end_s + GAP_S) {
             self.alarms.push(Alarm { start_s: at_s, ..Alarm::default() });
         }

@@ -30,7 +30,7 @@ pub enum Ruling {
 /// What the judges saw. The tolerated liars can neither choose a target nor inflate a rate.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
 pub struct Evidence {
-    /// Null when clear.
+    /// Null when clear, and when too few vantages agree on one yet.
     pub kind: Option<FloodKind>,
     /// Sorted, without repeats.
     #[schema(value_type = Vec<String>)]
@@ -52,7 +52,7 @@ pub enum FloodKind {
     Syn,
     Amplification,
     Carpet,
-    /// More traffic, with no mix that enough witnesses agree on.
+    /// None of those: more of the normal mix, other TCP, or ICMP.
     Volume,
 }
 

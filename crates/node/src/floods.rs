@@ -23,8 +23,9 @@ pub(crate) struct Figures {
 }
 
 impl Figures {
-    fn strength(&self) -> (u64, u32) {
-        (self.evidence.pps, self.evidence.witnesses)
+    /// A judge that heard enough to name the kind is believed before one that did not.
+    fn strength(&self) -> (bool, u64, u32) {
+        (self.evidence.kind.is_some(), self.evidence.pps, self.evidence.witnesses)
     }
 }
 
@@ -119,9 +120,10 @@ pub(crate) fn add_targets(to: &mut Evidence, from: &Evidence) -> bool {
     to.targets.len() > before
 }
 
-/// A region's evidence from its cells': sums, the largest distance, and the kind of the largest flood.
+/// A region's evidence from its cells': sums, the largest distance, and the kind of the largest flood
+/// that has one.
 pub(crate) fn sum<'a>(cells: impl Iterator<Item = &'a Evidence> + Clone) -> Evidence {
-    let kind = cells.clone().max_by_key(|cell| cell.pps).and_then(|cell| cell.kind);
+    let kind = cells.clone().max_by_key(|cell| (cell.kind.is_some(), cell.pps)).and_then(|cell| cell.kind);
     cells.fold(Evidence { kind, ..Evidence::default() }, |total, cell| Evidence {
         pps: total.pps.saturating_add(cell.pps),
         bps: total.bps.saturating_add(cell.bps),
@@ -150,4 +152,33 @@ pub(crate) fn evidence(
         add_targets(&mut total, evidence);
     }
     total
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwatch_model::verdict::{FloodKind, Ruling};
+
+    use super::*;
+
+    #[test]
+    fn a_finding_with_no_kind_hides_no_kind_that_another_names() {
+        let at = UnixMs(1000);
+        let finding = |cell: &str, kind, pps| Finding {
+            region: "r".parse().unwrap(),
+            cell: cell.parse().unwrap(),
+            ruling: Ruling::Attack,
+            since: at,
+            seen: at,
+            valid_until: at + LEASE,
+            evidence: Evidence { kind, pps, ..Evidence::default() },
+        };
+        for other_cell in ["a", "b"] {
+            let mut floods = Floods::default();
+            floods.add(&finding("a", None, 900), at);
+            floods.add(&finding(other_cell, Some(FloodKind::Syn), 800), at);
+            let floods: Vec<_> = floods.iter().collect();
+            assert_eq!(evidence(&floods, |flood| &flood.opening, at, None).kind, Some(FloodKind::Syn));
+            assert_eq!(evidence(&floods, |flood| &flood.latest, at, None).kind, Some(FloodKind::Syn));
+        }
+    }
 }

@@ -87,7 +87,7 @@ function facts({ status, reason, alarmOpen, verdict }) {
   if (verdict?.status !== "attack") return [unknown];
   const { evidence } = verdict;
   const pairs = [
-    ["Kind", words.kind(evidence)],
+    ["Kind", words.kind(evidence) || "none that enough witnesses name"],
     ["Size", `at least ${words.rate(evidence.pps, "pps")}, ${words.rate(evidence.bps, "bit/s")}`],
     ["Targets", words.targets(evidence, Infinity) || "none that enough witnesses name"],
     ["Witnesses", `${words.number(evidence.witnesses)} of ${words.number(evidence.roster)}, when the verdict was made`],

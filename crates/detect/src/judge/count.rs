@@ -3,7 +3,7 @@
 use floodwatch_model::report::{AXES, Axes, Stance};
 use floodwatch_model::time::UnixMs;
 
-use super::seat::{Seat, Vote};
+use super::seat::{RAISED_SCORE, Seat, Vote};
 use crate::Bounds;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -15,6 +15,8 @@ pub(super) struct Count {
     pub witnesses: usize,
     /// Voters whose scores lie outside the radius.
     pub outlying: usize,
+    /// An axis on which as many voters as an alarm needs are above normal, however slightly.
+    pub raised: Option<usize>,
     /// Calm voters that use the relearning budget.
     pub excused: usize,
 }
@@ -24,7 +26,7 @@ impl Count {
     pub fn of(seats: &mut [Seat], bounds: &Bounds, radius: f32, now: UnixMs) -> Self {
         let has_relearned = |seat: &&Seat| seat.report.stance == Stance::Relearned && seat.is_fresh(now);
         let mut count = Self { excused: seats.iter().filter(has_relearned).count(), ..Self::default() };
-        let mut witnesses = [0; AXES];
+        let (mut witnesses, mut raised) = ([0; AXES], [0; AXES]);
         for seat in seats {
             seat.vote = match seat.report.stance {
                 _ if !seat.is_fresh(now) => Vote::None,
@@ -46,7 +48,11 @@ impl Count {
                 }
             }
             count.outlying += usize::from(seat.distance > radius);
+            if seat.distance > RAISED_SCORE {
+                (0..AXES).for_each(|axis| raised[axis] += usize::from(seat.is_raised(axis)));
+            }
         }
+        count.raised = raised.iter().position(|&voters| voters >= bounds.witnesses_needed);
         count.axis = (0..AXES).max_by_key(|&axis| witnesses[axis]).unwrap_or_default();
         count.witnesses = witnesses[count.axis];
         count

@@ -78,8 +78,12 @@ impl Bench {
 /// The kind that `needed` voters name. If several have that many, the order here decides, not the
 /// count, which liars could tip.
 pub(super) fn kind(seats: &[Seat], needed: usize) -> Option<FloodKind> {
-    const AGREEING: [&[FloodKind]; 3] =
-        [&[FloodKind::Amplification], &[FloodKind::Syn], &[FloodKind::Udp, FloodKind::Carpet]];
+    const AGREEING: [&[FloodKind]; 4] = [
+        &[FloodKind::Amplification],
+        &[FloodKind::Syn],
+        &[FloodKind::Udp, FloodKind::Carpet],
+        &[FloodKind::Volume],
+    ];
     AGREEING.into_iter().find(|kinds| votes(seats, kinds) >= needed).map(|kinds| kinds[0])
 }
 

@@ -4,10 +4,12 @@
 //! - The witness test needs f + e + 1 reports on one axis, so more than e honest ones. Liars cannot
 //!   take an honest report away, so that many honest witnesses always pass it.
 //! - The distance test passes only if f + e + 1 reports lie outside the honest radius.
+//! - A remnant, which only keeps an alarm open, needs f + e + 1 reports above normal on one axis.
 //! - A clear quorum is larger than f and no larger than the honest part of the roster.
 
 mod count;
 mod evidence;
+mod hold;
 mod hush;
 mod line;
 mod notes;
@@ -19,12 +21,13 @@ use std::time::Duration;
 use floodwatch_model::finding::Finding;
 use floodwatch_model::names::{CellName, RegionName};
 use floodwatch_model::report::{DropReason, Verified};
-use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, Mono, Now, TICK, UnixMs};
+use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::Cell;
 use floodwatch_model::verdict::{Deviations, Evidence, FloodKind, Ruling};
 
 use self::count::Count;
 use self::evidence::Bench;
+use self::hold::Hold;
 use self::notes::Post;
 use self::seat::{Seat, Vote};
 use crate::Bounds;
@@ -34,8 +37,6 @@ pub const MAX_CLOCK_SKEW: Duration = Duration::from_millis(100);
 /// Liars can bring an alarm forward while withholding its kind and targets. It waits this long for
 /// honest reports to supply them, which is no later than it would have come had the liars kept quiet.
 const EVIDENCE_WAIT: Duration = TICK;
-/// An open alarm stays open down to this part of the distance threshold, so that it does not flap.
-const HOLD: f32 = 0.4;
 
 /// An unbroken series of findings with one ruling.
 #[derive(Clone, Copy, Debug)]
@@ -50,6 +51,8 @@ struct Run {
 enum Ground {
     Witnesses,
     Distance,
+    /// As many voters as an alarm needs are still above normal on this axis.
+    Remnant(usize),
     Quorum,
 }
 
@@ -71,7 +74,7 @@ pub struct Judge {
     shown_distance: Deviations,
     shown_until: Mono,
     post: Post,
-    last_alarm: Option<Mono>,
+    hold: Hold,
     /// On the honest radius, and so on the distance threshold.
     distance_scale: f32,
 }
@@ -92,7 +95,7 @@ impl Judge {
             shown_distance: Deviations::default(),
             shown_until: Mono::default(),
             post: Post::default(),
-            last_alarm: None,
+            hold: Hold::default(),
             distance_scale: 1.0,
         }
     }
@@ -129,13 +132,13 @@ impl Judge {
         if now.mono < self.next_poll() && !may_alarm {
             return None;
         }
-        let is_open = self.last_alarm.is_some_and(|last| now.mono.since(last) < CALM_BEFORE_CLEAR);
-        self.distance_scale = if is_open { HOLD } else { 1.0 };
+        self.distance_scale = self.hold.scale(now.mono);
         let radius = self.radius();
         self.count = Count::of(&mut self.seats, &self.bounds, radius, now.wall);
         self.news = 0;
         self.run = self.run.filter(|run| now.wall < run.valid_until);
-        let finding = match self.ground() {
+        let ground = self.ground(now.mono);
+        let finding = match ground {
             Some(Ground::Quorum) if !is_tick => {
                 self.wait_until = None;
                 return None;
@@ -145,10 +148,12 @@ impl Judge {
         self.run =
             finding.as_ref().map(|f| Run { ruling: f.ruling, since: f.since, valid_until: f.valid_until });
         if self.ruling() == Some(Ruling::Attack) {
-            self.last_alarm = Some(now.mono);
+            self.hold.on_attack(now.mono, matches!(ground, Some(Ground::Remnant(_))));
         }
         if is_tick {
             self.next_tick = next_tick(self.next_tick, now.mono);
+            let radii = f64::from(self.shown_distance) as f32 / self.bounds.honest_radius();
+            self.hold.on_tick(radii, self.count.raised.is_some());
             self.mark_dissent();
         }
         finding
@@ -172,7 +177,7 @@ impl Judge {
         self.bounds.honest_radius() * self.distance_scale
     }
 
-    fn ground(&mut self) -> Option<Ground> {
+    fn ground(&mut self, now: Mono) -> Option<Ground> {
         let Self { count, bounds, .. } = *self;
         if count.witnesses >= bounds.witnesses_needed {
             Some(Ground::Witnesses)
@@ -182,6 +187,8 @@ impl Judge {
                 .is_some_and(|most| self.bench.distance(&self.seats) > most * self.distance_scale)
         {
             Some(Ground::Distance)
+        } else if let Some(axis) = count.raised.filter(|_| self.hold.is_last_call(now)) {
+            Some(Ground::Remnant(axis))
         } else {
             (count.calm >= bounds.clear_quorum).then_some(Ground::Quorum)
         }
@@ -196,7 +203,10 @@ impl Judge {
             _ => (Ruling::Attack, witnesses_needed, self.evidence(witnesses_needed)),
         };
         let run = self.run.filter(|run| run.ruling == ruling);
-        if ruling == Ruling::Attack && run.is_none() && self.may_learn_more(&evidence) {
+        if matches!(ground, Ground::Witnesses | Ground::Distance)
+            && run.is_none()
+            && self.may_learn_more(&evidence)
+        {
             let until = waiting.unwrap_or(now.mono + EVIDENCE_WAIT);
             if now.mono < until {
                 self.wait_until = Some(until);
@@ -207,6 +217,7 @@ impl Judge {
         let supports = |seat: &Seat| match ground {
             Ground::Witnesses => matches!(seat.vote, Vote::Witness(axes) if axes.has(axis)),
             Ground::Distance => seat.distance > radius,
+            Ground::Remnant(axis) => seat.is_raised(axis),
             Ground::Quorum => seat.vote == Vote::Calm,
         };
         let [seen, oldest] = self.bench.stamps(&self.seats, supports, [liars + 1, needed]);
@@ -225,7 +236,7 @@ impl Judge {
     /// Whether the evidence has gaps, and the witnesses may still be mostly liars. A carpet's
     /// extent takes longer to show than an alarm may wait.
     fn may_learn_more(&self, evidence: &Evidence) -> bool {
-        (evidence.targets.is_empty() || evidence.kind == Some(FloodKind::Volume))
+        (evidence.targets.is_empty() || evidence.kind.is_none())
             && self.count.witnesses < self.bounds.witnesses_needed + self.bounds.liars
             && evidence::votes(&self.seats, &[FloodKind::Carpet]) < self.bounds.witnesses_needed
     }
@@ -243,13 +254,13 @@ impl Judge {
     fn evidence(&mut self, needed: usize) -> Evidence {
         let agreed = self.bench.targets(&self.seats, needed);
         let kind = match evidence::kind(&self.seats, needed) {
-            Some(FloodKind::Udp) if agreed.iter().any(|target| target.is_wide()) => FloodKind::Carpet,
-            kind => kind.unwrap_or(FloodKind::Volume),
+            Some(FloodKind::Udp) if agreed.iter().any(|target| target.is_wide()) => Some(FloodKind::Carpet),
+            kind => kind,
         };
         let mut targets: Vec<_> = agreed.into_iter().map(Into::into).collect();
         targets.sort_unstable();
         Evidence {
-            kind: Some(kind),
+            kind,
             targets,
             pps: self.bench.lower_bound(&self.seats, self.bounds.liars, |report| report.excess_pps),
             bps: self.bench.lower_bound(&self.seats, self.bounds.liars, |report| report.excess_kbps) * 1000,

@@ -8,6 +8,9 @@ use super::MAX_CLOCK_SKEW;
 use super::line::Line;
 use crate::median::length;
 
+/// A score above this is not normal, though far from a witness's.
+pub(super) const RAISED_SCORE: f32 = 0.8;
+
 /// How a seat counted at the last count.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum Vote {
@@ -74,6 +77,10 @@ impl Seat {
     /// Its reports still come, but too late to count.
     pub fn is_late(&self, now: UnixMs) -> bool {
         !self.is_fresh(now) && now < self.arrived + LEASE && self.arrived > self.at + LEASE / 2
+    }
+
+    pub fn is_raised(&self, axis: usize) -> bool {
+        self.report.scores[axis].deviations() > RAISED_SCORE
     }
 
     pub fn scores(&self) -> [f32; AXES] {

@@ -1,7 +1,7 @@
-//! What the traffic above normal is made of and where it goes. Kept only while something is stirring.
+//! How much traffic lies above normal, and where it goes. Kept only while something is stirring.
 //!
 //! Liars can add their votes to any mistake that more than the margin of honest vantages make, so a
-//! vantage names a kind or a prefix only when its own samples leave little doubt.
+//! vantage names a prefix only when its own samples leave little doubt.
 
 use floodwatch_model::counters::{Counters, SLOT};
 use floodwatch_model::report::{Axis, NAMED_TARGETS, Report};
@@ -14,15 +14,15 @@ use super::gauge::Gauge;
 use super::picked::{OTHER_UDP, Picked, REFLECTED, SYN};
 use super::shares::Shares;
 use super::survey::{Survey, Swollen};
-use super::traffic::Traffic;
+use super::traffic::{Traffic, on};
 
 /// Counts are halved when they cover this many slots, so that they follow a flood that changes.
 const MEMORY_SLOTS: f32 = 100.0;
 /// A class or a prefix has grown if it rises by this, and by this many sampling deviations.
 const LEAST_RISE: f32 = 0.06;
 const SAMPLING_DEVIATIONS: f32 = 2.5;
-/// A kind must pass more of them, since every report is a new chance and one mistake stays on record.
-const KIND_DEVIATIONS: f32 = 4.0;
+/// A class must pass more of them, since one that grew by chance would hide the flood's targets.
+const CLASS_DEVIATIONS: f32 = 4.0;
 /// A busy prefix that takes less of the excess is left to the survey.
 const LEAST_PART: f32 = 1.0 / 12.0;
 /// The survey is spared while busy prefixes explain this much of the excess.
@@ -68,18 +68,19 @@ impl Excess {
         self.unsurveyed += self.picks.len() - before;
     }
 
-    /// Fills in the report's evidence. `usual` comes from the baseline.
+    /// Fills in the report's rates and targets, and tells a carpet from other UDP. `usual` comes from the baseline.
     pub fn describe(&mut self, gauge: &Gauge, usual: &Shares, report: &mut Report) {
         let above = (self.traffic.counts / self.traffic.slots - gauge.usual).to_array();
         report.excess_pps = (above[Axis::Packets as usize] / SLOT.as_secs_f32()) as u32;
         // The swings of normal traffic in large packets can hide all the bytes of a flood of small ones.
         let bytes = above[Axis::Bits as usize].max(above[Axis::Packets as usize] * SMALLEST_PACKET_BYTES);
         report.excess_kbps = (bytes * 8e-3 / SLOT.as_secs_f32()) as u32;
-        let (kind, swollen) = self.kind(gauge);
+        let swollen = self.swollen(gauge);
         let mut targets = std::mem::take(&mut self.named);
         let explained = Destinations { excess: self, gauge, usual, swollen }.list(&mut targets);
-        let is_scattered = explained < SCATTERED && kind == Some(FloodKind::Udp);
-        report.kind = if is_scattered { Some(FloodKind::Carpet) } else { kind };
+        if explained < SCATTERED && report.kind == Some(FloodKind::Udp) {
+            report.kind = Some(FloodKind::Carpet);
+        }
         if explained < EXPLAINED {
             self.survey(gauge, usual, swollen);
             targets.retain(|&busy| !self.surveyed.iter().any(|found| found.contains(busy)));
@@ -97,31 +98,20 @@ impl Excess {
         }
     }
 
-    fn kind(&self, gauge: &Gauge) -> (Option<FloodKind>, Swollen) {
+    fn swollen(&self, gauge: &Gauge) -> Swollen {
         let reading = gauge.read(&self.traffic);
-        let doubt = (reading.sampling * KIND_DEVIATIONS).max(LEAST_RISE.into()) + reading.excused;
+        let doubt = (reading.sampling * CLASS_DEVIATIONS).max(LEAST_RISE.into()) + reading.excused;
         let sure = (reading.rise - doubt).to_array();
-        let above = (self.traffic.counts - gauge.usual * self.traffic.slots).to_array();
-        let grown = |axis: Axis| if sure[axis as usize] > 0.0 { above[axis as usize] } else { 0.0 };
-        let (syn, reflected, udp) = (grown(Axis::Syn), grown(Axis::Reflected), grown(Axis::Udp));
-        let kind = if syn > udp.max(reflected) {
-            Some(FloodKind::Syn)
-        } else if reflected > udp / 2.0 {
-            Some(FloodKind::Amplification)
-        } else {
-            (udp > 0.0).then_some(FloodKind::Udp)
-        };
-        let (syn, reflected, udp) = (syn > 0.0, reflected > 0.0, udp > 0.0);
+        let [syn, reflected, udp] = [Axis::Syn, Axis::Reflected, Axis::Udp].map(|it| sure[it as usize] > 0.0);
         let classes = [(syn, Axis::Syn), (reflected && !udp, Axis::Reflected), (udp, Axis::Udp)];
         let [usual, now] = [gauge.usual, self.traffic.counts].map(|counts| {
-            let on = |axis: Axis| counts.as_array_ref()[axis as usize];
-            let swollen = classes.iter().filter(|class| class.0).map(|class| on(class.1));
-            swollen.sum::<f32>() / on(Axis::Packets).max(1.0)
+            let swollen = classes.iter().filter(|class| class.0).map(|class| on(counts, class.1));
+            swollen.sum::<f32>() / on(counts, Axis::Packets).max(1.0)
         });
         let part = (now - usual).max(0.0) / (1.0 - usual).max(f32::EPSILON);
         let classes =
             (u8::from(syn) * SYN) | (u8::from(reflected || udp) * REFLECTED) | (u8::from(udp) * OTHER_UDP);
-        (kind, Swollen { classes, usual, part: part.min(1.0) })
+        Swollen { classes, usual, part: part.min(1.0) }
     }
 }
 

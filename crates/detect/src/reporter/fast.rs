@@ -6,14 +6,14 @@
 //! to confirm it. A strong flood is confirmed by its seventh slot, and a sparsely sampled one as soon
 //! as its samples allow. The vantage's clock is not involved, so skew cannot stretch a burst.
 
-use floodwatch_model::report::Axes;
-use wide::f32x8;
+use floodwatch_model::report::{Axes, Axis};
+use wide::{CmpGe, f32x8};
 
 use super::gauge::{LEAST_RISE, Reading};
-use super::traffic::reaching;
+use super::traffic::{on, reaching};
 
 /// The most slots that a burst of one tick touches.
-const BURST_SLOTS: usize = 6;
+pub(super) const BURST_SLOTS: usize = 6;
 /// Evidence older than the deadline is left to the slow view.
 const WINDOW: usize = 16;
 /// Sampling deviations that a slot must rise by to be evidence.
@@ -36,10 +36,22 @@ impl FastView {
         let boundary = (reading.sampling * REFERENCE + reading.lasting(spread)).fast_max(LEAST_RISE) + swell;
         let deviations = (reading.rise - reading.excused - boundary) / reading.sampling.fast_max(spread);
         let evidence = deviations.fast_min(ENOUGH.into()).fast_max((-ENOUGH).into());
+        let evidence = if self.is_stirred() { self.through_burst(evidence) } else { evidence };
         self.newest = (self.newest + 1) % WINDOW;
         self.evidence[self.newest] = evidence;
         self.run = (self.run + evidence).fast_max(f32x8::ZERO).fast_min((ENOUGH * WINDOW as f32).into());
         if self.is_stirred() { self.confirmed() } else { Axes::NONE }
+    }
+
+    /// A burst of normal traffic dilutes a flood's class, which is no sign that the flood has ended.
+    fn through_burst(&self, evidence: f32x8) -> f32x8 {
+        let is_loud = |evidence| on(evidence, Axis::Packets) > 0.0;
+        let outlasts_burst =
+            (0..BURST_SLOTS).all(|age| is_loud(self.evidence[(self.newest + WINDOW - age) % WINDOW]));
+        if !is_loud(evidence) || outlasts_burst {
+            return evidence;
+        }
+        self.run.cmp_ge(f32x8::splat(ENOUGH)).blend(evidence.fast_max(f32x8::ZERO), evidence)
     }
 
     /// Whether a flood or a burst may have begun.

@@ -14,14 +14,14 @@ use wide::f32x8;
 use super::traffic::{Traffic, VOLUME};
 
 /// The rise of a legitimate crowd of 60% and a little more, which the volume axes allow on top of noise.
-const CROWD: f32 = 0.3;
+pub(super) const CROWD: f32 = 0.3;
 /// The least rise that the fast view counts, however precise the counters: 2.6 times the volume, or
 /// SYNs up from 3% to 13% of normal packets. Sources and destinations shift most in normal traffic.
 pub const LEAST_RISE: f32x8 = f32x8::new([0.32, 0.32, 0.18, 0.18, 0.17, 0.18, 0.26, 0.26]);
 /// The deviation of the root of a count of samples. Packets differ in size, which adds to it for bits.
 const SAMPLING: f32x8 = f32x8::new([0.5, 0.7, 0.5, 0.5, 0.5, 0.5, 0.5, 0.5]);
 /// No class counts as rarer than this, so that a trickle of a new kind of packet is not a flood.
-const LEAST_SHARE: f32 = 0.02;
+pub(super) const LEAST_SHARE: f32 = 0.02;
 /// Variation beyond that of sampling may last for many slots, so it never averages out: a rise must
 /// clear this many of its deviations outright.
 const LASTING_DEVIATIONS: f32 = 3.0;

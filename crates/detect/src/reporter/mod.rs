@@ -7,6 +7,7 @@ mod fast;
 mod gauge;
 mod habit;
 mod history;
+mod kind;
 mod level;
 mod pace;
 mod picked;

@@ -11,6 +11,7 @@ use super::fast::FastView;
 use super::gauge::{Gauge, Reading};
 use super::habit::Habit;
 use super::history::History;
+use super::kind::Mix;
 use super::plateau::Plateau;
 use super::slow::{BLOCK_SLOTS, STIRRED_SCORE, SlowView, WITNESS_SCORE};
 use super::traffic::{Traffic, VOLUME, mask_of};
@@ -45,7 +46,8 @@ pub(super) struct Scorer {
     fast: FastView,
     history: History,
     slow: SlowView,
-    /// Holds the slots since the vantage was last not stirred.
+    /// These two hold the slots since the vantage was last not stirred.
+    mix: Mix,
     excess: Excess,
     pub baseline: Baseline,
 }
@@ -67,9 +69,10 @@ impl Scorer {
             self.lesson_is_spoiled |= !self.anomalous.is_empty();
             let is_stirred = self.fast.is_stirred() || self.slow_is_stirred || self.is_anomalous();
             if self.is_stirred && !is_stirred {
-                self.excess = Excess::default();
+                (self.mix, self.excess) = Default::default();
             }
             if is_stirred {
+                self.mix.add(traffic, &self.gauge);
                 self.excess.add(traffic, slot.in_full());
             }
             self.is_stirred = is_stirred;
@@ -162,6 +165,8 @@ impl Scorer {
         let scores = (self.slow.scores().fast_max(confirmed) * kept).to_array().map(Score::new);
         let mut report = Report { end, stance, anomalous: self.anomalous, scores, ..Report::default() };
         if self.is_stirred {
+            let spread = self.baseline.block_spread();
+            report.kind = self.mix.kind(&self.gauge, spread, self.anomalous, self.is_suspicious());
             self.excess.describe(&self.gauge, &self.baseline.shares, &mut report);
         }
         report

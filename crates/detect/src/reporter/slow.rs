@@ -118,7 +118,8 @@ impl SlowView {
         let ended = self.height.cmp_gt(score * FALL);
         let [least, most] = STRONG_SCORE.map(f32x8::splat);
         if (ended & self.height.cmp_gt((noise * FALL).fast_max(least).fast_min(most))).any() {
-            self.held = self.held.without(Axes(ended.move_mask() as u8));
+            // It lifted other axes too, since added volume lets a shift in the mix count in full.
+            (self.held, self.level) = Default::default();
             self.forget(ended);
         }
     }

@@ -19,6 +19,10 @@ pub(super) fn mask_of(axes: Axes) -> f32x8 {
     f32x8::new(std::array::from_fn(|axis| f32::from_bits(if axes.has(axis) { u32::MAX } else { 0 })))
 }
 
+pub(super) fn on(values: f32x8, axis: Axis) -> f32 {
+    values.as_array_ref()[axis as usize]
+}
+
 /// The sum of some slots.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Traffic {
@@ -48,7 +52,7 @@ impl Traffic {
     }
 
     pub fn on(&self, axis: Axis) -> f32 {
-        self.counts.as_array_ref()[axis as usize]
+        on(self.counts, axis)
     }
 
     /// The packets that one sample stands for.

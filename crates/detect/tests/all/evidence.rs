@@ -7,6 +7,12 @@ use floodwatch_model::verdict::FloodKind;
 
 use crate::support::{NORMAL_PACKETS, Packet, Stream, Vantage, flood, normal, syn_flood, target};
 
+const KINDS: [(Packet, FloodKind); 3] = [
+    (Packet::Syn, FloodKind::Syn),
+    (Packet::Udp, FloodKind::Udp),
+    (Packet::Reflected, FloodKind::Amplification),
+];
+
 fn assert_names(streams: &[Stream], kind: Option<FloodKind>, targets: &[Target]) {
     let mut vantage = Vantage::warm(1, 0);
     for seconds in [0.07, 1.0] {
@@ -19,11 +25,7 @@ fn assert_names(streams: &[Stream], kind: Option<FloodKind>, targets: &[Target])
 
 #[test]
 fn names_the_kind_and_the_prefix_in_both_families() {
-    for (packet, kind) in [
-        (Packet::Syn, FloodKind::Syn),
-        (Packet::Udp, FloodKind::Udp),
-        (Packet::Reflected, FloodKind::Amplification),
-    ] {
+    for (packet, kind) in KINDS {
         // The last is the link's busiest prefix anyway.
         for victim in ["203.0.113.0/24", "2001:db8:7::/48", "100.64.0.0/24"].map(target) {
             assert_names(&flood(packet, [victim], 2.0), Some(kind), &[victim]);
@@ -96,19 +98,65 @@ fn a_burst_of_normal_traffic_during_a_flood_is_no_target_but_a_second_flood_is()
 }
 
 #[test]
-fn sampling_gives_a_lookalike_flood_no_kind() {
+fn sampling_gives_a_lookalike_flood_no_other_kind() {
     for seed in 0..100 {
         let mut vantage = Vantage::warm(4000, seed);
         for _ in 0..40 {
             vantage.play(0.05, &normal(5.0));
-            assert_eq!(vantage.report.kind, None, "seed {seed}");
+            assert!(matches!(vantage.report.kind, None | Some(FloodKind::Volume)), "seed {seed}");
+        }
+        assert_eq!(vantage.report.kind, Some(FloodKind::Volume), "seed {seed}");
+    }
+}
+
+#[test]
+fn more_of_everything_is_volume_and_names_no_prefix() {
+    assert_names(&normal(4.0), Some(FloodKind::Volume), &[]);
+}
+
+/// As a judge counts it.
+fn vote(vantage: &Vantage) -> Option<FloodKind> {
+    vantage.report.kind.map(|kind| if kind == FloodKind::Carpet { FloodKind::Udp } else { kind })
+}
+
+#[test]
+fn a_burst_changes_no_kind_wherever_it_falls() {
+    let victim = [target("203.0.113.0/24")];
+    for (packet, kind) in KINDS {
+        let alone = flood(packet, victim, 1.1);
+        let both = [normal(99.0), alone.clone()].concat();
+        for lead_s in [0.0, 0.01, 0.03, 0.5] {
+            let mut vantage = Vantage::warm(1, 0);
+            vantage.play(lead_s, &alone);
+            for slot in 0..30 {
+                vantage.slot(Some(if slot < 6 { &both } else { &alone }));
+                assert!(vote(&vantage).is_none_or(|named| named == kind), "{kind:?} after {lead_s} s");
+            }
+            assert_eq!(vote(&vantage), Some(kind));
         }
     }
 }
 
 #[test]
-fn more_of_everything_names_nothing() {
-    assert_names(&normal(4.0), None, &[]);
+fn a_lookalike_flood_that_leans_to_udp_is_still_volume() {
+    let leaning = [normal(3.5), vec![(Packet::Quic, target("100.67.0.0/24"), 0.8)]].concat();
+    let mut vantage = Vantage::warm(1, 0);
+    assert!(vantage.play(0.5, &leaning).is_some());
+    assert_eq!(vantage.report.kind, Some(FloodKind::Volume));
+}
+
+#[test]
+fn udp_of_the_usual_size_is_named_by_its_first_witness_report() {
+    let victim = target("203.0.113.0/24");
+    assert_names(&flood(Packet::Quic, [victim], 2.0), Some(FloodKind::Udp), &[victim]);
+}
+
+#[test]
+fn the_kind_follows_a_flood_that_changes() {
+    let mut vantage = Vantage::warm(1, 0);
+    vantage.play(3.0, &syn_flood(20.0));
+    vantage.play(1.0, &flood(Packet::Udp, [target("192.0.2.0/24")], 2.0));
+    assert_eq!(vote(&vantage), Some(FloodKind::Udp));
 }
 
 #[test]

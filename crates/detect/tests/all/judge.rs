@@ -1,3 +1,4 @@
+use std::ops::Range;
 use std::time::Duration;
 
 use floodwatch_detect::{Bounds, geometric_median, length};
@@ -82,7 +83,57 @@ fn an_alarm_with_no_agreed_evidence_is_late_by_one_tick_at_most() {
     court.ruling(2, &[(0..100, calm())]);
     assert_eq!(court.after(MS, &[(0..40, Report { anomalous: Axes::VOLUME, ..calm() })]), None);
     let evidence = court.after(TICK, &[]).unwrap().evidence;
-    assert_eq!((evidence.kind, evidence.targets), (Some(FloodKind::Volume), vec![]));
+    assert_eq!((evidence.kind, evidence.targets), (None, vec![]));
+}
+
+#[test]
+fn volume_needs_as_many_votes_as_any_kind() {
+    let voter = Report { anomalous: Axes::VOLUME, kind: Some(FloodKind::Volume), ..calm() };
+    for (voters, kind) in [(32, None), (33, Some(FloodKind::Volume))] {
+        let words = [(0..voters, voter), (voters..60, Report { kind: None, ..voter })];
+        assert_eq!(Court::new().after(TICK, &words).unwrap().evidence.kind, kind);
+    }
+}
+
+/// A score on the SYN axis alone, with no witness's vote.
+fn raised(deviations: f32) -> Report {
+    let mut report = calm();
+    report.scores[Axis::Syn as usize] = Score::new(deviations);
+    report
+}
+
+/// The ticks until a server would close the alarm, if that is within 200 s.
+fn ticks_to_close(court: &mut Court, words: &[(Range<u32>, Report)]) -> Option<usize> {
+    let mut calm_ticks = 0;
+    (1..4000).find(|_| {
+        calm_ticks = if court.ruling(1, words) == Some(Ruling::Attack) { 0 } else { calm_ticks + 1 };
+        calm_ticks == 40
+    })
+}
+
+#[test]
+fn a_remnant_of_a_faint_flood_keeps_its_alarm_open_for_two_minutes_at_most() {
+    let remnant = [(0..33, raised(1.0)), (33..100, calm())];
+    let after_faint_flood = |ticks, words: &[_]| {
+        let mut court = Court::new();
+        assert_eq!(court.ruling(ticks, &remnant), Some(Ruling::Clear));
+        assert_eq!(court.ruling(3, &[(0..33, witness(VICTIM)), (33..100, calm())]), Some(Ruling::Attack));
+        ticks_to_close(&mut court, words).unwrap()
+    };
+    assert!((2400..2450).contains(&after_faint_flood(300, &remnant)));
+    assert_eq!(after_faint_flood(100, &remnant), 40);
+    // Liars and the margin are no remnant.
+    assert_eq!(
+        after_faint_flood(300, &[(0..25, loudest_lie()), (25..32, raised(4.0)), (32..100, calm())]),
+        40
+    );
+}
+
+#[test]
+fn noise_that_outlasts_a_plain_flood_does_not_hold_its_alarm() {
+    let mut court = Court::new();
+    assert_eq!(court.ruling(300, &[(0..100, raised(15.0))]), Some(Ruling::Attack));
+    assert_eq!(ticks_to_close(&mut court, &[(0..100, raised(1.5))]), Some(40));
 }
 
 #[test]

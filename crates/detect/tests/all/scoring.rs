@@ -28,6 +28,14 @@ fn no_burst_of_six_slots_is_confirmed_however_large() {
 }
 
 #[test]
+fn a_burst_of_normal_traffic_does_not_restart_a_floods_confirmation() {
+    let mut vantage = Vantage::warm(1, 1);
+    assert_eq!(vantage.play(0.06, &syn_flood(1.0)), None);
+    assert_eq!(vantage.play(0.06, &[normal(99.0), syn_flood(1.0)].concat()), None);
+    assert_eq!(vantage.play(0.2, &syn_flood(1.0)), Some(10));
+}
+
+#[test]
 fn pulses_that_fill_a_third_of_the_time_are_a_flood() {
     let mut vantage = Vantage::warm(1, 1);
     assert!(

@@ -28,6 +28,8 @@ pub enum Measure {
     Lingering,
     /// Also demands that the evidence is complete.
     Evidence,
+    /// Demands only that no kind is wrong.
+    Kind,
 }
 
 impl Demand {
@@ -46,22 +48,24 @@ impl Demand {
     }
 
     fn faults(&self, review: &Review) -> Vec<String> {
-        let mut faults = review.faults(self.from_ms + self.limit_ms);
-        if self.measure == Measure::Evidence {
-            faults.extend(review.evidence_faults());
+        let faults = review.faults(self.from_ms + self.limit_ms);
+        match self.measure {
+            Measure::Slowest | Measure::Lingering => faults,
+            Measure::Evidence => [faults, review.evidence_faults()].concat(),
+            Measure::Kind => review.kind_faults(),
         }
-        faults
     }
 
     fn figure(&self, review: &Review) -> String {
         let caught = review.times_ms.iter().copied().filter(|took| took.is_finite());
-        match (self.measure, caught.reduce(f64::max)) {
+        match (self.measure, caught.clone().reduce(f64::max)) {
             (_, None) if self.faults(review).is_empty() => "no alarm".into(),
             (_, None) => String::new(),
             (Measure::Slowest, Some(ms)) if ms < self.from_ms => "sooner".into(),
             (Measure::Slowest, Some(ms)) => milliseconds(ms - self.from_ms),
             (Measure::Lingering, _) => milliseconds(review.lingered_s * 1000.0),
             (Measure::Evidence, _) => format!("{:.1}%", review.rate_share * 100.0),
+            (Measure::Kind, _) => format!("{} of {}", review.uncalled, caught.count()),
         }
     }
 }

@@ -19,8 +19,9 @@ const TRAFFIC: [&str; 7] = [
 pub fn run(effort: &Effort) -> Results {
     let other =
         |keys| Demand::new(format!("`{keys}`"), DEADLINE_MS, move |case| vec![tour(case.traffic(keys))]);
-    let demands: Vec<_> =
+    let mut demands: Vec<_> =
         TRAFFIC.map(other).into_iter().chain([1, 1000].into_iter().flat_map(mixed)).collect();
+    demands.push(Demand::new("a flood of 2x with a burst in its first 100 ms", DEADLINE_MS, interrupted));
     let mut results = Results::default();
     grid("Harsher than the targets: the slowest alarm", &demands, effort, &mut results);
     results
@@ -35,6 +36,13 @@ fn bursts(case: Case, at_s: f64, repeat: u32, every_s: f64) -> Case {
 
 fn crowd(case: Case, at_s: f64) -> Case {
     case.with("surge", format_args!("intensity = 0.6; at_s = {at_s}; for_s = 25; ramp_s = 10"))
+}
+
+/// Each flood's burst comes 9 ms later in it than the one before.
+fn interrupted(case: Case) -> Vec<Case> {
+    let case = bursts(case.lasting(50.0).liars("suppress"), 0.98, 12, 4.016);
+    let flood = |kind| case.clone().flood(kind, 1.0, "at_s = 1; for_s = 0.4; repeat = 12; every_s = 4.007");
+    vec![flood(KINDS[case.seed as usize % KINDS.len()]), flood("udp")]
 }
 
 /// Bursts, a flood of 6x, calm, and a crowd.

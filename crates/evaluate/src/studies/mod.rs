@@ -5,6 +5,7 @@ mod calm;
 mod evidence;
 mod grid;
 mod harsher;
+mod kinds;
 mod liars;
 mod life;
 mod loss;
@@ -28,6 +29,8 @@ pub enum Study {
     Liars,
     /// The kind, targets and rate that alarms give
     Evidence,
+    /// The kind that a verdict would give, in bursts, crowds, noise and loss
+    Kinds,
     /// Rougher traffic and mixed troubles, beyond the targets
     Harsher,
     /// Up to 95% of the datagrams lost
@@ -73,6 +76,7 @@ impl Study {
             Self::Targets => targets::run(effort),
             Self::Liars => liars::run(effort),
             Self::Evidence => evidence::run(effort),
+            Self::Kinds => kinds::run(effort),
             Self::Harsher => harsher::run(effort),
             Self::Loss => loss::run(effort),
             Self::Life => life::run(effort),
@@ -107,6 +111,11 @@ mod tests {
     #[test]
     fn no_liar_steers_the_evidence() {
         assert_met(Study::Evidence, &[(48, 1)]);
+    }
+
+    #[test]
+    fn no_verdict_gives_a_wrong_kind() {
+        assert_met(Study::Kinds, &[(12, 1)]);
     }
 
     #[test]
