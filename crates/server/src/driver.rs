@@ -6,14 +6,15 @@ use std::sync::Arc;
 use anyhow::{Error, Result};
 use floodwatch_model::finding::Finding;
 use floodwatch_model::names::ServerName;
-use floodwatch_model::time::Now;
+use floodwatch_model::time::{Now, TICK};
 use floodwatch_model::verdict::Verdict;
 use floodwatch_model::view::CellView;
 use floodwatch_node::{Action, Feed, Message, Node, Ticket};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 use tracing::{info, warn};
 
+use crate::backlog;
 use crate::disk::{Disk, Load};
 use crate::host::Clock;
 use crate::ingest::Ingest;
@@ -21,14 +22,15 @@ use crate::metrics::Metrics;
 use crate::peers::Peers;
 
 pub const QUEUE: usize = 4096;
-/// How many inputs of each kind are taken between two rounds of actions.
+/// How many requests are taken between two rounds of actions. Inputs are all taken, so that none waits two rounds.
 const BURST: usize = 64;
 
 /// From the judges, the peers and the disk.
 pub enum Input {
     Finding(Finding),
     View(CellView),
-    Message(ServerName, Message),
+    /// With the turn that it waited for, if it did.
+    Message(ServerName, Message, Option<OwnedSemaphorePermit>),
     Synced,
     DiskFailed(Error),
     /// A page that the node wanted sent to a peer.
@@ -89,11 +91,17 @@ impl Driver {
     ) -> Error {
         let (mut taken, mut asked) = (Vec::new(), Vec::new());
         let mut timer = std::pin::pin!(sleep_until(Instant::now()));
+        let mut last_round = Instant::now();
         loop {
             tokio::select! {
-                _ = inputs.recv_many(&mut taken, BURST) => {}
+                _ = inputs.recv_many(&mut taken, QUEUE) => {}
                 _ = requests.recv_many(&mut asked, BURST) => {}
                 () = &mut timer => {}
+            }
+            if std::mem::replace(&mut last_round, Instant::now()).elapsed() > TICK {
+                // The timer or a request may have come first.
+                taken.extend(std::iter::from_fn(|| inputs.try_recv().ok()).take(QUEUE));
+                backlog::skip_superseded(&mut taken);
             }
             if let Err(error) = taken.drain(..).try_for_each(|input| self.take(input)) {
                 return error;
@@ -117,7 +125,7 @@ impl Driver {
                 self.metrics.set_view(&view);
                 self.node.on_view(now, view);
             }
-            Input::Message(from, message) => self.node.on_message(now, &from, message),
+            Input::Message(from, message, _turn) => self.node.on_message(now, &from, message),
             Input::Synced => self.node.on_synced(),
             Input::DiskFailed(error) => return Err(error),
             Input::History(to, page) => {

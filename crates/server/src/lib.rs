@@ -9,6 +9,7 @@
 //! Ingest, the disk and the API each have their own threads, and every queue between them is bounded.
 
 mod api;
+mod backlog;
 mod bind;
 pub mod cli;
 mod disk;

@@ -22,7 +22,7 @@ use floodwatch_node::Message;
 use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::net::TcpStream;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::time::timeout;
 use tracing::{info, warn};
 
@@ -31,6 +31,7 @@ use self::doorman::Doorman;
 use self::hello::{Conflict, Hello};
 use self::knock::knock;
 use self::wire::{STUCK, Wire, promptly};
+use crate::backlog::TURNS;
 use crate::driver::Input;
 use crate::gate::{Gate, Pass};
 use crate::metrics::{LinkMetrics, Metrics};
@@ -60,6 +61,7 @@ struct Local {
     /// Tells a dialler that its peer is back.
     redial: BTreeMap<ServerName, Notify>,
     detours: BTreeMap<ServerName, Arc<Detour>>,
+    turns: Arc<Semaphore>,
     complaints: Mutex<HashMap<String, Instant>>,
 }
 
@@ -75,6 +77,7 @@ impl Peers {
             redial: config.peers.keys().map(|name| (name.clone(), Notify::new())).collect(),
             detours: config.peers.keys().map(detour).collect(),
             doorman: Doorman::default(),
+            turns: Semaphore::new(TURNS).into(),
             complaints: Mutex::default(),
         });
         let mut links = BTreeMap::new();
@@ -173,7 +176,7 @@ impl Local {
             if let Some(redial) = self.redial.get(&peer) {
                 redial.notify_waiters();
             }
-            wire.receive_all(&peer, &inputs).await
+            wire.receive_all(&peer, &inputs, &self.turns).await
         };
         if let Err(error) = served.await {
             self.complain(format!("refused a link from {}: {error:#}", pass.from.ip()));

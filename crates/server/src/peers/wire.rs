@@ -3,18 +3,20 @@
 //! A frame is a big-endian 32-bit length and that many bytes. The first frame each way is a `Hello`.
 //! After it, the server that dialled sends messages in postcard, and both send empty frames when idle.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use floodwatch_model::names::ServerName;
 use floodwatch_node::Message;
 use futures_util::{SinkExt, StreamExt};
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
 
 use super::hello::Hello;
+use crate::backlog::Waiting;
 use crate::driver::Input;
 use crate::tls::Stream;
 
@@ -70,7 +72,13 @@ impl Wire {
     }
 
     /// Hands on each message until the connection ends. While `inputs` is full, TCP holds the sender back.
-    pub async fn receive_all(self, from: &ServerName, inputs: &mpsc::Sender<Input>) -> Result<()> {
+    /// Findings each take one of `turns`.
+    pub async fn receive_all(
+        self,
+        from: &ServerName,
+        inputs: &mpsc::Sender<Input>,
+        turns: &Arc<Semaphore>,
+    ) -> Result<()> {
         let (mut sink, mut frames) = self.0.split();
         let beat = async {
             loop {
@@ -80,12 +88,32 @@ impl Wire {
             }
         };
         let receive = async {
-            // The dialler decides when to give up. This only frees the place of one that has vanished.
-            while let Ok(Some(Ok(frame))) = timeout(10 * SILENCE, frames.next()).await {
-                if !frame.is_empty() {
-                    let message = postcard::from_bytes(&frame).context("it sent a malformed message")?;
-                    _ = inputs.send(Input::Message(from.clone(), message)).await;
+            let mut waiting = Waiting::default();
+            let hand_on = async |frame: BytesMut, turn| {
+                let message = postcard::from_bytes(&frame).context("it sent a malformed message")?;
+                _ = inputs.send(Input::Message(from.clone(), message, turn)).await;
+                anyhow::Ok(())
+            };
+            // It outlives each frame, or a busy peer would keep losing its place in the line.
+            let mut turn = std::pin::pin!(turns.clone().acquire_owned());
+            loop {
+                tokio::select! {
+                    biased;
+                    // The dialler decides when to give up. This only frees the place of one that has vanished.
+                    frame = timeout(10 * SILENCE, frames.next()) => {
+                        let Ok(Some(Ok(frame))) = frame else { break };
+                        if let Some(frame) = waiting.offer(frame).filter(|frame| !frame.is_empty()) {
+                            hand_on(frame, None).await?;
+                        }
+                    }
+                    granted = &mut turn, if !waiting.is_empty() => {
+                        turn.set(turns.clone().acquire_owned());
+                        hand_on(waiting.pop().expect("one waits"), granted.ok()).await?;
+                    }
                 }
+            }
+            while let Some(frame) = waiting.pop() {
+                hand_on(frame, None).await?;
             }
             Ok(())
         };

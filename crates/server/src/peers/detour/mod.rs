@@ -148,7 +148,7 @@ pub async fn serve(
     loop {
         let datagram = socket.recv(&mut buffer).await.map_or(&[][..], |len| &buffer[..len]);
         match detours.iter().find_map(|(from, detour)| Some((from, detour.open(datagram).ok()?))) {
-            Some((from, Some(message))) => _ = inputs.send(Input::Message(from.clone(), message)).await,
+            Some((from, Some(message))) => _ = inputs.send(Input::Message(from.clone(), message, None)).await,
             Some((_, None)) => {}
             None if foreign.inc().is_multiple_of(FOREIGN_PER_BEAT) => sleep(BEAT).await,
             None => {}
