@@ -23,6 +23,7 @@ for host in 0 1 2 3 4; do
     on $host ip address add "10.9.$host.2/24" dev up0
     on $host ip link set up0 arp off gso_max_segs 1 up
     on $host ip route add default via "10.9.$host.1" congctl cubic
+    on $host ip link set lo up
 done
 
 # What a host's part is started under, such as taskset.
@@ -44,6 +45,12 @@ play() {
     on 4 ${under[4]} "${VANTAGES:-$floodwatch}" drill-part vantages "${part[@]}" --per-process "$3" --linger-s 4 \
         > vantages.log 2>&1 &
     sleep 11
+}
+
+# lose PERCENT MATCH: the router drops that share of the packets that match.
+lose() {
+    on router nft "add table lossy; add chain lossy path { type filter hook forward priority 0; };
+        add rule lossy path $2 numgen random mod 100 < $1 drop"
 }
 
 judge() {

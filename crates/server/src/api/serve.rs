@@ -8,6 +8,8 @@ use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::sys::socket::setsockopt;
+use nix::{libc, setsockopt_impl, sockopt_impl};
 use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -28,6 +30,10 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const MAX_STALL: Duration = Duration::from_secs(30);
 /// Without this the kernel would hold megabytes of expired statuses for each stalled subscriber.
 const MAX_UNSENT_BYTES: u32 = 32 << 10;
+/// Before TCP resends, beyond the round trip. Longer than Linux delays an acknowledgement.
+const LEAST_TIMEOUT_US: usize = 50_000;
+const TCP_RTO_MIN_US: libc::c_int = 45;
+sockopt_impl!(LeastTimeoutUs, SetOnly, libc::IPPROTO_TCP, TCP_RTO_MIN_US, usize);
 
 /// Raises the limit on open files as far as allowed, and says how many connections fit in it.
 pub fn connection_limit() -> io::Result<usize> {
@@ -56,6 +62,10 @@ pub async fn serve(gate: Gate, tls: Option<TlsAcceptor>, router: Router) {
 async fn converse(tcp: TcpStream, tls: Option<TlsAcceptor>, router: Router) -> io::Result<()> {
     SockRef::from(&tcp).set_tcp_user_timeout(Some(MAX_STALL))?;
     SockRef::from(&tcp).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+    // A stream has too few packets in flight to show a loss but by a timeout, and a few that double outlast a lease.
+    SockRef::from(&tcp).set_tcp_thin_linear_timeouts(true)?;
+    // Kernels before 6.15 refuse this, and keep their 200 ms.
+    _ = setsockopt(&tcp, LeastTimeoutUs, &LEAST_TIMEOUT_US);
     let stream: Stream = match tls {
         Some(tls) => Box::new(timeout(PATIENCE, tls.accept(tcp)).await??),
         None => Box::new(tcp),
