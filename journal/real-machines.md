@@ -8,7 +8,7 @@ of time and availability, and **the pause in repeats only partly cures the conge
 
 - AMD EPYC virtual machines with 2 to 4 cores, one server on each, TLS on, an MTU of 1,500, and 1 to 3 ms between any two unless more is stated.
   Commands are in [the drill's manual](../docs/drill.md#on-several-hosts), and scenarios in `scenarios/hosts/`. Each figure is from one run, and all but a trial of 15 s are here.
-- Random faults ran on 9eb9ce1, and the rest on 5c327df. **The ledger's recovery changed after both**, in 0a73ab1 and 5e44f07, and that has met no real power cut.
+- Random faults ran on 9eb9ce1, and the rest on 5c327df. **The ledger's recovery changed after both**, in 0a73ab1 and 5e44f07, and that has met power cuts only [on one machine](five-members-and-power-cuts.md).
 - We asked for up to 82 machines at once and got 53. Four requests were turned down.
 - **All traffic passes through a tunnel process on each machine,** which uses one core at most. A server's host of 2 cores had almost no idle time at about
   130,000 datagrams a second, and the processors differed by up to a factor of 2.
