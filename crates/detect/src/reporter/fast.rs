@@ -25,6 +25,9 @@ pub const ENOUGH: f32 = 3.0;
 #[repr(C)]
 pub(super) struct FastView {
     newest: usize,
+    /// For how many stirred slots the evidence has not changed, and what it confirmed last.
+    steady_slots: u8,
+    confirmed: Axes,
     /// A plain CUSUM. While it is low, as it nearly always is, the window need not be searched.
     run: f32x8,
     evidence: [f32x8; WINDOW],
@@ -36,11 +39,21 @@ impl FastView {
         let boundary = (reading.sampling * REFERENCE + reading.lasting(spread)).fast_max(LEAST_RISE) + swell;
         let deviations = (reading.rise - reading.excused - boundary) / reading.sampling.fast_max(spread);
         let evidence = deviations.fast_min(ENOUGH.into()).fast_max((-ENOUGH).into());
+        let previous = self.evidence[self.newest];
         let evidence = if self.is_stirred() { self.through_burst(evidence) } else { evidence };
         self.newest = (self.newest + 1) % WINDOW;
         self.evidence[self.newest] = evidence;
         self.run = (self.run + evidence).fast_max(f32x8::ZERO).fast_min((ENOUGH * WINDOW as f32).into());
-        if self.is_stirred() { self.confirmed() } else { Axes::NONE }
+        if !self.is_stirred() {
+            self.steady_slots = 0;
+            return Axes::NONE;
+        }
+        // A plain flood fills the window with one value, and searching it again is most of a slot's cost.
+        self.steady_slots = if evidence == previous { self.steady_slots.saturating_add(1) } else { 0 };
+        if usize::from(self.steady_slots) <= WINDOW {
+            self.confirmed = self.search();
+        }
+        self.confirmed
     }
 
     /// A burst of normal traffic dilutes a flood's class, which is no sign that the flood has ended.
@@ -59,7 +72,7 @@ impl FastView {
         !reaching(self.run, ENOUGH).is_empty()
     }
 
-    fn confirmed(&mut self) -> Axes {
+    fn search(&mut self) -> Axes {
         // `sums[age]` is the evidence of the `age` newest slots.
         let mut sums = [f32x8::ZERO; WINDOW + 1];
         let (mut burst, mut beyond_burst, mut run) = (f32x8::ZERO, f32x8::ZERO, f32x8::ZERO);

@@ -57,6 +57,7 @@ impl Scorer {
         Self { is_warm: baseline.is_warm(), gauge: baseline.gauge(), baseline, ..Self::default() }
     }
 
+    #[inline]
     pub fn on_slot(&mut self, slot: &mut dyn Measured) {
         let traffic = Traffic::of(slot.counts());
         let reading = self.gauge.read(&traffic);
