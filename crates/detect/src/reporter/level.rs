@@ -13,7 +13,7 @@ const LEAST_SCORE: f32 = 0.5;
 const LASTING_BLOCKS: f32 = 30.0;
 const MEMORY_BLOCKS: f32 = 50.0;
 /// The log of the likelihood ratio that ends a rise.
-const ENDED: f32 = 4.0;
+const ENDED: f32 = 5.0;
 /// Blocks are taken to be at least this noisy, as a score. Shared noise hardly shows in the spread of
 /// blocks, but it lowers many of them in a row.
 const LEAST_NOISE: f32 = 3.0;
