@@ -24,7 +24,7 @@ use floodwatch_model::counters::{Measured, SLOT_MS};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::note::{Hearing, Note, Relearn, is_in_pause};
 use floodwatch_model::report::Report;
-use floodwatch_model::time::{LEASE, TICK_MS, UnixMs};
+use floodwatch_model::time::{TICK_MS, UnixMs};
 use floodwatch_model::topology::JUDGES_PER_CELL;
 
 pub use self::baseline::{Baseline, WARM_UP};
@@ -127,7 +127,7 @@ impl Reporter {
     pub fn on_note(&mut self, judge: usize, note: &Note) {
         let age = self.end.since(note.newest);
         if age <= NOTE_LIFE || age <= OVERLOADED_LIFE && note.hearing == Hearing::Overloaded {
-            self.pace.on_note(judge, note.hearing, age >= LEASE);
+            self.pace.on_note(judge, note.hearing, age);
         }
         if age > NOTE_LIFE {
             return;

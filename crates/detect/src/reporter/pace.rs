@@ -5,8 +5,11 @@
 //! up to a fixed limit. Repeats are fresh reports in further slots where possible, since losses come in runs.
 //! A judge whose queue makes every report late gets fewer than usual, so that the queue drains.
 
+use std::time::Duration;
+
 use floodwatch_model::note::Hearing;
 use floodwatch_model::report::Axes;
+use floodwatch_model::time::LEASE;
 use floodwatch_model::topology::JUDGES_PER_CELL;
 
 const TICK_SLOTS: usize = 5;
@@ -23,6 +26,9 @@ const ANOMALY_TICKS: u8 = 10;
 const UNANSWERED_SLOTS: u64 = 2000;
 /// For this many slots a judge's own word outweighs another's.
 const TRUSTED_SLOTS: u64 = 100;
+/// A judge asks after 300 ms of silence at the soonest. If the vantage has not even worked through this
+/// much since, it was waiting for a core, and repeats would make it wait longer.
+const LEAST_LOSS: Duration = Duration::from_millis(250);
 /// A judge that is being spared gets one renewal in so many ticks. A longer gap would look like loss.
 const SPARING_TICKS: u8 = 5;
 /// For this many ticks, which at three fifths of the load drains most of a second of queue, or more.
@@ -81,9 +87,10 @@ impl Pace {
         }
     }
 
-    /// `is_behind` says that the newest report which the judge knew of is too old to count.
-    pub fn on_note(&mut self, judge: usize, hearing: Hearing, is_behind: bool) {
-        if judge >= self.judges {
+    /// `age` runs from the newest report that the judge knew of to the vantage's last slot.
+    pub fn on_note(&mut self, judge: usize, hearing: Hearing, age: Duration) {
+        let is_own_stall = matches!(hearing, Hearing::Gaps | Hearing::Nothing) && age < LEAST_LOSS;
+        if judge >= self.judges || is_own_stall {
             return;
         }
         let level = match hearing {
@@ -93,7 +100,7 @@ impl Pace {
             Hearing::Nothing => TOP_LEVEL,
             Hearing::Overloaded => 0,
         };
-        if hearing == Hearing::Overloaded && is_behind {
+        if hearing == Hearing::Overloaded && age >= LEASE {
             self.spared_ticks[judge] = SPARED_TICKS;
         }
         // A judge that goes on asking for what it is already sent has a trouble of its own.

@@ -224,3 +224,13 @@ fn a_judge_that_keeps_asking_brings_no_more_repeats_on_the_others() {
     pass_the_pause(&mut vantage);
     assert_eq!(sent(&mut vantage, &normal(1.0)), [300, 10, 10]);
 }
+
+#[test]
+fn a_vantage_that_was_silent_because_it_stalled_does_not_repeat() {
+    let mut vantage = Vantage::warm(1, 0);
+    for hearing in [Hearing::Gaps, Hearing::Nothing] {
+        let note = Note { newest: vantage.now - TICK * 3, ..vantage.note(hearing, Relearn::No) };
+        vantage.reporter.on_note(0, &note);
+    }
+    assert_eq!(sent(&mut vantage, &normal(1.0)), [10; 3]);
+}

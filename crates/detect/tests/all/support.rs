@@ -125,7 +125,9 @@ impl Vantage {
 
     pub fn note(&self, hearing: Hearing, relearn: Relearn) -> Note {
         let cell_is_quiet = relearn == Relearn::IfLasting;
-        Note { vantage: VantageId(0), generation: 0, newest: self.now, hearing, relearn, cell_is_quiet }
+        // No judge asks for more before it has missed two reports.
+        let newest = self.now - TICK * 6 * matches!(hearing, Hearing::Gaps | Hearing::Nothing).into();
+        Note { vantage: VantageId(0), generation: 0, newest, hearing, relearn, cell_is_quiet }
     }
 
     pub fn tell(&mut self, relearn: Relearn) {
