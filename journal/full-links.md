@@ -84,7 +84,7 @@ We also set `TCP_USER_TIMEOUT` to 5 s. Heartbeats can keep arriving while large 
 ## What is still weak
 
 - **Readers have only TCP.** Behind a link that is full towards the server they hold, as only their acknowledgements and requests cross it, though a few
-  reads a run took over 1 s, and in some runs a reader that polls had not got the last verdicts when the drill ended. With 5, 15 and 30% lost each way, availability was 99.9, 97.8 and 0.4%. With a flood filling the link towards them it was 0, and alarms took up to 8 s.
+  reads a run took over 1 s, and in some runs a reader that polls had not got the last verdicts when the drill ended. With 5, 15 and 30% lost each way, availability was 99.9, 97.8 and 0.4%. With a flood filling the link towards them it was 0, and alarms took up to 8 s. [Resending sooner](overload.md#readers-behind-a-lossy-link) has since helped.
 - **A restart needs a handshake.** It took 1.7 s behind the flood, and 10.6 and 13.4 s in two runs behind the queue of bytes.
 - **Many cells and many servers at once.** With 15 servers, 64 regions flooded and 30% loss, the first build of the detour gave 83% and 1.9 s, against 0% and 6.8 s, for 2.6 cores.
   Each peer then gets one datagram a millisecond.

@@ -77,14 +77,14 @@ burst within 4 s. But 9 servers with 10 vantage hosts collapsed, and on 32 serve
 
 In those runs the full hosts dropped a third to a half of their datagrams as late, and each sent 20,000 to 56,000 notes a second, against the usual 1,000 or so. Notes leave through the same
 tunnel. We infer that they, and a long queue, keep a host that is barely big enough from hearing single copies in the pause. We did not test that, and the model in
-[repetition](repetition.md#repeats-that-fed-their-own-loss) has no such shared cost. Three servers cannot carry 30,000 either way, but they now did worse: 10%, against 52% on larger hosts before.
+[repetition](repetition.md#repeats-that-fed-their-own-loss) has no such shared cost. ([It was later confirmed](overload.md) on one machine.) Three servers cannot carry 30,000 either way, but they now did worse: 10%, against 52% on larger hosts before.
 
 ### Members with no spare CPU lose the quorum
 
 With 640 cells and members of 2 cores, the quorum went at 4.5 s and never came back. The links stayed up, the members' memory tripled, and their sockets dropped up to half of the reports.
 **The judge counted 15 false alarms**, since it knew of no outage. With `--outside-faults` it counts none: each was decided during a flood, and shown many seconds late.
 With the members on 4 cores, and the same 2-core hosts as plain judges, there was no such outage. So we put it down to members that had no CPU left. A member
-does not shed reports to save the ledger, and judges as many cells as any server.
+does not shed reports to save the ledger, and judges as many cells as any server. ([The cause was a backlog of findings](overload.md#a-member-with-no-spare-cpu).)
 
 ### What would limit a million
 

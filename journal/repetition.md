@@ -92,5 +92,7 @@ too the cell is unknown for 491 ms, against 341. **A flood whose first reports f
 143, 126 and 110 ms to 116, 118 and 111, with a finding 100% of the time in both; its onsets seem to miss that worst case.
 Drills of 10,000 vantages still kept every promise, with 99.99% availability at 95% loss.
 
+This was not enough where notes and reports share a host's capacity: see [overload](overload.md).
+
 **Left open.** At 98% loss both ways, the cell is unknown for 3.4 s before enough notes get through. A link under half of its load still draws repeats.
 The pause needs vantages' clocks to agree to well within its 150 ms. During a hush, heavy loss is answered after 600 ms instead of 350, or after up to 2.5 s behind a long queue.

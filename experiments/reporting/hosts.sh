@@ -26,8 +26,6 @@ for host in 0 1 2 3 4; do
     on $host ip link set lo up
 done
 
-# What a host's part is started under, such as taskset.
-under=("" "" "" "" "")
 # Further changes to the scenario, for sed.
 edit=
 
@@ -38,11 +36,11 @@ play() {
     "$floodwatch" drill-part prepare scenario.toml --dir run --host 10.9.0.2,10.9.1.2,10.9.2.2 > /dev/null
     local part=(--dir run --t0-ms $(($(date +%s%3N) + 14000)) --out out)
     for host in 0 1 2; do
-        on $host timeout $(($2 + 19)) ${under[host]} "$floodwatch" server \
+        on $host timeout $(($2 + 19)) "$floodwatch" server \
             --config "run/deployment/server-s$host.toml" 2> "s$host.log" &
     done
     on 3 "$floodwatch" drill-part readers "${part[@]}" --settle-s 3 > readers.log 2>&1 &
-    on 4 ${under[4]} "${VANTAGES:-$floodwatch}" drill-part vantages "${part[@]}" --per-process "$3" --linger-s 4 \
+    on 4 "${VANTAGES:-$floodwatch}" drill-part vantages "${part[@]}" --per-process "$3" --linger-s 4 \
         > vantages.log 2>&1 &
     sleep 11
 }
