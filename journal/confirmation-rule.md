@@ -57,6 +57,16 @@ Cells of 12 at 1 in 1,000 are the hard case. Of 1,000 such cells, with liars cla
 I stopped there: the next step would spend the small cell's false-alarm budget. By my estimate a cell that is still missed has
 a median vantage with some 40 samples a second, on a link that is half UDP already.
 
+## A burst inside the seven slots
+
+A flood of 2.1x once missed its deadline in a train of bursts. A burst of normal traffic dilutes the flood's class, so its slots counted
+against the flood, and wiped out those before. The worst case was six slots of flood, six of burst and seven more. In a sweep of the burst
+across the onset, 200 of 560 floods of 2x under a burst of 100x took over 150 ms, and the slowest 197 ms.
+
+Up to six slots of high volume in a row now count for nothing against an axis that already has evidence. They never count for it, so a
+burst still confirms nothing. The same sweep gives 132 ms at most. A flood that starts with the burst still takes the burst's 50 ms more:
+under 100x it is a hundredth of the packets, less than the mix's own noise.
+
 ## Wrong guesses
 
 - I took a window of ranks to be proof against repeated bursts. At a period of 301 ms each burst straddled two of every three blocks,

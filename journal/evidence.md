@@ -11,7 +11,7 @@ verdict would then name nothing. The judge therefore holds an alarm with gaps in
 enough witnesses are certainly honest. I tried 60 ms first, which pushed 3 of 2,000 carpet floods in cells of 12 past the deadline.
 A longer wait for weak floods was not built: an early alarm and then its targets is no worse for anyone than both late.
 
-Vantages never vote for `volume`. If they did, those with too few samples to tell would give liars a second kind to choose.
+At first vantages never voted for `volume`, and a judge gave it whenever no kind had the votes. [Kinds](kinds.md) tells why that changed.
 
 ## Which prefixes are usual
 

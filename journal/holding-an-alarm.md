@@ -43,11 +43,53 @@ That left alarms opened by distance, which no witness holds. Flaps in 48 ramps, 
 The last row buys little, and lets liars add a second. A look-alike ramp in a cell of 100 still flapped: noisy blocks restarted the
 2.5 s that volume must last, which took three points off a vantage's score at a stroke. Lasting volume may now dip a little.
 
-**What remains.** A sampled cell of 12 whose liars deny needs five of its nine honest vantages. On a slow ramp the fifth stays near
+**What that left.** A sampled cell of 12 whose liars deny needs five of its nine honest vantages. On a slow ramp the fifth stays near
 its threshold for minutes, and its blocks differ from calm by about 0.7 deviations. Holding it for minutes means taking seconds to
-let it go. I kept the quick clear, so about a third of such ramps still flap, mostly once or twice.
+let it go. I kept the quick clear, so about a third of such ramps still flapped, until the judge looked for a remnant.
 
 In `thin-samples`, attack findings now end 0.5 s after the flood, where they took 1.0 s.
+
+## A remnant, asked for late
+
+I had expected the ramps to need a hold that grows with the alarm's age. Traces showed otherwise: the alarms that closed were often
+under 2 s old, opened by the fifth vantage's luck. But in the gaps, five or more honest vantages nearly always scored 1 to 3 on the
+flood's axis. Three denying liars and the quietest links kept the geometric median at zero, so the hold by distance never saw them.
+
+Counting them is as safe from liars as any other count of f + e + 1. Done in every tick it would delay every clear, since a sparse vantage
+takes a second to let go. But an alarm needs 2 s of clear findings anyway, and one attack finding restarts that wait. So the judge asks only
+from 1.2 s on. Reading unknown instead was not built: a judge's silence does not stop the other judges' clear findings, and an attack finding does.
+
+Ramps to +50% over ten minutes, cells of 12 at 1 in 1,000, liars denying; runs of 100 that read clear in mid-flood:
+
+| remnant | runs |
+|---|---|
+| none | 39 |
+| score over 2, asked from 1.4 s | 18 |
+| over 1.5 | 8 |
+| over 1.25, from 1.2 s | 3 |
+| over 0.8, and for most of the last 10 s (kept) | 1 |
+
+On 200 unused seeds it went from 76 runs and 168 flaps to 4 and 4. Of 1,200 faint and plain sampled floods on unused seeds, 41 took over 3 s to
+clear where 40 had, all with liars claiming a flood. The longest went from 3.9 s to 4.3 s. With a mature baseline, 320 floods of +40% gave 81 for
+78, and 5.1 s for 4.7 s.
+
+- **A young baseline hid a cost.** Its doubt lowers every score, so chance remnants showed only after two minutes of calm: 3 of 320 short pulses
+  cleared 1.4 s late. Hence the 10 s. With 3 s, the faintest floods flapped less, and 26 of 320 weak floods cleared late for 21.
+- **I then let vantages go sooner** (h = 4), which halved the late clears. On floods too short for a remnant it doubled the false clears:
+  201 for 93, in 1,000 SYN floods of +10% for 20 s. I took it back, and they are now 81.
+
+## After a plain flood
+
+Look-alike floods that ended in a crowd, under twice the shared noise, took over 3 s to clear in 21 of 640 trials. The flood's own axes
+were let go at once. Two other things kept the alarm:
+
+| cause | fix | late, of 640 |
+|---|---|---|
+| Added volume lets a shift in packet size or mix count in full. So the destination or UDP axis had a lasting level of about 1.5, which the sequential test takes seconds to end. | The end of a strong flood drops the levels of the other axes. | 4 |
+| The region's own swing in UDP passed 0.4 of the distance threshold within the 2 s. | No hold after the distance has fallen to a quarter. | 1 of 1,280 |
+
+Dropping the held axes too cured a cell whose baseline had been learned in a dip of UDP. On unused seeds 67 of 1,280 were late, some for good,
+and now one is, at 3.9 s.
 
 ## Wrong guesses
 
@@ -56,3 +98,5 @@ In `thin-samples`, attack findings now end 0.5 s after the flood, where they too
 - With new random streams, one abrupt carpet of 2x took 154 ms in a cell of 12 with no witness to spare. I blamed the halving of UDP and
   made a step in volume count for more. Nothing changed, so I took it out. That link's own UDP share had dropped by half for a tick. The
   earlier detector takes the same 154 ms. In 6,000 such floods, UDP and carpet, one was late.
+- The 112 calm cell-days of seed 57 were played while h was 4, and there was no time to repeat them. The spikes of seed 41 were played before these
+  changes and after: each time one of 5,350 raised an alarm, a rate of 3.4 times.

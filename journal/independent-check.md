@@ -82,8 +82,8 @@ in those the second flood came while the first was still fresh.
 | 16 | `/v1/regions` ignores an unknown query parameter, though the docs said otherwise | | The docs are corrected |
 | 17 | **Stale evidence.** A verdict that added a target repeated the kind and rates of a larger flood that had ended 7 s before: `syn` at 899 Mpps, for UDP at 80 | `peak-lingers` | Fixed. Rechecked |
 | 18 | Targets were added 400 ms apart, not 500 | `targets-in-a-row` | Fixed. Rechecked |
-| 19 | The `kind` can be wrong. A weak amplification flood that begins in a microburst was called `udp` in 1, 4 and 0 of 15 alarms, in three runs. So was a look-alike flood under rough noise, in 2 of 64, in the last run. Targets and times were right | `spikes-then-floods`, `rough-endings` | **Open** |
-| 20 | A look-alike flood that ends in a crowd, under twice the usual shared noise, can clear late: 3.2 to 4.05 s, for 3 of 192 in three runs. With the usual noise the longest of 64 was 2.26 s | `rough-endings` | **Open** |
+| 19 | The `kind` can be wrong. A weak amplification flood that begins in a microburst was called `udp` in 1, 4 and 0 of 15 alarms, in three runs. So was a look-alike flood under rough noise, in 2 of 64, in the last run. Targets and times were right | `spikes-then-floods`, `rough-endings` | [Fixed](kinds.md): the kind is right or null. Blackbox refuses a null too |
+| 20 | A look-alike flood that ends in a crowd, under twice the usual shared noise, can clear late: 3.2 to 4.05 s, for 3 of 192 in three runs. With the usual noise the longest of 64 was 2.26 s | `rough-endings` | [Fixed](holding-an-alarm.md#after-a-plain-flood), but for about one in 1,000 |
 | 21 | With 25% to 30% loss between servers, a wiped member takes up to about 10 s to be ready, with only 20,000 verdicts. `readiness_is_honest` allows 3 s | `lossy-restarts` | A stated limit |
 
 Five of the second checker's trial runs missed the deadline of 160 ms, once each, at a load of 30 to 55:

@@ -62,6 +62,11 @@ Shared noise of 8% in a crowd still alarms, in about 15 of 200 cells of 100, all
 times made no difference, so I took that out. Five bursts a second, and liars beside a tenth of links rerouted, I left alone: the first
 does more than double the volume, and the second is more honest witnesses than the margin.
 
+A later trace of those alarms showed that I had the cause wrong. They are on the UDP axis, not on volume. The baseline had been learned in
+a dip of the region's UDP share, and the crowd let the difference count in full. In cells of 40 with liars claiming a flood, a crowd 20 s after
+the start raised 24 alarms in 300 runs, and one at 200 s raised 1 in 150. The baseline's doubt takes its blocks as independent, and shared noise is not.
+Measuring it between seconds is the likely fix. It is not built: it changes every young baseline's thresholds, and what a vantage saves.
+
 ## Slow clears under sampling
 
 At 1 in 256 an alarm closed up to 1.1 s late. The slow view forgot an ended flood only on axes that had scored 30, and sampling noise kept
