@@ -11,6 +11,7 @@ were measured at the time. The current ones are in [docs/](../docs).
 | [shared-spikes](shared-spikes.md) | False alarms from noise that a whole region shares |
 | [holding-an-alarm](holding-an-alarm.md) | Holding an alarm near the threshold, and letting it go |
 | [evidence](evidence.md) | Kind, targets and rates that liars cannot steer |
+| [kinds](kinds.md) | A right kind, or none |
 | [fan-in](fan-in.md) | Steady reports to one judge in turn |
 | [repetition](repetition.md) | Getting reports through a flooded link |
 | [traffic-model](traffic-model.md) | What the generator makes |
@@ -38,6 +39,7 @@ were measured at the time. The current ones are in [docs/](../docs).
 | [junk](junk.md) | Junk on the report port |
 | [peer-links](peer-links.md) | Links between servers |
 | [full-links](full-links.md) | Datagrams beside TCP when a server's link is full |
+| [overload](overload.md) | Notes, repeats and backlogs that kept a full host full |
 | [memory](memory.md) | Why a server's size crept up |
 | [stream](stream.md) | Serving a thousand subscribers |
 | [merging-two-streams](merging-two-streams.md) | Readers with no failover gap |
@@ -50,6 +52,7 @@ were measured at the time. The current ones are in [docs/](../docs).
 | [ledger-checking](ledger-checking.md) | The model check, and the ledger's bugs |
 | [simulator](simulator.md) | The whole cluster in virtual time, and its finds |
 | [drill](drill.md) | Faults on real processes, and the audit |
+| [five-members-and-power-cuts](five-members-and-power-cuts.md) | Five members, one-way cuts and lost unsynced writes, on real processes |
 | [real-machines](real-machines.md) | Power loss, partitions and scale on separate machines |
 | [independent-check](independent-check.md) | Every promise, checked from outside |
 | [assumptions](assumptions.md) | The code against the specifications that it relies on |
