@@ -14,6 +14,7 @@ CHECKS: list[Check] = []
 
 STREAMS = ("follow", "hop", "fresh", "late")
 WATCHERS = ("watch", "sleeper")
+STOPPERS = ("kill", "power-cut", "wipe", "rollback", "pause", "isolate")
 # The recorder shares a machine with the drill, so what it times can be this late.
 LAG_S = 0.25
 
@@ -215,10 +216,32 @@ def streams_keep_beating(facts: Facts) -> Breaches:
     record = facts.record
     for client in {entry.client for entry in record.of("status", "follow")}:
         for a, b in pairwise(e.got for e in record.of("status", "follow") if e.client == client):
-            stoppers = ("kill", "power-cut", "wipe", "rollback", "pause", "isolate")
             silent = b - a > 0.25 + LAG_S and record.awake(a, b) > 0.25 + LAG_S
-            if silent and not any(s.table["action"] in stoppers for s in record.faults(a, b)):
+            if silent and not any(s.table["action"] in STOPPERS for s in record.faults(a, b)):
                 yield f"{client}: no status from {a:.3f} to {b:.3f}"
+
+
+@check
+def stepped_clocks_are_outvoted(facts: Facts) -> Breaches:
+    """A server whose clock alone jumps passes on every verdict in time, and after 0.6 s reads as the others do."""
+    record = facts.record
+    silences = record.spans("drowning") + [s for s in record.spans("fault") if "regions" in s.table]
+    for step in (s for s in record.spans("fault") if s.table["action"] == "clock-step"):
+        victims = record.victims(step)
+        others = [s for s in record.faults(step.start, step.end) if s != step]
+        twice = any(s.table["action"] == "clock-step" or victims & record.victims(s) for s in others)
+        if len(victims) > 1 or twice or not record.working(step.start, step.end):
+            continue
+        (server,) = victims
+        for entry in (e for e in record.of("verdict", "follow") if e.client == f"follow/{server}"):
+            first = facts.shown_at[entry.body["region"], entry.body["seq"]]
+            if step.start < first < step.end and record.awake(first, entry.got) > record.network_s + LAG_S:
+                yield f"{where(entry, entry.body['region'])}: {entry.got - first:.3f} s late"
+        for entry in (e for e in record.of("status", "poll") if e.client == f"poll/{server}"):
+            settled = step.start + 0.6 + record.network_s < entry.asked < step.end
+            hindered = overlapping(silences, entry.asked - 3, entry.got)
+            if settled and not hindered and all(status["status"] == "unknown" for status in entry.body["regions"]):
+                yield f"{where(entry)}: all unknown"
 
 
 def is_split_off(record: Record, server: int, fault: Json) -> bool:
@@ -270,29 +293,57 @@ def alarms_close_on_time(facts: Facts) -> Breaches:
             yield f"{region}: never closed"
 
 
+def floods_behind(record: Record, verdict: Json) -> list[Span]:
+    at = record.decided(verdict)
+    return overlapping(record.spans("flood", verdict["region"]), at - 3, at + 0.15)
+
+
+def is_plain(flood: Json) -> bool:
+    """Whether it is abrupt, changes the mix, at least doubles the rate, and reaches most vantages."""
+    strong = flood["intensity"] >= 1 and flood.get("seen_by", 1) >= 0.7
+    return bool(strong and flood["kind"] != "mimic" and not flood.get("ramp_s"))
+
+
 @check
 def evidence_is_sound(facts: Facts) -> Breaches:
-    """Alarms have a flood of their kind, and more witnesses than liars or a far median. Their targets only grow."""
+    """Alarms have a flood, and more witnesses than liars or a far median. Their targets only grow."""
     record = facts.record
     tolerated = record.scenario.get("fleet", {}).get("tolerated_liars", 0.25)
     for old, new in (pair for pair in facts.news() if pair[1]["status"] == "attack"):
         name, evidence, at = f"{new['region']} #{new['seq']}", new["evidence"], record.decided(new)
-        floods = [s.table for s in record.spans("flood", new["region"]) if s.start - 0.15 < at < s.end + 3]
-        if not floods:
+        if not floods_behind(record, new):
             yield f"{name}: no flood at {at:.3f}"
         # An alarm opens only beyond the honest radius of docs/detection.md, and is then held nearer.
         far = 2 + (3.5 / evidence["roster"] ** 0.5 if old["status"] == "clear" else 0)
         proven = evidence["witnesses"] > int(tolerated * evidence["roster"]) or evidence["distance"] > far
         if not proven or not evidence["witnesses"] <= evidence["heard"] <= evidence["roster"]:
             yield f"{name}: {evidence}"
-        alike = {"mimic": ["volume"], "carpet": ["carpet", "udp"]}
-        if floods and not any(evidence["kind"] in alike.get(f["kind"], [f["kind"]]) for f in floods):
-            yield f"{name}: called {evidence['kind']}"
         before = old["evidence"]["targets"]
         if old["status"] == "attack" and (
             before == evidence["targets"] or not all(inside(t, evidence["targets"]) for t in before)
         ):
             yield f"{name}: targets went from {before} to {evidence['targets']}"
+
+
+@check
+def kinds_are_right(facts: Facts) -> Breaches:
+    """An alarm's kind is that of a flood behind it. A plain flood that is unsampled, alone and heard has one."""
+    record = facts.record
+    alike = {"mimic": ["volume"], "carpet": ["carpet", "udp"]}
+    sampled = record.scenario.get("traffic", {}).get("sampling", 1) > 1
+    for _, verdict in (pair for pair in facts.news() if pair[1]["status"] == "attack"):
+        region, kind, at = verdict["region"], verdict["evidence"]["kind"], record.decided(verdict)
+        floods = floods_behind(record, verdict)
+        if kind is None:
+            # A report counts for a second, so a flood that ended within it still has votes.
+            fresh = overlapping(floods, at - 1, at + 0.15)
+            plain = len(fresh) == 1 and is_plain(fresh[0].table) and at < fresh[0].end
+            lost = overlapping(record.spans("drowning", region) + record.spans("fault", region), at - 1, at)
+            wrong = plain and not sampled and not lost and record.working(at - 1, at)
+        else:
+            wrong = not any(kind in alike.get(s.table["kind"], [s.table["kind"]]) for s in floods)
+        if wrong:
+            yield f"{region} #{verdict['seq']}: called {kind}"
 
 
 @check
@@ -311,8 +362,7 @@ def every_flood_is_named(facts: Facts) -> Breaches:
     for region, verdicts in facts.ledger.items():
         for span in record.spans("flood", region):
             targets, due = span.table.get("targets", []), span.start + 2 + record.network_s
-            plain = span.table["kind"] in ("udp", "syn", "amplification") and span.table["intensity"] >= 1
-            plain &= len(targets) == 1 and span.table.get("seen_by", 1) >= 0.7 and not span.table.get("ramp_s")
+            plain = is_plain(span.table) and span.table["kind"] != "carpet" and len(targets) == 1
             others = [s for s in overlapping(record.spans("flood", region), span.start, due) if s != span]
             # A prefix with a small share of the packets is a stated blind spot.
             plain &= sum(s.table["intensity"] for s in others) < 10 * span.table["intensity"]
@@ -329,8 +379,7 @@ def rates_are_lower_bounds(facts: Facts) -> Breaches:
     record = facts.record
     traffic = record.scenario.get("traffic", {})
     for _, verdict in facts.news() if traffic.get("size_sigma") == 0 else ():
-        at, evidence = record.decided(verdict), verdict["evidence"]
-        floods = [s.table for s in overlapping(record.spans("flood", verdict["region"]), at - 3, at + 0.15)]
+        evidence, floods = verdict["evidence"], [s.table for s in floods_behind(record, verdict)]
         added = sum(f["intensity"] * f.get("seen_by", 1) for f in floods)
         truth = added * traffic.get("median_pps", 200_000) * evidence["roster"]
         if verdict["status"] == "attack" and evidence["pps"] > truth:
@@ -401,6 +450,19 @@ def open_alarms_are_diverted(facts: Facts) -> Breaches:
                     yield f"{prefix}: not diverted at {due:.3f}"
 
 
+def uninformed_until(record: Record, shown: float) -> float:
+    """How long a controller may act on an old clear: to the end of its lease, if both of its servers are cut off."""
+    # It follows the first two servers until they fail. A standby starts up to 2 s before it takes over.
+    started = max((life.asked for life in record.of("exit", "controller") if life.asked <= shown), default=shown) - 2
+    troubled = {server for span in record.faults(started, shown) for server in record.victims(span)}
+    since: dict[int, float] = {}
+    for span in overlapping(record.spans("fault"), shown, shown + record.network_s):
+        for server in record.victims(span) if span.table["action"] in (*STOPPERS, "split", "cut") else ():
+            since[server] = min(span.start, since.get(server, span.start))
+    stranded = record.servers > 3 and len(since) > 1 and {0, 1} <= troubled
+    return max(shown, max(since.values()) + 1) if stranded else shown
+
+
 @check
 def releases_wait_for_the_hold(facts: Facts) -> Breaches:
     """A diverted prefix is not released in an alarm that names it, nor within the hold that follows."""
@@ -413,9 +475,7 @@ def releases_wait_for_the_hold(facts: Facts) -> Breaches:
                 diverted[prefix] = entry.got
             elif diverted.pop(prefix, None) is not None:
                 for opened, closed in (span[1:] for span in spans if span[0] == prefix):
-                    # With more than three servers, an alarm can pass by both of those that the controller follows.
-                    lease = 1 if record.servers > 3 and record.faulty(opened, opened + lag) > 1 else 0
-                    if opened + lag + lease + record.network_s < entry.got < closed + HOLD_S - LAG_S:
+                    if uninformed_until(record, opened) + lag + record.network_s < entry.got < closed + HOLD_S - LAG_S:
                         yield f"{where(entry)}: {prefix}, named from {opened:.3f} to {closed:.3f}"
 
 

@@ -183,9 +183,10 @@ class Clients:
         while not self.done.wait(5) and self.now() < self.duration:
             asked, code, _ = self.run(self.command("backup", str(path), config="admin"))
             tails: dict[str, list[Json]] = {}
-            for line in path.read_text().splitlines()[1:-1] if path.exists() else ():
-                verdict = json.loads(line)
-                tails[verdict["region"]] = [*tails.get(verdict["region"], [])[-2:], verdict]
+            # Line by line, since splitting a long backup at once holds up every other client.
+            with suppress(FileNotFoundError), path.open() as lines:
+                for verdict in (row for row in map(json.loads, lines) if "seq" in row):
+                    tails[verdict["region"]] = [*tails.get(verdict["region"], [])[-2:], verdict]
             self.note("backup", "page", asked, {"exit": code, "verdicts": [v for t in tails.values() for v in t]})
             path.unlink(missing_ok=True)
 

@@ -95,6 +95,11 @@ class Record:
         spans = self.spans("fault")
         return [s for s in spans if "servers" in s.table and s.start <= end and start <= s.end + 3]
 
+    def victims(self, fault: Span) -> set[int]:
+        """The servers that a fault may have hit."""
+        servers = fault.table.get("servers", [])
+        return set(range(self.servers) if isinstance(servers, str) else servers)
+
     def faulty(self, start: float, end: float) -> int:
         """The most servers that may be faulty or recovering. Each turn of "busiest" may be another server."""
         hit = [s.table["servers"] for s in self.faults(start, end)]
