@@ -24,7 +24,7 @@ fn regions_are_known(case: &Case, report: &mut Report) {
     let mut gaps = vec![Vec::new(); truth.regions.len()];
     let mut unstranded = gaps.clone();
     for (&reader, streams) in &case.readers() {
-        let strandings = union(truth.strandings(reader));
+        let strandings = union(truth.strandings(reader).chain(spans_of(&truth.doubting, &reader)));
         for (region, own) in find_gaps(case, streams).into_iter().enumerate() {
             unstranded[region].extend(own.iter().flat_map(|gap| gap.outside(&strandings)));
             gaps[region].extend(own);

@@ -58,6 +58,8 @@ pub struct Truth {
     pub faulty: Vec<Span>,
     /// Both of a reader's servers fail it, so that it is owed nothing, though other readers are.
     pub stranded: BTreeMap<u32, Vec<Span>>,
+    /// A reader's only working server doubts the time, so the reader may read unknown. It is still owed its alarms.
+    pub doubting: Vec<(u32, Span)>,
     /// More is broken than the cluster tolerates: only the safety promises bind.
     pub outages: Vec<Span>,
 }

@@ -43,18 +43,17 @@ fn excuse_overlap(truth: &mut Truth, fault: &Fault, in_force: &[&Fault], fleet: 
     match others().map(|other| other.server).collect::<BTreeSet<_>>().len() {
         0 => {}
         1 if fleet.members() == 5 => {
-            let back = |server| {
-                in_force
-                    .iter()
-                    .filter(|fault| fault.server == server)
-                    .filter_map(|fault| serves_again(fault))
-                    .max()
-            };
             for reader in 0..fleet.readers.max(1) {
-                let first_back = readers::followed(reader, fleet.servers).map(back).min().flatten();
-                if let Some(end) = first_back.filter(|&end| end > fault.span.start) {
-                    truth.stranded.entry(reader as u32).or_default().push(Span { end, ..fault.span });
+                let until_one_is = |back: fn(&Fault) -> Option<UnixUs>| {
+                    let of = |server| in_force.iter().filter(move |fault| fault.server == server);
+                    let each = |server| of(server).filter_map(|fault| back(fault)).max();
+                    let end = readers::followed(reader, fleet.servers).map(each).min().flatten()?;
+                    (end > fault.span.start).then_some(Span { end, ..fault.span })
+                };
+                if let Some(span) = until_one_is(serves_again) {
+                    truth.stranded.entry(reader as u32).or_default().push(span);
                 }
+                truth.doubting.extend(until_one_is(vouches_again).map(|span| (reader as u32, span)));
             }
         }
         _ => {
@@ -67,9 +66,14 @@ fn excuse_overlap(truth: &mut Truth, fault: &Fault, in_force: &[&Fault], fleet: 
 
 /// `None` if the fault does not keep its server from serving readers.
 fn serves_again(fault: &Fault) -> Option<UnixUs> {
+    (is_absent(fault.action) || CUTS.contains(&fault.action)).then(|| out(fault).end)
+}
+
+/// `None` if the fault does not make its server read unknown.
+fn vouches_again(fault: &Fault) -> Option<UnixUs> {
     match fault.action {
         Action::ClockStep => Some(fault.span.end.min(fault.span.start + OUTVOTED)),
-        action => (is_absent(action) || CUTS.contains(&action)).then(|| out(fault).end),
+        _ => serves_again(fault),
     }
 }
 
@@ -155,7 +159,7 @@ mod tests {
 
     #[test]
     fn two_of_five_excuse_only_the_readers_that_have_no_other_and_until_one_is_back() {
-        let cases = [("kill", Some(6.0)), ("split", Some(4.0)), ("clock-step", Some(2.6)), ("deaf", None)];
+        let cases = [("kill", Some(6.0)), ("split", Some(4.0)), ("clock-step", None), ("deaf", None)];
         for (action, end_s) in cases {
             let faults = format!(
                 "{{ at_s = 1, for_s = 9, servers = [3], action = 'pause' }},
@@ -165,6 +169,8 @@ mod tests {
             let ends = truth.stranded.iter().map(|(&reader, spans)| (reader, spans[0].end.seconds_from(T0)));
             let expected = end_s.into_iter().flat_map(|end_s| [(3, end_s), (8, end_s)]);
             assert!(ends.eq(expected) && truth.outages.is_empty(), "{action}: {truth:?}");
+            let doubt = truth.doubting.first().map(|(_, span)| span.end.seconds_from(T0));
+            assert_eq!(doubt, if action == "clock-step" { Some(2.6) } else { end_s });
         }
     }
 
