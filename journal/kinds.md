@@ -55,3 +55,8 @@ for generating and judging a calm cell of 300. A flooded one took 2% more, until
 - **No vote for UDP from under three slots** cured one case, and cost 1 to 2 ms on plain floods, whose early votes come from vantages that
   are not yet witnesses. A stricter test of the packets' size did the same for nothing.
 - At three times the usual noise, liars that second honest mistakes still got `udp` for 1 of 180 sampled look-alikes, one step before the last. I expect that to recur.
+
+## When a kind is promised
+
+A black-box check can refuse a null only where the manual promises a kind, so it now does: for an abrupt flood that changes the mix and doubles the rate, alone, unsampled and with
+no loss. The study's first row, with its intensities changed to 2x to 5x of those four kinds, gave no null in 6,750 alarms (seeds 71 to 73).
