@@ -85,10 +85,7 @@ impl Floods {
         let figures = Figures { at, evidence: Evidence { targets: Vec::new(), ..finding.evidence } };
         let start = self.0.partition_point(|flood| flood.whole.cell < finding.cell);
         let end = self.0.partition_point(|flood| flood.whole.cell <= finding.cell);
-        let touches = |Flood { whole, .. }: &&mut Flood| {
-            finding.since <= whole.seen + LEASE && whole.since <= finding.seen + LEASE
-        };
-        if let Some(flood) = self.0[start..end].iter_mut().rfind(touches) {
+        if let Some(flood) = self.0[start..end].iter_mut().rfind(|flood| touch(&flood.whole, finding)) {
             return flood.extend(finding, figures);
         }
         self.0.insert(end, Flood { whole: finding.clone(), opening: figures.clone(), latest: figures });
@@ -105,6 +102,11 @@ impl Floods {
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Flood> + Clone {
         self.0.iter()
     }
+}
+
+/// Whether two findings of one cell are of the same flood.
+pub(crate) fn touch(a: &Finding, b: &Finding) -> bool {
+    a.since <= b.seen + LEASE && b.since <= a.seen + LEASE
 }
 
 /// Returns whether any was added.

@@ -17,6 +17,7 @@ pub enum Message {
         /// Its wall clock, uncorrected, so that no error is echoed back.
         clock: UnixMs,
         /// From the sender's own judges, since its last news.
+        /// Under an open alarm, calm comes with the flood before it for 2 s.
         findings: Vec<Finding>,
         views: Vec<CellView>,
     },

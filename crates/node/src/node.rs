@@ -110,7 +110,8 @@ impl Node {
     pub fn on_finding(&mut self, now: Now, finding: Finding) {
         self.take_finding(now, &finding);
         self.peers.on_finding(now.mono, &self.me, finding.seen);
-        self.outbox.add_finding(finding);
+        let is_alarm_open = status::is_alarm(self.ledger.head(&finding.region));
+        self.outbox.add_finding(finding, is_alarm_open);
     }
 
     /// Takes the gauges of one of this server's own judges, about four times a second.

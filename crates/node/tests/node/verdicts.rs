@@ -41,6 +41,25 @@ fn a_judge_that_finds_calm_overrules_no_one() {
 }
 
 #[test]
+fn a_pulse_whose_news_was_skipped_still_puts_off_the_clear_and_is_named() {
+    let mut cluster = Cluster::calm();
+    cluster.find_flood(0, "e1", &[A]);
+    cluster.find_calm(0, "e1");
+    cluster.run(1500);
+    cluster.hosts[3].cut_off = true;
+    cluster.find_flood(3, "e1", &[B]);
+    cluster.find_flood(3, "e1", &[]);
+    cluster.run(100);
+    cluster.find_calm(3, "e1");
+    cluster.run(100);
+    cluster.hosts[3].cut_off = false;
+    cluster.run(1850);
+    assert_eq!(cluster.history().iter().map(targets).collect::<Vec<_>>(), [vec![A], vec![A, B]]);
+    cluster.run(600);
+    assert_eq!(cluster.rulings(), [Attack, Attack, Clear]);
+}
+
+#[test]
 fn a_silent_cell_keeps_an_alarm_open() {
     let mut cluster = Cluster::calm();
     cluster.find_nothing(0, "e2");
@@ -98,6 +117,20 @@ fn floods_that_only_a_cut_off_judge_saw_are_recorded_when_it_returns() {
     assert_eq!(cluster.rulings(), [Attack, Clear]);
     assert_eq!(cluster.history()[0].epoch, onset.epoch());
     assert_eq!(targets(&cluster.history()[0]), [A, B]);
+}
+
+#[test]
+fn a_kept_flood_that_has_only_just_ended_is_dated_by_its_onset() {
+    let mut cluster = Cluster::calm();
+    cluster.hosts[3].cut_off = true;
+    let onset = cluster.time();
+    cluster.find_flood(3, "e1", &[A]);
+    cluster.run(1000);
+    cluster.find_calm(3, "e1");
+    cluster.run(500);
+    cluster.hosts[3].cut_off = false;
+    cluster.run(500);
+    assert_eq!(cluster.history()[0].epoch, onset.epoch());
 }
 
 #[test]
