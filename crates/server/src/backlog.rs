@@ -2,12 +2,14 @@
 //!
 //! Findings come each tick, however slowly they are taken. Worked through in order, they would put the
 //! ledger's messages ever further behind, and the quorum would never come back. So they give way, and of a
-//! backlog only the newest count. The ledger's messages are never skipped, and no flood is lost: a server keeps each that its
-//! own judges found, and repeats it to the members until an alarm is recorded.
+//! backlog only the newest count. The ledger's messages are never skipped, and no flood is lost: a server
+//! keeps each that its own judges found, and repeats it to the members until an alarm is recorded. Under an
+//! open alarm, its calm findings come with the flood before them for as long as that puts off the clear.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::BytesMut;
+use floodwatch_model::finding::Finding;
 use floodwatch_model::time::{TICK, UnixMs};
 use floodwatch_model::verdict::Ruling;
 
@@ -56,8 +58,8 @@ fn clock_of_news(frame: &[u8]) -> Option<UnixMs> {
     (variant == NEWS).then_some(clock)
 }
 
-/// Of this server's own findings, keeps each cell's last calm one, and the first and last of each flood.
-/// Of its views it keeps each cell's last.
+/// Of this server's own findings, keeps each cell's last calm one, the first and last of each flood, and
+/// any that adds a target to it. Of its views it keeps each cell's last.
 pub fn skip_superseded(inputs: &mut Vec<Input>) {
     let series = |input: &Input| match input {
         Input::Finding(finding) => {
@@ -67,18 +69,25 @@ pub fn skip_superseded(inputs: &mut Vec<Input>) {
         Input::View(view) => Some((view.cell.clone(), None)),
         _ => None,
     };
-    let (mut ended, mut begun) = (BTreeSet::new(), BTreeSet::new());
+    let (mut ended, mut told) = (BTreeSet::new(), BTreeSet::new());
     let mut is_last: Vec<_> =
         inputs.iter().rev().map(|input| series(input).is_none_or(|series| ended.insert(series))).collect();
     inputs.retain(|input| {
-        let flood = series(input).filter(|series| matches!(series, (_, Some(Some(_)))));
-        flood.is_some_and(|flood| begun.insert(flood)) | (is_last.pop() == Some(true))
+        let is_news = match input {
+            Input::Finding(Finding { ruling: Ruling::Attack, cell, since, evidence, .. }) => {
+                let before = told.len();
+                let targets = evidence.targets.iter().copied().map(Some);
+                told.extend(targets.chain([None]).map(|target| (cell.clone(), *since, target)));
+                told.len() > before
+            }
+            _ => false,
+        };
+        is_last.pop() == Some(true) || is_news
     });
 }
 
 #[cfg(test)]
 mod tests {
-    use floodwatch_model::finding::Finding;
     use floodwatch_node::Message;
 
     use super::*;
@@ -93,6 +102,10 @@ mod tests {
             valid_until: UnixMs(seen + 1000),
             evidence: Default::default(),
         }
+    }
+
+    fn seen(input: &Input) -> u64 {
+        if let Input::Finding(finding) = input { finding.seen.0 } else { 0 }
     }
 
     #[test]
@@ -126,7 +139,19 @@ mod tests {
         ];
         let mut inputs: Vec<_> = [Input::Synced].into_iter().chain(found.map(Input::Finding)).collect();
         skip_superseded(&mut inputs);
-        let seen = |input: &Input| if let Input::Finding(finding) = input { finding.seen.0 } else { 0 };
         assert_eq!(inputs.iter().map(seen).collect::<Vec<_>>(), [0, 2, 3, 5, 6, 7]);
+    }
+
+    #[test]
+    fn no_target_is_skipped() {
+        let (a, b) = ("192.0.2.0/24", "198.51.100.0/24");
+        let aimed = |(seen, targets): (u64, &[&str])| {
+            let mut finding = finding("a", Ruling::Attack, 0, seen);
+            finding.evidence.targets = targets.iter().map(|target| target.parse().unwrap()).collect();
+            Input::Finding(finding)
+        };
+        let mut inputs = (1..).zip([&[][..], &[a], &[a], &[a, b], &[b], &[]]).map(aimed).collect();
+        skip_superseded(&mut inputs);
+        assert_eq!(inputs.iter().map(seen).collect::<Vec<_>>(), [1, 2, 4, 6]);
     }
 }
