@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use floodwatch_model::time::{CALM_BEFORE_CLEAR, Mono, TICK};
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, Mono, Now, TICK, UnixMs};
 
 /// An open alarm stays open down to this part of the distance threshold and of the honest radius.
 const LEAST_SCALE: f32 = 0.4;
@@ -28,6 +28,8 @@ const LONGEST_REMNANT: Duration = Duration::from_secs(120);
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Hold {
     last_attack: Option<Mono>,
+    /// That finding's `seen`, from which servers count the calm. Liars can make it most of a lease older.
+    last_seen: UnixMs,
     /// The last attack finding that did not rest on a remnant.
     last_proof: Mono,
     /// The highest merged distance, as a multiple of the honest radius, fading.
@@ -36,8 +38,8 @@ pub(super) struct Hold {
 }
 
 impl Hold {
-    pub fn on_attack(&mut self, now: Mono, is_remnant: bool) {
-        self.last_attack = Some(now);
+    pub fn on_attack(&mut self, now: Mono, seen: UnixMs, is_remnant: bool) {
+        (self.last_attack, self.last_seen) = (Some(now), seen);
         if !is_remnant {
             self.last_proof = now;
         }
@@ -56,10 +58,11 @@ impl Hold {
     }
 
     /// Whether the alarm of a faint flood is about to close, unless a remnant of that flood is found.
-    pub fn is_last_call(&self, now: Mono) -> bool {
-        self.last_attack.is_some_and(|last| LAST_CALL.contains(&now.since(last)))
+    pub fn is_last_call(&self, now: Now) -> bool {
+        self.last_attack.is_some_and(|last| LAST_CALL.contains(&now.mono.since(last)))
+            && now.wall + TICK < self.last_seen + CALM_BEFORE_CLEAR
             && self.raised_ticks >= STANDING_TICKS
             && self.height <= FALL * LEAST_SCALE
-            && now.since(self.last_proof) < LONGEST_REMNANT
+            && now.mono.since(self.last_proof) < LONGEST_REMNANT
     }
 }

@@ -137,7 +137,7 @@ impl Judge {
         self.count = Count::of(&mut self.seats, &self.bounds, radius, now.wall);
         self.news = 0;
         self.run = self.run.filter(|run| now.wall < run.valid_until);
-        let ground = self.ground(now.mono);
+        let ground = self.ground(now);
         let finding = match ground {
             Some(Ground::Quorum) if !is_tick => {
                 self.wait_until = None;
@@ -147,8 +147,8 @@ impl Judge {
         };
         self.run =
             finding.as_ref().map(|f| Run { ruling: f.ruling, since: f.since, valid_until: f.valid_until });
-        if self.ruling() == Some(Ruling::Attack) {
-            self.hold.on_attack(now.mono, matches!(ground, Some(Ground::Remnant(_))));
+        if let Some(Finding { ruling: Ruling::Attack, seen, .. }) = finding {
+            self.hold.on_attack(now.mono, seen, matches!(ground, Some(Ground::Remnant(_))));
         }
         if is_tick {
             self.next_tick = next_tick(self.next_tick, now.mono);
@@ -177,7 +177,7 @@ impl Judge {
         self.bounds.honest_radius() * self.distance_scale
     }
 
-    fn ground(&mut self, now: Mono) -> Option<Ground> {
+    fn ground(&mut self, now: Now) -> Option<Ground> {
         let Self { count, bounds, .. } = *self;
         if count.witnesses >= bounds.witnesses_needed {
             Some(Ground::Witnesses)

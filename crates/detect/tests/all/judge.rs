@@ -5,7 +5,7 @@ use floodwatch_detect::{Bounds, geometric_median, length};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::note::Relearn;
 use floodwatch_model::report::{AXES, Axes, Axis, DropReason, Report, Score, Stance};
-use floodwatch_model::time::{LEASE, TICK, UnixMs};
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, TICK, UnixMs};
 use floodwatch_model::verdict::{FloodKind, Ruling};
 use proptest::prelude::*;
 
@@ -127,6 +127,27 @@ fn a_remnant_of_a_faint_flood_keeps_its_alarm_open_for_two_minutes_at_most() {
         after_faint_flood(300, &[(0..25, loudest_lie()), (25..32, raised(4.0)), (32..100, calm())]),
         40
     );
+}
+
+#[test]
+fn no_remnant_reopens_an_alarm_that_liars_let_close_with_old_stamps() {
+    for age_ms in (0..950).step_by(50) {
+        let mut court = Court::new();
+        court.ruling(300, &[(0..33, raised(1.0)), (33..100, calm())]);
+        court.ruling(3, &[(0..33, witness(VICTIM)), (33..100, calm())]);
+        // A server counts the calm from the findings' `seen`.
+        let mut closes = court.now.wall + CALM_BEFORE_CLEAR;
+        for _ in 0..200 {
+            let is_open = court.now.wall + TICK < closes;
+            let end = if is_open { court.now.wall - MS * age_ms } else { court.now.wall };
+            (0..25).for_each(|seat| _ = court.deliver(seat, Report { end, ..raised(1.0) }));
+            let finding = court.after(TICK, &[(25..33, raised(1.0)), (33..100, calm())]).unwrap();
+            if finding.ruling == Ruling::Attack {
+                assert!(is_open, "stamps {age_ms} ms old: {finding:?}");
+                closes = closes.max(finding.seen + CALM_BEFORE_CLEAR);
+            }
+        }
+    }
 }
 
 #[test]
