@@ -89,3 +89,38 @@ was stricter about clears: a build that adds ended floods' targets to an alarm f
 It passed an alarm that named a flood which had ended 7 s, or any time, before, even one that was over before the outage began. Now floods must also
 lead from that one to the alarm, with no gap of over 3 s. That still fails the 8 seeds, and passed 100,000 fresh ones. A gap of 2 to 3 s inside an outage is still excused,
 as findings outlast their flood.
+
+## A third reading: skipped findings, notes and remnants
+
+Another model read the cures for [overload](overload.md), the [remnant](holding-an-alarm.md#a-remnant-asked-for-late) and the [kinds](kinds.md). Three faults are fixed, each with a test that failed first.
+
+| fault | schedule | fix |
+|---|---|---|
+| A clear less than 2 s after a flood | Under an open alarm nothing repeated a flood. Members that skip a judge's news miss a pulse, or a remnant, which is one finding, and take the calm on both sides for one stretch. The pulse's targets are lost too. | For 2 s a calm finding travels with the flood before it. My first version did so with no alarm open too, which dated a late alarm to its flood's end. The test loses the news in the node's own rig, since no rig in virtual time runs `backlog.rs` with a node. |
+| Targets skipped | A slow node kept only the first and last of its own findings of a flood. The first may name none, the last none, and those between six at a time. | A finding that adds a target stays. |
+| Liars reopen an alarm | Servers count the calm from a finding's `seen`, and the judge timed its last call from the finding itself. Liars who make up a remnant's count with stamps 750 ms old let the clear come first. Their next remnant is a new alarm with no witness. | The last call ends by `seen` as well. Of 200 sampled ramps in cells of 12, two flapped before and after. |
+
+**Liars can lengthen a hush, and I left that.** They need only pass for vantages that have yet to stop repeating, and it stands for 2.5 s: the rule that was turned down for
+this very risk. The figures are from the model in `network.rs`, with 95% of reports lost and 25 liars who feign the top level. Hosts are the 192 runs of the overload table, replayed with onsets of my own.
+
+| | 64acdb1 | now | with the liars taken off that count |
+|---|---|---|---|
+| a calm cell known, when the loss rests in each pause | 100% | 72% | 100% |
+| the same for a flooded cell | 100% | 87% | 100% |
+| a calm cell unknown, when the loss returns after 0.5 s | 0 | 343 ms | 0 |
+| the same for a flooded cell | 0 | 169 ms | 0 |
+| tight hosts that never recover, with no liar | not run | 2 | 8 |
+
+A few honest stragglers fill a tight link just as well as the liars could, so the judge cannot tell them apart. An open alarm stays open meanwhile, and a host that never recovers is worse.
+
+**Tests that were changed.** Of the detector's 66 earlier tests, 62 pass unchanged on the new code, all of `congestion.rs` among them, so its move to the shared model hides nothing.
+
+| fails unchanged | ruling |
+|---|---|
+| Three that expected no vote for `volume`, or `volume` with no votes | Rightly replaced, as the behaviour changed. The new ones demand the vote too. |
+| `repetition_is_bounded_and_stops_for_an_overloaded_judge` | Its note asked for repeats and named a report of that same moment, which no judge does: it asks after seven beats of silence. Dating it 300 ms back is fair, the assertions are the same, and the loss tests with a real judge pass unchanged. |
+
+**Read, with no fault found:** the turns of the peers' links cannot be held for good, each queue has a bound, a skipped or delayed finding can only shorten a lease, and a kind still needs f + e + 1 votes.
+A replayed *overloaded* note works for 15 s, as stated, but a new witness's first reports still go to every judge.
+
+A sweep of 60,000 fresh seeds also found 7011566, which fails with and without these fixes: of five members one dies in mid-commit, votes cross until round 4, and that round's wait makes the alarm take 430 ms.
