@@ -92,18 +92,19 @@ as findings outlast their flood.
 
 ## A third reading: skipped findings, notes and remnants
 
-Another model read the cures for [overload](overload.md), the [remnant](holding-an-alarm.md#a-remnant-asked-for-late) and the [kinds](kinds.md). Three faults are fixed, each with a test that failed first.
+Another model read the cures for [overload](overload.md), the [remnant](holding-an-alarm.md#a-remnant-asked-for-late) and the [kinds](kinds.md). Four faults are fixed, each with a test that failed first.
 
 | fault | schedule | fix |
 |---|---|---|
 | A clear less than 2 s after a flood | Under an open alarm nothing repeated a flood. Members that skip a judge's news miss a pulse, or a remnant, which is one finding, and take the calm on both sides for one stretch. The pulse's targets are lost too. | For 2 s a calm finding travels with the flood before it. My first version did so with no alarm open too, which dated a late alarm to its flood's end. The test loses the news in the node's own rig, since no rig in virtual time runs `backlog.rs` with a node. |
 | Targets skipped | A slow node kept only the first and last of its own findings of a flood. The first may name none, the last none, and those between six at a time. | A finding that adds a target stays. |
 | Liars reopen an alarm | Servers count the calm from a finding's `seen`, and the judge timed its last call from the finding itself. Liars who make up a remnant's count with stamps 750 ms old let the clear come first. Their next remnant is a new alarm with no witness. | The last call ends by `seen` as well. Of 200 sampled ramps in cells of 12, two flapped before and after. |
+| A judge stops asking | It drops datagrams for a second during 95% loss, and says *overloaded*. It still believes the vantages to be at the top level, and the reports that would correct it are lost. A calm cell read unknown for 2 s more, against 0.5 s at 64acdb1. | Saying so ends that belief, and it is 0.5 s again. Of the 192 tight hosts below, four then never recover, not two: all have a fifth to spare, and a note that costs five reports. |
 
 **Liars can lengthen a hush, and I left that.** They need only pass for vantages that have yet to stop repeating, and it stands for 2.5 s: the rule that was turned down for
-this very risk. The figures are from the model in `network.rs`, with 95% of reports lost and 25 liars who feign the top level. Hosts are the 192 runs of the overload table, replayed with onsets of my own.
+this very risk. The figures are from the model in `network.rs`, with 95% of reports lost and 25 liars who feign the top level. Hosts are the 192 runs of the overload table, replayed with onsets of my own. All are from before the fourth fix.
 
-| | 64acdb1 | now | with the liars taken off that count |
+| | 64acdb1 | kept | with the liars taken off that count |
 |---|---|---|---|
 | a calm cell known, when the loss rests in each pause | 100% | 72% | 100% |
 | the same for a flooded cell | 100% | 87% | 100% |

@@ -98,8 +98,7 @@ impl Line {
         self.news_beats = self.news_beats.saturating_sub(1);
         // All are told at once, since any that went on repeating would starve the rest.
         if beat.hush_begins && self.is_up() {
-            self.top_reports = 0;
-            return Some(Hearing::Overloaded);
+            return Some(self.stop_repeats());
         }
         // Reports that the judge dropped itself are not missed.
         self.silent_beats = self.silent_beats.saturating_add((!beat.is_dropping).into());
@@ -107,12 +106,18 @@ impl Line {
         let is_late = self.late_reports >= LATE_REPORTS;
         if is_late || beat.is_dropping || beat.is_hushed {
             let is_due = self.take_reports(PLENTY_REPORTS / if beat.is_queued { 2 } else { 4 }).is_some();
-            return (is_due && (repeating || is_late)).then_some(Hearing::Overloaded);
+            return (is_due && (repeating || is_late)).then(|| self.stop_repeats());
         }
         match self.take_reports(PLENTY_REPORTS) {
             Some(often) => (repeating && often).then_some(Hearing::Plenty),
             None => self.ask(beat.is_queued),
         }
+    }
+
+    /// Under heavy loss, the reports that would show it to have left the top level take seconds to come.
+    fn stop_repeats(&mut self) -> Hearing {
+        self.top_reports = 0;
+        Hearing::Overloaded
     }
 
     /// Once so many reports have come, starts a new count and says whether they came about once a beat.

@@ -192,6 +192,22 @@ fn a_vantage_is_asked_for_more_only_if_it_has_more_to_give() {
 }
 
 #[test]
+fn a_vantage_that_was_told_to_stop_is_asked_again_when_it_goes_missing() {
+    let (mut court, mut told) = (Court::new(), Vec::new());
+    for tick in 0..20 {
+        court.after(TICK, &[(1..100, calm())]);
+        let is_dropping = tick < 4;
+        if is_dropping {
+            court.deliver(0, Report { end: court.now.wall - SLOT * 2, repeating: true, ..calm() }).unwrap();
+        }
+        let tell = |seat, note: Note| told.extend((seat == 0).then_some(note.hearing));
+        court.judge.notes(court.now, is_dropping, tell);
+    }
+    told.dedup();
+    assert_eq!(told, [Hearing::Overloaded, Hearing::Gaps, Hearing::Nothing]);
+}
+
+#[test]
 fn a_vantage_whose_reports_keep_coming_late_is_told_to_send_less() {
     assert_eq!(hearings_after(&[(LEASE, calm()); 4]), [Hearing::Overloaded]);
     assert_eq!(hearings_after(&[(LEASE, calm()); 2]), [Hearing::Gaps, Hearing::Nothing]);
