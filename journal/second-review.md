@@ -125,3 +125,5 @@ A few honest stragglers fill a tight link just as well as the liars could, so th
 A replayed *overloaded* note works for 15 s, as stated, but a new witness's first reports still go to every judge.
 
 A sweep of 60,000 fresh seeds also found 7011566, which fails with and without these fixes: of five members one dies in mid-commit, votes cross until round 4, and that round's wait makes the alarm take 430 ms.
+So does 7102397, in the next 60,000. A server's clock is 1.6 s back and all reports are late, so they look fresh. Cut off, it loses its peer's time after 500 ms but keeps its quorum for 900,
+and in between gives a lease that ended 1.2 s before. The reader with the wrong clock shows it.
