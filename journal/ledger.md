@@ -61,14 +61,20 @@ p99 / worst, in round trips of 65 ms. The first two rows are of 20,000 and 10,00
 | rule 5 to round 3, then wait out the ticks unless three are known to object | 3.8 / 4.1 | 4.5 / 5.0 | 3.1 / 6.0 |
 | never vote against a higher vote, and leave at once | 3.3 / 3.6 | 3.6 / 5.1 | 3.2 / 27 |
 | that in round 2, then wait out the ticks | 3.3 / 3.6 | 3.6 / 4.3; but 215 ms on a 2 ms link | 3.2 / 8.1 |
-| **that in rounds 2 and 3, then wait out the ticks** | **3.3 / 3.6** | **3.6 / 5.1; 18 ms on a 2 ms link** | **3.2 / 9.1** |
+| that in rounds 2 and 3, then wait out the ticks | 3.3 / 3.6 | 3.6 / 5.1; 18 ms on a 2 ms link | 3.2 / 9.1 |
 | the same, but leave at once if three are known to object | 3.3 / 3.6 | 3.6 / 6.0 | 3.2 / 8.9 |
+| **that in rounds 2 to 12, then wait out the ticks** (20,000 commits) | **3.3 / 3.6** | **3.6 / 5.1** | **3.2 / 6.9** |
 
 The third row is rule 1 again, which I had thrown out. It is bad in round 1, where a vote and a higher promise cross all the time, and good
 afterwards: with all five healthy it moved only the worst of 20,000, from 2.6 to 3.1. Only the waiting guarantees an end. In a late round whoever
 opened the ballot can vote for it unless a vote has turned up since, and any vote that a connected majority hears in time is followed.
 
-Still slow: two half-cut members of five can cost the wait, about 300 ms on a short link.
+I first landed "rounds 2 and 3", and it missed a deadline in fair weather: simulator seed 7011566, one in 60,000. The model's links varied by a tenth, so
+votes seldom crossed. With delays from a fifth to nearly twice the usual, the mere death of one of five reached round 4 in 10 of 100,000 commits, and all then sat
+out 300 ms. Up to round 12, the worst of those 100,000 fell from 17.6 round trips of 20 ms to 7.1. A crossing costs half a round trip and a wait costs
+ticks, so the wait should come only when crossings can no longer explain the count.
+
+Still slow: two half-cut members of five can cost a wait, 150 ms or more.
 
 ## The veto on a clear
 

@@ -22,12 +22,14 @@ use crate::planted::{Bug, Planted};
 use crate::roles::Roles;
 use crate::slot::{Ballot, Slot, Tip, Vote};
 
-/// How long, besides one tick for each round, a ballot may wait for a member that could still carry it.
-const PATIENCE_TICKS: u32 = 2;
+/// How long, besides one tick for each round past the hasty ones, a ballot may wait for a member that could
+/// still carry it.
+const PATIENCE_TICKS: u32 = 3;
 /// The rounds that a member leaves as soon as it knows of a higher vote for another verdict. Members that
 /// hear different others can outrun each other for ever, so later rounds are left only when their time is
-/// up. That time grows, until a vote reaches a majority within it.
-const HASTY_ROUNDS: RangeInclusive<u32> = 2..=3;
+/// up. That time grows, until a vote reaches a majority within it. Votes that merely cross in flight
+/// cost a round each, and must not get that far.
+const HASTY_ROUNDS: RangeInclusive<u32> = 2..=12;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Region {
@@ -117,7 +119,7 @@ impl Region {
 
     fn promise(&mut self, ballot: Ballot) {
         if self.tip.slot.promised.as_ref() < Some(&ballot) {
-            self.ticks_to_hold = ballot.round.saturating_add(PATIENCE_TICKS);
+            self.ticks_to_hold = ballot.round.saturating_sub(*HASTY_ROUNDS.end()) + PATIENCE_TICKS;
             self.tip.slot.promised = Some(ballot);
         }
     }

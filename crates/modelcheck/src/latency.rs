@@ -20,6 +20,8 @@ pub enum Trouble {
     Gone,
     /// It goes at a random moment of the commit.
     GoesMidway,
+    /// The same, while each message takes from a fifth of its usual time to nearly twice it.
+    GoesAmidJitter,
     /// Each sync takes 500 ms.
     SlowDisk,
     /// Each of its links, in each direction, is cut or not at random.
@@ -29,16 +31,26 @@ pub enum Trouble {
 }
 
 impl Trouble {
-    pub const ALL: [Self; 6] =
-        [Self::None, Self::Gone, Self::GoesMidway, Self::SlowDisk, Self::HalfCut, Self::HalfCutMidway];
+    pub const ALL: [Self; 7] = [
+        Self::None,
+        Self::Gone,
+        Self::GoesMidway,
+        Self::GoesAmidJitter,
+        Self::SlowDisk,
+        Self::HalfCut,
+        Self::HalfCutMidway,
+    ];
 }
 
 /// From the first proposal by an untroubled member until the last server that can hear has the verdict.
 /// Proposals are spread over one round trip. Links vary by a tenth, and a sync takes 0.5 to 1 ms.
 pub fn commit_time(members: usize, rtt: Duration, trouble: Trouble, seed: u64) -> Duration {
     let shape = Shape { members, learners: 1, bug: None };
-    let mut cluster =
-        Cluster::new(shape, Pace::new(rtt.mul_f64(0.475), rtt / 20), Pace::new(SYNC, SYNC), seed);
+    let link = match trouble {
+        Trouble::GoesAmidJitter => Pace::new(rtt.mul_f64(0.1), rtt.mul_f64(0.8)),
+        _ => Pace::new(rtt.mul_f64(0.475), rtt / 20),
+    };
+    let mut cluster = Cluster::new(shape, link, Pace::new(SYNC, SYNC), seed);
     assert!(cluster.run_until(PATIENCE, |c| c.servers.iter().all(|s| s.standing() == Standing::Ready)));
     let victim = cluster.rng.random_range(0..members);
     let count = if trouble == Trouble::HalfCutMidway { members / 2 } else { 1 };
@@ -51,13 +63,13 @@ pub fn commit_time(members: usize, rtt: Duration, trouble: Trouble, seed: u64) -
             first = first.min(cluster.now + delay);
         }
     }
-    if matches!(trouble, Trouble::GoesMidway | Trouble::HalfCutMidway) {
+    if matches!(trouble, Trouble::GoesMidway | Trouble::GoesAmidJitter | Trouble::HalfCutMidway) {
         let delay = rtt.mul_f64(cluster.rng.random_range(0.0..1.5));
         cluster.run_for(delay);
     }
     match trouble {
         Trouble::None => {}
-        Trouble::Gone | Trouble::GoesMidway => cluster.cut_links(victim, 1.0),
+        Trouble::Gone | Trouble::GoesMidway | Trouble::GoesAmidJitter => cluster.cut_links(victim, 1.0),
         Trouble::HalfCut | Trouble::HalfCutMidway => victims.iter().for_each(|&k| cluster.cut_links(k, 0.5)),
         Trouble::SlowDisk => cluster.disks[victim] = Pace::new(Duration::from_millis(500), Duration::ZERO),
     }

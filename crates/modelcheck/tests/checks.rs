@@ -73,3 +73,12 @@ fn members_that_only_some_can_hear_keep_no_duel_going() {
         assert!(slowest < rtt.mul_f64(worst), "{trouble:?}: {slowest:?}");
     }
 }
+
+/// In these runs votes cross in flight until round 4.
+#[test]
+fn votes_that_cross_in_flight_make_nobody_wait_for_a_tick() {
+    let rtt = Duration::from_millis(20);
+    for seed in [1700, 4956, 31554, 35041, 36576, 47024, 60625, 79239, 82162, 92219] {
+        assert!(commit_time(5, rtt, Trouble::GoesAmidJitter, seed) < 8 * rtt, "seed {seed}");
+    }
+}

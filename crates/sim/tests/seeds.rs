@@ -47,4 +47,5 @@ once_failed! {
     reports_revived_by_a_clock_step_set_no_other_clock_back: 3907424;
     a_member_that_only_some_hear_keeps_no_duel_going: 4120803;
     a_flood_kept_through_an_outage_may_lend_its_target_to_a_later_alarm: 4450650;
+    votes_that_cross_in_flight_make_nobody_wait: 7011566;
 }
