@@ -24,7 +24,7 @@ Every one of these runs missed deadlines, during the overload and at onsets, whi
 queue of a second takes ten to drain with a tenth to spare.
 
 In virtual time, `crates/detect/tests/all/network.rs` has the same shared budget. These are the most seconds until single copies and findings are back, before / after, over three places
-for the bottleneck and two moments for the loss, from a scratch loop over that model. A dash is over 55 s. Of the 192 runs, 95 ended so before, and 2 after. Five cases are kept as tests.
+for the bottleneck and two moments for the loss, from a scratch loop over that model. A dash is over 55 s. Of the 192 runs, 95 ended so before, and 2 after; 4 since [a later fix](second-review.md). Five cases are kept as tests.
 
 | capacity | a note costs | a drop costs | queue of 50 ms | 300 ms | 1.2 s | 2.5 s |
 |---|---|---|---|---|---|---|

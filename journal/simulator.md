@@ -168,3 +168,12 @@ Seeds 4,000,000 to 4,749,999 ran on that fix. No verdict was lost or changed. Tw
 On 5e44f07 a further million, from seed 20,000,000, had no failure, and seed 4120803 passed. Nothing had been done about the duel: other changes had only
 moved its path. A test of the ledger alone, with such cuts, then met it within 3,000 seeds, and [it is fixed](ledger.md#members-that-only-some-can-hear).
 A fault that the whole simulator meets once in millions can be common in a small model that is aimed at it.
+
+## Two more, after the duel's fix
+
+A second reader's 120,000 fresh seeds had two failures. Seed 7011566 was [the fix's own wait](ledger.md#members-that-only-some-can-hear).
+
+In seed 7102397 one of two servers had its clock 1.6 s slow, while every report came 1 to 1.6 s late. Its peer's clock corrected it until they were cut apart. Then it
+fell back on its own clock with 0.4 s of quorum left, and vouched for a lease that had ended 1.2 s before. A silent peer's clock is now remembered for 2 s, for setting ours
+forward only. That alone did not mend the seed: the late reports seemed to back the slow clock, two votes to one. A silent peer cannot show its own backing, so it now has two
+votes as well. If the peer is heard and has no backing, the slow clock still wins. That cannot be told from a fast clock at the peer, and is a stated limit.

@@ -8,6 +8,8 @@ use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
 
 /// A peer sends news each tick, so this much silence is no accident.
 const UNREACHABLE_AFTER: Duration = Duration::from_millis(500);
+/// How long a silent peer's clock still sets ours forward. It must outlast the quorum that the peer gave us.
+const REMEMBERED_FOR: Duration = LEASE.saturating_mul(2);
 /// How long our clock must look ahead before it is believed to be.
 const AHEAD_FOR: Duration = Duration::from_millis(500);
 /// How long a new stamp backs a clock. Short of [`AHEAD_FOR`], so that one alone sets no clock back.
@@ -26,6 +28,8 @@ pub(crate) struct Peers {
     peers: BTreeMap<ServerName, Peer>,
     /// Of all reachable clocks, ours included, at the last comparison. The later of two in the middle.
     median: Now,
+    /// The same with the peers that have lately fallen silent, at the same moment.
+    remembered_median: UnixMs,
     ahead_since: Option<Mono>,
     /// The newest `seen` of each server's findings, this one's included, and until when it backs its clock.
     findings: BTreeMap<ServerName, (UnixMs, Mono)>,
@@ -63,26 +67,40 @@ impl Peers {
     /// back only once it has been ahead of every peer, by two votes at least, for longer than a backlog
     /// takes to drain.
     pub(crate) fn compare_clocks(&mut self, now: Now, me: &ServerName) {
-        let votes = |server: &ServerName, clock: UnixMs| {
-            let is_backed = self.findings.get(server).is_some_and(|&(seen, until)| {
+        let is_backed = |server: &ServerName, clock: UnixMs| {
+            self.findings.get(server).is_some_and(|&(seen, until)| {
                 now.mono < until && clock.since(seen).max(seen.since(clock)) < LEASE
-            });
-            std::iter::repeat_n(clock, 1 + usize::from(is_backed))
+            })
         };
-        let reachable = self.peers.iter().filter(|(_, peer)| peer.is_reachable(now.mono));
-        let mut clocks: Vec<_> =
-            reachable.flat_map(|(name, peer)| votes(name, peer.clock + now.mono.since(peer.heard))).collect();
+        let votes = |clock, is_backed: bool| std::iter::repeat_n(clock, 1 + usize::from(is_backed));
+        let (mut clocks, mut remembered) = (Vec::new(), Vec::new());
+        for (name, peer) in &self.peers {
+            let silence = now.mono.since(peer.heard);
+            let clock = peer.clock + silence;
+            if peer.is_reachable(now.mono) {
+                clocks.extend(votes(clock, is_backed(name, clock)));
+            }
+            if silence < REMEMBERED_FOR {
+                // A silent peer cannot show that vantages agree with it, so it has the benefit of the doubt.
+                remembered.extend(votes(clock, silence >= BACKING || is_backed(name, clock)));
+            }
+        }
+        let median_with_ours = |mut clocks: Vec<_>| {
+            clocks.extend(votes(now.wall, is_backed(me, now.wall)));
+            clocks.sort_unstable();
+            clocks[clocks.len() / 2]
+        };
         let outvoted = clocks.len() >= 2 && clocks.iter().all(|&clock| now.wall > clock + LEASE);
         self.ahead_since = outvoted.then(|| self.ahead_since.unwrap_or(now.mono));
-        clocks.extend(votes(me, now.wall));
-        clocks.sort_unstable();
-        self.median = Now { wall: clocks[clocks.len() / 2], ..now };
+        self.median = Now { wall: median_with_ours(clocks), ..now };
+        self.remembered_median = median_with_ours(remembered);
     }
 
     pub(crate) fn correct(&self, now: Now) -> Now {
-        let median = self.median.wall + now.mono.since(self.median.mono);
+        let passed = now.mono.since(self.median.mono);
+        let (median, remembered) = (self.median.wall + passed, self.remembered_median + passed);
         let is_ahead = self.ahead_since.is_some_and(|since| now.mono.since(since) >= AHEAD_FOR);
-        Now { wall: if is_ahead { median } else { now.wall.max(median) }, ..now }
+        Now { wall: if is_ahead { median } else { now.wall.max(median).max(remembered) }, ..now }
     }
 }
 
@@ -103,6 +121,20 @@ mod tests {
             peers.compare_clocks(now, &me);
             peers.correct(now).wall < now.wall
         })
+    }
+
+    #[test]
+    fn a_clock_that_is_behind_stays_corrected_for_a_lease_after_its_peer_falls_silent() {
+        let (me, mut peers) = ("s0".parse().unwrap(), Peers::default());
+        let clock = UnixMs(12_000);
+        peers.insert(&"s1".parse().unwrap(), Peer { heard: Mono::default(), ready: true, clock });
+        let now = Now { wall: UnixMs(10_000) + LEASE, mono: Mono(LEASE) };
+        // Reports that are as late as our clock is slow seem to back it.
+        for seen in [now.wall - TICK, now.wall] {
+            peers.on_finding(now.mono, &me, seen);
+        }
+        peers.compare_clocks(now, &me);
+        assert_eq!(peers.correct(now).wall, UnixMs(12_000) + LEASE);
     }
 
     #[test]

@@ -48,4 +48,5 @@ once_failed! {
     a_member_that_only_some_hear_keeps_no_duel_going: 4120803;
     a_flood_kept_through_an_outage_may_lend_its_target_to_a_later_alarm: 4450650;
     votes_that_cross_in_flight_make_nobody_wait: 7011566;
+    a_slow_clock_stays_corrected_while_its_quorum_lasts: 7102397;
 }
