@@ -74,6 +74,18 @@ votes seldom crossed. With delays from a fifth to nearly twice the usual, the me
 out 300 ms. Up to round 12, the worst of those 100,000 fell from 17.6 round trips of 20 ms to 7.1. A crossing costs half a round trip and a wait costs
 ticks, so the wait should come only when crossings can no longer explain the count.
 
+The independent check then killed two of five in mid-commit, and 3 of 768 alarms took 135 ms longer. The dead members' last words still allowed the ballot, and with two
+promises missing nobody went ahead. Worst of 10,000 or 20,000 commits among five, in round trips:
+
+| with two promises missing, one who has not voted leaves round 1 | two die midway, 10 ms | one is gone, 65 ms | one dies midway, 65 ms |
+|---|---|---|---|
+| three ticks after its promise | 16.4 | 2.6 | 3.4 |
+| at once | 3.6 | 4.2 | 4.6 |
+| at the second tick | 13.4 | 2.6 | 3.4 |
+| **at the next tick** | **8.4** | **2.6** | **3.4** |
+
+I had expected the last to cost long links a share of what "at once" does, and nearly left the fault as a limit. It cost nothing that 20,000 commits show.
+
 Still slow: two half-cut members of five can cost a wait, 150 ms or more.
 
 ## The veto on a clear

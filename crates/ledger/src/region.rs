@@ -151,8 +151,12 @@ impl Region {
         let impatient = promises + 1 >= roles.members.len() && self.tip.slot.vote.is_none();
         let is_given_up = ballot.round == 1 && (allowing().count() < majority || impatient);
         let leaves = is_given_up || is_outrun || self.ticks_to_hold == 0;
-        if let Some(rival) = rival.filter(|_| promises >= majority && leaves) {
+        let Some(rival) = rival.filter(|_| promises >= majority) else { return };
+        if leaves {
             self.promise(Ballot { round: ballot.round.saturating_add(1), verdict: rival.verdict.clone() });
+        } else if ballot.round == 1 && self.tip.slot.vote.is_none() {
+            // Two promises are missing. They are more likely late than dead, but only until the next tick.
+            self.ticks_to_hold = 1;
         }
     }
 }

@@ -22,6 +22,8 @@ pub enum Trouble {
     GoesMidway,
     /// The same, while each message takes from a fifth of its usual time to nearly twice it.
     GoesAmidJitter,
+    /// As many members as may be out at once go at a random moment of the commit.
+    MinorityGoes,
     /// Each sync takes 500 ms.
     SlowDisk,
     /// Each of its links, in each direction, is cut or not at random.
@@ -31,11 +33,12 @@ pub enum Trouble {
 }
 
 impl Trouble {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::None,
         Self::Gone,
         Self::GoesMidway,
         Self::GoesAmidJitter,
+        Self::MinorityGoes,
         Self::SlowDisk,
         Self::HalfCut,
         Self::HalfCutMidway,
@@ -53,7 +56,8 @@ pub fn commit_time(members: usize, rtt: Duration, trouble: Trouble, seed: u64) -
     let mut cluster = Cluster::new(shape, link, Pace::new(SYNC, SYNC), seed);
     assert!(cluster.run_until(PATIENCE, |c| c.servers.iter().all(|s| s.standing() == Standing::Ready)));
     let victim = cluster.rng.random_range(0..members);
-    let count = if trouble == Trouble::HalfCutMidway { members / 2 } else { 1 };
+    let count =
+        if matches!(trouble, Trouble::MinorityGoes | Trouble::HalfCutMidway) { members / 2 } else { 1 };
     let victims: Vec<_> = (victim..victim + count).map(|member| member % members).collect();
     let mut first = Duration::MAX;
     for member in 0..members {
@@ -63,13 +67,18 @@ pub fn commit_time(members: usize, rtt: Duration, trouble: Trouble, seed: u64) -
             first = first.min(cluster.now + delay);
         }
     }
-    if matches!(trouble, Trouble::GoesMidway | Trouble::GoesAmidJitter | Trouble::HalfCutMidway) {
+    if matches!(
+        trouble,
+        Trouble::GoesMidway | Trouble::GoesAmidJitter | Trouble::MinorityGoes | Trouble::HalfCutMidway
+    ) {
         let delay = rtt.mul_f64(cluster.rng.random_range(0.0..1.5));
         cluster.run_for(delay);
     }
     match trouble {
         Trouble::None => {}
-        Trouble::Gone | Trouble::GoesMidway | Trouble::GoesAmidJitter => cluster.cut_links(victim, 1.0),
+        Trouble::Gone | Trouble::GoesMidway | Trouble::GoesAmidJitter | Trouble::MinorityGoes => {
+            victims.iter().for_each(|&k| cluster.cut_links(k, 1.0))
+        }
         Trouble::HalfCut | Trouble::HalfCutMidway => victims.iter().for_each(|&k| cluster.cut_links(k, 0.5)),
         Trouble::SlowDisk => cluster.disks[victim] = Pace::new(Duration::from_millis(500), Duration::ZERO),
     }

@@ -82,3 +82,9 @@ fn votes_that_cross_in_flight_make_nobody_wait_for_a_tick() {
         assert!(commit_time(5, rtt, Trouble::GoesAmidJitter, seed) < 8 * rtt, "seed {seed}");
     }
 }
+
+#[test]
+fn two_deaths_in_mid_commit_cost_one_tick_at_most() {
+    let times = (0..3000).map(|seed| commit_time(5, Duration::from_millis(2), Trouble::MinorityGoes, seed));
+    assert!(times.max().unwrap() < Duration::from_millis(65));
+}
