@@ -2,7 +2,8 @@
 
 The checker, a model, read the brief, the contract and `docs/`, and no source, test or journal. It had 45 minutes
 on a 32-core VM whose load stood between 30 and 140. A second checker, under the same rules but with this page, had an hour
-for what was promised since, at a load of up to 55. Three judges saw each scenario in `scenarios/mixed/`:
+for what was promised since, at a load of up to 55. A third had 70 minutes for five members, power cuts, the runbooks and the upgrade.
+Three judges saw each scenario in `scenarios/mixed/`:
 
 - **the observer**, the HTTP-only script that came with the brief;
 - **the drill's** own audit;
@@ -20,6 +21,14 @@ Names in code font are functions of `tools/blackbox/checks.py`.
 | A history is complete or 503; `history` and `backup` exit 0 only if whole | contract, docs | `histories_are_complete`, asked just short of the newest verdict |
 | Liars neither raise nor hide an alarm, nor choose its targets | brief | observer, under all ten strategies; `evidence_is_sound` |
 | A real attack is flagged within the deadline, with any one server out | brief | observer |
+| With five members, so it is with two out, or cut one way | docs | observer and audit, on `five-*` and `three-one-way`; `five-full-size` has 10,000 vantages |
+| A power cut loses no verdict | brief | every check, on `root/`; `power-full-size` has 10,000 vantages |
+| A server whose clock alone jumps still passes on alarms, and soon reads as the others do | docs | `stepped_clocks_are_outvoted`; `five-clock-and-neighbour` |
+| A kind is never wrong, and a plain flood has one | docs | `kinds_are_right`; `kinds-*` and `kind-follows-kind` |
+| A faint flood is one alarm | docs | `faint-and-long`, counted by hand: 24 floods, 24 alarms |
+| Repeats and spared judges hide no flood, nor does a member that is short of CPU | docs | `spared-judges`; `starved-member`, counted by hand: 24 of 24 |
+| `backup` goes on from the next server | docs | `one_failure_is_not_felt`; `backups-cut-short`; by hand |
+| The runbooks lose no verdict, and 0.2.0 works with this release | docs | [by hand](#by-hand) |
 | No quorum or no fresh data reads unknown; a lease is at most 1 s | brief | observer; `leases_are_short`, `commands_show_nothing_stale` |
 | Unknown has a reason and hides no open alarm | contract | `statuses_match_verdicts` |
 | A read answers in 1 s; a status comes every 250 ms | contract | observer; `streams_keep_beating` (allows 500 ms) |
@@ -42,11 +51,10 @@ Names in code font are functions of `tools/blackbox/checks.py`.
 | `run.json` is 1 s early; nothing outlives a killed drill; a bad key exits 2 with its line; HTTP refusals; `demo --for-s`; `inspect --sflow` | contract | once, by hand |
 | Twelve paths answer 401 or 403 as documented, with each of four tokens; plain HTTP is refused; junk on the UDP peer port is counted, and drops no link | docs | once, by hand |
 
-Each of the 23 checks is also given a corrupted copy of a real record (`corrupt.py`), and each catches it.
+Each of the 25 checks is also given a corrupted copy of a real record (`corrupt.py`), and each catches it.
 
-Not checked: the page, real vantages, the BGP, webhook and Alertmanager outputs, `bps` as a lower bound, the runbooks,
-rolling changes, power loss, five ledger members (a drill has three), fleets above 30,000, a link that queues as well as loses,
-and replayed or reordered datagrams between servers (this kernel has no `netem`).
+Not checked: the page, live capture, the BGP, webhook and Alertmanager outputs, `bps` as a lower bound, rolling changes of
+rosters and keys, fleets above 30,000, a full link or host, and replayed or reordered datagrams between servers (this kernel has no `netem`).
 
 ## What was played
 
@@ -59,6 +67,24 @@ The second checker added 17 scenarios, five probes, and 92 random ones: 60 with 
 faults, 20 with sampling and crowds too, and 12 with 25% loss between the servers. None lost, changed or reordered a verdict,
 or raised a false alarm. The random chains gave findings 17, 18 and 20, which its hand-written floods on floods had missed:
 in those the second flood came while the first was still fresh.
+
+The third checker added 14 scenarios and 59 random ones, 11 of them with 10,000 vantages. The first 24 were as `tools.blackbox.draw`
+writes them but for their size, and all held. Over the other 35 it laid other liars, strengths, cell sizes and drowning, and 32 held. None lost, changed or reordered
+a verdict. One failure was finding 22. One was the stated limit of two clocks ahead. One alarm took 200 ms of 160 with no fault, in a run whose generator
+lagged by up to 246 ms; the record does not say when, so that cause is likely and not shown.
+
+### By hand
+
+Real processes in a private network, with TLS, tokens, a quarter lying and two floods a second. Each server was polled 20 times a second, and
+`watch` of both releases and a controller ran throughout. At the end all that they had seen was compared with every server's history.
+
+| steps, as the docs give them | vantages | result |
+|---|---|---|
+| Members 1, 2, 3, 5, 3, a dead one swapped, 2, 1; `start-without` two of five | 2,000 | No verdict lost or changed. From 1 to 3, and `start-without` on two members, are refused |
+| A lost, an old and a corrupt disk; `start-without`; a lost majority, restored from a learner | 2,000 | The same. Floods that came and went while most disks were lost are not recorded, as stated |
+| From 0.2.0 and back, one server at a time, with wipes and a kill of all while mixed; readers and backups of both releases | 10,000 of both releases on three members; 2,000 on five | The same, and no alarm was late |
+| The same with null kinds | 96 | The `watch` and controller of 0.2.0 accept them |
+| Real vantages on sFlow, changed to the other release in mid-flood, both ways | 8 | They kept their baselines, and the alarm stayed open |
 
 ## Findings
 
@@ -82,9 +108,14 @@ in those the second flood came while the first was still fresh.
 | 16 | `/v1/regions` ignores an unknown query parameter, though the docs said otherwise | | The docs are corrected |
 | 17 | **Stale evidence.** A verdict that added a target repeated the kind and rates of a larger flood that had ended 7 s before: `syn` at 899 Mpps, for UDP at 80 | `peak-lingers` | Fixed. Rechecked |
 | 18 | Targets were added 400 ms apart, not 500 | `targets-in-a-row` | Fixed. Rechecked |
-| 19 | The `kind` can be wrong. A weak amplification flood that begins in a microburst was called `udp` in 1, 4 and 0 of 15 alarms, in three runs. So was a look-alike flood under rough noise, in 2 of 64, in the last run. Targets and times were right | `spikes-then-floods`, `rough-endings` | [Fixed](kinds.md): the kind is right or null. Blackbox refuses a null too |
-| 20 | A look-alike flood that ends in a crowd, under twice the usual shared noise, can clear late: 3.2 to 4.05 s, for 3 of 192 in three runs. With the usual noise the longest of 64 was 2.26 s | `rough-endings` | [Fixed](holding-an-alarm.md#after-a-plain-flood), but for about one in 1,000 |
+| 19 | The `kind` can be wrong. A weak amplification flood that begins in a microburst was called `udp` in 1, 4 and 0 of 15 alarms, in three runs. So was a look-alike flood under rough noise, in 2 of 64, in the last run. Targets and times were right | `spikes-then-floods`, `rough-endings` | [Fixed](kinds.md): the kind is right or null. Rechecked. On faint, sampled floods 0.2.0 gave 33 wrong kinds for 180 floods, and this code none for 270 |
+| 20 | A look-alike flood that ends in a crowd, under twice the usual shared noise, can clear late: 3.2 to 4.05 s, for 3 of 192 in three runs. With the usual noise the longest of 64 was 2.26 s | `rough-endings` | [Fixed](holding-an-alarm.md#after-a-plain-flood), but for about one in 1,000. Rechecked: the longest of 192 took 2.45 s |
 | 21 | With 25% to 30% loss between servers, a wiped member takes up to about 10 s to be ready, with only 20,000 verdicts. `readiness_is_honest` allows 3 s | `lossy-restarts` | A stated limit |
+| 22 | **A missed deadline.** When two of five members were killed in mid-commit, 3 alarms of 768 took 233 to 245 ms, of 200. One kill never did that, in 1,920. After a first change, 2 of 2,304 still took 201 and 204 ms | `five-die-in-commit` | Fixed in a2b6acf. Rechecked: 157 ms at most, in 5,760 |
+| 23 | A faint, sampled flood can clear late while a third of the cell claim a flood: 5 of 270 took 3.04 to 3.3 s. On 0.2.0 none of 180 took over 2.93 s | `limits/kinds-sampled` | A stated limit |
+| 24 | A `backup` whose server freezes in mid-copy took 32 s, against 1.5 s if it is killed. The copy was whole | by hand | The docs now say so |
+| 25 | A drill's `history` marks a learner's disk as a member's, so it refuses to start after a change of members. Real learners start | by hand | Reported; not rechecked |
+| 26 | A verdict that added the target of a UDP flood of 40 Mpps said `syn` at 168, 0.96 s after a SYN flood 30 times as large had ended. Reports count for 1 s, and the check allows 3 | `peak-lingers` | **Open**. Seen in one run of two |
 
 Five of the second checker's trial runs missed the deadline of 160 ms, once each, at a load of 30 to 55:
 
@@ -102,6 +133,19 @@ Seen and not filed: reports 1,001 ms late, from clocks up to 30 ms ahead, counte
 stated error of a lease. And an output takes one event at a time, at 20 to 30 ms each on the busy disk, so 32 regions
 alarming together took about 2 s to divert. That was [timed later](controller-reconciliation.md#many-regions-at-once).
 
+## Checks that were loosened
+
+The third checker judged three changes against the docs.
+
+| change | judgement | now |
+|---|---|---|
+| A controller may release one lease late, with over three servers and two faulty | The docs allow it, but only while both of its servers are cut off. The check took any two faults, even healed ones, and counted from the alarm | Two servers must be stopped or cut at that moment, the controller's first two must both have failed, and the second counts from the cut. The run that prompted it still holds |
+| The audit owed a reader nothing in the first 0.6 s of a clock step, and for 3 s more | Too loose: that server reaches a majority, so the deadline binds | The audit excuses only unknown. `stepped_clocks_are_outvoted` checks it from outside |
+| An attack's kind may be null | The docs said only when that is common. They now promise a kind for a plain flood | A wrong kind always fails. A null fails for a plain flood that is alone, unsampled and heard by a working cluster |
+
+In the last full run, 1 of 1,859 verdicts for floods of 4x or more had no kind. Its judges had been deaf until that flood was over.
+Of the 843 other attack verdicts, 32 had none, nearly all for faint, sampled floods.
+
 ## The checker's own mistakes
 
 Five scenarios were changed after they failed. [A second review](second-review.md#checks-that-had-been-changed) judged whether that was fair.
@@ -116,30 +160,34 @@ Four checks blamed the product wrongly, and were corrected: for a pause of the r
 busy with earlier events, a `history` that outlasted the cluster, and an alarm raised by distance with few witnesses.
 The flaky output also stops refusing at the scenario's end, since it could not drain 40 regions' events in time.
 
+The third checker's first runs met a load of up to 900, under which processes in four runs at once took up to 14 s to exit. Those broke `commands_show_nothing_stale` and,
+in one, `open_alarms_are_diverted`. In a fifth the recorder stalled itself on a long backup, and so blamed a release; it now reads line by line.
+No check was changed for them. `evidence_is_sound` once refused a sound verdict, with 4 witnesses of 12 and a distance of 1.74: it asks for 2 in an open alarm, and the docs for 1.72. It stays.
+
 Four of the second checker's random runs are void. In each, a process that the run had frozen died in the second in which the
 shell that had started them ended. Three showed `SIGHUP`. Played again from a living shell, none lost a process.
 
 ## The last full run
 
-On f7f2869, ten drills at once, in 450 s, at a load of 4 to 16. The second checker ran it, and changed no scenario
-or check after a failure. No verdict was lost, changed or reordered, no read went back, and no check of `watch`,
-`status`, `history`, `backup` or the controller failed. The only missed deadlines were in `two-servers`, about 1.5 s each, with a generator lag of 0.6 ms at p99.
+On a2b6acf, in memory, in 756 s, with ten drills at once and up to three runs beside them. No scenario or check was changed after a failure.
+No verdict was lost, changed or reordered, no read went back, no kind was wrong, and no failure was a new fault of the product.
 
-| judge | held | failed |
-|---|---|---|
-| observer | 41 of 45 | `host-targets` (5), `flood-in-blackout` (6), and both with two servers (15) |
-| blackbox, with the drill's audit | 44 of 45 | `rough-endings` (19, 20) |
-
-Then, on the same commit:
-
-| what | result |
+| judge | held |
 |---|---|
-| `large/thirty-thousand`, alone, by the observer and the audit | Held: 105 ms at most, with a round trip of 10 ms |
-| `lossy-links` and `lossy-restarts` with `--peer-loss 10` | Both held: 79 ms at most |
-| 15 random scenarios that had shown findings 17 and 18 | 14 held. In the other, one verdict called a SYN flood `volume` while 95% of its reports were lost (19) |
+| observer, on `scenarios/mixed/` | 55 of 64 |
+| blackbox, with the drill's audit, on those and `root/` | 69 of 69 |
+| the same on `limits/` | 0 of 3, as stated |
 
-The ledger's recovery changed once more afterwards, in 5e44f07, so the 45 were played again on that code, unchanged, by a model that had written part of it.
-Again no verdict was lost, changed or reordered. The observer held 40: the same four failed, and so did `spikes-then-floods`, where a flood of 1.1x that began
-in a burst missed its deadline of 180 ms by under 1 ms. Blackbox held 43, with wrong kinds (19) in `rough-endings` and `spikes-then-floods`.
+| the observer failed | why | whose |
+|---|---|---|
+| `five-die-in-commit`, `five-disks-in-turn`, `five-neighbours`, `five-stranded-controller` | Alarms were up to 3.2 s late at a reader whose two servers were both out. The observer follows every pair | A stated limit |
+| `two-servers`, `two-servers-first-dies` | Finding 15 | A stated limit |
+| `flood-in-blackout` | Finding 6 | The judge's |
+| `host-targets` | Finding 5 | The judge's |
+| `kind-follows-kind` | Half of its floods begin in an open alarm, by design, and the observer wants more of them timed | The scenario's |
 
-The run before, on d19852d, had the same four failures with the observer. Blackbox held 39: findings 17 and 18 were not fixed yet, and 19 showed.
+The 64 included a stray copy of `limits/kinds-sampled`, since removed. It held this time, while the original had two late clears (23).
+
+The run before, on 34ed095, had the same failures with the observer. Blackbox also failed that copy, and `five-die-in-commit` (22).
+The first three rows under [by hand](#by-hand) were played again on a2b6acf, with the same results. `large/thirty-thousand` and `--peer-loss` were last
+played on f7f2869, and held.
