@@ -60,3 +60,10 @@ for generating and judging a calm cell of 300. A flooded one took 2% more, until
 
 A black-box check can refuse a null only where the manual promises a kind, so it now does: for an abrupt flood that changes the mix and doubles the rate, alone, unsampled and with
 no loss. The study's first row, with its intensities changed to 2x to 5x of those four kinds, gave no null in 6,750 alarms (seeds 71 to 73).
+
+## After a far larger flood
+
+The independent check saw `syn` at 168 Mpps a second after that flood had given way to UDP a thirtieth its size (finding 26). A vantage's counts halve every 0.2 to 0.5 s,
+so thirty times takes five halvings. A shorter memory would cost sparse samples their targets, and was not tried. The counts now start afresh once three blocks in a row have
+under a quarter of their mean. One block would be sooner, but a flood that has just ended still has witnesses for 190 ms, and they would describe nothing.
+`evaluate evidence harsher` came out the same. In `kinds`, 9 more of 22,265 alarms opened with null, all beside a burst, and none was wrong.

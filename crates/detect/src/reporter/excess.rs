@@ -18,6 +18,12 @@ use super::traffic::{Traffic, on};
 
 /// Counts are halved when they cover this many slots, so that they follow a flood that changes.
 const MEMORY_SLOTS: f32 = 100.0;
+/// That is too slow for a flood far larger than what follows it. It is over once the packets have been below
+/// this part of their mean for so many blocks, by when it has no witnesses left to describe it.
+const FALLEN: f32 = 0.25;
+const FALLEN_BLOCKS: u8 = 3;
+/// With fewer samples to a block, chance could feign such a fall.
+const FALL_SAMPLES: f32 = 40.0;
 /// A class or a prefix has grown if it rises by this, and by this many sampling deviations.
 const LEAST_RISE: f32 = 0.06;
 const SAMPLING_DEVIATIONS: f32 = 2.5;
@@ -45,6 +51,7 @@ pub(super) struct Excess {
     /// What the last survey found, and the picks that have come since.
     surveyed: Vec<Target>,
     unsurveyed: usize,
+    fallen_blocks: u8,
     /// Room for a report's candidates, kept so that reports do not allocate.
     named: Vec<Target>,
 }
@@ -66,6 +73,15 @@ impl Excess {
         let before = self.picks.len();
         self.picks.extend(counters.picks.iter().flatten().map(Picked::new));
         self.unsurveyed += self.picks.len() - before;
+    }
+
+    /// Call it with each block. Returns whether these counts are mostly of a flood that is over.
+    pub fn is_outdated_by(&mut self, block: &Traffic) -> bool {
+        let expected = self.traffic.scaled(block.slots / self.traffic.slots.max(1.0));
+        let has_fallen =
+            expected.samples >= FALL_SAMPLES && block.on(Axis::Packets) < FALLEN * expected.on(Axis::Packets);
+        self.fallen_blocks = if has_fallen { self.fallen_blocks + 1 } else { 0 };
+        self.fallen_blocks >= FALLEN_BLOCKS
     }
 
     /// Fills in the report's rates and targets, and tells a carpet from other UDP. `usual` comes from the baseline.

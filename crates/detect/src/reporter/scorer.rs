@@ -46,7 +46,7 @@ pub(super) struct Scorer {
     fast: FastView,
     history: History,
     slow: SlowView,
-    /// These two hold the slots since the vantage was last not stirred.
+    /// These two hold the slots since the vantage was last not stirred, or a larger flood ended.
     mix: Mix,
     excess: Excess,
     pub baseline: Baseline,
@@ -94,6 +94,9 @@ impl Scorer {
         let reading = self.gauge.read(&block);
         self.lesson.block_rises += self.learnable(&reading);
         self.lesson.traffic += block;
+        if self.is_stirred && self.excess.is_outdated_by(&block) {
+            (self.mix, self.excess) = Default::default();
+        }
         if self.is_warm {
             let spread = self.baseline.block_spread();
             self.history.push(&reading, spread, self.baseline.shortfall(&block), self.fast.is_stirred());

@@ -160,6 +160,18 @@ fn the_kind_follows_a_flood_that_changes() {
 }
 
 #[test]
+fn a_far_larger_flood_that_has_ended_is_forgotten_in_half_a_second() {
+    let small = flood(Packet::Udp, [target("192.0.2.0/24")], 2.0);
+    let [mut alone, mut after] = [(); 2].map(|()| Vantage::warm(1, 0));
+    after.play(3.0, &syn_flood(60.0));
+    for vantage in [&mut alone, &mut after] {
+        vantage.play(0.5, &small);
+    }
+    assert_eq!((vote(&after), after.report.targets), (vote(&alone), alone.report.targets));
+    assert!(after.report.excess_pps.abs_diff(alone.report.excess_pps) < alone.report.excess_pps / 10);
+}
+
+#[test]
 fn a_prefix_that_holds_every_customer_is_named_for_a_carpet_but_not_for_a_burst() {
     let spread =
         |packet, size: f64| (0..16).map(move |k| (packet, Target::of([100, 64, k, 0].into()), size / 16.0));
