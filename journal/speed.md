@@ -101,3 +101,19 @@ do it, and the baseline already has the one that costs nothing: calm reports go 
 | `UDP_GRO` | not built | It merges only datagrams of one flow. The drill's batches are one flow and 10,000 machines are not, so the gain would be false |
 | `io_uring` | not built | It saves the copying of headers, about a tenth of the profile, and none of the work on each packet's buffer. Containers often forbid it, so both paths would have to stay |
 | calm reports less often than each tick | not built | It changes the workload, and shortens every lease |
+
+## 0.3.0 against 0.2.0
+
+64acdb1 and a2b6acf, alternating on the quiet VM, by the drill's own figures. The question was whether putting the ledger ahead of findings costs anything when all is well.
+
+| workload | figure | 0.2.0 | 0.3.0 |
+|---|---|---|---|
+| `failover` | p99 | 81, 81, 78 | 81, 80, 80 |
+| | cores | 0.72, 0.78, 0.75 | 0.79, 0.76, 0.73 |
+| `calm` | cores | 0.41, 0.49, 0.46 | 0.54, 0.53, 0.46 (worse) |
+| `large` | p99 | 418, 514, 197 | 274, 391, 705 |
+| | availability, % | 97.8, 67.6, 99.6 | 99.3, 97.6, 65.8 |
+| | seconds that the VM's cores waited for the host's, in the whole round | 107, 265, 52 | 53, 121, 227 |
+
+`large` missed the deadline in all six, and its times follow the host's load, not the commit. On a better day 5c327df had a p99 of 120 to 146 there. Calm may cost a little more; three runs
+of 8 s cannot tell. On the idle development machine a2b6acf played the given workload of 100,000 at 110/129/131 by the drill, on 8.7 cores, and at 102/141/172 by the outside checker, which is one missed deadline.
