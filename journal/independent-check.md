@@ -115,7 +115,7 @@ Real processes in a private network, with TLS, tokens, a quarter lying and two f
 | 23 | A faint, sampled flood can clear late while a third of the cell claim a flood: 5 of 270 took 3.04 to 3.3 s. On 0.2.0 none of 180 took over 2.93 s | `limits/kinds-sampled` | A stated limit |
 | 24 | A `backup` whose server freezes in mid-copy took 32 s, against 1.5 s if it is killed. The copy was whole | by hand | The docs now say so |
 | 25 | A drill's `history` marks a learner's disk as a member's, so it refuses to start after a change of members. Real learners start | by hand | Reported; not rechecked |
-| 26 | A verdict that added the target of a UDP flood of 40 Mpps said `syn` at 168, 0.96 s after a SYN flood 30 times as large had ended. Reports count for 1 s, and the check allows 3 | `peak-lingers` | **Open**. Seen in one run of two |
+| 26 | A verdict that added the target of a UDP flood of 40 Mpps said `syn` at 168, 0.96 s after a SYN flood 30 times as large had ended. The check allows 3 s, so the records were read by hand | `peak-lingers` | [Fixed](kinds.md#after-a-far-larger-flood) in 735ea31. Rechecked: five runs of five said `udp`, at 13 to 23 Mpps. A build from before it said `syn`, at 142 to 288, in three of four. All nine verdicts came 0.27 s after the SYN flood; one as late as the first did not recur |
 
 Five of the second checker's trial runs missed the deadline of 160 ms, once each, at a load of 30 to 55:
 
@@ -143,7 +143,7 @@ The third checker judged three changes against the docs.
 | The audit owed a reader nothing in the first 0.6 s of a clock step, and for 3 s more | Too loose: that server reaches a majority, so the deadline binds | The audit excuses only unknown. `stepped_clocks_are_outvoted` checks it from outside |
 | An attack's kind may be null | The docs said only when that is common. They now promise a kind for a plain flood | A wrong kind always fails. A null fails for a plain flood that is alone, unsampled and heard by a working cluster |
 
-In the last full run, 1 of 1,859 verdicts for floods of 4x or more had no kind. Its judges had been deaf until that flood was over.
+In the full run on a2b6acf, 1 of 1,859 verdicts for floods of 4x or more had no kind. Its judges had been deaf until that flood was over.
 Of the 843 other attack verdicts, 32 had none, nearly all for faint, sampled floods.
 
 ## The checker's own mistakes
@@ -169,14 +169,14 @@ shell that had started them ended. Three showed `SIGHUP`. Played again from a li
 
 ## The last full run
 
-On a2b6acf, in memory, in 756 s, with ten drills at once and up to three runs beside them. No scenario or check was changed after a failure.
-No verdict was lost, changed or reordered, no read went back, no kind was wrong, and no failure was a new fault of the product.
+On 735ea31, in memory, in 737 s, by a fourth checker, with ten drills at once. Beside them the lead played up to two other drills, and the checker one, for finding 26.
+No scenario or check was changed, and no failure was played again. No verdict was lost, changed or reordered, no read went back, and no check found a wrong kind.
 
 | judge | held |
 |---|---|
-| observer, on `scenarios/mixed/` | 55 of 64 |
-| blackbox, with the drill's audit, on those and `root/` | 69 of 69 |
-| the same on `limits/` | 0 of 3, as stated |
+| observer, on `scenarios/mixed/` | 54 of 63 |
+| blackbox, with the drill's audit, on those and `root/` | 67 of 68 |
+| the same on `limits/` | 0 of 3, as stated. `kinds-sampled` had three late clears (23) |
 
 | the observer failed | why | whose |
 |---|---|---|
@@ -186,8 +186,10 @@ No verdict was lost, changed or reordered, no read went back, no kind was wrong,
 | `host-targets` | Finding 5 | The judge's |
 | `kind-follows-kind` | Half of its floods begin in an open alarm, by design, and the observer wants more of them timed | The scenario's |
 
-The 64 included a stray copy of `limits/kinds-sampled`, since removed. It held this time, while the original had two late clears (23).
+**Blackbox failed `many-regions`, which is new.** Two `status` commands took 1.4 s each, and were recorded about 0.4 s after their leases had ended; `commands_show_nothing_stale` allows 0.25 s.
+The check times the recorder's receipt, not the printing. In those seconds the recorder's other requests were slow too, up to 0.9 s for `/readyz`, while the drill's own readers
+had every alarm within 88 ms. So a stall of the recorder is likely, and not shown. The audit held, and so did the observer's run of that scenario.
 
-The run before, on 34ed095, had the same failures with the observer. Blackbox also failed that copy, and `five-die-in-commit` (22).
-The first three rows under [by hand](#by-hand) were played again on a2b6acf, with the same results. `large/thirty-thousand` and `--peer-loss` were last
+The run before, on a2b6acf, held 55 of 64 with the observer, with the same nine failures, and 69 of 69 with blackbox; both counts include a stray copy of `limits/kinds-sampled`, since removed.
+The first three rows under [by hand](#by-hand) were last played on a2b6acf, with the same results. `large/thirty-thousand` and `--peer-loss` were last
 played on f7f2869, and held.
