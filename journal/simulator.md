@@ -177,3 +177,9 @@ In seed 7102397 one of two servers had its clock 1.6 s slow, while every report 
 fell back on its own clock with 0.4 s of quorum left, and vouched for a lease that had ended 1.2 s before. A silent peer's clock is now remembered for 2 s, for setting ours
 forward only. That alone did not mend the seed: the late reports seemed to back the slow clock, two votes to one. A silent peer cannot show its own backing, so it now has two
 votes as well. If the peer is heard and has no backing, the slow clock still wins. That cannot be told from a fast clock at the peer, and is a stated limit.
+
+## One seed that still fails
+
+Seeds 60,000,000 to 60,699,999 on 735ea31 played 6,286,872 faults, 809,766 timed floods and 2,798,880 verdicts. None was lost, changed, false or late.
+Seed 60484568 fails: a reader showed unknown for 70 ms that the audit finds no cause for, in a storm that left it almost no unexcused time. One member is paused at the
+start, and another is wiped 0.18 s later. The cause is not known, and the audit is unchanged.
