@@ -14,7 +14,7 @@ fn evaluate(folder: &Path, arguments: &[&str]) -> (i32, String) {
 #[test]
 fn a_shipped_scenario_plays_clean() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR"));
-    let (code, printed) = evaluate(root, &["--scenario", "scenarios/laptop.toml"]);
+    let (code, printed) = evaluate(root, &["--scenario", "lab/scenarios/laptop.toml"]);
     assert!(code == 0 && printed.contains("2001:db8:44::/48"), "{printed}");
 }
 

@@ -3,7 +3,7 @@
 # Hosts 0 to 2 are the servers, 3 has the readers and 4 the vantages. FLOODWATCH names another build to
 # try, and VANTAGES another for the vantages alone.
 cd "$(dirname "$0")/../.." || exit
-floodwatch=${FLOODWATCH:-$PWD/target/release/floodwatch} curve=$PWD/scenarios/hosts/curve-10k.toml dir=$(mktemp -d)
+floodwatch=${FLOODWATCH:-$PWD/target/release/floodwatch} curve=$PWD/lab/scenarios/hosts/curve-10k.toml dir=$(mktemp -d)
 cd "$dir" || exit
 
 on() { ip netns exec "floodwatch-$$-$1" "${@:2}"; }

@@ -1,13 +1,17 @@
 //! The words and formats that every part shares. Nothing here does I/O or reads a clock.
 
+pub mod attack;
 pub mod counters;
 mod datagram;
 pub mod finding;
+pub mod groups;
 pub mod keys;
+pub mod link;
 pub mod names;
 pub mod note;
 mod placement;
 pub mod report;
+pub mod sample;
 pub mod status;
 pub mod target;
 pub mod time;

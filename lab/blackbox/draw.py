@@ -1,6 +1,6 @@
 """Writes scenarios at random: three or five members, floods, and bouts of faults that strike at their onsets.
 
-python3 -m tools.blackbox.draw target/drawn --count 20 && python3 -m tools.blackbox target/drawn/*.toml
+python3 -m lab.blackbox.draw target/drawn --count 20 && python3 -m lab.blackbox target/drawn/*.toml
 """
 
 import argparse
@@ -88,7 +88,7 @@ def toml(value: object) -> str:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(prog="python3 -m tools.blackbox.draw", description=__doc__)
+    parser = argparse.ArgumentParser(prog="python3 -m lab.blackbox.draw", description=__doc__)
     parser.add_argument("folder", type=Path, help="where the files go")
     parser.add_argument("--first", type=int, default=0, help="the first seed")
     parser.add_argument("--count", type=int, default=10)

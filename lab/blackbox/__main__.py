@@ -1,6 +1,6 @@
 """Plays scenarios with every kind of client attached, and holds what they were told against the promises.
 
-python3 -m tools.blackbox scenarios/mixed/*.toml
+python3 -m lab.blackbox lab/scenarios/mixed/*.toml
 """
 
 import argparse
@@ -35,7 +35,7 @@ def examine(binary: str, out: Path, loss: int | None, source: Path) -> tuple[str
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(prog="python3 -m tools.blackbox", description=__doc__)
+    parser = argparse.ArgumentParser(prog="python3 -m lab.blackbox", description=__doc__)
     parser.add_argument("scenarios", nargs="+", type=Path, help="a file to play, or a run's folder to judge again")
     parser.add_argument("--binary", default="target/release/floodwatch")
     parser.add_argument("--out", type=Path, default=Path("target/blackbox"), help="where each run's folder goes")

@@ -1,0 +1,1 @@
+//! Runs a vantage for each router, and reports to the judges.

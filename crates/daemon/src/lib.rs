@@ -1,0 +1,1 @@
+//! What every daemon needs: logging, signals and name lookups.

@@ -1,0 +1,1 @@
+//! Decodes what routers export, and says when it passed.

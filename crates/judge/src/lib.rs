@@ -1,0 +1,1 @@
+//! Decides from reports and claims whether a flood is real.

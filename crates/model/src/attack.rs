@@ -1,0 +1,176 @@
+//! Attacks: one victim, in the region whose group confirmed the flood.
+
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+use utoipa::ToSchema;
+
+use crate::names::{RegionName, VantageId};
+use crate::time::UnixMs;
+
+/// What a flood is made of. Stored by its place in this list, so new ones go last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Vector {
+    Syn,
+    SynAck,
+    Ack,
+    Rst,
+    /// Other TCP.
+    Tcp,
+    /// UDP that none of the reflectors below explains.
+    Udp,
+    Icmp,
+    Gre,
+    /// Another IP protocol.
+    Other,
+    /// Fragments that no reflector explains.
+    Fragment,
+    /// More of the normal mix.
+    Volume,
+    /// Many sources with one source port, which is none of those below.
+    Reflection,
+    Qotd,
+    Chargen,
+    Dns,
+    Tftp,
+    Portmap,
+    Ntp,
+    Netbios,
+    Snmp,
+    Cldap,
+    Rip,
+    Mssql,
+    Ssdp,
+    Ard,
+    Rdp,
+    WsDiscovery,
+    Mdns,
+    Coap,
+    Ubiquiti,
+    Memcached,
+}
+
+/// The UDP services that attackers use as amplifiers, by source port.
+pub const REFLECTORS: [(u16, Vector); 19] = [
+    (17, Vector::Qotd),
+    (19, Vector::Chargen),
+    (53, Vector::Dns),
+    (69, Vector::Tftp),
+    (111, Vector::Portmap),
+    (123, Vector::Ntp),
+    (137, Vector::Netbios),
+    (161, Vector::Snmp),
+    (389, Vector::Cldap),
+    (520, Vector::Rip),
+    (1434, Vector::Mssql),
+    (1900, Vector::Ssdp),
+    (3283, Vector::Ard),
+    (3389, Vector::Rdp),
+    (3702, Vector::WsDiscovery),
+    (5353, Vector::Mdns),
+    (5683, Vector::Coap),
+    (10001, Vector::Ubiquiti),
+    (11211, Vector::Memcached),
+];
+
+/// Which test confirmed an attack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Basis {
+    /// The trimmed sum of the victim's guard.
+    Guard,
+    /// The trimmed sum of a cell.
+    Cell,
+    /// A cell's whole links, with no victim.
+    Links,
+}
+
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
+)]
+pub struct Rate {
+    pub pps: u64,
+    pub bps: u64,
+}
+
+/// One router's own figure for a flood.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
+pub struct Entrance {
+    pub vantage: VantageId,
+    pub pps: u64,
+    pub bps: u64,
+}
+
+/// The most entrances that a flood lists, loudest first.
+pub const MAX_ENTRANCES: usize = 32;
+
+/// A flood that a judge has confirmed. Its times come from the senders' stamps, at a rank that the
+/// tolerated liars cannot move, and never from a server's clock.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Flood {
+    /// None if the basis is `Links`.
+    pub victim: Option<IpNet>,
+    pub customer: Option<SmolStr>,
+    /// Sorted, without repeats.
+    pub vectors: Vec<Vector>,
+    /// The source ports of the reflectors among `vectors`.
+    pub source_ports: Vec<u16>,
+    pub basis: Basis,
+    /// How many routers see it.
+    pub routers: u32,
+    pub entrances: Vec<Entrance>,
+    /// The best estimate of its size now.
+    pub rate: Rate,
+    /// Whether only cached flows show it.
+    pub is_slow: bool,
+    /// When it began.
+    pub since: UnixMs,
+    /// The end of the newest evidence.
+    pub seen: UnixMs,
+}
+
+/// A judge's word that an open attack may end: its groups' quorums were heard and showed no flood,
+/// for as long as an end needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Calm {
+    pub victim: IpNet,
+    /// When the flood was last seen, or when this judge began to watch.
+    pub since: UnixMs,
+    /// The end of the newest evidence.
+    pub seen: UnixMs,
+}
+
+/// A flood that is there only with its group's loudest routers. Liars can make one, so it is never recorded.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+pub struct Unconfirmed {
+    #[schema(value_type = String)]
+    pub victim: IpNet,
+    /// How many routers see it.
+    pub vantages: u32,
+    pub bps: u64,
+}
+
+/// What a judge has to say about one region's victims since it last spoke.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VictimNews {
+    pub region: RegionName,
+    /// A new flood or vector at once, and again in each tick until it is recorded. After that about
+    /// twice a second, for as long as it lasts.
+    pub floods: Vec<Flood>,
+    /// As soon as one holds, and then about four times a second until the attack has ended.
+    pub calms: Vec<Calm>,
+    /// The best-supported ones, about four times a second. None leaves the last list standing.
+    pub unconfirmed: Option<Vec<Unconfirmed>>,
+}
+
+/// What the ledger holds about a victim, as the node tells its judges.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Recorded {
+    /// An attack is open, with this as its latest record. Said again when that changes.
+    Open(Flood),
+    Ended {
+        victim: IpNet,
+        at: UnixMs,
+    },
+}

@@ -1,0 +1,1 @@
+//! What the log holds: verdicts, open attacks and revisions.

@@ -1,0 +1,1 @@
+//! Scores one link against its own normal.

@@ -1,0 +1,1 @@
+//! Picks out the destinations that may be flooded.

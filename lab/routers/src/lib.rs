@@ -1,0 +1,1 @@
+//! Plays routers that export realistic traffic.
