@@ -33,11 +33,13 @@ pub enum DropReason {
     Late,
     #[error("stamped further ahead than clocks may differ")]
     Future,
+    #[error("more than the sender's budget allows")]
+    Excess,
 }
 
 impl DropReason {
     /// In the order of `reason as usize`, for arrays of counters.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Length,
         Self::Magic,
         Self::Version,
@@ -48,6 +50,7 @@ impl DropReason {
         Self::Replayed,
         Self::Late,
         Self::Future,
+        Self::Excess,
     ];
 
     /// For metrics.
@@ -63,6 +66,7 @@ impl DropReason {
             Self::Replayed => "replayed",
             Self::Late => "late",
             Self::Future => "future",
+            Self::Excess => "excess",
         }
     }
 }

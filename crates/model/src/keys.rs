@@ -1,4 +1,4 @@
-//! Each vantage's own key, derived from one secret that only servers hold.
+//! Each sender's own key, derived from one secret that only servers hold.
 
 use std::fmt;
 
@@ -6,22 +6,75 @@ use serde::{Deserialize, Serialize};
 
 use crate::names::VantageId;
 
-/// The secret behind every vantage key.
+/// The secret behind every vantage's and collector's key.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FleetSecret(#[serde(with = "hex")] pub [u8; 32]);
 
 impl FleetSecret {
     /// A new `generation` gives the same vantage an unrelated key.
     pub fn key(&self, vantage: VantageId, generation: u16) -> VantageKey {
+        let secret = self.derive("floodwatch vantage key v1", vantage.0, generation);
+        VantageKey { vantage, generation, secret }
+    }
+
+    pub fn collector_key(&self, collector: CollectorId, generation: u16) -> CollectorKey {
+        let secret = self.derive("floodwatch collector key v1", collector.0, generation);
+        CollectorKey { collector, generation, secret }
+    }
+
+    fn derive(&self, context: &str, number: u32, generation: u16) -> [u8; 16] {
         let mut secret = [0; 16];
-        blake3::Hasher::new_derive_key("floodwatch vantage key v1")
+        blake3::Hasher::new_derive_key(context)
             .update(&self.0)
-            .update(&vantage.0.to_le_bytes())
+            .update(&number.to_le_bytes())
             .update(&generation.to_le_bytes())
             .finalize_xof()
             .fill(&mut secret);
-        VantageKey { vantage, generation, secret }
+        secret
     }
+}
+
+/// A collector's number, unique in the cluster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CollectorId(pub u32);
+
+/// Who sends reports to the judges.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Sender {
+    /// It speaks for itself alone, and may lie.
+    Vantage(VantageId),
+    /// It speaks for its routers, and is trusted to pass on what they say.
+    Collector(CollectorId),
+}
+
+/// Either kind of key.
+#[derive(Clone, PartialEq, Eq)]
+pub struct SenderKey {
+    pub sender: Sender,
+    pub generation: u16,
+    pub(crate) secret: [u8; 16],
+}
+
+impl From<VantageKey> for SenderKey {
+    fn from(VantageKey { vantage, generation, secret }: VantageKey) -> Self {
+        Self { sender: Sender::Vantage(vantage), generation, secret }
+    }
+}
+
+impl From<CollectorKey> for SenderKey {
+    fn from(CollectorKey { collector, generation, secret }: CollectorKey) -> Self {
+        Self { sender: Sender::Collector(collector), generation, secret }
+    }
+}
+
+/// Authenticates one collector's reports, and the notes that it gets back.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CollectorKey {
+    pub collector: CollectorId,
+    pub generation: u16,
+    #[serde(with = "hex")]
+    pub secret: [u8; 16],
 }
 
 /// Authenticates one vantage's reports, and the notes that it gets back.
@@ -43,5 +96,23 @@ impl fmt::Debug for FleetSecret {
 impl fmt::Debug for VantageKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "VantageKey({}, generation {})", self.vantage, self.generation)
+    }
+}
+
+impl fmt::Debug for CollectorKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "CollectorKey({}, generation {})", self.collector, self.generation)
+    }
+}
+
+impl fmt::Debug for SenderKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "SenderKey({:?}, generation {})", self.sender, self.generation)
+    }
+}
+
+impl fmt::Display for CollectorId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
     }
 }

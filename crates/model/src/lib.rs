@@ -1,6 +1,7 @@
 //! The words and formats that every part shares. Nothing here does I/O or reads a clock.
 
 pub mod attack;
+pub mod claim;
 pub mod counters;
 mod datagram;
 pub mod finding;
@@ -18,3 +19,4 @@ pub mod time;
 pub mod topology;
 pub mod verdict;
 pub mod view;
+pub mod wire;

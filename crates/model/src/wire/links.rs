@@ -1,0 +1,101 @@
+//! A page of link reports: runs of vantages with consecutive numbers, and one byte for each that is calm.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use super::{DropReason, MAX_BODY};
+use crate::link::{Abstention, LinkReport};
+use crate::names::VantageId;
+
+/// A run begins with its first vantage's number, and how many it holds.
+const RUN_HEAD: usize = 5;
+const LONGEST_ENTRY: usize = 6;
+const AGE_STEP_MS: u64 = 9;
+/// An entry's first byte is an age, an age plus this if scores follow, or an abstention plus twice this.
+/// The highest age is past the lease, so it stands for all later ones.
+const AGES: u8 = 120;
+const ABSTENTIONS: [Abstention; 7] = [
+    Abstention::NoSamples,
+    Abstention::Learning,
+    Abstention::Unreadable,
+    Abstention::NoRate,
+    Abstention::Sparse,
+    Abstention::Slow,
+    Abstention::Vanished,
+];
+const QUIET: LinkReport = LinkReport::Voting { anomalous: 0, scores: 0 };
+
+/// Cuts a sorted roster into the fewest pages that fit whatever their vantages say.
+pub fn pages(vantages: &[VantageId]) -> Vec<Range<usize>> {
+    let (mut pages, mut start, mut used) = (Vec::new(), 0, 0);
+    for (place, vantage) in vantages.iter().enumerate() {
+        let follows = place > start && vantages[place - 1].0 + 1 == vantage.0;
+        used += LONGEST_ENTRY + if follows { 0 } else { RUN_HEAD };
+        if used > MAX_BODY {
+            pages.push(start..place);
+            (start, used) = (place, LONGEST_ENTRY + RUN_HEAD);
+        }
+    }
+    pages.push(start..vantages.len());
+    pages
+}
+
+/// Writes one of [`pages`]. `report` is asked by place in `vantages`, and gives an age with the report.
+pub fn write(
+    body: &mut [u8],
+    vantages: &[VantageId],
+    mut report: impl FnMut(usize) -> (Duration, LinkReport),
+) -> usize {
+    let (mut at, mut place) = (0, 0);
+    let mut put = |bytes: &[u8]| {
+        body[at..][..bytes.len()].copy_from_slice(bytes);
+        at += bytes.len();
+    };
+    for run in vantages.chunk_by(|a, b| a.0 + 1 == b.0) {
+        put(&run[0].0.to_le_bytes());
+        put(&[run.len() as u8]);
+        for _ in run {
+            let (age, report) = report(place);
+            // Rounded up, so that no lease is stretched.
+            let age = (age.as_micros() as u64).div_ceil(1000 * AGE_STEP_MS).min(u64::from(AGES) - 1) as u8;
+            match report {
+                QUIET => put(&[age]),
+                LinkReport::Voting { anomalous, scores } => {
+                    put(&[AGES + age, anomalous]);
+                    put(&scores.to_le_bytes());
+                }
+                LinkReport::Abstaining(why) => put(&[2 * AGES + why as u8]),
+            }
+            place += 1;
+        }
+    }
+    at
+}
+
+/// Hands each report to `each`, with its age in milliseconds. Those before a fault are handed over too.
+#[inline]
+pub fn read(mut body: &[u8], mut each: impl FnMut(VantageId, u64, LinkReport)) -> Result<(), DropReason> {
+    fn take<const N: usize>(body: &mut &[u8]) -> Result<[u8; N], DropReason> {
+        let (head, rest) = body.split_first_chunk().ok_or(DropReason::Malformed)?;
+        *body = rest;
+        Ok(*head)
+    }
+    while !body.is_empty() {
+        let (first, [count]) = (u32::from_le_bytes(take(&mut body)?), take(&mut body)?);
+        for offset in 0..u32::from(count) {
+            let (age, report) = match take(&mut body)? {
+                [age @ ..AGES] => (age, QUIET),
+                [code] if code < 2 * AGES => {
+                    let ([anomalous], scores) = (take(&mut body)?, u32::from_le_bytes(take(&mut body)?));
+                    (code - AGES, LinkReport::Voting { anomalous, scores })
+                }
+                [code] => {
+                    let why = ABSTENTIONS.get(usize::from(code - 2 * AGES)).ok_or(DropReason::Malformed)?;
+                    (0, LinkReport::Abstaining(*why))
+                }
+            };
+            each(VantageId(first.wrapping_add(offset)), u64::from(age) * AGE_STEP_MS, report);
+        }
+    }
+    Ok(())
+}

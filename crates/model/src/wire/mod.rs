@@ -1,0 +1,154 @@
+//! The datagrams between senders and judges: a header, a body, and a tag over both. See `docs/reports.md`.
+
+pub mod budget;
+pub mod links;
+pub mod note;
+
+use siphasher::sip128::SipHasher24;
+
+pub use crate::datagram::DropReason;
+use crate::keys::{CollectorId, Sender, SenderKey};
+use crate::names::{CellName, VantageId};
+use crate::time::UnixMs;
+
+/// The first bytes of every datagram; the last of them is the version.
+pub const MAGIC: [u8; 4] = *b"FWR\x02";
+/// Where the flags and the sequence number's lowest byte stand, for a server's socket filter.
+pub const FLAGS_AT: usize = 4;
+pub const SEQUENCE_AT: usize = 28;
+pub const HEADER_LEN: usize = 32;
+const TAG_LEN: usize = 16;
+pub const MIN_LEN: usize = HEADER_LEN + TAG_LEN;
+/// Fits an MTU of 1,500 with IPv6 and a tunnel's header.
+pub const MAX_LEN: usize = 1400;
+pub const MAX_BODY: usize = MAX_LEN - MIN_LEN;
+
+pub const URGENT: u8 = 1;
+const ASKS: u8 = 2;
+const FROM_COLLECTOR: u8 = 4;
+
+/// What a body holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// A page of [`links`].
+    Links,
+    /// A page of [`crate::claim`]s.
+    Claims,
+    /// A judge's [`note`].
+    Note,
+}
+
+/// Stands for a cell's name. A lone vantage is in one cell only, and sends the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct CellTag(u64);
+
+impl CellTag {
+    pub fn of(cell: &CellName) -> Self {
+        Self(u64::from_le_bytes(field(blake3::hash(cell.as_str().as_bytes()).as_bytes(), 0)))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Header {
+    pub kind: Kind,
+    pub cell: CellTag,
+    /// The sender's clock when it wrote the page. Every time in the body is an age behind it.
+    /// A note repeats that of the page which it answers.
+    pub stamp: UnixMs,
+    /// Counts one sender's pages for one cell. It wraps.
+    pub sequence: u32,
+    /// It has news, so a judge wakes for it.
+    pub is_urgent: bool,
+    pub asks_for_note: bool,
+}
+
+impl Header {
+    /// `body` fills the start of its argument, and says how much of it.
+    pub fn seal<'a>(
+        &self,
+        key: &SenderKey,
+        buffer: &'a mut [u8; MAX_LEN],
+        body: impl FnOnce(&mut [u8]) -> usize,
+    ) -> &'a [u8] {
+        let len = body(&mut buffer[HEADER_LEN..][..MAX_BODY]);
+        self.seal_in_place(key, buffer, len)
+    }
+
+    /// For a body that already stands behind the header's place.
+    pub fn seal_in_place<'a>(&self, key: &SenderKey, buffer: &'a mut [u8; MAX_LEN], len: usize) -> &'a [u8] {
+        let (number, from) = match key.sender {
+            Sender::Vantage(vantage) => (vantage.0, 0),
+            Sender::Collector(collector) => (collector.0, FROM_COLLECTOR),
+        };
+        let flags = from | (URGENT * u8::from(self.is_urgent)) | (ASKS * u8::from(self.asks_for_note));
+        buffer[..4].copy_from_slice(&MAGIC);
+        buffer[4..6].copy_from_slice(&[flags, self.kind as u8]);
+        buffer[6..8].copy_from_slice(&key.generation.to_le_bytes());
+        buffer[8..12].copy_from_slice(&number.to_le_bytes());
+        buffer[12..20].copy_from_slice(&self.cell.0.to_le_bytes());
+        buffer[20..28].copy_from_slice(&self.stamp.0.to_le_bytes());
+        buffer[28..32].copy_from_slice(&self.sequence.to_le_bytes());
+        let (covered, rest) = buffer.split_at_mut(HEADER_LEN + len);
+        rest[..TAG_LEN].copy_from_slice(&tag(key, covered).to_le_bytes());
+        &buffer[..MIN_LEN + len]
+    }
+}
+
+/// A datagram of the right shape, of which nothing is believed yet.
+#[derive(Debug)]
+pub struct Envelope<'a> {
+    pub sender: Sender,
+    pub generation: u16,
+    pub header: Header,
+    covered: &'a [u8],
+    tag: u128,
+}
+
+impl<'a> Envelope<'a> {
+    pub fn parse(datagram: &'a [u8]) -> Result<Self, DropReason> {
+        match datagram.first_chunk::<4>() {
+            _ if !(MIN_LEN..=MAX_LEN).contains(&datagram.len()) => return Err(DropReason::Length),
+            Some(&MAGIC) => {}
+            Some(start) if start[..3] == MAGIC[..3] => return Err(DropReason::Version),
+            _ => return Err(DropReason::Magic),
+        }
+        let (covered, trailer) = datagram.split_at(datagram.len() - TAG_LEN);
+        let [flags, kind] = field(covered, FLAGS_AT);
+        let number = u32::from_le_bytes(field(covered, 8));
+        Ok(Self {
+            sender: match flags & FROM_COLLECTOR {
+                0 => Sender::Vantage(VantageId(number)),
+                _ => Sender::Collector(CollectorId(number)),
+            },
+            generation: u16::from_le_bytes(field(covered, 6)),
+            header: Header {
+                kind: *[Kind::Links, Kind::Claims, Kind::Note]
+                    .get(usize::from(kind))
+                    .ok_or(DropReason::Malformed)?,
+                cell: CellTag(u64::from_le_bytes(field(covered, 12))),
+                stamp: UnixMs(u64::from_le_bytes(field(covered, 20))),
+                sequence: u32::from_le_bytes(field(covered, SEQUENCE_AT)),
+                is_urgent: flags & URGENT != 0,
+                asks_for_note: flags & ASKS != 0,
+            },
+            covered,
+            tag: u128::from_le_bytes(field(trailer, 0)),
+        })
+    }
+
+    /// Gives the body. Tags compare as whole numbers, so the time taken does not tell how many bytes matched.
+    pub fn open(&self, key: &SenderKey) -> Result<&'a [u8], DropReason> {
+        match tag(key, self.covered) ^ self.tag {
+            0 => Ok(&self.covered[HEADER_LEN..]),
+            _ => Err(DropReason::Forged),
+        }
+    }
+}
+
+fn tag(key: &SenderKey, covered: &[u8]) -> u128 {
+    SipHasher24::new_with_key(&key.secret).hash(covered).as_u128()
+}
+
+fn field<const N: usize>(bytes: &[u8], at: usize) -> [u8; N] {
+    *bytes[at..].first_chunk().expect("the length was checked")
+}

@@ -1,0 +1,1 @@
+//! Takes datagrams off a busy UDP port.
