@@ -132,6 +132,7 @@ impl Board {
             Some((_, said)) => said.clone(),
             None => RegionStatus {
                 region: name.clone(),
+                unconfirmed: Vec::new(),
                 status: Status::Unknown,
                 reason: Some(self.why_unknown(now, region).to_owned()),
                 seq: region.seq(),

@@ -33,7 +33,7 @@ pub(crate) fn render_some(board: &Board, mut statuses: Vec<RegionStatus>, colour
 
 /// One line with the whole verdict.
 pub fn verdict_line(verdict: &Verdict) -> String {
-    let Verdict { region, seq, epoch, status, evidence } = verdict;
+    let Verdict { region, seq, epoch, status, evidence, .. } = verdict;
     let what = match status {
         Ruling::Attack => format!("ATTACK {}", summary(evidence, usize::MAX)),
         Ruling::Clear => "clear".into(),

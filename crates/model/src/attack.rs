@@ -1,5 +1,8 @@
 //! Attacks: one victim, in the region whose group confirmed the flood.
 
+use std::fmt;
+use std::str::FromStr;
+
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -7,6 +10,100 @@ use utoipa::ToSchema;
 
 use crate::names::{RegionName, VantageId};
 use crate::time::UnixMs;
+
+/// Names an attack by the verdict that began it, and its place there: `r3-8-1`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct AttackId {
+    pub region: RegionName,
+    pub seq: u64,
+    /// From 1.
+    pub place: u32,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("an attack's id looks like r3-8-1")]
+pub struct BadAttackId;
+
+impl fmt::Display for AttackId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("{}-{}-{}", self.region, self.seq, self.place))
+    }
+}
+
+impl FromStr for AttackId {
+    type Err = BadAttackId;
+
+    fn from_str(text: &str) -> Result<Self, BadAttackId> {
+        let parse = || {
+            let (rest, place) = text.rsplit_once('-')?;
+            let (region, seq) = rest.rsplit_once('-')?;
+            Some(Self { region: region.parse().ok()?, seq: seq.parse().ok()?, place: place.parse().ok()? })
+        };
+        parse().ok_or(BadAttackId)
+    }
+}
+
+impl utoipa::PartialSchema for AttackId {
+    fn schema() -> utoipa::openapi::RefOr<utoipa::openapi::Schema> {
+        <String as utoipa::PartialSchema>::schema()
+    }
+}
+
+impl ToSchema for AttackId {}
+
+impl From<AttackId> for String {
+    fn from(id: AttackId) -> Self {
+        id.to_string()
+    }
+}
+
+impl TryFrom<String> for AttackId {
+    type Error = BadAttackId;
+
+    fn try_from(text: String) -> Result<Self, BadAttackId> {
+        text.parse()
+    }
+}
+
+/// An attack as `GET /v1/attacks` gives it: what its verdicts say, and its size now.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Attack {
+    pub id: AttackId,
+    pub region: RegionName,
+    /// Null if a cell's links show a flood with no victim.
+    #[schema(value_type = Option<String>)]
+    pub victim: Option<IpNet>,
+    #[schema(value_type = Option<String>)]
+    pub customer: Option<SmolStr>,
+    pub vectors: Vec<Vector>,
+    pub source_ports: Vec<u16>,
+    pub basis: Basis,
+    pub slow: bool,
+    pub began_ms: UnixMs,
+    /// Null while it is open.
+    pub ended_ms: Option<UnixMs>,
+    /// Its size now. Zero once no judge sees the flood.
+    pub pps: u64,
+    pub bps: u64,
+    pub peak_pps: u64,
+    pub peak_bps: u64,
+    pub routers: u32,
+    /// The loudest first, and 32 at most.
+    pub entrances: Vec<VantageId>,
+    /// Each entrance's own figure now. Empty once no judge sees the flood.
+    pub entrance_rates: Vec<Entrance>,
+}
+
+/// The answer to `GET /v1/attacks`, newest first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AttackPage {
+    pub attacks: Vec<Attack>,
+    /// A stream that is resumed from this goes on from the answer.
+    pub cursor: String,
+    /// Pass it as `before` for the next page. Null on the last.
+    pub next: Option<AttackId>,
+}
 
 /// What a flood is made of. Stored by its place in this list, so new ones go last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]

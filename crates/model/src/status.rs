@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::attack::Unconfirmed;
 use crate::names::RegionName;
 use crate::time::{Epoch, UnixMs};
 use crate::verdict::Verdict;
@@ -28,6 +29,9 @@ pub struct RegionStatus {
     pub alarm_open: Option<bool>,
     /// After this the region is unknown.
     pub valid_until_ms: Option<UnixMs>,
+    /// The best-supported floods that too few routers show to confirm them. Never scrub on one.
+    #[serde(default)]
+    pub unconfirmed: Vec<Unconfirmed>,
 }
 
 /// The answer to `GET /v1/regions`, and the data of a `status` event.
@@ -36,6 +40,10 @@ pub struct Statuses {
     pub regions: Vec<RegionStatus>,
     /// The server's clock when it wrote this, for readers that cannot trust their own.
     pub now_ms: UnixMs,
+    /// The ledger's identity. Each `seq` counts within it, so when it changes a reader forgets them all.
+    /// Null until the server has joined a ledger.
+    #[serde(default)]
+    pub ledger: Option<String>,
 }
 
 /// A page of a region's history, oldest first.

@@ -1,11 +1,16 @@
-//! The ledger's record.
+//! Verdicts as readers are sent them. The `record` crate has their stored form.
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
 use utoipa::ToSchema;
 
-use crate::names::RegionName;
-use crate::time::Epoch;
+use crate::attack::{AttackId, Basis, Vector};
+use crate::names::{RegionName, VantageId};
+use crate::time::{Epoch, UnixMs};
+
+/// The most prefixes in a verdict's `targets`.
+pub const MAX_TARGETS: usize = 256;
 
 /// One immutable record in a region's history.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
@@ -15,8 +20,76 @@ pub struct Verdict {
     pub seq: u64,
     /// The tick of the decision. Rises strictly with `seq`.
     pub epoch: Epoch,
+    /// Whether any attack is open after this verdict.
     pub status: Ruling,
+    #[serde(default)]
+    pub began: Vec<Began>,
+    #[serde(default)]
+    pub changed: Vec<Changed>,
+    /// An attack that is also in `began` was over before it could be recorded. It was never open.
+    #[serde(default)]
+    pub ended: Vec<Ended>,
     pub evidence: Evidence,
+}
+
+impl Verdict {
+    /// One that begins, changes and ends nothing.
+    pub fn plain(region: RegionName, seq: u64, epoch: Epoch, status: Ruling, evidence: Evidence) -> Self {
+        let (began, changed, ended) = Default::default();
+        Self { region, seq, epoch, status, began, changed, ended, evidence }
+    }
+}
+
+/// The start of an attack.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
+pub struct Began {
+    pub id: AttackId,
+    /// Null if a cell's links show a flood with no victim.
+    #[schema(value_type = Option<String>)]
+    pub victim: Option<IpNet>,
+    #[schema(value_type = Option<String>)]
+    pub customer: Option<SmolStr>,
+    pub vectors: Vec<Vector>,
+    /// The source ports of the reflectors among `vectors`.
+    pub source_ports: Vec<u16>,
+    pub basis: Basis,
+    /// How many routers see it.
+    pub routers: u32,
+    /// The loudest of them first, and 32 at most.
+    pub entrances: Vec<VantageId>,
+    /// When the flood began, which may be long before it was recorded.
+    pub began_ms: UnixMs,
+    pub pps: u64,
+    pub bps: u64,
+    /// Whether only cached flows showed it.
+    pub slow: bool,
+}
+
+/// An open attack has a new vector, or its peak has doubled.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
+pub struct Changed {
+    pub id: AttackId,
+    #[schema(value_type = Option<String>)]
+    pub victim: Option<IpNet>,
+    /// All that it has used so far.
+    pub vectors: Vec<Vector>,
+    pub source_ports: Vec<u16>,
+    pub routers: u32,
+    pub entrances: Vec<VantageId>,
+    pub peak_pps: u64,
+    pub peak_bps: u64,
+}
+
+/// The end of an attack.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
+pub struct Ended {
+    pub id: AttackId,
+    #[schema(value_type = Option<String>)]
+    pub victim: Option<IpNet>,
+    /// When the flood was last seen.
+    pub ended_ms: UnixMs,
+    pub peak_pps: u64,
+    pub peak_bps: u64,
 }
 
 /// What a verdict says. Unknown is never recorded.
@@ -27,12 +100,13 @@ pub enum Ruling {
     Clear,
 }
 
-/// What the judges saw. The tolerated liars can neither choose a target nor inflate a rate.
+/// A summary of what is open after a verdict. The tolerated liars can neither choose a target nor
+/// inflate a rate.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
 pub struct Evidence {
     /// Null when clear, and when too few vantages agree on one yet.
     pub kind: Option<FloodKind>,
-    /// Sorted, without repeats.
+    /// The /24s, /48s or wider prefixes of the open attacks: the oldest 256. Sorted, without repeats.
     #[schema(value_type = Vec<String>)]
     pub targets: Vec<IpNet>,
     /// Lower bound on the packets a second above normal.

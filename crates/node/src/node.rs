@@ -114,6 +114,9 @@ impl Node {
         self.outbox.add_finding(finding, is_alarm_open);
     }
 
+    /// Takes what one of this server's own judges says about a region's victims.
+    pub fn on_victims(&mut self, _now: Now, _news: floodwatch_model::attack::VictimNews) {}
+
     /// Takes the gauges of one of this server's own judges, about four times a second.
     pub fn on_view(&mut self, now: Now, view: CellView) {
         self.views.add(now.mono, &self.me, &view);
@@ -330,7 +333,7 @@ impl Node {
             self.regions.values().filter_map(|region| Some(region.time(now)?.now)).collect();
         times.sort_unstable();
         let now_ms = times.get(times.len() / 2).copied().unwrap_or(now.wall);
-        self.publisher.feed(Statuses { regions, now_ms }, self.is_ready(now))
+        self.publisher.feed(Statuses { regions, now_ms, ledger: None }, self.is_ready(now))
     }
 
     fn status(&self, now: Now, name: &RegionName) -> RegionStatus {

@@ -134,7 +134,7 @@ impl Region {
             None => self.alarm(now, head).or_else(|| self.clear(now, head))?,
         };
         let (seq, epoch) = head.map_or((1, Epoch(0)), |head| (head.seq + 1, Epoch(head.epoch.0 + 1)));
-        Some(Verdict { region: self.name.clone(), seq, epoch: epoch.max(seen.epoch()), status, evidence })
+        Some(Verdict::plain(self.name.clone(), seq, epoch.max(seen.epoch()), status, evidence))
     }
 
     /// Dated and described by the first finding at hand, however long the ledger was away.

@@ -49,6 +49,7 @@ pub(crate) fn confirmed(region: &RegionName, head: Option<&Verdict>, lease: &Lea
     };
     RegionStatus {
         region: region.clone(),
+        unconfirmed: Vec::new(),
         status,
         reason: lease.as_ref().err().map(Reason::to_string),
         seq: head.map(|head| head.seq),
@@ -66,6 +67,7 @@ pub(crate) fn unconfirmed(
 ) -> RegionStatus {
     RegionStatus {
         region: region.clone(),
+        unconfirmed: Vec::new(),
         status: Status::Unknown,
         reason: Some(reason.to_string()),
         seq: None,

@@ -76,7 +76,7 @@ struct Row {
 }
 
 impl From<Verdict> for Row {
-    fn from(Verdict { region, seq, epoch, status, evidence }: Verdict) -> Self {
+    fn from(Verdict { region, seq, epoch, status, evidence, .. }: Verdict) -> Self {
         Self {
             region,
             seq,

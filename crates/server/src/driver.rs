@@ -28,6 +28,7 @@ const BURST: usize = 64;
 /// From the judges, the peers and the disk.
 pub enum Input {
     Finding(Finding),
+    Victims(floodwatch_model::attack::VictimNews),
     View(CellView),
     /// With the turn that it waited for, if it did.
     Message(ServerName, Message, Option<OwnedSemaphorePermit>),
@@ -121,6 +122,7 @@ impl Driver {
         let now = self.clock.now();
         match input {
             Input::Finding(finding) => self.node.on_finding(now, finding),
+            Input::Victims(news) => self.node.on_victims(now, news),
             Input::View(view) => {
                 self.metrics.set_view(&view);
                 self.node.on_view(now, view);

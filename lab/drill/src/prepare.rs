@@ -82,6 +82,9 @@ pub fn preload_history(stage: &Stage) -> Result<()> {
                 Verdict {
                     region: region.clone(),
                     seq,
+                    began: Vec::new(),
+                    changed: Vec::new(),
+                    ended: Vec::new(),
                     epoch: Epoch(last_epoch - (count - seq)),
                     status: if attack { Ruling::Attack } else { Ruling::Clear },
                     evidence: Evidence { kind: attack.then_some(FloodKind::Volume), ..Evidence::default() },

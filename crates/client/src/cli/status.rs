@@ -35,7 +35,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let regions = chosen(board.statuses(now), &args.regions)?;
     let code = exit_code(&regions);
     if args.json {
-        write_json_line(&mut io::stdout(), &Statuses { regions, now_ms: now.wall })?;
+        write_json_line(&mut io::stdout(), &Statuses { regions, now_ms: now.wall, ledger: None })?;
     } else {
         add_evidence(&client, &regions, &mut board).await;
         write!(io::stdout(), "{}", table::render_some(&board, regions, colour()))?;
