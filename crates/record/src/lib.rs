@@ -1,1 +1,17 @@
-//! What the log holds: verdicts, open attacks and revisions.
+//! What the log holds, and the state that follows from it.
+//!
+//! These types are stored and hashed, in postcard, so their layout never changes: a new kind of entry
+//! is a new variant at the end. Readers are sent the types of `floodwatch_model::verdict` instead.
+
+mod entry;
+mod net_index;
+mod record;
+mod region;
+mod state;
+mod targets;
+
+pub use entry::{BadBytes, Entry, Revision};
+pub use record::{Begin, Change, End, Key, Profile, Record, Summary, attack};
+pub use region::{Head, RegionState, Span};
+pub use state::State;
+pub use targets::target_of;

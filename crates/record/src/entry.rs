@@ -1,0 +1,48 @@
+//! One item of a slot.
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::record::Record;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Entry {
+    Verdict(Record),
+    Revision(Revision),
+}
+
+/// A configuration that is put in force. The file itself, which names keys, stays out of the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Revision {
+    pub number: u64,
+    pub digest: [u8; 32],
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("these bytes are damaged, or a later release wrote them")]
+pub struct BadBytes;
+
+impl Entry {
+    pub fn encode(&self) -> Vec<u8> {
+        encode(self)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, BadBytes> {
+        decode(bytes)
+    }
+
+    pub fn into_verdict(self) -> Option<Record> {
+        if let Self::Verdict(record) = self { Some(record) } else { None }
+    }
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("plain data always fits a vector")
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, BadBytes> {
+    match postcard::take_from_bytes(bytes) {
+        Ok((value, [])) => Ok(value),
+        _ => Err(BadBytes),
+    }
+}

@@ -1,0 +1,203 @@
+//! What one region's verdicts add up to: its head, its open attacks, and those that ended lately.
+//!
+//! Applying a verdict costs in proportion to that verdict, however many attacks are open.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use floodwatch_model::time::{Epoch, UnixMs};
+use floodwatch_model::verdict::{MAX_TARGETS, Ruling};
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+use crate::net_index::NetIndex;
+use crate::record::{Begin, End, Key, Record, Summary};
+use crate::targets::target_of;
+
+/// How many ended attacks are remembered, so that a judge that was cut off does not begin them again.
+const MAX_SPANS: usize = 4096;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    pub seq: u64,
+    pub epoch: Epoch,
+    pub status: Ruling,
+    pub summary: Summary,
+}
+
+/// The time for which an attack that has ended speaks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    pub victim: Option<IpNet>,
+    pub from: UnixMs,
+    pub to: UnixMs,
+}
+
+/// The part that a checkpoint holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Core {
+    head: Option<Head>,
+    open: BTreeMap<Key, Arc<Begin>>,
+    spans: VecDeque<Span>,
+    /// The end of the span that was last forgotten.
+    horizon: UnixMs,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct RegionState {
+    pub(crate) core: Core,
+    victims: NetIndex<Key>,
+    without_victim: Option<Key>,
+    spans: NetIndex<Span>,
+    by_target: BTreeMap<IpNet, BTreeSet<Key>>,
+    /// Each target, under its oldest open attack.
+    targets: BTreeMap<Key, IpNet>,
+}
+
+impl From<Core> for RegionState {
+    fn from(core: Core) -> Self {
+        let mut region = Self::default();
+        core.open.iter().for_each(|(key, begin)| region.index(*key, begin.victim));
+        core.spans.iter().for_each(|span| region.index_span(*span));
+        Self { core, ..region }
+    }
+}
+
+impl RegionState {
+    pub fn head(&self) -> Option<&Head> {
+        self.core.head.as_ref()
+    }
+
+    pub fn is_alarm_open(&self) -> bool {
+        self.head().is_some_and(|head| head.status == Ruling::Attack)
+    }
+
+    /// An alarm that format 1 left open. The next verdict must turn it into attacks.
+    pub fn migrated_alarm(&self) -> Option<&Head> {
+        self.head().filter(|_| self.is_alarm_open() && self.core.open.is_empty())
+    }
+
+    /// Each with its latest profile.
+    pub fn open(&self) -> &BTreeMap<Key, Arc<Begin>> {
+        &self.core.open
+    }
+
+    /// The open attack on exactly this victim.
+    pub fn key_of(&self, victim: Option<IpNet>) -> Option<Key> {
+        victim.map_or(self.without_victim, |victim| self.victims.at(victim).next())
+    }
+
+    /// The open attacks on `victim`, or on a prefix that holds it.
+    pub fn covering(&self, victim: IpNet) -> impl Iterator<Item = Key> {
+        self.victims.around(victim)
+    }
+
+    /// The open attacks on parts of `victim`.
+    pub fn inside(&self, victim: IpNet) -> impl Iterator<Item = Key> {
+        self.victims.inside(victim)
+    }
+
+    /// The remembered attacks that share an address with `victim`.
+    pub fn spans_at(&self, victim: IpNet) -> impl Iterator<Item = Span> {
+        self.spans.around(victim).chain(self.spans.inside(victim))
+    }
+
+    /// All the remembered attacks, the last to end first.
+    pub fn spans(&self) -> impl Iterator<Item = Span> {
+        self.core.spans.iter().rev().copied()
+    }
+
+    /// Nothing can tell whether a flood from before this was recorded.
+    pub fn horizon(&self) -> UnixMs {
+        self.core.horizon
+    }
+
+    /// The targets of a verdict that ends the attacks `ending` and opens some on `opening`. One that is
+    /// listed stays for as long as it is attacked, and the oldest of the others fill the room.
+    pub fn targets_after(&self, ending: &BTreeSet<Key>, opening: impl Iterator<Item = IpNet>) -> Vec<IpNet> {
+        let opening: Vec<_> = opening.map(target_of).collect();
+        let stays = |target: &IpNet| {
+            self.by_target.get(target).is_some_and(|keys| keys.iter().any(|key| !ending.contains(key)))
+                || opening.contains(target)
+        };
+        let listed = self.head().map_or(&[][..], |head| head.summary.targets());
+        let mut targets: BTreeSet<_> = listed.iter().copied().filter(stays).collect();
+        let mut others = self.targets.values().copied().filter(stays).chain(opening.iter().copied());
+        while targets.len() < MAX_TARGETS
+            && let Some(target) = others.next()
+        {
+            targets.insert(target);
+        }
+        targets.into_iter().collect()
+    }
+
+    pub fn apply(&mut self, record: &Record) {
+        let Record { seq, epoch, status, .. } = *record;
+        self.core.head = Some(Head { seq, epoch, status, summary: record.summary.clone() });
+        for (key, begin) in record.keyed_begins() {
+            self.core.open.insert(key, Arc::new(begin.clone()));
+            self.index(key, begin.victim);
+        }
+        for change in &record.changed {
+            if let Some(begin) = self.core.open.get_mut(&change.key) {
+                Arc::make_mut(begin).profile = change.profile.clone();
+            }
+        }
+        record.ended.iter().for_each(|end| self.end(end));
+    }
+
+    fn index(&mut self, key: Key, victim: Option<IpNet>) {
+        let Some(victim) = victim else {
+            // One that is over already may be recorded beside the open one, and must not take its place.
+            self.without_victim.get_or_insert(key);
+            return;
+        };
+        self.victims.insert(victim, key);
+        let keys = self.by_target.entry(target_of(victim)).or_default();
+        if keys.is_empty() {
+            self.targets.insert(key, target_of(victim));
+        }
+        keys.insert(key);
+    }
+
+    fn index_span(&mut self, span: Span) {
+        if let Some(victim) = span.victim {
+            self.spans.insert(victim, span);
+        }
+    }
+
+    fn end(&mut self, end: &End) {
+        let key = end.last.key;
+        let Some(begin) = self.core.open.remove(&key) else { return };
+        match begin.victim {
+            Some(victim) => self.forget_victim(key, victim),
+            None if self.without_victim == Some(key) => {
+                let mut later =
+                    self.core.open.range(Key { seq: self.head().map_or(0, |h| h.seq), place: 0 }..);
+                self.without_victim = later.find(|(_, begin)| begin.victim.is_none()).map(|(key, _)| *key);
+            }
+            None => {}
+        }
+        let span = Span { victim: begin.victim, from: begin.began, to: end.calm_until };
+        self.core.spans.push_back(span);
+        self.index_span(span);
+        if self.core.spans.len() > MAX_SPANS
+            && let Some(oldest) = self.core.spans.pop_front()
+        {
+            self.core.horizon = oldest.to;
+            oldest.victim.inspect(|&victim| self.spans.remove(victim, oldest));
+        }
+    }
+
+    fn forget_victim(&mut self, key: Key, victim: IpNet) {
+        self.victims.remove(victim, key);
+        let target = target_of(victim);
+        let keys = self.by_target.entry(target).or_default();
+        keys.remove(&key);
+        self.targets.remove(&key);
+        match keys.first() {
+            Some(&oldest) => _ = self.targets.insert(oldest, target),
+            None => _ = self.by_target.remove(&target),
+        }
+    }
+}
