@@ -1,1 +1,19 @@
 //! Decodes what routers export, and says when it passed.
+//!
+//! A [`Router`] takes one router's datagrams and gives weighted samples with a span of time. It does no I/O
+//! and reads no clock. A datagram's way: `sflow` decodes it and weighs its samples, `headers` finds each
+//! sample's victim, and `timing` gives them their span.
+
+mod batch;
+pub mod headers;
+mod health;
+mod quality;
+mod router;
+mod scratch;
+pub mod sflow;
+mod timing;
+
+pub use headers::TunnelEnds;
+pub use health::{Counters, Description, Format, Refused};
+pub use router::{Router, agent_of};
+pub use scratch::Scratch;

@@ -1,0 +1,64 @@
+//! Reads a [`Sample`] from a packet's first bytes.
+//!
+//! Headers arrive cut off at any length, so each step takes what is there and leaves the rest unknown.
+
+mod ip;
+mod link;
+mod tunnel;
+
+use floodwatch_model::sample::Sample;
+
+pub(crate) use self::ip::{TCP_FLAGS, fold, has_ports, mapped};
+pub use self::link::Link;
+use self::link::{Found, find_ip};
+pub use self::tunnel::TunnelEnds;
+
+/// The largest jumbo frame. An IP header that claims more than this and its frame is lying.
+const MAX_IP_BYTES: u32 = 9216;
+
+/// What a frame's headers say.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Reading {
+    /// With a weight of 1.
+    pub sample: Sample,
+    /// The length on the wire, which the sample's own field may be too narrow for.
+    pub length: u32,
+    /// Whether the ports and the TCP flags were all there, or the packet has none.
+    pub is_whole: bool,
+    /// False for a frame that may hold an IP packet that we cannot find. ARP and its like are readable.
+    pub is_readable: bool,
+}
+
+/// Reads the first bytes of a frame of `length`, from whose end `stripped` bytes of checksum were taken.
+#[inline(always)]
+pub fn read(link: Link, bytes: &[u8], length: u32, stripped: u32, tunnels: &TunnelEnds) -> Reading {
+    let cut = (length.saturating_sub(stripped) as usize).saturating_sub(bytes.len());
+    let mut reading = match find_ip(link, bytes, cut) {
+        Found::Ip(mut packet) => {
+            // Some agents give the length of what they kept.
+            let length = if length < packet.length && packet.length <= MAX_IP_BYTES {
+                (bytes.len() - packet.bytes.len()) as u32 + packet.length + stripped.min(4)
+            } else {
+                length
+            };
+            if !tunnels.is_empty() {
+                packet = tunnels.open(packet, cut);
+            }
+            let (sample, is_whole) = packet.sample();
+            Reading { sample, length, is_whole, is_readable: sample.destination != 0 }
+        }
+        Found::Control => Reading { length, is_readable: true, ..Reading::default() },
+        Found::Nothing => Reading { length, ..Reading::default() },
+    };
+    reading.sample.weight = 1;
+    reading.sample.length = reading.length.min(u16::MAX.into()) as u16;
+    reading
+}
+
+/// The frame from its outermost IP header on.
+pub fn ip_packet(link: Link, bytes: &[u8]) -> Option<&[u8]> {
+    match find_ip(link, bytes, 0) {
+        Found::Ip(packet) => Some(packet.bytes),
+        Found::Control | Found::Nothing => None,
+    }
+}

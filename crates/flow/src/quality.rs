@@ -1,0 +1,49 @@
+//! Whether enough of a router's recent samples can be used for its calm to mean anything.
+
+use floodwatch_model::link::Abstention;
+
+use crate::batch::Batch;
+
+/// The shares are those of about this many samples.
+const MEMORY: f32 = 128.0;
+
+#[derive(Default)]
+pub struct Quality {
+    unreadable: Share,
+    unrated: Share,
+}
+
+#[derive(Default)]
+struct Share {
+    share: f32,
+    is_high: bool,
+}
+
+impl Quality {
+    #[inline]
+    pub fn on_batch(&mut self, batch: &Batch) {
+        self.unreadable.add(batch.unreadable, batch.read, 0.5);
+        // A sample with no rate may stand for any number of packets.
+        self.unrated.add(batch.unrated, batch.read, 0.125);
+    }
+
+    pub fn check(&self) -> Result<(), Abstention> {
+        match (self.unrated.is_high, self.unreadable.is_high) {
+            (true, _) => Err(Abstention::NoRate),
+            (_, true) => Err(Abstention::Unreadable),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Share {
+    /// It is high from `limit`, and until it is well below, so that the status is steady.
+    #[inline]
+    fn add(&mut self, bad: u32, of: u32, limit: f32) {
+        if bad == 0 && self.share < 0.001 {
+            return;
+        }
+        self.share = (self.share * MEMORY + bad as f32) / (MEMORY + of as f32);
+        self.is_high = self.share > if self.is_high { limit / 2.0 } else { limit };
+    }
+}

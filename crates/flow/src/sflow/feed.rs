@@ -1,0 +1,109 @@
+//! Follows one router's sFlow.
+
+use floodwatch_model::sample::Sample;
+
+use super::entrances::Entrances;
+use super::ports::Ports;
+use super::samplers::{DropTrail, Samplers};
+use super::stream::Streams;
+use super::wire::{Datagram, Record};
+use crate::batch::Batch;
+use crate::headers::TunnelEnds;
+use crate::health::{Counters, Refused};
+use crate::scratch::Scratch;
+use crate::timing::{Arrival, MAX_GAP, Micros, Pace};
+
+#[derive(Default)]
+pub struct Feed {
+    streams: Streams,
+    samplers: Samplers,
+    entrances: Entrances,
+    ports: Option<Box<Ports>>,
+}
+
+impl Feed {
+    pub fn paces(&self) -> impl Iterator<Item = &Pace> + Clone {
+        self.streams.iter().map(|stream| &stream.pace)
+    }
+
+    /// Whether a port's own counter shows far more traffic than its samples do.
+    pub fn is_outrun(&self, now: Micros) -> bool {
+        self.ports.as_ref().is_some_and(|ports| ports.outrun_samples(now))
+    }
+
+    /// An error may come with the good samples of the same datagram.
+    pub fn on_datagram(
+        &mut self,
+        now: Micros,
+        bytes: &[u8],
+        tunnels: &TunnelEnds,
+        scratch: &mut Scratch,
+        counters: &mut Counters,
+        batch: &mut Batch,
+    ) -> Result<(), Refused> {
+        let datagram = Datagram::open(bytes)?;
+        let stream = self.streams.of(now, &datagram)?;
+        let lost = match stream.numbers.admit(datagram.sequence, datagram.fingerprint()) {
+            Arrival::Duplicate => return Err(Refused::Duplicate),
+            Arrival::Late => None,
+            Arrival::Next(lost) => Some(lost),
+        };
+        let sent = stream.uptime.sent(now, datagram.uptime_ms);
+        let rate = stream.pace.weight().max(1.0);
+        let mut trail = DropTrail { latest: stream.drops, only_grew: true };
+        scratch.takers.clear();
+        scratch.samplers.clear();
+        let decoded = datagram.records(
+            tunnels,
+            #[inline(always)]
+            |record| match record {
+                Record::Flow(flow) => {
+                    batch.read += 1;
+                    batch.unreadable += u32::from(!flow.reading.is_readable);
+                    trail = DropTrail {
+                        latest: flow.drops,
+                        only_grew: trail.only_grew & (flow.drops >= trail.latest),
+                    };
+                    let taker = self.samplers.note(now, stream.id, &flow, &mut scratch.samplers);
+                    if self.entrances.counts(
+                        now,
+                        flow.sampler,
+                        flow.input,
+                        self.samplers.is_egress(taker, &flow),
+                    ) {
+                        scratch.samples.push(Sample { weight: flow.rate, ..flow.reading.sample });
+                        scratch.takers.push(taker);
+                    }
+                }
+                Record::Counters(count) => {
+                    let sampled = self.samplers.packets_at(stream.id, count.port);
+                    self.ports.get_or_insert_default().on_count(now, count, sampled, rate);
+                }
+            },
+        );
+        let (read, kept) = (batch.read as usize, scratch.samples.len());
+        if kept < read {
+            counters.seen_twice += (read - kept) as u64;
+        }
+        // Each port notices a loss only at its own next sample, so the bound lingers. After an outage, a few
+        // samples would stand for too much.
+        let most_lost = 2.0 * lost.unwrap_or(0) as f32 * stream.pace.fill().max(read as f32);
+        stream.missing =
+            if now > stream.heard + MAX_GAP { 0.0 } else { (0.875 * stream.missing + most_lost).floor() };
+        let missed = self.samplers.weigh(now, stream, lost.map(|_| trail), scratch, counters);
+        stream.heard = now;
+        scratch.samples.retain(|sample| sample.weight > 0);
+        batch.unrated = (kept - scratch.samples.len()) as u32;
+
+        // Delivering nothing vouches for an idle link, which takes proof.
+        let mut is_idle =
+            || decoded.is_ok() && self.ports.as_mut().is_some_and(|ports| ports.are_idle(now, rate));
+        if read > 0 || (stream.pace.gap(sent) > MAX_GAP / 4 && is_idle()) {
+            let samples = read as f32 + missed;
+            let weight =
+                scratch.samples.last().map_or(rate, |last| last.weight as f32 * read as f32 / samples);
+            batch.span = stream.pace.place(sent, read, samples, weight);
+        }
+        decoded
+    }
+}

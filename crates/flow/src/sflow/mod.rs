@@ -1,0 +1,12 @@
+//! sFlow version 5: its wire format, and what its running counts say about each sample's weight.
+
+mod entrances;
+mod feed;
+mod ports;
+mod sampler;
+mod samplers;
+mod stream;
+mod wire;
+
+pub(crate) use self::feed::Feed;
+pub use self::wire::{Datagram, FlowSample, PortCount, Record};

@@ -1,0 +1,171 @@
+//! All the ports that take samples in one router, and the weighing of one datagram's samples.
+
+use foldhash::HashMap;
+use smallvec::SmallVec;
+
+use super::sampler::{Context, Counts, Sampler, growth};
+use super::stream::Stream;
+use super::wire::FlowSample;
+use crate::health::Counters;
+use crate::scratch::Scratch;
+use crate::timing::{MAX_GAP, Micros, SECOND};
+
+/// Further ports count at their stated rate.
+const MAX_SAMPLERS: usize = 2048;
+/// When there is no room, a sampler that has been silent this long makes way.
+const MEMORY: Micros = 10 * SECOND;
+/// Stands for a sampler that is not followed.
+pub const UNFOLLOWED: u16 = u16::MAX;
+
+#[derive(Default)]
+pub struct Samplers {
+    all: SmallVec<[Sampler; 1]>,
+    /// The place of the one that was used last.
+    recent: u16,
+    places: HashMap<(u32, u32), u16>,
+    swept: Micros,
+}
+
+/// How a stream's count of drops moved through one datagram.
+pub struct DropTrail {
+    pub latest: u32,
+    /// A count that all ports repeat never steps back from one sample to the next.
+    pub only_grew: bool,
+}
+
+impl Samplers {
+    /// Notes a sample of the present datagram, and gives its sampler's place.
+    #[inline(always)]
+    pub fn note(&mut self, now: Micros, stream: u32, flow: &FlowSample, seen: &mut Vec<u16>) -> u16 {
+        let key = (stream, flow.sampler);
+        if self.all.get(usize::from(self.recent)).is_none_or(|sampler| sampler.key != key) {
+            self.recent = self.find(now, key, *flow);
+        }
+        if let Some(sampler) = self.all.get_mut(usize::from(self.recent)) {
+            if sampler.count == 0 {
+                seen.push(self.recent);
+                sampler.stated = 0;
+            }
+            sampler.count += 1;
+            (sampler.stated, sampler.newest) = (sampler.stated.max(flow.rate), Counts::of(flow));
+            let is_on_path = |home| u32::from((home == flow.input) | (home == flow.output));
+            sampler.homes = sampler.homes.map(|home| home * is_on_path(home));
+        }
+        self.recent
+    }
+
+    #[inline(never)]
+    fn find(&mut self, now: Micros, key: (u32, u32), flow: FlowSample) -> u16 {
+        if let Some(&place) = self.places.get(&key) {
+            return place;
+        }
+        if self.all.len() == MAX_SAMPLERS {
+            return UNFOLLOWED;
+        }
+        let place = self.all.len() as u16;
+        self.all.push(Sampler::new(now, key, &flow));
+        self.places.insert(key, place);
+        place
+    }
+
+    /// Whether the sampler took this packet on its way out.
+    #[inline(always)]
+    pub fn is_egress(&self, place: u16, flow: &FlowSample) -> bool {
+        let is_lag_member =
+            |sampler: &Sampler| sampler.homes == [flow.output, 0] || sampler.homes == [0, flow.output];
+        flow.sampler != flow.input
+            && ![0, flow.input].contains(&flow.output)
+            && (flow.sampler == flow.output || self.all.get(usize::from(place)).is_some_and(is_lag_member))
+    }
+
+    /// The packets that a port's samples have stood for, if it takes any.
+    pub fn packets_at(&self, stream: u32, port: u32) -> Option<u32> {
+        self.places.get(&(stream, port)).map(|&place| self.all[usize::from(place)].packets)
+    }
+
+    /// Turns the stated rates of the datagram's samples into weights, of zero where there is no credible rate.
+    /// Gives how many samples went missing with them. `trail` is `None` for a datagram that was overtaken.
+    #[inline]
+    pub fn weigh(
+        &mut self,
+        now: Micros,
+        stream: &mut Stream,
+        trail: Option<DropTrail>,
+        scratch: &mut Scratch,
+        counters: &mut Counters,
+    ) -> f32 {
+        match trail {
+            Some(trail) => self.settle(now, stream, trail, &scratch.samplers, counters),
+            None => scratch.samplers.iter().for_each(|&place| self.all[usize::from(place)].settle_late()),
+        }
+        let (mut missed, mut is_plain) = (0.0, true);
+        for &place in &scratch.samplers {
+            let sampler = &mut self.all[usize::from(place)];
+            let (count, weight) = (std::mem::take(&mut sampler.count) as f32, sampler.weight);
+            let packets = count * weight.factor * weight.rate.unwrap_or(sampler.stated) as f32;
+            sampler.packets = sampler.packets.wrapping_add(packets as u32);
+            missed += count * (weight.factor - 1.0);
+            is_plain &= weight.rate.is_none() && weight.factor == 1.0;
+        }
+        if !is_plain {
+            for (sample, &place) in scratch.samples.iter_mut().zip(&scratch.takers) {
+                let Some(Sampler { weight, .. }) = self.all.get(usize::from(place)) else { continue };
+                sample.weight = (weight.rate.unwrap_or(sample.weight) as f32 * weight.factor + 0.5) as u32;
+            }
+        }
+        if self.all.len() == MAX_SAMPLERS && now > self.swept + MEMORY {
+            self.sweep(now);
+        }
+        missed
+    }
+
+    #[inline]
+    fn settle(
+        &mut self,
+        now: Micros,
+        stream: &mut Stream,
+        trail: DropTrail,
+        seen: &[u16],
+        counters: &mut Counters,
+    ) {
+        let (mut declared, mut count) = (0.0, 0.0);
+        for sampler in seen.iter().map(|&place| &self.all[usize::from(place)]) {
+            (declared, count) = (declared + sampler.declared() as f32, count + sampler.count as f32);
+        }
+        // Some agents repeat one count of drops on all their ports. It is then shared out once.
+        let in_all = growth(trail.latest, std::mem::replace(&mut stream.drops, trail.latest)) as f32;
+        let is_shared = trail.only_grew && in_all < declared;
+        let gap = now - stream.heard;
+        for &place in seen {
+            let sampler = &mut self.all[usize::from(place)];
+            let dropped =
+                if is_shared { in_all * sampler.count as f32 / count } else { sampler.declared() as f32 };
+            let lost = sampler.settle(Context { now, gap, dropped, missing: &mut stream.missing });
+            if lost + dropped > 0.0 {
+                counters.lost += lost as u64;
+                counters.dropped += dropped as u64;
+            }
+            if sampler.is_window_over(now) {
+                self.end_window(now, usize::from(place));
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn end_window(&mut self, now: Micros, place: usize) {
+        let own = &self.all[place];
+        let shares = |other: &&Sampler| {
+            other.key != own.key && now <= other.heard + MAX_GAP && own.may_share_pool(other)
+        };
+        let others =
+            if own.is_short() { self.all.iter().filter(shares).map(|it| it.per_second).sum() } else { 0.0 };
+        self.all[place].end_window(now, others);
+    }
+
+    #[cold]
+    fn sweep(&mut self, now: Micros) {
+        self.all.retain(|sampler| now <= sampler.heard + MEMORY);
+        self.places = self.all.iter().zip(0..).map(|(sampler, place)| (sampler.key, place)).collect();
+        self.swept = now;
+    }
+}

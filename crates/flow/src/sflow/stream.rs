@@ -1,0 +1,84 @@
+//! The senders inside one router: its line cards, and processes that share an agent's address.
+
+use std::net::IpAddr;
+
+use smallvec::SmallVec;
+
+use super::wire::Datagram;
+use crate::health::Refused;
+use crate::timing::{MAX_GAP, Micros, Numbers, Pace, Uptime};
+
+const MAX_STREAMS: usize = 64;
+
+/// One sender, which numbers and batches its datagrams by itself.
+pub struct Stream {
+    agent: IpAddr,
+    sub_agent: u32,
+    /// Never used again by this router, so that no sampler outlives its stream.
+    pub id: u32,
+    /// The count of drops in its latest sample.
+    pub drops: u32,
+    /// Samples that missing datagrams may have held, and that no sampler has missed yet.
+    pub missing: f32,
+    pub heard: Micros,
+    pub numbers: Numbers,
+    pub uptime: Uptime,
+    pub pace: Pace,
+}
+
+#[derive(Default)]
+pub struct Streams {
+    all: SmallVec<[Stream; 1]>,
+    made: u32,
+}
+
+impl Streams {
+    pub fn iter(&self) -> impl Iterator<Item = &Stream> + Clone {
+        self.all.iter()
+    }
+
+    /// The stream that the datagram continues best. One that restarts, or whose numbers jump, is a new one.
+    #[inline]
+    pub fn of(&mut self, now: Micros, datagram: &Datagram) -> Result<&mut Stream, Refused> {
+        let distance = |(index, stream): (usize, &Stream)| {
+            let fits = stream.is_named_in(datagram) && stream.uptime.fits(now, datagram.uptime_ms);
+            Some((stream.numbers.distance(datagram.sequence).filter(|_| fits)?, index))
+        };
+        match self.all.iter().enumerate().filter_map(distance).min() {
+            Some((_, index)) => Ok(&mut self.all[index]),
+            None => self.add(now, datagram),
+        }
+    }
+
+    #[cold]
+    fn add(&mut self, now: Micros, datagram: &Datagram) -> Result<&mut Stream, Refused> {
+        let is_dead = |stream: &Stream| now > stream.heard + MAX_GAP;
+        self.all.retain(|stream| !(is_dead(stream) && stream.is_named_in(datagram)));
+        if self.all.len() == MAX_STREAMS {
+            let oldest = (0..MAX_STREAMS).min_by_key(|&index| self.all[index].heard);
+            let dead = oldest.filter(|&index| is_dead(&self.all[index])).ok_or(Refused::TooManyStreams)?;
+            self.all.swap_remove(dead);
+        }
+        self.made = self.made.wrapping_add(1);
+        let index = self.all.len();
+        self.all.push(Stream {
+            agent: datagram.agent,
+            sub_agent: datagram.sub_agent,
+            id: self.made,
+            drops: 0,
+            missing: 0.0,
+            heard: now,
+            numbers: Numbers::new(datagram.sequence),
+            uptime: Uptime::new(now, datagram.uptime_ms),
+            pace: Pace::default(),
+        });
+        Ok(&mut self.all[index])
+    }
+}
+
+impl Stream {
+    #[inline]
+    fn is_named_in(&self, datagram: &Datagram) -> bool {
+        self.sub_agent == datagram.sub_agent && self.agent == datagram.agent
+    }
+}

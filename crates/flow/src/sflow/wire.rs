@@ -1,0 +1,249 @@
+//! Decodes sFlow version 5 (sflow.org/sflow_version_5.txt) in place, trusting no length and no count.
+
+use std::net::{IpAddr, Ipv4Addr};
+
+use floodwatch_model::sample::Sample;
+
+use crate::headers::{self, Link, Reading, TCP_FLAGS, TunnelEnds, fold, mapped};
+use crate::health::Refused;
+
+// The upper 20 bits of a format name a vendor, so these match only the standard's own.
+const FLOW_SAMPLE: u32 = 1;
+const COUNTER_SAMPLE: u32 = 2;
+const EXPANDED_FLOW_SAMPLE: u32 = 3;
+const EXPANDED_COUNTER_SAMPLE: u32 = 4;
+const INTERFACE_COUNTERS: u32 = 1;
+const RAW_HEADER: u32 = 1;
+const DECODED_ETHERNET: u32 = 2;
+const DECODED_IPV4: u32 = 3;
+const DECODED_IPV6: u32 = 4;
+/// The format of an output port that is really a reason for discarding the packet.
+const DISCARDED: u32 = 1;
+
+/// One sampled packet, with the running counts of the port that took it.
+#[derive(Clone, Copy, Debug)]
+pub struct FlowSample {
+    pub reading: Reading,
+    /// One in this many, by the agent's word.
+    pub rate: u32,
+    /// The port's number, with its kind in the top byte unless it is an interface.
+    pub sampler: u32,
+    /// Samples that it has made.
+    pub sequence: u32,
+    /// Packets that could have been sampled.
+    pub pool: u32,
+    /// Samples that the router had no room for.
+    pub drops: u32,
+    /// The interfaces by which the packet came and left. Zero unless that is a single, known one.
+    pub input: u32,
+    pub output: u32,
+}
+
+/// A port's own count of the packets that it has received. It wraps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PortCount {
+    pub port: u32,
+    /// `None` if the agent does not know.
+    pub packets: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Record {
+    Flow(FlowSample),
+    Counters(PortCount),
+}
+
+/// A datagram whose header has been read.
+pub struct Datagram<'a> {
+    pub agent: IpAddr,
+    /// One sender inside the agent, such as a line card. Each numbers and batches its datagrams by itself.
+    pub sub_agent: u32,
+    pub sequence: u32,
+    pub uptime_ms: u32,
+    count: u32,
+    samples: &'a [u8],
+}
+
+impl<'a> Datagram<'a> {
+    #[inline]
+    pub fn open(bytes: &'a [u8]) -> Result<Self, Refused> {
+        let mut xdr = Xdr(bytes);
+        match xdr.words() {
+            Some([5]) => Self::after_version(xdr).ok_or(Refused::Malformed),
+            Some([version @ (2 | 4)]) => Err(Refused::OldSflow(version as u8)),
+            _ => Err(Refused::UnknownFormat),
+        }
+    }
+
+    #[inline]
+    fn after_version(mut xdr: Xdr<'a>) -> Option<Self> {
+        let agent = match xdr.words()? {
+            [0] => Ipv4Addr::UNSPECIFIED.into(),
+            [1] => xdr.array::<4>()?.into(),
+            [2] => xdr.array::<16>()?.into(),
+            _ => return None,
+        };
+        let [sub_agent, sequence, uptime_ms, count] = xdr.words()?;
+        Some(Self { agent, sub_agent, sequence, uptime_ms, count, samples: xdr.0 })
+    }
+
+    /// Tells a copy of this datagram from another with the same number, by its first sample's counts.
+    #[inline]
+    pub(super) fn fingerprint(&self) -> u32 {
+        let first: [u32; 8] = Xdr(self.samples).words().unwrap_or_default();
+        let seed = self.sequence ^ self.uptime_ms.rotate_left(16);
+        first.into_iter().fold(seed, |sum, word| sum.rotate_left(5).wrapping_add(word)) | 1 << 31
+    }
+
+    /// A bad sample is the error, but spoils no other.
+    #[inline(always)]
+    pub fn records(&self, tunnels: &TunnelEnds, mut each: impl FnMut(Record)) -> Result<(), Refused> {
+        let (mut samples, mut is_sound) = (Xdr(self.samples), true);
+        for _ in 0..self.count {
+            let (format, sample) = samples.tagged().ok_or(Refused::Malformed)?;
+            match format {
+                FLOW_SAMPLE | EXPANDED_FLOW_SAMPLE => {
+                    match flow_sample(sample, format == EXPANDED_FLOW_SAMPLE, tunnels) {
+                        // Hosts send samples of their applications' requests in the same form.
+                        Some(flow) if flow.reading.length == 0 => {}
+                        Some(flow) => each(Record::Flow(flow)),
+                        None => is_sound = false,
+                    }
+                }
+                COUNTER_SAMPLE | EXPANDED_COUNTER_SAMPLE => {
+                    match counter_sample(sample, format == EXPANDED_COUNTER_SAMPLE) {
+                        Some(Some(count)) => each(Record::Counters(count)),
+                        Some(None) => {}
+                        None => is_sound = false,
+                    }
+                }
+                _ => {}
+            }
+        }
+        if is_sound { Ok(()) } else { Err(Refused::Malformed) }
+    }
+}
+
+/// The expanded form has two words for the sampler and for each of the two ports, where the plain one has one.
+#[inline(always)]
+fn flow_sample(mut xdr: Xdr, is_expanded: bool, tunnels: &TunnelEnds) -> Option<FlowSample> {
+    let [sequence, sampler, rate, pool, drops, in_format, input, out_format, output, records] = if is_expanded
+    {
+        let [sequence, kind, index, rate, pool, drops, in_format, input, out_format, output, n] =
+            xdr.words()?;
+        [sequence, kind << 24 ^ index, rate, pool, drops, in_format, input, out_format, output, n]
+    } else {
+        let [sequence, sampler, rate, pool, drops, input, output, n] = xdr.words()?;
+        [sequence, sampler, rate, pool, drops, input >> 30, input, output >> 30, output, n]
+    };
+    // The records all describe one packet. The raw header knows most, and the others fill in for it.
+    let (all, mut header) = (xdr, None);
+    for _ in 0..records {
+        if let (RAW_HEADER, record) = xdr.tagged()? {
+            header = header.or(Some(record));
+        }
+    }
+    let mut reading = Reading::default();
+    if let Some(mut header) = header {
+        let [protocol, length, stripped, kept] = header.words()?;
+        reading = headers::read(link(protocol), header.0.get(..kept as usize)?, length, stripped, tunnels);
+    }
+    if !reading.is_whole {
+        reading = filled_in(reading, all, records)?;
+    }
+    reading.sample.flags |= Sample::DISCARDED * u8::from(out_format == DISCARDED);
+    let [input, output] = [input * u32::from(in_format == 0), output * u32::from(out_format == 0)];
+    Some(FlowSample { reading, rate, sampler, sequence, pool, drops, input, output })
+}
+
+/// Takes from the agent's own decoding what the raw header lacks.
+#[inline(never)]
+fn filled_in(mut reading: Reading, mut xdr: Xdr, records: u32) -> Option<Reading> {
+    // The inside of one of the network's own tunnels was cut off, and the agent would name its end.
+    let is_tunnel = reading.sample.destination == 0 && reading.sample.protocol != 0;
+    for _ in 0..records {
+        let (format, mut record) = xdr.tagged()?;
+        if !matches!(format, DECODED_ETHERNET | DECODED_IPV4 | DECODED_IPV6) {
+            continue;
+        }
+        let [length] = record.words()?;
+        if reading.length == 0 {
+            reading.length = length;
+        }
+        if format != DECODED_ETHERNET && !is_tunnel {
+            let decoded = decoded_packet(format, record)?;
+            if [0, decoded.destination].contains(&reading.sample.destination) {
+                let flags = decoded.flags | reading.sample.flags;
+                (reading.sample, reading.is_readable) = (Sample { flags, ..decoded }, true);
+            }
+        }
+    }
+    (reading.sample.weight, reading.sample.length) = (1, reading.length.min(u16::MAX.into()) as u16);
+    Some(reading)
+}
+
+fn decoded_packet(format: u32, mut record: Xdr) -> Option<Sample> {
+    let [protocol] = record.words()?.map(|protocol| protocol as u8);
+    let mut address = || match format {
+        DECODED_IPV4 => record.words().map(|[v4]| mapped(v4)),
+        _ => record.array().map(u128::from_be_bytes),
+    };
+    let (source, destination) = (fold(address()?), address()?);
+    let [source_port, destination_port, flags] = record.words()?.map(|word| word as u16);
+    let flags = if protocol == Sample::TCP { flags as u8 & TCP_FLAGS } else { 0 };
+    let sample = Sample { destination, source, protocol, flags, ..Sample::default() };
+    let has_ports = headers::has_ports(protocol);
+    Some(if has_ports { Sample { source_port, destination_port, ..sample } } else { sample })
+}
+
+#[inline(never)]
+fn counter_sample(mut xdr: Xdr, is_expanded: bool) -> Option<Option<PortCount>> {
+    let records = if is_expanded { xdr.words::<4>()?[3] } else { xdr.words::<3>()?[2] };
+    for _ in 0..records {
+        if let (INTERFACE_COUNTERS, mut record) = xdr.tagged()? {
+            let [port, .., unicast, multicast, broadcast] = record.words::<11>()?;
+            // A counter that the agent lacks is all ones for good, so it adds nothing to a difference.
+            let packets =
+                (unicast != u32::MAX).then(|| unicast.wrapping_add(multicast).wrapping_add(broadcast));
+            return Some(Some(PortCount { port, packets }));
+        }
+    }
+    Some(None)
+}
+
+#[inline]
+fn link(header_protocol: u32) -> Link {
+    match header_protocol {
+        1 => Link::Ethernet,
+        7 | 14 => Link::Ppp,
+        11 | 12 => Link::Ip,
+        13 => Link::Mpls,
+        _ => Link::Unknown,
+    }
+}
+
+/// The unread part of some XDR data.
+#[derive(Clone, Copy)]
+struct Xdr<'a>(&'a [u8]);
+
+impl Xdr<'_> {
+    #[inline(always)]
+    fn array<const N: usize>(&mut self) -> Option<[u8; N]> {
+        self.0.split_off(..N)?.try_into().ok()
+    }
+
+    #[inline(always)]
+    fn words<const N: usize>(&mut self) -> Option<[u32; N]> {
+        let (words, _) = self.0.split_off(..4 * N)?.as_chunks();
+        Some(std::array::from_fn(|index| u32::from_be_bytes(words[index])))
+    }
+
+    /// A format and its data, which is padded to whole words.
+    #[inline(always)]
+    fn tagged(&mut self) -> Option<(u32, Self)> {
+        let [format, length] = self.words()?;
+        let data = self.0.get(..length as usize)?;
+        self.0 = self.0.get(data.len().next_multiple_of(4)..).unwrap_or_default();
+        Some((format, Self(data)))
+    }
+}

@@ -1,0 +1,66 @@
+//! What a sender's datagram numbers say about loss.
+//!
+//! They only set an upper bound, since numbers also skip, jump and arrive out of order.
+
+/// A datagram further behind or ahead than this is from another process.
+const MAX_BEHIND: i32 = 32;
+const MAX_AHEAD: i32 = 4096;
+/// Copies come close together, from a replicator or a second path.
+const REMEMBERED: usize = 8;
+
+pub struct Numbers {
+    highest: u32,
+    /// Datagrams that are missing, but may only have been overtaken.
+    awaited: u32,
+    /// The furthest that one has been overtaken.
+    disorder: u32,
+    /// Datagrams in a row that came in order.
+    orderly: u32,
+    fingerprints: [u32; REMEMBERED],
+}
+
+pub enum Arrival {
+    Duplicate,
+    /// Its number is below one that has come.
+    Late,
+    /// With how many datagrams are now taken for lost.
+    Next(u32),
+}
+
+impl Numbers {
+    /// Ready for the datagram with this number.
+    pub fn new(first: u32) -> Self {
+        Self { highest: first.wrapping_sub(1), awaited: 0, disorder: 0, orderly: 0, fingerprints: [0; _] }
+    }
+
+    /// How far the number is from the next, if the same process can have sent it.
+    #[inline]
+    pub fn distance(&self, number: u32) -> Option<u32> {
+        let ahead = number.wrapping_sub(self.highest).wrapping_sub(1).cast_signed();
+        (-MAX_BEHIND..=MAX_AHEAD).contains(&ahead).then(|| ahead.unsigned_abs())
+    }
+
+    /// The fingerprint is never zero.
+    #[inline]
+    pub fn admit(&mut self, number: u32, fingerprint: u32) -> Arrival {
+        let step = number.wrapping_sub(self.highest).cast_signed();
+        let earlier = std::mem::replace(&mut self.fingerprints[number as usize % REMEMBERED], fingerprint);
+        if step <= 0 && earlier == fingerprint {
+            return Arrival::Duplicate;
+        }
+        if step < 0 {
+            self.awaited = self.awaited.saturating_sub(1);
+            (self.disorder, self.orderly) = (self.disorder.max(step.unsigned_abs()), 0);
+            return Arrival::Late;
+        }
+        self.highest = number;
+        self.orderly = self.orderly.saturating_add(1);
+        if self.orderly > 8 * MAX_BEHIND as u32 {
+            self.disorder = 0;
+        }
+        self.awaited += step.unsigned_abs().saturating_sub(1);
+        let lost = self.awaited.saturating_sub(self.disorder);
+        self.awaited -= lost;
+        Arrival::Next(lost)
+    }
+}

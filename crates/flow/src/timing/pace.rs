@@ -1,0 +1,220 @@
+//! Gives each of one sender's datagrams its span of time as it arrives, and says what a silence means.
+//!
+//! A datagram holds the traffic since the one before. But some senders save up, and send a lump of datagrams
+//! at once. Counted so, a lump would be a spike and the gap before it calm. Waiting for its end would delay
+//! every flood, whose start looks the same. So the gap is given room for the sender's usual rate, and
+//! datagrams that follow closely fill that room, in order.
+//!
+//! What does not fit is placed where a single burst would have put it, for as long as one burst explains it:
+//! at the end of the first such lump, and within a tick from there. So a flood's start is not smeared back,
+//! and a short burst is not stretched into a flood.
+
+use std::ops::Range;
+
+use floodwatch_model::link::Abstention;
+
+use super::{MAX_GAP, MILLISECOND, Micros, SECOND, TICK, seconds};
+
+/// The usual rate is that of about this many seconds.
+const MEMORY_S: f32 = 2.0;
+/// A lump holds more than usual beyond this factor, plus this many deviations of sampling noise.
+const USUAL_FACTOR: f32 = 1.25;
+const DEVIATIONS: f32 = 3.0;
+/// A lump takes at most a quarter of the gap before it to arrive, and at most this long.
+const MAX_LUMP: Micros = 100 * MILLISECOND;
+/// Nothing says how far back the first lump reaches, so what arrives in this time is not counted.
+const FIRST_LUMP: Micros = 25 * MILLISECOND;
+/// No silence is vouched for beyond this, and after a longer one a busy sender starts afresh.
+const MAX_SILENCE: Micros = 3 * SECOND;
+/// The longest gap that a lease of one second bridges, with room for the report's own way.
+const BRIDGED: Micros = 750 * MILLISECOND;
+/// How long a sender that cannot hold a lease abstains, so that its status is steady.
+const HOLD_DOWN: Micros = 30 * SECOND;
+/// A dead sender's traffic is remembered this long, so that a quiet neighbour cannot vouch in its place.
+const DEAD_MEMORY_S: f32 = 60.0;
+
+#[derive(Default)]
+pub struct Pace {
+    /// When its latest datagram was sent.
+    last: Micros,
+    lump: Lump,
+    /// Sums that fade over `MEMORY_S`.
+    samples: f32,
+    seconds: f32,
+    /// The packets that a recent sample stood for.
+    weight: f32,
+    /// The most samples that one datagram has held.
+    fill: f32,
+    /// The rate of the lump before, if it had several datagrams.
+    lumpy_rate: Option<f32>,
+    /// Since when every lump has held more than usual.
+    raised_since: Option<Micros>,
+    /// Lumps in a row whose gap no lease would bridge.
+    slow_lumps: u8,
+    held_down: Option<(Micros, Abstention)>,
+}
+
+/// One datagram, and those that came close behind it. The default is the time before the first.
+#[derive(Default)]
+struct Lump {
+    /// The gap before it, which is empty if unknown.
+    gap: Range<Micros>,
+    ends: Micros,
+    /// At the usual rate, if there is one yet.
+    expected: Option<f32>,
+    samples: f32,
+    datagrams: u32,
+}
+
+impl Pace {
+    /// The time since the latest datagram.
+    #[inline]
+    pub fn gap(&self, now: Micros) -> Micros {
+        now.saturating_sub(self.last)
+    }
+
+    /// The span of a datagram that was sent `at`, and holds `count` samples. With those that were lost or
+    /// dropped they are `samples`, each of `weight` packets. `None` if nobody can say when they passed.
+    #[inline]
+    pub fn place(&mut self, at: Micros, count: usize, samples: f32, weight: f32) -> Option<Range<Micros>> {
+        let at = at.max(self.last);
+        if at >= self.lump.ends {
+            self.next_lump(at);
+        }
+        if count > 0 {
+            (self.fill, self.weight) = (self.fill.max(count as f32), weight);
+        }
+        let (last, before) = (std::mem::replace(&mut self.last, at), self.lump.samples);
+        self.lump.samples += samples;
+        self.lump.datagrams = self.lump.datagrams.saturating_add(1);
+        (!self.lump.gap.is_empty()).then(|| self.span(last..at, before))
+    }
+
+    #[inline]
+    fn span(&self, since_last: Range<Micros>, before: f32) -> Range<Micros> {
+        let Lump { ref gap, expected, samples, datagrams, .. } = self.lump;
+        let whole = gap.start..since_last.end;
+        let Some(expected) = expected else { return whole };
+        let length = seconds(gap.end - gap.start);
+        if let Some(rate) = self.lumpy_rate {
+            // After a flood the usual rate is too high, and would squeeze calm traffic into another.
+            let room = expected.min(rate * length);
+            let at = |samples: f32| {
+                gap.start + ((samples / room * length * 1e6) as Micros).min(gap.end - gap.start)
+            };
+            if before < room && (datagrams > 1 || 2.0 * samples < room) {
+                return at(before)..at(samples);
+            }
+        }
+        let room =
+            if self.lumpy_rate.is_some() || expected > 2.0 * self.fill { most(expected) } else { expected };
+        match self.raised_since {
+            _ if datagrams == 1 || (before + samples) / 2.0 <= room => whole,
+            None => since_last,
+            Some(since) if since + TICK > gap.start => gap.start..whole.end.min(since + TICK),
+            Some(_) => whole,
+        }
+    }
+
+    #[inline]
+    fn next_lump(&mut self, at: Micros) {
+        let (is_first, was_placed) = (self.lump.datagrams == 0, !self.lump.gap.is_empty());
+        if was_placed {
+            self.learn();
+        }
+        let silence = at - self.last;
+        let expected = self.rate().map(|rate| rate * seconds(silence));
+        let is_long = silence > MAX_SILENCE;
+        // One long silence of a busy sender is an outage. Two in a row are its new habit.
+        let is_outage = is_long && was_placed && expected.is_some_and(|samples| samples > self.surely_full());
+        if is_first || is_outage {
+            self.lump = Lump { gap: at..at, ends: at + FIRST_LUMP, ..Lump::default() };
+            return;
+        }
+        if is_long {
+            self.held_down = Some((at + HOLD_DOWN, Abstention::Sparse));
+        }
+        let gap = at - silence.min(MAX_SILENCE)..at;
+        self.lump = Lump { gap, ends: at + (silence / 4).clamp(1, MAX_LUMP), expected, ..Lump::default() };
+    }
+
+    #[inline]
+    fn learn(&mut self) {
+        let Lump { ref gap, expected, samples, datagrams, .. } = self.lump;
+        let length = seconds(self.last - gap.start);
+        let expected = expected.unwrap_or(samples);
+        self.raised_since = (samples > most(expected)).then(|| self.raised_since.unwrap_or(gap.end));
+        self.lumpy_rate = (datagrams > 1).then(|| samples / length);
+        let is_slow = datagrams > 1 && gap.end - gap.start > BRIDGED.max(self.patience_if_quiet());
+        self.slow_lumps = if is_slow { self.slow_lumps.saturating_add(1) } else { 0 };
+        if self.slow_lumps >= 2 {
+            self.held_down = Some((self.last + HOLD_DOWN, Abstention::Slow));
+        }
+        // A burst is not learned, or its own tail would pass for usual. A flood that has ended is soon forgotten.
+        let is_burst = self.raised_since.is_some_and(|since| since + TICK > gap.start);
+        let fading = if expected > 4.0 * most(samples) { 0.25 } else { 1.0 };
+        let kept = fading * MEMORY_S / (MEMORY_S + length);
+        self.samples = self.samples * kept + if is_burst { most(expected) } else { samples };
+        self.seconds = self.seconds * kept + length;
+    }
+
+    /// Samples a second.
+    #[inline]
+    pub fn rate(&self) -> Option<f32> {
+        (self.seconds > 0.0).then(|| self.samples / self.seconds)
+    }
+
+    pub fn fill(&self) -> f32 {
+        self.fill
+    }
+
+    pub fn weight(&self) -> f32 {
+        self.weight
+    }
+
+    /// Packets a second, fading while the sender is silent.
+    pub fn volume(&self, now: Micros) -> f32 {
+        let fading = 1.0 + seconds(self.gap(now).saturating_sub(MAX_GAP)) / DEAD_MEMORY_S;
+        self.rate().unwrap_or(0.0) * self.weight / fading.powi(4)
+    }
+
+    /// How long it holds a sample even in a flood. A sender that does not lump sends each datagram when it is full.
+    pub fn delay(&self) -> Micros {
+        if self.lumpy_rate.is_some() { self.lump.gap.end - self.lump.gap.start } else { 0 }
+    }
+
+    /// With this many samples due, a datagram that is not full yet is not chance.
+    fn surely_full(&self) -> f32 {
+        most(self.fill.max(7.0)) + 8.0
+    }
+
+    /// How long the sender may well be silent at its usual rate: until a datagram is full, or has been
+    /// held for a second after a sample that was slow to come.
+    fn patience_if_quiet(&self) -> Micros {
+        let rate = self.rate().unwrap_or(0.0);
+        let patience = (self.surely_full() / rate).min(seconds(MAX_GAP) + 7.0 / rate);
+        ((patience * 1e6) as Micros).min(MAX_SILENCE)
+    }
+
+    /// The time up to which a flood would have shown.
+    ///
+    /// A quiet sender's silence is evidence, since a flood would fill a datagram at once. It is used only as
+    /// far as the lease needs, because a dead sender is silent too.
+    pub fn known_until(&self, now: Micros) -> Result<Micros, Abstention> {
+        let patience = if self.rate().is_some() { self.patience_if_quiet() } else { 0 };
+        match self.held_down {
+            Some((until, Abstention::Sparse)) if now < until => Err(Abstention::Sparse),
+            Some((until, reason)) if now < until && self.gap(now) <= MAX_SILENCE => Err(reason),
+            _ if self.lump.gap.is_empty() || self.gap(now) > patience.max(MAX_GAP) => {
+                Err(Abstention::NoSamples)
+            }
+            _ => Ok(now.min(self.last + patience.saturating_sub(BRIDGED))),
+        }
+    }
+}
+
+/// The most samples that are still usual.
+#[inline]
+fn most(expected: f32) -> f32 {
+    USUAL_FACTOR * expected + DEVIATIONS * expected.sqrt()
+}
