@@ -3,8 +3,86 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::verdict::FloodKind;
+
 /// The length of a score vector.
 pub const AXES: usize = 8;
+/// The score of traffic at its limit. Normal traffic scores 0.
+pub const SCORE_AT_LIMIT: u8 = 8;
+/// The score of an axis on which the vantage is a witness.
+pub const FULL_SCORE: u8 = 15;
+
+/// What a score counts. No packet is in two classes, and every packet is in `Packets`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Axis {
+    Packets,
+    Syn,
+    SynAck,
+    Rst,
+    /// Amplified answers from a reflector's port.
+    Reflected,
+    Fragment,
+    Icmp,
+    /// Short UDP packets, other than QUIC's.
+    SmallUdp,
+}
+
+impl Axis {
+    pub const ALL: [Self; AXES] = [
+        Self::Packets,
+        Self::Syn,
+        Self::SynAck,
+        Self::Rst,
+        Self::Reflected,
+        Self::Fragment,
+        Self::Icmp,
+        Self::SmallUdp,
+    ];
+
+    /// Its bit in a report's `anomalous`.
+    pub const fn bit(self) -> u8 {
+        1 << self as u8
+    }
+
+    pub fn kind(self) -> FloodKind {
+        match self {
+            Self::Syn => FloodKind::Syn,
+            Self::Reflected | Self::Fragment => FloodKind::Amplification,
+            Self::SmallUdp => FloodKind::Udp,
+            Self::Packets | Self::SynAck | Self::Rst | Self::Icmp => FloodKind::Volume,
+        }
+    }
+}
+
+/// Whether an attack on whole links is open, which decides what a vantage may learn as normal.
+/// Attacks on victims do not count: a busy region always has some.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Alarm {
+    #[default]
+    Closed,
+    /// The flood is a class of packets, which shows even to a vantage that has no normal.
+    Class,
+    /// The flood may have the normal mix.
+    Volume,
+}
+
+impl Alarm {
+    /// For an open attack whose finding had this kind.
+    pub fn of(kind: Option<FloodKind>) -> Self {
+        match kind {
+            None | Some(FloodKind::Volume) => Self::Volume,
+            Some(_) => Self::Class,
+        }
+    }
+}
+
+pub fn pack_scores(scores: [u8; AXES]) -> u32 {
+    scores.iter().rev().fold(0, |packed, &score| packed << 4 | u32::from(score.min(FULL_SCORE)))
+}
+
+pub fn unpack_scores(packed: u32) -> [u8; AXES] {
+    std::array::from_fn(|axis| (packed >> (4 * axis)) as u8 & FULL_SCORE)
+}
 
 /// Why a vantage is neither calm nor a witness.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
@@ -34,7 +112,7 @@ pub enum LinkReport {
     Voting {
         /// A bit for each axis on which the vantage has confirmed a rise that no single burst explains.
         anomalous: u8,
-        /// How far above normal each axis is, in the vantage's own deviations: four bits each, from the lowest.
+        /// How far above normal each axis is: four bits each, from the lowest.
         scores: u32,
     },
 }

@@ -9,6 +9,19 @@ use crate::verdict::{Deviations, Evidence};
 /// The most suspects that one view lists.
 pub const MAX_SUSPECTS: usize = 32;
 
+/// What a judge makes of one vantage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum VantageState {
+    Calm,
+    Witness,
+    /// Its reports come, but too late to count.
+    Late,
+    Silent,
+    Abstaining,
+    Maintenance,
+}
+
 /// One judge's gauges for one cell. `calm`, `anomalous`, `late` and `silent` add up to `roster`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 pub struct CellView {

@@ -1,1 +1,18 @@
 //! Scores one link against its own normal.
+//!
+//! One rule serves every axis. A class of packets is over its **limit** when it has tripled, and has a
+//! fifth of all packets besides. All packets together are over theirs when they have tripled. A link
+//! is a witness on an axis once the excess is more than chance, and has outlasted a burst.
+//! `docs/links.md` has the reasons and the figures.
+
+mod baseline;
+mod confirm;
+mod counts;
+pub mod format1;
+mod learn;
+mod link;
+
+pub use self::baseline::Baseline;
+pub use self::counts::Counts;
+pub use self::learn::WARM_UP;
+pub use self::link::Link;

@@ -1,1 +1,232 @@
-//! The judge of links.
+//! The judge of one cell's whole links. It keeps nothing worth saving: a new one has caught up after a tick.
+//!
+//! Why liars cannot move it, with f liars and a margin of e:
+//! - The witness test needs more than f + e reports on one class of packets, so more than e honest
+//!   ones. Liars cannot take an honest report away, so that many honest witnesses always pass it.
+//! - The distance test passes only if as many reports lie beyond a limit, and they move the geometric
+//!   median. It alone judges traffic with the normal mix, since a failover triples some links too.
+//! - A clear quorum is larger than f and no larger than the honest part of the roster.
+
+mod bounds;
+mod count;
+mod median;
+mod seat;
+mod view;
+
+use std::time::Duration;
+
+use floodwatch_model::finding::Finding;
+use floodwatch_model::groups::Tolerance;
+use floodwatch_model::link::{Alarm, Axis, LinkReport};
+use floodwatch_model::names::{CellName, RegionName, VantageId};
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, Mono, Now, TICK, UnixMs};
+use floodwatch_model::topology::Cell;
+use floodwatch_model::verdict::{Evidence, Ruling};
+
+pub use self::bounds::Bounds;
+use self::count::Count;
+pub use self::median::{geometric_median, length};
+use self::seat::{Seat, Word};
+use self::view::Gauges;
+
+/// How far ahead of a judge's clock a report may be stamped.
+pub const MAX_CLOCK_SKEW: Duration = Duration::from_millis(100);
+
+/// An unbroken series of findings with one ruling.
+#[derive(Clone, Copy, Debug)]
+struct Run {
+    ruling: Ruling,
+    since: UnixMs,
+    valid_until: UnixMs,
+}
+
+/// The rule that holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Ground {
+    Witnesses(Axis),
+    Distance,
+    Quorum,
+}
+
+/// Turns one cell's reports into findings and views.
+#[derive(Clone, Debug)]
+pub struct Judge {
+    region: RegionName,
+    cell: CellName,
+    tolerance: Tolerance,
+    bounds: Bounds,
+    vantages: Vec<VantageId>,
+    seats: Vec<Seat>,
+    is_serving: Vec<bool>,
+    /// The words that counted at the last count.
+    words: Vec<Word>,
+    count: Count,
+    /// Reports since the last count that may have added a witness.
+    news: usize,
+    next_tick: Mono,
+    run: Option<Run>,
+    last_attack: Option<(Mono, Alarm)>,
+    gauges: Gauges,
+    scratch: Vec<u32>,
+}
+
+impl Judge {
+    pub fn new(cell: &Cell, tolerance: Tolerance) -> Self {
+        let roster = cell.roster.len();
+        Self {
+            region: cell.region.clone(),
+            cell: cell.name.clone(),
+            tolerance,
+            bounds: Bounds::new(roster, tolerance),
+            vantages: cell.roster.iter().map(|seat| seat.vantage).collect(),
+            seats: vec![Seat::default(); roster],
+            is_serving: vec![true; roster],
+            words: Vec::with_capacity(roster),
+            count: Count::default(),
+            news: 0,
+            next_tick: Mono::default(),
+            run: None,
+            last_attack: None,
+            gauges: Gauges::new(roster),
+            scratch: Vec::with_capacity(roster),
+        }
+    }
+
+    /// Takes the vantages for which `is_out` holds out of service, and brings all others back.
+    pub fn set_maintenance(&mut self, is_out: impl Fn(VantageId) -> bool) {
+        self.is_serving = self.vantages.iter().map(|&vantage| !is_out(vantage)).collect();
+        let serving = self.is_serving.iter().filter(|&&is_serving| is_serving).count();
+        self.bounds = Bounds::in_service(self.seats.len(), serving, self.tolerance);
+    }
+
+    /// `copy` tells a vantage's two senders apart, and `seat` is its place on the roster. A report
+    /// that is older than its sender's last, or stamped in the future, is ignored.
+    #[inline]
+    pub fn on_report(&mut self, now: Now, copy: usize, seat: usize, end: UnixMs, report: LinkReport) {
+        if now.wall.since(end) > LEASE / 2 {
+            self.gauges.on_late(seat, now.mono);
+        }
+        self.news += usize::from(self.seats[seat].take(now.wall, copy, end, report));
+    }
+
+    /// Call after each batch of reports, and at [`Self::next_poll`]. Gives a finding in each tick in
+    /// which a rule holds, and at once when an alarm begins. Between those it costs next to nothing.
+    pub fn poll(&mut self, now: Now) -> Option<Finding> {
+        let is_tick = now.mono >= self.next_tick;
+        if !is_tick && !self.may_alarm() {
+            return None;
+        }
+        self.recount(now.wall);
+        self.run = self.run.filter(|run| now.wall < run.valid_until);
+        let ground = self.ground(now);
+        if is_tick {
+            // Keeps the rhythm when called a little late, but does not catch up on ticks that were missed.
+            self.next_tick = if now.mono < self.next_tick + TICK { self.next_tick } else { now.mono } + TICK;
+            self.mark_dissent(now);
+        } else if ground.is_none_or(|ground| ground == Ground::Quorum) {
+            return None;
+        }
+        let finding = ground.map(|ground| self.find(ground, now));
+        self.run =
+            finding.as_ref().map(|f| Run { ruling: f.ruling, since: f.since, valid_until: f.valid_until });
+        finding
+    }
+
+    /// When `poll` has work even if no report comes.
+    pub fn next_poll(&self) -> Mono {
+        self.next_tick
+    }
+
+    /// What this judge has found lately. Vantages are told the higher of this and what the ledger holds.
+    pub fn alarm(&self, now: Now) -> Alarm {
+        let lately = self.last_attack.filter(|&(at, _)| now.mono.since(at) < CALM_BEFORE_CLEAR);
+        lately.map_or(Alarm::Closed, |(_, alarm)| alarm)
+    }
+
+    fn ruling(&self) -> Option<Ruling> {
+        self.run.map(|run| run.ruling)
+    }
+
+    /// Whether the news could complete either test. Only then is a count worth its time.
+    fn may_alarm(&self) -> bool {
+        let Self { count, news, bounds, .. } = self;
+        *news > 0
+            && self.ruling() != Some(Ruling::Attack)
+            && (count.loudest_class().1 + news >= bounds.witnesses_needed
+                || count.outlying + news >= bounds.witnesses_needed.max(count.heard() / 2))
+    }
+
+    fn recount(&mut self, now: UnixMs) {
+        (self.count, self.news) = (Count::default(), 0);
+        self.words.clear();
+        for (seat, &is_serving) in self.seats.iter().zip(&self.is_serving) {
+            if is_serving && let Some(word) = seat.word(now) {
+                self.count.add(&word);
+                self.words.push(word);
+            }
+        }
+    }
+
+    fn ground(&mut self, now: Now) -> Option<Ground> {
+        let Self { count, bounds, .. } = *self;
+        let (class, witnesses) = count.loudest_class();
+        if witnesses >= bounds.witnesses_needed {
+            Some(Ground::Witnesses(class))
+        } else if count.outlying >= bounds.witnesses_needed
+            && bounds.distance_threshold(count.heard()).is_some_and(|most| self.distance(now) > most)
+        {
+            Some(Ground::Distance)
+        } else {
+            (count.calm >= bounds.clear_quorum).then_some(Ground::Quorum)
+        }
+    }
+
+    /// The length of the geometric median.
+    fn distance(&mut self, now: Now) -> f32 {
+        self.scratch.clear();
+        self.scratch.extend(self.words.iter().map(|word| word.scores));
+        let distance = length(geometric_median(&mut self.scratch));
+        self.gauges.on_distance(now.mono, distance);
+        distance
+    }
+
+    fn find(&mut self, ground: Ground, now: Now) -> Finding {
+        let Bounds { witnesses_needed, clear_quorum, .. } = self.bounds;
+        let is_volume = self.count.witnesses[Axis::Packets as usize] >= witnesses_needed;
+        let (ruling, kind, [seen, oldest]) = match ground {
+            Ground::Quorum => (Ruling::Clear, None, self.stamps(now, clear_quorum, |it| it.anomalous == 0)),
+            Ground::Witnesses(class) => {
+                let stamps = self.stamps(now, witnesses_needed, |it| it.anomalous & class.bit() != 0);
+                (Ruling::Attack, Some(class.kind()), stamps)
+            }
+            Ground::Distance => {
+                let stamps = self.stamps(now, witnesses_needed, Word::is_outlying);
+                (Ruling::Attack, is_volume.then_some(Axis::Packets.kind()), stamps)
+            }
+        };
+        if ruling == Ruling::Attack {
+            self.last_attack = Some((now.mono, Alarm::of(kind)));
+        }
+        let run = self.run.filter(|run| run.ruling == ruling);
+        Finding {
+            region: self.region.clone(),
+            cell: self.cell.clone(),
+            ruling,
+            since: run.map_or(seen, |run| run.since.min(seen)),
+            seen,
+            valid_until: oldest + LEASE,
+            evidence: Evidence { kind, ..self.head_count(now, run.is_none()) },
+        }
+    }
+
+    /// The stamps of the (f + 1)-th and the `needed`-th newest of the reports that support a ruling.
+    fn stamps(&mut self, now: Now, needed: usize, supports: impl Fn(&Word) -> bool) -> [UnixMs; 2] {
+        let horizon = now.wall + MAX_CLOCK_SKEW;
+        self.scratch.clear();
+        self.scratch
+            .extend(self.words.iter().filter(|it| supports(it)).map(|it| (horizon.0 - it.at.0) as u32));
+        let oldest = *self.scratch.select_nth_unstable(needed - 1).1;
+        let seen = *self.scratch[..needed].select_nth_unstable(self.bounds.liars).1;
+        [seen, oldest].map(|age| UnixMs(horizon.0 - u64::from(age)))
+    }
+}

@@ -1,0 +1,96 @@
+//! What a judge keeps about one vantage: the newest report from each of its two senders.
+
+use floodwatch_model::link::{LinkReport, SCORE_AT_LIMIT, unpack_scores};
+use floodwatch_model::time::{LEASE, TICK_MS, UnixMs};
+use floodwatch_model::view::VantageState;
+
+use super::MAX_CLOCK_SKEW;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Word {
+    /// The report's stamp, or its arrival if that was earlier: a fast clock earns no longer lease.
+    pub at: UnixMs,
+    pub scores: u32,
+    pub anomalous: u8,
+    /// How far the stamp was ahead of `at`, in milliseconds.
+    lead_ms: u8,
+    is_voting: bool,
+}
+
+impl Word {
+    fn is_fresh(&self, now: UnixMs) -> bool {
+        now < self.at + LEASE && self.at <= now + MAX_CLOCK_SKEW
+    }
+
+    fn votes(&self, now: UnixMs) -> bool {
+        self.is_voting && self.is_fresh(now)
+    }
+
+    fn squared_length(&self) -> u32 {
+        unpack_scores(self.scores).iter().map(|&score| u32::from(score).pow(2)).sum()
+    }
+
+    /// Whether its scores lie further from normal than one axis at its limit.
+    pub fn is_outlying(&self) -> bool {
+        self.scores != 0 && self.squared_length() > u32::from(SCORE_AT_LIMIT).pow(2)
+    }
+}
+
+/// Half a cache line.
+#[derive(Clone, Copy, Debug, Default)]
+#[repr(align(32))]
+pub(super) struct Seat([Word; 2]);
+
+impl Seat {
+    /// Keeps the report if it is its sender's newest. True if it is a witness on another axis than before.
+    #[inline]
+    pub fn take(&mut self, now: UnixMs, copy: usize, end: UnixMs, report: LinkReport) -> bool {
+        let (word, horizon) = (&mut self.0[copy & 1], now + MAX_CLOCK_SKEW);
+        let (is_voting, anomalous, scores) = match report {
+            LinkReport::Voting { anomalous, scores } => (true, anomalous, scores),
+            LinkReport::Abstaining(_) => (false, 0, 0),
+        };
+        let before = if word.is_fresh(now) { word.anomalous } else { 0 };
+        let is_news = anomalous & !before != 0;
+        // Ages are rounded on the wire, so news can look a little older than the report before it.
+        let is_older =
+            end.0.saturating_add(u64::from(is_news) * TICK_MS / 2) < word.at.0 + u64::from(word.lead_ms);
+        // A stamp beyond the horizon was taken while this judge's clock ran ahead, and must not bar the seat.
+        if end > horizon || (is_older && word.at <= horizon) {
+            return false;
+        }
+        let at = end.min(now);
+        *word = Word { at, scores, anomalous, lead_ms: (end.0 - at.0) as u8, is_voting };
+        is_news
+    }
+
+    /// The louder of the fresh copies. A cold copy says nothing.
+    #[inline]
+    pub fn word(&self, now: UnixMs) -> Option<Word> {
+        let [first, second] = self.0;
+        match (first.votes(now), second.votes(now)) {
+            (true, true) if first.anomalous == second.anomalous => {
+                let is_louder =
+                    first.scores != second.scores && second.squared_length() > first.squared_length();
+                Some(Word { at: first.at.max(second.at), ..if is_louder { second } else { first } })
+            }
+            (true, true) => {
+                self.0.into_iter().max_by_key(|word| (word.anomalous != 0, word.squared_length()))
+            }
+            (true, false) => Some(first),
+            (false, true) => Some(second),
+            (false, false) => None,
+        }
+    }
+
+    /// `is_late` says whether a report of it has lately come late.
+    pub fn state(&self, now: UnixMs, is_late: bool) -> VantageState {
+        match self.word(now) {
+            Some(word) if word.anomalous == 0 => VantageState::Calm,
+            Some(_) => VantageState::Witness,
+            None if self.0.iter().any(|word| word.is_fresh(now)) => VantageState::Abstaining,
+            None if is_late => VantageState::Late,
+            None => VantageState::Silent,
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! What a judge shows to operators. Nothing here changes a vote.
+
+use std::time::Duration;
+
+use floodwatch_model::time::{LEASE, Mono, Now};
+use floodwatch_model::verdict::{Evidence, Ruling};
+use floodwatch_model::view::{CellView, MAX_SUSPECTS, VantageState};
+
+use super::Judge;
+
+/// The distance can be most of the cost of a tick, so one that is only shown may be this old. Dissent
+/// is marked as often.
+const SHOWN_FOR: Duration = Duration::from_millis(240);
+/// Marks of net dissent that make a suspect: 5 s. Twice as many are remembered.
+const SUSPECT_MARKS: u8 = 20;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Gauges {
+    distance: f32,
+    distance_until: Mono,
+    next_mark: Mono,
+    /// Rises while a vantage contradicts its cell, and falls while it agrees.
+    dissent: Vec<u8>,
+    /// A lease after each vantage's last late report came.
+    late_until: Vec<Mono>,
+}
+
+impl Gauges {
+    pub fn new(roster: usize) -> Self {
+        Self { dissent: vec![0; roster], late_until: vec![Mono::default(); roster], ..Self::default() }
+    }
+
+    pub fn on_late(&mut self, seat: usize, now: Mono) {
+        self.late_until[seat] = now + LEASE;
+    }
+
+    pub fn on_distance(&mut self, now: Mono, distance: f32) {
+        (self.distance, self.distance_until) = (distance, now + SHOWN_FOR);
+    }
+}
+
+impl Judge {
+    /// In the order of the roster.
+    pub fn states(&self, now: Now) -> impl Iterator<Item = VantageState> {
+        (0..self.seats.len()).map(move |seat| match self.is_serving[seat] {
+            true => self.seats[seat].state(now.wall, now.mono < self.gauges.late_until[seat]),
+            false => VantageState::Maintenance,
+        })
+    }
+
+    /// The gauges as of the last poll.
+    pub fn view(&mut self, now: Now) -> CellView {
+        let Self { count, bounds, .. } = *self;
+        let evidence = self.head_count(now, false);
+        let (class, witnesses) = count.loudest_class();
+        let is_unconfirmed = witnesses > bounds.margin && self.ruling() != Some(Ruling::Attack);
+        let late = self.states(now).filter(|&state| state == VantageState::Late).count();
+        let late = late.min(bounds.roster - count.heard());
+        let marks = self.vantages.iter().zip(&self.gauges.dissent);
+        let suspects = marks.filter(|&(_, &marks)| marks >= SUSPECT_MARKS).map(|(&vantage, _)| vantage);
+        CellView {
+            region: self.region.clone(),
+            cell: self.cell.clone(),
+            roster: bounds.roster as u32,
+            calm: count.calm as u32,
+            anomalous: count.anomalous as u32,
+            late: late as u32,
+            silent: (bounds.roster - count.heard() - late) as u32,
+            witnesses: evidence.witnesses,
+            witnesses_needed: bounds.witnesses_needed as u32,
+            clear_quorum: bounds.clear_quorum as u32,
+            distance: evidence.distance,
+            distance_threshold: bounds.distance_threshold(count.heard()).map(|most| f64::from(most).into()),
+            unconfirmed: is_unconfirmed.then(|| Evidence { kind: Some(class.kind()), ..evidence }),
+            suspect_count: suspects.clone().count() as u32,
+            suspects: suspects.take(MAX_SUSPECTS).collect(),
+        }
+    }
+
+    pub(super) fn head_count(&mut self, now: Now, is_news: bool) -> Evidence {
+        if is_news || now.mono >= self.gauges.distance_until {
+            self.distance(now);
+        }
+        Evidence {
+            witnesses: self.count.most_witnesses() as u32,
+            heard: self.count.heard() as u32,
+            roster: self.bounds.roster as u32,
+            distance: f64::from(self.gauges.distance).into(),
+            ..Evidence::default()
+        }
+    }
+
+    /// A vantage off a flood's path is honestly calm, so calm is dissent only against a quorum.
+    pub(super) fn mark_dissent(&mut self, now: Now) {
+        let (count, quorum) = (self.count, self.bounds.clear_quorum);
+        if now.mono < self.gauges.next_mark || count.calm.max(count.most_witnesses()) < quorum {
+            return;
+        }
+        self.gauges.next_mark = now.mono + SHOWN_FOR;
+        for (seat, marks) in self.seats.iter().zip(&mut self.gauges.dissent) {
+            *marks = match seat.word(now.wall) {
+                Some(word) if (word.anomalous == 0) != (count.calm >= quorum) => {
+                    (*marks + 1).min(2 * SUSPECT_MARKS)
+                }
+                _ => marks.saturating_sub(1),
+            };
+        }
+    }
+}

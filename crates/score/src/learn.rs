@@ -1,0 +1,140 @@
+//! How a link's normal comes to be, and how slowly it may change.
+//!
+//! Traffic is learned in lessons. A lesson counts only if the judges say that no flood is moving the
+//! cell's links: a vantage cannot tell that by itself, least of all when it has no normal.
+
+use std::time::Duration;
+
+use floodwatch_model::link::{AXES, Alarm, Axis};
+use floodwatch_model::time::Mono;
+use wide::f32x8;
+
+use crate::baseline::{Limits, all_of};
+
+/// The length of a lesson, and so how long a link with no baseline abstains.
+pub const WARM_UP: Duration = Duration::from_secs(3);
+/// A limit moves by at most this part in a second: 2.4% a minute. That is ten times a daily curve's
+/// speed, and too slow for a ramp.
+const SPEED: f32 = 4e-4;
+/// Below this part of normal, traffic is an outage and teaches nothing, or its return would be a flood.
+const OUTAGE: f32 = 0.5;
+/// But an outage that lasts is the new normal, so it is followed this much slower.
+const OUTAGE_SPEED: f32 = SPEED / 10.0;
+/// A first normal is taken to be this many standard errors above what was seen.
+const DOUBT: f32 = 2.0;
+
+/// The sum of some deliveries.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Sum {
+    pub packets: f32x8,
+    pub samples: f32,
+    pub seconds: f32,
+}
+
+impl Sum {
+    #[inline]
+    pub fn add(&mut self, other: &Self) {
+        self.packets += other.packets;
+        self.samples += other.samples;
+        self.seconds += other.seconds;
+    }
+
+    fn pps(&self) -> f32x8 {
+        self.packets / self.seconds
+    }
+
+    /// An upper bound, since a normal that is too low makes false witnesses.
+    fn as_normal(&self) -> f32x8 {
+        self.pps() * (1.0 + DOUBT / self.samples.max(1.0).sqrt())
+    }
+
+    fn without_classes(&self) -> Self {
+        let mut packets = [0.0; AXES];
+        packets[Axis::Packets as usize] = (2.0 * all_of(self.packets) - self.packets.reduce_add()).max(0.0);
+        Self { packets: packets.into(), ..*self }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Learner {
+    lesson: Sum,
+    /// The last whole lesson, and the worst that the judges said during it.
+    last: Option<(Sum, Alarm)>,
+    /// The judges' last word, if they have spoken.
+    word: Option<(Mono, Alarm)>,
+    /// The worst that they have said during this lesson.
+    alarm: Alarm,
+    /// The most packets a second in any lesson while the link had no normal.
+    peak_pps: f32,
+    is_ordered: bool,
+}
+
+impl Learner {
+    pub fn on_word(&mut self, now: Mono, alarm: Alarm) {
+        self.word = Some((now, alarm));
+        self.alarm = self.alarm.max(alarm);
+        self.is_ordered &= alarm == Alarm::Closed;
+    }
+
+    /// An order that comes while an alarm is open is dropped.
+    pub fn order(&mut self) {
+        self.is_ordered = self.word.is_none_or(|(_, alarm)| alarm == Alarm::Closed);
+    }
+
+    /// The last lesson, flood or not.
+    pub fn latest(&self) -> Option<f32x8> {
+        self.last.map(|(lesson, _)| lesson.as_normal())
+    }
+
+    /// Gives the next normal, at the end of a lesson that changes it.
+    pub fn add(&mut self, now: Mono, block: &Sum, limits: Option<&Limits>) -> Option<f32x8> {
+        self.lesson.add(block);
+        if self.lesson.seconds < WARM_UP.as_secs_f32() - 1e-3 {
+            return None;
+        }
+        let word = self.word.map(|(_, alarm)| alarm);
+        let is_heard = self.word.is_some_and(|(at, _)| now.since(at) <= WARM_UP);
+        // An open alarm stands until the judges take it back.
+        let alarm = std::mem::replace(&mut self.alarm, word.unwrap_or_default());
+        let lesson = std::mem::take(&mut self.lesson);
+        let before = self.last.replace((lesson, alarm));
+        let Some(limits) = limits else {
+            return is_heard.then(|| self.first_normal(&lesson, alarm))?;
+        };
+        if alarm != Alarm::Closed {
+            return None;
+        }
+        match before {
+            // The lesson before this one, since a flood may have begun too lately for the judges to say so.
+            Some((before, Alarm::Closed)) if self.is_ordered && is_heard => {
+                self.is_ordered = false;
+                Some(before.as_normal())
+            }
+            _ => Some(follow(limits, &lesson)),
+        }
+    }
+
+    /// For a link that has none, as soon as the judges speak.
+    pub fn catch_up(&mut self) -> Option<f32x8> {
+        let (lesson, alarm) = self.last?;
+        self.first_normal(&lesson, alarm.max(self.alarm))
+    }
+
+    fn first_normal(&mut self, lesson: &Sum, alarm: Alarm) -> Option<f32x8> {
+        self.peak_pps = self.peak_pps.max(all_of(lesson.pps()));
+        match alarm {
+            Alarm::Closed => Some(lesson.as_normal()),
+            Alarm::Class => Some(lesson.without_classes().as_normal()),
+            // Only a fall shows that such a flood has ended.
+            Alarm::Volume => (all_of(lesson.as_normal()) < OUTAGE * self.peak_pps)
+                .then(|| lesson.without_classes().as_normal()),
+        }
+    }
+}
+
+fn follow(limits: &Limits, lesson: &Sum) -> f32x8 {
+    let (normal, seen) = (limits.normal_pps, lesson.pps());
+    let speed = if all_of(seen) < OUTAGE * all_of(normal) { OUTAGE_SPEED } else { SPEED };
+    let step = limits.step(speed * lesson.seconds);
+    seen.min(normal + step).max(normal - step)
+}

@@ -1,0 +1,148 @@
+//! From a link's counts to its report.
+
+use floodwatch_model::link::{
+    AXES, Abstention, Alarm, Axis, FULL_SCORE, LinkReport, SCORE_AT_LIMIT, pack_scores,
+};
+use floodwatch_model::time::Mono;
+use wide::f32x8;
+
+use crate::baseline::{Baseline, CELL_FLOOR_PPS, Limits, all_of};
+use crate::confirm::{Confirmation, Evidence, LONGEST_HOLD};
+use crate::counts::Counts;
+use crate::learn::{Learner, Sum};
+
+/// A score is the lowest of three blocks of at least this many seconds. A burst touches at most two.
+const BLOCK_S: f32 = 0.1;
+/// A link has vanished when it carries under this part of its normal packets, ...
+const VANISHED: f32 = 0.01;
+/// ... for [`LONGEST_HOLD`], and for as long as it normally takes to give this many samples.
+const SAMPLES_MISSED: f32 = 50.0;
+
+/// One vantage's view of its whole link.
+///
+/// Fields are in order of use, most frequent first, since a fleet of these outgrows any cache.
+#[derive(Clone, Debug, Default)]
+#[repr(C)]
+pub struct Link {
+    limits: Limits,
+    block: Sum,
+    /// The end of the newest span.
+    newest: Mono,
+    /// The packets that the last sample stood for.
+    weight: f32,
+    scores: u32,
+    is_warm: bool,
+    /// The end of the last block in which the link had not vanished.
+    alive: Mono,
+    confirmation: Confirmation,
+    /// The last two blocks' scores, newest first.
+    before: [[u8; AXES]; 2],
+    learner: Learner,
+}
+
+impl Link {
+    /// For a vantage in a cell of `roster`. A damaged baseline counts as none.
+    pub fn new(saved: Option<Baseline>, roster: usize) -> Self {
+        let limits = Limits { floor_pps: CELL_FLOOR_PPS / roster.max(1) as f32, ..Limits::default() };
+        let mut link = Self { limits, weight: 1.0, ..Self::default() };
+        link.adopt(saved.filter(Baseline::is_sound).map(|baseline| baseline.pps.into()));
+        link
+    }
+
+    /// Takes the traffic between `from` and `to`. True if that makes it a witness on another axis.
+    ///
+    /// Spans may overlap, as a router's line cards' do, and time is then counted once. The time in a
+    /// gap is not counted: what passed in it is unknown.
+    #[inline]
+    pub fn on_counts(&mut self, from: Mono, to: Mono, counts: &Counts) -> bool {
+        let seconds = to.since(from.max(self.newest)).as_secs_f32();
+        if from.since(self.newest) > LONGEST_HOLD {
+            (self.confirmation, self.block, self.before, self.scores) = Default::default();
+            self.alive = from;
+        }
+        self.newest = self.newest.max(to);
+        let (packets, all) = (f32x8::new(counts.packets), counts.on(Axis::Packets));
+        if counts.samples > 0.0 {
+            self.weight = (all / counts.samples).max(1.0);
+        }
+        let was_confirmed = self.confirmation.confirmed;
+        if self.is_warm {
+            let per_packet = self.weight.recip();
+            let (seen, limit) = (packets * per_packet, self.limits.over(seconds, all) * per_packet);
+            self.confirmation.add(&Evidence { from, to, seconds, seen, limit });
+        }
+        self.block.add(&Sum { packets, samples: counts.samples, seconds });
+        if self.block.seconds > 0.999 * BLOCK_S {
+            self.end_block();
+        }
+        self.confirmation.confirmed & !was_confirmed != 0
+    }
+
+    fn end_block(&mut self) {
+        let block = std::mem::take(&mut self.block);
+        let normal = self.limits.normal_pps * block.seconds;
+        let room = self.limits.over(block.seconds, all_of(block.packets)) - normal;
+        let scores = (block.packets - normal) / room * f32::from(SCORE_AT_LIMIT);
+        let scores = scores.to_array().map(|score| score as u8);
+        let [last, earlier] = self.before;
+        self.before = [scores, last];
+        self.scores =
+            pack_scores(std::array::from_fn(|axis| scores[axis].min(last[axis]).min(earlier[axis])));
+        if !self.is_warm || all_of(block.packets) >= VANISHED * all_of(normal) {
+            self.alive = self.newest;
+        }
+        let normal = self.learner.add(self.newest, &block, self.is_warm.then_some(&self.limits));
+        self.adopt(normal);
+    }
+
+    fn adopt(&mut self, normal_pps: Option<f32x8>) {
+        if let Some(normal_pps) = normal_pps {
+            if !self.is_warm {
+                (self.before, self.scores) = Default::default();
+            }
+            (self.limits.normal_pps, self.is_warm) = (normal_pps, true);
+        }
+    }
+
+    /// What to say at `now`, up to which the router's traffic is known.
+    pub fn report(&self, now: Mono) -> LinkReport {
+        let quiet = now.since(self.alive);
+        let missed = quiet.as_secs_f32() * all_of(self.limits.normal_pps) / self.weight;
+        if !self.is_warm {
+            LinkReport::Abstaining(Abstention::Learning)
+        } else if quiet > LONGEST_HOLD && missed > SAMPLES_MISSED {
+            LinkReport::Abstaining(Abstention::Vanished)
+        } else if now.since(self.newest) > LONGEST_HOLD {
+            LinkReport::Voting { anomalous: 0, scores: 0 }
+        } else {
+            let anomalous = self.confirmation.confirmed;
+            let full = std::array::from_fn(|axis| (anomalous >> axis & 1) * FULL_SCORE);
+            LinkReport::Voting { anomalous, scores: self.scores | pack_scores(full) }
+        }
+    }
+
+    /// The judges' word, about once a second. A link with no baseline abstains until it has had one.
+    pub fn set_alarm(&mut self, now: Mono, alarm: Alarm) {
+        self.learner.on_word(now, alarm);
+        if !self.is_warm {
+            let normal = self.learner.catch_up();
+            self.adopt(normal);
+        }
+    }
+
+    /// Takes today's traffic as normal, within two lessons. Nothing happens if an alarm is open, or
+    /// opens meanwhile.
+    pub fn relearn(&mut self) {
+        self.learner.order();
+    }
+
+    /// Takes the last lesson as normal at once, on an operator's word that the open alarm is false.
+    pub fn force_relearn(&mut self) {
+        self.adopt(self.learner.latest());
+    }
+
+    /// What to save, every few seconds. None while it is learning.
+    pub fn baseline(&self) -> Option<Baseline> {
+        self.is_warm.then(|| Baseline { pps: self.limits.normal_pps.into() })
+    }
+}
