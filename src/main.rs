@@ -1,11 +1,13 @@
 //! The `floodwatch` binary: one subcommand for each role.
 
-use std::io::{self, IsTerminal, Write};
+use std::backtrace::{Backtrace, BacktraceStatus};
+use std::io;
 use std::os::fd::AsFd;
 use std::panic;
 use std::process::{self, ExitCode};
 
 use clap::{CommandFactory, Parser};
+use floodwatch_daemon::log;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
 /// Tells network operators which regions are under flood attack.
@@ -35,24 +37,21 @@ enum Command {
 
 fn main() -> ExitCode {
     let command = Command::parse();
-    tracing_subscriber::fmt()
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal())
-        // Otherwise a line that cannot be written, as on a full disk, ends the daemon with a panic.
-        .log_internal_errors(false)
-        .init();
-    // `println!` reports a failed write by panicking.
-    let report_panic = panic::take_hook();
-    panic::set_hook(Box::new(move |panic| {
+    log::init();
+    panic::set_hook(Box::new(|panic| {
+        // `println!` reports a failed write by panicking.
         exit_if_pipe_closed(&panic.to_string());
-        report_panic(panic);
+        let backtrace =
+            Some(Backtrace::capture()).filter(|trace| trace.status() == BacktraceStatus::Captured);
+        log::finish(&format!("{panic}\n{}", backtrace.map(|trace| trace.to_string()).unwrap_or_default()));
     }));
-    run(command).unwrap_or_else(|error| {
-        let message = format!("{error:#}");
-        exit_if_pipe_closed(&message);
-        _ = writeln!(io::stderr(), "error: {message}");
-        ExitCode::from(2)
-    })
+    let (code, last_words) = match run(command) {
+        Ok(code) => (code, String::new()),
+        Err(error) => (ExitCode::from(2), format!("error: {error:#}\n")),
+    };
+    exit_if_pipe_closed(&last_words);
+    log::finish(&last_words);
+    code
 }
 
 /// As in `floodwatch history | head`: ends quietly, with the code that SIGPIPE would give. That signal

@@ -2,10 +2,15 @@
 
 use std::collections::{BTreeMap, HashSet};
 
+use crate::Dscp;
 use anyhow::{Context, Result, bail, ensure};
+use floodwatch_model::keys::CollectorId;
 use floodwatch_model::names::{CellName, ClusterName, RegionName, ServerName, VantageId};
 use floodwatch_model::topology::{Cell, DEFAULT_TOLERATED_LIARS, MAX_VANTAGES, Seat, Server, Topology};
 use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
 use url::Url;
 
 use crate::{Address, VantageIds, Version};
@@ -93,7 +98,71 @@ pub struct KeyEntry {
     pub retired: bool,
 }
 
+/// The router behind a vantage.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RouterEntry {
+    pub vantage: VantageId,
+    pub name: Option<SmolStr>,
+    /// The source address of its datagrams.
+    pub exporter: Option<IpAddr>,
+    /// Its sFlow agent address, where routers share an exporter.
+    pub agent: Option<IpAddr>,
+}
+
+impl From<&Seat> for RouterEntry {
+    fn from(seat: &Seat) -> Self {
+        Self { vantage: seat.vantage, name: seat.name.clone(), exporter: seat.exporter, agent: seat.agent }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CollectorEntry {
+    pub id: CollectorId,
+    /// Where its routers send.
+    pub address: SocketAddr,
+    /// With none it is retired. The entry stays so that its id, and so its key, is not issued again.
+    pub vantages: VantageIds,
+    /// Which generations of its key count, where that is not just the first.
+    pub generations: Option<Vec<u16>>,
+    /// What to bind, where that is not `address`.
+    pub listen: Option<SocketAddr>,
+    pub metrics: Option<SocketAddr>,
+    pub dscp: Option<Dscp>,
+    /// Where it keeps what it has learned, where that is not beside its file.
+    pub state: Option<PathBuf>,
+}
+
+impl CollectorEntry {
+    pub fn new(id: CollectorId, address: SocketAddr, vantages: VantageIds) -> Self {
+        Self {
+            id,
+            address,
+            vantages,
+            generations: None,
+            listen: None,
+            metrics: None,
+            dscp: None,
+            state: None,
+        }
+    }
+
+    pub fn is_retired(&self) -> bool {
+        self.vantages.count() == 0
+    }
+}
+
 impl ClusterFile {
+    pub fn new(name: ClusterName, servers: Vec<ServerEntry>, cells: Vec<CellEntry>) -> Self {
+        let tolerated_liars = DEFAULT_TOLERATED_LIARS;
+        Self { version: Version, name, revision: 1, tolerated_liars, servers, cells, keys: Vec::new() }
+    }
+
+    pub fn to_toml(&self) -> Result<String> {
+        Ok(toml::to_string(self)?)
+    }
+
     /// Checks the whole file.
     pub fn topology(&self) -> Result<Topology> {
         self.check_addresses()?;
@@ -149,8 +218,9 @@ impl ClusterFile {
             let earlier = keys.insert(*vantage, generations.clone());
             ensure!(earlier.is_none(), "vantage {vantage} has two [[key]] tables: remove one");
         }
-        let mut seat =
-            |vantage| keys.remove(&vantage).map_or(Seat::new(vantage), |keys| Seat { vantage, keys });
+        let mut seat = |vantage| {
+            keys.remove(&vantage).map_or(Seat::new(vantage), |keys| Seat { keys, ..Seat::new(vantage) })
+        };
         let cells = (self.cells.iter())
             .map(|entry| Cell {
                 name: entry.name.clone(),

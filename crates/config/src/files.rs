@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::replace;
 
-const MAX_FILE_MIB: u64 = 16;
+const MAX_FILE_MIB: u64 = 128;
 
 /// The `version` key of a configuration file. A file without one is version 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,7 +34,7 @@ impl From<Version> for u32 {
     }
 }
 
-/// Reads a UTF-8 file of at most 16 MiB.
+/// Reads a UTF-8 file of at most 128 MiB.
 pub fn read_text(path: &Path) -> Result<String> {
     let mut bytes = Vec::new();
     File::open(path)

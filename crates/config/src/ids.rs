@@ -7,7 +7,9 @@ use std::str::FromStr;
 use floodwatch_model::names::VantageId;
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+const MAX_GUARD: u64 = 256;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct VantageIds(Vec<RangeInclusive<u32>>);
 
@@ -19,6 +21,14 @@ impl VantageIds {
     /// Counts without listing, so that an enormous range is refused quickly.
     pub fn count(&self) -> u64 {
         self.0.iter().map(|range| u64::from(range.end() - range.start()) + 1).sum()
+    }
+
+    /// Lists them as a guard. The limit keeps a mistyped range from taking all memory.
+    pub fn guard(&self) -> Result<Vec<VantageId>, String> {
+        match self.count() {
+            ..=MAX_GUARD => Ok(self.iter().collect()),
+            count => Err(format!("the guard \"{self}\" has {count} routers: the limit is {MAX_GUARD}")),
+        }
     }
 }
 
@@ -36,10 +46,10 @@ impl FromStr for VantageIds {
     fn from_str(text: &str) -> Result<Self, String> {
         let number = |digits: &str| {
             // "1,000" would otherwise read as the vantages 1 and 0.
-            let digits = digits.trim();
             digits.parse::<u32>().ok().filter(|_| digits == "0" || !digits.starts_with('0'))
         };
-        let ranges = text.split(',').map(str::trim).filter(|part| !part.is_empty()).map(|part| {
+        let text = text.split('-').map(str::trim).collect::<Vec<_>>().join("-");
+        let ranges = text.split([',', ' ', ';', '\t']).filter(|part| !part.is_empty()).map(|part| {
             let (first, last) = part.split_once('-').unwrap_or((part, part));
             match (number(first), number(last)) {
                 (Some(first), Some(last)) if first <= last => Ok(first..=last),

@@ -1,23 +1,40 @@
 //! What a vantage is issued: its key, and where its judges are.
 
+use std::net::IpAddr;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::keys::VantageKey;
 use floodwatch_model::topology::JUDGES_PER_CELL;
+use floodwatch_model::wire::budget::Budget;
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Version, read_toml};
+use crate::{Address, Version, prefixes, read_toml};
 
 /// Nothing here is local to the vantage's host, so a new issue can always overwrite the old one.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct VantageFile {
     #[serde(default)]
     pub version: Version,
     /// In the order of the cell's `judges`.
     pub judges: Vec<Address>,
+    /// The size of its cell. Files issued before 0.4 lack this and `tolerance`.
+    pub roster: Option<usize>,
+    #[serde(default)]
+    pub budget: Budget,
+    /// From the roster. The command line overrides these two.
+    pub exporter: Option<IpAddr>,
+    pub agent: Option<IpAddr>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tunnel_ends: Vec<IpNet>,
     pub key: VantageKey,
+    pub tolerance: Option<Tolerance>,
+    #[serde(rename = "customer", default, with = "prefixes", skip_serializing_if = "PrefixList::is_empty")]
+    pub prefixes: Arc<PrefixList>,
 }
 
 impl VantageFile {

@@ -1,1 +1,7 @@
-//! What every daemon needs: logging, signals and name lookups.
+//! What every daemon needs: logging, signals, sockets, certificates and name lookups.
+
+pub mod bind;
+pub mod certificate;
+pub mod dns;
+pub mod log;
+pub mod signals;

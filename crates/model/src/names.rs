@@ -80,6 +80,18 @@ name! {
     ServerName
 }
 
+const MAX_LABEL_LEN: usize = 128;
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0:?} cannot be a name: use one line of 1 to {MAX_LABEL_LEN} bytes, with no control character")]
+pub struct BadLabel(String);
+
+/// A router's or a customer's name is free text, but it goes to terminals and logs.
+pub fn check_label(text: &str) -> Result<(), BadLabel> {
+    let is_valid = (1..=MAX_LABEL_LEN).contains(&text.len()) && !text.contains(char::is_control);
+    if is_valid { Ok(()) } else { Err(BadLabel(text.chars().take(MAX_LABEL_LEN).collect())) }
+}
+
 /// Names for a message to a person, separated by commas.
 pub fn list(names: impl IntoIterator<Item: fmt::Display>) -> String {
     names.into_iter().map(|name| name.to_string()).collect::<Vec<_>>().join(", ")

@@ -1,16 +1,26 @@
-//! Who is in the cluster: servers, regions, cells and rosters. It holds no address and no secret.
+//! Who is in the cluster: servers, regions, cells, rosters, collectors and guards. It holds no secret.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::hash::Hash;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 
-use crate::names::{CellName, ClusterName, RegionName, ServerName, VantageId};
+use ipnet::IpNet;
+use smol_str::SmolStr;
+
+use crate::groups::{Prefix, PrefixList, Tolerance};
+use crate::keys::CollectorId;
+use crate::names::{CellName, ClusterName, RegionName, ServerName, VantageId, list};
 use crate::placement;
+use crate::wire::budget::Budget;
+use crate::wire::links::pages;
 
 pub const JUDGES_PER_CELL: usize = 3;
 pub const MAX_SERVERS: usize = 256;
 pub const MAX_REGIONS: usize = 256;
 pub const MAX_CELLS: usize = 4096;
 pub const MAX_VANTAGES: usize = 2_000_000;
+pub const COLLECTORS_PER_ROUTER: usize = 2;
 pub const DEFAULT_TOLERATED_LIARS: f64 = 0.25;
 pub const MAX_TOLERATED_LIARS: f64 = 0.4;
 
@@ -29,11 +39,17 @@ pub struct Seat {
     pub vantage: VantageId,
     /// The generations of its key that count: one, two during a rotation, or none once revoked.
     pub keys: Vec<u16>,
+    /// The router's name, for people.
+    pub name: Option<SmolStr>,
+    /// The source address of the router's datagrams.
+    pub exporter: Option<IpAddr>,
+    /// Its sFlow agent address, which tells apart routers that share an exporter.
+    pub agent: Option<IpAddr>,
 }
 
 impl Seat {
     pub fn new(vantage: VantageId) -> Self {
-        Self { vantage, keys: vec![0] }
+        Self { vantage, keys: vec![0], name: None, exporter: None, agent: None }
     }
 }
 
@@ -47,12 +63,25 @@ pub struct Cell {
     pub judges: Vec<ServerName>,
 }
 
+/// Runs a vantage for each of its routers, and is trusted for those alone.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Collector {
+    /// Never used again for another collector.
+    pub id: CollectorId,
+    /// As a seat's.
+    pub keys: Vec<u16>,
+    /// Where its routers send.
+    pub address: SocketAddr,
+    /// Sorted once in a topology, and without the revoked.
+    pub vantages: Vec<VantageId>,
+}
+
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum TopologyError {
     #[error("tolerated_liars is {0}: set it between 0 and {MAX_TOLERATED_LIARS}")]
     Liars(f64),
     #[error(
-        "{0} servers have member = true: the ledger needs 3 or 5 (or 1 or 2, and then it stops when one fails)"
+        "{0} servers have member = true: the ledger takes 1 to 5, and goes on without one of 3, or two of 5"
     )]
     Members(usize),
     #[error("there are {count} {what}: use between 1 and {most}")]
@@ -63,6 +92,34 @@ pub enum TopologyError {
     EmptyCell(CellName),
     #[error("judges of cell {0} must name up to {JUDGES_PER_CELL} different servers of this cluster")]
     Judges(CellName),
+    #[error("{by} names vantage {vantage}, which is in no cell: correct the number, or add it to the roster")]
+    Stranger { by: String, vantage: VantageId },
+    #[error(
+        "a guard of {0} has routers in both {1} and {2}: give each region's routers a guard of their own"
+    )]
+    GuardInTwoRegions(IpNet, RegionName, RegionName),
+    #[error(
+        "a guard joins cells {0} and {1}, so they share their judges: pin both to the same servers, or only one"
+    )]
+    JoinedJudges(CellName, CellName),
+    #[error("vantage {0} sends to more than {COLLECTORS_PER_ROUTER} collectors: remove one")]
+    Copies(VantageId),
+    #[error("vantage {0} sends to a collector, which must know its address: give it an exporter")]
+    NoExporter(VantageId),
+    #[error("vantages {0} and {1} reach the collector at {2} from one exporter: give each its own agent")]
+    SameExporter(VantageId, VantageId, SocketAddr),
+}
+
+/// What a topology is made of, before it is checked and placed.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Parts {
+    pub cluster: ClusterName,
+    pub revision: u64,
+    pub tolerance: Tolerance,
+    pub servers: Vec<Server>,
+    pub cells: Vec<Cell>,
+    pub collectors: Vec<Collector>,
+    pub prefixes: Arc<PrefixList>,
 }
 
 /// A validated cluster, with every cell placed.
@@ -70,22 +127,24 @@ pub enum TopologyError {
 pub struct Topology {
     cluster: ClusterName,
     revision: u64,
-    tolerated_liars: f64,
+    tolerance: Tolerance,
     servers: Vec<Server>,
     regions: Vec<RegionName>,
     cells: Vec<Cell>,
+    collectors: Vec<Collector>,
+    prefixes: Arc<PrefixList>,
+    joined: Vec<usize>,
+    /// Each vantage's cell and seat, sorted by vantage.
+    places: Vec<(VantageId, u32, u32)>,
 }
 
-impl Topology {
-    pub fn new(
-        cluster: ClusterName,
-        revision: u64,
-        tolerated_liars: f64,
-        servers: Vec<Server>,
-        mut cells: Vec<Cell>,
-    ) -> Result<Self, TopologyError> {
-        if !(0.0..=MAX_TOLERATED_LIARS).contains(&tolerated_liars) {
-            return Err(TopologyError::Liars(tolerated_liars));
+impl TryFrom<Parts> for Topology {
+    type Error = TopologyError;
+
+    fn try_from(parts: Parts) -> Result<Self, TopologyError> {
+        let Parts { cluster, revision, tolerance, servers, mut cells, collectors, prefixes } = parts;
+        if !(0.0..=MAX_TOLERATED_LIARS).contains(&tolerance.share) {
+            return Err(TopologyError::Liars(tolerance.share));
         }
         let mut seen = HashSet::new();
         let regions: Vec<_> =
@@ -93,22 +152,105 @@ impl Topology {
         distinct("server", "servers", MAX_SERVERS, servers.iter().map(|s| s.name.as_str().to_lowercase()))?;
         distinct("cell", "cells", MAX_CELLS, cells.iter().map(|c| c.name.as_str().to_lowercase()))?;
         distinct("region", "regions", MAX_REGIONS, regions.iter().map(|r| r.as_str().to_lowercase()))?;
-        for cell in &mut cells {
+        let mut places = Vec::new();
+        for (index, cell) in (0..).zip(&mut cells) {
             cell.roster.sort_by_key(|seat| seat.vantage);
             check_cell(cell, &servers)?;
+            places.extend((0..).zip(&cell.roster).map(|(place, seat)| (seat.vantage, index, place)));
         }
-        distinct(
-            "vantage",
-            "vantages",
-            MAX_VANTAGES,
-            cells.iter().flat_map(|c| &c.roster).map(|s| s.vantage),
-        )?;
+        distinct("vantage", "vantages", MAX_VANTAGES, places.iter().map(|place| place.0))?;
+        places.sort_unstable();
         let members = servers.iter().filter(|s| s.member).count();
-        if ![1, 2, 3, 5].contains(&members) {
+        if !(1..=5).contains(&members) {
             return Err(TopologyError::Members(members));
         }
-        placement::place(&servers, &mut cells);
-        Ok(Self { cluster, revision, tolerated_liars, servers, regions, cells })
+        let mut topology = Self {
+            cluster,
+            revision,
+            tolerance,
+            servers,
+            regions,
+            cells,
+            collectors: vec![],
+            prefixes,
+            joined: vec![],
+            places,
+        };
+        topology.collectors = topology.checked_collectors(collectors)?;
+        let joins = topology.cells_joined_by_guards()?;
+        topology.joined = placement::label(topology.cells.len(), &joins);
+        placement::place(&topology.servers, &mut topology.cells, &topology.joined)?;
+        Ok(topology)
+    }
+}
+
+impl Topology {
+    /// A cluster of lone vantages, with no prefix list.
+    pub fn new(
+        cluster: ClusterName,
+        revision: u64,
+        tolerated_liars: f64,
+        servers: Vec<Server>,
+        cells: Vec<Cell>,
+    ) -> Result<Self, TopologyError> {
+        let tolerance = Tolerance { share: tolerated_liars, most: None };
+        let (collectors, prefixes) = Default::default();
+        Parts { cluster, revision, tolerance, servers, cells, collectors, prefixes }.try_into()
+    }
+
+    fn checked_collectors(&self, mut collectors: Vec<Collector>) -> Result<Vec<Collector>, TopologyError> {
+        if !collectors.is_empty() {
+            distinct("collector", "collectors", MAX_VANTAGES, collectors.iter().map(|c| c.id.0))?;
+            distinct("collector", "collectors", MAX_VANTAGES, collectors.iter().map(|c| c.address))?;
+        }
+        collectors.sort_by_key(|collector| collector.id.0);
+        let mut copies = HashMap::new();
+        for Collector { address, vantages, .. } in &mut collectors {
+            vantages.sort_unstable();
+            vantages.dedup();
+            let mut sources = Vec::new();
+            for &vantage in vantages.iter() {
+                let stranger =
+                    || TopologyError::Stranger { by: format!("the collector at {address}"), vantage };
+                let (_, seat) = self.seat(vantage).ok_or_else(stranger)?;
+                sources.push((seat.exporter.ok_or(TopologyError::NoExporter(vantage))?, seat.agent, vantage));
+                if *copies.entry(vantage).and_modify(|count| *count += 1).or_insert(1) > COLLECTORS_PER_ROUTER
+                {
+                    return Err(TopologyError::Copies(vantage));
+                }
+            }
+            sources.sort_unstable();
+            if let Some([a, b]) =
+                sources.array_windows().find(|[a, b]| a.0 == b.0 && (a.1.is_none() || a.1 == b.1))
+            {
+                return Err(TopologyError::SameExporter(a.2, b.2, *address));
+            }
+            vantages.retain(|&vantage| self.seat(vantage).is_some_and(|(_, seat)| !seat.keys.is_empty()));
+        }
+        Ok(collectors)
+    }
+
+    /// Pairs of places in `cells`.
+    fn cells_joined_by_guards(&self) -> Result<Vec<(usize, usize)>, TopologyError> {
+        let mut joins = Vec::new();
+        for (index, guard) in (0..).zip(&self.prefixes.guards) {
+            let net = || {
+                let guarded = self.prefixes.prefixes.iter().find(|prefix| prefix.guards.contains(&index));
+                guarded.map(|prefix| prefix.net).unwrap_or_default()
+            };
+            let mut first = None;
+            for &vantage in &guard.vantages {
+                let stranger = || TopologyError::Stranger { by: format!("a guard of {}", net()), vantage };
+                let (cell, _) = self.place_of(vantage).ok_or_else(stranger)?;
+                let first = *first.get_or_insert(cell);
+                let (home, region) = (&self.cells[first].region, &self.cells[cell].region);
+                if home != region {
+                    return Err(TopologyError::GuardInTwoRegions(net(), home.clone(), region.clone()));
+                }
+                joins.extend((cell != first).then_some((first, cell)));
+            }
+        }
+        Ok(joins)
     }
 
     pub fn cluster(&self) -> &ClusterName {
@@ -121,7 +263,36 @@ impl Topology {
     }
 
     pub fn tolerated_liars(&self) -> f64 {
-        self.tolerated_liars
+        self.tolerance.share
+    }
+
+    pub fn tolerance(&self) -> Tolerance {
+        self.tolerance
+    }
+
+    pub fn prefixes(&self) -> &Arc<PrefixList> {
+        &self.prefixes
+    }
+
+    /// Sorted by id.
+    pub fn collectors(&self) -> &[Collector] {
+        &self.collectors
+    }
+
+    /// A number for each of `cells`. It is equal for cells that guards join, which share their judges.
+    pub fn joined(&self) -> &[usize] {
+        &self.joined
+    }
+
+    /// A vantage's place in `cells`, and in that cell's roster.
+    pub fn place_of(&self, vantage: VantageId) -> Option<(usize, usize)> {
+        let (_, cell, seat) =
+            self.places[self.places.binary_search_by_key(&vantage, |place| place.0).ok()?];
+        Some((cell as usize, seat as usize))
+    }
+
+    pub fn seat(&self, vantage: VantageId) -> Option<(&Cell, &Seat)> {
+        self.place_of(vantage).map(|(cell, seat)| (&self.cells[cell], &self.cells[cell].roster[seat]))
     }
 
     pub fn servers(&self) -> &[Server] {
@@ -150,22 +321,64 @@ impl Topology {
         self.cells.iter().filter(move |cell| cell.judges.contains(server))
     }
 
+    /// A collector's vantages, by their cells' places in `cells`.
+    pub fn vantages_by_cell(&self, collector: &Collector) -> BTreeMap<usize, Vec<VantageId>> {
+        let mut by_cell = BTreeMap::<_, Vec<_>>::new();
+        for &vantage in &collector.vantages {
+            self.place_of(vantage)
+                .into_iter()
+                .for_each(|(cell, _)| by_cell.entry(cell).or_default().push(vantage));
+        }
+        by_cell
+    }
+
+    /// The vantages that send to no collector.
+    pub fn lone_vantages(&self) -> impl Iterator<Item = (&Cell, &Seat)> {
+        let collected: HashSet<_> = self.collectors.iter().flat_map(|c| &c.vantages).collect();
+        let seats = self.cells.iter().flat_map(|cell| cell.roster.iter().map(move |seat| (cell, seat)));
+        seats.filter(move |(_, seat)| !collected.contains(&seat.vantage))
+    }
+
+    /// The pages of link reports that the busiest server is sent.
+    pub fn most_pages(&self) -> usize {
+        let packed = self.collectors.iter().flat_map(|collector| self.vantages_by_cell(collector));
+        let packed = packed.map(|(cell, vantages)| (&self.cells[cell], pages(&vantages).len()));
+        let mut loads = HashMap::new();
+        for (cell, count) in self.lone_vantages().map(|(cell, _)| (cell, 1)).chain(packed) {
+            cell.judges.iter().for_each(|judge| *loads.entry(judge).or_default() += count);
+        }
+        loads.into_values().max().unwrap_or(0)
+    }
+
+    /// Counts the whole fleet, so keep the answer.
+    pub fn budget(&self) -> Budget {
+        Budget::for_fleet(self.most_pages())
+    }
+
     /// Equal for two topologies only if they agree in everything.
     pub fn digest(&self) -> [u8; 32] {
         let mut hasher = blake3::Hasher::new();
-        hasher.update(format!("{} {} {}\n", self.cluster, self.revision, self.tolerated_liars).as_bytes());
+        let Tolerance { share, most } = self.tolerance;
+        let mut line = |text: std::fmt::Arguments| _ = hasher.update(format!("{text}\n").as_bytes());
+        line(format_args!("{} {} {share} {most:?}", self.cluster, self.revision));
         for server in &self.servers {
-            hasher.update(format!("server {} {}\n", server.name, server.member).as_bytes());
+            line(format_args!("server {} {}", server.name, server.member));
         }
         for cell in &self.cells {
-            let judges: Vec<_> = cell.judges.iter().map(ServerName::as_str).collect();
-            hasher.update(format!("cell {} {} {}\n", cell.name, cell.region, judges.join(" ")).as_bytes());
-            for seat in &cell.roster {
-                hasher.update(&seat.vantage.0.to_le_bytes()).update(&[seat.keys.len() as u8]);
-                for key in &seat.keys {
-                    hasher.update(&key.to_le_bytes());
-                }
+            line(format_args!("cell {} {} {}", cell.name, cell.region, list(&cell.judges)));
+            for Seat { vantage, keys, name, exporter, agent } in &cell.roster {
+                line(format_args!("{vantage} {keys:?} {name:?} {exporter:?} {agent:?}"));
             }
+        }
+        for Collector { id, keys, address, vantages } in &self.collectors {
+            line(format_args!("collector {} {keys:?} {address} {}", id.0, list(vantages)));
+        }
+        for guard in &self.prefixes.guards {
+            line(format_args!("guard {}", list(&guard.vantages)));
+        }
+        for Prefix { net, customer, guards, limits: l } in &self.prefixes.prefixes {
+            let limits = [l.floor_pps, l.floor_bps, l.ceiling_pps, l.ceiling_bps];
+            line(format_args!("{net} {customer:?} {guards:?} {limits:?} {}", l.is_exempt));
         }
         hasher.finalize().into()
     }

@@ -119,6 +119,7 @@ impl Deployment {
             fleet_secret: self.secrets.fleet_secret.clone(),
             read_token: self.reader_file().token,
             admin_token: self.secrets.admin_token.clone(),
+            founding_token: None,
             listen_reports: None,
             listen_peer: None,
             listen_api: None,
@@ -146,7 +147,18 @@ impl Deployment {
     pub fn vantage_file(&self, cell: &Cell, seat: &Seat) -> Option<VantageFile> {
         let judges = cell.judges.iter().flat_map(|name| self.cluster.server(name)).map(|s| s.reports.clone());
         let key = self.secrets.fleet_secret.key(seat.vantage, *seat.keys.iter().max()?);
-        Some(VantageFile { version: Version, judges: judges.collect(), key })
+        Some(VantageFile {
+            version: Version,
+            judges: judges.collect(),
+            key,
+            roster: Some(cell.roster.len()),
+            budget: Default::default(),
+            exporter: None,
+            agent: None,
+            tunnel_ends: Vec::new(),
+            tolerance: Some(self.topology.tolerance()),
+            prefixes: Default::default(),
+        })
     }
 
     /// Writes the servers', the reader's and the administrator's files. What an operator set in a

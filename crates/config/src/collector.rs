@@ -1,0 +1,91 @@
+//! What a collector is issued: its key, its routers, and where their judges are.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use floodwatch_model::groups::{PrefixList, Tolerance};
+use floodwatch_model::keys::CollectorKey;
+use floodwatch_model::names::CellName;
+use floodwatch_model::topology::JUDGES_PER_CELL;
+use floodwatch_model::wire::budget::Budget;
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, RouterEntry, Version, folder_of, prefixes, read_toml};
+
+/// All of it comes from `cluster.toml`, so a new issue can always overwrite the old one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CollectorFile {
+    #[serde(default)]
+    pub version: Version,
+    /// Where routers' datagrams arrive.
+    pub listen: SocketAddr,
+    /// Written relative to the file's own folder; `load` resolves it.
+    pub state: PathBuf,
+    pub metrics: Option<SocketAddr>,
+    /// Marks its reports.
+    pub dscp: Option<Dscp>,
+    pub budget: Budget,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tunnel_ends: Vec<IpNet>,
+    pub key: CollectorKey,
+    pub tolerance: Tolerance,
+    #[serde(rename = "cell")]
+    pub cells: Vec<CollectorCell>,
+    #[serde(rename = "customer", default, with = "prefixes", skip_serializing_if = "PrefixList::is_empty")]
+    pub prefixes: Arc<PrefixList>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CollectorCell {
+    pub name: CellName,
+    /// The size of the whole cell.
+    pub roster: usize,
+    /// In the order of the cell's `judges`.
+    pub judges: Vec<Address>,
+    /// Those that send to this collector, sorted by vantage. Each has an exporter.
+    #[serde(rename = "router")]
+    pub routers: Vec<RouterEntry>,
+}
+
+/// A differentiated services code point.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "u8")]
+pub struct Dscp(u8);
+
+impl Dscp {
+    /// As IPv4's type of service, or IPv6's traffic class.
+    pub fn traffic_class(self) -> u8 {
+        self.0 << 2
+    }
+}
+
+impl TryFrom<u8> for Dscp {
+    type Error = String;
+
+    fn try_from(value: u8) -> Result<Self, String> {
+        if value < 64 { Ok(Self(value)) } else { Err(format!("a DSCP is 0 to 63, not {value}")) }
+    }
+}
+
+impl CollectorFile {
+    pub fn load(path: &Path) -> Result<Self> {
+        let mut file: Self = read_toml(path)?;
+        for CollectorCell { name, roster, judges, routers } in &file.cells {
+            ensure!(
+                (1..=JUDGES_PER_CELL).contains(&judges.len())
+                    && (1..=*roster).contains(&routers.len())
+                    && routers.is_sorted_by(|a, b| a.vantage < b.vantage)
+                    && routers.iter().all(|router| router.exporter.is_some()),
+                "cell {name} in {} is not as it was issued: run `floodwatch init --update`, and copy the file again",
+                path.display()
+            );
+        }
+        file.state = folder_of(path).join(&file.state);
+        Ok(file)
+    }
+}

@@ -1,0 +1,222 @@
+//! The one name lookup. It asks the system's resolver, and keeps the last answer for as long as that fails.
+//!
+//! A lookup runs on a thread of its own, and outlives a caller that gives up. So one that takes five seconds,
+//! behind a dead first name server, still ends, and its answer serves every later call at once.
+
+use std::collections::HashMap;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+use std::{io, thread};
+
+use floodwatch_config::Address;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::net::TcpStream;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout, timeout_at};
+use tracing::{info, warn};
+use url::Host;
+
+/// An answer, or a failure, this young is not asked for again.
+const FRESH: Duration = Duration::from_secs(1);
+/// How long a lookup may take before the last answer is used instead.
+const GRACE: Duration = Duration::from_millis(50);
+/// How long one address has to itself before the next is tried as well (RFC 8305).
+const HEAD_START: Duration = Duration::from_millis(250);
+
+/// Names come from configuration alone, which bounds this.
+static NAMES: LazyLock<Mutex<HashMap<String, Arc<Name>>>> = LazyLock::new(Mutex::default);
+
+/// Every address of `address`, never none: those with a route first, and among them IPv4, since a server may
+/// listen on no other. Only a name that has never had an answer can take long, or fail.
+pub async fn lookup(address: &Address) -> io::Result<Vec<SocketAddr>> {
+    Ok(with_port(lookup_host(&address.host).await?, address.port))
+}
+
+pub async fn lookup_host(host: &Host) -> io::Result<Vec<IpAddr>> {
+    match host {
+        Host::Domain(name) => Name::of(name).lookup().await,
+        Host::Ipv4(ip) => Ok(vec![(*ip).into()]),
+        Host::Ipv6(ip) => Ok(vec![(*ip).into()]),
+    }
+}
+
+/// As `lookup`, but it never waits, needs no runtime, and is empty until the first answer.
+pub fn known(address: &Address) -> Vec<SocketAddr> {
+    let ips = match &address.host {
+        Host::Domain(name) => Name::of(name).refreshed().borrow().ips.clone(),
+        Host::Ipv4(ip) => vec![(*ip).into()],
+        Host::Ipv6(ip) => vec![(*ip).into()],
+    };
+    with_port(ips, address.port)
+}
+
+/// Connects to whichever of its addresses answers first. The caller sets the time limit.
+pub async fn connect(address: &Address) -> io::Result<TcpStream> {
+    race(lookup(address).await?).await
+}
+
+async fn race(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
+    let (mut untried, mut attempts) = (addresses.into_iter(), FuturesUnordered::new());
+    let mut failure = io::ErrorKind::AddrNotAvailable.into();
+    loop {
+        attempts.extend(untried.next().map(TcpStream::connect));
+        match timeout(HEAD_START, attempts.next()).await {
+            Ok(Some(Ok(stream))) => return Ok(stream),
+            Ok(Some(Err(error))) => failure = error,
+            Ok(None) => return Err(failure),
+            Err(_) => {}
+        }
+    }
+}
+
+fn with_port(ips: Vec<IpAddr>, port: u16) -> Vec<SocketAddr> {
+    ips.into_iter().map(|ip| SocketAddr::new(ip, port)).collect()
+}
+
+struct Name {
+    text: String,
+    resolve: Box<dyn Fn(&str) -> io::Result<Vec<IpAddr>> + Send + Sync>,
+    state: watch::Sender<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The last answer.
+    ips: Vec<IpAddr>,
+    /// Why the last lookup failed, if it did.
+    failure: Option<String>,
+    asking_since: Option<Instant>,
+    ended_at: Option<Instant>,
+}
+
+impl Name {
+    fn of(text: &str) -> Arc<Self> {
+        let new = || Self { text: text.into(), resolve: Box::new(ask_the_system), state: Default::default() };
+        NAMES.lock().entry(text.into()).or_insert_with(|| Arc::new(new())).clone()
+    }
+
+    async fn lookup(self: Arc<Self>) -> io::Result<Vec<IpAddr>> {
+        let mut state = self.clone().refreshed();
+        let deadline = {
+            let now = state.borrow();
+            now.asking_since.filter(|_| !now.ips.is_empty()).map(|since| since + GRACE)
+        };
+        let ended = async { _ = state.wait_for(|state| state.asking_since.is_none()).await };
+        match deadline {
+            Some(deadline) => _ = timeout_at(deadline, ended).await,
+            None => ended.await,
+        }
+        match &*state.borrow() {
+            State { ips, failure, .. } if ips.is_empty() => Err(io::Error::other(format!(
+                "cannot look up {}: {}",
+                self.text,
+                failure.as_deref().unwrap_or("")
+            ))),
+            State { ips, .. } => Ok(ips.clone()),
+        }
+    }
+
+    /// Starts a lookup, unless one is under way or has just ended.
+    fn refreshed(self: Arc<Self>) -> watch::Receiver<State> {
+        let is_due = self.state.send_if_modified(|state| {
+            let is_due =
+                state.asking_since.is_none() && state.ended_at.is_none_or(|at| at.elapsed() >= FRESH);
+            state.asking_since = state.asking_since.or(is_due.then(Instant::now));
+            is_due
+        });
+        if is_due {
+            let name = self.clone();
+            let ask = move || name.on_answer((name.resolve)(&name.text));
+            if let Err(error) = thread::Builder::new().name("dns".into()).spawn(ask) {
+                self.on_answer(Err(error));
+            }
+        }
+        self.state.subscribe()
+    }
+
+    fn on_answer(&self, answer: io::Result<Vec<IpAddr>>) {
+        self.state.send_modify(|state| {
+            let (name, had_failed) = (&self.text, state.failure.take().is_some());
+            match answer {
+                Ok(ips) => {
+                    had_failed.then(|| info!("{name} can be looked up again"));
+                    state.ips = ips;
+                }
+                Err(error) => {
+                    if !had_failed && !state.ips.is_empty() {
+                        warn!("cannot look up {name}, so its last addresses stay in use: {error}");
+                    }
+                    state.failure = Some(error.to_string());
+                }
+            }
+            (state.asking_since, state.ended_at) = (None, Some(Instant::now()));
+        });
+    }
+}
+
+fn ask_the_system(name: &str) -> io::Result<Vec<IpAddr>> {
+    let mut ips: Vec<_> = (name, 0).to_socket_addrs()?.map(|address| address.ip()).collect();
+    // In a fixed order, so that a name server that shuffles them changes nothing.
+    ips.sort_by_cached_key(|&ip| (!has_route(ip), ip));
+    ips.dedup();
+    if ips.is_empty() { Err(io::Error::other("it has no address")) } else { Ok(ips) }
+}
+
+/// Connecting a UDP socket asks the routes, and sends nothing.
+fn has_route(to: IpAddr) -> bool {
+    let any = if to.is_ipv4() { IpAddr::from(Ipv4Addr::UNSPECIFIED) } else { Ipv6Addr::UNSPECIFIED.into() };
+    UdpSocket::bind((any, 0)).and_then(|socket| socket.connect((to, 9))).is_ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    /// A name whose lookups wait for what the test sends.
+    fn scripted() -> (Arc<Name>, mpsc::Sender<io::Result<Vec<IpAddr>>>) {
+        let (answers, asked) = mpsc::channel();
+        let asked = Mutex::new(asked);
+        let resolve = Box::new(move |_: &str| asked.lock().recv().unwrap_or(Ok(Vec::new())));
+        (Arc::new(Name { text: "a.test".into(), resolve, state: Default::default() }), answers)
+    }
+
+    async fn settle(name: &Name) {
+        _ = name.state.subscribe().wait_for(|state| state.asking_since.is_none()).await;
+    }
+
+    #[tokio::test]
+    async fn the_last_answer_serves_while_lookups_hang_or_fail_and_until_a_new_one() {
+        let ((name, answers), [old, new]) = (scripted(), [1, 2].map(|k| vec![IpAddr::from([192, 0, 2, k])]));
+        answers.send(Err(io::Error::other("no such name"))).unwrap();
+        assert!(name.clone().lookup().await.unwrap_err().to_string().contains("a.test: no such name"));
+        let age = || name.state.send_modify(|state| state.ended_at = None);
+
+        age();
+        assert!(timeout(GRACE, name.clone().lookup()).await.is_err(), "the first caller gives up");
+        answers.send(Ok(old.clone())).unwrap();
+        assert_eq!(name.clone().lookup().await.unwrap(), old);
+
+        for (answer, then) in [(Err(io::Error::other("down")), &old), (Ok(new.clone()), &new)] {
+            age();
+            assert_eq!(name.clone().lookup().await.unwrap(), old, "the lookup hangs");
+            answers.send(answer).unwrap();
+            settle(&name).await;
+            assert_eq!(name.clone().lookup().await.unwrap(), *then);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_connection_is_made_to_whichever_address_listens() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let deaf = tokio::net::TcpSocket::new_v4().unwrap();
+        deaf.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let (open, closed) = (listener.local_addr().unwrap(), deaf.local_addr().unwrap());
+        assert_eq!(race(vec![closed, open]).await.unwrap().peer_addr().unwrap(), open);
+        assert_eq!(race(vec![closed]).await.unwrap_err().kind(), io::ErrorKind::ConnectionRefused);
+    }
+}

@@ -1,0 +1,175 @@
+//! The log on standard error. Writing to it never waits, and its size is bounded.
+//!
+//! One thread does the writing, behind a queue that drops lines when it is full. Each statement in the code
+//! has an allowance of its own, so that a noisy one cannot crowd out the rest. Whatever is left out is counted
+//! in the next line that gets through.
+
+use std::collections::HashMap;
+use std::io::{self, IsTerminal, Write};
+use std::sync::OnceLock;
+use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use nix::sys::signal::SigSet;
+use parking_lot::Mutex;
+use tracing::Metadata;
+use tracing::callsite::Identifier;
+use tracing_subscriber::fmt::MakeWriter;
+
+const QUEUE_LINES: usize = 1024;
+const MAX_LINE_BYTES: usize = 2048;
+/// One statement may write this many lines at once, and then one for each `PACE`.
+const BURST: u32 = 256;
+const PACE: Duration = Duration::from_secs(1);
+/// How long a process that is ending waits for its last lines to be read.
+const LAST_WAIT: Duration = Duration::from_secs(1);
+
+static STDERR: OnceLock<Log> = OnceLock::new();
+
+/// Sends `tracing`'s events to the log.
+pub fn init() {
+    tracing_subscriber::fmt().with_writer(Stderr).with_ansi(io::stderr().is_terminal()).init();
+}
+
+/// Call it before the process ends. `last_words`, which may be empty, follow the lines that are queued.
+pub fn finish(last_words: &str) {
+    if !last_words.is_empty() || STDERR.get().is_some() {
+        stderr().finish(last_words);
+    }
+}
+
+/// Commands that log nothing start no thread.
+fn stderr() -> &'static Log {
+    STDERR.get_or_init(|| Log::new(io::stderr()))
+}
+
+struct Log {
+    queue: SyncSender<Item>,
+    allowances: Mutex<HashMap<Identifier, Allowance>>,
+}
+
+struct Item {
+    text: String,
+    written: Option<SyncSender<()>>,
+}
+
+struct Allowance {
+    /// When the whole burst is available again.
+    full_at: Instant,
+    left_out: u64,
+}
+
+impl Log {
+    fn new(out: impl Write + Send + 'static) -> Self {
+        let (queue, items) = mpsc::sync_channel(QUEUE_LINES);
+        // Without the thread the queue is closed, and lines are dropped.
+        _ = thread::Builder::new().name("log".into()).spawn(|| drain(items, out));
+        Self { queue, allowances: Mutex::default() }
+    }
+
+    fn write(&self, now: Instant, statement: Identifier, line: &str) {
+        let mut allowances = self.allowances.lock();
+        let allowance = allowances.entry(statement).or_insert(Allowance { full_at: now, left_out: 0 });
+        let full_at = allowance.full_at.max(now) + PACE;
+        let is_queued = full_at <= now + PACE * BURST && {
+            let kept = line[..line.floor_char_boundary(MAX_LINE_BYTES)].trim_end();
+            let cut = if line.len() > MAX_LINE_BYTES { "..." } else { "" };
+            let text = match allowance.left_out {
+                0 => format!("{kept}{cut}\n"),
+                count => format!("{kept}{cut} ({count} earlier lines like this were left out)\n"),
+            };
+            self.queue.try_send(Item { text, written: None }).is_ok()
+        };
+        if is_queued {
+            *allowance = Allowance { full_at, left_out: 0 };
+        } else {
+            allowance.left_out += 1;
+        }
+    }
+
+    fn finish(&self, last_words: &str) {
+        let ((written, wait), queue, text) = (mpsc::sync_channel(1), self.queue.clone(), last_words.into());
+        // The queue may be full, and the standard library's has no send that gives up.
+        _ = thread::Builder::new().spawn(move || queue.send(Item { text, written: Some(written) }));
+        _ = wait.recv_timeout(LAST_WAIT);
+    }
+}
+
+fn drain(items: Receiver<Item>, mut out: impl Write) {
+    // Signals are for the threads that expect them.
+    _ = SigSet::all().thread_block();
+    for Item { text, written } in items {
+        // A full disk loses the line, and nothing else.
+        _ = out.write_all(text.as_bytes());
+        written.inspect(|written| _ = written.send(()));
+    }
+}
+
+struct Stderr;
+
+/// The formatter hands over each event in one write.
+struct Statement(Option<Identifier>);
+
+impl MakeWriter<'_> for Stderr {
+    type Writer = Statement;
+
+    fn make_writer(&self) -> Statement {
+        Statement(None)
+    }
+
+    fn make_writer_for(&self, metadata: &Metadata<'_>) -> Statement {
+        Statement(Some(metadata.callsite()))
+    }
+}
+
+impl Write for Statement {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        if let Some(statement) = self.0.clone() {
+            stderr().write(Instant::now(), statement, &String::from_utf8_lossy(line));
+        }
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tracing::Callsite;
+
+    use super::*;
+
+    fn statements() -> [Identifier; 2] {
+        let noisy = tracing::callsite!(name: "noisy", kind: tracing::metadata::Kind::EVENT, fields: a);
+        let rare = tracing::callsite!(name: "rare", kind: tracing::metadata::Kind::EVENT, fields: a);
+        [noisy.metadata().callsite(), rare.metadata().callsite()]
+    }
+
+    #[test]
+    fn a_noisy_statement_is_paced_and_counted_and_crowds_out_no_other() {
+        let (reader, writer) = io::pipe().unwrap();
+        let (log, [noisy, rare], now) = (Log::new(writer), statements(), Instant::now());
+        (0..10_000).for_each(|_| log.write(now, noisy.clone(), "noise\n"));
+        log.write(now, rare, &"é".repeat(10_000));
+        log.write(now + PACE, noisy, "noise\n");
+        drop(log);
+        let text = io::read_to_string(reader).unwrap();
+        let lines: Vec<_> = text.lines().collect();
+        let long = "é".repeat(MAX_LINE_BYTES / 2) + "...";
+        assert_eq!(lines[BURST as usize..], [&long, "noise (9744 earlier lines like this were left out)"]);
+    }
+
+    #[test]
+    fn a_log_that_nobody_reads_holds_up_nobody() {
+        let (reader, writer) = io::pipe().unwrap();
+        let (log, [noisy, _], now) = (Log::new(writer), statements(), Instant::now());
+        (0..10_000).for_each(|k| log.write(now + PACE * k, noisy.clone(), &"x".repeat(999)));
+        log.finish("the end\n");
+        drop(log);
+        let text = io::read_to_string(reader).unwrap();
+        assert!(text.lines().count() < 3 * QUEUE_LINES && text.ends_with("the end\n"));
+    }
+}
