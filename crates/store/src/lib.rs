@@ -1,1 +1,42 @@
 //! The log on disk, and its backups.
+//!
+//! ```text
+//! DATA/ledger.redb      format 1's ledger, or a label that keeps earlier releases out
+//! DATA/log/journal-*    each write, synced once
+//! DATA/log/slots        the history, and `places` to find a slot in it
+//! DATA/log/index*       verdicts by seq and attacks by id; made from the history
+//! DATA/log/checkpoint   and other small files, each with two copies inside
+//! ```
+//!
+//! Every piece has its own checksum, and none is needed to read another. So damage costs that piece alone, and
+//! a start need check nothing that it does not use.
+
+mod archive;
+mod backup;
+mod damage;
+mod error;
+mod folder;
+pub mod format1;
+mod founding;
+mod frame;
+mod history;
+mod index;
+mod journal;
+mod label;
+mod overlay;
+mod queries;
+mod restore;
+mod revisions;
+mod scrub;
+mod store;
+mod table;
+mod upkeep;
+
+pub use backup::Backup;
+pub use damage::Damage;
+pub use error::StoreError;
+pub use folder::Folder;
+pub use founding::Founding;
+pub use revisions::{Digest, digest_of};
+pub use store::Store;
+pub use upkeep::Upkeep;

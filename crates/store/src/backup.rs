@@ -1,0 +1,182 @@
+//! Backups: JSON lines. A header, the history, and a checksum of all that.
+//!
+//! Format 1 has each region's verdicts in order. Format 2 has each slot as it is stored, followed by its
+//! verdicts as readers get them, so that `jq` reads either. Neither holds a promise or a vote.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Read, Seek, Write};
+use std::path::Path;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use floodwatch_log::{LedgerId, Slot};
+use floodwatch_model::names::ClusterName;
+use floodwatch_model::verdict::Verdict;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::Store;
+use crate::error::{Result, StoreError};
+use crate::format1::{self, OldLedger};
+use crate::index::records;
+use crate::label::FORMAT;
+
+const MAX_LINE_BYTES: u64 = 16 << 20;
+const SLOT_LINE: &[u8] = br#"{"slot":"#;
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    floodwatch_backup: u32,
+    cluster: ClusterName,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    ledger: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SlotLine {
+    slot: u64,
+    base64: String,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Trailer {
+    blake3: String,
+}
+
+struct Writer<W: Write> {
+    out: BufWriter<W>,
+    hasher: blake3::Hasher,
+}
+
+impl<W: Write> Writer<W> {
+    fn new(out: W, header: &Header) -> Result<Self> {
+        let mut writer = Self { out: BufWriter::new(out), hasher: blake3::Hasher::new() };
+        writer.put(header)?;
+        Ok(writer)
+    }
+
+    fn put(&mut self, record: &impl Serialize) -> Result<()> {
+        let mut line = serde_json::to_vec(record).expect("records have no maps, and so always convert");
+        line.push(b'\n');
+        self.hasher.update(&line);
+        Ok(self.out.write_all(&line)?)
+    }
+
+    fn finish(mut self) -> Result<()> {
+        self.put(&Trailer { blake3: self.hasher.finalize().to_string() })?;
+        Ok(self.out.flush()?)
+    }
+}
+
+impl Store {
+    /// Writes every slot that is stored when it begins, and returns how many verdicts they hold. The server
+    /// may be running. It fails if a slot is missing or damaged.
+    pub fn backup(&self, out: impl Write) -> Result<u64> {
+        let ledger = self.ledger().filter(|_| self.head().number > 0);
+        let ledger = ledger.ok_or_else(|| StoreError::Missing(self.folder().path().into()))?;
+        let (cluster, ledger) = (self.0.cluster.clone(), Some(ledger.to_string()));
+        let mut writer = Writer::new(out, &Header { floodwatch_backup: FORMAT, cluster, ledger })?;
+        let (head, mut written, mut verdicts) = (self.head().number, 0, 0);
+        while written < head {
+            for slot in self.slots(written)? {
+                written = slot.number();
+                writer.put(&SlotLine { slot: written, base64: BASE64_STANDARD.encode(slot.bytes()) })?;
+                for (_, record) in records(&slot) {
+                    writer.put(&record.to_verdict())?;
+                    verdicts += 1;
+                }
+            }
+        }
+        writer.finish().map(|()| verdicts)
+    }
+}
+
+impl OldLedger {
+    /// In format 1. Returns how many verdicts it wrote.
+    pub fn backup(&self, out: impl Write) -> Result<u64> {
+        let cluster = self.summary().owner.cluster.clone();
+        let mut writer = Writer::new(out, &Header { floodwatch_backup: 1, cluster, ledger: None })?;
+        self.verdicts().try_for_each(|verdict| writer.put(&verdict?))?;
+        writer.finish().map(|()| self.summary().heads().map(|head| head.seq).sum())
+    }
+}
+
+/// A backup file whose checksum is right.
+pub struct Backup {
+    reader: BufReader<File>,
+    lines: u64,
+    pub cluster: ClusterName,
+    /// None in format 1.
+    pub ledger: Option<LedgerId>,
+}
+
+impl Backup {
+    /// Reads the whole file, so that nothing is ever taken from one that is cut short or changed.
+    pub fn open(path: &Path) -> Result<Self> {
+        let mut reader = BufReader::new(File::open(path)?);
+        let mut last = read_line(&mut reader)?;
+        let header: serde_json::Value = parse(&last, "its first line is not a backup's header")?;
+        if header["floodwatch_backup"].as_u64().is_some_and(|format| format > FORMAT.into()) {
+            return Err(StoreError::LaterFormat);
+        }
+        let header: Header = parse(&last, "its first line is not a backup's header")?;
+        let (mut hasher, mut lines) = (blake3::Hasher::new(), 0);
+        while !reader.fill_buf()?.is_empty() {
+            hasher.update(&last);
+            last = read_line(&mut reader)?;
+            lines += 1;
+        }
+        let trailer: Trailer = parse(&last, "it ends before its checksum")?;
+        if lines == 0 || trailer.blake3 != hasher.finalize().to_string() {
+            return Err(bad("its checksum is wrong"));
+        }
+        let ledger = header.ledger.and_then(|ledger| ledger.parse().ok());
+        if ledger.is_some() != (header.floodwatch_backup == FORMAT) {
+            return Err(bad("its header does not fit its format"));
+        }
+        Ok(Self { reader, lines: lines - 1, cluster: header.cluster, ledger })
+    }
+
+    fn lines(&mut self, of_slots: bool) -> Result<impl Iterator<Item = Result<Vec<u8>>>> {
+        self.reader.rewind()?;
+        read_line(&mut self.reader)?;
+        let lines = (0..self.lines).map(|_| read_line(&mut self.reader));
+        Ok(lines.filter(move |line| !line.as_ref().is_ok_and(|line| line.starts_with(SLOT_LINE) != of_slots)))
+    }
+
+    /// Each region's are in order.
+    pub fn verdicts(&mut self) -> Result<impl Iterator<Item = Result<Verdict>>> {
+        Ok(self.lines(false)?.map(|line| parse(&line?, "a line is not a verdict")))
+    }
+
+    pub(crate) fn old_verdicts(&mut self) -> Result<impl Iterator<Item = Result<format1::Verdict>>> {
+        Ok(self.lines(false)?.map(|line| parse(&line?, "a line is not a verdict")))
+    }
+
+    /// One unbroken chain from the first slot.
+    pub(crate) fn slots(&mut self) -> Result<impl Iterator<Item = Result<Slot>>> {
+        let mut last = Default::default();
+        Ok(self.lines(true)?.map(move |line| {
+            let SlotLine { base64, .. } = parse(&line?, "a line is not a slot")?;
+            let slot = BASE64_STANDARD.decode(base64).ok().and_then(|bytes| Slot::decode(bytes.into()).ok());
+            let slot = slot.filter(|slot| slot.prev() == last).ok_or_else(|| bad("its chain is broken"))?;
+            last = slot.link();
+            Ok(slot)
+        }))
+    }
+}
+
+fn read_line(reader: &mut impl BufRead) -> Result<Vec<u8>> {
+    let mut line = Vec::new();
+    if reader.take(MAX_LINE_BYTES).read_until(b'\n', &mut line)? as u64 == MAX_LINE_BYTES {
+        return Err(bad(&format!("it has a line of over {MAX_LINE_BYTES} bytes")));
+    }
+    Ok(line)
+}
+
+fn parse<T: DeserializeOwned>(line: &[u8], complaint: &str) -> Result<T> {
+    serde_json::from_slice(line).map_err(|_| bad(complaint))
+}
+
+fn bad(why: &str) -> StoreError {
+    StoreError::BadBackup(why.into())
+}

@@ -1,0 +1,44 @@
+//! What can go wrong with a store.
+
+use std::io;
+use std::path::PathBuf;
+
+use floodwatch_model::names::{ClusterName, RegionName};
+
+pub type Result<T, E = StoreError> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    #[error("the ledger in {0} is in use: stop the server that runs on it")]
+    InUse(PathBuf),
+    #[error("there is no ledger in {0}")]
+    Missing(PathBuf),
+    #[error("a later version of floodwatch wrote this, and it was left as it is: upgrade floodwatch")]
+    LaterFormat,
+    #[error("this history belongs to cluster {found}, not to {wanted}")]
+    OtherCluster { found: ClusterName, wanted: ClusterName },
+    #[error("this is the history of another ledger, or one that was given up: {0}")]
+    Foreign(String),
+    #[error("verdict {seq} of {region} does not fit the history before it")]
+    Misfit { region: RegionName, seq: u64 },
+    /// It is on its way from a peer, if one has it.
+    #[error("this server lacks part of the history, or that part is damaged")]
+    Incomplete,
+    #[error("the ledger of an earlier release is damaged: {0}")]
+    Corrupt(String),
+    #[error("not a whole backup: {0}")]
+    BadBackup(String),
+    /// The kernel may have dropped the data, and would call the next sync a success. The process must stop.
+    #[error("the disk failed to sync: {0}")]
+    Sync(io::Error),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl StoreError {
+    /// Whether the same call can safely be repeated, and will work once there is space.
+    pub fn is_full(&self) -> bool {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        matches!(self, Self::Io(error) if matches!(error.kind(), StorageFull | QuotaExceeded))
+    }
+}

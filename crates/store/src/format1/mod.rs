@@ -1,0 +1,150 @@
+//! The ledger of releases 0.1.0 to 0.3.0: postcard records in redb tables. It is only ever read.
+
+mod settle;
+mod verdict;
+
+use std::collections::BTreeMap;
+use std::io::ErrorKind::{InvalidData, UnexpectedEof};
+use std::path::Path;
+
+use crc::{CRC_32_ISCSI, Crc, Table};
+use floodwatch_model::names::RegionName;
+use redb::{Database, ReadTransaction, ReadableDatabase, ReadableTable, TableDefinition, TableError};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub use self::settle::{End, Plan, Unsettled, settle};
+pub use self::verdict::*;
+use crate::error::{Result, StoreError};
+use crate::label::FORMAT;
+use crate::overlay::Overlay;
+
+pub const FILE: &str = "ledger.redb";
+/// Holds `format`, `owner` and `tenure`.
+pub(crate) const META: TableDefinition<&str, &[u8]> = TableDefinition::new("meta");
+const TIPS: TableDefinition<&str, &[u8]> = TableDefinition::new("tips");
+static CRC: Crc<u32, Table<16>> = Crc::<u32, Table<16>>::new(&CRC_32_ISCSI);
+const CACHE_BYTES: usize = 1 << 20;
+const PAGE_BYTES: usize = 256 << 10;
+
+/// All that a file holds but its history.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub owner: Owner,
+    /// Whether this disk has ever served as a member.
+    pub joined: bool,
+    pub tips: BTreeMap<RegionName, Tip>,
+}
+
+impl Summary {
+    pub fn heads(&self) -> impl Iterator<Item = &Verdict> {
+        self.tips.values().filter_map(|tip| tip.head.as_ref())
+    }
+}
+
+pub struct OldLedger {
+    database: Database,
+    summary: Summary,
+}
+
+impl OldLedger {
+    /// Checks every page. It is none if the folder has no ledger of format 1.
+    pub fn open(dir: &Path) -> Result<Option<Self>> {
+        let database = Database::builder()
+            .set_cache_size(CACHE_BYTES)
+            .set_check_integrity_on_open(true)
+            .create_with_backend(Overlay::open(&dir.join(FILE))?)?;
+        let txn = database.begin_read()?;
+        if txn.list_tables()?.next().is_none() {
+            return Ok(None);
+        }
+        match meta(&txn, "format")? {
+            1 => {}
+            FORMAT => return Ok(None),
+            _ => return Err(StoreError::LaterFormat),
+        }
+        let mut tips = BTreeMap::new();
+        for entry in txn.open_table(TIPS)?.iter()? {
+            let (region, tip) = entry?;
+            tips.insert(region.value().parse().map_err(corrupt)?, decode(tip.value())?);
+        }
+        let joined = meta::<Tenure>(&txn, "tenure")?.joined;
+        let summary = Summary { owner: meta(&txn, "owner")?, joined, tips };
+        Ok(Some(Self { database, summary }))
+    }
+
+    pub fn summary(&self) -> &Summary {
+        &self.summary
+    }
+
+    /// The verdicts after `after`, oldest first. It is empty only at the end.
+    pub fn page(&self, region: &RegionName, after: u64) -> Result<Vec<Verdict>> {
+        let table = match self.database.begin_read()?.open_table(history(&history_name(region))) {
+            Err(TableError::TableDoesNotExist(_)) => return Ok(Vec::new()),
+            table => table?,
+        };
+        let (mut page, mut bytes) = (Vec::new(), 0);
+        for entry in table.range(after.saturating_add(1)..)? {
+            let (_, record) = entry?;
+            match record.value().split_last_chunk() {
+                Some((body, crc)) if CRC.checksum(body).to_le_bytes() == *crc => page.push(decode(body)?),
+                _ => return Err(corrupt("a verdict's checksum is wrong")),
+            }
+            bytes += record.value().len();
+            if bytes >= PAGE_BYTES {
+                break;
+            }
+        }
+        Ok(page)
+    }
+
+    /// Region by region, oldest first.
+    pub fn verdicts(&self) -> impl Iterator<Item = Result<Verdict>> {
+        self.summary.heads().flat_map(move |head| {
+            let mut page = Vec::new().into_iter();
+            (1..=head.seq).map(move |seq| {
+                if page.len() == 0 {
+                    page = self.page(&head.region, seq - 1)?.into_iter();
+                }
+                page.next().ok_or_else(|| corrupt(format!("verdict {seq} of {} is missing", head.region)))
+            })
+        })
+    }
+}
+
+fn history_name(region: &RegionName) -> String {
+    format!("history/{region}")
+}
+
+fn history(name: &str) -> TableDefinition<'_, u64, &'static [u8]> {
+    TableDefinition::new(name)
+}
+
+fn meta<T: DeserializeOwned>(txn: &ReadTransaction, key: &str) -> Result<T> {
+    let table = txn.open_table(META)?;
+    decode(table.get(key)?.ok_or_else(|| corrupt(format!("it has no {key}")))?.value())
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(corrupt)
+}
+
+fn corrupt(why: impl ToString) -> StoreError {
+    StoreError::Corrupt(why.to_string())
+}
+
+macro_rules! from_redb {
+    ($($error:ident),*) => {$(
+        impl From<redb::$error> for StoreError {
+            fn from(error: redb::$error) -> Self {
+                match error.into() {
+                    // These two are how redb reports a foreign or truncated file.
+                    redb::Error::Io(error) if !matches!(error.kind(), InvalidData | UnexpectedEof) => error.into(),
+                    other => corrupt(other),
+                }
+            }
+        }
+    )*};
+}
+
+from_redb!(CommitError, DatabaseError, StorageError, TableError, TransactionError);

@@ -1,0 +1,106 @@
+//! The archive as readers may use it: only what the log says that this disk holds. Anything else that
+//! cannot be read is damage.
+
+use std::ops::RangeInclusive;
+
+use floodwatch_log::{Gap, Link, Slot};
+
+use crate::Store;
+use crate::archive::Reading;
+use crate::error::{Result, StoreError};
+
+/// The slots up to `head`, but for the gaps.
+#[derive(Clone, Default)]
+pub struct Held {
+    pub head: Link,
+    pub missing: Vec<Gap>,
+}
+
+impl Held {
+    pub fn gap_at(&self, number: u64) -> Option<&Gap> {
+        self.missing.iter().find(|gap| (gap.first..=gap.last.number).contains(&number))
+    }
+
+    /// The unbroken stretch that holds `number`.
+    fn stretch(&self, number: u64) -> Option<RangeInclusive<u64>> {
+        let below = self.missing.iter().map(|gap| gap.last.number).filter(|&last| last < number).max();
+        let above = self.missing.iter().map(|gap| gap.first).filter(|&first| first > number).min();
+        let stretch = below.unwrap_or(0) + 1..=above.map_or(self.head.number, |first| first - 1);
+        (stretch.contains(&number) && self.gap_at(number).is_none()).then_some(stretch)
+    }
+}
+
+impl Store {
+    /// The newest slot that was written.
+    pub fn head(&self) -> Link {
+        self.0.held.lock().head
+    }
+
+    /// How many slots up to the head are still to come from peers.
+    pub fn missing(&self) -> u64 {
+        self.0.held.lock().missing.iter().map(|gap| gap.last.number + 1 - gap.first).sum()
+    }
+
+    /// About a page of the slots after `after`. It is empty only at the head.
+    pub fn slots(&self, after: u64) -> Result<Vec<Slot>> {
+        if after >= self.head().number {
+            return Ok(Vec::new());
+        }
+        let page = self.read(after + 1..=u64::MAX, Reading::Forwards);
+        if page.is_empty() { Err(StoreError::Incomplete) } else { Ok(page) }
+    }
+
+    pub(crate) fn slot(&self, number: u64) -> Result<Slot> {
+        self.read(number..=number, Reading::Forwards).pop().ok_or(StoreError::Incomplete)
+    }
+
+    /// The answer to the log's `Load`: about a page from the end of the range, in ascending order.
+    pub fn load(&self, range: RangeInclusive<u64>) -> Vec<Slot> {
+        self.read(range, Reading::Backwards)
+    }
+
+    /// Stops at a slot that is missing or damaged.
+    pub(crate) fn read(&self, range: RangeInclusive<u64>, how: Reading) -> Vec<Slot> {
+        let from = if how == Reading::Backwards { *range.end() } else { *range.start() };
+        let Some(held) = self.0.held.lock().stretch(from) else { return Vec::new() };
+        let numbers = *range.start().max(held.start())..range.end().min(held.end()) + 1;
+        let mut page = self.0.archive.page(numbers, how);
+        if how == Reading::Backwards {
+            if let Some(bad) = page.iter().rposition(Option::is_none) {
+                self.damage().want(from - (page.len() - 1 - bad) as u64);
+                page.drain(..bad);
+            }
+        } else if let Some(bad) = page.iter().position(Option::is_none) {
+            self.damage().want(from + bad as u64);
+            page.truncate(bad);
+        }
+        page.into_iter().flatten().collect()
+    }
+
+    /// The damage that readers and the scrub have found, and that the log has not yet noted.
+    pub fn damaged(&self) -> Vec<Gap> {
+        let (mut held, mut found) = (self.0.held.lock().clone(), Vec::new());
+        for number in self.damage().wanted() {
+            if number <= held.head.number && held.gap_at(number).is_none() {
+                found.push(self.gap_from(number, &held));
+                held.missing.extend(found.last());
+            }
+        }
+        found
+    }
+
+    /// It ends where a whole slot, or the log, vouches for a hash.
+    pub(crate) fn gap_from(&self, first: u64, held: &Held) -> Gap {
+        let next_gap = held.missing.iter().find(|gap| gap.last.number >= first);
+        let (end, last) = next_gap.map_or((held.head.number + 1, held.head), |gap| (gap.first, gap.last));
+        let mut from = first + 1;
+        while from < end {
+            let page = self.0.archive.page(from..end, Reading::Forwards);
+            if let Some(whole) = page.iter().flatten().next() {
+                return Gap { first, last: whole.prev() };
+            }
+            from += page.len() as u64;
+        }
+        Gap { first, last }
+    }
+}

@@ -1,0 +1,132 @@
+//! Finds a region's verdicts by `seq`, and attacks by id or newest first.
+//!
+//! The index follows the archive from its first slot, away from the alarm's path. It only says where to look,
+//! and each answer is read from a slot. So a damaged or stale row can cost time, but cannot give a wrong verdict.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+
+use floodwatch_log::{Link, Slot};
+use floodwatch_model::names::RegionName;
+use floodwatch_record::{Entry, Key, Record};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::error::{Result, StoreError};
+use crate::folder::Folder;
+use crate::table::Table;
+
+pub const MARK: &str = "index";
+
+/// Attacks are numbered from 0 in the order of the log. An entry is found by its slot and its place there.
+pub struct Index {
+    folder: Arc<Folder>,
+    /// By `seq`: the entry, and the number of the first attack that it begins.
+    verdicts: Mutex<BTreeMap<RegionName, Arc<Table<3>>>>,
+    /// By attack: the entry that began it, and its place among that entry's attacks.
+    pub begins: Table<3>,
+    /// By attack: the entry that ended it.
+    pub ends: Table<2>,
+    pub mark: Mutex<Mark>,
+    /// Set until the rows have been written again.
+    pub is_damaged: AtomicBool,
+}
+
+/// How far the rows go.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Mark {
+    pub link: Link,
+    pub begun: u64,
+    pub ended: u64,
+    pub seqs: BTreeMap<RegionName, u64>,
+}
+
+/// The verdicts in a slot, each with its place.
+pub fn records(slot: &Slot) -> impl Iterator<Item = (u64, Record)> {
+    (0..)
+        .zip(slot.entries())
+        .filter_map(|(place, entry)| Some((place, Entry::decode(entry).ok()?.into_verdict()?)))
+}
+
+impl Index {
+    pub fn open(folder: &Arc<Folder>) -> Result<Self> {
+        Ok(Self {
+            folder: folder.clone(),
+            verdicts: Mutex::default(),
+            begins: Table(folder.file("index-begins")?),
+            ends: Table(folder.file("index-ends")?),
+            mark: folder.load::<Mark>(MARK).unwrap_or_default().into(),
+            is_damaged: false.into(),
+        })
+    }
+
+    pub fn verdicts(&self, region: &RegionName) -> Result<Arc<Table<3>>> {
+        let mut tables = self.verdicts.lock();
+        if !tables.contains_key(region) {
+            tables.insert(region.clone(), Table(self.folder.file(&format!("index-of-{region}"))?).into());
+        }
+        Ok(tables[region].clone())
+    }
+
+    /// Writes the rows of the slots right after `mark`. On failure the mark stays.
+    pub fn extend(&self, mark: &mut Mark, slots: &[Slot]) -> Result<()> {
+        let mut verdicts = BTreeMap::<_, (u64, Vec<_>)>::new();
+        let (mut begins, mut ends) = (Vec::new(), Vec::new());
+        for slot in slots {
+            for (place, record) in records(slot) {
+                let first_attack = mark.begun + begins.len() as u64;
+                begins.extend(record.keyed_begins().map(|(key, _)| [slot.number(), place, key.place.into()]));
+                ends.extend(record.ends().map(|id| (id, [slot.number(), place])));
+                let (_, rows) = verdicts.entry(record.region).or_insert((record.seq, Vec::new()));
+                rows.push([slot.number(), place, first_attack]);
+            }
+        }
+        for (region, (first, rows)) in &verdicts {
+            self.verdicts(region)?.put(*first, rows)?;
+        }
+        self.begins.put(mark.begun, &begins)?;
+        for (id, entry) in &ends {
+            match self.number_of(&id.region, Key::of(id)) {
+                Ok(attack) => self.ends.put(attack, &[*entry])?,
+                // The pass that repairs that row writes this one too.
+                Err(StoreError::Incomplete) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        mark.seqs.extend(
+            verdicts.into_iter().map(|(region, (first, rows))| (region, first + rows.len() as u64 - 1)),
+        );
+        mark.begun += begins.len() as u64;
+        mark.ended += ends.len() as u64;
+        mark.link = slots.last().map_or(mark.link, Slot::link);
+        Ok(())
+    }
+
+    /// Of an attack whose first verdict is indexed.
+    pub fn number_of(&self, region: &RegionName, key: Key) -> Result<u64> {
+        let [_, _, first] = self.verdicts(region)?.row(key.seq).whole().ok_or_else(|| self.on_damage())?;
+        Ok(first + u64::from(key.place.saturating_sub(1)))
+    }
+
+    pub fn on_damage(&self) -> StoreError {
+        if !self.is_damaged.swap(true, SeqCst) {
+            self.folder.damage.count(format_args!("a row of the index is wrong, and will be written again"));
+        }
+        StoreError::Incomplete
+    }
+
+    /// After this, a start need not index the same slots again.
+    pub fn save(&self) -> Result<()> {
+        let mark = self.mark.lock().clone();
+        let tables: Vec<_> = self.verdicts.lock().values().cloned().collect();
+        tables
+            .iter()
+            .map(|table| &table.0)
+            .chain([&self.begins.0, &self.ends.0])
+            .try_for_each(|file| file.sync())?;
+        self.folder.sync_names()?;
+        self.folder.save(MARK, &mark)
+    }
+}

@@ -1,0 +1,133 @@
+//! What readers ask of the history.
+
+use floodwatch_log::{PAGE_BYTES, Slot};
+use floodwatch_model::attack::{Attack, AttackId};
+use floodwatch_model::names::RegionName;
+use floodwatch_model::verdict::Verdict;
+use floodwatch_record::{Entry, Key, Record};
+
+use crate::Store;
+use crate::error::{Result, StoreError};
+use crate::index::Mark;
+use crate::table::Row;
+
+const MOST_VERDICTS: usize = 4096;
+
+impl Store {
+    /// Indexes one more page, and returns whether the index has reached the head.
+    pub(crate) fn follow(&self) -> Result<bool> {
+        let mut mark = self.0.index.mark.lock();
+        let (head, page) = (self.head(), self.slots(mark.link.number)?);
+        let expected = page.first().map(Slot::prev).or((head.number == mark.link.number).then_some(head));
+        if expected.is_some_and(|expected| expected != mark.link) {
+            // The disk lost its journal, and has since been given another history.
+            *mark = Mark::default();
+            return Ok(false);
+        }
+        self.0.index.extend(&mut mark, &page)?;
+        Ok(mark.link.number >= head.number)
+    }
+
+    /// Whether the index holds every slot that was written before this call.
+    fn is_indexed(&self) -> bool {
+        self.follow().unwrap_or(false)
+    }
+
+    fn indexed_seq(&self, region: &RegionName) -> u64 {
+        self.0.index.mark.lock().seqs.get(region).copied().unwrap_or(0)
+    }
+
+    /// The verdicts after `after`, oldest first. It may be short, but is empty only at the end of this disk.
+    pub fn verdicts(&self, region: &RegionName, after: u64, limit: usize) -> Result<Vec<Verdict>> {
+        let is_indexed = self.is_indexed();
+        let count = self.indexed_seq(region).saturating_sub(after).min(limit.min(MOST_VERDICTS) as u64);
+        if count == 0 {
+            return if is_indexed { Ok(Vec::new()) } else { Err(StoreError::Incomplete) };
+        }
+        let (mut reader, mut page) = (Reader::new(self), Vec::new());
+        for (row, seq) in
+            self.0.index.verdicts(region)?.rows(after + 1, count as usize).into_iter().zip(after + 1..)
+        {
+            match reader.verdict(row, region, seq) {
+                Ok(record) => page.push(record.to_verdict()),
+                Err(error) if page.is_empty() => return Err(error),
+                Err(_) => break,
+            }
+            if reader.bytes >= PAGE_BYTES {
+                break;
+            }
+        }
+        Ok(page)
+    }
+
+    /// As it was recorded: one that is open has the sizes of its begin.
+    pub fn attack(&self, id: &AttackId) -> Result<Option<Attack>> {
+        if !self.is_indexed() {
+            return Err(StoreError::Incomplete);
+        }
+        if !(1..=self.indexed_seq(&id.region)).contains(&id.seq) {
+            return Ok(None);
+        }
+        let (index, mut reader) = (&self.0.index, Reader::new(self));
+        let began = reader.verdict(index.verdicts(&id.region)?.row(id.seq), &id.region, id.seq)?;
+        reader.attack(id, &began, index.number_of(&id.region, Key::of(id))?)
+    }
+
+    /// Up to `limit` of the attacks that were recorded before that one, the newest first.
+    pub fn attacks(&self, before: Option<&AttackId>, limit: usize) -> Result<Vec<Attack>> {
+        if !self.is_indexed() {
+            return Err(StoreError::Incomplete);
+        }
+        let (index, mut reader) = (&self.0.index, Reader::new(self));
+        let begun = index.mark.lock().begun;
+        let end = match before {
+            Some(id) if (1..=self.indexed_seq(&id.region)).contains(&id.seq) => {
+                index.number_of(&id.region, Key::of(id))?.min(begun)
+            }
+            _ => begun,
+        };
+        let attack = |number| {
+            let [slot, place, nth] = index.begins.row(number).whole().ok_or_else(|| index.on_damage())?;
+            let began = reader.record(slot, place)?;
+            let id = Key { seq: began.seq, place: nth as u32 }.id(&began.region);
+            reader.attack(&id, &began, number)?.ok_or_else(|| index.on_damage())
+        };
+        (0..end).rev().take(limit).map(attack).collect()
+    }
+}
+
+/// Follows rows to their records. Neighbours often share a slot.
+struct Reader<'a> {
+    store: &'a Store,
+    last: Option<Slot>,
+    bytes: usize,
+}
+
+impl<'a> Reader<'a> {
+    fn new(store: &'a Store) -> Self {
+        Self { store, last: None, bytes: 0 }
+    }
+
+    fn record(&mut self, number: u64, place: u64) -> Result<Record> {
+        let slot = self.last.take().filter(|last| last.number() == number);
+        let slot = self.last.insert(slot.map_or_else(|| self.store.slot(number), Ok)?);
+        let entry = slot.entries().get(place as usize).inspect(|entry| self.bytes += entry.len());
+        let record = entry.and_then(|entry| Entry::decode(entry).ok()?.into_verdict());
+        record.ok_or_else(|| self.store.0.index.on_damage())
+    }
+
+    fn verdict(&mut self, row: Row<3>, region: &RegionName, seq: u64) -> Result<Record> {
+        let record = row.whole().map(|[slot, place, _]| self.record(slot, place)).transpose()?;
+        let record = record.filter(|record| record.region == *region && record.seq == seq);
+        record.ok_or_else(|| self.store.0.index.on_damage())
+    }
+
+    fn attack(&mut self, id: &AttackId, began: &Record, number: u64) -> Result<Option<Attack>> {
+        let ended = match self.store.0.index.ends.row(number) {
+            Row::Whole([slot, place]) => Some(self.record(slot, place)?),
+            Row::Blank => None,
+            Row::Damaged => return Err(self.store.0.index.on_damage()),
+        };
+        Ok(floodwatch_record::attack(id, began, ended.as_ref().filter(|ended| ended.region == id.region)))
+    }
+}

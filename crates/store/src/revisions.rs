@@ -1,0 +1,42 @@
+//! The files of revisions. The log names one by its hash, and holds nothing of it.
+
+use crate::Store;
+use crate::error::Result;
+
+pub const PREFIX: &str = "revision-";
+const IN_FORCE: &str = "revision-in-force";
+
+pub type Digest = [u8; 32];
+
+pub fn digest_of(revision: &[u8]) -> Digest {
+    blake3::hash(revision).into()
+}
+
+fn name(number: u64, digest: &Digest) -> String {
+    format!("{PREFIX}{number}-{}", hex::encode(digest))
+}
+
+impl Store {
+    /// Durably holds a revision that may be logged next.
+    pub fn hold_revision(&self, number: u64, revision: &[u8]) -> Result<()> {
+        self.folder().save(&name(number, &digest_of(revision)), revision)
+    }
+
+    pub fn revision(&self, number: u64, digest: &Digest) -> Option<Vec<u8>> {
+        self.folder().load(&name(number, digest))
+    }
+
+    /// Notes that the log names this one, which is held, and drops those that it can no longer name.
+    pub fn put_in_force(&self, number: u64, digest: &Digest) -> Result<()> {
+        self.folder().save(IN_FORCE, &(number, digest))?;
+        let number_of = |name: &str| name.strip_prefix(PREFIX)?.split_once('-')?.0.parse::<u64>().ok();
+        let is_outdated =
+            |held: &String| number_of(held).is_some_and(|own| own <= number) && *held != name(number, digest);
+        self.folder().names().into_iter().filter(is_outdated).try_for_each(|name| self.folder().remove(&name))
+    }
+
+    pub fn revision_in_force(&self) -> Option<Vec<u8>> {
+        let (number, digest) = self.folder().load(IN_FORCE)?;
+        self.revision(number, &digest)
+    }
+}

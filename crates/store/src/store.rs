@@ -1,0 +1,185 @@
+//! Opening a store, and writing to it.
+//!
+//! A write puts its slots in the archive without a sync, and is then synced in the journal. Later the
+//! archive and the checkpoint are synced too, away from the alarm's path: the write is *settled*. A start
+//! replays the writes that were not, so its time does not depend on the length of the history.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+
+use floodwatch_log::{Checkpoint, LedgerId, Meta, Slot, Stored, Write};
+use floodwatch_model::names::ClusterName;
+use parking_lot::Mutex;
+
+use crate::archive::Archive;
+use crate::damage::Damage;
+use crate::error::{Result, StoreError};
+use crate::folder::Folder;
+use crate::history::Held;
+use crate::index::Index;
+use crate::journal::Journal;
+use crate::label;
+
+pub(crate) const CHECKPOINT: &str = "checkpoint";
+pub(crate) const LEDGER: &str = "ledger";
+pub(crate) const KEPT: &str = "kept";
+
+/// One thread writes to it, while any others read.
+#[derive(Clone)]
+pub struct Store(pub(crate) Arc<Opened>);
+
+pub(crate) struct Opened {
+    pub folder: Arc<Folder>,
+    pub cluster: ClusterName,
+    pub archive: Archive,
+    pub index: Index,
+    pub held: Mutex<Held>,
+    journal: Mutex<Journal>,
+    ledger: Mutex<Option<LedgerId>>,
+    unsettled: Mutex<Unsettled>,
+    settled: AtomicU64,
+    /// Set by a failed sync, since the next one would wrongly succeed.
+    has_failed: Mutex<bool>,
+}
+
+#[derive(Clone, Default)]
+struct Unsettled {
+    newest: u64,
+    due: u64,
+    /// With the number of its write.
+    checkpoint: Option<(u64, Checkpoint)>,
+}
+
+impl Store {
+    /// Opens or creates the store. It refuses a later format and another cluster's folder before it
+    /// writes anything, and never fails for damage.
+    pub fn open(folder: impl Into<Arc<Folder>>, cluster: &ClusterName) -> Result<(Self, Stored)> {
+        let folder = folder.into();
+        label::check(&folder, cluster)?;
+        let (journal, records) = Journal::open(&folder)?;
+        let archive = Archive::open(&folder)?;
+        label::write(&folder, cluster)?;
+
+        let mut unsettled = Unsettled { due: journal.due(), ..Unsettled::default() };
+        let (mut meta, mut settled) = (None, 0);
+        for record in records {
+            runs(&record.slots).try_for_each(|run| archive.put(run))?;
+            unsettled.checkpoint = record.checkpoint.map(|new| (record.number, new)).or(unsettled.checkpoint);
+            (unsettled.newest, settled, meta) = (record.number, record.settled, Some(record.meta));
+        }
+        let checkpoint = unsettled.checkpoint.clone().map(|(_, checkpoint)| checkpoint);
+        let checkpoint = checkpoint.or_else(|| folder.load(CHECKPOINT));
+        let store = Self(Arc::new(Opened {
+            cluster: cluster.clone(),
+            archive,
+            index: Index::open(&folder)?,
+            held: Mutex::default(),
+            journal: journal.into(),
+            ledger: folder.load(LEDGER).into(),
+            unsettled: unsettled.into(),
+            settled: settled.into(),
+            has_failed: false.into(),
+            folder,
+        }));
+        store.0.folder.sync_names()?;
+        if let Some(meta) = &meta {
+            store.hold(meta);
+            store.belong(meta)?;
+        } else if store.ledger().is_some() {
+            store.damage().count(format_args!("the journal is lost, so this disk counts as an empty one"));
+        }
+        let tail = checkpoint.as_ref().map(|checkpoint| store.tail(checkpoint)).unwrap_or_default();
+        Ok((store, Stored { meta, checkpoint, tail }))
+    }
+
+    fn tail(&self, checkpoint: &Checkpoint) -> Vec<Slot> {
+        let mut tail = Vec::new();
+        while let Ok(page) = self.slots(checkpoint.link.number + tail.len() as u64)
+            && !page.is_empty()
+        {
+            tail.extend(page);
+        }
+        tail
+    }
+
+    /// Returns once the write is synced. If the disk is full it can be repeated. After any other error the
+    /// process must stop, since nobody knows what the disk holds.
+    pub fn write(&self, write: &Write) -> Result<()> {
+        let mut journal = self.0.journal.lock();
+        runs(&write.slots).try_for_each(|run| self.0.archive.put(run))?;
+        // They are chosen, so readers need not wait for this disk's sync.
+        self.hold(&write.meta);
+        let number = journal.append(write, self.0.settled.load(SeqCst), || self.settle())?;
+        {
+            let mut unsettled = self.0.unsettled.lock();
+            (unsettled.newest, unsettled.due) = (number, journal.due());
+            if let Some(checkpoint) = &write.checkpoint {
+                unsettled.checkpoint = Some((number, checkpoint.clone()));
+            }
+        }
+        for run in runs(&write.slots) {
+            self.damage().on_stored(run[0].number()..=run[run.len() - 1].number());
+        }
+        self.belong(&write.meta)
+    }
+
+    fn hold(&self, meta: &Meta) {
+        *self.0.held.lock() = Held { head: meta.head(), missing: meta.missing().to_vec() };
+    }
+
+    /// Kept apart from the journal, so that a disk that has lost its journal is never taken for a new one.
+    fn belong(&self, meta: &Meta) -> Result<()> {
+        if let Some(members) = meta.members().filter(|members| self.ledger() != Some(members.ledger)) {
+            self.0.folder.save(LEDGER, &members.ledger)?;
+            *self.0.ledger.lock() = Some(members.ledger);
+        }
+        Ok(())
+    }
+
+    /// The ledger that this disk belongs to, or did before it was damaged.
+    pub fn ledger(&self) -> Option<LedgerId> {
+        *self.0.ledger.lock()
+    }
+
+    /// Whether a write will soon have to wait for [`Self::settle`].
+    pub(crate) fn must_settle(&self) -> bool {
+        self.0.settled.load(SeqCst) < self.0.unsettled.lock().due
+    }
+
+    pub(crate) fn settle(&self) -> Result<()> {
+        let mut has_failed = self.0.has_failed.lock();
+        if *has_failed {
+            return Err(StoreError::Sync(std::io::Error::other("an earlier sync failed")));
+        }
+        let Unsettled { newest, checkpoint, .. } = self.0.unsettled.lock().clone();
+        if newest > self.0.settled.load(SeqCst) {
+            self.0.archive.sync().inspect_err(|_| *has_failed = true)?;
+            checkpoint.iter().try_for_each(|(_, checkpoint)| self.0.folder.save(CHECKPOINT, checkpoint))?;
+            self.0.unsettled.lock().checkpoint.take_if(|(number, _)| *number <= newest);
+            self.0.settled.store(newest, SeqCst);
+        }
+        Ok(())
+    }
+
+    /// Durably replaces the bytes that this server keeps for itself, outside the log.
+    pub fn keep(&self, bytes: &[u8]) -> Result<()> {
+        self.0.folder.save(KEPT, bytes)
+    }
+
+    pub fn kept(&self) -> Vec<u8> {
+        self.0.folder.load(KEPT).unwrap_or_default()
+    }
+
+    pub fn damage(&self) -> &Damage {
+        &self.0.folder.damage
+    }
+
+    pub fn folder(&self) -> &Folder {
+        &self.0.folder
+    }
+}
+
+fn runs(slots: &[Slot]) -> impl Iterator<Item = &[Slot]> {
+    slots.chunk_by(|a, b| a.number() + 1 == b.number())
+}
