@@ -1,19 +1,24 @@
 //! `cluster.toml`: the one file that every server shares. It holds no secret.
 
 use std::collections::{BTreeMap, HashSet};
-
-use crate::Dscp;
-use anyhow::{Context, Result, bail, ensure};
-use floodwatch_model::keys::CollectorId;
-use floodwatch_model::names::{CellName, ClusterName, RegionName, ServerName, VantageId};
-use floodwatch_model::topology::{Cell, DEFAULT_TOLERATED_LIARS, MAX_VANTAGES, Seat, Server, Topology};
-use serde::{Deserialize, Serialize};
-use smol_str::SmolStr;
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use floodwatch_model::groups::{PrefixList, Tolerance};
+use floodwatch_model::keys::CollectorId;
+use floodwatch_model::names::{CellName, ClusterName, RegionName, ServerName, VantageId, check_label};
+use floodwatch_model::topology::{
+    COLLECTORS_PER_ROUTER, Cell, Collector, DEFAULT_TOLERATED_LIARS, MAX_VANTAGES, Parts, Seat, Server,
+    Topology,
+};
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
 use url::Url;
 
-use crate::{Address, VantageIds, Version};
+use crate::{Address, Dscp, VantageIds, Version, prefixes};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -25,12 +30,24 @@ pub struct ClusterFile {
     pub revision: u64,
     #[serde(default = "default_tolerated_liars")]
     pub tolerated_liars: f64,
+    /// Caps the liars tolerated in any cell or guard.
+    pub max_liars: Option<u32>,
+    /// Where the network's own tunnels end, besides its routers' exporter and agent addresses.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tunnel_ends: Vec<IpNet>,
     #[serde(rename = "server")]
     pub servers: Vec<ServerEntry>,
     #[serde(rename = "cell")]
     pub cells: Vec<CellEntry>,
     #[serde(rename = "key", default, skip_serializing_if = "Vec::is_empty")]
     pub keys: Vec<KeyEntry>,
+    #[serde(rename = "collector", default, skip_serializing_if = "Vec::is_empty")]
+    pub collectors: Vec<CollectorEntry>,
+    /// Only those that have a name or an address.
+    #[serde(rename = "router", default, skip_serializing_if = "Vec::is_empty")]
+    pub routers: Vec<RouterEntry>,
+    #[serde(rename = "customer", default, with = "prefixes", skip_serializing_if = "PrefixList::is_empty")]
+    pub prefixes: Arc<PrefixList>,
 }
 
 fn default_tolerated_liars() -> f64 {
@@ -154,13 +171,33 @@ impl CollectorEntry {
 }
 
 impl ClusterFile {
+    /// A first revision, with lone vantages and no prefix list.
     pub fn new(name: ClusterName, servers: Vec<ServerEntry>, cells: Vec<CellEntry>) -> Self {
-        let tolerated_liars = DEFAULT_TOLERATED_LIARS;
-        Self { version: Version, name, revision: 1, tolerated_liars, servers, cells, keys: Vec::new() }
+        Self {
+            version: Version,
+            name,
+            revision: 1,
+            tolerated_liars: DEFAULT_TOLERATED_LIARS,
+            max_liars: None,
+            tunnel_ends: Vec::new(),
+            servers,
+            cells,
+            keys: Vec::new(),
+            collectors: Vec::new(),
+            routers: Vec::new(),
+            prefixes: Arc::default(),
+        }
     }
 
+    /// The whole revision, which `parse_toml` reads back. Equal revisions give equal text.
     pub fn to_toml(&self) -> Result<String> {
         Ok(toml::to_string(self)?)
+    }
+
+    /// With the routers' own addresses, merged into as few prefixes as cover exactly those.
+    pub fn all_tunnel_ends(&self) -> Vec<IpNet> {
+        let own = self.routers.iter().flat_map(|router| [router.exporter, router.agent]).flatten();
+        IpNet::aggregate(&own.map(IpNet::from).chain(self.tunnel_ends.iter().copied()).collect())
     }
 
     /// Checks the whole file.
@@ -171,8 +208,38 @@ impl ClusterFile {
             domain: entry.domain.clone().unwrap_or_else(|| entry.name.to_string()),
             member: entry.member,
         });
-        let (name, cells) = (self.name.clone(), self.seated_cells()?);
-        Ok(Topology::new(name, self.revision, self.tolerated_liars, servers.collect(), cells)?)
+        Ok(Topology::try_from(Parts {
+            cluster: self.name.clone(),
+            revision: self.revision,
+            tolerance: Tolerance { share: self.tolerated_liars, most: self.max_liars },
+            servers: servers.collect(),
+            cells: self.seated_cells()?,
+            collectors: self.working_collectors()?,
+            prefixes: self.prefixes.clone(),
+        })?)
+    }
+
+    fn working_collectors(&self) -> Result<Vec<Collector>> {
+        let count: u64 = self.collectors.iter().map(|entry| entry.vantages.count()).sum();
+        let most = (COLLECTORS_PER_ROUTER * MAX_VANTAGES) as u64;
+        ensure!(count <= most, "the collectors list {count} vantages: the limit is {most}");
+        let (mut ids, mut collectors) = (HashSet::new(), Vec::new());
+        for entry in &self.collectors {
+            let (id, address, keys) = (entry.id, entry.address, entry.generations.clone().unwrap_or(vec![0]));
+            ensure!(ids.insert(id.0), "two collectors have id = {}: give the new one an unused number", id.0);
+            ensure!(
+                keys.len() <= 2,
+                "generations of collector {} may list two at most: drop the oldest",
+                id.0
+            );
+            ensure!(address.port() != 0, "the collector at {address} needs a port, such as 6343");
+            if !entry.is_retired() {
+                let is_taken = self.servers.iter().any(|s| [&s.reports, &s.peer].contains(&&address.into()));
+                ensure!(!is_taken, "the collector at {address} has a server's port: choose another");
+                collectors.push(Collector { id, keys, address, vantages: entry.vantages.iter().collect() });
+            }
+        }
+        Ok(collectors)
     }
 
     pub fn server(&self, name: &ServerName) -> Result<&ServerEntry> {
@@ -218,8 +285,21 @@ impl ClusterFile {
             let earlier = keys.insert(*vantage, generations.clone());
             ensure!(earlier.is_none(), "vantage {vantage} has two [[key]] tables: remove one");
         }
+        let mut routers = BTreeMap::new();
+        for router in &self.routers {
+            let earlier = routers.insert(router.vantage, router);
+            ensure!(earlier.is_none(), "vantage {} has two [[router]] tables: remove one", router.vantage);
+            router.name.as_deref().map(check_label).transpose()?;
+        }
         let mut seat = |vantage| {
-            keys.remove(&vantage).map_or(Seat::new(vantage), |keys| Seat { keys, ..Seat::new(vantage) })
+            let router = routers.remove(&vantage);
+            Seat {
+                vantage,
+                keys: keys.remove(&vantage).unwrap_or(vec![0]),
+                name: router.and_then(|router| router.name.clone()),
+                exporter: router.and_then(|router| router.exporter).map(|ip| ip.to_canonical()),
+                agent: router.and_then(|router| router.agent),
+            }
         };
         let cells = (self.cells.iter())
             .map(|entry| Cell {
@@ -229,6 +309,11 @@ impl ClusterFile {
                 judges: entry.judges.clone(),
             })
             .collect();
+        if let Some(vantage) = routers.keys().next() {
+            bail!(
+                "[[router]] names vantage {vantage}, which is in no cell: correct the number, or remove it"
+            );
+        }
         for KeyEntry { vantage, retired, .. } in &self.keys {
             let is_in_a_cell = !keys.contains_key(vantage);
             match (is_in_a_cell, retired) {

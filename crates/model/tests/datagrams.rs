@@ -28,7 +28,7 @@ fn authenticator() -> Authenticator {
         roster,
         judges: Vec::new(),
     };
-    let second = vec![Seat::new(VantageId(2)), Seat { vantage: VANTAGE, keys: vec![2, 3] }];
+    let second = vec![Seat::new(VantageId(2)), Seat { keys: vec![2, 3], ..Seat::new(VANTAGE) }];
     Authenticator::new(&[cell("a", vec![Seat::new(VantageId(1))]), cell("b", second)], &SECRET)
 }
 

@@ -1,21 +1,25 @@
 //! A deployment's folder: `cluster.toml` and `secrets.toml`, and the files that are issued from them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_config::{
-    CellEntry, ClientFile, ClusterFile, Secret, ServerEntry, ServerFile, VantageFile, Version,
-    make_private_folder, read_toml, replace, replace_durably, write_toml,
+    ClientFile, ClusterFile, FoundingToken, Secret, ServerEntry, ServerFile, Version, make_private_folder,
+    read_text, read_toml, replace, replace_durably, write_toml,
 };
 use floodwatch_model::keys::FleetSecret;
-use floodwatch_model::names::{ServerName, VantageId};
-use floodwatch_model::topology::{Cell, Seat, Topology};
+use floodwatch_model::names::{CellName, ServerName};
+use floodwatch_model::topology::Topology;
+use floodwatch_model::wire::budget::Budget;
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use crate::authority::Authority;
 
 pub(crate) const CLUSTER: &str = "cluster.toml";
+/// The revision from which the files were last issued, against which an edit of `cluster.toml` is read.
+const ISSUED: &str = ".issued";
 const SECRETS: &str = "secrets.toml";
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -33,13 +37,40 @@ pub struct Deployment {
     dir: PathBuf,
     cluster: ClusterFile,
     topology: Topology,
+    pub(crate) tunnel_ends: Vec<IpNet>,
+    pub(crate) budget: Budget,
+    /// Only while the deployment is being created.
+    founding_token: Option<FoundingToken>,
     secrets: Secrets,
 }
 
+/// What `Deployment::revise` did.
+pub struct Revised {
+    pub deployment: Deployment,
+    /// The revision that was last issued.
+    pub before: Topology,
+    /// Cells that were pinned, so that each keeps a judge.
+    pub pinned: Vec<CellName>,
+}
+
 impl Deployment {
+    fn new(dir: &Path, cluster: ClusterFile, secrets: Secrets) -> Result<Self> {
+        let (topology, tunnel_ends) = (cluster.topology()?, cluster.all_tunnel_ends());
+        let deployment = Self {
+            dir: dir.into(),
+            budget: topology.budget(),
+            cluster,
+            topology,
+            tunnel_ends,
+            founding_token: None,
+            secrets,
+        };
+        deployment.check_room_for_vantages()?;
+        Ok(deployment)
+    }
+
     /// Makes the folder, with `cluster.toml` and new secrets. It never overwrites a deployment.
     pub fn create(dir: &Path, cluster: ClusterFile) -> Result<Self> {
-        let topology = cluster.topology()?;
         ensure!(
             !dir.join(SECRETS).exists() && !dir.join(CLUSTER).exists(),
             "{} already holds a deployment: add --update to issue its files again, or choose another folder",
@@ -53,31 +84,57 @@ impl Deployment {
             admin_token: token(),
             authority: Authority::new(&cluster.name)?,
         };
+        let founding_token = Some(FoundingToken(rand::random()));
+        let deployment = Self { founding_token, ..Self::new(dir, cluster, secrets)? };
+        let text = deployment.cluster.to_toml()?;
         make_private_folder(dir)?;
-        replace_durably(&dir.join(SECRETS), toml::to_string(&secrets)?.as_bytes())?;
-        replace_durably(&dir.join(CLUSTER), toml::to_string(&cluster)?.as_bytes())?;
-        Ok(Self { dir: dir.into(), cluster, topology, secrets })
+        replace_durably(&dir.join(SECRETS), toml::to_string(&deployment.secrets)?.as_bytes())?;
+        replace_durably(&dir.join(CLUSTER), text.as_bytes())?;
+        replace_durably(&dir.join(ISSUED), text.as_bytes())?;
+        Ok(deployment)
     }
 
     pub fn open(dir: &Path) -> Result<Self> {
-        let cluster: ClusterFile = read_toml(&dir.join(CLUSTER))?;
-        let topology = cluster.topology().with_context(|| format!("in {}", dir.join(CLUSTER).display()))?;
-        Ok(Self { dir: dir.into(), cluster, topology, secrets: read_toml(&dir.join(SECRETS))? })
+        Self::new(dir, read_toml(&dir.join(CLUSTER))?, read_toml(&dir.join(SECRETS))?)
+            .with_context(|| format!("in {}", dir.join(CLUSTER).display()))
     }
 
-    /// Rewrites `cluster.toml` as the next revision, with other cells. A cell keeps its pinned judges.
-    pub fn with_cells(mut self, mut cells: Vec<CellEntry>) -> Result<Self> {
-        for cell in &mut cells {
-            let old = self.cluster.cells.iter().find(|old| old.name == cell.name);
-            cell.judges = old.map(|old| old.judges.clone()).unwrap_or_default();
+    /// Makes the next revision from `cluster.toml`, as its operator may have edited it, and `change`. If that
+    /// is not valid, nothing is written.
+    pub fn revise(dir: &Path, change: impl FnOnce(&mut ClusterFile)) -> Result<Revised> {
+        let (path, record) = (dir.join(CLUSTER), dir.join(ISSUED));
+        let in_file = || format!("in {}", path.display());
+        let edited: ClusterFile = read_toml(&path)?;
+        let mut cluster = edited.clone();
+        change(&mut cluster);
+        // A folder of 0.3.0 has no record.
+        let issued = if record.exists() { read_toml(&record)? } else { edited.clone() };
+        let before = issued.topology().with_context(in_file)?;
+        ensure!(cluster.name == issued.name, "name was \"{}\", and cannot change: put it back", issued.name);
+        let pinned = keep_a_judge(&before, &mut cluster).with_context(in_file)?;
+        if cluster != issued {
+            cluster.revision = cluster.revision.max(issued.revision + 1);
         }
-        if cells != self.cluster.cells {
-            self.cluster.cells = cells;
-            self.cluster.revision += 1;
-            self.topology = self.cluster.topology()?;
-            replace_durably(&self.dir.join(CLUSTER), toml::to_string(&self.cluster)?.as_bytes())?;
+        let deployment = Self::new(dir, cluster, read_toml(&dir.join(SECRETS))?).with_context(in_file)?;
+        let (cluster, text) = (&deployment.cluster, deployment.cluster.to_toml()?);
+        if *cluster != (ClusterFile { revision: cluster.revision, ..edited }) {
+            replace_durably(&path, text.as_bytes())?;
+        } else {
+            replace_durably(&path, with_revision(read_text(&path)?, cluster.revision)?.as_bytes())?;
         }
-        Ok(self)
+        replace_durably(&record, text.as_bytes())?;
+        Ok(Revised { deployment, before, pinned })
+    }
+
+    /// Issues every file.
+    pub fn write_all(&self) -> Result<()> {
+        self.write_servers_and_clients()?;
+        self.write_collectors()?;
+        self.write_vantages().map(drop)
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
     }
 
     pub fn cluster(&self) -> &ClusterFile {
@@ -94,10 +151,6 @@ impl Deployment {
 
     pub fn server_path(&self, name: &ServerName) -> PathBuf {
         server_path(&self.dir, name)
-    }
-
-    pub fn vantage_path(&self, vantage: VantageId) -> PathBuf {
-        self.dir.join(format!("vantages/{vantage}.toml"))
     }
 
     pub fn reader_path(&self) -> PathBuf {
@@ -119,7 +172,7 @@ impl Deployment {
             fleet_secret: self.secrets.fleet_secret.clone(),
             read_token: self.reader_file().token,
             admin_token: self.secrets.admin_token.clone(),
-            founding_token: None,
+            founding_token: self.founding_token.filter(|_| server.member),
             listen_reports: None,
             listen_peer: None,
             listen_api: None,
@@ -143,24 +196,6 @@ impl Deployment {
         ClientFile { token: Some(self.secrets.admin_token.clone()), ..self.reader_file() }
     }
 
-    /// With the newest generation of the vantage's key. A revoked vantage is issued nothing.
-    pub fn vantage_file(&self, cell: &Cell, seat: &Seat) -> Option<VantageFile> {
-        let judges = cell.judges.iter().flat_map(|name| self.cluster.server(name)).map(|s| s.reports.clone());
-        let key = self.secrets.fleet_secret.key(seat.vantage, *seat.keys.iter().max()?);
-        Some(VantageFile {
-            version: Version,
-            judges: judges.collect(),
-            key,
-            roster: Some(cell.roster.len()),
-            budget: Default::default(),
-            exporter: None,
-            agent: None,
-            tunnel_ends: Vec::new(),
-            tolerance: Some(self.topology.tolerance()),
-            prefixes: Default::default(),
-        })
-    }
-
     /// Writes the servers', the reader's and the administrator's files. What an operator set in a
     /// server's file stays.
     pub fn write_servers_and_clients(&self) -> Result<()> {
@@ -178,22 +213,47 @@ impl Deployment {
         write_toml(&self.reader_path(), &self.reader_file())?;
         write_toml(&self.admin_path(), &self.admin_file())
     }
+}
 
-    /// Writes the vantages' files that are new or have changed, and says whose those are.
-    pub fn write_vantages(&self) -> Result<Vec<VantageId>> {
-        make_private_folder(&self.dir.join("vantages"))?;
-        let mut written = Vec::new();
-        for cell in self.topology.cells() {
-            for file in cell.roster.iter().filter_map(|seat| self.vantage_file(cell, seat)) {
-                let path = self.vantage_path(file.key.vantage);
-                if !VantageFile::load(&path).is_ok_and(|issued| issued == file) {
-                    write_toml(&path, &file)?;
-                    written.push(file.key.vantage);
-                }
+/// A running collector sends to the judges in the file that it has. So that one of them still listens, a
+/// cell that placement would move off all of them is pinned, with one in place of its last new judge.
+fn keep_a_judge(before: &Topology, cluster: &mut ClusterFile) -> Result<Vec<CellName>> {
+    let old: BTreeMap<_, _> = before.cells().iter().map(|cell| (&cell.name, &cell.judges)).collect();
+    let mut pinned = Vec::new();
+    // Pins shift the loads, and so may move other cells. Each round pins at least one more.
+    loop {
+        let (placed, so_far) = (cluster.topology()?, pinned.len());
+        // Cells that a guard joins follow a pin on any one of them.
+        let mut tied: BTreeSet<_> = (cluster.cells.iter().zip(placed.joined()))
+            .filter_map(|(entry, group)| (!entry.judges.is_empty()).then_some(group))
+            .collect();
+        for ((entry, cell), group) in cluster.cells.iter_mut().zip(placed.cells()).zip(placed.joined()) {
+            let had = old.get(&cell.name).map_or(&[][..], |judges| judges);
+            let survivor =
+                had.iter().find(|&judge| placed.servers().iter().any(|server| server.name == *judge));
+            if let Some(survivor) = survivor
+                && !had.iter().any(|judge| cell.judges.contains(judge))
+                && tied.insert(group)
+            {
+                entry.judges =
+                    [&cell.judges[..cell.judges.len() - 1], std::slice::from_ref(survivor)].concat();
+                pinned.push(cell.name.clone());
             }
         }
-        Ok(written)
+        if pinned.len() == so_far {
+            return Ok(pinned);
+        }
     }
+}
+
+/// Changes that one number, and keeps the operator's comments.
+fn with_revision(mut text: String, revision: u64) -> Result<String> {
+    #[derive(Deserialize)]
+    struct Head {
+        revision: toml::Spanned<u64>,
+    }
+    text.replace_range(toml::from_str::<Head>(&text)?.revision.span(), &revision.to_string());
+    Ok(text)
 }
 
 pub(crate) fn server_path(dir: &Path, name: &ServerName) -> PathBuf {

@@ -1,25 +1,30 @@
 //! `floodwatch init`.
 
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use floodwatch_config::{CellEntry, ClusterFile, VantageIds, Version, read_text};
-use floodwatch_model::names::{ClusterName, VantageId};
-use floodwatch_model::topology::{DEFAULT_TOLERATED_LIARS, MAX_REGIONS, MAX_SERVERS, MAX_VANTAGES};
+use floodwatch_config::{CellEntry, ClusterFile, read_text};
+use floodwatch_model::names::{ClusterName, VantageId, list};
+use floodwatch_model::topology::{MAX_REGIONS, MAX_SERVERS, MAX_VANTAGES};
 
+use crate::bounds::Groups;
+use crate::changes::{changes, ranges, some_of};
 use crate::layout::{self, Host, parse_host};
-use crate::{Deployment, roster};
+use crate::{Deployment, Revised, Router, prefixes, roster, set_roster};
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   floodwatch init trial --regions 1 --vantages 12
-  floodwatch init prod --hosts 192.0.2.1,192.0.2.2,192.0.2.3 --roster roster.csv
+  floodwatch init prod --hosts 192.0.2.1,192.0.2.2,192.0.2.3 --roster roster.csv --prefixes prefixes.csv --max-liars 1
+  floodwatch init prod --update --roster roster.csv
   floodwatch init prod --update    # after an edit of prod/cluster.toml")]
 pub struct Args {
     /// The folder to write
     dir: PathBuf,
-    /// Issue the files again from the folder's cluster.toml, with the same secrets
-    #[arg(long, conflicts_with_all = ["name", "hosts", "servers", "regions", "vantages", "base_port", "tolerated_liars"])]
+    /// Make the next revision from the folder's cluster.toml and these options, with the same secrets
+    #[arg(long, conflicts_with_all = ["name", "hosts", "servers", "regions", "vantages", "base_port"])]
     update: bool,
     /// The cluster's name
     #[arg(long, default_value = "floodwatch")]
@@ -30,9 +35,13 @@ pub struct Args {
     /// Without --hosts: this many servers on loopback
     #[arg(long, default_value_t = 3, conflicts_with = "hosts", value_parser = up_to(MAX_SERVERS))]
     servers: u32,
-    /// A CSV file with the columns vantage, region and, optionally, cell. With --update it replaces the cells
-    #[arg(long)]
+    /// A CSV file with the columns vantage, region and, optionally, cell, name, exporter, agent and collectors
+    #[arg(long, value_name = "FILE")]
     roster: Option<PathBuf>,
+    /// A CSV file with the column prefix and, optionally, customer, vantages (a guard), floor_pps, floor_bps,
+    /// ceiling_pps, ceiling_bps and exempt. Addresses outside it are not protected
+    #[arg(long, value_name = "FILE")]
+    prefixes: Option<PathBuf>,
     /// Without --roster: this many regions, r0, r1, ...
     #[arg(long, default_value_t = 1, conflicts_with = "roster", value_parser = up_to(MAX_REGIONS))]
     regions: u32,
@@ -42,9 +51,12 @@ pub struct Args {
     /// Reports arrive on this UDP port; the API takes the next port, and the links between servers the one after
     #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..))]
     base_port: u16,
-    /// The share of each cell that may lie
-    #[arg(long, default_value_t = DEFAULT_TOLERATED_LIARS)]
-    tolerated_liars: f64,
+    /// The share of each cell and guard that may lie [default: 0.25]
+    #[arg(long, value_name = "SHARE")]
+    tolerated_liars: Option<f64>,
+    /// The most routers that may lie in any cell or guard. A flood must enter through more, to be confirmed
+    #[arg(long, value_name = "N")]
+    max_liars: Option<u32>,
 }
 
 fn up_to(most: usize) -> clap::builder::RangedI64ValueParser<u32> {
@@ -52,49 +64,108 @@ fn up_to(most: usize) -> clap::builder::RangedI64ValueParser<u32> {
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    let imported = args.roster.as_deref().map(import).transpose()?;
-    let deployment = match (args.update, imported) {
-        (true, None) => Deployment::open(&args.dir)?,
-        (true, Some(cells)) => Deployment::open(&args.dir)?.with_cells(cells)?,
-        (false, Some(cells)) => Deployment::create(&args.dir, args.cluster(cells)?)?,
-        (false, None) => Deployment::create(&args.dir, args.cluster(args.even_cells()?)?)?,
+    let routers = args.roster.as_deref().map(|path| import(path, roster::import)).transpose()?;
+    let prefixes = args.prefixes.as_deref().map(|path| import(path, prefixes::import)).transpose()?;
+    let change = |cluster: &mut ClusterFile| {
+        routers.iter().for_each(|routers| set_roster(cluster, routers));
+        cluster.prefixes = prefixes.map_or(cluster.prefixes.clone(), Arc::new);
+        cluster.tolerated_liars = args.tolerated_liars.unwrap_or(cluster.tolerated_liars);
+        cluster.max_liars = args.max_liars.or(cluster.max_liars);
     };
-    deployment.write_servers_and_clients()?;
-    let issued: VantageIds = deployment.write_vantages()?.into_iter().collect();
-    println!("Wrote revision {} in {}:", deployment.topology().revision(), args.dir.display());
-    println!("  cluster.toml       for every server");
-    println!("  server-NAME.toml   for that server only");
-    match issued.count() {
-        0 => println!("  vantages/N.toml    none changed"),
-        _ => println!("  vantages/N.toml    for that vantage only; new or changed: {issued}"),
+    // Printed last, so that a closed pipe cannot leave the folder half written.
+    let mut said = Vec::new();
+    let deployment = if args.update {
+        let Revised { deployment, before, pinned } = Deployment::revise(&args.dir, change)?;
+        for line in changes(&before, deployment.topology()) {
+            writeln!(said, "This update {line}")?;
+        }
+        if !pinned.is_empty() {
+            writeln!(said, "So that each keeps a judge, this update pins cells: {}", some_of(&pinned))?;
+        }
+        deployment
+    } else {
+        args.check_liars_are_chosen(routers.as_deref().unwrap_or_default())?;
+        let mut cluster = args.cluster()?;
+        change(&mut cluster);
+        Deployment::create(&args.dir, cluster)?
+    };
+    issue(&deployment, &mut said)?;
+    Groups::of(deployment.topology()).print_cost(&mut said)?;
+    writeln!(said, "`floodwatch check {}` has the details.", args.dir.display())?;
+    if args.update {
+        writeln!(said, "Put it in force with:")?;
+        writeln!(
+            said,
+            "  floodwatch apply {} --config {}",
+            args.dir.display(),
+            deployment.admin_path().display()
+        )?;
+    } else {
+        writeln!(said, "Start each server with, for example:")?;
+        let first = &deployment.cluster().servers[0].name;
+        writeln!(said, "  floodwatch server --config {}", deployment.server_path(first).display())?;
     }
-    println!("  reader.toml        for status, watch, history and the controller");
-    println!("  admin.toml         for administration");
-    println!("  secrets.toml       for later changes; keep it here, and back it up");
-    println!("Start each server with, for example:");
-    let first = &deployment.cluster().servers[0].name;
-    println!("  floodwatch server --config {}", deployment.server_path(first).display());
+    Ok(io::stdout().write_all(&said)?)
+}
+
+fn issue(deployment: &Deployment, out: &mut impl Write) -> Result<()> {
+    deployment.write_servers_and_clients()?;
+    let (collectors, vantages) = (deployment.write_collectors()?, deployment.write_vantages()?);
+    let or_none = |items: Vec<String>| if items.is_empty() { "none".into() } else { some_of(&items) };
+    writeln!(out, "Wrote revision {} in {}:", deployment.topology().revision(), deployment.dir().display())?;
+    writeln!(out, "  cluster.toml       for every server")?;
+    writeln!(out, "  server-NAME.toml   for that server only")?;
+    let changed = or_none(collectors.changed.iter().map(|collector| collector.address.to_string()).collect());
+    writeln!(out, "  collectors/*.toml  for that collector only; new or changed: {changed}")?;
+    let changed = or_none(ranges(vantages.changed));
+    writeln!(out, "  vantages/N.toml    for that lone vantage only; new or changed: {changed}")?;
+    if !vantages.refreshed.is_empty() {
+        let refreshed = some_of(&ranges(vantages.refreshed));
+        writeln!(
+            out,
+            "                     with the same key and judges, but news of the network: {refreshed}"
+        )?;
+    }
+    writeln!(out, "  reader.toml        for status, watch, history and the controller")?;
+    writeln!(out, "  admin.toml         for administration")?;
+    writeln!(out, "  secrets.toml       for later changes; keep it here, and back it up")?;
+    if let removed @ 1.. = collectors.removed + vantages.removed {
+        writeln!(out, "Files removed, of collectors and lone vantages that are gone: {removed}")?;
+    }
     Ok(())
 }
 
-fn import(path: &Path) -> Result<Vec<CellEntry>> {
-    roster::import(&read_text(path)?).with_context(|| format!("in {}", path.display()))
+type Importer<T> = fn(&str) -> Result<(T, Vec<String>)>;
+
+fn import<T>(path: &Path, read: Importer<T>) -> Result<T> {
+    let (imported, ignored) = read(&read_text(path)?).with_context(|| format!("in {}", path.display()))?;
+    if !ignored.is_empty() {
+        let ignored = list(ignored.iter().map(|name| format!("{name:?}")));
+        writeln!(io::stderr(), "note: in {}, these columns are not read: {ignored}", path.display())?;
+    }
+    Ok(imported)
 }
 
 impl Args {
-    fn cluster(&self, cells: Vec<CellEntry>) -> Result<ClusterFile> {
+    fn check_liars_are_chosen(&self, routers: &[Router]) -> Result<()> {
+        ensure!(
+            self.max_liars.is_some()
+                || self.tolerated_liars.is_some()
+                || routers.iter().all(|router| router.collectors.is_empty()),
+            "choose how many routers may lie. Nothing tells N honest routers from N liars, so a flood that enters \
+             through no more than that is only shown as unconfirmed, unless a guard sees it.\n  \
+             --max-liars 1            suits most networks: a flood needs two entrances\n  \
+             --tolerated-liars 0.25   a quarter of each cell may lie: most floods then need a guard"
+        );
+        Ok(())
+    }
+
+    fn cluster(&self) -> Result<ClusterFile> {
         let loopback = vec![Host::Ipv4([127, 0, 0, 1].into()); self.servers as usize];
         let hosts = if self.hosts.is_empty() { &loopback } else { &self.hosts };
         let members = if hosts.len() >= 5 { 5 } else { 3 };
-        Ok(ClusterFile {
-            version: Version,
-            name: self.name.clone(),
-            revision: 1,
-            tolerated_liars: self.tolerated_liars,
-            servers: layout::entries(layout::on_hosts(hosts, self.base_port)?, members)?,
-            cells,
-            keys: Vec::new(),
-        })
+        let servers = layout::entries(layout::on_hosts(hosts, self.base_port)?, members)?;
+        Ok(ClusterFile::new(self.name.clone(), servers, self.even_cells()?))
     }
 
     fn even_cells(&self) -> Result<Vec<CellEntry>> {

@@ -1,11 +1,22 @@
 //! Writes and checks a deployment.
+//!
+//! To write one from code: `ClusterFile::new` with `layout::entries`, then `set_roster`, then
+//! `Deployment::create` and `Deployment::write_all`.
 
 mod authority;
+mod bounds;
+mod changes;
 mod check;
 pub mod cli;
 mod deployment;
 mod init;
 pub mod layout;
+mod prefixes;
 mod roster;
+mod senders;
+mod table;
 
-pub use deployment::Deployment;
+pub use changes::changes;
+pub use deployment::{Deployment, Revised};
+pub use roster::{Router, set_roster};
+pub use senders::Issued;

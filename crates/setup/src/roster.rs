@@ -1,106 +1,152 @@
-//! Imports a roster from a CSV file with the columns `vantage`, `region` and, optionally, `cell`.
+//! The roster: which routers there are, in which cells, and where they send.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
+use std::net::{IpAddr, SocketAddr};
 
 use anyhow::{Context, Result, bail, ensure};
-use csv::{ReaderBuilder, StringRecord, Trim};
-use floodwatch_config::CellEntry;
-use floodwatch_model::names::{CellName, RegionName, VantageId};
+use floodwatch_config::{CellEntry, ClusterFile, CollectorEntry, RouterEntry};
+use floodwatch_model::keys::CollectorId;
+use floodwatch_model::names::{CellName, RegionName, VantageId, check_label};
+use floodwatch_model::topology::COLLECTORS_PER_ROUTER;
 
-/// Spreadsheets choose among these by locale.
-const DELIMITERS: [u8; 4] = *b",;\t|";
-/// Room for a title and notes above the header.
-const HEADER_WITHIN_ROWS: usize = 20;
+use crate::table::{self, Column, Row, optional, whole};
 
-struct Columns {
-    vantage: usize,
-    region: usize,
-    cell: Option<usize>,
-    width: usize,
+const COLUMNS: [Column; 7] = [
+    Column { name: "vantage", is_required: true, mistaken_for: &[] },
+    Column { name: "region", is_required: true, mistaken_for: &[] },
+    Column { name: "cell", is_required: false, mistaken_for: &["cell", "cells", "cellname", "site", "pop"] },
+    Column { name: "name", is_required: false, mistaken_for: &[] },
+    Column { name: "exporter", is_required: false, mistaken_for: &["exporter", "exporters"] },
+    Column { name: "agent", is_required: false, mistaken_for: &["agent", "agents"] },
+    Column { name: "collectors", is_required: false, mistaken_for: &["collector", "collectors"] },
+];
+
+/// One row of a roster.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Router {
+    pub region: RegionName,
+    pub cell: CellName,
+    pub entry: RouterEntry,
+    /// None for a lone vantage.
+    pub collectors: Vec<SocketAddr>,
 }
 
-impl Columns {
-    /// None if the row is not the header.
-    fn find(row: &StringRecord) -> Result<Option<Self>> {
-        let column = |name: &str| {
-            let mut found = row.iter().enumerate().filter(|(_, field)| field.eq_ignore_ascii_case(name));
-            let first = found.next().map(|(index, _)| index);
-            ensure!(found.next().is_none(), "two columns are named {name}: rename one");
-            Ok(first)
+/// The routers, and the columns that were not read. A row with no cell joins one named after its region.
+pub(crate) fn import(text: &str) -> Result<(Vec<Router>, Vec<String>)> {
+    let table = table::read(text, &COLUMNS, |field| vantage(field.trim()).is_ok())?;
+    let (mut routers, mut line_of, mut homes) = (Vec::new(), HashMap::new(), HashMap::new());
+    for Row { line, fields } in &table.rows {
+        let router = Router::read(fields).with_context(|| format!("line {line}"))?;
+        let Router { region, cell, entry: RouterEntry { vantage, .. }, .. } = &router;
+        if let Some(first) = line_of.insert(*vantage, line) {
+            bail!("lines {first} and {line} both list vantage {vantage}: remove one");
+        }
+        let home = homes.entry(cell.clone()).or_insert(region.clone());
+        ensure!(home == region, "line {line}: cell {cell} is in both {home} and {region}: rename one cell");
+        routers.push(router);
+    }
+    Ok((routers, table.ignored))
+}
+
+fn vantage(field: &str) -> Result<VantageId> {
+    let number = whole(field).parse().ok();
+    number.map(VantageId).with_context(|| format!("vantage is {field:?}: write digits only, such as 1250"))
+}
+
+impl Router {
+    fn read([number, region, cell, name, exporter, agent, collectors]: &[String; 7]) -> Result<Self> {
+        let address = |column, field| {
+            optional(field, |field| {
+                let address = field.parse::<IpAddr>().ok();
+                address.with_context(|| {
+                    format!("{column} is {field:?}: write one IP address, such as 192.0.2.1")
+                })
+            })
         };
-        let (required, cell) = (column("vantage")?.zip(column("region")?), column("cell")?);
-        Ok(required.map(|(vantage, region)| Self { vantage, region, cell, width: row.len() }))
-    }
-
-    fn read(&self, row: &StringRecord) -> Result<(VantageId, RegionName, CellName)> {
-        ensure!(row.iter().skip(self.width).all(str::is_empty), "it has more fields than the header");
-        let field = |index| row.get(index).unwrap_or_default();
-        let (vantage, region) = (field(self.vantage), field(self.region));
-        let id = vantage
-            .strip_suffix(".0")
-            .unwrap_or(vantage)
-            .parse()
-            .with_context(|| format!("vantage is {vantage:?}: write digits only, such as 1250"))?;
-        let cell = self.cell.map(field).filter(|cell| !cell.is_empty()).unwrap_or(region);
-        Ok((VantageId(id), region.parse().context("region")?, cell.parse().context("cell")?))
+        let entry = RouterEntry {
+            vantage: vantage(number)?,
+            name: optional(name, |name| Ok(check_label(name).map(|()| name.into())?))?,
+            exporter: address("exporter", exporter)?,
+            agent: address("agent", agent)?,
+        };
+        let collector = |text: &str| {
+            let address =
+                text.parse::<SocketAddr>().ok().filter(|at| at.port() != 0 && !at.ip().is_unspecified());
+            address.with_context(|| {
+                format!("collectors holds {text:?}: write the ip:port that the router sends to, such as 192.0.2.9:6343")
+            })
+        };
+        let parts =
+            collectors.split(|c: char| c.is_whitespace() || ",;".contains(c)).filter(|part| !part.is_empty());
+        let collectors: Vec<_> = parts.map(collector).collect::<Result<_>>()?;
+        ensure!(
+            collectors.len() <= COLLECTORS_PER_ROUTER && collectors.windows(2).all(|pair| pair[0] != pair[1]),
+            "collectors may list {COLLECTORS_PER_ROUTER} different addresses at most: remove one"
+        );
+        ensure!(
+            collectors.is_empty() || entry.exporter.is_some(),
+            "a router that sends to a collector needs an exporter: its source address"
+        );
+        let cell = if cell.is_empty() { region } else { cell };
+        Ok(Self {
+            region: region.parse().context("region")?,
+            cell: cell.parse().context("cell")?,
+            entry,
+            collectors,
+        })
     }
 }
 
-/// Cells come in the order of their first rows. A row with no cell joins one named after its region.
-pub fn import(text: &str) -> Result<Vec<CellEntry>> {
-    for delimiter in DELIMITERS {
-        let mut builder = ReaderBuilder::new();
-        builder.delimiter(delimiter).has_headers(false).flexible(true).trim(Trim::All);
-        let mut rows = builder.from_reader(text.as_bytes()).into_records();
-        for _ in 0..HEADER_WITHIN_ROWS {
-            if let Some(columns) = Columns::find(&rows.next().transpose()?.unwrap_or_default())? {
-                return gather(&columns, rows);
-            }
-        }
+/// Replaces the cells, the routers and the collectors. Cells come in the order of their first routers, and keep
+/// their pinned judges. A collector keeps its id and its settings while it has routers.
+pub fn set_roster(cluster: &mut ClusterFile, routers: &[Router]) {
+    let (mut cells, mut places) = (Vec::<(&Router, Vec<_>)>::new(), HashMap::new());
+    let mut senders = BTreeMap::<_, Vec<_>>::new();
+    for router in routers {
+        let place = *places.entry(&router.cell).or_insert_with(|| {
+            cells.push((router, Vec::new()));
+            cells.len() - 1
+        });
+        cells[place].1.push(router.entry.vantage);
+        router.collectors.iter().for_each(|&to| senders.entry(to).or_default().push(router.entry.vantage));
     }
-    bail!("no header row names the columns vantage and region: add one, such as `vantage,region,cell`")
-}
+    let mut pins: HashMap<_, _> = cluster.cells.drain(..).map(|cell| (cell.name, cell.judges)).collect();
+    cluster.cells.extend(cells.into_iter().map(|(first, vantages)| CellEntry {
+        name: first.cell.clone(),
+        region: first.region.clone(),
+        vantages: vantages.into_iter().collect(),
+        judges: pins.remove(&first.cell).unwrap_or_default(),
+    }));
 
-fn gather(
-    columns: &Columns,
-    rows: impl Iterator<Item = csv::Result<StringRecord>>,
-) -> Result<Vec<CellEntry>> {
-    let mut cells: Vec<(CellName, RegionName, Vec<VantageId>)> = Vec::new();
-    let (mut cell_index, mut row_of) = (HashMap::new(), HashMap::new());
-    for row in rows {
-        let row = row?;
-        if row.iter().all(str::is_empty) {
-            continue;
-        }
-        let number = row.position().map_or(0, |position| position.record() + 1);
-        let (vantage, region, cell) = columns.read(&row).with_context(|| format!("row {number}"))?;
-        if let Some(first) = row_of.insert(vantage, number) {
-            bail!("rows {first} and {number} both list vantage {vantage}: remove one");
-        }
-        let index = *cell_index.entry(cell.clone()).or_insert(cells.len());
-        if index == cells.len() {
-            cells.push((cell.clone(), region.clone(), Vec::new()));
-        }
-        let (_, home, roster) = &mut cells[index];
-        ensure!(*home == region, "row {number}: cell {cell} is in both {home} and {region}: rename one cell");
-        roster.push(vantage);
+    let is_described = |r: &&RouterEntry| r.name.is_some() || r.exporter.is_some() || r.agent.is_some();
+    cluster.routers = routers.iter().map(|router| &router.entry).filter(is_described).cloned().collect();
+    cluster.routers.sort_by_key(|router| router.vantage);
+
+    let mut keys: HashMap<_, _> = cluster.keys.iter_mut().map(|key| (key.vantage, key)).collect();
+    routers.iter().for_each(|router| _ = keys.remove(&router.entry.vantage));
+    keys.into_values().for_each(|key| key.retired = true);
+
+    for collector in cluster.collectors.iter_mut().filter(|collector| !collector.is_retired()) {
+        collector.vantages = senders.remove(&collector.address).into_iter().flatten().collect();
     }
-    ensure!(!cells.is_empty(), "there is no row below the header");
-    let entry = |(name, region, roster): (_, _, Vec<_>)| CellEntry {
-        name,
-        region,
-        vantages: roster.into_iter().collect(),
-        judges: Vec::new(),
-    };
-    Ok(cells.into_iter().map(entry).collect())
+    let last = cluster.collectors.iter().map(|collector| collector.id.0).max().unwrap_or(0);
+    for (place, (address, vantages)) in (1..).zip(senders) {
+        let id = CollectorId(last.saturating_add(place));
+        cluster.collectors.push(CollectorEntry::new(id, address, vantages.into_iter().collect()));
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn cells(text: &str) -> Vec<String> {
-        import(text).unwrap().iter().map(|c| format!("{}/{}: {}", c.region, c.name, c.vantages)).collect()
+    fn with_roster(mut cluster: ClusterFile, text: &str) -> ClusterFile {
+        set_roster(&mut cluster, &import(text).unwrap().0);
+        cluster
+    }
+
+    fn cluster(text: &str) -> ClusterFile {
+        with_roster(ClusterFile::new("test".parse().unwrap(), Vec::new(), Vec::new()), text)
     }
 
     #[test]
@@ -109,25 +155,65 @@ mod tests {
             "vantage,region,cell\n1,eu,ams\n2,eu,ams\n9,us,\n4,eu,ams\n",
             "\u{feff}Vantage;Region;Cell\r\n1;eu;ams\r\n;;\r\n2;eu;ams\r\n9;us\r\n4;eu;ams;;",
             "Roster, March\n\ncell\trouter\tregion\tvantage\nams\ta\teu\t 1\nams\tb\teu\t2\n\tc\tus\t9\n\"ams\"\td\teu\t4\n",
+            "vantage,region,cell,#site,note\r1,eu,ams,x,\"two\rlines, here\"\r2,eu,ams,x,19\" rack\r9,us\r4.0,eu,ams",
         ] {
-            assert_eq!(cells(text), ["eu/ams: 1-2, 4", "us/us: 9"], "{text:?}");
+            let cells = cluster(text).cells;
+            let cells: Vec<_> =
+                cells.iter().map(|c| format!("{}/{}: {}", c.region, c.name, c.vantages)).collect();
+            assert_eq!(cells, ["eu/ams: 1-2, 4", "us/us: 9"], "{text:?}");
         }
     }
 
     #[test]
-    fn names_the_cause_of_a_bad_row() {
+    fn names_the_line_and_the_cause_of_a_bad_row() {
         for (text, cause) in [
             ("1,eu\n", "no header row"),
             ("vantage,region\n", "no row below"),
-            ("vantage,region\n1,eu\n1,us\n", "rows 2 and 3 both list vantage 1"),
-            ("vantage,region\n1.250,eu\n", "row 2: vantage is \"1.250\""),
-            ("vantage,region\n1,250,eu\n", "row 2: it has more fields"),
-            ("vantage,region\n1,\n", "row 2: region"),
-            ("vantage,region\n1,eu\n#N/A,eu\n", "row 3: vantage is \"#N/A\""),
+            ("vantage,region\n1,eu\n1,us\n", "lines 2 and 3 both list vantage 1"),
+            ("vantage,region\n1.250,eu\n", "line 2: vantage is \"1.250\""),
+            ("vantage,region\n1,250,eu\n", "line 2: it has more fields"),
+            ("vantage,region\n1,\n", "line 2: region"),
+            ("Title\r\n\r\nvantage,region\r\n1,eu\r\n\r\n\r\n#N/A,eu\r\n", "line 7: vantage is \"#N/A\""),
+            ("vantage,region,note\n1,eu,\"a\nb\"\nx,eu\n", "line 4: vantage"),
             ("vantage,region,cell\n1,eu,a\n2,us,a\n", "cell a is in both eu and us"),
+            ("vantage,region,note\n1,eu,a\n2,eu,\"b (old\n3,eu,c\n", "line 3: a quote is not closed"),
+            ("vantage,region,note\n1,eu,\"a\n2,eu,b\n3,eu,\"c\n4,eu,d\n", "line 2: a quote is not closed"),
+            ("vantage,region,name,exporter\n1,eu,\"a,192.0.2.1", "line 2: a quote is not closed"),
+            ("vantage,region,\"note\n1,eu,a\n", "line 1: a quote is not closed"),
+            ("vantage,region,site\n1,eu,ams\n", "line 1: the column \"site\" would not be read"),
+            ("vantage,region,Cell name\n1,eu,ams\n", "if it means cell, name it cell"),
+            ("vantage,region,collector\n1,eu,192.0.2.1:6343\n", "name it collectors"),
+            (
+                "vantage,region,collectors\n1,eu,192.0.2.1:6343\n",
+                "line 2: a router that sends to a collector needs",
+            ),
+            ("vantage,region,exporter,collectors\n1,eu,::1,192.0.2.1\n", "write the ip:port"),
+            (
+                "vantage,region,exporter,collectors\n1,eu,::1,[::1]:1 [::1]:2 [::1]:3\n",
+                "2 different addresses",
+            ),
+            ("vantage,region,name\n1,eu,a\u{1b}[2J\n", "no control character"),
         ] {
             let error = format!("{:#}", import(text).unwrap_err());
-            assert!(error.contains(cause), "{error}");
+            assert!(error.contains(cause), "{text:?}: {error}");
         }
+    }
+
+    #[test]
+    fn a_collector_keeps_its_id_and_no_other_ever_gets_it() {
+        let roster = |to: &str| format!("vantage,region,exporter,collectors\n1,eu,::1,{to}\n");
+        let ids = |cluster: &ClusterFile| -> Vec<_> {
+            cluster
+                .collectors
+                .iter()
+                .filter(|c| !c.is_retired())
+                .map(|c| (c.id.0, c.address.port()))
+                .collect()
+        };
+        let first = cluster(&roster("[::1]:20 [::1]:30"));
+        assert_eq!(ids(&first), [(1, 20), (2, 30)]);
+        let second = with_roster(first, &roster("[::1]:10 [::1]:20"));
+        assert_eq!(ids(&second), [(1, 20), (3, 10)]);
+        assert_eq!(ids(&with_roster(second, &roster("[::1]:30"))), [(4, 30)]);
     }
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use floodwatch_config::{CellEntry, ClusterFile, ServerConfig, Version, read_text, replace};
+use floodwatch_config::{CellEntry, ClusterFile, ServerConfig, read_text, replace};
 use floodwatch_model::time::{Epoch, UnixMs};
 use floodwatch_model::verdict::{Evidence, FloodKind, Ruling, Verdict};
 use floodwatch_setup::Deployment;
@@ -51,14 +51,10 @@ pub fn for_hosts(file: &Path, dir: &Path, hosts: &[Host], base_port: u16) -> Res
 /// Fills a claimed folder. `text` is the scenario's file, of which it keeps a copy.
 pub fn prepare(dir: &Path, text: &str, scenario: &Scenario, servers: Vec<Addresses>) -> Result<Stage> {
     let world = World::new(scenario);
+    let servers = layout::entries(servers, scenario.fleet.members())?;
     let cluster = ClusterFile {
-        version: Version,
-        name: "drill".parse()?,
-        revision: 1,
         tolerated_liars: scenario.fleet.tolerated_liars,
-        servers: layout::entries(servers, scenario.fleet.members())?,
-        cells: world.cells().iter().map(CellEntry::from).collect(),
-        keys: Vec::new(),
+        ..ClusterFile::new("drill".parse()?, servers, world.cells().iter().map(CellEntry::from).collect())
     };
     let deployment = Deployment::create(&dir.join(DEPLOYMENT), cluster)?;
     deployment.write_servers_and_clients()?;

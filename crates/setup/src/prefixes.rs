@@ -1,0 +1,154 @@
+//! Imports the prefix list: whose each prefix is, which routers guard it, and its limits.
+
+use std::collections::HashMap;
+use std::net::IpAddr;
+
+use anyhow::{Context, Error, Result, bail};
+use floodwatch_config::VantageIds;
+use floodwatch_model::groups::{Limits, Listing, PrefixList};
+use floodwatch_model::names::check_label;
+use ipnet::IpNet;
+
+use crate::table::{self, Column, Row, optional, whole};
+
+const COLUMNS: [Column; 8] = [
+    Column { name: "prefix", is_required: true, mistaken_for: &[] },
+    Column { name: "customer", is_required: false, mistaken_for: &["customer", "customers", "client"] },
+    Column {
+        name: "vantages",
+        is_required: false,
+        mistaken_for: &["vantage", "vantages", "guard", "guards", "router", "routers"],
+    },
+    Column { name: "floor_pps", is_required: false, mistaken_for: &["floor"] },
+    Column { name: "floor_bps", is_required: false, mistaken_for: &["floor"] },
+    Column { name: "ceiling_pps", is_required: false, mistaken_for: &["ceiling"] },
+    Column { name: "ceiling_bps", is_required: false, mistaken_for: &["ceiling"] },
+    Column { name: "exempt", is_required: false, mistaken_for: &["exempt", "exemption", "exempted"] },
+];
+
+/// The list, and the columns that were not read. What one row of a prefix leaves empty, another may give.
+pub(crate) fn import(text: &str) -> Result<(PrefixList, Vec<String>)> {
+    let table = table::read(text, &COLUMNS, |field| net(field.trim()).is_ok())?;
+    let mut listings = HashMap::<_, (usize, Listing)>::new();
+    for Row { line, fields } in &table.rows {
+        let row = listing(fields).with_context(|| format!("line {line}"))?;
+        let (first, known) =
+            listings.entry(row.net).or_insert((*line, Listing { guards: vec![], ..row.clone() }));
+        let net = row.net;
+        merge(known, row).with_context(|| format!("lines {first} and {line} both list {net}"))?;
+        known.check().with_context(|| format!("line {line}"))?;
+    }
+    Ok((PrefixList::new(listings.into_values().map(|(_, listing)| listing).collect())?, table.ignored))
+}
+
+fn merge(known: &mut Listing, row: Listing) -> Result<()> {
+    fn fill<T: PartialEq>(column: &str, known: &mut Option<T>, given: Option<T>) -> Result<()> {
+        match (&known, given) {
+            (Some(a), Some(b)) if *a != b => bail!("{column} differs: make them agree"),
+            (None, given) => *known = given,
+            _ => {}
+        }
+        Ok(())
+    }
+    fill("customer", &mut known.customer, row.customer)?;
+    fill("floor_pps", &mut known.limits.floor_pps, row.limits.floor_pps)?;
+    fill("floor_bps", &mut known.limits.floor_bps, row.limits.floor_bps)?;
+    fill("ceiling_pps", &mut known.limits.ceiling_pps, row.limits.ceiling_pps)?;
+    fill("ceiling_bps", &mut known.limits.ceiling_bps, row.limits.ceiling_bps)?;
+    if known.limits.is_exempt != row.limits.is_exempt {
+        bail!("only one is exempt: make them agree");
+    }
+    known.guards.extend(row.guards);
+    Ok(())
+}
+
+fn listing(fields: &[String; 8]) -> Result<Listing> {
+    let [prefix, customer, vantages, floor_pps, floor_bps, ceiling_pps, ceiling_bps, exempt] = fields;
+    let guard = whole(vantages).parse::<VantageIds>().and_then(|ids| ids.guard());
+    let limits = Limits {
+        floor_pps: optional(floor_pps, rate).context("floor_pps")?,
+        floor_bps: optional(floor_bps, rate).context("floor_bps")?,
+        ceiling_pps: optional(ceiling_pps, rate).context("ceiling_pps")?,
+        ceiling_bps: optional(ceiling_bps, rate).context("ceiling_bps")?,
+        is_exempt: match whole(exempt).to_lowercase().as_str() {
+            "yes" | "y" | "true" | "1" => true,
+            "" | "no" | "n" | "false" | "0" => false,
+            _ => bail!("exempt is {exempt:?}: write yes or no"),
+        },
+    };
+    Ok(Listing {
+        net: net(prefix)?,
+        customer: optional(customer, |name| Ok(check_label(name).map(|()| name.into())?))?,
+        guards: vec![guard.map_err(Error::msg).context("vantages")?],
+        limits,
+    })
+}
+
+/// A bare address is a host's prefix.
+fn net(field: &str) -> Result<IpNet> {
+    // The standard library refuses leading zeros, which some tools read as octal.
+    let address = field.split('/').next().and_then(|address| address.parse::<IpAddr>().ok());
+    let net =
+        address.and_then(|host| if field.contains('/') { field.parse().ok() } else { Some(host.into()) });
+    net.with_context(|| format!("prefix is {field:?}: write one, such as 203.0.113.0/24 or 2001:db8::/32"))
+}
+
+/// `1.500` and `1,500` mean different things in different countries, so neither is read.
+fn rate(field: &str) -> Result<u64> {
+    let scaled = |(suffix, scale)| Some(field.strip_suffix(suffix)?.trim_end().parse::<f64>().ok()? * scale);
+    let scales = [('k', 1e3), ('K', 1e3), ('M', 1e6), ('G', 1e9), ('T', 1e12)];
+    let is_plain = !whole(field).contains('.') || field.contains(['e', 'E']);
+    let rate = scales.into_iter().find_map(scaled).or_else(|| field.parse().ok().filter(|_| is_plain));
+    let rate = rate.filter(|rate| (0.0..1e18).contains(rate)).map(|rate| rate.round() as u64);
+    rate.with_context(|| format!("{field:?} is not a rate: write 400000, 400k or 1.5G"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_of_one_prefix_are_its_guards_and_prefixes_share_a_guard() {
+        let text = "Prefix;Customer;Vantages;Ceiling (bps);floor_pps;exempt\n\
+            203.0.113.0/24;acme;1-3 7;1.5G;;\n2001:db8::1;;;;;yes\n203.0.113.0/24;;9;;5e4;no\n\
+            198.51.100.0/24;Müller & Co;7, 3, 2, 1\n";
+        let (list, ignored) = import(text).unwrap();
+        let [muller, acme, host] = &list.prefixes[..] else { panic!("{list:?}") };
+        let guards: Vec<Vec<_>> =
+            list.guards_of(acme).map(|g| g.vantages.iter().map(|v| v.0).collect()).collect();
+        assert_eq!(guards, [vec![1, 2, 3, 7], vec![9]]);
+        assert_eq!((&muller.guards[..], list.guards.len()), (&acme.guards[..1], 2));
+        assert_eq!((acme.limits.ceiling_bps, acme.limits.floor_pps), (Some(1_500_000_000), Some(50_000)));
+        assert_eq!(
+            (acme.customer.as_deref(), muller.customer.as_deref()),
+            (Some("acme"), Some("Müller & Co"))
+        );
+        assert!(host.limits.is_exempt && host.guards.is_empty() && host.net.prefix_len() == 128);
+        assert!(ignored.is_empty());
+    }
+
+    #[test]
+    fn names_the_line_and_the_cause_of_a_bad_row() {
+        for (text, cause) in [
+            ("prefix\n10.0.0.1/8\n", "line 2: 10.0.0.1/8 has bits set beyond its length: write 10.0.0.0/8"),
+            ("prefix\n\n010.0.0.0/8\n", "line 3: prefix is \"010.0.0.0/8\""),
+            ("prefix,customer\n10.0.0.0/8,\"a\n11.0.0.0/8,b\n", "line 2: a quote is not closed"),
+            (
+                "prefix,customer\n10.0.0.0/8,a\n10.0.0.0/8,b\n",
+                "lines 2 and 3 both list 10.0.0.0/8: customer differs",
+            ),
+            ("prefix,guard\n10.0.0.0/8,1\n", "name it vantages"),
+            ("prefix,ceiling\n10.0.0.0/8,1\n", "the column \"ceiling\" would not be read"),
+            ("prefix,vantages\n10.0.0.0/8,4-Jan\n", "line 2: vantages: \"4-Jan\" is not"),
+            ("prefix,vantages\n10.0.0.0/8,1-4000000000\n", "the limit is"),
+            ("prefix,floor_pps\n10.0.0.0/8,20.000\n", "floor_pps: \"20.000\" is not a rate"),
+            ("prefix,floor_pps\n10.0.0.0/8,nan\n", "is not a rate"),
+            ("prefix,ceiling_pps\n10.0.0.0/8,0\n", "a ceiling of 0"),
+            ("prefix,floor_bps,ceiling_bps\n10.0.0.0/8,2G,1G\n", "a floor above its ceiling"),
+            ("prefix,exempt\n10.0.0.0/8,maybe\n", "write yes or no"),
+        ] {
+            let error = format!("{:#}", import(text).unwrap_err());
+            assert!(error.contains(cause), "{text:?}: {error}");
+        }
+    }
+}
