@@ -1,1 +1,23 @@
 //! Plays routers that export realistic traffic.
+//!
+//! A [`Carrier`] is the routers and customers of a scenario. A [`Script`] is all the traffic that crosses
+//! them, and the truth about it. A [`Player`] samples that traffic at any range of the routers, and hands
+//! back their datagrams. Nothing here opens a socket, reads a clock, or knows how floods are detected.
+
+mod carrier;
+mod draw;
+mod elephants;
+mod export;
+mod packet;
+mod player;
+mod roles;
+mod script;
+mod shape;
+mod stream;
+mod truth;
+mod vectors;
+
+pub use carrier::{Carrier, Customer, Router};
+pub use player::{Datagram, FRAME_S, Player};
+pub use script::Script;
+pub use truth::{Event, EventKind, TrueAttack};

@@ -14,11 +14,11 @@ const MAX_REPEATS: u32 = 100_000;
 const MAX_TARGETS: usize = 64;
 const MAX_READERS: usize = 10_000;
 const MEMBERS: [usize; 4] = [1, 2, 3, 5];
-const SHARE: RangeInclusive<f64> = 0.0..=1.0;
+pub(super) const SHARE: RangeInclusive<f64> = 0.0..=1.0;
 const INTENSITY: RangeInclusive<f64> = 0.0..=10_000.0;
-const SPAN_S: RangeInclusive<f64> = 0.0..=YEAR_S;
+pub(super) const SPAN_S: RangeInclusive<f64> = 0.0..=YEAR_S;
 
-type Checked = Result<(), Problem>;
+pub(super) type Checked = Result<(), Problem>;
 
 pub(super) struct Problem {
     table: Table,
@@ -47,21 +47,21 @@ impl Problem {
 
 /// A place in the file. The top level has no name.
 #[derive(Clone, Copy)]
-struct Table {
+pub(super) struct Table {
     name: &'static str,
     index: usize,
 }
 
 impl Table {
-    fn named(name: &'static str) -> Self {
+    pub(super) fn named(name: &'static str) -> Self {
         Self { name, index: 0 }
     }
 
-    fn require(self, holds: bool, key: &'static str, text: impl ToString) -> Checked {
+    pub(super) fn require(self, holds: bool, key: &'static str, text: impl ToString) -> Checked {
         if holds { Ok(()) } else { Err(Problem { table: self, key, text: text.to_string() }) }
     }
 
-    fn within<T: PartialOrd + std::fmt::Display>(
+    pub(super) fn within<T: PartialOrd + std::fmt::Display>(
         self,
         key: &'static str,
         value: T,
@@ -82,7 +82,7 @@ impl Table {
         Ok(())
     }
 
-    fn regions(self, regions: &Regions, fleet: &Layout) -> Checked {
+    pub(super) fn regions(self, regions: &Regions, fleet: &Layout) -> Checked {
         match regions {
             Regions::All => Ok(()),
             Regions::Listed(listed) => self.numbers("regions", listed, "r", fleet.regions),
@@ -101,7 +101,12 @@ impl Table {
         self.servers(key, servers, fleet)
     }
 
-    fn schedule(self, schedule: Schedule) -> Checked {
+    pub(super) fn delay(self, [least, most]: [f64; 2]) -> Checked {
+        self.within("delay_ms", most, 0.0..=60_000.0)?;
+        self.within("delay_ms", least, 0.0..=most)
+    }
+
+    pub(super) fn schedule(self, schedule: Schedule) -> Checked {
         let Schedule { at_s, for_s, repeat, every_s, .. } = schedule;
         self.within("at_s", at_s, SPAN_S)?;
         self.require(for_s > 0.0, "for_s", format_args!("is {for_s}: it must be above 0"))?;
@@ -115,7 +120,7 @@ impl Table {
     }
 }
 
-fn each<T>(name: &'static str, tables: &[T], check: impl Fn(Table, &T) -> Checked) -> Checked {
+pub(super) fn each<T>(name: &'static str, tables: &[T], check: impl Fn(Table, &T) -> Checked) -> Checked {
     let fix = format_args!("has {} tables: use at most {MAX_TABLES}", tables.len());
     Table::named("").require(tables.len() <= MAX_TABLES, name, fix)?;
     tables.iter().enumerate().try_for_each(|(index, table)| check(Table { name, index }, table))
@@ -127,6 +132,7 @@ pub(super) fn check(scenario: &Scenario) -> Checked {
     check_fleet(fleet)?;
     check_traffic(&scenario.traffic)?;
     Table::named("network").within("rtt_ms", scenario.network.rtt_ms, 0.0..=10_000.0)?;
+    super::check_routers::check(scenario)?;
     each("flood", &scenario.floods, |at, flood| check_flood(at, flood, scenario))?;
     each("surge", &scenario.surges, |at, surge| {
         at.regions(&surge.regions, fleet)?;
@@ -148,9 +154,7 @@ pub(super) fn check(scenario: &Scenario) -> Checked {
         at.schedule(drowning.schedule(until_s))?;
         at.within("fraction", drowning.fraction, SHARE)?;
         at.within("loss", drowning.loss, SHARE)?;
-        let [least, most] = drowning.delay_ms;
-        at.within("delay_ms", most, 0.0..=60_000.0)?;
-        at.within("delay_ms", least, 0.0..=most)
+        at.delay(drowning.delay_ms)
     })?;
     each("junk", &scenario.junk, |at, junk| {
         at.fixed_servers("servers", &junk.servers, fleet)?;
@@ -214,6 +218,17 @@ fn check_flood(at: Table, flood: &Flood, scenario: &Scenario) -> Checked {
 fn check_fault(at: Table, fault: &Fault, scenario: &Scenario) -> Checked {
     at.schedule(fault.schedule(scenario.duration_s))?;
     check_cut(at, fault, &scenario.fleet)?;
+    if let Some(collectors) = &fault.collectors {
+        let count = scenario.routers.as_ref().map_or(0, |routers| routers.collectors);
+        at.require(count > 0, "collectors", "needs a [routers] table")?;
+        let is_alone = fault.servers.is_none() && fault.regions.is_none();
+        at.require(is_alone, "collectors", "does not go with servers or regions: use a table for each")?;
+        let is_playable = matches!(fault.action, Action::Kill | Action::Pause | Action::Wipe);
+        at.require(is_playable, "action", "must be \"kill\", \"pause\" or \"wipe\" for collectors")?;
+        return at.numbers("collectors", collectors, "", count);
+    }
+    let is_playable = scenario.routers.is_none() || fault.action != Action::RestartVantages;
+    at.require(is_playable, "action", "does not go with [routers]: use \"wipe\" on collectors")?;
     match (fault.action == Action::RestartVantages, &fault.servers, &fault.regions) {
         (true, None, Some(regions)) => at.regions(regions, &scenario.fleet),
         (true, Some(_), _) => at.require(false, "servers", "does not go with restart-vantages: use regions"),

@@ -1,15 +1,19 @@
 //! The scenario file. Times are seconds from t0, when warm-up is over.
 
 mod check;
+mod check_routers;
+mod routers;
 mod selection;
 
 use std::path::Path;
 
 use anyhow::Context;
+use floodwatch_model::groups::Tolerance;
 use floodwatch_model::verdict::FloodKind;
 use ipnet::IpNet;
 use serde::Deserialize;
 
+pub use self::routers::*;
 pub use self::selection::{Regions, Servers};
 use crate::schedule::Schedule;
 
@@ -37,6 +41,18 @@ pub struct Scenario {
     pub junk: Vec<Junk>,
     #[serde(default, rename = "fault")]
     pub faults: Vec<Fault>,
+    /// If present, routers export the traffic, and the tables below replace floods, surges and liars.
+    pub routers: Option<Routers>,
+    #[serde(default, rename = "attack")]
+    pub attacks: Vec<Attack>,
+    #[serde(default, rename = "service")]
+    pub services: Vec<Service>,
+    #[serde(default, rename = "reroute")]
+    pub reroutes: Vec<Reroute>,
+    #[serde(default, rename = "forgery")]
+    pub forgeries: Vec<Forgery>,
+    #[serde(default)]
+    pub mix: Mix,
 }
 
 impl Scenario {
@@ -72,6 +88,8 @@ pub struct Layout {
     /// Verdicts already in the ledger at the start.
     pub history: u64,
     pub tolerated_liars: f64,
+    /// The most that are tolerated in any cell or guard.
+    pub max_liars: Option<u32>,
 }
 
 impl Default for Layout {
@@ -86,11 +104,16 @@ impl Default for Layout {
             readers: 41,
             history: 0,
             tolerated_liars: floodwatch_model::topology::DEFAULT_TOLERATED_LIARS,
+            max_liars: None,
         }
     }
 }
 
 impl Layout {
+    pub fn tolerance(&self) -> Tolerance {
+        Tolerance { share: self.tolerated_liars, most: self.max_liars }
+    }
+
     /// How many of the servers, from the first, vote in the ledger.
     pub fn members(&self) -> usize {
         self.members.unwrap_or(self.servers.min(3))
@@ -317,8 +340,10 @@ pub struct Fault {
     pub at_s: f64,
     pub for_s: f64,
     pub action: Action,
-    /// Present for every action but `RestartVantages`.
+    /// Present unless `regions` or `collectors` is.
     pub servers: Option<Servers>,
+    /// For `Kill`, `Pause` and `Wipe` in a scenario with routers.
+    pub collectors: Option<Vec<usize>>,
     /// Present for `RestartVantages` alone.
     pub regions: Option<Regions>,
     /// For `Cut` alone: those who do not hear `servers`. Never `Busiest`.
@@ -378,4 +403,8 @@ scheduled! {
     Liars: |_| (1, 0.0);
     Drowning: |_| (1, 0.0);
     Junk: |_| (1, 0.0);
+    Attack: |it| (it.repeat, it.every_s);
+    Service: |it| (it.repeat, it.every_s);
+    Forgery: |it| (it.repeat, it.every_s);
+    Reroute: |_| (1, 0.0);
 }

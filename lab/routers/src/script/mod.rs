@@ -1,0 +1,54 @@
+//! All the traffic of a scenario, worked out from its seed before any of it is played.
+
+mod attacks;
+mod calm;
+mod lies;
+mod mix;
+mod writer;
+
+use floodwatch_synth::Scenario;
+
+use self::writer::Writer;
+use crate::carrier::Carrier;
+use crate::stream::{Leg, Trouble};
+use crate::truth::Event;
+
+#[derive(Debug)]
+pub struct Script {
+    pub carrier: Carrier,
+    /// In order of their starts, as are the legs and the troubles.
+    pub events: Vec<Event>,
+    pub(crate) seed: u64,
+    pub(crate) legs: Vec<Leg>,
+    pub(crate) troubles: Vec<Trouble>,
+}
+
+impl Script {
+    /// `None` if the scenario has no `[routers]`.
+    pub fn new(scenario: &Scenario) -> Option<Self> {
+        let carrier = Carrier::new(scenario)?;
+        let mut writer = Writer::new(&carrier, scenario.seed);
+        let scenario = &mix::drawn_into(scenario, &carrier, &mut writer.rng);
+        let (until_s, regions) = (scenario.duration_s, 0..scenario.fleet.regions);
+        regions.clone().for_each(|region| writer.settle(region));
+        macro_rules! play {
+            ($($tables:ident => $write:ident),*) => {$(
+                for table in &scenario.$tables {
+                    for spell in table.schedule(until_s).spells() {
+                        for region in regions.clone().filter(|&region| table.regions.contains(region)) {
+                            writer.$write(table, region, spell);
+                        }
+                    }
+                }
+            )*};
+        }
+        play!(attacks => attack, services => service, reroutes => reroute, forgeries => forgery);
+        play!(drowning => drown);
+        writer.route_standing();
+        let Writer { mut events, mut legs, mut troubles, .. } = writer;
+        events.sort_by(|a, b| a.spell.start_s.total_cmp(&b.spell.start_s));
+        legs.sort_by(|a, b| a.spell.start_s.total_cmp(&b.spell.start_s));
+        troubles.sort_by(|a, b| a.spell.start_s.total_cmp(&b.spell.start_s));
+        Some(Self { carrier, events, seed: scenario.seed, legs, troubles })
+    }
+}
