@@ -61,6 +61,11 @@ impl Meta {
         self.bodies.iter().find(|body| body.link().hash == hash)
     }
 
+    /// The disk has been given every slot up to this one, while its server was stopped.
+    pub fn fill_up_to(&mut self, number: u64) {
+        self.gaps.fill_up_to(number);
+    }
+
     /// Declares members dead. The next recovery does not wait for them, unless this disk is an old copy.
     pub fn excuse(&mut self, members: impl IntoIterator<Item = ServerName>) {
         self.excused = members.into_iter().collect();

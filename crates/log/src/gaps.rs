@@ -16,11 +16,15 @@ pub struct Gap {
 
 /// In ascending order, and apart from each other.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Gaps(Vec<Gap>);
+pub struct Gaps {
+    gaps: Vec<Gap>,
+    /// Heads that we jumped from. Whatever fills the gap above one must continue it.
+    seams: Vec<Link>,
+}
 
 impl Gaps {
     pub fn as_slice(&self) -> &[Gap] {
-        &self.0
+        &self.gaps
     }
 
     pub fn add(&mut self, mut gap: Gap) {
@@ -28,23 +32,43 @@ impl Gaps {
         if gap.first > gap.last.number {
             return;
         }
-        self.0.retain(|other| {
-            let is_apart = other.last.number < gap.first || gap.last.number < other.first;
+        self.gaps.retain(|other| {
+            let is_apart = other.last.number < gap.first - 1 || gap.last.number < other.first - 1;
             if !is_apart {
                 gap = Gap { first: gap.first.min(other.first), last: gap.last.max(other.last) };
             }
             is_apart
         });
-        self.0.insert(self.0.partition_point(|other| other.first < gap.first), gap);
-        if self.0.len() > MAX_GAPS {
-            self.0[1].first = self.0[0].first;
-            self.0.remove(0);
+        self.gaps.insert(self.gaps.partition_point(|other| other.first < gap.first), gap);
+        if self.gaps.len() > MAX_GAPS {
+            self.gaps[1].first = self.gaps[0].first;
+            self.gaps.remove(0);
         }
+    }
+
+    /// We go on from `to` without the slots after `from`.
+    pub fn jump(&mut self, from: Link, to: Link) {
+        self.add(Gap { first: from.number + 1, last: to });
+        if from.number < to.number && self.seams.len() < MAX_GAPS {
+            self.seams.push(from);
+        }
+    }
+
+    /// Whether the history that we hold has another slot under this number.
+    pub fn contradicts(&self, link: Link) -> bool {
+        self.seams.iter().any(|seam| seam.number == link.number && *seam != link)
+    }
+
+    pub fn fill_up_to(&mut self, number: u64) {
+        self.gaps.retain(|gap| gap.last.number > number);
+        self.gaps.iter_mut().for_each(|gap| gap.first = gap.first.max(number + 1));
+        self.seams.retain(|seam| seam.number >= number);
     }
 
     /// The gap that ends at `last` now ends at `rest`, or is closed.
     pub fn shrink(&mut self, last: Link, rest: Link) {
-        self.0.iter_mut().filter(|gap| gap.last == last).for_each(|gap| gap.last = rest);
-        self.0.retain(|gap| gap.first <= gap.last.number);
+        self.gaps.iter_mut().filter(|gap| gap.last == last).for_each(|gap| gap.last = rest);
+        self.gaps.retain(|gap| gap.first <= gap.last.number);
+        self.seams.retain(|seam| !(rest.number..last.number).contains(&seam.number));
     }
 }

@@ -1,0 +1,124 @@
+//! What this server says of its own accord, and how it makes up for lost messages.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodwatch_model::names::ServerName;
+
+use super::{Action, Ledger, Phase};
+use crate::bodies::Piece;
+use crate::members::Members;
+use crate::message::{Beat, Body, Message};
+use crate::slot::{Hash, Slot};
+
+/// A disk that takes 5 s over a write is of no use to a commit.
+const STALLED_TICKS: u32 = 100;
+
+impl Ledger {
+    pub(super) fn send(&mut self, to: &ServerName, body: Body) {
+        if *to == self.setup.me {
+            return self.on_body(to, body);
+        }
+        let stamp = self.clocks.stamp(to, self.now);
+        let message = Message { ledger: self.ledger, stamp, lives: self.meta.lives.clone(), body };
+        self.actions.push_back(Action::Send { to: to.clone(), message });
+    }
+
+    fn others(&self) -> BTreeSet<ServerName> {
+        let members = self.members().into_iter().flat_map(Members::all);
+        members.chain(&self.setup.servers).filter(|server| **server != self.setup.me).cloned().collect()
+    }
+
+    pub(super) fn beat(&self) -> Beat {
+        let voting = self.is_voting();
+        let offers_needed = self.synced.members.as_ref().and_then(|members| {
+            if voting || self.synced.tip.head.number == members.founded {
+                return Some(1);
+            }
+            (self.synced.joined && members.voters.contains(&self.setup.me)).then(|| members.overlap() as u8)
+        });
+        let is_stalled = self.writing.as_ref().is_some_and(|(_, ticks)| *ticks > STALLED_TICKS);
+        Beat {
+            head: self.meta.tip.head,
+            fit: self.phase == Phase::Running && !is_stalled,
+            voting,
+            offers_needed,
+            missing: self.missing().iter().map(|gap| gap.last.number - gap.first + 1).sum(),
+            silent: self.peers.silent(&self.setup.me),
+        }
+    }
+
+    pub(super) fn send_beats(&mut self) {
+        let beat = self.beat();
+        self.others().iter().for_each(|server| self.send(server, Body::Beat(beat.clone())));
+    }
+
+    /// Learners count the votes themselves, so they learn as early as the voters do.
+    pub(super) fn announce(&mut self) {
+        let tip = self.synced.tip;
+        for server in self.others() {
+            let peer = self.peers.get(&server).and_then(|peer| peer.tip);
+            let is_lacked = |body: &&Slot| {
+                let holds = peer.is_some_and(|peer| peer.named().any(|hash| hash == body.link().hash));
+                !holds && self.peers.get(&server).is_none_or(|peer| peer.head.number <= tip.head.number)
+            };
+            let mut inline = None;
+            for body in self.synced.bodies.iter().filter(is_lacked).cloned().collect::<Vec<_>>() {
+                if Piece::count(&body) == 1 && inline.is_none() {
+                    inline = Some(body);
+                } else {
+                    self.send_body(&server, &body);
+                }
+            }
+            self.send(&server, Body::Tip { tip, body: inline });
+        }
+    }
+
+    /// A body crosses each link once. Voters pass it on to each other, so that its author's death costs them no
+    /// round trip. Lost pieces are for the receiver to ask for.
+    fn send_body(&mut self, to: &ServerName, body: &Slot) {
+        let hash = body.link().hash;
+        let is_ours_to_send = self.is_voter(to) || self.open.authored == Some(hash);
+        if is_ours_to_send && body.prev() == self.head() && self.open.sent.insert((to.clone(), hash)) {
+            (0..)
+                .map_while(|index| Piece::of(body, index))
+                .for_each(|piece| self.send(to, Body::Piece(piece)));
+        }
+    }
+
+    /// Returns whether anything is still awaited.
+    pub(super) fn resend(&mut self) -> bool {
+        let is_open = self.synced.tip.promised.is_some() && self.synced.tip.head == self.head();
+        let is_repeated = self.phase == Phase::Running && (is_open || self.repeats > 0);
+        if is_repeated {
+            self.repeats = self.repeats.saturating_sub(1);
+            self.announce();
+        }
+        // A read has a majority's answers to wait for, so it is repeated half as often.
+        if self.resends.is_multiple_of(2) {
+            self.reads.ask_again();
+        }
+        self.ask_for_bodies() || is_repeated || self.reads.is_pending()
+    }
+
+    /// Returns whether any is lacking.
+    fn ask_for_bodies(&mut self) -> bool {
+        let (head, is_voting) = (self.head(), self.is_voting());
+        let mut holders: BTreeMap<Hash, Vec<ServerName>> = BTreeMap::new();
+        for (name, peer) in self.peers.iter() {
+            let tip = peer.tip.filter(|tip| tip.head == head).unwrap_or_default();
+            let offered = tip.promised.filter(|_| is_voting && tip.promised > self.meta.tip.promised);
+            let chosen = (peer.head.number == head.number + 1).then_some(peer.head.hash);
+            for hash in [offered, tip.voted()].into_iter().flatten().map(|ballot| ballot.hash).chain(chosen) {
+                if self.bodies.get(&hash).is_none() {
+                    holders.entry(hash).or_default().push(name.clone());
+                }
+            }
+        }
+        for (&hash, holders) in &holders {
+            if let Some((tries, pieces)) = self.bodies.take_request(head.number + 1, hash) {
+                self.send(&holders[tries % holders.len()], Body::Want { hash, pieces });
+            }
+        }
+        !holders.is_empty()
+    }
+}

@@ -1,0 +1,218 @@
+//! Acting on what has been taken in. It runs once for a burst of inputs, so that they share a write.
+
+use std::collections::BTreeSet;
+
+use floodwatch_model::names::ServerName;
+
+use super::{Action, Ledger, Phase};
+use crate::backfill::Contradiction;
+use crate::ballot::{Ballot, Tip, Vote};
+use crate::durable::Write;
+use crate::members::Members;
+use crate::membership;
+use crate::message::Body;
+use crate::paxos::{self, Turn};
+use crate::planted::Bug;
+use crate::slot::{Hash, Slot};
+
+/// A new head is announced this many more times. Heartbeats make up for any worse luck.
+const REPEATS: u32 = 2;
+
+impl Ledger {
+    pub(super) fn settle(&mut self) {
+        if matches!(self.phase, Phase::Diverged(_)) {
+            return;
+        }
+        if self.members().is_none() {
+            self.find_ledger();
+        }
+        if let Some(link) = self.chain.take_due_checkpoint() {
+            self.actions.push_back(Action::TakeCheckpoint(link));
+        } else if let Some(slot) = self.decided() {
+            self.learn(slot);
+        }
+        // The caller sees a new head first, so that its next proposal shares the write.
+        if !self.actions.is_empty() {
+            self.settled = false;
+            return;
+        }
+        self.recover();
+        self.advance();
+        self.welcome_joiners();
+        self.serve_reads();
+        self.write();
+        self.fetch();
+        self.trim_bodies();
+    }
+
+    /// The other voters' tips in the open slot.
+    fn heard(&self) -> Vec<Tip> {
+        let Some(members) = self.members() else { return Vec::new() };
+        let fenced = members.fenced.iter().filter(|_| self.planted.has(Bug::AnyMajorityReadmits));
+        let tips = members.voters.iter().chain(fenced).filter_map(|voter| self.peers.get(voter)?.tip);
+        tips.filter(|tip| tip.head == self.meta.tip.head && tip.promised.is_some()).collect()
+    }
+
+    fn may_vote(&self) -> bool {
+        let is_fenced = || self.members().is_some_and(|members| members.fenced.contains(&self.setup.me));
+        self.is_voting()
+            || (self.planted.has(Bug::AnyMajorityReadmits) && self.phase == Phase::Running && is_fenced())
+    }
+
+    /// The next slot, if a majority has voted for it, or it is a peer's head.
+    fn decided(&self) -> Option<Slot> {
+        let head = self.head();
+        let mut tips = self.heard();
+        tips.extend(Some(self.synced.tip).filter(|tip| self.may_vote() && tip.head == head));
+        let voted = paxos::chosen(&tips, self.members()?.majority());
+        let heads = self.peers.iter().map(|(_, peer)| peer.head).filter(|link| link.number > head.number);
+        let mut bodies =
+            voted.into_iter().chain(heads.map(|link| link.hash)).filter_map(|hash| self.bodies.get(&hash));
+        bodies.find(|body| body.prev() == head).cloned()
+    }
+
+    fn advance(&mut self) {
+        if !self.may_vote() {
+            return;
+        }
+        let (before, heard) = (self.meta.tip, self.heard());
+        self.take_turn(&heard, None);
+        if self.meta.tip.promised.is_none()
+            && let Some(ballot) = self.bid()
+        {
+            self.take_turn(&heard, Some(ballot));
+        }
+        if self.meta.tip != before {
+            self.keep_bodies();
+        }
+    }
+
+    fn take_turn(&mut self, heard: &[Tip], bid: Option<Ballot>) {
+        let Some(members) = &self.meta.members else { return };
+        let is_owner = self.planted.has(Bug::OwnedBallot) && members.voters.first() == Some(&self.setup.me);
+        if let Some(ballot) = bid.filter(|_| is_owner).map(|bid| Ballot { round: 0, ..bid }) {
+            (self.meta.tip.promised, self.meta.tip.vote) = (Some(ballot), Some(Vote { ballot, cast: true }));
+            return;
+        }
+        let (ours, ticks_to_hold) = (&mut self.meta.tip, &mut self.open.ticks_to_hold);
+        let mut turn = Turn { ours, ticks_to_hold, heard, members, bodies: &self.bodies };
+        bid.into_iter().for_each(|ballot| turn.promise(ballot));
+        turn.advance();
+    }
+
+    /// A change of members rides with whatever is proposed, so a busy log does not starve it.
+    fn bid(&mut self) -> Option<Ballot> {
+        let change = self.next_members();
+        let (rank, entries) = match &self.open.wish {
+            Some(wish) => (wish.rank, &wish.entries[..]),
+            None => change.as_ref().map(|_| (0, &[][..]))?,
+        };
+        let body = Slot::after(self.head(), change.as_ref(), entries);
+        let hash = body.link().hash;
+        self.bodies.insert(body);
+        self.open.authored = Some(hash);
+        Some(Ballot { round: 1, rank, hash })
+    }
+
+    fn next_members(&self) -> Option<Members> {
+        #[cfg(feature = "planted")]
+        if self.open.forced.is_some() {
+            return self.open.forced.clone();
+        }
+        let (members, ours) = (self.members()?, self.beat());
+        let is_as_wanted = self.wanted.as_ref().is_none_or(|wanted| *wanted == members.voters);
+        if is_as_wanted && members.fenced.is_empty() && ours.silent.is_empty() {
+            return None;
+        }
+        let beats = self.peers.beats(self.ledger).chain([(&self.setup.me, &ours)]).collect();
+        membership::next(members, self.wanted.as_ref(), self.head().number, &beats)
+    }
+
+    /// The bodies of our ballots go to the disk with them.
+    pub(super) fn keep_bodies(&mut self) {
+        self.meta.bodies = self.meta.tip.named().filter_map(|hash| self.bodies.get(&hash).cloned()).collect();
+    }
+
+    fn trim_bodies(&mut self) {
+        if self.bodies.is_full() {
+            let tips = self.peers.iter().filter_map(|(_, peer)| peer.tip).chain([self.meta.tip]);
+            let heads = self.peers.iter().map(|(_, peer)| peer.head.hash);
+            let named: BTreeSet<Hash> = tips.flat_map(|tip| tip.named()).chain(heads).collect();
+            self.bodies.retain(|hash| named.contains(hash));
+        }
+    }
+
+    fn serve_reads(&mut self) {
+        let is_recovering = self.is_voter(&self.setup.me) && self.phase != Phase::Running;
+        if is_recovering || self.head() != self.meta.tip.head {
+            return;
+        }
+        let head = self.head().number;
+        let question = self.meta.members.as_ref().and_then(|members| self.reads.take_question(members));
+        if let Some((id, voters)) = question {
+            voters
+                .iter()
+                .for_each(|voter| self.send(voter, Body::Read { nonce: self.setup.nonce, id, head }));
+        }
+        let done = self.meta.members.as_ref().and_then(|members| self.reads.take_done(members, head));
+        self.actions.extend(done.map(Action::ReadDone));
+    }
+
+    fn fetch(&mut self) {
+        let head = self.head().number;
+        let mut ahead: Vec<_> = self.peers.iter().filter(|(_, peer)| peer.head.number > head).collect();
+        // The very next slot comes sooner in pieces, and most likely is on its way.
+        if !self.catch_up.is_stuck(head) {
+            ahead.retain(|(_, peer)| peer.head.number > head + 1);
+        }
+        ahead.sort_by_key(|(_, peer)| (peer.beat.is_none(), u64::MAX - peer.head.number));
+        let ahead: Vec<&ServerName> = ahead.into_iter().map(|(name, _)| name).collect();
+        if let Some(source) = self.catch_up.take_source(head, &ahead) {
+            self.send(&source, Body::Fetch { after: head });
+        }
+        if !self.missing().is_empty() || !self.backfill.is_idle() {
+            let sources: Vec<_> = self.peers.beats(self.ledger).map(|(name, _)| name).collect();
+            for (source, first, last) in self.backfill.take_requests(self.meta.missing(), &sources, self.now)
+            {
+                self.send(&source, Body::Fill { first, last });
+            }
+        }
+    }
+
+    /// A write takes one page of old history at most, since votes wait behind it.
+    fn write(&mut self) {
+        if self.writing.is_some() || self.members().is_none() {
+            return;
+        }
+        let (checkpoint, mut slots) = self.chain.take_unwritten();
+        match self.backfill.take_page(&mut self.meta.gaps, self.now) {
+            Ok(page) => slots.extend(page),
+            Err(Contradiction(number)) => return self.phase = Phase::Diverged(number),
+        }
+        if self.phase == Phase::Merged {
+            self.phase = Phase::Saving;
+        } else if self.meta == self.synced && checkpoint.is_none() && slots.is_empty() {
+            return;
+        }
+        self.writing = Some((self.meta.clone(), 0));
+        self.actions.push_back(Action::Write(Write { meta: self.meta.clone(), checkpoint, slots }));
+        if self.planted.has(Bug::ShowBeforeSync) {
+            self.finish_write();
+        }
+    }
+
+    pub(super) fn finish_write(&mut self) {
+        let Some((meta, _)) = self.writing.take() else { return };
+        let is_news = meta.tip != self.synced.tip || self.phase == Phase::Saving;
+        let was_voter = self.synced.members.iter().any(|members| members.voters.contains(&self.setup.me));
+        (self.synced, self.settled) = (meta, false);
+        if self.phase == Phase::Saving {
+            self.phase = Phase::Running;
+        }
+        if is_news && self.phase == Phase::Running && (was_voter || self.may_vote()) {
+            self.repeats = REPEATS;
+            self.on_news();
+            self.announce();
+        }
+    }
+}

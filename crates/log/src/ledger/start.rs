@@ -1,0 +1,203 @@
+//! From a disk, or an empty one, to the right to vote.
+
+use std::mem;
+
+use floodwatch_model::names::ServerName;
+
+use super::{Ledger, Phase};
+use crate::durable::{Checkpoint, Write};
+use crate::message::{Body, Welcome};
+use crate::peers::Peer;
+use crate::planted::Bug;
+use crate::recovery::{Quorum, Recovery};
+use crate::slot::Slot;
+use crate::standing::Standing;
+
+impl Ledger {
+    /// A stored slot is believed only if the next one, or the stored head, vouches for it.
+    pub(super) fn load(&mut self, checkpoint: Option<Checkpoint>, tail: Vec<Slot>) {
+        self.disown_vote();
+        self.meta.bodies.iter().for_each(|body| self.bodies.insert(body.clone()));
+        if let Some(checkpoint) = checkpoint {
+            self.restore(checkpoint);
+        }
+        let vouchers = tail.iter().skip(1).map(Slot::prev).chain([self.meta.tip.head]);
+        for (slot, voucher) in tail.iter().zip(vouchers) {
+            if slot.prev() != self.head() || slot.link() != voucher {
+                break;
+            }
+            self.learn(slot.clone());
+        }
+        self.chain.take_unwritten();
+        self.ledger = self.members().map(|members| members.ledger);
+        self.reads.begin();
+    }
+
+    /// A disk can be rolled forward too, to a vote that its member has since promised not to cast.
+    fn disown_vote(&mut self) {
+        self.meta.tip.vote.iter_mut().for_each(|vote| vote.cast = false);
+    }
+
+    /// Our machine was paused or restored. Its random numbers may repeat, so `salt` makes the nonce new.
+    pub(super) fn start_again(&mut self, salt: u64) {
+        let hash = blake3::hash([self.setup.nonce.to_le_bytes(), salt.to_le_bytes()].as_flattened());
+        self.setup.nonce = hash.as_bytes()[..8].iter().fold(0, |nonce, byte| nonce << 8 | u64::from(*byte));
+        self.meta.excused.clear();
+        self.phase = Phase::Starting(Recovery::default());
+        self.withdraw();
+    }
+
+    /// An earlier start of ours got no further than telling a minority its number, and that number is
+    /// above ours. We cannot just adopt it, since our next start might not hear of it.
+    ///
+    /// Or our disk is an old copy. Then any waiver on it was for an earlier start, and is void.
+    pub(super) fn on_outnumbered(&mut self) {
+        self.meta.excused.clear();
+        if let Phase::Starting(recovery) = &mut self.phase {
+            recovery.excused.clear();
+            if !recovery.numbered {
+                return;
+            }
+        }
+        self.take_next_incarnation();
+    }
+
+    /// A waiver leaves the disk here, so that no copy holds both it and the number that it was used for.
+    fn take_next_incarnation(&mut self) {
+        let life = self.meta.lives.of(&self.setup.me).saturating_add(1);
+        self.meta.lives.raise(&self.setup.me, life);
+        self.disown_vote();
+        self.phase = Phase::Starting(Recovery::second_round(life, mem::take(&mut self.meta.excused)));
+    }
+
+    /// An empty server takes up its peers' ledger. It founds one only by a token, and if nobody has any.
+    pub(super) fn find_ledger(&mut self) {
+        self.ledger = self.peers.offered_ledger().or(self.ledger);
+        let is_empty = |member: &ServerName| {
+            *member == self.setup.me || self.peers.get(member).is_some_and(Peer::is_empty)
+        };
+        let may_found = self.setup.members.contains(&self.setup.me)
+            && self.setup.members.iter().all(is_empty)
+            && !self.peers.iter().any(|(_, peer)| peer.is_foreign(None));
+        let Some(token) = self.setup.token.filter(|_| may_found && self.ledger.is_none()) else { return };
+        let Write { checkpoint, slots, .. } =
+            Write::found(token, self.setup.members.clone(), Default::default(), &[]);
+        self.ledger = Some(token);
+        checkpoint.into_iter().for_each(|checkpoint| self.restore(checkpoint));
+        slots.into_iter().for_each(|slot| self.chain.write_also(slot));
+    }
+
+    /// A server recovers before it is made a voter, so that no commit waits for that.
+    fn is_wanted(&self) -> bool {
+        let me = &self.setup.me;
+        self.members().is_some_and(|members| {
+            members.all().chain(self.wanted.iter().flatten()).any(|member| member == me)
+        })
+    }
+
+    pub(super) fn recover(&mut self) {
+        if !matches!(self.phase, Phase::Starting(_)) || !self.is_wanted() {
+            return;
+        }
+        let (head, planted, me) = (self.head(), self.planted, &self.setup.me);
+        let Phase::Starting(recovery) = &mut self.phase else { return };
+        let unasked = recovery.take_unasked(me, &self.meta, planted);
+        let quorum = recovery.quorum(me, &self.meta, planted);
+        let is_caught_up = head == self.meta.tip.head
+            && recovery.welcomes().all(|welcome| welcome.tip.head.number <= head.number);
+        let is_done = quorum == Quorum::Reached && (is_caught_up || planted.has(Bug::TrustsOwnMembers));
+        if !recovery.numbered && (is_done || planted.has(Bug::IncarnationFromDisk)) {
+            self.take_next_incarnation();
+            self.recover();
+        } else if is_done {
+            for welcome in recovery.welcomes().filter(|welcome| welcome.tip.head == head) {
+                self.meta.tip.merge(&welcome.tip, planted.has(Bug::MergedVoteCounts));
+                welcome.bodies.iter().for_each(|body| self.bodies.insert(body.clone()));
+            }
+            self.keep_bodies();
+            self.meta.joined = true;
+            self.phase = Phase::Merged;
+        } else {
+            let called =
+                recovery.take_roll_call(&quorum).into_iter().map(|(member, pass)| (member, Some(pass)));
+            for (member, pass) in unasked.into_iter().map(|member| (member, None)).chain(called) {
+                self.send(&member, Body::Join { nonce: self.setup.nonce, pass });
+            }
+        }
+    }
+
+    /// A joiner's new incarnation must outlast our own crash. And by the time that it is synced, so is
+    /// every vote that we cast while we still counted the joiner's former life.
+    pub(super) fn welcome_joiners(&mut self) {
+        if self.synced.lives != self.meta.lives || self.synced.members.is_none() {
+            return;
+        }
+        for ((member, pass), nonce) in mem::take(&mut self.joiners) {
+            let welcome = Welcome {
+                running: self.phase == Phase::Running,
+                joined: self.synced.joined,
+                tip: self.synced.tip,
+                bodies: self.synced.bodies.clone(),
+            };
+            self.send(
+                &member,
+                Body::Welcome { nonce, roll: pass.map(|pass| (pass, self.setup.nonce)), welcome },
+            );
+        }
+    }
+
+    pub fn standing(&self) -> Standing {
+        let is_voter = self.is_voter(&self.setup.me);
+        let quorum = match &self.phase {
+            Phase::Diverged(slot) => return Standing::Diverged(*slot),
+            Phase::Running if is_voter => return Standing::Ready,
+            _ if !is_voter && self.reads.any_done() => return Standing::Ready,
+            _ if self.ledger.is_none() => return self.standing_when_empty(),
+            _ if self.head() != self.meta.tip.head => return Standing::Damaged(self.head().number + 1),
+            Phase::Starting(recovery) if is_voter => {
+                recovery.quorum(&self.setup.me, &self.meta, self.planted)
+            }
+            _ => Quorum::Reached,
+        };
+        let voters = || self.members().into_iter().flat_map(|members| &members.voters);
+        let foreign = self.select(voters(), |peer| peer.is_foreign(self.ledger));
+        let not_empty = voters().count() - self.select(voters(), Peer::is_empty).len();
+        match quorum {
+            _ if !foreign.is_empty() => Standing::Foreign(foreign),
+            Quorum::Reached => Standing::CatchingUp,
+            Quorum::Lost => Standing::LostMajority,
+            _ if self
+                .members()
+                .is_some_and(|m| not_empty < m.overlap() && self.head().number > m.founded) =>
+            {
+                Standing::LostMajority
+            }
+            Quorum::Missing(members) | Quorum::Unconfirmed(members) => Standing::Waiting(members),
+        }
+    }
+
+    fn standing_when_empty(&self) -> Standing {
+        let others = || self.setup.members.iter().filter(|member| **member != self.setup.me);
+        let heard = self.select(others(), |peer| peer.beat.is_some());
+        let unheard: Vec<_> = others().filter(|member| !heard.contains(member)).cloned().collect();
+        let not_empty = others().count() - self.select(others(), Peer::is_empty).len();
+        let exists = self.peers.iter().any(|(_, peer)| peer.is_foreign(None));
+        if exists && not_empty < self.setup.members.len().div_ceil(2) {
+            Standing::LostMajority
+        } else if !unheard.is_empty() {
+            Standing::Waiting(unheard)
+        } else if exists || self.setup.token.is_some() {
+            Standing::CatchingUp
+        } else {
+            Standing::Unfounded
+        }
+    }
+
+    fn select<'a>(
+        &self,
+        names: impl Iterator<Item = &'a ServerName>,
+        test: impl Fn(&Peer) -> bool,
+    ) -> Vec<ServerName> {
+        names.filter(|name| self.peers.get(name).is_some_and(&test)).cloned().collect()
+    }
+}

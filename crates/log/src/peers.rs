@@ -1,0 +1,104 @@
+//! What each other server last said about itself.
+//!
+//! Silences are counted in our own ticks, so a pause of ours makes nobody look dead.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use floodwatch_model::names::ServerName;
+
+use crate::ballot::Tip;
+use crate::members::{LedgerId, Members};
+use crate::message::Beat;
+use crate::slot::Link;
+
+/// A heartbeat is believed for 2 s.
+const FRESH_TICKS: u32 = 40;
+/// A minute. While a member is fenced it cannot stand in for another that fails, so a reboot should not do it.
+const SILENT_TICKS: u32 = 1200;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Peer {
+    /// Its latest synced tip in its present life.
+    pub tip: Option<Tip>,
+    pub head: Link,
+    /// With its ledger, if it has one. It is dropped when it is no longer fresh.
+    pub beat: Option<(Option<LedgerId>, Beat)>,
+    /// Its history contradicts ours.
+    pub has_diverged: bool,
+    quiet_ticks: u32,
+    unfit_ticks: u32,
+    /// Until it may be sent a checkpoint again.
+    pub checkpoint_ticks: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Peers(BTreeMap<ServerName, Peer>);
+
+impl Peers {
+    pub fn get(&self, name: &ServerName) -> Option<&Peer> {
+        self.0.get(name)
+    }
+
+    pub fn entry(&mut self, name: &ServerName) -> &mut Peer {
+        self.0.entry(name.clone()).or_default()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&ServerName, &Peer)> {
+        self.0.iter()
+    }
+
+    pub fn on_beat(&mut self, name: &ServerName, ledger: Option<LedgerId>, beat: Beat) {
+        let peer = self.entry(name);
+        (peer.beat, peer.quiet_ticks) = (Some((ledger, beat)), 0);
+    }
+
+    pub fn on_tick(&mut self, ledger: Option<LedgerId>, members: Option<&Members>) {
+        members.into_iter().flat_map(Members::all).for_each(|member| _ = self.entry(member));
+        for (name, peer) in &mut self.0 {
+            peer.checkpoint_ticks = peer.checkpoint_ticks.saturating_sub(1);
+            peer.quiet_ticks = FRESH_TICKS.min(peer.quiet_ticks + 1);
+            peer.beat.take_if(|_| peer.quiet_ticks == FRESH_TICKS);
+            let is_member = members.is_some_and(|members| members.all().any(|member| member == name));
+            let is_unfit = is_member && !peer.beat_in(ledger).is_some_and(|beat| beat.fit);
+            peer.unfit_ticks = if is_unfit { SILENT_TICKS.min(peer.unfit_ticks + 1) } else { 0 };
+        }
+    }
+
+    /// The members that have not been fit for a minute.
+    pub fn silent(&self, me: &ServerName) -> BTreeSet<ServerName> {
+        let silent = self.iter().filter(|(name, peer)| *name != me && peer.unfit_ticks == SILENT_TICKS);
+        silent.map(|(name, _)| name.clone()).collect()
+    }
+
+    /// The fresh heartbeats of those who share our history.
+    pub fn beats(&self, ledger: Option<LedgerId>) -> impl Iterator<Item = (&ServerName, &Beat)> {
+        self.iter().filter_map(move |(name, peer)| Some((name, peer.beat_in(ledger)?)))
+    }
+
+    /// The ledger that a server with an empty disk should take up. A lone survivor's is not taken: either most
+    /// disks are lost, or that history was given up. Either way it is for an operator to say.
+    pub fn offered_ledger(&self) -> Option<LedgerId> {
+        let offers = || {
+            let beats = self.0.values().filter_map(|peer| peer.beat.as_ref());
+            beats.filter_map(|(ledger, beat)| Some((beat.voting, (*ledger)?, beat.offers_needed?)))
+        };
+        let count = |ledger| offers().filter(|(_, other, _)| *other == ledger).count();
+        let (_, ledger, _) =
+            offers().filter(|(_, ledger, needed)| count(*ledger) >= usize::from(*needed)).max()?;
+        Some(ledger)
+    }
+}
+
+impl Peer {
+    fn beat_in(&self, ledger: Option<LedgerId>) -> Option<&Beat> {
+        self.beat.as_ref().filter(|(theirs, _)| *theirs == ledger && !self.has_diverged).map(|(_, beat)| beat)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        matches!(self.beat, Some((None, _)))
+    }
+
+    pub fn is_foreign(&self, ours: Option<LedgerId>) -> bool {
+        matches!(self.beat, Some((Some(theirs), _)) if Some(theirs) != ours || self.has_diverged)
+    }
+}
