@@ -21,6 +21,8 @@ enum Command {
     #[command(flatten)]
     Server(floodwatch_server::cli::Command),
     #[command(flatten)]
+    Collector(floodwatch_collector::cli::Command),
+    #[command(flatten)]
     Vantage(floodwatch_vantage::cli::Command),
     #[command(flatten)]
     Client(floodwatch_client::cli::Command),
@@ -69,6 +71,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Drill(command) => floodwatch_drill::cli::run(command),
         Command::Setup(command) => floodwatch_setup::cli::run(command),
         Command::Server(command) => floodwatch_server::cli::run(command),
+        Command::Collector(command) => floodwatch_collector::cli::run(command),
         Command::Vantage(command) => floodwatch_vantage::cli::run(command),
         Command::Client(command) => floodwatch_client::cli::run(command),
         Command::Controller(command) => floodwatch_controller::cli::run(command),

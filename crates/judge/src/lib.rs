@@ -1,4 +1,18 @@
-//! Decides from reports and claims whether a flood is real.
+//! Decides from reports and claims whether a flood is real. Nothing here does I/O or reads a clock.
+//!
+//! An [`Authenticator`] turns datagrams into [`Verified`] pages, and each goes to its region's
+//! [`RegionJudge`]. That holds two tests: [`victims`] for floods on one address or prefix, and [`links`] for
+//! floods that move a cell's whole links, and for the quorum that a clear needs.
 
+mod authenticator;
+mod assignment;
+mod judges;
 pub mod links;
+mod region;
+mod replays;
 pub mod victims;
+
+pub use authenticator::{Authenticator, Verified};
+pub use assignment::Assignment;
+pub use judges::Judges;
+pub use region::{Output, RegionJudge};

@@ -39,7 +39,7 @@ impl FleetSecret {
 pub struct CollectorId(pub u32);
 
 /// Who sends reports to the judges.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Sender {
     /// It speaks for itself alone, and may lie.
     Vantage(VantageId),
@@ -108,6 +108,15 @@ impl fmt::Debug for CollectorKey {
 impl fmt::Debug for SenderKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "SenderKey({:?}, generation {})", self.sender, self.generation)
+    }
+}
+
+impl fmt::Display for Sender {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Vantage(vantage) => write!(f, "vantage {vantage}"),
+            Self::Collector(collector) => write!(f, "collector {collector}"),
+        }
     }
 }
 

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use anyhow::{Error, Result};
 use floodwatch_model::finding::Finding;
-use floodwatch_model::names::ServerName;
+use floodwatch_model::names::{CellName, ServerName};
 use floodwatch_model::time::{Now, TICK};
 use floodwatch_model::verdict::Verdict;
-use floodwatch_model::view::CellView;
+use floodwatch_model::view::{CellView, VantageState};
 use floodwatch_node::{Action, Feed, Message, Node, Ticket};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
@@ -30,6 +30,8 @@ pub enum Input {
     Finding(Finding),
     Victims(floodwatch_model::attack::VictimNews),
     View(CellView),
+    /// In the order of the roster.
+    States(CellName, Vec<VantageState>),
     /// With the turn that it waited for, if it did.
     Message(ServerName, Message, Option<OwnedSemaphorePermit>),
     Synced,
@@ -128,6 +130,7 @@ impl Driver {
                 self.node.on_view(now, view);
             }
             Input::Message(from, message, _turn) => self.node.on_message(now, &from, message),
+            Input::States(..) => {}
             Input::Synced => self.node.on_synced(),
             Input::DiskFailed(error) => return Err(error),
             Input::History(to, page) => {
@@ -168,7 +171,7 @@ impl Driver {
             }
             Action::Relearn(cell) => {
                 info!("an operator has told cell {cell} to relearn");
-                self.ingest.relearn(&cell);
+                self.ingest.relearn(&cell, false);
             }
         }
     }

@@ -5,14 +5,9 @@
 
 pub mod capture_file;
 pub mod cli;
-mod clock;
-mod daemon;
-mod health;
 pub mod inspect;
-mod judges;
 pub mod meter;
 pub mod packet;
-mod proof;
 pub mod sflow;
 pub mod source;
 pub mod state;

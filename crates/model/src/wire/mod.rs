@@ -4,6 +4,7 @@ pub mod budget;
 pub mod links;
 pub mod note;
 
+use serde::{Deserialize, Serialize};
 use siphasher::sip128::SipHasher24;
 
 pub use crate::datagram::DropReason;
@@ -39,7 +40,7 @@ pub enum Kind {
 }
 
 /// Stands for a cell's name. A lone vantage is in one cell only, and sends the default.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CellTag(u64);
 
 impl CellTag {

@@ -4,6 +4,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use super::DropReason;
+use crate::link::Alarm;
 use crate::time::UnixMs;
 
 /// So many IPv6 prefixes fit in a datagram.
@@ -11,12 +12,21 @@ pub const MAX_VICTIMS: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Note {
-    /// Whether the region has an open attack. None while the judge's server cannot say.
-    pub is_alarm_open: Option<bool>,
-    /// When an operator told the cell to relearn, by the judge's clock, if that was just now.
-    pub relearn: Option<UnixMs>,
+    /// None while the judge's server cannot say.
+    pub alarm: Option<Alarm>,
+    /// Repeated for some seconds.
+    pub relearn: Option<Relearn>,
     /// Victims of open attacks, in turn.
     pub victims: Vec<IpNet>,
+}
+
+/// An operator's order to take the links' present traffic as normal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Relearn {
+    /// By the judge's clock.
+    pub at: UnixMs,
+    /// The operator says that the open alarm is false.
+    pub is_forced: bool,
 }
 
 impl Note {

@@ -1,0 +1,81 @@
+//! One cell's routers at one collector: their datagrams go in, and datagrams for the cell's judges come out.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwatch_flow::{Router, Scratch, TunnelEnds};
+use floodwatch_model::link::{Abstention, LinkReport};
+use floodwatch_model::sample::Delivery;
+use floodwatch_model::time::{Mono, Now};
+
+use crate::bucket::Bucket;
+use crate::{Reporter, Setup};
+
+/// A datagram that waited this long shows that the collector is behind. Only then is a router held to its share.
+const BEHIND: Duration = Duration::from_millis(20);
+
+pub struct Cell {
+    pub reporter: Reporter,
+    pub(crate) exporters: Vec<Exporter>,
+    /// Set if its one vantage captures packets, and has no router: up to when it has.
+    pub(crate) captured: Option<Result<Mono, Abstention>>,
+}
+
+pub(crate) struct Exporter {
+    share: Bucket,
+    pub(crate) router: Router,
+    pub(crate) over_share: u64,
+}
+
+impl Cell {
+    /// `share` is how many datagrams a second are each router's own.
+    pub fn new(setup: Setup, tunnel_ends: &Arc<TunnelEnds>, share: u32) -> Self {
+        let exporter = |_| Exporter {
+            share: Bucket::new(share.into(), share / 2),
+            router: Router::new(tunnel_ends.clone()),
+            over_share: 0,
+        };
+        Self {
+            exporters: setup.routers.iter().map(exporter).collect(),
+            reporter: Reporter::new(setup),
+            captured: None,
+        }
+    }
+
+    /// `router` is a place in the setup's routers. What cannot be read is counted there.
+    pub fn on_datagram(
+        &mut self,
+        now: Mono,
+        arrived: Mono,
+        router: usize,
+        bytes: &[u8],
+        scratch: &mut Scratch,
+    ) {
+        let exporter = &mut self.exporters[router];
+        if exporter.share.has_more_than(0, arrived) {
+            exporter.share.spend(arrived);
+        } else if now.since(arrived) > BEHIND {
+            // The decoder takes these for lost, and scales up the rest.
+            return exporter.over_share += 1;
+        }
+        let deliver = |delivery: Delivery| self.reporter.on_delivery(router, &delivery);
+        _ = exporter.router.on_datagram(arrived, bytes, scratch, deliver);
+    }
+
+    /// As [`Reporter::poll`].
+    pub fn poll(&mut self, now: Now, send: impl FnMut(&[u8])) {
+        let Self { reporter, exporters, captured } = self;
+        reporter.poll(now, |router| exporters[router].known_until(now.mono, *captured), send);
+    }
+
+    /// What a router's vantage says, and how old that is.
+    pub(crate) fn report(&self, router: usize, now: Mono) -> (Duration, LinkReport) {
+        self.reporter.report(router, now, self.exporters[router].known_until(now, self.captured))
+    }
+}
+
+impl Exporter {
+    fn known_until(&self, now: Mono, captured: Option<Result<Mono, Abstention>>) -> Result<Mono, Abstention> {
+        captured.unwrap_or_else(|| self.router.known_until(now))
+    }
+}

@@ -1,0 +1,90 @@
+//! This crate's subcommands.
+
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Result, bail};
+use floodwatch_config::{CollectorFile, VantageFile};
+
+use crate::daemon::{self, Plan, Source};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Take many routers' sFlow, IPFIX or NetFlow on one port, and report to their judges
+    #[command(after_help = "Example:\n  floodwatch collector --config site/collectors/192.0.2.10-6343.toml")]
+    Collector(Collector),
+    /// Watch one router or interface, and report to the cell's judges
+    #[command(after_help = "Examples:\n  \
+        floodwatch vantage --config 7.toml --sflow 192.0.2.10:6343 --exporter 192.0.2.1\n  \
+        floodwatch vantage --config 7.toml --interface eth1")]
+    Vantage(Vantage),
+}
+
+#[derive(clap::Args)]
+pub struct Collector {
+    /// The collector's key, routers and judges, as `init` wrote them
+    #[arg(long, value_name = "FILE", env = "FLOODWATCH_CONFIG")]
+    config: PathBuf,
+    /// Where to listen, if not on the address that the routers send to
+    #[arg(long, value_name = "ADDRESS:PORT", env = "FLOODWATCH_LISTEN")]
+    listen: Option<SocketAddr>,
+    /// Where to keep what is normal [default: as the file says]
+    #[arg(long, value_name = "FILE", env = "FLOODWATCH_STATE")]
+    state: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct Vantage {
+    /// The vantage's key and judges, as `init` wrote them
+    #[arg(long, value_name = "FILE", env = "FLOODWATCH_CONFIG")]
+    config: PathBuf,
+    /// Where to listen for sFlow, IPFIX or NetFlow
+    #[arg(long, value_name = "ADDRESS:PORT", env = "FLOODWATCH_SFLOW", default_value = "127.0.0.1:6343")]
+    sflow: SocketAddr,
+    /// The only address from which datagrams are taken [default: the roster's, or on loopback the listening one]
+    #[arg(long, value_name = "IP", env = "FLOODWATCH_EXPORTER")]
+    exporter: Option<IpAddr>,
+    /// The router's sFlow agent address, if other routers send from the same exporter
+    #[arg(long, value_name = "IP", env = "FLOODWATCH_AGENT")]
+    agent: Option<IpAddr>,
+    /// Capture what arrives on this interface, in place of sFlow; needs CAP_NET_RAW
+    #[arg(long, value_name = "NAME", env = "FLOODWATCH_INTERFACE")]
+    #[arg(conflicts_with_all = ["sflow", "exporter", "agent"])]
+    interface: Option<String>,
+    /// Where to keep what is normal [default: the configuration's path, ending in .baseline]
+    #[arg(long, value_name = "FILE", env = "FLOODWATCH_STATE")]
+    state: Option<PathBuf>,
+}
+
+pub fn run(command: Command) -> Result<ExitCode> {
+    daemon::run(match command {
+        Command::Collector(options) => {
+            let mut file = CollectorFile::load(&options.config)?;
+            file.listen = options.listen.unwrap_or(file.listen);
+            file.state = options.state.unwrap_or(file.state);
+            file.into()
+        }
+        Command::Vantage(options) => options.plan()?,
+    })?;
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Vantage {
+    fn plan(self) -> Result<Plan> {
+        let mut file = VantageFile::load(&self.config)?;
+        let state = self.state.unwrap_or_else(|| self.config.with_extension("baseline"));
+        if let Some(interface) = self.interface {
+            return Ok(Plan::lone(file, Source::Interface(interface), state));
+        }
+        file.agent = self.agent.or(file.agent);
+        file.exporter = match self.exporter.or(file.exporter) {
+            None if self.sflow.ip().is_loopback() => Some(self.sflow.ip()),
+            None => {
+                bail!("--sflow {} is open to the network: name the router with --exporter IP", self.sflow)
+            }
+            exporter => exporter,
+        };
+        Ok(Plan::lone(file, Source::Port(self.sflow), state))
+    }
+}

@@ -1,0 +1,143 @@
+//! The collector's metrics, and what each of its routers can see.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::routing::get;
+use axum::{Json, Router};
+use floodwatch_model::names::VantageId;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, prometheus_text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
+use serde::Serialize;
+
+use super::shared::Shared;
+use super::survey::Survey;
+
+/// About how many samples confirm a flood of a hostile shape.
+const SAMPLES_TO_CONFIRM: u32 = 16;
+const DEADLINE: Duration = Duration::from_millis(150);
+
+pub(super) fn routes(shared: Arc<Shared>) -> Router {
+    Router::new()
+        .route("/healthz", get(async || "ok\n"))
+        .route("/metrics", get(metrics))
+        .route("/routers", get(routers))
+        .with_state(shared)
+}
+
+#[derive(Serialize)]
+struct RouterAnswer {
+    vantage: VantageId,
+    name: Option<String>,
+    exporter: Option<IpAddr>,
+    state: &'static str,
+    reason: Option<&'static str>,
+    #[serde(flatten)]
+    export: Option<Export>,
+}
+
+#[derive(Serialize)]
+struct Export {
+    format: &'static str,
+    is_cached: bool,
+    sampling_rate: u32,
+    samples_per_s: u64,
+    delay_ms: u64,
+    smallest_flood_pps_in_deadline: Option<u64>,
+    smallest_flood_pps_in_5_s: Option<u64>,
+}
+
+async fn routers(State(shared): State<Arc<Shared>>) -> Json<BTreeMap<&'static str, Vec<RouterAnswer>>> {
+    let routers = Survey::of(&shared).routers.into_iter().map(|router| {
+        let ((state, reason), entry) = (router.state.words(), router.entry);
+        let export = router.description.map(|seen| {
+            let smallest = |time| seen.smallest_flood_pps(SAMPLES_TO_CONFIRM, time).map(|pps| pps as u64);
+            Export {
+                format: seen.format.name(),
+                is_cached: seen.is_cached,
+                sampling_rate: seen.sampling_rate,
+                samples_per_s: seen.samples_per_second.round() as u64,
+                delay_ms: seen.delay.as_millis() as u64,
+                smallest_flood_pps_in_deadline: smallest(DEADLINE),
+                smallest_flood_pps_in_5_s: smallest(Duration::from_secs(5)),
+            }
+        });
+        let name = entry.name.as_deref().map(String::from);
+        RouterAnswer { vantage: entry.vantage, name, exporter: entry.exporter, state, reason, export }
+    });
+    Json([("routers", routers.collect())].into())
+}
+
+async fn metrics(State(shared): State<Arc<Shared>>) -> String {
+    let (mut registry, mut text) = (Registry::with_prefix("floodwatch_collector"), String::new());
+    registry.register_collector(Box::new(Metrics(shared)));
+    prometheus_text::encode(&mut text, &registry).expect("writing to a string cannot fail");
+    text
+}
+
+struct Metrics(Arc<Shared>);
+
+impl Collector for Metrics {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let (survey, uplinks) = (Survey::of(&self.0), &self.0.uplinks);
+        let mut states = BTreeMap::from([("calm", 0)]);
+        survey.routers.iter().for_each(|router| *states.entry(router.state.words().0).or_default() += 1);
+        let by = |label, counts: &BTreeMap<&str, u64>| {
+            counts.iter().map(|(value, &count)| (vec![(label, value.to_string())], count)).collect()
+        };
+        let by_judge = |count: fn(&super::uplink::Uplink) -> u64| {
+            uplinks.iter().map(|uplink| (vec![("judge", uplink.judge.to_string())], count(uplink))).collect()
+        };
+        let (counter, gauge) = (MetricType::Counter, MetricType::Gauge);
+        let families: [(_, _, _, Vec<(Vec<(&str, String)>, u64)>); _] = [
+            ("routers", "Routers in each state", gauge, by("state", &states)),
+            ("datagrams", "Datagrams from routers on the roster", counter, vec![(vec![], survey.datagrams)]),
+            ("samples", "Samples and flow records read", counter, vec![(vec![], survey.samples)]),
+            (
+                "datagrams_refused",
+                "Datagrams not read, or read in part",
+                counter,
+                by("reason", &survey.refused),
+            ),
+            ("samples_missed", "Samples lost or left out", counter, by("reason", &survey.missed)),
+            ("reports_sent", "Datagrams sent to the judge", counter, by_judge(|it| it.sent.load(Relaxed))),
+            (
+                "reports_failed",
+                "Datagrams that could not leave",
+                counter,
+                by_judge(|it| it.failed.load(Relaxed)),
+            ),
+            (
+                "judge_up",
+                "1 while the judge answers",
+                gauge,
+                by_judge(|it| it.is_answered.load(Relaxed).into()),
+            ),
+        ];
+        for (name, help, kind, values) in families {
+            let mut family = encoder.encode_descriptor(name, help, None, kind)?;
+            for (labels, value) in values {
+                let mut metric = family.encode_family(&labels)?;
+                match kind {
+                    MetricType::Counter => metric
+                        .encode_counter::<prometheus_client::encoding::NoLabelSet, _, u64>(&value, None)?,
+                    _ => metric.encode_gauge(&(value as i64))?,
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Debug for Metrics {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Metrics")
+    }
+}

@@ -1,0 +1,100 @@
+//! What a thread does with the routers' datagrams.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use floodwatch_flow::Scratch;
+use floodwatch_udp::{Datagram, Port, Rhythm};
+
+use super::clock;
+use super::shared::Shared;
+use crate::directory::Place;
+
+/// Holds some tens of milliseconds of a carrier's datagrams.
+const LANE_BYTES: usize = 4 << 20;
+
+/// There is a lane for each thread, and the kernel keeps each router to one.
+pub(super) fn start(shared: &Arc<Shared>, address: SocketAddr, threads: usize) -> io::Result<SocketAddr> {
+    let port = Arc::new(Port::bind(address, threads, LANE_BYTES)?);
+    port.stamp_arrivals()?;
+    let rhythm = Rhythm {
+        waking_lanes: threads,
+        gather: Duration::from_millis(1),
+        step: Duration::from_millis(5),
+        longest: u16::MAX.into(),
+    };
+    let reader = |_| Reader {
+        shared: shared.clone(),
+        port: port.clone(),
+        overflowed: 0,
+        steps: 0,
+        scratch: Scratch::default(),
+        sorted: Vec::new(),
+        is_touched: vec![false; shared.cells.len()],
+    };
+    floodwatch_udp::start(&port, rhythm, (0..threads).map(reader).collect())?;
+    Ok(port.address())
+}
+
+struct Reader {
+    shared: Arc<Shared>,
+    port: Arc<Port>,
+    /// The kernel's wrapping count, as last read.
+    overflowed: u32,
+    steps: u8,
+    scratch: Scratch,
+    /// Each datagram's router, and its place in the batch.
+    sorted: Vec<(Place, usize)>,
+    is_touched: Vec<bool>,
+}
+
+impl floodwatch_udp::Reader for Reader {
+    /// A cell at a time: a lock for each datagram would make the processor wait out each cache miss alone.
+    fn take(&mut self, datagrams: &[Datagram]) {
+        let Self { shared, scratch, sorted, is_touched, .. } = self;
+        sorted.clear();
+        for (index, Datagram { bytes, origin, .. }) in datagrams.iter().enumerate() {
+            match shared.directory.find(origin.ip(), bytes) {
+                Some(place) => sorted.push((place, index)),
+                None => shared.count_stranger(origin.ip(), bytes),
+            }
+        }
+        sorted.sort_unstable_by_key(|&(place, index)| (place.cell, index));
+        let clock = clock::read();
+        for run in sorted.chunk_by(|a, b| a.0.cell == b.0.cell) {
+            let cell = run[0].0.cell as usize;
+            let mut state = shared.cells[cell].state.lock();
+            for &(place, index) in run {
+                let Datagram { bytes, arrived, .. } = datagrams[index];
+                state.on_datagram(
+                    clock.now.mono,
+                    clock.arrival(arrived),
+                    place.router as usize,
+                    bytes,
+                    scratch,
+                );
+            }
+            is_touched[cell] = true;
+        }
+    }
+
+    fn swept(&mut self) {
+        for (cell, is_touched) in self.shared.cells.iter().zip(&mut self.is_touched) {
+            if std::mem::take(is_touched) {
+                self.shared.poll(cell);
+            }
+        }
+    }
+
+    fn step(&mut self) {
+        self.shared.cells.iter().for_each(|cell| self.shared.poll(cell));
+        self.steps = self.steps.wrapping_add(1);
+        if self.steps == 0 {
+            let before = std::mem::replace(&mut self.overflowed, self.port.overflowed());
+            self.shared.overflowed.fetch_add(self.overflowed.wrapping_sub(before).into(), Relaxed);
+        }
+    }
+}

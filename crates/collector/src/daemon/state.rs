@@ -1,0 +1,160 @@
+//! What is normal, on disk, so that a collector that restarts in a flood does not learn the flood.
+//!
+//! The file is `FWB`, a version byte, the BLAKE3 hash of the rest, and a [`Saved`] in postcard's encoding.
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io::{ErrorKind, Read};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use floodwatch_model::keys::Sender;
+use floodwatch_model::names::VantageId;
+use floodwatch_model::time::{Now, UnixMs};
+use floodwatch_model::wire::CellTag;
+use floodwatch_score::{Baseline, Link, format1};
+use serde::{Deserialize, Serialize};
+use tracing::{error, warn};
+
+use super::shared::Shared;
+
+const MAGIC: [u8; 3] = *b"FWB";
+const VERSION: u8 = 2;
+const MAX_FILE_BYTES: u64 = 1 << 30;
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Saved {
+    sender: Sender,
+    at: UnixMs,
+    baselines: Vec<(VantageId, Baseline)>,
+    /// Each router's templates and sampling rates, as its decoder keeps them.
+    templates: Vec<(VantageId, Vec<u8>)>,
+    /// Each cell's normals by destination, as its tracker keeps them.
+    normals: Vec<(CellTag, Vec<u8>)>,
+}
+
+impl Saved {
+    pub(super) fn of(shared: &Shared, sender: Sender, at: UnixMs) -> Self {
+        let mut saved =
+            Self { sender, at, baselines: Vec::new(), templates: Vec::new(), normals: Vec::new() };
+        for cell in &shared.cells {
+            let state = cell.state.lock();
+            for (&id, vantage) in state.reporter.routers.iter().zip(&state.reporter.vantages) {
+                saved.baselines.extend(vantage.link.baseline().map(|baseline| (id, baseline)));
+            }
+            saved.normals.push((cell.tag, state.reporter.tracker.save()));
+        }
+        saved
+    }
+
+    /// Before any traffic. The roster may have changed since the save.
+    pub(super) fn restore(self, shared: &Shared, now: Now) {
+        if now.wall.since(self.at) > Baseline::SHELF_LIFE {
+            return warn!("what was saved as normal is hours old, so it is learned afresh");
+        }
+        let mut baselines: HashMap<_, _> = self.baselines.into_iter().collect();
+        for cell in &shared.cells {
+            let reporter = &mut cell.state.lock().reporter;
+            for (id, vantage) in reporter.routers.iter().zip(&mut reporter.vantages) {
+                vantage.link = Link::new(baselines.remove(id), reporter.roster);
+            }
+            let normals = self.normals.iter().find(|(tag, _)| *tag == cell.tag);
+            if let Some(Err(why)) = normals.map(|(_, normals)| reporter.tracker.restore(now.mono, normals)) {
+                warn!("{why}, so they are learned afresh");
+            }
+        }
+    }
+
+    /// None if the file is missing or damaged. Refuses a file that is not this sender's to overwrite.
+    pub(super) fn load(path: &Path, sender: Sender) -> Result<Option<Self>> {
+        let (name, mut bytes) = (path.display(), Vec::new());
+        match File::open(path).and_then(|file| file.take(MAX_FILE_BYTES).read_to_end(&mut bytes)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            result => result.with_context(|| format!("cannot read {name}"))?,
+        };
+        // A lost write leaves zeroes. Anything else is somebody's file.
+        ensure!(
+            bytes.starts_with(&MAGIC) || bytes.iter().all(|byte| *byte == 0),
+            "{name} is not a baseline: give --state another path"
+        );
+        let Some(saved) = Self::decode(&bytes) else {
+            let aside = path.with_added_extension("unreadable");
+            fs::rename(path, &aside).with_context(|| format!("cannot set the unreadable {name} aside"))?;
+            error!("the baseline is damaged or of a later version; moved it to {}", aside.display());
+            return Ok(None);
+        };
+        ensure!(saved.sender == sender, "{name} belongs to {}: give --state another path", saved.sender);
+        Ok(Some(saved))
+    }
+
+    /// Atomic, and blocks until it is on the disk.
+    pub(super) fn save(&self, path: &Path) -> Result<()> {
+        let body = postcard::to_stdvec(self)?;
+        let file = [&MAGIC[..], &[VERSION], blake3::hash(&body).as_bytes(), &body].concat();
+        floodwatch_config::replace_durably(path, &file)
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (version, rest) = bytes.strip_prefix(&MAGIC)?.split_first()?;
+        let (hash, body) = rest.split_first_chunk::<{ blake3::OUT_LEN }>()?;
+        match *version {
+            _ if blake3::hash(body) != *hash => None,
+            1 => postcard::from_bytes(body).ok().map(Self::migrate),
+            VERSION => postcard::from_bytes(body).ok(),
+            _ => None,
+        }
+    }
+
+    fn migrate((vantage, baseline): (VantageId, Option<format1::Baseline>)) -> Self {
+        Self {
+            sender: Sender::Vantage(vantage),
+            at: baseline.as_ref().map(|baseline| baseline.measured).unwrap_or_default(),
+            baselines: baseline.iter().map(|baseline| (vantage, baseline.migrate())).collect(),
+            templates: Vec::new(),
+            normals: Vec::new(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwatch_model::keys::CollectorId;
+
+    use super::*;
+
+    const SENDER: Sender = Sender::Collector(CollectorId(3));
+
+    fn saved() -> Saved {
+        let normals = vec![(CellTag::default(), vec![1, 2, 3])];
+        Saved { sender: SENDER, at: UnixMs(5), baselines: Vec::new(), templates: Vec::new(), normals }
+    }
+
+    #[test]
+    fn a_baseline_of_format_1_is_migrated() {
+        let saved = Saved::decode(include_bytes!("../../tests/fixtures/v1.baseline")).unwrap();
+        let [(vantage, baseline)] = &saved.baselines[..] else { panic!("{saved:?}") };
+        assert_eq!(saved.sender, Sender::Vantage(*vantage));
+        assert!(saved.at > UnixMs(0) && baseline.pps(floodwatch_model::link::Axis::Packets) > 0.0);
+    }
+
+    #[test]
+    fn damage_is_set_aside_and_a_strangers_file_is_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("state");
+        saved().save(&path).unwrap();
+        assert_eq!(Saved::load(&path, SENDER).unwrap(), Some(saved()));
+        let refusal = Saved::load(&path, Sender::Vantage(VantageId(3))).unwrap_err();
+        assert!(refusal.to_string().contains("belongs to collector 3"), "{refusal}");
+
+        let whole = fs::read(&path).unwrap();
+        for place in MAGIC.len()..whole.len() {
+            let mut damaged = whole.clone();
+            damaged[place] ^= 4;
+            fs::write(&path, &damaged).unwrap();
+            assert_eq!(Saved::load(&path, SENDER).unwrap(), None);
+            assert_eq!(fs::read(dir.path().join("state.unreadable")).unwrap(), damaged);
+        }
+        fs::write(&path, "notes").unwrap();
+        assert!(Saved::load(&path, SENDER).is_err() && path.exists());
+    }
+}

@@ -1,0 +1,110 @@
+//! Each router's state and totals at one moment, for the log, the metrics and `/routers`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use floodwatch_config::RouterEntry;
+use floodwatch_flow::Description;
+use floodwatch_model::link::{Abstention, LinkReport};
+use floodwatch_model::time::LEASE;
+
+use super::clock;
+use super::shared::Shared;
+
+#[derive(Default)]
+pub(super) struct Survey<'a> {
+    pub(super) routers: Vec<RouterSurvey<'a>>,
+    pub(super) datagrams: u64,
+    pub(super) samples: u64,
+    /// Datagrams that were refused, and samples that were lost or left out, by reason.
+    pub(super) refused: BTreeMap<&'static str, u64>,
+    pub(super) missed: BTreeMap<&'static str, u64>,
+}
+
+pub(super) struct RouterSurvey<'a> {
+    pub(super) entry: &'a RouterEntry,
+    pub(super) state: State,
+    pub(super) description: Option<Description>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum State {
+    Calm,
+    Witness,
+    Late,
+    Abstaining(Abstention),
+}
+
+impl<'a> Survey<'a> {
+    pub(super) fn of(shared: &'a Shared) -> Self {
+        let mut survey = Self::default();
+        for cell in &shared.cells {
+            let (state, now) = (cell.state.lock(), clock::read().now.mono);
+            for (place, (entry, exporter)) in cell.routers.iter().zip(&state.exporters).enumerate() {
+                let (counters, description) = (exporter.router.counters(), exporter.router.describe(now));
+                survey.routers.push(RouterSurvey {
+                    entry,
+                    state: state.report(place, now).into(),
+                    description,
+                });
+                survey.datagrams += counters.datagrams;
+                survey.samples += counters.samples;
+                let refused = counters.refused().chain([("over_share", exporter.over_share)]);
+                add(&mut survey.refused, refused);
+                add(&mut survey.missed, counters.missed());
+            }
+        }
+        let load = |count: &std::sync::atomic::AtomicU64| count.load(std::sync::atomic::Ordering::Relaxed);
+        let unread =
+            [("unknown_exporter", load(&shared.strange_datagrams)), ("overflow", load(&shared.overflowed))];
+        survey.refused.extend(unread);
+        survey
+    }
+}
+
+fn add(totals: &mut BTreeMap<&'static str, u64>, counts: impl Iterator<Item = (&'static str, u64)>) {
+    // Zeros count only once, to make the reason known: most are zero, and the cell is locked meanwhile.
+    let is_first = totals.is_empty();
+    counts
+        .filter(|&(_, count)| is_first || count > 0)
+        .for_each(|(why, count)| *totals.entry(why).or_default() += count);
+}
+
+impl From<(Duration, LinkReport)> for State {
+    fn from((age, report): (Duration, LinkReport)) -> Self {
+        match report {
+            LinkReport::Abstaining(why) => Self::Abstaining(why),
+            _ if age >= LEASE => Self::Late,
+            LinkReport::Voting { anomalous: 0, .. } => Self::Calm,
+            LinkReport::Voting { .. } => Self::Witness,
+        }
+    }
+}
+
+impl State {
+    /// A label, and for a router that gives no vote, the reason in words.
+    pub(super) fn words(self) -> (&'static str, Option<&'static str>) {
+        let (label, reason) = match self {
+            Self::Calm => return ("calm", None),
+            Self::Witness => return ("witness", None),
+            Self::Late => ("late", "the newest samples are over a second old"),
+            Self::Abstaining(Abstention::NoSamples) => ("no_samples", "the traffic source is silent or down"),
+            Self::Abstaining(Abstention::Learning) => ("learning", "learning the baseline"),
+            Self::Abstaining(Abstention::Unreadable) => ("unreadable", "most sampled headers cannot be read"),
+            Self::Abstaining(Abstention::NoRate) => ("no_rate", "the samples have no credible sampling rate"),
+            Self::Abstaining(Abstention::Sparse) => ("sparse", "too few samples to show calm"),
+            Self::Abstaining(Abstention::Slow) => ("slow", "records come too late to show calm"),
+            Self::Abstaining(Abstention::Vanished) => ("vanished", "nearly all of the usual traffic is gone"),
+        };
+        (label, Some(reason))
+    }
+}
+
+impl RouterSurvey<'_> {
+    pub(super) fn name(&self) -> String {
+        self.entry
+            .name
+            .as_ref()
+            .map_or_else(|| format!("vantage {}", self.entry.vantage), |name| name.to_string())
+    }
+}

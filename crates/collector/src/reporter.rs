@@ -1,0 +1,295 @@
+//! One cell's vantages at one sender: traffic goes in, and datagrams for the cell's judges come out.
+//!
+//! Every page of link reports leaves at a fixed rhythm, whatever it says. What the budget has left is for
+//! claims and news. No loss, flood or note changes either, so overload cannot feed itself.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwatch_model::groups::Tolerance;
+use floodwatch_model::keys::SenderKey;
+use floodwatch_model::link::{Abstention, Alarm, LinkReport};
+use floodwatch_model::names::VantageId;
+use floodwatch_model::sample::{Delivery, Sample};
+use floodwatch_model::time::{LEASE, Mono, Now, TICK};
+use floodwatch_model::wire::budget::Budget;
+use floodwatch_model::wire::note::{Note, Relearn};
+use floodwatch_model::wire::{self, CellTag, DropReason, Envelope, Header, Kind, links};
+use floodwatch_score::{Counts, Link};
+use floodwatch_victims::{Prefixes, Tracker};
+
+use crate::bucket::Bucket;
+
+/// With two copies and 95% lost, a clear quorum needs this many snapshots. More would only cost.
+const SNAPSHOTS_PER_S: f64 = 40.0;
+/// The most of the budget that snapshots take.
+const SNAPSHOT_SHARE: f64 = 1.0 / 3.0;
+/// A page with a new witness goes this often, for this long, as far as claims leave room.
+const NEWS_EVERY: Duration = Duration::from_millis(8);
+const NEWS_LASTS: Duration = Duration::from_millis(200);
+/// The spare budget of this long can go at once, within these bounds.
+const BURST_S: f64 = 0.2;
+const BURST: Range<u32> = 8..64;
+const CLAIM_PAGE_LEN: usize = 1200;
+const SNAPSHOTS_PER_NOTE: u32 = 10;
+/// A note that answers an older page than this is taken for a replay.
+const NOTE_LIFE: Duration = Duration::from_secs(2);
+/// Each judge dates an order to relearn by when it got it.
+const SAME_ORDER_MS: u64 = 1000;
+
+pub struct Setup {
+    pub key: SenderKey,
+    pub cell: CellTag,
+    /// Sorted. The other calls name a router by its place here.
+    pub routers: Vec<VantageId>,
+    /// The size of the whole cell.
+    pub roster: usize,
+    pub tolerance: Tolerance,
+    pub prefixes: Arc<Prefixes>,
+    pub budget: Budget,
+    /// Secret, and drawn anew for each start.
+    pub seed: u64,
+}
+
+pub struct Reporter {
+    key: SenderKey,
+    cell: CellTag,
+    pub(crate) routers: Vec<VantageId>,
+    pub(crate) vantages: Vec<Vantage>,
+    pub(crate) roster: usize,
+    pub(crate) tracker: Tracker,
+    pages: Vec<Page>,
+    period: Duration,
+    /// When the next snapshot is due. Pages take turns, so that they leave evenly.
+    next_snapshot: Option<Mono>,
+    phase: Duration,
+    snapshots: usize,
+    spare: Bucket,
+    sequence: u32,
+    urgent_until: Mono,
+    next_question: Mono,
+    /// The judges' word, and when they gave it.
+    alarm: Option<(Alarm, Mono)>,
+    relearned: Option<Relearn>,
+}
+
+pub(crate) struct Vantage {
+    /// The end of its newest traffic.
+    latest: Mono,
+    /// A mirror port with no session, or samples from the wrong ports, look just like an idle link.
+    /// It learns all the same, or it would take a flood that is its first traffic for normal.
+    has_had_traffic: bool,
+    pub(crate) link: Link,
+}
+
+struct Page {
+    routers: Range<usize>,
+    news_until: Mono,
+    /// Set while a witness is news: when the page goes again.
+    next_news: Option<Mono>,
+}
+
+impl Reporter {
+    pub fn new(setup: Setup) -> Self {
+        let Setup { key, cell, routers, roster, tolerance, prefixes, budget, seed } = setup;
+        let page = |routers| Page { routers, news_until: Mono::default(), next_news: None };
+        let pages: Vec<_> = links::pages(&routers).into_iter().map(page).collect();
+        let vantage =
+            |_| Vantage { latest: Mono::default(), has_had_traffic: false, link: Link::new(None, roster) };
+        let budget = f64::from(budget.per_second());
+        let snapshots = SNAPSHOTS_PER_S.min(budget * SNAPSHOT_SHARE);
+        let spare = (budget - snapshots) * pages.len() as f64;
+        let period = Duration::from_secs_f64(1.0 / snapshots / pages.len() as f64);
+        Self {
+            key,
+            cell,
+            vantages: routers.iter().map(vantage).collect(),
+            roster,
+            tracker: Tracker::new(&routers, roster, tolerance, prefixes, seed),
+            routers,
+            pages,
+            period,
+            next_snapshot: None,
+            // The seed's high bits, scrambled, so that senders that start together do not send together.
+            phase: period.mul_f64((seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as f64 / 65536.0),
+            snapshots: 0,
+            spare: Bucket::new(spare, ((spare * BURST_S) as u32).clamp(BURST.start, BURST.end)),
+            sequence: 0,
+            urgent_until: Mono::default(),
+            next_question: Mono::default(),
+            alarm: None,
+            relearned: None,
+        }
+    }
+
+    pub fn routers(&self) -> &[VantageId] {
+        &self.routers
+    }
+
+    pub fn on_delivery(&mut self, router: usize, delivery: &Delivery) {
+        self.tracker.on_delivery(router, delivery);
+        if !delivery.is_slow {
+            let vantage = &mut self.vantages[router];
+            // A switch sends frames of its own to any port.
+            vantage.has_had_traffic =
+                vantage.has_had_traffic || delivery.samples.iter().any(|it| it.destination != 0);
+            self.count(router, delivery.from, delivery.to, &Counts::of(delivery.samples));
+        }
+    }
+
+    /// For a source that counts all of its packets, and describes only some of them.
+    pub fn on_counts(&mut self, router: usize, from: Mono, to: Mono, counts: &Counts, samples: &[Sample]) {
+        self.tracker.on_delivery(router, &Delivery { from, to, samples, is_slow: false });
+        self.vantages[router].has_had_traffic |= counts.samples > 0.0;
+        self.count(router, from, to, counts);
+    }
+
+    fn count(&mut self, router: usize, from: Mono, to: Mono, counts: &Counts) {
+        let vantage = &mut self.vantages[router];
+        vantage.latest = vantage.latest.max(to);
+        if vantage.link.on_counts(from, to, counts) {
+            let place = self.pages.partition_point(|page| page.routers.end <= router);
+            let page = &mut self.pages[place];
+            page.news_until = to + NEWS_LASTS;
+            page.next_news.get_or_insert(to);
+        }
+    }
+
+    /// Call it after each batch of traffic, and at least every 10 ms. `known_until` says up to when a router's
+    /// traffic has been delivered. Each datagram goes to every judge of the cell.
+    pub fn poll(
+        &mut self,
+        now: Now,
+        known_until: impl Fn(usize) -> Result<Mono, Abstention>,
+        mut send: impl FnMut(&[u8]),
+    ) {
+        let mut buffer = [0; wire::MAX_LEN];
+        self.tracker.poll(now.mono);
+        loop {
+            // Half of the burst is kept for news.
+            let is_urgent = self.tracker.has_news();
+            if !self.spare.has_more_than(if is_urgent { 0 } else { self.spare.size() / 2 }, now.mono) {
+                break;
+            }
+            let len = self.tracker.write_page(now.mono, &mut buffer[wire::HEADER_LEN..][..CLAIM_PAGE_LEN]);
+            if len == 0 {
+                break;
+            }
+            self.spare.spend(now.mono);
+            // The tracker repeats a claim until it hears that the attack is recorded.
+            self.urgent_until = if is_urgent { now.mono + LEASE } else { self.urgent_until };
+            let asks_for_note = (self.next_question..self.urgent_until).contains(&now.mono);
+            self.next_question = if asks_for_note { now.mono + TICK / 2 } else { self.next_question };
+            let header = Header { is_urgent, asks_for_note, ..self.header(Kind::Claims, now) };
+            send(header.seal_in_place(&self.key, &mut buffer, len));
+        }
+        for place in 0..self.pages.len() {
+            let page = &mut self.pages[place];
+            if page.next_news.is_some_and(|due| due <= now.mono) && self.spare.has_more_than(2, now.mono) {
+                page.next_news = Some(now.mono + NEWS_EVERY).filter(|&next| next < page.news_until);
+                self.spare.spend(now.mono);
+                let header = Header { is_urgent: true, ..self.header(Kind::Links, now) };
+                send(self.write_links(header, place, now.mono, &known_until, &mut buffer));
+            }
+        }
+        // A stall is not made up for: each page goes once at most.
+        let round = self.period * (self.pages.len() as u32 - 1);
+        let mut due = self
+            .next_snapshot
+            .unwrap_or(now.mono + self.phase)
+            .max(Mono(now.mono.0.saturating_sub(round.max(self.period / 2))));
+        while due <= now.mono {
+            let (turn, place) = (self.snapshots / self.pages.len(), self.snapshots % self.pages.len());
+            let asks_for_note =
+                place == 0 && (self.alarm.is_none() || turn % SNAPSHOTS_PER_NOTE as usize == 0);
+            let header = Header { asks_for_note, ..self.header(Kind::Links, now) };
+            send(self.write_links(header, place, now.mono, &known_until, &mut buffer));
+            (self.snapshots, due) = (self.snapshots + 1, due + self.period);
+        }
+        self.next_snapshot = Some(due);
+    }
+
+    fn header(&mut self, kind: Kind, now: Now) -> Header {
+        self.sequence = self.sequence.wrapping_add(1);
+        let (cell, sequence) = (self.cell, self.sequence);
+        Header { kind, cell, stamp: now.wall, sequence, is_urgent: false, asks_for_note: false }
+    }
+
+    fn write_links<'a>(
+        &self,
+        header: Header,
+        page: usize,
+        now: Mono,
+        known_until: impl Fn(usize) -> Result<Mono, Abstention>,
+        buffer: &'a mut [u8; wire::MAX_LEN],
+    ) -> &'a [u8] {
+        let routers = self.pages[page].routers.clone();
+        header.seal(&self.key, buffer, |body| {
+            links::write(body, &self.routers[routers.clone()], |place| {
+                self.report(routers.start + place, now, known_until(routers.start + place))
+            })
+        })
+    }
+
+    /// What a router's vantage says, and how old that is.
+    pub fn report(
+        &self,
+        router: usize,
+        now: Mono,
+        known: Result<Mono, Abstention>,
+    ) -> (Duration, LinkReport) {
+        let Vantage { latest, has_had_traffic, ref link } = self.vantages[router];
+        let until = known.unwrap_or(latest);
+        match (link.report(until), known) {
+            // Whatever is wrong with a feed spoils only its calm.
+            (witness @ LinkReport::Voting { anomalous: 1.., .. }, _) if now.since(latest) < LEASE => {
+                (now.since(latest), witness)
+            }
+            (_, Err(why)) => (Duration::ZERO, LinkReport::Abstaining(why)),
+            _ if !has_had_traffic => (Duration::ZERO, LinkReport::Abstaining(Abstention::NoSamples)),
+            (report, Ok(_)) => (now.since(until), report),
+        }
+    }
+
+    pub fn on_note(&mut self, now: Now, datagram: &[u8]) -> Result<(), DropReason> {
+        let envelope = Envelope::parse(datagram)?;
+        let body = envelope.open(&self.key)?;
+        if (envelope.header.kind, envelope.header.cell) != (Kind::Note, self.cell) {
+            return Err(DropReason::Malformed);
+        }
+        if now.wall.since(envelope.header.stamp) > NOTE_LIFE {
+            return Err(DropReason::Late);
+        }
+        let note = Note::read(body)?;
+        // One judge's word that an alarm is open outlasts another's that lags behind.
+        let stands = |alarm, (known, at)| match Ord::cmp(&alarm, &known) {
+            Ordering::Less => now.mono.since(at) < LEASE,
+            Ordering::Equal => now.mono.since(at) < LEASE / 4,
+            Ordering::Greater => false,
+        };
+        if let Some(alarm) = note.alarm.filter(|&alarm| !self.alarm.is_some_and(|word| stands(alarm, word))) {
+            self.alarm = Some((alarm, now.mono));
+            self.vantages.iter_mut().for_each(|vantage| vantage.link.set_alarm(now.mono, alarm));
+        }
+        if let Some(ordered) = note.relearn.filter(|order| self.is_new(order)) {
+            self.relearned = Some(ordered);
+            let relearn = if ordered.is_forced { Link::force_relearn } else { Link::relearn };
+            self.vantages.iter_mut().for_each(|vantage| relearn(&mut vantage.link));
+        }
+        note.victims.into_iter().for_each(|victim| self.tracker.on_confirmed(now.mono, victim));
+        Ok(())
+    }
+
+    fn is_new(&self, order: &Relearn) -> bool {
+        self.relearned.is_none_or(|last| {
+            order.at.0.abs_diff(last.at.0) > SAME_ORDER_MS || order.is_forced > last.is_forced
+        })
+    }
+
+    /// How long it goes between asking for notes.
+    pub fn note_period(&self) -> Duration {
+        self.period * self.pages.len() as u32 * SNAPSHOTS_PER_NOTE
+    }
+}

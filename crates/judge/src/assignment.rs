@@ -1,0 +1,78 @@
+//! What one server judges of one region, and who reports on it.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use floodwatch_model::groups::{PrefixList, Tolerance};
+use floodwatch_model::keys::Sender;
+use floodwatch_model::names::{RegionName, ServerName, VantageId};
+use floodwatch_model::topology::{Cell, Topology};
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Assignment {
+    pub region: RegionName,
+    pub(crate) cells: Vec<Cell>,
+    pub(crate) sources: Vec<Source>,
+    pub(crate) tolerance: Tolerance,
+    pub(crate) prefixes: Arc<PrefixList>,
+}
+
+/// One sender's part of one cell.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Source {
+    pub(crate) sender: Sender,
+    pub(crate) generations: Vec<u16>,
+    pub(crate) cell: usize,
+    /// Sorted.
+    pub(crate) vantages: Vec<VantageId>,
+    /// For each of those, its place on the roster, and which of its two copies this sender has.
+    pub(crate) seats: Vec<(u32, u8)>,
+}
+
+impl Assignment {
+    /// One for each region in which the server judges a cell.
+    pub fn all(topology: &Topology, server: &ServerName) -> Vec<Self> {
+        let mut collectors: HashMap<VantageId, Vec<usize>> = HashMap::new();
+        for (place, collector) in topology.collectors().iter().enumerate() {
+            collector.vantages.iter().for_each(|&vantage| collectors.entry(vantage).or_default().push(place));
+        }
+        let assignment = |region: &RegionName| {
+            let cells = topology.cells_of(region).filter(|cell| cell.judges.contains(server));
+            let cells: Vec<_> = cells.cloned().collect();
+            let sources =
+                cells.iter().enumerate().flat_map(|cell| sources(topology, &collectors, cell)).collect();
+            let (tolerance, prefixes) = (topology.tolerance(), topology.prefixes().clone());
+            (!cells.is_empty()).then(|| Self { region: region.clone(), cells, sources, tolerance, prefixes })
+        };
+        topology.regions().iter().filter_map(assignment).collect()
+    }
+}
+
+/// A router that sends to a collector has no word of its own.
+fn sources(
+    topology: &Topology,
+    collectors: &HashMap<VantageId, Vec<usize>>,
+    (cell, Cell { roster, .. }): (usize, &Cell),
+) -> Vec<Source> {
+    let mut sources = BTreeMap::new();
+    for (place, seat) in (0..).zip(roster) {
+        let mut add = |sender, generations: &[u16], copy| {
+            let source = sources.entry(sender).or_insert_with(|| {
+                let generations = generations.to_vec();
+                Source { sender, generations, cell, vantages: Vec::new(), seats: Vec::new() }
+            });
+            source.vantages.push(seat.vantage);
+            source.seats.push((place, copy));
+        };
+        match collectors.get(&seat.vantage) {
+            None => add(Sender::Vantage(seat.vantage), &seat.keys, 0),
+            Some(places) => {
+                for (copy, collector) in (0..).zip(places.iter().map(|&place| &topology.collectors()[place]))
+                {
+                    add(Sender::Collector(collector.id), &collector.keys, copy);
+                }
+            }
+        }
+    }
+    sources.into_values().collect()
+}

@@ -1,0 +1,70 @@
+//! The check that a datagram came from the holder of a key on a roster.
+
+use floodwatch_model::keys::{FleetSecret, Sender, SenderKey};
+use floodwatch_model::wire::{CellTag, DropReason, Envelope, Header, Kind};
+use rustc_hash::FxHashMap;
+
+use crate::Assignment;
+
+/// The keys of those who report to one server.
+pub struct Authenticator {
+    // Only the configuration inserts, so a fast hash is safe against chosen collisions.
+    holders: FxHashMap<(Sender, u16, CellTag), Holder>,
+}
+
+pub(crate) struct Holder {
+    pub(crate) key: SenderKey,
+    region: u32,
+    pub(crate) source: u32,
+}
+
+/// A page whose sender is known. Only an [`Authenticator`] makes one.
+pub struct Verified<'a> {
+    pub(crate) holder: &'a Holder,
+    pub(crate) header: Header,
+    pub(crate) body: &'a [u8],
+}
+
+impl Verified<'_> {
+    /// A place among the assignments that the authenticator was given.
+    pub fn region(&self) -> usize {
+        self.holder.region as usize
+    }
+
+    /// Whether the judge should be polled now, and not at its next step.
+    pub fn is_urgent(&self) -> bool {
+        self.header.is_urgent
+    }
+}
+
+impl Authenticator {
+    pub fn new(assignments: &[Assignment], secret: &FleetSecret) -> Self {
+        let mut holders = FxHashMap::default();
+        for (region, assignment) in (0..).zip(assignments) {
+            for (place, source) in (0..).zip(&assignment.sources) {
+                for &generation in &source.generations {
+                    let (key, cell) = match source.sender {
+                        Sender::Vantage(vantage) => {
+                            (secret.key(vantage, generation).into(), CellTag::default())
+                        }
+                        Sender::Collector(collector) => (
+                            secret.collector_key(collector, generation).into(),
+                            CellTag::of(&assignment.cells[source.cell].name),
+                        ),
+                    };
+                    holders.insert((source.sender, generation, cell), Holder { key, region, source: place });
+                }
+            }
+        }
+        Self { holders }
+    }
+
+    pub fn open<'a>(&'a self, datagram: &'a [u8]) -> Result<Verified<'a>, DropReason> {
+        let envelope = Envelope::parse(datagram)?;
+        let Envelope { sender, generation, header, .. } = envelope;
+        let holder = self.holders.get(&(sender, generation, header.cell)).ok_or(DropReason::UnknownKey)?;
+        let body = envelope.open(&holder.key)?;
+        // A note that is sent back to a judge has a right tag.
+        (header.kind != Kind::Note).then_some(Verified { holder, header, body }).ok_or(DropReason::Malformed)
+    }
+}

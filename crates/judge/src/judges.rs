@@ -1,0 +1,47 @@
+//! All that one server judges, for a caller with one thread.
+
+use floodwatch_model::keys::FleetSecret;
+use floodwatch_model::names::{RegionName, ServerName};
+use floodwatch_model::time::Now;
+use floodwatch_model::topology::Topology;
+use floodwatch_model::wire::DropReason;
+
+use crate::{Assignment, Authenticator, Output, RegionJudge};
+
+pub struct Judges {
+    authenticator: Authenticator,
+    regions: Vec<RegionJudge>,
+}
+
+impl Judges {
+    pub fn new(topology: &Topology, server: &ServerName, secret: &FleetSecret) -> Self {
+        let assignments = Assignment::all(topology, server);
+        let authenticator = Authenticator::new(&assignments, secret);
+        Self { authenticator, regions: assignments.into_iter().map(RegionJudge::new).collect() }
+    }
+
+    /// `answer` may be given a note for the sender.
+    pub fn on_datagram(
+        &mut self,
+        now: Now,
+        datagram: &[u8],
+        answer: impl FnOnce(&[u8]),
+    ) -> Result<(), DropReason> {
+        let page = self.authenticator.open(datagram)?;
+        self.regions[page.region()].on_page(now, &page, answer)
+    }
+
+    /// Call it after each batch of datagrams, and at least every 10 ms.
+    pub fn poll(&mut self, now: Now, mut each: impl FnMut(Output)) {
+        self.regions.iter_mut().for_each(|judge| judge.poll(now, &mut each));
+    }
+
+    /// None if this server judges no cell of it.
+    pub fn region(&mut self, region: &RegionName) -> Option<&mut RegionJudge> {
+        self.regions.iter_mut().find(|judge| judge.assignment().region == *region)
+    }
+
+    pub fn regions(&mut self) -> &mut [RegionJudge] {
+        &mut self.regions
+    }
+}

@@ -1,0 +1,193 @@
+//! One server's judge of one region: verified pages in, findings and notes out.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Bound;
+use std::time::Duration;
+
+use floodwatch_model::attack::{Flood, Recorded, VictimNews};
+use floodwatch_model::finding::Finding;
+use floodwatch_model::link::Alarm;
+use floodwatch_model::names::CellName;
+use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
+use floodwatch_model::view::{CellView, VantageState};
+use floodwatch_model::wire::budget::Budget;
+use floodwatch_model::wire::note::{MAX_VICTIMS, Note, Relearn};
+use floodwatch_model::wire::{self, DropReason, Header, Kind};
+use ipnet::IpNet;
+
+use crate::assignment::Source;
+use crate::replays::Window;
+use crate::{Assignment, Verified, links, victims};
+
+/// How far ahead of a judge's clock a page may be stamped.
+const MAX_CLOCK_SKEW: Duration = Duration::from_millis(100);
+/// How long notes repeat an order to relearn.
+const ORDER_LASTS: Duration = Duration::from_secs(10);
+const NEWEST: usize = MAX_VICTIMS / 4;
+
+/// What a judge tells its server's node.
+#[derive(Debug)]
+pub enum Output {
+    Finding(Finding),
+    Victims(VictimNews),
+}
+
+pub struct RegionJudge {
+    assignment: Assignment,
+    /// In the order of the assignment's cells.
+    links: Vec<links::Judge>,
+    orders: Vec<Option<(Relearn, Mono)>>,
+    victims: victims::Judge,
+    /// In the order of the assignment's sources.
+    sources: Vec<SourceState>,
+    /// What the ledger holds.
+    alarm: Option<Alarm>,
+    open: BTreeSet<IpNet>,
+    /// The last to be opened, which every note lists.
+    newest: VecDeque<IpNet>,
+}
+
+struct SourceState {
+    window: Window,
+    /// Twice what any budget allows it, since a queue can bunch its pages.
+    most_per_second: u32,
+    /// The last victim that a note told it of.
+    told: Option<IpNet>,
+}
+
+impl RegionJudge {
+    pub fn new(assignment: Assignment) -> Self {
+        let Assignment { region, cells, sources, tolerance, prefixes } = &assignment;
+        let state = |source: &Source| SourceState {
+            window: Window::default(),
+            most_per_second: 2
+                * Budget::MOST.per_second()
+                * wire::links::pages(&source.vantages).len() as u32,
+            told: None,
+        };
+        let by_reference: Vec<_> = cells.iter().collect();
+        Self {
+            links: cells.iter().map(|cell| links::Judge::new(cell, *tolerance)).collect(),
+            orders: vec![None; cells.len()],
+            victims: victims::Judge::new(region.clone(), &by_reference, *tolerance, prefixes.clone()),
+            sources: sources.iter().map(state).collect(),
+            alarm: None,
+            open: BTreeSet::new(),
+            newest: VecDeque::new(),
+            assignment,
+        }
+    }
+
+    pub fn assignment(&self) -> &Assignment {
+        &self.assignment
+    }
+
+    /// `page` must be for this region. If it asks for a note, `answer` is given one, to send back the way it came.
+    pub fn on_page(
+        &mut self,
+        now: Now,
+        page: &Verified,
+        answer: impl FnOnce(&[u8]),
+    ) -> Result<(), DropReason> {
+        let (header, place) = (&page.header, page.holder.source as usize);
+        if now.wall.since(header.stamp) >= LEASE {
+            return Err(DropReason::Late);
+        }
+        if header.stamp.since(now.wall) > MAX_CLOCK_SKEW {
+            return Err(DropReason::Future);
+        }
+        let state = &mut self.sources[place];
+        state.window.admit(now.mono, header, state.most_per_second)?;
+        // A page from a clock that is a little ahead counts from its arrival.
+        let stamp = header.stamp.min(now.wall);
+        if header.kind == Kind::Claims {
+            let vantages = &self.assignment.sources[place].vantages;
+            let taken = self.victims.on_page(now, place as u64, vantages, stamp, page.body);
+            taken.map_err(|_| DropReason::Malformed)?;
+        } else {
+            self.on_links(now, place, stamp, page.body)?;
+        }
+        if header.asks_for_note {
+            let (note, mut buffer) = (self.note(now, place), [0; wire::MAX_LEN]);
+            let header = Header { kind: Kind::Note, asks_for_note: false, ..*header };
+            answer(header.seal(&page.holder.key, &mut buffer, |body| note.write(body)));
+        }
+        Ok(())
+    }
+
+    /// A sender's roster can be a revision ahead of ours or behind, so vantages that are not its own are skipped.
+    fn on_links(&mut self, now: Now, place: usize, stamp: UnixMs, body: &[u8]) -> Result<(), DropReason> {
+        let Source { cell, vantages, seats, .. } = &self.assignment.sources[place];
+        let (links, mut next) = (&mut self.links[*cell], 0);
+        wire::links::read(body, |vantage, age_ms, report| {
+            if vantages.get(next) != Some(&vantage) {
+                let Ok(found) = vantages.binary_search(&vantage) else { return };
+                next = found;
+            }
+            let ((seat, copy), end) = (seats[next], UnixMs(stamp.0.saturating_sub(age_ms)));
+            next += 1;
+            links.on_report(now, copy.into(), seat as usize, end, report);
+        })
+    }
+
+    fn note(&mut self, now: Now, source: usize) -> Note {
+        let told = &mut self.sources[source].told;
+        let after = self.open.range((told.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        let in_turn = after.chain(&self.open).take((MAX_VICTIMS - NEWEST).min(self.open.len()));
+        let mut victims: Vec<_> = in_turn.copied().collect();
+        *told = victims.last().copied();
+        if victims.len() < self.open.len() {
+            victims.extend(self.newest.iter().filter(|victim| self.open.contains(victim)));
+        }
+        let cell = self.assignment.sources[source].cell;
+        let relearn =
+            self.orders[cell].filter(|(_, at)| now.mono.since(*at) < ORDER_LASTS).map(|(ordered, _)| ordered);
+        Note { alarm: self.alarm.map(|alarm| alarm.max(self.links[cell].alarm(now))), relearn, victims }
+    }
+
+    /// Call it after each batch of pages, and at least every 10 ms.
+    pub fn poll(&mut self, now: Now, mut each: impl FnMut(Output)) {
+        // First, so that a flood that both tests show is recorded with its victim.
+        self.victims.poll(now).map(Output::Victims).into_iter().for_each(&mut each);
+        self.links.iter_mut().filter_map(|judge| judge.poll(now)).map(Output::Finding).for_each(each);
+    }
+
+    pub fn on_recorded(&mut self, recorded: &Recorded) {
+        self.victims.on_recorded(recorded);
+        match recorded {
+            &Recorded::Open(Flood { victim: Some(victim), .. }) if self.open.insert(victim) => {
+                self.newest.push_front(victim);
+                self.newest.truncate(NEWEST);
+            }
+            Recorded::Open(_) => {}
+            Recorded::Ended { victim, .. } => _ = self.open.remove(victim),
+        }
+    }
+
+    /// What the ledger holds about attacks on whole links. No cold vantage learns until this has been said.
+    pub fn set_alarm(&mut self, alarm: Alarm) {
+        self.alarm = Some(alarm);
+    }
+
+    /// Passes an operator's order on to the cell's senders, if the cell is judged here.
+    pub fn relearn(&mut self, now: Now, cell: &CellName, is_forced: bool) {
+        if let Some(place) = self.assignment.cells.iter().position(|known| known.name == *cell) {
+            self.orders[place] = Some((Relearn { at: now.wall, is_forced }, now.mono));
+        }
+    }
+
+    pub fn views(&mut self, now: Now) -> impl Iterator<Item = CellView> {
+        self.links.iter_mut().map(move |judge| judge.view(now))
+    }
+
+    /// For each cell, its vantages' states in the order of its roster.
+    pub fn states(&self, now: Now) -> impl Iterator<Item = (CellName, Vec<VantageState>)> {
+        self.assignment.cells.iter().zip(&self.links).map(move |(cell, judge)| {
+            let states = judge.states(now).zip(&cell.roster).map(|(state, seat)| match state {
+                VantageState::Calm if self.victims.is_witness(seat.vantage) => VantageState::Witness,
+                state => state,
+            });
+            (cell.name.clone(), states.collect())
+        })
+    }
+}

@@ -1,0 +1,117 @@
+//! One address, and the sockets that share it.
+//!
+//! Datagrams wait in *lanes*. The kernel picks a lane by the sender's address and port, unless a program
+//! steers them. A program can also pick a *sink*, a socket that drops everything, so that junk costs no system
+//! call and no buffer. There is a sink for each reason, because the kernel keeps one count of drops for a socket.
+
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::AsRawFd;
+
+use nix::libc::{self, sock_filter, sock_fprog};
+use nix::sys::socket::{setsockopt, sockopt};
+use socket2::{Domain, SockFilter, Socket, Type};
+
+use crate::Origin;
+
+pub struct Port {
+    address: SocketAddr,
+    pub(crate) lanes: Vec<UdpSocket>,
+    sinks: Vec<UdpSocket>,
+}
+
+impl Port {
+    /// The kernel caps `lane_bytes` at `net.core.rmem_max`.
+    pub fn bind(address: SocketAddr, lanes: usize, lane_bytes: usize) -> io::Result<Self> {
+        // A shared port would silently let a second process take some of the datagrams. A plain bind refuses.
+        let plain = socket_for(address)?;
+        plain.bind(&address.into())?;
+        let address = UdpSocket::from(plain).local_addr()?;
+        let lane = |_| join(address, |socket| socket.set_recv_buffer_size(lane_bytes));
+        Ok(Self { address, lanes: (0..lanes).map(lane).collect::<io::Result<_>>()?, sinks: Vec::new() })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Has the kernel note when each datagram arrives.
+    pub fn stamp_arrivals(&self) -> io::Result<()> {
+        Ok(self.lanes.iter().try_for_each(|lane| setsockopt(lane, sockopt::ReceiveTimestampns, &true))?)
+    }
+
+    /// `program` is classic BPF, which needs no privilege. It sees the UDP payload, and returns the number
+    /// of a lane, or of a sink, which are numbered after the lanes.
+    pub fn steer(&mut self, program: &mut [sock_filter], sinks: usize) -> io::Result<()> {
+        let program = sock_fprog { len: program.len() as u16, filter: program.as_mut_ptr() };
+        setsockopt(&self.lanes[0], sockopt::AttachReusePortCbpf, &program)?;
+        let drop_all = [SockFilter::new(libc::BPF_RET as u16, 0, 0, 0)];
+        let sink = |_| join(self.address, |socket| socket.attach_filter(&drop_all));
+        self.sinks = (0..sinks).map(sink).collect::<io::Result<_>>()?;
+        Ok(())
+    }
+
+    /// How many datagrams have found their lane full. It wraps.
+    pub fn overflowed(&self) -> u32 {
+        self.lanes.iter().map(drops).fold(0, u32::wrapping_add)
+    }
+
+    /// How many datagrams each sink has dropped. They wrap.
+    pub fn sunk(&self) -> impl Iterator<Item = u32> {
+        self.sinks.iter().map(drops)
+    }
+
+    /// Never blocks. Says whether the answer left.
+    pub fn answer(&self, to: &Origin, bytes: &[u8]) -> bool {
+        // Lanes take turns, since each has its own small buffer for sending.
+        to.answer(&self.lanes[usize::from(to.sender.port()) % self.lanes.len()], bytes).is_ok()
+    }
+}
+
+/// On `[::]` it takes IPv4 as well, whatever `net.ipv6.bindv6only` says.
+fn socket_for(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
+    Ok(socket)
+}
+
+/// The kernel numbers a port's sockets in the order in which they join.
+fn join(address: SocketAddr, prepare: impl Fn(&Socket) -> io::Result<()>) -> io::Result<UdpSocket> {
+    let socket = socket_for(address)?;
+    socket.set_reuse_port(true)?;
+    match address {
+        _ if !address.ip().is_unspecified() => {}
+        SocketAddr::V4(_) => setsockopt(&socket, sockopt::Ipv4PacketInfo, &true)?,
+        SocketAddr::V6(_) => setsockopt(&socket, sockopt::Ipv6RecvPacketInfo, &true)?,
+    }
+    prepare(&socket)?;
+    socket.bind(&address.into())?;
+    Ok(socket.into())
+}
+
+/// Zero on a kernel that does not say.
+#[expect(unsafe_code, reason = "no library wraps SO_MEMINFO")]
+fn drops(socket: &UdpSocket) -> u32 {
+    let mut info = [0_u32; libc::SK_MEMINFO_DROPS as usize + 1];
+    let mut len = size_of_val(&info) as libc::socklen_t;
+    // SAFETY: the kernel writes at most `len` bytes to `info`, and both outlive the call.
+    unsafe {
+        libc::getsockopt(
+            socket.as_raw_fd(),
+            libc::SOL_SOCKET,
+            libc::SO_MEMINFO,
+            info.as_mut_ptr().cast(),
+            &mut len,
+        )
+    };
+    info[libc::SK_MEMINFO_DROPS as usize]
+}
+
+#[test]
+fn a_second_process_cannot_share_the_port() {
+    let first = Port::bind("127.0.0.1:0".parse().unwrap(), 2, 1 << 16).unwrap();
+    let second = Port::bind(first.address(), 2, 1 << 16);
+    assert_eq!(second.err().map(|error| error.kind()), Some(io::ErrorKind::AddrInUse));
+}
