@@ -16,7 +16,7 @@ pub trait Host: Send + Sync + 'static {
     /// The monotonic part must advance at the real rate.
     fn now(&self) -> Now;
 
-    /// The storage behind the ledger's file, which is open for reading and writing.
+    /// The storage behind one of the ledger's files, which is open for reading and writing.
     fn disk(&self, file: File) -> Self::Disk;
 }
 
@@ -48,8 +48,12 @@ impl Host for SystemHost {
 pub(crate) struct Clock(Arc<dyn Fn() -> Now + Send + Sync>);
 
 impl Clock {
+    pub fn new(now: impl Fn() -> Now + Send + Sync + 'static) -> Self {
+        Self(Arc::new(now))
+    }
+
     pub fn of(host: Arc<impl Host>) -> Self {
-        Self(Arc::new(move || host.now()))
+        Self::new(move || host.now())
     }
 
     pub fn now(&self) -> Now {

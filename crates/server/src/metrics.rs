@@ -25,6 +25,7 @@ pub struct Metrics {
     pub foreign_datagrams: Counter,
     pub subscribers: Gauge,
     pub ready: Gauge,
+    pub revision: Gauge,
     link_up: Labelled<Gauge>,
     link_conflict: Labelled<Gauge>,
     link_dropped: Labelled<Counter>,
@@ -52,6 +53,9 @@ pub struct IngestMetrics {
 pub struct DiskMetrics {
     pub write_seconds: Histogram,
     pub full: Gauge,
+    pub damage_found: Counter,
+    pub damage_repaired: Counter,
+    pub slots_missing: Gauge,
 }
 
 #[derive(Clone)]
@@ -67,8 +71,8 @@ impl Metrics {
     pub fn new(config: &ServerConfig) -> Self {
         let mut registry = Registry::with_prefix("floodwatch");
         let r = &mut registry;
-        add::<Gauge>(r, "config_revision", "The revision of cluster.toml in use")
-            .set(config.topology.revision() as i64);
+        let revision: Gauge = add(r, "config_revision", "The revision of cluster.toml in use");
+        revision.set(config.topology.revision() as i64);
         let write_seconds = Histogram::new(exponential_buckets(0.00025, 4.0, 8));
         r.register("disk_write_seconds", "Time to write and sync one batch", write_seconds.clone());
         let open = add(r, "connections", "Open incoming TCP connections");
@@ -79,7 +83,13 @@ impl Metrics {
         };
         Self {
             ingest: IngestMetrics::new(r),
-            disk: DiskMetrics { write_seconds, full: add(r, "disk_full", "1 while a write waits for space") },
+            disk: DiskMetrics {
+                write_seconds,
+                full: add(r, "disk_full", "1 while a write waits for space"),
+                damage_found: add(r, "disk_damage_found", "Pieces of the ledger that failed their checksum"),
+                damage_repaired: add(r, "disk_damage_repaired", "Damaged pieces that were written again"),
+                slots_missing: add(r, "disk_slots_missing", "Slots of history still to come from peers"),
+            },
             peer_gate: gate("peer"),
             api_gate: gate("api"),
             foreign_datagrams: add(r, "peer_datagrams_refused", "Datagrams on the peer port from no peer"),
@@ -96,6 +106,7 @@ impl Metrics {
             cell_vantages: add(r, "cell_vantages", "Vantages in each state, by this server's judge"),
             cell_suspects: add(r, "cell_suspects", "Vantages that persistently contradict their cell"),
             cell_unconfirmed: add(r, "cell_unconfirmed", "1 during a flood with too few witnesses"),
+            revision,
             registry,
         }
     }
@@ -109,6 +120,13 @@ impl Metrics {
             strained: get(&self.link_strained, &labels),
             detoured: get(&self.link_detoured, &labels),
         }
+    }
+
+    /// Of a server that has left the cluster, so that no alert fires for it.
+    pub fn forget_link(&self, peer: &ServerName) {
+        let labels = vec![("peer", peer.to_string())];
+        [&self.link_up, &self.link_conflict, &self.link_strained].map(|family| family.remove(&labels));
+        [&self.link_dropped, &self.link_detoured].map(|family| family.remove(&labels));
     }
 
     pub fn set_statuses(&self, statuses: &Statuses) {

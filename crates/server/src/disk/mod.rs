@@ -2,6 +2,8 @@
 
 mod archive;
 mod patient;
+#[allow(dead_code, unused_imports)]
+pub mod v2;
 
 use std::thread;
 use std::time::Instant;
