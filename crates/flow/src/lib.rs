@@ -1,12 +1,14 @@
 //! Decodes what routers export, and says when it passed.
 //!
 //! A [`Router`] takes one router's datagrams and gives weighted samples with a span of time. It does no I/O
-//! and reads no clock. A datagram's way: `sflow` decodes it and weighs its samples, `headers` finds each
+//! and reads no clock. A datagram's way: `sflow` or `netflow` decodes it and weighs its samples, `headers` finds each
 //! sample's victim, and `timing` gives them their span.
 
 mod batch;
+mod entrances;
 pub mod headers;
 mod health;
+pub mod netflow;
 mod quality;
 mod router;
 mod scratch;

@@ -1,6 +1,7 @@
 //! One router's export, in whatever format it comes.
 
 use std::net::IpAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,8 +14,8 @@ use crate::headers::TunnelEnds;
 use crate::health::{Counters, Description, Format, Refused};
 use crate::quality::Quality;
 use crate::scratch::Scratch;
-use crate::sflow;
 use crate::timing::{Micros, Pace, micros, mono};
+use crate::{netflow, sflow};
 
 /// Only a line card with this share of the busiest one's traffic can vouch for the router.
 const MAJOR_SHARE: f32 = 1.0 / 8.0;
@@ -31,6 +32,7 @@ pub struct Router {
     /// The latest time that it was handed, so that it never sees time run backwards.
     now: Micros,
     quality: Quality,
+    netflow: Option<Box<netflow::Feed>>,
     sflow: sflow::Feed,
     counters: Counters,
 }
@@ -38,13 +40,13 @@ pub struct Router {
 impl Router {
     pub fn new(tunnels: Arc<TunnelEnds>) -> Self {
         let (quality, sflow, counters) = Default::default();
-        Self { tunnels, now: 0, quality, sflow, counters }
+        Self { tunnels, now: 0, quality, netflow: None, sflow, counters }
     }
 
     /// Takes a datagram that arrived at `now`. An error may follow a delivery of its good samples.
     ///
     /// A delivery without samples says that the link was idle. A sender's first 25 ms are not delivered,
-    /// since nothing says how far back they reach.
+    /// since nothing says how far back they reach. Each sample of a slow delivery covers its whole span.
     #[inline]
     pub fn on_datagram(
         &mut self,
@@ -53,49 +55,59 @@ impl Router {
         scratch: &mut Scratch,
         mut deliver: impl FnMut(Delivery),
     ) -> Result<(), Refused> {
-        self.now = self.now.max(micros(now));
-        scratch.samples.clear();
-        let mut batch = Batch::default();
-        let result = self.sflow.on_datagram(
-            self.now,
-            datagram,
-            &self.tunnels,
-            scratch,
-            &mut self.counters,
-            &mut batch,
-        );
-        self.count(&batch, result);
-        if let Some(span) = batch.span {
-            deliver(Delivery {
-                from: mono(span.start),
-                to: mono(span.end),
-                samples: &scratch.samples,
-                is_slow: false,
-            });
+        let (span, result) = self.read(micros(now), datagram, scratch);
+        let mut give = |span: &Range<Micros>, samples, is_slow| {
+            deliver(Delivery { from: mono(span.start), to: mono(span.end), samples, is_slow });
+        };
+        if let Some(span) = span {
+            give(&span, &scratch.samples, false);
+        }
+        let mut from = 0;
+        for (span, until) in &scratch.flow_spans {
+            give(span, &scratch.flows[std::mem::replace(&mut from, *until)..*until], true);
         }
         result
     }
 
-    #[inline]
-    fn count(&mut self, batch: &Batch, result: Result<(), Refused>) {
-        self.quality.on_batch(batch);
-        self.counters.datagrams += 1;
-        self.counters.samples += u64::from(batch.read);
+    fn read(
+        &mut self,
+        now: Micros,
+        bytes: &[u8],
+        scratch: &mut Scratch,
+    ) -> (Option<Range<Micros>>, Result<(), Refused>) {
+        self.now = self.now.max(now);
+        scratch.samples.clear();
+        scratch.flows.clear();
+        scratch.flow_spans.clear();
+        let (Self { now, tunnels, counters, .. }, mut batch) = (&mut *self, Batch::default());
+        let result = if netflow::Message::begins(bytes) {
+            self.netflow
+                .get_or_insert_default()
+                .on_datagram(*now, bytes, tunnels, scratch, counters, &mut batch)
+        } else {
+            self.sflow.on_datagram(*now, bytes, tunnels, scratch, counters, &mut batch)
+        };
+        self.quality.on_batch(&batch);
+        counters.datagrams += 1;
+        counters.samples += u64::from(batch.read);
         if batch.unreadable + batch.unrated > 0 {
-            self.counters.unreadable += u64::from(batch.unreadable);
-            self.counters.unrated += u64::from(batch.unrated);
+            counters.unreadable += u64::from(batch.unreadable);
+            counters.unrated += u64::from(batch.unrated);
+            // Samples that all lack a rate are not an idle link.
+            batch.span.take_if(|_| scratch.samples.is_empty());
         }
-        if let Err(reason) = result {
-            self.counters.refuse(reason);
-        }
+        (batch.span, result.inspect_err(|&reason| counters.refuse(reason)))
     }
 
     /// The time up to which the deliveries would have shown a flood, or why their calm proves nothing.
     /// A flood that they do show is one either way.
     pub fn known_until(&self, now: Mono) -> Result<Mono, Abstention> {
         let now = self.now.max(micros(now));
-        let mut known = Err(Abstention::NoSamples);
-        for pace in self.major_paces(now) {
+        let cache = self.describe_cache(now);
+        let major =
+            MAJOR_SHARE * self.paces().map(|(_, pace)| pace.volume(now)).fold(volume(cache), f32::max);
+        let mut known = Err(if cache.is_some() { Abstention::Slow } else { Abstention::NoSamples });
+        for (_, pace) in self.paces().filter(|(_, pace)| pace.volume(now) >= major) {
             known = match (known, pace.known_until(now)) {
                 (Ok(one), Ok(other)) => Ok(other.max(one)),
                 (Ok(_), Err(_)) | (Err(_), Err(Abstention::NoSamples)) => known,
@@ -108,28 +120,51 @@ impl Router {
         if known.is_ok() && self.sflow.is_outrun(now) { Err(Abstention::NoRate) } else { known.map(mono) }
     }
 
-    fn major_paces(&self, now: Micros) -> impl Iterator<Item = &Pace> {
-        let paces = self.sflow.paces();
-        let major = MAJOR_SHARE * paces.clone().map(|pace| pace.volume(now)).fold(0.0, f32::max);
-        paces.filter(move |pace| pace.volume(now) >= major)
+    fn paces(&self) -> impl Iterator<Item = (Format, &Pace)> {
+        let netflow = self.netflow.iter().flat_map(|feed| feed.paces());
+        self.sflow.paces().map(|pace| (Format::Sflow, pace)).chain(netflow)
+    }
+
+    fn describe_cache(&self, now: Micros) -> Option<Description> {
+        self.netflow.as_ref()?.describe_cache(now)
     }
 
     pub fn counters(&self) -> &Counters {
         &self.counters
     }
 
-    /// `None` until it has sent samples for a moment.
+    /// Its busiest export. `None` while nothing comes.
     pub fn describe(&self, now: Mono) -> Option<Description> {
         let now = self.now.max(micros(now));
-        let busiest = self.major_paces(now).max_by(|a, b| a.volume(now).total_cmp(&b.volume(now)))?;
-        busiest.rate()?;
-        let heard = self.sflow.paces().filter(|pace| pace.known_until(now) != Err(Abstention::NoSamples));
-        Some(Description {
-            format: Format::Sflow,
-            is_cached: false,
-            sampling_rate: busiest.weight().round() as u32,
-            samples_per_second: heard.filter_map(Pace::rate).sum::<f32>().into(),
-            delay: Duration::from_micros(busiest.delay()),
-        })
+        let heard = || self.paces().filter(|(_, pace)| pace.known_until(now) != Err(Abstention::NoSamples));
+        let at_once =
+            heard().max_by(|a, b| a.1.volume(now).total_cmp(&b.1.volume(now))).map(|(format, busiest)| {
+                Description {
+                    format,
+                    is_cached: false,
+                    sampling_rate: busiest.weight().round() as u32,
+                    samples_per_second: heard().filter_map(|(_, pace)| pace.rate()).sum::<f32>().into(),
+                    delay: Duration::from_micros(busiest.delay()),
+                }
+            });
+        let cache = self.describe_cache(now);
+        at_once.filter(|_| volume(at_once) >= MAJOR_SHARE * volume(cache)).or(cache)
     }
+
+    /// Its templates and sampling rates, which a router may take half an hour to repeat. `None` if it has none.
+    pub fn save(&self) -> Option<Vec<u8>> {
+        self.netflow.as_ref()?.decoder.save()
+    }
+
+    /// Takes back what [`Self::save`] gave, before the first datagram. An error changes nothing.
+    pub fn restore(&mut self, saved: &[u8]) -> Result<(), Refused> {
+        let decoder = netflow::Decoder::restore(self.now, saved)?;
+        self.netflow.get_or_insert_default().decoder = decoder;
+        Ok(())
+    }
+}
+
+/// Packets a second.
+fn volume(description: Option<Description>) -> f32 {
+    description.map_or(0.0, |it| it.samples_per_second as f32 * it.sampling_rate as f32)
 }

@@ -34,17 +34,14 @@ pub struct Reading {
 pub fn read(link: Link, bytes: &[u8], length: u32, stripped: u32, tunnels: &TunnelEnds) -> Reading {
     let cut = (length.saturating_sub(stripped) as usize).saturating_sub(bytes.len());
     let mut reading = match find_ip(link, bytes, cut) {
-        Found::Ip(mut packet) => {
+        Found::Ip(packet) => {
             // Some agents give the length of what they kept.
             let length = if length < packet.length && packet.length <= MAX_IP_BYTES {
                 (bytes.len() - packet.bytes.len()) as u32 + packet.length + stripped.min(4)
             } else {
                 length
             };
-            if !tunnels.is_empty() {
-                packet = tunnels.open(packet, cut);
-            }
-            let (sample, is_whole) = packet.sample();
+            let (sample, is_whole) = tunnels.open(packet, cut).sample();
             Reading { sample, length, is_whole, is_readable: sample.destination != 0 }
         }
         Found::Control => Reading { length, is_readable: true, ..Reading::default() },

@@ -10,6 +10,18 @@ use super::link::{Found, Link, find_ip};
 
 const MAX_DEPTH: usize = 3;
 
+// IP protocols. SRv6 uses them too, behind its routing header.
+const IPV4: u8 = 4;
+const IPV6: u8 = 41;
+const MPLS: u8 = 137;
+const ETHERNET: u8 = 143;
+
+// UDP ports.
+const VXLAN: u16 = 4789;
+const LINUX_VXLAN: u16 = 8472;
+const GENEVE: u16 = 6081;
+const MPLS_IN_UDP: u16 = 6635;
+
 /// The addresses at which the network's own tunnels begin and end: loopbacks, VTEPs and SRv6 locators.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct TunnelEnds {
@@ -34,7 +46,7 @@ impl TunnelEnds {
     }
 
     #[inline]
-    pub(super) fn is_empty(&self) -> bool {
+    fn is_empty(&self) -> bool {
         self.ranges.is_empty()
     }
 
@@ -43,48 +55,64 @@ impl TunnelEnds {
         self.ranges[..after].last().is_some_and(|range| address <= range.1)
     }
 
+    /// Whether a flow that we know only by these fields is one of the network's own tunnels.
+    #[inline(always)]
+    pub(crate) fn joins(&self, source: u128, destination: u128, protocol: u8, destination_port: u16) -> bool {
+        !self.is_empty()
+            && is_tunnel(protocol, destination_port)
+            && self.contains(destination)
+            && self.contains(source)
+    }
+
     /// The innermost packet that own tunnels carry. One whose inside was cut off has no destination.
     #[inline(always)]
     pub(super) fn open<'a>(&self, packet: Packet<'a>, cut: usize) -> Packet<'a> {
-        if inside(&packet).is_some() { self.open_all(packet, cut) } else { packet }
+        if self.carries(&packet) { self.open_all(packet, cut) } else { packet }
+    }
+
+    #[inline(always)]
+    fn carries(&self, packet: &Packet) -> bool {
+        self.joins(packet.source, packet.destination, packet.protocol, port_of(packet))
     }
 
     #[inline(never)]
     fn open_all<'a>(&self, mut packet: Packet<'a>, cut: usize) -> Packet<'a> {
         for _ in 0..MAX_DEPTH {
-            let is_own = |_: &_| self.contains(packet.destination) && self.contains(packet.source);
-            let Some((link, skip)) = inside(&packet).filter(is_own) else { break };
-            let bytes = packet.payload.and_then(|payload| payload.get(skip..)).unwrap_or_default();
-            match find_ip(link, bytes, cut) {
-                Found::Ip(inner) => packet = inner,
-                Found::Control | Found::Nothing => return Packet { destination: 0, ..packet },
+            match inside(&packet).map(|(link, bytes)| find_ip(link, bytes, cut)) {
+                Some(Found::Ip(inner)) if self.carries(&inner) => packet = inner,
+                Some(Found::Ip(inner)) => return inner,
+                _ => break,
             }
         }
-        packet
+        Packet { destination: 0, ..packet }
     }
 }
 
-/// If the packet is a tunnel's, what it carries and how far into the payload that begins.
 #[inline(always)]
-fn inside(packet: &Packet) -> Option<(Link, usize)> {
-    let payload = packet.payload.unwrap_or_default();
-    Some(match packet.protocol {
-        4 | 41 => (Link::Ip, 0),
-        137 => (Link::Mpls, 0),
-        143 => (Link::Ethernet, 0),
-        Sample::GRE => {
-            // A checksum, a key and a sequence number take a word each.
-            let options = payload.first().map_or(0, |flags| (flags & 0xb0).count_ones() as usize);
-            (u16_at(payload, 2).map_or(Link::Unknown, Link::EtherType), 4 + 4 * options)
+fn port_of(packet: &Packet) -> u16 {
+    packet.payload.and_then(|payload| u16_at(payload, 2)).unwrap_or(0)
+}
+
+#[inline(always)]
+fn is_tunnel(protocol: u8, port: u16) -> bool {
+    matches!(protocol, IPV4 | IPV6 | Sample::GRE | MPLS | ETHERNET)
+        | ((protocol == Sample::UDP) & matches!(port, VXLAN | LINUX_VXLAN | GENEVE | MPLS_IN_UDP))
+}
+
+/// What a tunnel's packet carries.
+fn inside<'a>(packet: &Packet<'a>) -> Option<(Link, &'a [u8])> {
+    let payload = packet.payload?;
+    let (link, skip) = match (packet.protocol, port_of(packet)) {
+        (IPV4 | IPV6, _) => (Link::Ip, 0),
+        (MPLS, _) => (Link::Mpls, 0),
+        (ETHERNET, _) => (Link::Ethernet, 0),
+        // A checksum, a key and a sequence number take a word each.
+        (Sample::GRE, kind) => {
+            (Link::EtherType(kind), 4 + 4 * (payload.first()? & 0xb0).count_ones() as usize)
         }
-        Sample::UDP => match u16_at(payload, 2)? {
-            // VXLAN, and Linux's port for it.
-            4789 | 8472 => (Link::Ethernet, 16),
-            // Geneve.
-            6081 => (Link::EtherType(u16_at(payload, 10)?), 16 + 4 * usize::from(payload[8] & 0x3f)),
-            6635 => (Link::Mpls, 8),
-            _ => return None,
-        },
-        _ => return None,
-    })
+        (_, GENEVE) => (Link::EtherType(u16_at(payload, 10)?), 16 + 4 * usize::from(payload[8] & 0x3f)),
+        (_, MPLS_IN_UDP) => (Link::Mpls, 8),
+        _ => (Link::Ethernet, 16),
+    };
+    Some((link, payload.get(skip..)?))
 }

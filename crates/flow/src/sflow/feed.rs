@@ -2,12 +2,12 @@
 
 use floodwatch_model::sample::Sample;
 
-use super::entrances::Entrances;
 use super::ports::Ports;
 use super::samplers::{DropTrail, Samplers};
 use super::stream::Streams;
 use super::wire::{Datagram, Record};
 use crate::batch::Batch;
+use crate::entrances::Entrances;
 use crate::headers::TunnelEnds;
 use crate::health::{Counters, Refused};
 use crate::scratch::Scratch;
@@ -65,12 +65,8 @@ impl Feed {
                         only_grew: trail.only_grew & (flow.drops >= trail.latest),
                     };
                     let taker = self.samplers.note(now, stream.id, &flow, &mut scratch.samplers);
-                    if self.entrances.counts(
-                        now,
-                        flow.sampler,
-                        flow.input,
-                        self.samplers.is_egress(taker, &flow),
-                    ) {
+                    let is_egress = self.samplers.is_egress(taker, &flow);
+                    if self.entrances.counts(now, flow.sampler, flow.input, is_egress, MAX_GAP) {
                         scratch.samples.push(Sample { weight: flow.rate, ..flow.reading.sample });
                         scratch.takers.push(taker);
                     }

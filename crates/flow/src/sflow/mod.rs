@@ -1,6 +1,5 @@
 //! sFlow version 5: its wire format, and what its running counts say about each sample's weight.
 
-mod entrances;
 mod feed;
 mod ports;
 mod sampler;

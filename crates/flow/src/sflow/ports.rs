@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 
 use super::wire::PortCount;
+use crate::entrances::MAX_PORTS;
 use crate::timing::{Micros, SECOND, seconds};
 
-pub const MAX_PORTS: usize = 4096;
 /// A port that is no longer polled has been removed.
 const MEMORY: Micros = 120 * SECOND;
 /// With more samples due in a second, a second without one is not chance.

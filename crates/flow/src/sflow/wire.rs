@@ -149,7 +149,7 @@ fn flow_sample(mut xdr: Xdr, is_expanded: bool, tunnels: &TunnelEnds) -> Option<
         reading = headers::read(link(protocol), header.0.get(..kept as usize)?, length, stripped, tunnels);
     }
     if !reading.is_whole {
-        reading = filled_in(reading, all, records)?;
+        reading = filled_in(reading, all, records, tunnels)?;
     }
     reading.sample.flags |= Sample::DISCARDED * u8::from(out_format == DISCARDED);
     let [input, output] = [input * u32::from(in_format == 0), output * u32::from(out_format == 0)];
@@ -158,7 +158,7 @@ fn flow_sample(mut xdr: Xdr, is_expanded: bool, tunnels: &TunnelEnds) -> Option<
 
 /// Takes from the agent's own decoding what the raw header lacks.
 #[inline(never)]
-fn filled_in(mut reading: Reading, mut xdr: Xdr, records: u32) -> Option<Reading> {
+fn filled_in(mut reading: Reading, mut xdr: Xdr, records: u32, tunnels: &TunnelEnds) -> Option<Reading> {
     // The inside of one of the network's own tunnels was cut off, and the agent would name its end.
     let is_tunnel = reading.sample.destination == 0 && reading.sample.protocol != 0;
     for _ in 0..records {
@@ -171,10 +171,11 @@ fn filled_in(mut reading: Reading, mut xdr: Xdr, records: u32) -> Option<Reading
             reading.length = length;
         }
         if format != DECODED_ETHERNET && !is_tunnel {
-            let decoded = decoded_packet(format, record)?;
+            let decoded = decoded_packet(format, record, tunnels)?;
             if [0, decoded.destination].contains(&reading.sample.destination) {
                 let flags = decoded.flags | reading.sample.flags;
-                (reading.sample, reading.is_readable) = (Sample { flags, ..decoded }, true);
+                (reading.sample, reading.is_readable) =
+                    (Sample { flags, ..decoded }, decoded.destination != 0);
             }
         }
     }
@@ -182,16 +183,18 @@ fn filled_in(mut reading: Reading, mut xdr: Xdr, records: u32) -> Option<Reading
     Some(reading)
 }
 
-fn decoded_packet(format: u32, mut record: Xdr) -> Option<Sample> {
+fn decoded_packet(format: u32, mut record: Xdr, tunnels: &TunnelEnds) -> Option<Sample> {
     let [protocol] = record.words()?.map(|protocol| protocol as u8);
     let mut address = || match format {
         DECODED_IPV4 => record.words().map(|[v4]| mapped(v4)),
         _ => record.array().map(u128::from_be_bytes),
     };
-    let (source, destination) = (fold(address()?), address()?);
+    let (source, destination) = (address()?, address()?);
     let [source_port, destination_port, flags] = record.words()?.map(|word| word as u16);
     let flags = if protocol == Sample::TCP { flags as u8 & TCP_FLAGS } else { 0 };
-    let sample = Sample { destination, source, protocol, flags, ..Sample::default() };
+    let destination =
+        if tunnels.joins(source, destination, protocol, destination_port) { 0 } else { destination };
+    let sample = Sample { destination, source: fold(source), protocol, flags, ..Sample::default() };
     let has_ports = headers::has_ports(protocol);
     Some(if has_ports { Sample { source_port, destination_port, ..sample } } else { sample })
 }

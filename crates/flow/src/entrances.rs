@@ -5,8 +5,9 @@
 
 use foldhash::HashMap;
 
-use super::ports::MAX_PORTS;
-use crate::timing::{MAX_GAP, Micros};
+use crate::timing::Micros;
+
+pub const MAX_PORTS: usize = 4096;
 
 /// When each port's incoming packets were last sampled, and by whom. It is kept only for a router that
 /// samples on the way out too.
@@ -14,16 +15,17 @@ use crate::timing::{MAX_GAP, Micros};
 pub struct Entrances(Option<Box<HashMap<u32, (Micros, u32)>>>);
 
 impl Entrances {
+    /// A port that has taken no sample for `memory` has stopped.
     #[inline(always)]
-    pub fn counts(&mut self, now: Micros, sampler: u32, input: u32, is_egress: bool) -> bool {
-        (self.0.is_none() && !is_egress) || input == 0 || self.follow(now, sampler, input, is_egress)
+    pub fn counts(&mut self, now: Micros, sampler: u32, input: u32, is_egress: bool, memory: Micros) -> bool {
+        (self.0.is_none() && !is_egress) || input == 0 || self.follow(now, sampler, input, is_egress, memory)
     }
 
     #[inline(never)]
-    fn follow(&mut self, now: Micros, sampler: u32, input: u32, is_egress: bool) -> bool {
+    fn follow(&mut self, now: Micros, sampler: u32, input: u32, is_egress: bool, memory: Micros) -> bool {
         let ports = self.0.get_or_insert_default();
         if is_egress {
-            return ports.get(&input).is_none_or(|&(sampled, by)| by == sampler || now > sampled + MAX_GAP);
+            return ports.get(&input).is_none_or(|&(sampled, by)| by == sampler || now > sampled + memory);
         }
         // The ports that are still sampling are soon back.
         if ports.len() > MAX_PORTS {

@@ -1,0 +1,174 @@
+//! The information elements that we read (iana.org/assignments/ipfix). NetFlow 9 shares their numbers.
+
+use std::ops::Index;
+
+/// What an element tells us. Several elements can tell the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Field {
+    Source4,
+    Destination4,
+    Protocol,
+    SourcePort,
+    DestinationPort,
+    TcpFlags,
+    FragmentOffset,
+    FragmentFlags,
+    Packets,
+    Octets,
+    /// Counts that some exporters give in place of those two.
+    OtherPackets,
+    OtherOctets,
+    /// Of one packet: with its link's header, and without.
+    FrameLength,
+    IpLength,
+    Start,
+    End,
+    Input,
+    Direction,
+    Forwarding,
+    Sampler,
+    Template,
+    Rate,
+    /// Of so many packets in a row, or at random among so many, this many are taken.
+    Taken,
+    Skipped,
+    Population,
+    Probability,
+    ActiveTimeout,
+    // The rest are not numbers.
+    Source6,
+    Destination6,
+    FrameSection,
+    IpSection,
+    Unused,
+}
+
+const NUMBERS: usize = Field::Source6 as usize;
+
+/// How a flow's start and end are written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TimeUnit {
+    UptimeMs,
+    UnixS,
+    UnixMs,
+    Ntp,
+    MicrosBeforeExport,
+}
+
+impl Field {
+    /// `length` is `None` if it varies. An element of a length that it cannot have is not used.
+    pub fn of(element: u16, length: Option<u16>) -> Self {
+        let field = match element {
+            1 => Self::Octets,
+            2 => Self::Packets,
+            4 => Self::Protocol,
+            6 => Self::TcpFlags,
+            7 | 180 | 182 => Self::SourcePort,
+            11 | 181 | 183 => Self::DestinationPort,
+            8 => Self::Source4,
+            12 => Self::Destination4,
+            10 => Self::Input,
+            22 | 150 | 152 | 154 | 156 | 158 => Self::Start,
+            21 | 151 | 153 | 155 | 157 | 159 => Self::End,
+            23 | 85 | 231 | 352 => Self::OtherOctets,
+            24 | 86 | 298 => Self::OtherPackets,
+            27 => Self::Source6,
+            28 => Self::Destination6,
+            34 | 50 => Self::Rate,
+            36 => Self::ActiveTimeout,
+            48 | 302 => Self::Sampler,
+            61 => Self::Direction,
+            88 => Self::FragmentOffset,
+            89 => Self::Forwarding,
+            104 | 315 => Self::FrameSection,
+            145 => Self::Template,
+            190 | 224 => Self::IpLength,
+            197 => Self::FragmentFlags,
+            305 | 309 => Self::Taken,
+            306 => Self::Skipped,
+            310 => Self::Population,
+            311 => Self::Probability,
+            312 => Self::FrameLength,
+            313 => Self::IpSection,
+            _ => Self::Unused,
+        };
+        let fits = match field {
+            Self::FrameSection | Self::IpSection => length != Some(0),
+            Self::Source6 | Self::Destination6 => length == Some(16),
+            Self::Source4 | Self::Destination4 => length == Some(4),
+            _ => matches!(length, Some(1..=8)),
+        };
+        if fits { field } else { Self::Unused }
+    }
+
+    /// NetFlow 9 numbers an options record's scopes apart from its elements.
+    pub fn element_of_scope(scope: u16) -> u16 {
+        match scope {
+            2 => 10,
+            5 => 145,
+            _ => 0,
+        }
+    }
+
+    pub fn is_number(self) -> bool {
+        (self as usize) < NUMBERS
+    }
+}
+
+impl TimeUnit {
+    pub fn of(element: u16) -> Option<Self> {
+        Some(match element {
+            21 | 22 => Self::UptimeMs,
+            150 | 151 => Self::UnixS,
+            152 | 153 => Self::UnixMs,
+            154..=157 => Self::Ntp,
+            158 | 159 => Self::MicrosBeforeExport,
+            _ => return None,
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Fields(u32);
+
+impl Fields {
+    pub fn insert(&mut self, field: Field) {
+        self.0 |= 1 << field as u32;
+    }
+
+    #[inline(always)]
+    pub fn has(self, field: Field) -> bool {
+        self.0 & 1 << field as u32 != 0
+    }
+
+    #[inline(always)]
+    pub fn has_any<const N: usize>(self, fields: [Field; N]) -> bool {
+        self.0 & fields.into_iter().fold(0, |mask, field| mask | 1 << field as u32) != 0
+    }
+}
+
+/// One record. What its template lacks is zero, or empty.
+#[derive(Default)]
+pub struct Values<'a> {
+    /// A power of two long, so that a masked index needs no check.
+    numbers: [u64; 32],
+    pub source6: u128,
+    pub destination6: u128,
+    pub section: &'a [u8],
+}
+
+impl Values<'_> {
+    #[inline(always)]
+    pub fn set(&mut self, field: Field, number: u64) {
+        self.numbers[field as usize % 32] = number;
+    }
+}
+
+impl Index<Field> for Values<'_> {
+    type Output = u64;
+
+    #[inline(always)]
+    fn index(&self, field: Field) -> &u64 {
+        &self.numbers[field as usize % 32]
+    }
+}

@@ -1,0 +1,92 @@
+//! A datagram's header, and the sets behind it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::health::{Format, Refused};
+
+pub const V5_RECORD_BYTES: usize = 48;
+
+/// One exporting process, such as a line card. Its templates and numbers are its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Domain {
+    pub format: Format,
+    pub id: u32,
+}
+
+/// A datagram whose header has been read.
+pub struct Message<'a> {
+    pub(super) domain: Domain,
+    pub(super) sequence: u32,
+    pub(super) unix_s: u32,
+    /// IPFIX has none.
+    pub(super) uptime_ms: Option<u32>,
+    /// Only NetFlow 5 has one here.
+    pub(super) rate: Option<u32>,
+    pub(super) body: &'a [u8],
+}
+
+impl<'a> Message<'a> {
+    /// Whether the version is one of ours. sFlow's begins with two zeros.
+    #[inline]
+    pub fn begins(bytes: &[u8]) -> bool {
+        matches!(bytes, [0, 5 | 9 | 10, ..])
+    }
+
+    #[inline]
+    pub fn open(bytes: &'a [u8]) -> Result<Self, Refused> {
+        if !Self::begins(bytes) {
+            return Err(Refused::UnknownFormat);
+        }
+        Self::read(bytes).ok_or(Refused::Malformed)
+    }
+
+    #[inline]
+    fn read(bytes: &'a [u8]) -> Option<Self> {
+        let word = |index: usize| Some(u32::from_be_bytes(*bytes.get(4 * index..)?.first_chunk()?));
+        let size = usize::from(word(0)? as u16);
+        let (format, id, sequence, unix_s, body) = match bytes[1] {
+            5 => (Format::Netflow5, word(5)? >> 16, word(4)?, word(2)?, 24..24 + size * V5_RECORD_BYTES),
+            // Exporters disagree on what its count counts.
+            9 => (Format::Netflow9, word(4)?, word(3)?, word(2)?, 20..bytes.len()),
+            _ => (Format::Ipfix, word(3)?, word(2)?, word(1)?, 16..size),
+        };
+        Some(Self {
+            domain: Domain { format, id },
+            sequence,
+            unix_s,
+            uptime_ms: word(1).filter(|_| format != Format::Ipfix),
+            rate: word(5).filter(|_| format == Format::Netflow5).map(|word| (word & 0x3fff).max(1)),
+            body: bytes.get(body)?,
+        })
+    }
+
+    /// Tells a copy of this datagram from another, also where an exporter does not number them. Never zero.
+    #[inline]
+    pub(super) fn fingerprint(&self) -> u32 {
+        let ends = [self.body.first_chunk::<32>(), self.body.last_chunk()];
+        let words =
+            ends.into_iter().flatten().flat_map(|end| end.as_chunks().0).map(|&it| u32::from_ne_bytes(it));
+        let seed = self.sequence.wrapping_mul(0x9e37_79b1)
+            ^ self.unix_s
+            ^ self.uptime_ms.unwrap_or(0).rotate_left(16);
+        words.fold(seed, |sum, word| sum.rotate_left(5).wrapping_add(word)) | 1 << 31
+    }
+}
+
+/// Takes the next set's number and contents.
+#[inline]
+pub fn next_set<'a>(rest: &mut &'a [u8]) -> Option<(u16, &'a [u8])> {
+    let (id, length) = (take_u16(rest)?, take_u16(rest)?);
+    Some((id, rest.split_off(..usize::from(length).checked_sub(4)?)?))
+}
+
+#[inline]
+pub fn take_u16(rest: &mut &[u8]) -> Option<u16> {
+    Some(u16::from_be_bytes(rest.split_off(..2)?.try_into().ok()?))
+}
+
+/// Up to three bytes of anything, or any number of zeros.
+#[inline]
+pub fn is_padding(rest: &[u8]) -> bool {
+    rest.len() < 4 || rest.iter().all(|&byte| byte == 0)
+}
