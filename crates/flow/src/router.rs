@@ -79,13 +79,14 @@ impl Router {
         scratch.samples.clear();
         scratch.flows.clear();
         scratch.flow_spans.clear();
-        let (Self { now, tunnels, counters, .. }, mut batch) = (&mut *self, Batch::default());
+        let (now, tunnels, counters, mut batch) =
+            (self.now, &self.tunnels, &mut self.counters, Batch::default());
         let result = if netflow::Message::begins(bytes) {
             self.netflow
                 .get_or_insert_default()
-                .on_datagram(*now, bytes, tunnels, scratch, counters, &mut batch)
+                .on_datagram(now, bytes, tunnels, scratch, counters, &mut batch)
         } else {
-            self.sflow.on_datagram(*now, bytes, tunnels, scratch, counters, &mut batch)
+            self.sflow.on_datagram(now, bytes, tunnels, scratch, counters, &mut batch)
         };
         self.quality.on_batch(&batch);
         counters.datagrams += 1;
