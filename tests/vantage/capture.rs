@@ -1,15 +1,13 @@
-//! Live capture, on interfaces in a private network. The test supplies the time.
+//! Live capture, on interfaces in a private network.
 
 use std::io::{self, Write};
 use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::thread;
-use std::time::Duration;
 
-use floodwatch_model::counters::Counters;
-use floodwatch_model::time::Mono;
-use floodwatch_vantage::source::{Capture, Source};
-use floodwatch_vantage::timeline::Timeline;
+use floodwatch_collector::capture::Capture;
+use floodwatch_flow::TunnelEnds;
+use floodwatch_model::sample::Sample;
 use nix::ifaddrs::getifaddrs;
 use nix::sys::socket::{AddressFamily, MsgFlags, SockFlag, SockType, sendto, socket};
 
@@ -17,36 +15,42 @@ use crate::{enter_private_network, ip, wait_for};
 
 struct Watch {
     capture: Capture,
-    timeline: Timeline,
-    now: Mono,
+    samples: Vec<Sample>,
+    dropped: u64,
 }
 
 impl Watch {
     fn new(interface: &str) -> Self {
-        let now = Mono::default();
-        Self { capture: Capture::open(interface).unwrap(), timeline: Timeline::new(now), now }
+        let capture = Capture::open(interface, TunnelEnds::new([]).into()).unwrap();
+        Self { capture, samples: Vec::new(), dropped: 0 }
     }
 
-    /// Reads everything that waits, and gives the slots of the next 100 ms.
-    fn slots(&mut self) -> Vec<Option<Counters>> {
-        let mut slots = Vec::new();
-        for _ in 0..10 {
-            self.now = self.now + Duration::from_millis(10);
-            while self.capture.read(self.now, &mut self.timeline).unwrap() {}
-            slots.extend(std::iter::from_fn(|| self.timeline.next_slot(self.now)).map(|slot| slot.counters));
+    /// Reads everything that waits, and says whether the interface is watched.
+    fn read(&mut self) -> bool {
+        (self.samples, self.dropped) = (Vec::new(), 0);
+        while let Some(captured) = self.capture.read().unwrap() {
+            self.samples.extend(captured.samples);
+            self.dropped += captured.dropped;
+            if captured.is_drained {
+                return true;
+            }
         }
-        slots
+        false
     }
 
-    /// The packets, bytes, TCP packets and SYNs of the next 100 ms.
+    fn count(&self, each: impl Fn(&Sample) -> u16) -> u64 {
+        self.samples.iter().map(|sample| u64::from(sample.weight) * u64::from(each(sample))).sum()
+    }
+
+    /// The packets, bytes, TCP packets and SYNs that wait.
     fn sums(&mut self) -> [u64; 4] {
-        let slots: Vec<_> = self.slots().into_iter().map(Option::unwrap).collect();
-        let sum = |field: fn(&Counters) -> u64| slots.iter().map(field).sum::<u64>();
-        [sum(|it| it.packets), sum(|it| it.bytes), sum(|it| it.tcp), sum(|it| it.syn)]
+        assert!(self.read());
+        let tcp = self.count(|it| (it.protocol == Sample::TCP).into());
+        [self.count(|_| 1), self.count(|it| it.length), tcp, self.count(|it| (it.flags == Sample::SYN).into())]
     }
 
     fn wait_until(&mut self, watching: bool) {
-        wait_for("the link's state", || (self.slots().last()?.is_some() == watching).then_some(()));
+        wait_for("the link's state", || (self.read() == watching).then_some(()));
     }
 }
 
@@ -61,14 +65,10 @@ fn an_overflowing_capture_counts_what_it_dropped() {
         for _ in 0..sent {
             socket.send_to(&[0; 958], socket.local_addr().unwrap()).unwrap();
         }
-        let slots: Vec<_> = watch.slots().into_iter().map(Option::unwrap).collect();
-        let sum = |field: fn(&Counters) -> u64| slots.iter().map(field).sum::<u64>();
-        assert_eq!([sum(|it| it.packets), sum(|it| it.udp), sum(|it| it.bytes)], [sent, sent, 1000 * sent]);
+        let ([packets, bytes, ..], udp) = (watch.sums(), watch.count(|it| (it.protocol == Sample::UDP).into()));
+        assert_eq!([packets, udp, bytes], [sent, sent, 1000 * sent]);
         let overflowed = sent > 100;
-        assert_eq!(
-            (sum(|it| it.samples) < sent, watch.capture.take_drops().is_some()),
-            (overflowed, overflowed)
-        );
+        assert_eq!(((watch.samples.len() as u64) < sent, watch.dropped > 0), (overflowed, overflowed));
     }
 }
 
@@ -84,14 +84,14 @@ fn a_link_that_is_down_or_gone_is_unknown_until_it_returns() {
     ip("link set far down");
     watch.wait_until(false);
     ip("link delete near");
-    assert!(watch.slots().iter().all(Option::is_none));
+    assert!(!watch.read());
     create();
     watch.wait_until(true);
 
     ip("address add 192.0.2.1/24 dev far");
     ip("neighbour add 192.0.2.2 lladdr 02:00:00:00:00:02 dev far");
     UdpSocket::bind("192.0.2.1:0").unwrap().send_to(&[], "192.0.2.2:9").unwrap();
-    wait_for("the packet", || watch.slots().into_iter().flatten().find(|counters| counters.udp == 1));
+    wait_for("the packet", || (watch.read() && watch.count(|it| (it.protocol == Sample::UDP).into()) == 1).then_some(()));
 }
 
 /// Loopback passes a sender's large segments on uncut, in the form that receive offload gives them.

@@ -6,9 +6,11 @@ use std::process::Stdio;
 use std::time::{Duration, Instant, SystemTime};
 
 use floodwatch_config::{VantageFile, write_toml};
-use floodwatch_model::report::{Authenticator, Report, Stance};
+use floodwatch_model::keys::SenderKey;
+use floodwatch_model::link::{Abstention, Alarm, LinkReport};
 use floodwatch_model::time::UnixMs;
-use floodwatch_vantage::state::Saved;
+use floodwatch_model::wire::note::Note;
+use floodwatch_model::wire::{self, Envelope, Header, Kind, links};
 use nix::sys::signal::Signal;
 use tempfile::TempDir;
 
@@ -24,17 +26,23 @@ enum Traffic {
     Idle,
 }
 
-struct Bench {
+#[derive(Debug)]
+struct Report {
+    end: UnixMs,
+    link: LinkReport,
+}
+
+struct Rig {
     dir: TempDir,
     judge: UdpSocket,
-    authenticator: Authenticator,
+    key: SenderKey,
     vantage: Process,
     sflow: SocketAddr,
     /// The router takes one sample of each kind a millisecond, counted from here.
     began: Instant,
 }
 
-impl Bench {
+impl Rig {
     fn new() -> Self {
         let (dir, deployment) = init("--regions 1");
         let judge = UdpSocket::bind("127.0.0.1:0").unwrap();
@@ -43,9 +51,8 @@ impl Bench {
         let mut file = VantageFile::load(&deployment.vantage_path(id)).unwrap();
         file.judges = vec![judge.local_addr().unwrap().to_string().try_into().unwrap()];
         write_toml(&dir.path().join("lone.toml"), &file).unwrap();
-        let authenticator = Authenticator::new(deployment.topology().cells(), deployment.fleet_secret());
         let (vantage, sflow) = start(&dir);
-        Self { dir, judge, authenticator, vantage, sflow, began: Instant::now() }
+        Self { dir, judge, key: file.key.into(), vantage, sflow, began: Instant::now() }
     }
 
     /// Plays the traffic until a report about it is `wanted`.
@@ -59,13 +66,25 @@ impl Bench {
                 router.send_to(&datagram(sequence, traffic), self.sflow).unwrap();
             }
             sent = due;
-            let mut buffer = [0; 256];
-            let reports = std::iter::from_fn(|| {
-                let len = self.judge.recv(&mut buffer).ok()?;
-                Some(*self.authenticator.open(&buffer[..len]).unwrap().report())
-            });
-            reports.filter(|report| report.end > from).find(&mut wanted)
+            std::iter::from_fn(|| self.receive()).flatten().filter(|report| report.end > from).find(&mut wanted)
         })
+    }
+
+    /// The next page's link report, if it has one. The judge says that no alarm is open.
+    fn receive(&self) -> Option<Option<Report>> {
+        let (mut page, mut answer, mut report) = ([0; wire::MAX_LEN], [0; wire::MAX_LEN], None);
+        let (len, vantage) = self.judge.recv_from(&mut page).ok()?;
+        let envelope = Envelope::parse(&page[..len]).unwrap();
+        let (header, body) = (envelope.header, envelope.open(&self.key).unwrap());
+        if header.asks_for_note {
+            let note = Note { alarm: Some(Alarm::Closed), ..Note::default() };
+            let sealed = Header { kind: Kind::Note, ..header }.seal(&self.key, &mut answer, |it| note.write(it));
+            self.judge.send_to(sealed, vantage).unwrap();
+        }
+        if header.kind == Kind::Links {
+            links::read(body, |_, age, link| report = Some(Report { end: UnixMs(header.stamp.0 - age), link })).unwrap();
+        }
+        Some(report)
     }
 }
 
@@ -114,66 +133,65 @@ fn datagram(sequence: u32, traffic: Traffic) -> Vec<u8> {
 }
 
 fn votes(report: &Report) -> bool {
-    report.stance == Stance::Voting
+    matches!(report.link, LinkReport::Voting { .. })
+}
+
+fn is_witness(report: &Report) -> bool {
+    matches!(report.link, LinkReport::Voting { anomalous: 1.., .. })
 }
 
 fn is_calm(report: &Report) -> bool {
-    votes(report) && report.anomalous.is_empty()
+    votes(report) && !is_witness(report)
 }
 
 #[test]
 fn a_restart_in_mid_flood_does_not_learn_the_flood() {
-    let mut bench = Bench::new();
-    bench.play_until(Traffic::Calm, "a calm report", is_calm);
-    bench.play_until(Traffic::Flood, "a witness", |report| !report.anomalous.is_empty());
-    assert!(bench.vantage.stop());
-    (bench.vantage, bench.sflow) = start(&bench.dir);
-    assert!(!is_calm(&bench.play_until(Traffic::Flood, "a vote", votes)));
+    let mut rig = Rig::new();
+    rig.play_until(Traffic::Calm, "a calm report", is_calm);
+    rig.play_until(Traffic::Flood, "a witness", is_witness);
+    assert!(rig.vantage.stop());
+    (rig.vantage, rig.sflow) = start(&rig.dir);
+    assert!(!is_calm(&rig.play_until(Traffic::Flood, "a vote", votes)));
 }
 
 #[test]
 fn a_vantage_that_hears_only_strangers_abstains() {
-    let bench = Bench::new();
-    bench.play_until(Traffic::Calm, "a calm report", is_calm);
+    let rig = Rig::new();
+    rig.play_until(Traffic::Calm, "a calm report", is_calm);
     let mut reports = 0;
-    bench.play_until(Traffic::Foreign, "some reports", |report| {
-        assert_eq!(report.stance, Stance::Abstaining);
+    rig.play_until(Traffic::Foreign, "some reports", |report| {
+        assert_eq!(report.link, LinkReport::Abstaining(Abstention::NoSamples));
         reports += 1;
         reports == 20
     });
-    bench.play_until(Traffic::Calm, "a calm report again", is_calm);
+    rig.play_until(Traffic::Calm, "a calm report again", is_calm);
 }
 
 #[test]
 fn a_feed_that_never_had_traffic_is_not_calm_and_does_not_learn_a_flood() {
-    let bench = Bench::new();
-    let has_learned = || {
-        let id = VantageFile::load(&bench.dir.path().join("lone.toml")).unwrap().key.vantage;
-        Saved::load(&bench.dir.path().join("lone.baseline"), id).unwrap().baseline.is_some()
-    };
-    let mut reports = 0;
-    bench.play_until(Traffic::Idle, "some reports with a baseline", |report| {
-        assert_eq!(report.stance, Stance::Abstaining);
-        reports += u32::from(has_learned());
-        reports == 30
+    let rig = Rig::new();
+    let learned = UnixMs::from(SystemTime::now()) + 3 * floodwatch_score::WARM_UP;
+    rig.play_until(Traffic::Idle, "some reports with a baseline", |report| {
+        assert_eq!(report.link, LinkReport::Abstaining(Abstention::NoSamples));
+        report.end > learned
     });
-    bench.play_until(Traffic::Flood, "a witness", |report| votes(report) && !report.anomalous.is_empty());
-    bench.play_until(Traffic::Idle, "a calm report", is_calm);
+    rig.play_until(Traffic::Flood, "a witness", is_witness);
+    rig.play_until(Traffic::Idle, "a calm report", is_calm);
 }
 
 #[test]
 fn the_backlog_after_a_pause_is_no_flood() {
-    let bench = Bench::new();
-    bench.play_until(Traffic::Calm, "a calm report", is_calm);
-    bench.vantage.signal(Signal::SIGSTOP);
+    let rig = Rig::new();
+    rig.play_until(Traffic::Calm, "a calm report", is_calm);
+    rig.vantage.signal(Signal::SIGSTOP);
     let until = UnixMs::from(SystemTime::now()) + Duration::from_secs(3);
     std::thread::scope(|scope| {
         scope.spawn(|| {
             std::thread::sleep(Duration::from_millis(700));
-            bench.vantage.signal(Signal::SIGCONT);
+            rig.vantage.signal(Signal::SIGCONT);
         });
-        bench.play_until(Traffic::Calm, "calm after the pause", |report| {
-            assert!(report.anomalous.is_empty(), "{report:?}");
+        rig.play_until(Traffic::Calm, "calm after the pause", |report| {
+            assert!(!is_witness(report), "{report:?}");
             report.end > until && is_calm(report)
         });
     });

@@ -1,9 +1,11 @@
 //! Runs a vantage for each router, and reports to the judges.
 //!
 //! A sample's way: the `daemon` reads its datagram, the `directory` names its router, the router's [`Cell`]
-//! decodes it, and the cell's [`Reporter`] counts it and packs what the judges are sent. Only `daemon` does I/O.
+//! decodes it, and the cell's [`Reporter`] counts it and packs what the judges are sent. Only `daemon` and
+//! [`capture`] do I/O.
 
 mod bucket;
+pub mod capture;
 mod cell;
 pub mod cli;
 mod daemon;

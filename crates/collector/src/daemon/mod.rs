@@ -2,12 +2,10 @@
 //!
 //! Traffic has threads of its own, which never wait for a disk, a name server or a reader of the metrics.
 
-mod capture;
 mod clock;
 mod health;
 mod http;
-mod merged;
-mod packet_socket;
+mod interface;
 mod plan;
 mod receive;
 mod shared;
@@ -23,15 +21,14 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use floodwatch_daemon::signals::{Signal, Signals};
 use floodwatch_model::time::LEASE;
-use floodwatch_model::wire::Envelope;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tracing::{info, warn};
 
-use self::capture::Capture;
 pub(crate) use self::plan::{Plan, Source};
 use self::shared::Shared;
 use self::state::Saved;
+use crate::capture::Capture;
 
 const SAVE_EVERY: Duration = Duration::from_secs(5);
 /// More threads than this only lengthen each sweep of the lanes. They read some 20 million samples a second.
@@ -98,12 +95,9 @@ fn start_traffic(
                 .with_context(|| format!("cannot listen for routers on {address}"))?;
             info!("listening on {address} for sFlow, IPFIX and NetFlow");
         }
-        Source::Interface(interface) => {
-            let (socket, shared, interface) =
-                (Capture::socket(interface)?, shared.clone(), interface.clone());
-            tasks.spawn_blocking(move || {
-                Capture::new(socket, interface).run(&shared).context("cannot read traffic")
-            });
+        Source::Interface(name) => {
+            let (capture, shared) = (Capture::open(name, shared.tunnel_ends.clone())?, shared.clone());
+            tasks.spawn_blocking(move || interface::watch(capture, &shared).context("cannot read traffic"));
         }
     }
     Ok(())
@@ -111,12 +105,7 @@ fn start_traffic(
 
 async fn follow_judge(shared: Arc<Shared>, judge: usize) -> Result<()> {
     let slowest = shared.cells.iter().map(|cell| cell.state.lock().reporter.note_period()).max();
-    let take = |note: &[u8]| {
-        let tag = Envelope::parse(note).ok().map(|envelope| envelope.header.cell);
-        let cell = shared.cells.iter().find(|cell| Some(cell.tag) == tag);
-        cell.is_some_and(|cell| cell.state.lock().reporter.on_note(clock::read().now, note).is_ok())
-    };
-    shared.uplinks[judge].maintain(LEASE + 2 * slowest.unwrap_or_default(), take).await;
+    shared.uplinks[judge].maintain(LEASE + 2 * slowest.unwrap_or_default()).await;
     Ok(())
 }
 

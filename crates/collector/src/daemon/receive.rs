@@ -90,7 +90,7 @@ impl floodwatch_udp::Reader for Reader {
     }
 
     fn step(&mut self) {
-        self.shared.cells.iter().for_each(|cell| self.shared.poll(cell));
+        self.shared.step();
         self.steps = self.steps.wrapping_add(1);
         if self.steps == 0 {
             let before = std::mem::replace(&mut self.overflowed, self.port.overflowed());

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicU64;
 
 use floodwatch_config::{Address, RouterEntry};
 use floodwatch_flow::TunnelEnds;
-use floodwatch_model::wire::CellTag;
+use floodwatch_model::wire::{CellTag, Envelope};
 use floodwatch_victims::Prefixes;
 use parking_lot::Mutex;
 
@@ -87,6 +87,17 @@ impl Shared {
             strange_datagrams: 0.into(),
             overflowed: 0.into(),
         }
+    }
+
+    /// The timed work, every few milliseconds. It takes the judges' notes, so that no thread wakes for those.
+    pub(super) fn step(&self) {
+        let take = |note: &[u8]| {
+            let tag = Envelope::parse(note).ok().map(|envelope| envelope.header.cell);
+            let cell = self.cells.iter().find(|cell| Some(cell.tag) == tag);
+            cell.is_some_and(|cell| cell.state.lock().reporter.on_note(clock::read().now, note).is_ok())
+        };
+        self.uplinks.iter().for_each(|uplink| uplink.read_notes(take));
+        self.cells.iter().for_each(|cell| self.poll(cell));
     }
 
     pub(super) fn poll(&self, cell: &SharedCell) {

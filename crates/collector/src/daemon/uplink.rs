@@ -11,10 +11,11 @@ use floodwatch_config::{Address, Dscp};
 use floodwatch_model::wire;
 use parking_lot::RwLock;
 use socket2::SockRef;
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::sleep;
 use tracing::{info, warn};
+
+/// So that junk cannot hold up the traffic.
+const NOTES_AT_ONCE: usize = 32;
 
 pub(super) struct Uplink {
     pub(super) judge: Address,
@@ -24,6 +25,7 @@ pub(super) struct Uplink {
     route: RwLock<Option<(Arc<UdpSocket>, SocketAddr)>>,
     pub(super) sent: AtomicU64,
     pub(super) failed: AtomicU64,
+    notes: AtomicU64,
     pub(super) is_answered: AtomicBool,
 }
 
@@ -35,7 +37,7 @@ impl Uplink {
             route: RwLock::default(),
             sent: 0.into(),
             failed: 0.into(),
-            is_answered: false.into(),
+            notes: 0.into(), is_answered: false.into(),
         }
     }
 
@@ -46,60 +48,59 @@ impl Uplink {
         if has_left { &self.sent } else { &self.failed }.fetch_add(1, Relaxed);
     }
 
-    /// Keeps to an address of the judge while notes come from it, and otherwise tries the next, for good.
-    /// `take` says whether a note was genuine.
-    pub(super) async fn maintain(&self, patience: Duration, take: impl Fn(&[u8]) -> bool) {
-        let (judge, mut trouble) = (&self.judge, None);
-        let mut report = |now: String| {
-            if self.is_answered.swap(false, Relaxed) || trouble.as_ref() != Some(&now) {
-                warn!("{now}");
-            }
-            trouble = Some(now);
-        };
-        loop {
-            let retry = sleep(patience);
-            let mut outcome = Ok(());
-            match floodwatch_daemon::dns::lookup(judge).await {
-                Ok(addresses) => {
-                    for address in addresses {
-                        outcome = self.follow(address, patience, &take).await;
-                    }
-                }
-                Err(error) => outcome = Err(error),
-            }
-            report(match outcome {
-                Ok(()) => {
-                    format!("the judge at {judge} does not answer, so reports to it may count for nothing")
-                }
-                Err(error) => format!("cannot send reports to {judge}: {error}"),
-            });
-            retry.await;
+    /// Never blocks. `take` says whether a note was genuine.
+    pub(super) fn read_notes(&self, take: impl Fn(&[u8]) -> bool) {
+        let Some((socket, _)) = self.route.read().clone() else { return };
+        // One byte more, so that a longer datagram is not cut to fit.
+        let mut buffer = [0; wire::MAX_LEN + 1];
+        for _ in 0..NOTES_AT_ONCE {
+            let Ok(len) = socket.recv(&mut buffer) else { return };
+            self.notes.fetch_add(take(&buffer[..len]).into(), Relaxed);
         }
     }
 
-    /// Ends once no note has come for `patience`. Reports go there until another address is tried.
-    async fn follow(
-        &self,
-        address: SocketAddr,
-        patience: Duration,
-        take: impl Fn(&[u8]) -> bool,
-    ) -> io::Result<()> {
-        let current = self.route.read().clone().filter(|(_, to)| *to == address);
-        let socket = current.map_or_else(|| self.socket_towards(address), |(socket, _)| Ok(socket))?;
-        *self.route.write() = Some((socket.clone(), address));
-        let socket = AsyncFd::with_interest(socket, Interest::READABLE)?;
-        // One byte more, so that a longer datagram is not cut to fit.
-        let (mut buffer, mut deadline) = ([0; wire::MAX_LEN + 1], Instant::now() + patience);
-        while let Ok(len) =
-            timeout_at(deadline, socket.async_io(Interest::READABLE, |it| it.recv(&mut buffer))).await
-        {
-            if take(&buffer[..len?]) {
-                deadline = Instant::now() + patience;
+    /// Keeps to an address of the judge while notes come from it within `patience`, and otherwise tries the
+    /// next, for good.
+    pub(super) async fn maintain(&self, patience: Duration) {
+        let (judge, mut logged) = (&self.judge, String::new());
+        loop {
+            let pace = sleep(patience);
+            let trouble = match self.try_addresses(patience).await {
+                Ok(()) => format!("the judge at {judge} does not answer, so reports to it may count for nothing"),
+                Err(error) => format!("cannot send reports to {judge}: {error}"),
+            };
+            if self.is_answered.swap(false, Relaxed) || logged != trouble {
+                warn!("{trouble}");
+                logged = trouble;
+            }
+            pace.await;
+        }
+    }
+
+    /// Reports keep going to the last address until another is tried.
+    async fn try_addresses(&self, patience: Duration) -> io::Result<()> {
+        let mut outcome = Ok(());
+        for address in floodwatch_daemon::dns::lookup(&self.judge).await? {
+            outcome = self.route_to(address);
+            while outcome.is_ok() && self.is_answered_within(patience).await {
                 if !self.is_answered.swap(true, Relaxed) {
                     info!("the judge at {} answers", self.judge);
                 }
             }
-            tokio::task::consume_budget().await;
+        }
+        outcome
+    }
+
+    async fn is_answered_within(&self, patience: Duration) -> bool {
+        let before = self.notes.load(Relaxed);
+        sleep(patience).await;
+        self.notes.load(Relaxed) != before
+    }
+
+    fn route_to(&self, address: SocketAddr) -> io::Result<()> {
+        if self.route.read().as_ref().is_none_or(|(_, to)| *to != address) {
+            let socket = self.socket_towards(address)?;
+            *self.route.write() = Some((socket, address));
         }
         Ok(())
     }

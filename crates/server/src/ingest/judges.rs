@@ -1,15 +1,14 @@
 //! This server's judges, each behind its own lock, and what the node has told them.
 
 use std::collections::{BTreeMap, HashMap};
-use std::sync::Arc;
+use std::mem;
 
+use floodwatch_config::ServerConfig;
 use floodwatch_judge::{Assignment, Authenticator, RegionJudge};
 use floodwatch_model::attack::Recorded;
-use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::link::Alarm;
-use floodwatch_model::names::{CellName, RegionName, ServerName};
+use floodwatch_model::names::{CellName, RegionName};
 use floodwatch_model::time::Now;
-use floodwatch_model::topology::Topology;
 use ipnet::IpNet;
 use parking_lot::Mutex;
 
@@ -18,16 +17,13 @@ pub enum Order {
     Relearn { cell: CellName, is_forced: bool },
     Recorded(RegionName, Recorded),
     Alarm(RegionName, Alarm),
-    Topology(Arc<Topology>),
 }
 
 pub struct Judges {
-    server: ServerName,
-    secret: FleetSecret,
     pub authenticator: Authenticator,
     /// In the authenticator's order.
     pub regions: Vec<Mutex<RegionJudge>>,
-    /// For the judges that a new topology brings.
+    /// For the judges that a new revision brings.
     told: HashMap<RegionName, Told>,
 }
 
@@ -38,12 +34,11 @@ struct Told {
 }
 
 impl Judges {
-    pub fn new(topology: &Topology, server: &ServerName, secret: &FleetSecret) -> Self {
-        let (server, secret, authenticator) =
-            (server.clone(), secret.clone(), Authenticator::new(&[], secret));
-        let mut judges = Self { server, secret, authenticator, regions: Vec::new(), told: HashMap::new() };
-        judges.assign(topology);
-        judges
+    pub fn new(config: &ServerConfig) -> Self {
+        let assignments = Assignment::all(&config.topology, &config.name);
+        let authenticator = Authenticator::new(&assignments, &config.fleet_secret);
+        let regions = assignments.into_iter().map(RegionJudge::new).map(Mutex::new).collect();
+        Self { authenticator, regions, told: HashMap::new() }
     }
 
     pub fn obey(&mut self, now: Now, order: Order) {
@@ -63,7 +58,6 @@ impl Judges {
                 self.judge_of(&region).into_iter().for_each(|judge| judge.set_alarm(alarm));
                 self.told.entry(region).or_default().alarm = Some(alarm);
             }
-            Order::Topology(topology) => self.assign(&topology),
         }
     }
 
@@ -71,22 +65,19 @@ impl Judges {
         self.regions.iter_mut().map(Mutex::get_mut).find(|judge| judge.assignment().region == *region)
     }
 
-    fn assign(&mut self, topology: &Topology) {
-        let assignments = Assignment::all(topology, &self.server);
-        self.authenticator = Authenticator::new(&assignments, &self.secret);
-        let mut old: Vec<_> = self.regions.drain(..).map(Mutex::into_inner).collect();
-        for assignment in assignments {
-            let judge = match old.iter().position(|judge| *judge.assignment() == assignment) {
-                Some(same) => old.swap_remove(same),
+    /// Takes the place of `old`. A region whose cells, senders and prefixes are the same keeps its judge.
+    pub fn take_over(&mut self, old: &mut Self) {
+        self.told = mem::take(&mut old.told);
+        for judge in self.regions.iter_mut().map(Mutex::get_mut) {
+            let region = judge.assignment().region.clone();
+            match old.judge_of(&region).filter(|old| old.assignment() == judge.assignment()) {
+                Some(same) => mem::swap(judge, same),
                 None => {
-                    let told = self.told.entry(assignment.region.clone()).or_default();
-                    let mut judge = RegionJudge::new(assignment);
+                    let told = self.told.entry(region).or_default();
                     told.open.values().for_each(|recorded| judge.on_recorded(recorded));
                     told.alarm.into_iter().for_each(|alarm| judge.set_alarm(alarm));
-                    judge
                 }
-            };
-            self.regions.push(Mutex::new(judge));
+            }
         }
     }
 }

@@ -16,7 +16,6 @@ use floodwatch_config::ServerConfig;
 use floodwatch_model::attack::Recorded;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName};
-use floodwatch_model::topology::Topology;
 use floodwatch_model::wire;
 use floodwatch_udp::Rhythm;
 use parking_lot::{Mutex, RwLock};
@@ -35,7 +34,7 @@ const RHYTHM: Rhythm = Rhythm {
     longest: wire::MAX_LEN,
 };
 
-/// The node's way to this server's judges. No call waits for one.
+/// The node's way to this server's judges. Only `reconfigure` waits for one.
 pub struct Ingest(Arc<Shared>);
 
 impl Ingest {
@@ -48,7 +47,7 @@ impl Ingest {
         let address = config.listen.reports;
         let port =
             sorter::bind(address).with_context(|| format!("cannot listen for reports on {address}"))?;
-        let judges = RwLock::new(Judges::new(&config.topology, &config.name, &config.fleet_secret));
+        let judges = RwLock::new(Judges::new(config));
         let shared = Arc::new(Shared {
             port: Arc::new(port),
             judges,
@@ -71,7 +70,7 @@ impl Ingest {
         self.0.orders.lock().push(Order::Relearn { cell: cell.clone(), is_forced });
     }
 
-    /// For every region, judged here or not, since a new topology may bring it here.
+    /// For every region, judged here or not, since a new revision may bring it here.
     pub fn on_recorded(&self, region: &RegionName, recorded: Recorded) {
         self.0.orders.lock().push(Order::Recorded(region.clone(), recorded));
     }
@@ -80,8 +79,11 @@ impl Ingest {
         self.0.orders.lock().push(Order::Alarm(region.clone(), alarm));
     }
 
-    /// A region whose cells, senders and prefixes stay the same keeps its judge.
-    pub fn set_topology(&self, topology: Arc<Topology>) {
-        self.0.orders.lock().push(Order::Topology(topology));
+    /// Blocks while it builds the judges of a new revision. Reports are read meanwhile.
+    pub fn reconfigure(&self, config: &ServerConfig) {
+        let mut other = Judges::new(config);
+        let mut judges = self.0.judges.write();
+        other.take_over(&mut judges);
+        std::mem::swap(&mut other, &mut judges);
     }
 }

@@ -1,108 +1,87 @@
 //! Every packet that arrives on one interface, through a Linux packet socket.
 
+mod merged;
+mod packet_socket;
+
 use std::io::{self, IoSliceMut};
 use std::os::fd::{AsFd, AsRawFd};
-use std::sync::atomic::Ordering::Relaxed;
-use std::thread;
-use std::time::Duration;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use floodwatch_flow::TunnelEnds;
 use floodwatch_flow::headers::Link;
-use floodwatch_model::link::Abstention;
-use floodwatch_model::sample::{Delivery, Sample};
-use floodwatch_model::time::Mono;
+use floodwatch_model::sample::Sample;
 use nix::errno::Errno;
 use nix::libc::{ARPHRD_ETHER, ARPHRD_LOOPBACK};
 use nix::poll::{PollFd, PollFlags, poll};
 use nix::sys::socket::{LinkAddr, MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg};
 use socket2::{Domain, Socket, Type};
 
-use super::shared::Shared;
-use super::{clock, merged, packet_socket};
-
 /// Enough for tags, labels, IPv6 with extension headers, and the TCP flags.
 const MESSAGE_BYTES: usize = merged::PREFIX_LEN + 192;
 const BATCH: usize = 64;
 /// The kernel caps it at `net.core.rmem_max`.
 const BUFFER_BYTES: usize = 4 << 20;
-/// Packets gather for this long between reads, since waking for each costs more than it does.
-const GATHER: Duration = Duration::from_millis(1);
-const STEP_MS: u8 = 10;
 /// The most packets in one delivery, so that reports still leave when the socket never empties.
 const MOST_AT_ONCE: usize = 4096;
 
-pub(super) struct Capture {
+pub struct Capture {
     socket: Socket,
     interface: String,
+    tunnel_ends: Arc<TunnelEnds>,
     is_attached: bool,
-    headers: MultiHeaders<SockaddrStorage>,
     samples: Vec<Sample>,
 }
 
+/// What came since the last read.
+pub struct Captured<'a> {
+    /// Their weights stand for the dropped packets too.
+    pub samples: &'a [Sample],
+    /// Packets that found the socket full.
+    pub dropped: u64,
+    pub is_drained: bool,
+}
+
 impl Capture {
-    pub(super) fn socket(interface: &str) -> Result<Socket> {
+    pub fn open(interface: &str, tunnel_ends: Arc<TunnelEnds>) -> Result<Self> {
         // Only a raw socket says how a frame was merged. And behind two VLAN tags, a cooked one names the
         // innermost protocol but leaves the second tag in.
         let socket = Socket::new(Domain::PACKET, Type::RAW, None)
             .context("cannot open a packet socket: capture needs CAP_NET_RAW")?;
         socket.set_recv_buffer_size(BUFFER_BYTES)?;
-        packet_socket::attach(&socket, interface)
-            .with_context(|| format!("cannot capture on {interface:?}"))?;
-        Ok(socket)
+        packet_socket::attach(&socket, interface).with_context(|| format!("cannot capture on {interface:?}"))?;
+        Ok(Self { socket, interface: interface.into(), tunnel_ends, is_attached: true, samples: Vec::new() })
     }
 
-    pub(super) fn new(socket: Socket, interface: String) -> Self {
-        let headers = MultiHeaders::preallocate(BATCH, None);
-        Self { socket, interface, is_attached: true, headers, samples: Vec::new() }
+    /// Until a packet waits, or for `most_ms`.
+    pub fn wait(&self, most_ms: u8) {
+        _ = poll(&mut [PollFd::new(self.socket.as_fd(), PollFlags::POLLIN)], most_ms);
     }
 
-    /// Ends only if the socket fails.
-    pub(super) fn run(mut self, shared: &Shared) -> io::Result<()> {
-        let (cell, mut watched): (_, Option<Mono>) = (&shared.cells[0], None);
-        loop {
-            let is_drained = self.read(shared)?;
-            let (is_watching, now) = (!self.samples.is_empty() || self.is_watching(), clock::read().now);
-            let mut state = cell.state.lock();
-            if let Some(from) = watched.filter(|_| is_watching) {
-                state
-                    .reporter
-                    .on_delivery(0, &Delivery { from, to: now.mono, samples: &self.samples, is_slow: false });
-            }
-            watched = is_watching.then_some(now.mono);
-            state.captured = Some(watched.ok_or(Abstention::NoSamples));
-            drop(state);
-            shared.poll(cell);
-            if is_drained {
-                thread::sleep(GATHER);
-                _ = poll(&mut [PollFd::new(self.socket.as_fd(), PollFlags::POLLIN)], STEP_MS);
-            }
-        }
-    }
-
-    /// Fills `samples`, and says whether that was all. They stand for the packets that found the socket full too.
-    fn read(&mut self, shared: &Shared) -> nix::Result<bool> {
+    /// Never blocks. None while the interface is down or gone, when silence does not mean an idle link.
+    pub fn read(&mut self) -> io::Result<Option<Captured<'_>>> {
         self.samples.clear();
-        let mut is_drained = false;
+        let (mut headers, mut is_drained) = (MultiHeaders::preallocate(BATCH, None), false);
         while !is_drained && self.samples.len() < MOST_AT_ONCE {
-            is_drained = self.read_batch(shared)? < BATCH;
+            is_drained = self.read_batch(&mut headers)? < BATCH;
         }
-        if !self.samples.is_empty() {
-            let dropped = packet_socket::take_dropped(&self.socket)?;
-            shared.overflowed.fetch_add(dropped, Relaxed);
-            let (factor, mut remainder) = (1.0 + dropped as f64 / self.samples.len() as f64, 0.5);
-            for sample in &mut self.samples {
-                let weight = f64::from(sample.weight) * factor + remainder;
-                (sample.weight, remainder) = (weight as u32, weight.fract());
-            }
+        if self.samples.is_empty() {
+            return Ok(self.is_watching().then_some(Captured { samples: &[], dropped: 0, is_drained }));
         }
-        Ok(is_drained)
+        let dropped = packet_socket::take_dropped(&self.socket)?;
+        let (factor, mut remainder) = (1.0 + dropped as f64 / self.samples.len() as f64, 0.5);
+        for sample in &mut self.samples {
+            let weight = f64::from(sample.weight) * factor + remainder;
+            (sample.weight, remainder) = (weight as u32, weight.fract());
+        }
+        Ok(Some(Captured { samples: &self.samples, dropped, is_drained }))
     }
 
-    fn read_batch(&mut self, shared: &Shared) -> nix::Result<usize> {
+    fn read_batch(&mut self, headers: &mut MultiHeaders<SockaddrStorage>) -> nix::Result<usize> {
         let mut buffers = [[0; MESSAGE_BYTES]; BATCH];
         let mut slices = buffers.each_mut().map(|buffer| [IoSliceMut::new(buffer)]);
         let flags = MsgFlags::MSG_DONTWAIT | MsgFlags::MSG_TRUNC;
-        match recvmmsg(self.socket.as_raw_fd(), &mut self.headers, &mut slices, flags, None) {
+        match recvmmsg(self.socket.as_raw_fd(), headers, &mut slices, flags, None) {
             Ok(messages) => Ok(messages.fold(0, |count, message| {
                 let link = message
                     .address
@@ -110,7 +89,7 @@ impl Capture {
                     .and_then(|from| from.as_link_addr())
                     .map_or(Link::Unknown, link_of);
                 let bytes = message.iovs().next().unwrap_or_default();
-                self.samples.extend(merged::packets(link, bytes, message.bytes, &shared.tunnel_ends));
+                self.samples.extend(merged::packets(link, bytes, message.bytes, &self.tunnel_ends));
                 count + 1
             })),
             Err(Errno::EAGAIN | Errno::EINTR) => Ok(0),
