@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 use floodwatch_config::{VantageFile, write_toml};
 use floodwatch_model::keys::SenderKey;
 use floodwatch_model::link::{Abstention, Alarm, LinkReport};
-use floodwatch_model::time::UnixMs;
+use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_model::wire::note::Note;
 use floodwatch_model::wire::{self, Envelope, Header, Kind, links};
 use nix::sys::signal::Signal;
@@ -82,7 +82,11 @@ impl Rig {
             self.judge.send_to(sealed, vantage).unwrap();
         }
         if header.kind == Kind::Links {
-            links::read(body, |_, age, link| report = Some(Report { end: UnixMs(header.stamp.0 - age), link })).unwrap();
+            // As at a judge, a late report counts for nothing.
+            let fresh = |age, link| {
+                (age < LEASE.as_millis() as u64).then(|| Report { end: UnixMs(header.stamp.0 - age), link })
+            };
+            links::read(body, |_, age, link| report = fresh(age, link)).unwrap();
         }
         Some(report)
     }

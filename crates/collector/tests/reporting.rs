@@ -1,0 +1,191 @@
+//! A collector's reporter and a server's judges, joined in memory, in virtual time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwatch_collector::{Reporter, Setup};
+use floodwatch_judge::{Judges, Output};
+use floodwatch_model::groups::{PrefixList, Tolerance};
+use floodwatch_model::keys::{CollectorId, FleetSecret, SenderKey};
+use floodwatch_model::link::Alarm;
+use floodwatch_model::names::VantageId;
+use floodwatch_model::sample::{Delivery, Sample};
+use floodwatch_model::time::{Mono, Now, UnixMs};
+use floodwatch_model::topology::{Cell, Collector, Parts, Seat, Server, Topology};
+use floodwatch_model::verdict::Ruling;
+use floodwatch_model::wire::budget::Budget;
+use floodwatch_model::wire::{CellTag, DropReason};
+use floodwatch_victims::Prefixes;
+use rand::prelude::*;
+
+const SECRET: FleetSecret = FleetSecret([9; 32]);
+const TOLERANCE: Tolerance = Tolerance { share: 0.25, most: None };
+const STEP: Duration = Duration::from_millis(10);
+
+/// One cell behind one collector.
+struct Rig {
+    reporter: Reporter,
+    judges: Judges,
+    now: Now,
+    rng: SmallRng,
+    /// The share of datagrams that is lost, each way.
+    loss: f64,
+    sent: Vec<Vec<u8>>,
+    outputs: Vec<Output>,
+}
+
+fn topology(routers: u32) -> Topology {
+    let seat = |n| Seat { exporter: Some([10, 0, (n >> 8) as u8, n as u8].into()), ..Seat::new(VantageId(n)) };
+    let cell = Cell {
+        name: "edge".parse().unwrap(),
+        region: "r0".parse().unwrap(),
+        roster: (0..routers).map(seat).collect(),
+        judges: Vec::new(),
+    };
+    let collector = Collector {
+        id: CollectorId(1),
+        keys: vec![0],
+        address: "127.0.0.1:6343".parse().unwrap(),
+        vantages: (0..routers).map(VantageId).collect(),
+    };
+    let parts = Parts {
+        cluster: "test".parse().unwrap(),
+        revision: 1,
+        tolerance: TOLERANCE,
+        servers: vec![Server { name: "s0".parse().unwrap(), domain: "d".into(), member: true }],
+        cells: vec![cell],
+        collectors: vec![collector],
+        prefixes: Arc::default(),
+    };
+    parts.try_into().unwrap()
+}
+
+fn reporter(key: SenderKey, cell: CellTag, routers: impl Iterator<Item = u32>, budget: Budget) -> Reporter {
+    let routers: Vec<_> = routers.map(VantageId).collect();
+    let prefixes = Arc::new(Prefixes::new(&PrefixList::default()));
+    Reporter::new(Setup { key, cell, roster: routers.len(), routers, tolerance: TOLERANCE, prefixes, budget, seed: 1 })
+}
+
+impl Rig {
+    /// The collector's file lists `at_collector` routers, and the server's `at_server`.
+    fn new(at_collector: u32, at_server: u32, budget: Budget) -> Self {
+        let (key, tag) = (SECRET.collector_key(CollectorId(1), 0), CellTag::of(&"edge".parse().unwrap()));
+        let mut judges = Judges::new(&topology(at_server), &"s0".parse().unwrap(), &SECRET);
+        judges.regions()[0].set_alarm(Alarm::Closed);
+        Self {
+            reporter: reporter(key.into(), tag, 0..at_collector, budget),
+            judges,
+            now: Now { wall: UnixMs(1_800_000_000_000), mono: Mono(Duration::from_secs(1000)) },
+            rng: SmallRng::seed_from_u64(1),
+            loss: 0.0,
+            sent: Vec::new(),
+            outputs: Vec::new(),
+        }
+    }
+
+    /// Each router takes 200 samples a second of calm traffic, and 400 of SYNs to `victims` addresses, if any.
+    fn play(&mut self, seconds: u32, victims: u32) {
+        (self.sent, self.outputs) = (Vec::new(), Vec::new());
+        for _ in 0..100 * seconds {
+            let Self { reporter, judges, now, rng, loss, sent, outputs } = self;
+            let (from, now) = (now.mono, *now + STEP);
+            for router in 0..reporter.routers().len() {
+                let sample = |index| {
+                    let (host, flags, length) = match index {
+                        ..2 => (0xc612_0000 + rng.random_range(0..1 << 17), Sample::ACK, rng.random_range(64..1500)),
+                        _ => (0x0a00_0001 + (rng.random_range(0..victims) << 12), Sample::SYN, 64),
+                    };
+                    let destination = Sample::destination_of(std::net::Ipv4Addr::from_bits(host).into());
+                    let (source, source_port) = rng.random();
+                    let (protocol, destination_port) = (Sample::TCP, 443);
+                    Sample { destination, source, weight: 1000, length, source_port, destination_port, protocol, flags }
+                };
+                let samples: Vec<_> = (0..if victims == 0 { 2 } else { 6 }).map(sample).collect();
+                reporter.on_delivery(router, &Delivery { from, to: now.mono, samples: &samples, is_slow: false });
+            }
+            let first = sent.len();
+            reporter.poll(now, |_| Ok(now.mono), |datagram| sent.push(datagram.to_vec()));
+            for datagram in &sent[first..] {
+                let [arrives, returns] = [(); 2].map(|()| !rng.random_bool(*loss));
+                let answer = |note: &[u8]| assert!(!returns || reporter.on_note(now, note).is_ok());
+                assert!(!arrives || judges.on_datagram(now, datagram, answer).is_ok());
+            }
+            judges.poll(now, |output| outputs.push(output));
+            self.now = now;
+        }
+    }
+
+    fn rulings(&self) -> Vec<Ruling> {
+        let ruling = |output: &Output| if let Output::Finding(finding) = output { Some(finding.ruling) } else { None };
+        self.outputs.iter().filter_map(ruling).collect()
+    }
+}
+
+#[test]
+fn calm_routers_make_a_clear_cell_and_a_flood_is_named() {
+    let mut rig = Rig::new(40, 40, Budget::MOST);
+    rig.play(20, 0);
+    assert_eq!(rig.rulings().last(), Some(&Ruling::Clear));
+    assert!(!rig.rulings().contains(&Ruling::Attack));
+    rig.play(1, 1);
+    let victim = |output: &Output| if let Output::Victims(news) = output { news.floods.first()?.victim } else { None };
+    assert_eq!(rig.outputs.iter().find_map(victim), "10.0.0.1/32".parse().ok());
+}
+
+#[test]
+fn neither_floods_nor_loss_raise_a_sender_past_its_budget() {
+    const PAGES: u32 = 2;
+    const BURST: u32 = 64;
+    for per_second in [8, 20, 128] {
+        let mut rig = Rig::new(300, 300, Budget::from(per_second));
+        rig.play(20, 0);
+        for loss in [0.0, 0.95, 1.0] {
+            rig.loss = loss;
+            rig.play(4, 300);
+            let (sent, allowed) = (rig.sent.len() as u32, 4 * PAGES * per_second);
+            assert!((allowed / 4..=allowed + BURST).contains(&sent), "{sent} of {allowed}, with {loss} lost");
+        }
+    }
+}
+
+#[test]
+fn a_stall_is_not_made_up_for() {
+    let mut rig = Rig::new(300, 300, Budget::MOST);
+    rig.play(1, 0);
+    let (now, mut sent) = (rig.now + Duration::from_secs(10), 0);
+    rig.reporter.poll(now, |_| Ok(rig.now.mono), |_| sent += 1);
+    assert!((1..=3).contains(&sent), "{sent}");
+}
+
+#[test]
+fn a_roster_that_is_a_revision_apart_still_counts() {
+    for at_collector in [38, 42] {
+        let mut rig = Rig::new(at_collector, 40, Budget::MOST);
+        rig.play(20, 0);
+        let view = rig.judges.regions()[0].views(rig.now).next().unwrap();
+        assert_eq!((view.calm, view.roster), (at_collector.min(40), 40));
+    }
+}
+
+#[test]
+fn a_page_counts_only_once_in_time_and_from_its_own_sender() {
+    let mut rig = Rig::new(4, 4, Budget::MOST);
+    rig.play(2, 0);
+    let mut offer = |now, datagram: &[u8]| rig.judges.on_datagram(now, datagram, |_| panic!("it was answered"));
+    assert_eq!(offer(rig.now, rig.sent.last().unwrap()), Err(DropReason::Duplicate));
+    assert_eq!(offer(rig.now, &rig.sent[0]), Err(DropReason::Late));
+
+    let mut pages_of = |mut reporter: Reporter, now: Now| {
+        let mut outcomes = Vec::new();
+        for step in 0..5 {
+            reporter.poll(now + STEP * step, |_| Ok(now.mono), |page| outcomes.push(offer(rig.now, page)));
+        }
+        outcomes[0]
+    };
+    // A router behind a collector has a key too, which must not give it a second word.
+    let lone = reporter(SECRET.key(VantageId(1), 0).into(), CellTag::default(), 1..2, Budget::MOST);
+    assert_eq!(pages_of(lone, rig.now), Err(DropReason::UnknownKey));
+    let (key, tag) = (SECRET.collector_key(CollectorId(1), 0), CellTag::of(&"edge".parse().unwrap()));
+    let ahead = reporter(key.into(), tag, 0..4, Budget::MOST);
+    assert_eq!(pages_of(ahead, rig.now + Duration::from_secs(1)), Err(DropReason::Future));
+}
