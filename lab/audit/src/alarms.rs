@@ -9,81 +9,40 @@ use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, TICK};
 use floodwatch_model::verdict::{Ruling, Verdict};
 use floodwatch_synth::fits;
 
+use crate::attacks::{Attack, Flaw, GRACE, review};
 use crate::case::{Case, Shown};
-use crate::report::Promise::{Deadline, NoFalseAlarm, Progress};
+use crate::ledger;
+use crate::report::Promise::{Deadline, Progress};
 use crate::report::{Onset, Report};
-use crate::time::{Span, UnixUs, union};
-use crate::truth::{Expect, Flood, RECOVERY, spans_of};
+use crate::time::{Span, UnixUs, stretched, union};
+use crate::truth::{Expect, Flood, Owed, RECOVERY, Victim, spans_of};
 
 pub(crate) fn check(case: &Case, report: &mut Report) {
-    for shown in case.shown.iter().flat_map(BTreeMap::values) {
-        match shown.verdict.status {
-            Ruling::Attack => alarm_has_a_flood(case, shown, report),
-            Ruling::Clear => clear_is_news(case, shown, report),
-        }
-    }
+    let shown = case.shown.iter().flat_map(BTreeMap::values);
+    shown.filter(|shown| shown.verdict.status == Ruling::Clear).for_each(|it| clear_is_news(case, it, report));
     alarms_end(case, report);
     let arrivals = Arrivals::new(case);
     for flood in case.truth.floods.iter().filter(|flood| flood.expect != Expect::NotClear) {
         flood_has_an_alarm(case, &arrivals, flood, report);
     }
-}
 
-/// `span`, stretched to the end of every excuse that starts within it.
-fn stretched(span: Span, excuses: impl Iterator<Item = Span>) -> Span {
-    union(excuses).into_iter().fold(span, |span, excuse| match excuse.overlaps(span) {
-        true => Span { end: span.end.max(excuse.end), ..span },
-        false => span,
-    })
+    let (seqs, attacks): (Vec<_>, Vec<_>) = ledger::read(case, report).into_iter().unzip();
+    let review = review(&attacks, case.truth);
+    for Flaw { promise, attack, what } in review.flaws {
+        let (Attack { region, victim, shown, .. }, seq) = (&attacks[attack], seqs[attack]);
+        let (victim, when) = (victim.map_or("no victim".into(), |net| net.to_string()), case.when(*shown));
+        report.breach(promise, format_args!("the attack on {victim} of {region} #{seq} at {when} {what}"));
+    }
+    (report.attacks, report.victims) = (attacks.len(), case.truth.victims.len());
+    for (victim, named) in case.truth.victims.iter().zip(review.named) {
+        let first = named.first().and_then(|&k| Some((case.number(&attacks[k].region)?, seqs[k])));
+        victim_is_named(case, &arrivals, victim, first, report);
+    }
 }
 
 /// The latest true time that a verdict's epoch can stand for.
 fn decided(case: &Case, verdict: &Verdict) -> UnixUs {
     UnixUs::from(verdict.epoch.start()) + TICK + case.truth.clock_error()
-}
-
-fn alarm_has_a_flood(case: &Case, shown: &Shown, report: &mut Report) {
-    let (truth, &Shown { verdict, at }) = (case.truth, shown);
-    let (name, seq, when) = (&verdict.region, verdict.seq, case.when(at));
-    // An outage may hold back an alarm, but only one that was decided during a flood.
-    let explains = |flood: &Flood| {
-        let lasting = flood.span.extended(RECOVERY);
-        // Liars' reports from just before the onset count among the witnesses, and may date the alarm.
-        Span { start: lasting.start - LEASE, ..lasting }.contains(decided(case, verdict))
-            && stretched(lasting, truth.excuses()).contains(at + truth.reader_skew)
-    };
-    if !truth.floods_in(name).any(explains) {
-        return report.breach(NoFalseAlarm, format_args!("{name} #{seq} at {when} had no flood"));
-    }
-    targets_had_a_flood(case, shown, report);
-}
-
-/// While an alarm is open its targets only grow, so it may still name those of an earlier flood, unless a
-/// clear has closed that one.
-fn targets_had_a_flood(case: &Case, &Shown { verdict, at }: &Shown, report: &mut Report) {
-    let truth = case.truth;
-    let (name, seq, when) = (&verdict.region, verdict.seq, case.when(at));
-    let earlier = || {
-        let region = case.number(name).into_iter();
-        region.flat_map(|region| case.shown[region].range(..seq).rev()).map(|(_, shown)| shown.verdict)
-    };
-    let opened = earlier().take_while(|v| v.status == Ruling::Attack).last().unwrap_or(verdict);
-    let cleared =
-        earlier().find(|v| v.status == Ruling::Clear).map(|clear| UnixUs::from(clear.epoch.start()));
-    // One that was held back is dated by its first flood, and names those that came while it waited too.
-    let alarm = Span::new(decided(case, opened), at.max(decided(case, verdict) + TICK));
-    let lasting = |flood: &Flood| flood.span.extended(RECOVERY);
-    // Or it is dated to the end of an outage, through which one flood ran into the next. Across a longer calm
-    // a clear would have parted them, so an outage alone excuses no target.
-    let belongs = |flood: &&Flood| {
-        stretched(lasting(flood), truth.excuses()).overlaps(alarm)
-            && stretched(lasting(flood), truth.floods_in(name).map(lasting)).overlaps(alarm)
-            && cleared.is_none_or(|cleared| cleared < flood.span.extended(LEASE).end)
-    };
-    let hit = || truth.floods_in(name).filter(belongs).flat_map(|flood| &flood.targets);
-    for named in verdict.evidence.targets.iter().filter(|named| !hit().any(|target| fits(named, target))) {
-        report.breach(NoFalseAlarm, format_args!("{name} #{seq} at {when} named the innocent {named}"));
-    }
 }
 
 /// A clear that is recorded long after its epoch may pass over a flood, which then comes as a new alarm.
@@ -101,12 +60,14 @@ fn clear_is_news(case: &Case, &Shown { verdict, at }: &Shown, report: &mut Repor
 /// A region does not go on reading attack once it is calm.
 fn alarms_end(case: &Case, report: &mut Report) {
     let truth = case.truth;
+    let victims = truth.all_victims();
     let may_read_attack: Vec<Vec<Span>> = (truth.regions.iter())
         .map(|region| {
-            let hindered = || spans_of(&truth.hindered, region).map(|span| span.extended(RECOVERY));
-            let lasting =
-                |flood: &Flood| stretched(flood.span.extended(RECOVERY), truth.excuses().chain(hindered()));
-            truth.floods_in(region).map(|flood| lasting(flood).extended(CALM_BEFORE_CLEAR)).collect()
+            let lasting = |victim: &Victim| {
+                let hindered = spans_of(&truth.hindered, region).chain(truth.outages.iter().copied());
+                stretched(victim.lasting(), hindered.map(|span| span.extended(victim.linger)))
+            };
+            union(victims.iter().filter(|victim| victim.regions.contains(region)).map(lasting))
         })
         .collect();
     for (seen, region, status) in case.statuses().filter(|(.., status)| status.status == Status::Attack) {
@@ -119,7 +80,7 @@ fn alarms_end(case: &Case, report: &mut Report) {
     }
 }
 
-/// For each reader and region, the attack verdicts that either stream carried, as (arrival, seq).
+/// For each reader and region, the verdicts that either stream carried with an alarm or a begin, as (arrival, seq).
 struct Arrivals(BTreeMap<u32, Vec<Vec<(UnixUs, u64)>>>);
 
 impl Arrivals {
@@ -128,7 +89,7 @@ impl Arrivals {
             let mut arrivals = vec![Vec::new(); case.truth.regions.len()];
             for event in streams.into_iter().flatten() {
                 if let Some((region, verdict)) =
-                    case.verdict(event).filter(|(_, v)| v.status == Ruling::Attack)
+                    case.verdict(event).filter(|(_, v)| v.status == Ruling::Attack || !v.began.is_empty())
                 {
                     arrivals[region].push((event.at, verdict.seq));
                 }
@@ -170,7 +131,6 @@ fn flood_has_an_alarm(case: &Case, arrivals: &Arrivals, flood: &Flood, report: &
         .take_while(|verdict| UnixUs::from(verdict.epoch.start()) < during.end)
         .collect();
     let took = |at: Option<UnixUs>| at.filter(|_| !alarms.is_empty()).map(|at| at.since(onset));
-    let in_ms = |took: Option<Duration>| took.map_or(f64::INFINITY, |took| took.as_secs_f64() * 1e3);
     if timed {
         report.onsets.push(Onset {
             region: name.clone(),
@@ -191,4 +151,45 @@ fn flood_has_an_alarm(case: &Case, arrivals: &Arrivals, flood: &Flood, report: &
     } else if timed && flood.aimed && alarms.iter().all(|alarm| alarm.evidence.targets.is_empty()) {
         report.breach(Deadline, format_args!("no alarm named a target of the flood in {name} at {when}"));
     }
+}
+
+/// `first` is the region and the seq of the first verdict that names it.
+fn victim_is_named(
+    case: &Case,
+    arrivals: &Arrivals,
+    victim: &Victim,
+    first: Option<(usize, u64)>,
+    report: &mut Report,
+) {
+    let (truth, net, onset) = (case.truth, victim.net, victim.span.start);
+    let due = Span::new(onset, onset + victim.within.unwrap_or(victim.span.length() + GRACE));
+    let took = |counts: &dyn Fn(u32) -> bool| {
+        first.and_then(|(region, seq)| arrivals.slowest(region, seq - 1, counts)).map(|at| at.since(onset))
+    };
+    let took_ms = in_ms(took(&|_| true));
+    report.victims_named += usize::from(took_ms.is_finite());
+    if victim.owed == Owed::Named {
+        let (region, at_s) = (victim.regions[0].clone(), onset.seconds_from(truth.run.start));
+        report.onsets.push(Onset { region, at_s, took_ms });
+    }
+    let is_owed = |reader| !truth.strandings(reader).any(|span| span.overlaps(due));
+    let excused =
+        truth.excuses().any(|excuse| excuse.overlaps(due)) || !arrivals.0.keys().copied().any(is_owed);
+    let is_listed = || {
+        let mut statuses = case.statuses().filter(|(seen, ..)| due.contains(seen.at));
+        statuses.any(|(.., status)| status.unconfirmed.iter().any(|claim| fits(&claim.victim, &net)))
+    };
+    let is_paid = match victim.owed {
+        Owed::Nothing => true,
+        _ if took(&is_owed).is_some_and(|took| took <= due.length() + truth.reader_skew) => true,
+        owed => owed == Owed::Noticed && is_listed(),
+    };
+    if !is_paid && !excused {
+        let (when, limit) = (case.when(onset), due.length());
+        report.breach(Deadline, format_args!("naming {net} at {when} took {took_ms:.0} ms, not {limit:?}"));
+    }
+}
+
+fn in_ms(took: Option<Duration>) -> f64 {
+    took.map_or(f64::INFINITY, |took| took.as_secs_f64() * 1e3)
 }

@@ -4,20 +4,23 @@
 //! (a [`Truth`]), and shares no logic with the servers or the client library.
 
 mod alarms;
+mod attacks;
 mod availability;
 mod case;
 mod durable;
 mod forward;
 mod freshness;
+mod ledger;
 mod record;
 mod report;
 mod time;
 mod truth;
 
+pub use attacks::{Attack, Flaw, GRACE, Review, review};
 pub use record::{Record, StatusesId, StreamId, VerdictId};
 pub use report::{Breaches, Onset, Promise, Report, TimesToAlarm};
 pub use time::{Span, UnixUs};
-pub use truth::{Expect, Flood, Truth};
+pub use truth::{Expect, Flood, Owed, Truth, Victim};
 
 /// Runs every checker.
 pub fn audit(record: &Record, truth: &Truth) -> Report {

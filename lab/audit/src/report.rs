@@ -16,12 +16,16 @@ pub enum Promise {
     Durable,
     /// No stream skips or repeats a verdict, and no stream or read steps back.
     ForwardOnly,
-    /// Without a flood there is no alarm, and an alarm names no innocent prefix.
+    /// Each attack begins once, and changes and ends only while open. A verdict's summary agrees.
+    Records,
+    /// Without a flood no attack begins, and none names an innocent prefix.
     NoFalseAlarm,
-    /// Without fresh data or a quorum, or under a flood, a region does not read clear.
+    /// Without fresh data or a quorum, or under a flood, a region does not read clear. No attack ends early.
     NoFalseClear,
     /// A flood is flagged in time, with a target.
     Deadline,
+    /// A plain flood's attack has its date, its vectors and about its size.
+    Described,
     /// Outside outages, regions are known, alarms end, reads are answered, and streams are complete.
     Progress,
 }
@@ -29,7 +33,7 @@ pub enum Promise {
 impl Promise {
     /// Whether it binds whatever is broken.
     pub fn is_safety(self) -> bool {
-        !matches!(self, Self::Deadline | Self::Progress)
+        !matches!(self, Self::Deadline | Self::Described | Self::Progress)
     }
 }
 
@@ -38,6 +42,8 @@ impl fmt::Display for Promise {
         f.pad(match self {
             Self::Durable => "shown verdicts last",
             Self::ForwardOnly => "readers only go forward",
+            Self::Records => "attacks begin, change and end in order",
+            Self::Described => "attacks are described rightly",
             Self::NoFalseAlarm => "no false alarm",
             Self::NoFalseClear => "no false clear",
             Self::Deadline => "floods are flagged in time",
@@ -74,6 +80,11 @@ pub struct Report {
     pub broken: BTreeMap<Promise, Breaches>,
     /// How many different verdicts were shown.
     pub verdicts: usize,
+    /// How many attacks they began.
+    pub attacks: usize,
+    /// How many floods the routers played, and how many of those had their victim named.
+    pub victims: usize,
+    pub victims_named: usize,
     pub onsets: Vec<Onset>,
     /// Floods with a deadline that were not timed, since an alarm was still open.
     pub untimed_onsets: usize,

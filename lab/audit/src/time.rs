@@ -107,6 +107,14 @@ impl Span {
     }
 }
 
+/// `span`, stretched to the end of every excuse that starts within it.
+pub(crate) fn stretched(span: Span, excuses: impl Iterator<Item = Span>) -> Span {
+    union(excuses).into_iter().fold(span, |span, excuse| match excuse.overlaps(span) {
+        true => Span { end: span.end.max(excuse.end), ..span },
+        false => span,
+    })
+}
+
 /// The same time as `spans` cover, in order and without overlaps.
 pub(crate) fn union(spans: impl IntoIterator<Item = Span>) -> Vec<Span> {
     let mut spans: Vec<_> = spans.into_iter().filter(|span| span.start < span.end).collect();

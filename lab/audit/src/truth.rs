@@ -1,14 +1,16 @@
 //! What was really done to the cluster, and so what it owed its readers.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use floodwatch_model::attack::{REFLECTORS, Vector};
 use floodwatch_model::counters::SLOT;
 use floodwatch_model::names::RegionName;
-use floodwatch_model::time::LEASE;
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE};
 use floodwatch_synth::World;
-use floodwatch_synth::scenario::Action;
-pub use floodwatch_synth::scenario::Expect;
+use floodwatch_synth::scenario::{Action, Kind};
+pub use floodwatch_synth::scenario::{Expect, Owed};
 use ipnet::IpNet;
 
 use crate::time::{Span, UnixUs};
@@ -16,7 +18,7 @@ use crate::time::{Span, UnixUs};
 /// How long the cluster may take to catch up once a flood or an outage is over.
 pub(crate) const RECOVERY: Duration = Duration::from_secs(3);
 
-/// One flood in one region.
+/// One flood on one region's whole links.
 #[derive(Clone, Debug)]
 pub struct Flood {
     pub region: RegionName,
@@ -27,6 +29,35 @@ pub struct Flood {
     pub targets: Vec<IpNet>,
     /// Whether its alarm owes a target.
     pub aimed: bool,
+    pub vectors: Vec<Vector>,
+    /// No attack on one of its targets may peak higher.
+    pub most_pps: f64,
+}
+
+/// One flood on one victim.
+#[derive(Clone, Debug)]
+pub struct Victim {
+    /// Those with a router on its path. Any of them may name it.
+    pub regions: Vec<RegionName>,
+    pub net: IpNet,
+    pub span: Span,
+    pub ramp: Duration,
+    /// How long after its end its attack may stay open.
+    pub linger: Duration,
+    /// Whether it is sampled so often that no chance can hide it, or misstate it.
+    pub is_plain: bool,
+    pub owed: Owed,
+    /// How soon it is owed. None means by shortly after its end.
+    pub within: Option<Duration>,
+    pub vectors: Vec<Vector>,
+    /// What its attack's peak may be.
+    pub peak_pps: RangeInclusive<f64>,
+}
+
+impl Victim {
+    pub(crate) fn lasting(&self) -> Span {
+        self.span.extended(self.linger)
+    }
 }
 
 /// Spans say when something was so. The checkers add the time allowed for recovery.
@@ -37,6 +68,8 @@ pub struct Truth {
     pub run: Span,
     pub regions: Vec<RegionName>,
     pub floods: Vec<Flood>,
+    /// The floods that routers play.
+    pub victims: Vec<Victim>,
     /// The network's share of the deadline.
     pub network_delay: Duration,
     /// How far a vantage's clock may be from true time.
@@ -69,7 +102,21 @@ impl Truth {
     pub fn of(world: &World, t0: UnixUs) -> Self {
         let scenario = world.scenario();
         let seconds = Duration::from_secs_f64;
+        let cells = world.cells();
+        let normal_pps: BTreeMap<_, _> = (cells.iter().enumerate())
+            .filter(|_| !scenario.floods.is_empty() && scenario.liars.is_empty())
+            .map(|(k, cell)| (&cell.name, world.normal_pps(k)))
+            .collect();
         let flood = |flood: floodwatch_synth::TrueFlood| Flood {
+            vectors: match flood.kind {
+                Kind::Udp | Kind::Carpet => vec![Vector::Udp],
+                Kind::Syn => vec![Vector::Syn],
+                Kind::Amplification => REFLECTORS.map(|(_, vector)| vector).into(),
+                Kind::Mimic => vec![Vector::Volume],
+            },
+            // Liars can count as the busiest honest vantage, so with them no bound is tight.
+            most_pps: (flood.cells.iter().map(|cell| normal_pps.get(cell)).sum::<Option<f64>>())
+                .map_or(f64::INFINITY, |pps| 2.0 * (1.0 + flood.intensity) * pps),
             region: flood.region,
             span: Span::of(flood.spell, t0),
             ramp: seconds(flood.ramp_s),
@@ -104,6 +151,25 @@ impl Truth {
             }
         }
         truth
+    }
+
+    /// `victims`, and then each target of each flood. What those are owed is checked by region.
+    pub fn all_victims(&self) -> Vec<Victim> {
+        let of_floods = self.floods.iter().flat_map(|flood| {
+            flood.targets.iter().map(|&net| Victim {
+                regions: vec![flood.region.clone()],
+                net,
+                span: flood.span,
+                ramp: flood.ramp,
+                linger: RECOVERY + CALM_BEFORE_CLEAR,
+                is_plain: flood.expect == Expect::Deadline,
+                owed: Owed::Nothing,
+                within: None,
+                vectors: flood.vectors.clone(),
+                peak_pps: 0.0..=flood.most_pps,
+            })
+        });
+        self.victims.iter().cloned().chain(of_floods).collect()
     }
 
     /// Any of the `servers` may have been faulty at any time, so only the safety promises bind.
