@@ -19,7 +19,9 @@ use crate::truth::{Expect, Flood, Owed, RECOVERY, Victim, spans_of};
 
 pub(crate) fn check(case: &Case, report: &mut Report) {
     let shown = case.shown.iter().flat_map(BTreeMap::values);
-    shown.filter(|shown| shown.verdict.status == Ruling::Clear).for_each(|it| clear_is_news(case, it, report));
+    shown
+        .filter(|shown| shown.verdict.status == Ruling::Clear)
+        .for_each(|it| clear_is_news(case, it, report));
     alarms_end(case, report);
     let arrivals = Arrivals::new(case);
     for flood in case.truth.floods.iter().filter(|flood| flood.expect != Expect::NotClear) {

@@ -57,10 +57,13 @@ pub fn review(attacks: &[Attack], truth: &Truth) -> Review {
         let in_region = by_region.get(&attack.region).into_iter().flatten().copied();
         let fitting: Vec<_> =
             in_region.filter(|&k| attack.victim.is_none_or(|net| fits(&net, &victims[k].net))).collect();
-        let causes: Vec<_> = fitting.iter().copied().filter(|&k| explains(&victims[k], attack, truth)).collect();
-        let mut flaw = |promise, what: &str| review.flaws.push(Flaw { promise, attack: place, what: what.into() });
+        let causes: Vec<_> =
+            fitting.iter().copied().filter(|&k| explains(&victims[k], attack, truth)).collect();
+        let mut flaw =
+            |promise, what: &str| review.flaws.push(Flaw { promise, attack: place, what: what.into() });
         let Some(&cause) = causes.first() else {
-            let is_stale = fitting.iter().any(|&k| victims[k].span.extended(RECOVERY * 10).contains(attack.shown));
+            let is_stale =
+                fitting.iter().any(|&k| victims[k].span.extended(RECOVERY * 10).contains(attack.shown));
             flaw(NoFalseAlarm, if is_stale { "began after its flood" } else { "had no flood" });
             continue;
         };
@@ -79,7 +82,11 @@ pub fn review(attacks: &[Attack], truth: &Truth) -> Review {
     for (victim, named) in victims.iter().zip(&mut review.named) {
         named.sort_by_key(|&k| attacks[k].shown);
         let Some(place) = ended_in_mid_flood(victim, named, attacks) else { continue };
-        review.flaws.push(Flaw { promise: NoFalseClear, attack: place, what: "was ended in mid-flood".into() });
+        review.flaws.push(Flaw {
+            promise: NoFalseClear,
+            attack: place,
+            what: "was ended in mid-flood".into(),
+        });
     }
     review
 }
@@ -110,8 +117,13 @@ fn misdescribed(attack: &Attack, floods: &[&Victim], truth: &Truth) -> Vec<Strin
         return Vec::new();
     }
     let is_foreign = |vector: &&Vector| !floods.iter().any(|flood| may_be_called(&flood.vectors, **vector));
-    let mut wrong: Vec<_> =
-        attack.vectors.iter().find(is_foreign).map(|vector| format!("names {vector:?}")).into_iter().collect();
+    let mut wrong: Vec<_> = attack
+        .vectors
+        .iter()
+        .find(is_foreign)
+        .map(|vector| format!("names {vector:?}"))
+        .into_iter()
+        .collect();
     let earliest = floods.iter().map(|flood| flood.span.start).min().unwrap_or_default();
     if attack.began + LEASE + truth.clock_error() < earliest {
         wrong.push(format!("is dated {:.1?} before its flood", earliest.since(attack.began)));

@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
 
-use floodwatch_model::groups::Tolerance;
+use floodwatch_model::groups::{Listing, PrefixList, Tolerance};
 use floodwatch_model::names::VantageId;
 use floodwatch_synth::Scenario;
 use floodwatch_synth::scenario::{Routers, customer_prefixes};
@@ -148,6 +148,21 @@ impl Carrier {
     pub(crate) fn owner(&self, net: IpNet) -> &Customer {
         let owns = |customer: &&Customer| customer.prefixes.iter().any(|prefix| prefix.contains(&net));
         self.customers.iter().find(owns).expect("a customer's address")
+    }
+
+    pub fn prefix_list(&self) -> PrefixList {
+        let listings = self.customers.iter().flat_map(|Customer { name, prefixes, guard, .. }| {
+            let guard: Vec<_> = guard.iter().map(|&(k, _)| self.routers[k].vantage).collect();
+            let guards = if guard.is_empty() { Vec::new() } else { vec![guard] };
+            let customer = Some(name.into());
+            prefixes.map(|net| Listing {
+                net,
+                customer: customer.clone(),
+                guards: guards.clone(),
+                ..Listing::default()
+            })
+        });
+        PrefixList::new(listings.collect()).expect("each prefix is listed once")
     }
 
     /// What `floodwatch init --roster` reads.

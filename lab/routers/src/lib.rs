@@ -2,7 +2,8 @@
 //!
 //! A [`Carrier`] is the routers and customers of a scenario. A [`Script`] is all the traffic that crosses
 //! them, and the truth about it. A [`Player`] samples that traffic at any range of the routers, and hands
-//! back their datagrams. Nothing here opens a socket, reads a clock, or knows how floods are detected.
+//! back their datagrams. Nothing here opens a socket, reads a clock, or knows how floods are detected,
+//! but for [`trial`], which plays a script at the shipping detector in virtual time.
 
 mod carrier;
 mod draw;
@@ -14,6 +15,7 @@ mod roles;
 mod script;
 mod shape;
 mod stream;
+pub mod trial;
 mod truth;
 mod vectors;
 

@@ -1,12 +1,24 @@
 //! What really happens in a scenario. Detection never sees it.
 
+use std::time::Duration;
+
+use floodwatch_audit::{Span, Truth, UnixUs, Victim};
 use floodwatch_model::attack::Vector;
-use floodwatch_synth::Spell;
 use floodwatch_synth::scenario::Owed;
+use floodwatch_synth::{Spell, World};
 use ipnet::IpNet;
+
+use crate::script::Script;
+use crate::stream::Effect;
 
 /// Samples a second from which no chance can hide a flood, or seem to end it.
 const PLAIN: f64 = 40.0;
+/// How long after its end a plain flood's attack may stay open, and one that was seldom sampled.
+const LINGER: Duration = Duration::from_secs(10);
+const THIN_LINGER: Duration = Duration::from_secs(23);
+/// A plain flood's peak must be within this factor, once it has kept its size for `SIZED_AFTER_S`.
+const SIZE_FACTOR: f64 = 2.0;
+const SIZED_AFTER_S: f64 = 3.0;
 
 #[derive(Clone, Debug)]
 pub struct Event {
@@ -47,8 +59,8 @@ pub struct TrueAttack {
     pub guard_samples: f64,
     /// Whether it keeps one size, and stays in sight of every router on its path.
     pub is_steady: bool,
-    /// Whether the liars misstate it.
-    pub is_lied_about: bool,
+    /// How many routers of one group misstate it, at most.
+    pub liars: usize,
 }
 
 impl TrueAttack {
@@ -69,4 +81,38 @@ impl Event {
             _ => None,
         }
     }
+}
+
+impl Script {
+    /// Tells an audit of the floods, in the order of the events, and of the exports that are hindered.
+    pub fn add_to(&self, truth: &mut Truth, t0: UnixUs) {
+        truth.victims.extend(self.events.iter().filter_map(|event| victim(event, t0)));
+        for trouble in self.troubles.iter().filter(|it| matches!(it.effect, Effect::Drowning { .. })) {
+            let mut regions: Vec<_> =
+                trouble.routers.iter().map(|&k| self.carrier.routers[k].region).collect();
+            regions.dedup();
+            let hindered = |region| (World::region_name(region), Span::of(trouble.spell, t0));
+            truth.hindered.extend(regions.into_iter().map(hindered));
+        }
+    }
+}
+
+fn victim(event: &Event, t0: UnixUs) -> Option<Victim> {
+    let (attack, span) = (event.attack()?, Span::of(event.spell, t0));
+    let has_peaked = span.length().as_secs_f64() >= event.ramp_s + SIZED_AFTER_S;
+    let least = if has_peaked && attack.liars == 0 { event.pps / SIZE_FACTOR } else { 0.0 };
+    // A liar can count as much as the loudest honest router.
+    let most = event.pps * SIZE_FACTOR * (1 + attack.liars) as f64;
+    Some(Victim {
+        regions: attack.regions.iter().copied().map(World::region_name).collect(),
+        net: event.target?,
+        span,
+        ramp: Duration::from_secs_f64(event.ramp_s),
+        linger: if attack.is_plain() { LINGER } else { THIN_LINGER },
+        is_plain: attack.is_plain(),
+        owed: attack.expect,
+        within: attack.within_ms.map(|ms| Duration::from_secs_f64(ms / 1e3)),
+        vectors: attack.vectors.clone(),
+        peak_pps: least..=most,
+    })
 }

@@ -76,6 +76,8 @@ impl Writer<'_> {
         };
         let mut regions: Vec<_> = path().map(|k| carrier.routers[k].region).collect();
         regions.dedup();
+        let lying =
+            |group: &mut dyn Iterator<Item = usize>| group.filter(|&k| carrier.routers[k].lies).count();
         let is_mitigated = table.scrubbed_after_s.or(table.discarded_after_s).is_some();
         let attack = TrueAttack {
             expect: table.expect,
@@ -86,7 +88,9 @@ impl Writer<'_> {
             cell_samples: carrier.cells[region].iter().map(in_cell).fold(0.0, f64::max),
             guard_samples: samples(guard, guard.len()),
             is_steady: table.pulse_s.is_none() && !is_mitigated,
-            is_lied_about: table.lie.is_some(),
+            liars: table.lie.map_or(0, |_| {
+                lying(&mut carrier.entrances(region)).max(lying(&mut guard.iter().map(|it| it.0)))
+            }),
         };
         let (kind, label) = (EventKind::Attack(attack), label(table, &streams, entrances.len()));
         let (ramp_s, target, bps) = (table.ramp_s, Some(victim), table.gbps * 1e9);

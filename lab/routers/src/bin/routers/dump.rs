@@ -7,12 +7,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
+use floodwatch_routers::trial::SETTLE_S;
 use floodwatch_routers::{Event, EventKind, Player, Script};
 use floodwatch_synth::Scenario;
 use serde_json::{Value, json};
 
-/// Calm after the scenario, in which its last attacks can end.
-const SETTLE_S: f64 = 25.0;
 const FIRST_PORT: u16 = 6343;
 
 pub fn write(scenario: &Scenario, script: Arc<Script>, dir: &Path) -> Result<()> {

@@ -1,6 +1,7 @@
 //! Works with a scenario's routers without a cluster.
 
 mod dump;
+mod evaluate;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -21,6 +22,8 @@ enum Command {
         #[arg(long)]
         seed: Option<u64>,
     },
+    /// Play scenarios at the shipping collector and judges in virtual time, and say what they made of them
+    Evaluate(evaluate::Options),
 }
 
 fn main() -> Result<()> {
@@ -29,6 +32,7 @@ fn main() -> Result<()> {
             let (scenario, script) = load(&file, seed)?;
             dump::write(&scenario, script, &dir)
         }
+        Command::Evaluate(options) => evaluate::run(&options),
     }
 }
 
