@@ -15,7 +15,7 @@ use floodwatch_synth::Share;
 use crate::children::{self, Child};
 use crate::stage::{self, RECORDS, Stage};
 use crate::summary::{Conditions, Summary};
-use crate::{demo, drill, faulty_host, junk, prepare, readers, vantages};
+use crate::{demo, drill, faulty_host, junk, prepare, readers, routers, vantages};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -78,6 +78,15 @@ pub enum Part {
         /// Go on with calm traffic for this long after the scenario
         #[arg(long, value_name = "N", default_value = "20", value_parser = seconds)]
         linger_s: Duration,
+    },
+    /// Run routers, which export to the collectors on this host until they are killed
+    #[command(hide = true)]
+    Routers {
+        #[command(flatten)]
+        shared: Shared,
+        /// Which, numbered from 0 [default: all]
+        #[arg(long, value_name = "FIRST-LAST", value_parser = range)]
+        range: Option<Range<usize>>,
     },
     /// Run readers, and record what they are told
     Readers {
@@ -179,6 +188,12 @@ fn run_part(part: Part) -> Result<ExitCode> {
                 }
                 range => finish(vantages::start(&shared, range, per_process.get(), linger_s)?)?,
             }
+        }
+        Part::Routers { shared, range } => {
+            let stage = Stage::open(&shared.dir)?;
+            let script = stage.script().context("the scenario has no [routers]")?;
+            let range = within(range, script.carrier.routers.len(), "routers")?;
+            routers::run(&shared, &stage, script, range)?;
         }
         Part::Readers { shared, range, settle_s } => {
             let (stage, t0) = (Stage::open(&shared.dir)?, shared.known_t0()?);

@@ -1,4 +1,5 @@
-//! A whole cluster on this machine: servers, the links between them, and vantage processes.
+//! A whole cluster on this machine: servers, the links between them, and vantage processes or
+//! routers and their collectors.
 //!
 //! Children die with the thread that started them, so all of this runs on the main thread.
 
@@ -14,6 +15,7 @@ use floodwatch_client::Client;
 use floodwatch_config::{ServerConfig, ServerFile, read_toml, write_toml};
 use floodwatch_model::status::Status;
 use floodwatch_model::time::{TICK, UnixMs};
+use floodwatch_routers::Carrier;
 use floodwatch_setup::layout::Addresses;
 use floodwatch_synth::Scenario;
 use floodwatch_synth::scenario::Action;
@@ -22,14 +24,15 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::children::{self, Child};
 use crate::cli::Shared;
+use crate::daemon::Daemon;
 use crate::disk::{Disk, OwnMounts};
-use crate::plan::{CUTS, Plan, Route};
+use crate::plan::{CUTS, DEAFENS, Plan, Route};
 use crate::ports::Ports;
 use crate::prepare::{preload_history, prepare};
 use crate::proxy::Link;
-use crate::servers::Server;
+use crate::relay::Relay;
 use crate::stage::{self, Run, RunServer, Stage};
-use crate::{clock, vantages};
+use crate::{clock, routers, vantages};
 
 const WARM_UP_PATIENCE: Duration = Duration::from_secs(120);
 /// From `run.json` to t0: time for every part, and any outside observer, to find it and get ready.
@@ -59,9 +62,14 @@ pub fn until_interrupted<T>(work: impl Future<Output = Result<T>>) -> Result<Opt
 pub struct Cluster {
     pub stage: Stage,
     pub client: Client,
-    pub servers: Vec<Server>,
+    pub servers: Vec<Daemon>,
+    pub collectors: Vec<Daemon>,
+    /// Or routers.
     vantages: Vec<Child>,
     plan: Arc<OnceLock<Plan>>,
+    collectors_plan: Plan,
+    /// The earliest that t0 may be.
+    warm: UnixUs,
     _ports: Vec<Ports>,
     _folder: File,
 }
@@ -76,15 +84,21 @@ impl Cluster {
         for (server, Ports { listen, .. }) in ports.iter().enumerate() {
             let api = network.route(listen.api, Route::Api(server)).await?;
             addresses.push(Addresses {
-                reports: listen.reports.into(),
+                reports: network.relay(listen.reports, server).await?.into(),
                 peer: listen.peer.into(),
                 api: api.into(),
             });
         }
-        let stage = prepare(dir, text, scenario, addresses)?;
+        let carrier = Carrier::new(scenario);
+        let count = carrier.as_ref().map_or(0, |carrier| carrier.table.collectors);
+        let mut inlets = (0..count).map(|_| Ports::claim()).collect::<Result<Vec<_>>>()?;
+        // A deployment numbers its collectors by address.
+        inlets.sort_by_key(|ports| ports.listen.reports);
+        let collectors: Vec<_> = inlets.iter().map(|ports| ports.listen.reports).collect();
+        let stage = prepare(dir, text, scenario, addresses, &collectors)?;
         for from in 0..ports.len() {
             let mut file: ServerFile = read_toml(&stage.server_config(from))?;
-            file.listen_api = Some(ports[from].listen.api);
+            (file.listen_api, file.listen_reports) = (Some(ports[from].listen.api), Some(ports[from].listen.reports));
             for (to, peer) in stage.topology().servers().iter().enumerate().filter(|&(to, _)| to != from) {
                 let address = network.route(ports[to].listen.peer, Route::Peer { from, to }).await?;
                 file.peers.insert(peer.name.clone(), address.into());
@@ -94,14 +108,20 @@ impl Cluster {
         let disk = |server| mounts.as_ref().map(|mounts| move_to_disk(&stage, server, mounts)).transpose();
         let disks = (0..ports.len()).map(disk).collect::<Result<Vec<_>>>()?;
         preload_history(&stage)?;
-        let servers = disks.into_iter().enumerate().map(|(server, disk)| Server::start(&stage, server, disk));
+        let servers = disks.into_iter().enumerate().map(|(server, disk)| Daemon::server(&stage, server, disk));
         Ok(Self {
             servers: servers.collect::<Result<_>>()?,
-            vantages: vantages::start(&Shared::at(dir), 0..scenario.fleet.vantages, per_process, FOR_EVER)?,
+            collectors: (0..count).map(|k| Daemon::collector(&stage, k)).collect::<Result<_>>()?,
+            vantages: match &carrier {
+                Some(carrier) => routers::start(&Shared::at(dir), carrier)?,
+                None => vantages::start(&Shared::at(dir), 0..scenario.fleet.vantages, per_process, FOR_EVER)?,
+            },
+            warm: clock::now() + Duration::from_secs_f64(carrier.map_or(0.0, |it| it.table.warm_up_s)),
+            collectors_plan: Plan::default(),
             client: stage.client()?,
             stage,
             plan: network.plan,
-            _ports: ports,
+            _ports: ports.into_iter().chain(inlets).collect(),
             _folder: folder,
         })
     }
@@ -115,11 +135,12 @@ impl Cluster {
     pub async fn warm_up(&mut self, mut progress: impl FnMut(usize)) -> Result<UnixUs> {
         self.await_clear(&mut progress).await?;
         if self.stage.scenario().has_fault(&[Action::Rollback]) {
-            self.servers.iter_mut().try_for_each(Server::snapshot)?;
+            self.servers.iter_mut().try_for_each(Daemon::snapshot)?;
             self.await_clear(&mut progress).await?;
         }
         let t0 = UnixMs::from(clock::now() + NOTICE + TICK.mul_f64(rand::random()));
         self.plan.get_or_init(|| Plan::new(&self.stage.world, self.stage.topology(), t0.into()));
+        self.collectors_plan = Plan::of_collectors(self.stage.scenario(), t0.into());
         let servers = self.stage.apis().into_iter().zip(&mut self.servers);
         let servers = servers.map(|(api, server)| RunServer { api, pid: server.process().pid() }).collect();
         self.stage.announce(&Run { t0_unix_ms: t0.0 as f64, token: None, servers })?;
@@ -127,7 +148,7 @@ impl Cluster {
     }
 
     async fn await_clear(&mut self, progress: &mut impl FnMut(usize)) -> Result<()> {
-        let (regions, give_up) = (self.stage.topology().regions().len(), clock::now() + WARM_UP_PATIENCE);
+        let (regions, give_up) = (self.stage.topology().regions().len(), self.warm.max(clock::now()) + WARM_UP_PATIENCE);
         loop {
             let answers =
                 join_all((0..self.servers.len()).map(|server| self.client.statuses_of(server))).await;
@@ -139,7 +160,7 @@ impl Cluster {
             });
             let (clear, server) = clear.zip(0..).min().context("there is no server")?;
             progress(clear);
-            if clear == regions {
+            if clear == regions && clock::now() + NOTICE >= self.warm {
                 return Ok(());
             }
             if clock::now() > give_up {
@@ -156,7 +177,7 @@ impl Cluster {
         }
     }
 
-    /// Kills, pauses and restarts servers on time. Fails if a process ends by itself.
+    /// Kills, pauses and restarts servers and collectors on time. Fails if a process ends by itself.
     pub async fn play_until(&mut self, end: UnixUs) -> Result<()> {
         let no_plan = Plan::default();
         let plan = self.plan.get().unwrap_or(&no_plan);
@@ -164,12 +185,15 @@ impl Cluster {
             let now = clock::now();
             // Disks take time to cut and to mount, and servers that fail together must not wait for that.
             self.servers.iter_mut().for_each(|server| server.kill_if_due(plan, now));
+            self.collectors.iter_mut().for_each(|collector| collector.kill_if_due(&self.collectors_plan, now));
             self.servers.iter_mut().try_for_each(|server| server.follow(plan, now))?;
+            self.collectors.iter_mut().try_for_each(|collector| collector.follow(&self.collectors_plan, now))?;
             children::have_finished(&mut self.vantages)?;
             if now >= end {
                 return Ok(());
             }
-            let edges = plan.faults.iter().flat_map(|fault| [fault.span.start, fault.span.end]);
+            let faults = plan.faults.iter().chain(&self.collectors_plan.faults);
+            let edges = faults.flat_map(|fault| [fault.span.start, fault.span.end]);
             clock::sleep_until(edges.filter(|&edge| edge > now).fold(end.min(now + WATCH), UnixUs::min))
                 .await;
         }
@@ -178,7 +202,8 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        children::kill_all(self.vantages.iter_mut().chain(self.servers.iter_mut().map(Server::process)));
+        let daemons = self.servers.iter_mut().chain(&mut self.collectors);
+        children::kill_all(self.vantages.iter_mut().chain(daemons.map(Daemon::process)));
     }
 }
 
@@ -192,17 +217,29 @@ fn move_to_disk(stage: &Stage, server: usize, mounts: &OwnMounts) -> Result<Disk
     Ok(disk)
 }
 
-/// The TCP side of the scenario's network.
+/// The scenario's network. Vantage processes play their own side of it.
 struct Network<'a> {
     scenario: &'a Scenario,
     plan: Arc<OnceLock<Plan>>,
 }
 
 impl Network<'_> {
+    fn delay(&self) -> Duration {
+        Duration::from_secs_f64(self.scenario.network.rtt_ms / 2e3)
+    }
+
+    /// The address at which collectors reach a server that listens at `to`.
+    async fn relay(&self, to: SocketAddr, server: usize) -> Result<SocketAddr> {
+        if self.scenario.routers.is_none() || self.delay().is_zero() && !self.scenario.has_fault(DEAFENS) {
+            return Ok(to);
+        }
+        Ok(Relay { server, to, delay: self.delay(), plan: self.plan.clone() }.open().await?)
+    }
+
     /// The address by which to reach `to`: its own, unless the scenario delays or may cut the link.
     async fn route(&self, to: SocketAddr, route: Route) -> Result<SocketAddr> {
         let cut_by = if matches!(route, Route::Api(_)) { &[Action::Isolate] } else { CUTS };
-        let delay = Duration::from_secs_f64(self.scenario.network.rtt_ms / 2e3);
+        let delay = self.delay();
         if delay.is_zero() && !self.scenario.has_fault(cut_by) {
             return Ok(to);
         }

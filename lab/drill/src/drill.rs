@@ -11,6 +11,7 @@ use floodwatch_synth::Scenario;
 use crate::children::{self, Child};
 use crate::cli::{Shared, seconds};
 use crate::cluster::{Cluster, until_interrupted};
+use crate::daemon::Daemon;
 use crate::summary::{Conditions, Summary};
 use crate::usage::Usage;
 use crate::{clock, junk, prepare, readers, records, vantages};
@@ -62,10 +63,11 @@ pub fn run(options: &Options) -> Result<ExitCode> {
 
 async fn play(cluster: &mut Cluster, dir: &Path, scenario: &Scenario, options: &Options) -> Result<ExitCode> {
     let (fleet, processes) = (&scenario.fleet, cluster.vantage_processes());
-    eprintln!(
-        "warming up {} servers, and {} vantages in {processes} processes",
-        fleet.servers, fleet.vantages
-    );
+    let vantages: usize = cluster.stage.topology().cells().iter().map(|cell| cell.roster.len()).sum();
+    match cluster.collectors.len() {
+        0 => eprintln!("warming up {} servers, and {vantages} vantages in {processes} processes", fleet.servers),
+        count => eprintln!("warming up {} servers, {count} collectors and {vantages} routers", fleet.servers),
+    }
     let t0 = cluster.warm_up(|_| {}).await?;
     let end = t0 + Duration::from_secs_f64(scenario.duration_s);
     let shared = Shared::at(dir);
@@ -88,12 +90,14 @@ async fn play(cluster: &mut Cluster, dir: &Path, scenario: &Scenario, options: &
     }
     let mut summary = Summary::judge(&cluster.stage, &[shared.records()], &Conditions::default())?;
     summary.servers = after.into_iter().zip(before).map(|(after, before)| after.since(before)).collect();
+    summary.collectors = summary.servers.split_off(fleet.servers);
     let code = summary.print(options.json)?;
     cluster.play_until(end + options.linger_s).await?;
     Ok(code)
 }
 
+/// Of the servers, and then the collectors.
 async fn usage_at(cluster: &mut Cluster, time: UnixUs) -> Result<Vec<Usage>> {
     cluster.play_until(time).await?;
-    Ok(cluster.servers.iter_mut().map(|server| server.usage()).collect())
+    Ok(cluster.servers.iter_mut().chain(&mut cluster.collectors).map(Daemon::usage).collect())
 }

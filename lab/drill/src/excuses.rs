@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use floodwatch_audit::{Span, Truth, UnixUs};
+use floodwatch_routers::Carrier;
+use floodwatch_synth::World;
 use floodwatch_synth::scenario::{Action, Layout};
 
 use crate::plan::{CUTS, Fault, KILLS, Plan, Route};
@@ -33,6 +35,28 @@ pub fn add_to(truth: &mut Truth, plan: &Plan, fleet: &Layout) {
         in_force.retain(|earlier| out(earlier).contains(span.start));
         in_force.push(fault);
         excuse_overlap(truth, fault, &in_force, fleet);
+    }
+}
+
+/// One collector of a region's two excuses nothing. Without both, the region cannot be known.
+pub fn add_collectors_to(truth: &mut Truth, plan: &Plan, carrier: &Carrier) {
+    let learning = Duration::from_secs_f64(carrier.table.warm_up_s);
+    let is_away = |fault: &Fault| match fault.action {
+        Action::Wipe => out(fault).extended(learning),
+        _ => fault.span.extended(REJOIN),
+    };
+    for region in 0..carrier.cells.len() {
+        let (name, collectors) = (World::region_name(region), &carrier.routers[carrier.entrances(region).start].collectors);
+        let of = |k: usize| plan.faults.iter().filter(move |fault| fault.server == k);
+        for one in of(collectors[0]) {
+            for other in of(collectors[collectors.len() - 1]) {
+                let away = is_away(one).overlap(is_away(other));
+                if !away.length().is_zero() {
+                    truth.outages.push(away);
+                    truth.blind.push((name.clone(), one.span.overlap(other.span)));
+                }
+            }
+        }
     }
 }
 
@@ -106,7 +130,7 @@ fn reached(first: usize, servers: usize, leads: impl Fn(usize, usize) -> bool) -
 
 #[cfg(test)]
 mod tests {
-    use floodwatch_synth::{Scenario, World};
+    use floodwatch_synth::Scenario;
 
     use super::*;
 

@@ -2,8 +2,8 @@
 
 use floodwatch_audit::{Span, UnixUs};
 use floodwatch_model::topology::Topology;
-use floodwatch_synth::World;
 use floodwatch_synth::scenario::{Action, Servers};
+use floodwatch_synth::{Scenario, World};
 
 /// The actions that end a server's process.
 pub const KILLS: &[Action] = &[Action::Kill, Action::PowerCut, Action::Wipe, Action::Rollback];
@@ -66,6 +66,18 @@ impl Plan {
                     from: hit(&fault.from),
                     ..Fault::new(server, fault.action, Span::of(spell, t0))
                 }));
+            }
+        }
+        faults.sort_by_key(|fault| fault.span);
+        Self { faults }
+    }
+
+    /// Its faults' `server` is a collector's number.
+    pub fn of_collectors(scenario: &Scenario, t0: UnixUs) -> Self {
+        let mut faults = Vec::new();
+        for fault in &scenario.faults {
+            for span in fault.schedule(scenario.duration_s).spells().map(|spell| Span::of(spell, t0)) {
+                faults.extend(fault.collectors.iter().flatten().map(|&k| Fault::new(k, fault.action, span)));
             }
         }
         faults.sort_by_key(|fault| fault.span);

@@ -1,14 +1,16 @@
 //! Writes the deployment that plays a scenario.
 
 use std::io::Write;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use floodwatch_config::{CellEntry, ClusterFile, ServerConfig, read_text, replace};
+use floodwatch_config::{CellEntry, ClusterFile, RouterEntry, ServerConfig, read_text, replace};
 use floodwatch_model::time::{Epoch, UnixMs};
 use floodwatch_model::verdict::{Evidence, FloodKind, Ruling, Verdict};
-use floodwatch_setup::Deployment;
+use floodwatch_routers::Carrier;
+use floodwatch_setup::{Deployment, Router, set_roster};
 use floodwatch_setup::layout::{self, Addresses, Host};
 use floodwatch_synth::{Scenario, World};
 
@@ -25,6 +27,7 @@ pub fn read_scenario(file: &Path) -> Result<(String, Scenario)> {
 /// Writes the folder for a run on real hosts, and says what is to run where.
 pub fn for_hosts(file: &Path, dir: &Path, hosts: &[Host], base_port: u16) -> Result<()> {
     let (text, scenario) = read_scenario(file)?;
+    ensure!(scenario.routers.is_none(), "a scenario with [routers] plays on one host: use `floodwatch drill`");
     let servers = scenario.fleet.servers;
     ensure!(
         hosts.len() <= servers,
@@ -34,7 +37,7 @@ pub fn for_hosts(file: &Path, dir: &Path, hosts: &[Host], base_port: u16) -> Res
     let dealt: Vec<_> = hosts.iter().cycle().take(servers).cloned().collect();
     let addresses = layout::on_hosts(&dealt, base_port)?;
     let _folder = stage::claim(dir)?;
-    let stage = prepare(dir, &text, &scenario, addresses)?;
+    let stage = prepare(dir, &text, &scenario, addresses, &[])?;
     preload_history(&stage)?;
     let mut out = std::io::stdout();
     for (k, server) in stage.deployment.cluster().servers.iter().enumerate() {
@@ -48,18 +51,37 @@ pub fn for_hosts(file: &Path, dir: &Path, hosts: &[Host], base_port: u16) -> Res
     Ok(())
 }
 
-/// Fills a claimed folder. `text` is the scenario's file, of which it keeps a copy.
-pub fn prepare(dir: &Path, text: &str, scenario: &Scenario, servers: Vec<Addresses>) -> Result<Stage> {
+/// Fills a claimed folder. `text` is the scenario's file, of which it keeps a copy. `collectors` are in order.
+pub fn prepare(dir: &Path, text: &str, scenario: &Scenario, servers: Vec<Addresses>, collectors: &[SocketAddr]) -> Result<Stage> {
     let world = World::new(scenario);
     let servers = layout::entries(servers, scenario.fleet.members())?;
-    let cluster = ClusterFile {
+    let mut cluster = ClusterFile {
+        max_liars: scenario.fleet.max_liars,
         tolerated_liars: scenario.fleet.tolerated_liars,
         ..ClusterFile::new("drill".parse()?, servers, world.cells().iter().map(CellEntry::from).collect())
     };
+    if let Some(carrier) = Carrier::new(scenario) {
+        set_roster(&mut cluster, &roster(&carrier, collectors)?);
+        cluster.prefixes = carrier.prefix_list().into();
+    }
     let deployment = Deployment::create(&dir.join(DEPLOYMENT), cluster)?;
     deployment.write_servers_and_clients()?;
+    deployment.write_collectors()?;
     replace(&dir.join(SCENARIO), text.as_bytes())?;
     Ok(Stage { dir: dir.into(), world, deployment })
+}
+
+fn roster(carrier: &Carrier, collectors: &[SocketAddr]) -> Result<Vec<Router>> {
+    let row = |router: &floodwatch_routers::Router| {
+        let (name, exporter) = (Some(router.name.as_str().into()), Some(router.address.into()));
+        Ok(Router {
+            region: World::region_name(router.region),
+            cell: router.cell.parse()?,
+            entry: RouterEntry { vantage: router.vantage, name, exporter, agent: None },
+            collectors: router.collectors.iter().map(|&k| collectors[k]).collect(),
+        })
+    };
+    carrier.routers.iter().map(row).collect()
 }
 
 /// Gives every server the same past: alarms and clears in turn, a tick apart, ending in clears.

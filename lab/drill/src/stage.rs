@@ -2,13 +2,15 @@
 
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use floodwatch_audit::UnixUs;
 use floodwatch_client::Client;
 use floodwatch_config::{read_text, replace};
-use floodwatch_model::topology::Topology;
+use floodwatch_model::topology::{Collector, Topology};
+use floodwatch_routers::Script;
 use floodwatch_setup::Deployment;
 use floodwatch_synth::{Scenario, World};
 use serde::{Deserialize, Serialize};
@@ -78,6 +80,16 @@ impl Stage {
 
     pub fn topology(&self) -> &Topology {
         self.deployment.topology()
+    }
+
+    /// None if the scenario has no routers.
+    pub fn script(&self) -> Option<Arc<Script>> {
+        Script::new(self.scenario()).map(Arc::new)
+    }
+
+    /// In the order of the scenario's numbers.
+    pub fn collectors(&self) -> &[Collector] {
+        self.topology().collectors()
     }
 
     pub fn server_count(&self) -> usize {

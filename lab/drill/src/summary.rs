@@ -41,6 +41,7 @@ pub struct Summary {
     wrong_verdicts: usize,
     /// From t0 to the end. Empty if the servers were not this process's children.
     pub servers: Vec<Usage>,
+    pub collectors: Vec<Usage>,
     generator: Generated,
     junk: Junked,
     #[serde(flatten)]
@@ -71,6 +72,7 @@ impl Summary {
             time_to_alarm: report.times_to_alarm(),
             wrong_verdicts: report.wrong_verdicts(),
             servers: Vec::new(),
+            collectors: Vec::new(),
             generator,
             junk,
             report,
@@ -88,6 +90,10 @@ impl Summary {
 fn truth(stage: &Stage, t0: UnixUs, conditions: &Conditions) -> Truth {
     let mut truth = Truth { reader_skew: conditions.host_skew_ms, ..Truth::of(&stage.world, t0) };
     excuses::add_to(&mut truth, &Plan::new(&stage.world, stage.topology(), t0), &stage.scenario().fleet);
+    if let Some(script) = stage.script() {
+        script.add_to(&mut truth, t0);
+        excuses::add_collectors_to(&mut truth, &Plan::of_collectors(stage.scenario(), t0), &script.carrier);
+    }
     if conditions.outside_faults {
         truth.allow_unlisted_faults(stage.server_count());
     }
@@ -109,10 +115,16 @@ impl fmt::Display for Summary {
         if report.untimed_onsets > 0 {
             writeln!(f, "                {} more began while an alarm was open", report.untimed_onsets)?;
         }
-        writeln!(f, "wrong verdicts  {} ({} were shown)", self.wrong_verdicts, report.verdicts)?;
+        if report.victims > 0 {
+            writeln!(f, "victims named   {} of {}", report.victims_named, report.victims)?;
+        }
+        let (wrong, Report { verdicts, attacks, .. }) = (self.wrong_verdicts, report);
+        writeln!(f, "wrong verdicts  {wrong} ({verdicts} were shown, with {attacks} attacks)")?;
         writeln!(f, "availability    {:.2}%", (report.availability * 1e4).floor() / 1e2)?;
-        if !self.servers.is_empty() {
-            describe_servers(f, &self.servers, *duration_s)?;
+        for (role, daemons) in [("servers", &self.servers), ("collectors", &self.collectors)] {
+            if !daemons.is_empty() {
+                describe_daemons(f, role, daemons, *duration_s)?;
+            }
         }
         if generator.processes > 0 {
             generator.describe(f, *duration_s)?;
@@ -125,14 +137,14 @@ impl fmt::Display for Summary {
     }
 }
 
-fn describe_servers(f: &mut fmt::Formatter<'_>, servers: &[Usage], duration_s: f64) -> fmt::Result {
+fn describe_daemons(f: &mut fmt::Formatter<'_>, role: &str, daemons: &[Usage], duration_s: f64) -> fmt::Result {
     let Usage { cpu_s, waited_s, peak_memory_mb } =
-        servers.iter().copied().fold(Usage::default(), Usage::and);
-    let most_s = servers.iter().map(|server| server.cpu_s).fold(0.0, f64::max);
+        daemons.iter().copied().fold(Usage::default(), Usage::and);
+    let most_s = daemons.iter().map(|daemon| daemon.cpu_s).fold(0.0, f64::max);
     let [all, most, waited] = [cpu_s, most_s, waited_s].map(|seconds| seconds / duration_s);
     writeln!(
         f,
-        "servers         {all:.2} cores in all; each at most {most:.2} cores and {peak_memory_mb:.0} MB"
+        "{role:16}{all:.2} cores in all; each at most {most:.2} cores and {peak_memory_mb:.0} MB"
     )?;
     if waited > all {
         writeln!(

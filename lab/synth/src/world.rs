@@ -124,8 +124,11 @@ impl World {
     /// that judges most vantages in flooded cells then, or failing that most vantages. Equals take turns.
     pub fn servers_hit(&self, servers: &Servers, spell: Spell, topology: &Topology) -> Vec<usize> {
         let flooded = |site: &Site| {
-            let mut floods = self.scenario.floods.iter().filter(|flood| site.is_hit_by(flood));
-            floods.any(|flood| flood.schedule(self.scenario.duration_s).during(spell).next().is_some())
+            let Scenario { floods, attacks, duration_s, .. } = &*self.scenario;
+            let floods = floods.iter().filter(|it| site.is_hit_by(it)).map(|it| it.schedule(*duration_s));
+            let attacks = attacks.iter().filter(|it| it.regions.contains(site.region));
+            let mut schedules = floods.chain(attacks.map(|it| it.schedule(*duration_s)));
+            schedules.any(|schedule| schedule.during(spell).next().is_some())
         };
         let harm = |server: &Server| {
             let judged =

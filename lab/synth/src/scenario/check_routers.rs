@@ -79,7 +79,7 @@ fn check_table(routers: &Routers, scenario: &Scenario) -> Checked {
     at.within("standby", routers.standby, 0..=routers.guards.saturating_sub(1))?;
     at.within("guard_skew", routers.guard_skew, 0.0..=3.0)?;
     at.within("liars", routers.liars, 0.0..=0.5)?;
-    at.within("collectors", routers.collectors, 1..=512)?;
+    at.within("collectors", routers.collectors, 1..=2 * fleet.regions)?;
     at.within("warm_up_s", routers.warm_up_s, 0.0..=86_400.0)?;
     let guards = fleet.regions * routers.customers * routers.guards;
     Table::named("fleet").within("vantages", fleet.vantages, 1..=MAX_ROUTERS - guards)

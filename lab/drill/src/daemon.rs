@@ -1,4 +1,4 @@
-//! One server's process: started, killed, paused, robbed of its disk, and measured.
+//! One server's or collector's process: started, killed, paused, robbed of its disk, and measured.
 
 use std::fs;
 use std::io::ErrorKind;
@@ -27,7 +27,9 @@ enum State {
     Down,
 }
 
-pub struct Server {
+pub struct Daemon {
+    name: String,
+    /// By which its plan knows it.
     number: usize,
     command: Box<dyn Fn() -> Command>,
     log: PathBuf,
@@ -44,8 +46,8 @@ pub struct Server {
     latest: Usage,
 }
 
-impl Server {
-    pub fn start(stage: &Stage, number: usize, disk: Option<Disk>) -> Result<Self> {
+impl Daemon {
+    pub fn server(stage: &Stage, number: usize, disk: Option<Disk>) -> Result<Self> {
         disk.iter().try_for_each(Disk::sync)?;
         let (dir, config) = (stage.dir.clone(), stage.server_config(number));
         let data_dir = ServerConfig::load(&config)?.data_dir;
@@ -60,10 +62,34 @@ impl Server {
             command
         });
         let log = stage.dir.join(LOGS).join(format!("s{number}.log"));
-        let process = spawn(number, command(), &log)?;
+        Ok(Self { disk, ..Self::start(format!("server {number}"), number, command, log, data_dir)? })
+    }
+
+    pub fn collector(stage: &Stage, number: usize) -> Result<Self> {
+        let config = stage.deployment.collector_path(&stage.collectors()[number]);
+        let data_dir = stage.deployment.dir().join(format!("collector-{number}"));
+        let state = data_dir.join("state");
+        let command = Box::new(move || {
+            let mut command = children::floodwatch(["collector", "--config"]);
+            command.arg(&config).arg("--state").arg(&state);
+            command
+        });
+        fs::create_dir(&data_dir)?;
+        let log = stage.dir.join(LOGS).join(format!("collector-{number}.log"));
+        Self::start(format!("collector {number}"), number, command, log, data_dir)
+    }
+
+    fn start(
+        name: String,
+        number: usize,
+        command: Box<dyn Fn() -> Command>,
+        log: PathBuf,
+        data_dir: PathBuf,
+    ) -> Result<Self> {
+        let process = spawn(&name, command(), &log)?;
         let (state, started, former, latest) =
             (State::Running, UnixUs(0), Usage::default(), Usage::default());
-        Ok(Self { number, command, log, data_dir, process, disk, state, started, former, latest })
+        Ok(Self { name, number, command, log, data_dir, process, disk: None, state, started, former, latest })
     }
 
     pub fn process(&mut self) -> &mut Child {
@@ -113,7 +139,7 @@ impl Server {
             let log = fs::read_to_string(&self.log).unwrap_or_default();
             let lines: Vec<_> = log.lines().collect();
             let last = lines[lines.len().saturating_sub(6)..].join("\n");
-            bail!("server {} ended by itself ({status}):\n{last}", self.number);
+            bail!("{} ended by itself ({status}):\n{last}", self.name);
         }
         let has = |actions| plan.until(self.number, actions, now).is_some();
         let (killed, paused) = (has(KILLS), has(&[Action::Pause]));
@@ -141,12 +167,12 @@ impl Server {
         if let Some(harm) = killed_by.iter().rfind(|action| matches!(action, Action::Wipe | Action::Rollback))
         {
             match harm {
-                Action::Wipe => remove_folder(&self.data_dir)?,
+                Action::Wipe => empty_folder(&self.data_dir)?,
                 _ => copy_folder(&self.snapshot_dir(), &self.data_dir)?,
             }
             self.disk.iter().try_for_each(Disk::sync)?;
         }
-        self.process = spawn(self.number, (self.command)(), &self.log)?;
+        self.process = spawn(&self.name, (self.command)(), &self.log)?;
         self.former = self.former.and(std::mem::take(&mut self.latest));
         (self.state, self.started) = (State::Running, now);
         Ok(())
@@ -157,21 +183,20 @@ impl Server {
     }
 }
 
-fn spawn(number: usize, mut command: Command, log: &Path) -> Result<Child> {
-    Child::start(format!("server {number}"), command.stdout(children::log(log)?).stderr(children::log(log)?))
+fn spawn(name: &str, mut command: Command, log: &Path) -> Result<Child> {
+    Child::start(name.into(), command.stdout(children::log(log)?).stderr(children::log(log)?))
 }
 
-fn remove_folder(folder: &Path) -> Result<()> {
+fn empty_folder(folder: &Path) -> Result<()> {
     match fs::remove_dir_all(folder) {
         Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
-        _ => Ok(()),
+        _ => Ok(fs::create_dir(folder)?),
     }
 }
 
 /// Replaces `to`. A server's folder holds only files.
 fn copy_folder(from: &Path, to: &Path) -> Result<()> {
-    remove_folder(to)?;
-    fs::create_dir(to)?;
+    empty_folder(to)?;
     for entry in fs::read_dir(from)? {
         let entry = entry?;
         fs::copy(entry.path(), to.join(entry.file_name()))?;
