@@ -27,7 +27,8 @@ pub fn floodwatch(arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Com
     let mut command = Command::new(program.unwrap_or_else(|| format!("/proc/{}/exe", getpid()).into()));
     command.args(arguments).stdin(Stdio::null());
     // The user's own settings are for a real cluster.
-    for (name, _) in std::env::vars_os().filter(|(name, _)| name.to_string_lossy().starts_with("FLOODWATCH_")) {
+    for (name, _) in std::env::vars_os().filter(|(name, _)| name.to_string_lossy().starts_with("FLOODWATCH_"))
+    {
         command.env_remove(name);
     }
     command

@@ -98,7 +98,8 @@ impl Cluster {
         let stage = prepare(dir, text, scenario, addresses, &collectors)?;
         for from in 0..ports.len() {
             let mut file: ServerFile = read_toml(&stage.server_config(from))?;
-            (file.listen_api, file.listen_reports) = (Some(ports[from].listen.api), Some(ports[from].listen.reports));
+            (file.listen_api, file.listen_reports) =
+                (Some(ports[from].listen.api), Some(ports[from].listen.reports));
             for (to, peer) in stage.topology().servers().iter().enumerate().filter(|&(to, _)| to != from) {
                 let address = network.route(ports[to].listen.peer, Route::Peer { from, to }).await?;
                 file.peers.insert(peer.name.clone(), address.into());
@@ -108,7 +109,8 @@ impl Cluster {
         let disk = |server| mounts.as_ref().map(|mounts| move_to_disk(&stage, server, mounts)).transpose();
         let disks = (0..ports.len()).map(disk).collect::<Result<Vec<_>>>()?;
         preload_history(&stage)?;
-        let servers = disks.into_iter().enumerate().map(|(server, disk)| Daemon::server(&stage, server, disk));
+        let servers =
+            disks.into_iter().enumerate().map(|(server, disk)| Daemon::server(&stage, server, disk));
         Ok(Self {
             servers: servers.collect::<Result<_>>()?,
             collectors: (0..count).map(|k| Daemon::collector(&stage, k)).collect::<Result<_>>()?,
@@ -148,7 +150,8 @@ impl Cluster {
     }
 
     async fn await_clear(&mut self, progress: &mut impl FnMut(usize)) -> Result<()> {
-        let (regions, give_up) = (self.stage.topology().regions().len(), self.warm.max(clock::now()) + WARM_UP_PATIENCE);
+        let (regions, give_up) =
+            (self.stage.topology().regions().len(), self.warm.max(clock::now()) + WARM_UP_PATIENCE);
         loop {
             let answers =
                 join_all((0..self.servers.len()).map(|server| self.client.statuses_of(server))).await;
@@ -185,9 +188,13 @@ impl Cluster {
             let now = clock::now();
             // Disks take time to cut and to mount, and servers that fail together must not wait for that.
             self.servers.iter_mut().for_each(|server| server.kill_if_due(plan, now));
-            self.collectors.iter_mut().for_each(|collector| collector.kill_if_due(&self.collectors_plan, now));
+            self.collectors
+                .iter_mut()
+                .for_each(|collector| collector.kill_if_due(&self.collectors_plan, now));
             self.servers.iter_mut().try_for_each(|server| server.follow(plan, now))?;
-            self.collectors.iter_mut().try_for_each(|collector| collector.follow(&self.collectors_plan, now))?;
+            self.collectors
+                .iter_mut()
+                .try_for_each(|collector| collector.follow(&self.collectors_plan, now))?;
             children::have_finished(&mut self.vantages)?;
             if now >= end {
                 return Ok(());

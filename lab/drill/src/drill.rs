@@ -65,7 +65,10 @@ async fn play(cluster: &mut Cluster, dir: &Path, scenario: &Scenario, options: &
     let (fleet, processes) = (&scenario.fleet, cluster.vantage_processes());
     let vantages: usize = cluster.stage.topology().cells().iter().map(|cell| cell.roster.len()).sum();
     match cluster.collectors.len() {
-        0 => eprintln!("warming up {} servers, and {vantages} vantages in {processes} processes", fleet.servers),
+        0 => eprintln!(
+            "warming up {} servers, and {vantages} vantages in {processes} processes",
+            fleet.servers
+        ),
         count => eprintln!("warming up {} servers, {count} collectors and {vantages} routers", fleet.servers),
     }
     let t0 = cluster.warm_up(|_| {}).await?;

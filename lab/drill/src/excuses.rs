@@ -46,7 +46,8 @@ pub fn add_collectors_to(truth: &mut Truth, plan: &Plan, carrier: &Carrier) {
         _ => fault.span.extended(REJOIN),
     };
     for region in 0..carrier.cells.len() {
-        let (name, collectors) = (World::region_name(region), &carrier.routers[carrier.entrances(region).start].collectors);
+        let (name, collectors) =
+            (World::region_name(region), &carrier.routers[carrier.entrances(region).start].collectors);
         let of = |k: usize| plan.faults.iter().filter(move |fault| fault.server == k);
         for one in of(collectors[0]) {
             for other in of(collectors[collectors.len() - 1]) {

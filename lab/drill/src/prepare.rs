@@ -10,8 +10,8 @@ use floodwatch_config::{CellEntry, ClusterFile, RouterEntry, ServerConfig, read_
 use floodwatch_model::time::{Epoch, UnixMs};
 use floodwatch_model::verdict::{Evidence, FloodKind, Ruling, Verdict};
 use floodwatch_routers::Carrier;
-use floodwatch_setup::{Deployment, Router, set_roster};
 use floodwatch_setup::layout::{self, Addresses, Host};
+use floodwatch_setup::{Deployment, Router, set_roster};
 use floodwatch_synth::{Scenario, World};
 
 use crate::clock;
@@ -27,7 +27,10 @@ pub fn read_scenario(file: &Path) -> Result<(String, Scenario)> {
 /// Writes the folder for a run on real hosts, and says what is to run where.
 pub fn for_hosts(file: &Path, dir: &Path, hosts: &[Host], base_port: u16) -> Result<()> {
     let (text, scenario) = read_scenario(file)?;
-    ensure!(scenario.routers.is_none(), "a scenario with [routers] plays on one host: use `floodwatch drill`");
+    ensure!(
+        scenario.routers.is_none(),
+        "a scenario with [routers] plays on one host: use `floodwatch drill`"
+    );
     let servers = scenario.fleet.servers;
     ensure!(
         hosts.len() <= servers,
@@ -52,7 +55,13 @@ pub fn for_hosts(file: &Path, dir: &Path, hosts: &[Host], base_port: u16) -> Res
 }
 
 /// Fills a claimed folder. `text` is the scenario's file, of which it keeps a copy. `collectors` are in order.
-pub fn prepare(dir: &Path, text: &str, scenario: &Scenario, servers: Vec<Addresses>, collectors: &[SocketAddr]) -> Result<Stage> {
+pub fn prepare(
+    dir: &Path,
+    text: &str,
+    scenario: &Scenario,
+    servers: Vec<Addresses>,
+    collectors: &[SocketAddr],
+) -> Result<Stage> {
     let world = World::new(scenario);
     let servers = layout::entries(servers, scenario.fleet.members())?;
     let mut cluster = ClusterFile {

@@ -58,7 +58,8 @@ pub fn run(shared: &Shared, stage: &Stage, script: Arc<Script>, range: Range<usi
     exports.player.set_t0(t0.seconds_from(exports.started));
     exports.play_until(t0);
     let cpu_s = || Usage::of(std::process::id()).cpu_s;
-    exports.tally = Generated { vantages: range.len(), processes: 1, cpu_s: -cpu_s(), ..Generated::default() };
+    exports.tally =
+        Generated { vantages: range.len(), processes: 1, cpu_s: -cpu_s(), ..Generated::default() };
     exports.lag_us.reset();
     exports.play_until(t0 + Duration::from_secs_f64(stage.scenario().duration_s));
     let generated = Generated {
@@ -67,7 +68,8 @@ pub fn run(shared: &Shared, stage: &Stage, script: Arc<Script>, range: Range<usi
         lag_max_ms: exports.lag_us.max() as f64 / 1e3,
         ..exports.tally
     };
-    RecordFile { t0, part: Part::Vantages(generated) }.write(&shared.records(), &format!("routers-{}", range.start))?;
+    RecordFile { t0, part: Part::Vantages(generated) }
+        .write(&shared.records(), &format!("routers-{}", range.start))?;
     exports.play_until(UnixUs(u64::MAX));
     Ok(())
 }

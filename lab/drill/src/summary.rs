@@ -137,15 +137,17 @@ impl fmt::Display for Summary {
     }
 }
 
-fn describe_daemons(f: &mut fmt::Formatter<'_>, role: &str, daemons: &[Usage], duration_s: f64) -> fmt::Result {
+fn describe_daemons(
+    f: &mut fmt::Formatter<'_>,
+    role: &str,
+    daemons: &[Usage],
+    duration_s: f64,
+) -> fmt::Result {
     let Usage { cpu_s, waited_s, peak_memory_mb } =
         daemons.iter().copied().fold(Usage::default(), Usage::and);
     let most_s = daemons.iter().map(|daemon| daemon.cpu_s).fold(0.0, f64::max);
     let [all, most, waited] = [cpu_s, most_s, waited_s].map(|seconds| seconds / duration_s);
-    writeln!(
-        f,
-        "{role:16}{all:.2} cores in all; each at most {most:.2} cores and {peak_memory_mb:.0} MB"
-    )?;
+    writeln!(f, "{role:16}{all:.2} cores in all; each at most {most:.2} cores and {peak_memory_mb:.0} MB")?;
     if waited > all {
         writeln!(
             f,

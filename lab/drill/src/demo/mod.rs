@@ -93,7 +93,7 @@ async fn play(cluster: &mut Cluster) -> Result<()> {
                 {
                     latest.insert(verdict.region.clone(), verdict.seq);
                     let lines = screen.story.on_verdict(&verdict, clock::now());
- lines.into_iter().try_for_each(|line| screen.tell(line))?;
+                    lines.into_iter().try_for_each(|line| screen.tell(line))?;
                 }
             }
         };
@@ -141,8 +141,12 @@ impl Screen {
 
     fn draw(&mut self, stage: &Stage, subscription: &Subscription) -> Result<()> {
         let (board, now) = (subscription.board(), floodwatch_client::clock::now());
-        self.story.on_statuses(&board.statuses(now), clock::now()).into_iter().try_for_each(|line| self.tell(line))?;
-        let (doing, table) = (self.story.truth(stage.scenario(), clock::now()), table::render(board, now, self.live));
+        self.story
+            .on_statuses(&board.statuses(now), clock::now())
+            .into_iter()
+            .try_for_each(|line| self.tell(line))?;
+        let (doing, table) =
+            (self.story.truth(stage.scenario(), clock::now()), table::render(board, now, self.live));
         let mut text = String::new();
         if self.live {
             let log = self.log.iter().rev().fold(String::new(), |log, line| log + line + "\n");

@@ -35,8 +35,12 @@ impl Story {
     }
 
     fn going_on(&self, now: UnixUs) -> impl Iterator<Item = &Event> {
-        let spans = self.script.events[self.told..].iter().map(|event| (event, Span::of(event.spell, self.t0)));
-        spans.take_while(move |(_, span)| span.start <= now).filter(move |it| it.1.contains(now)).map(|it| it.0)
+        let spans =
+            self.script.events[self.told..].iter().map(|event| (event, Span::of(event.spell, self.t0)));
+        spans
+            .take_while(move |(_, span)| span.start <= now)
+            .filter(move |it| it.1.contains(now))
+            .map(|it| it.0)
     }
 
     fn routers(&self, vantages: impl ExactSizeIterator<Item = VantageId>) -> String {
@@ -61,7 +65,10 @@ impl Story {
         let mut parts: Vec<_> = self.going_on(now).map(describe).collect();
         for fault in &scenario.faults {
             if fault.schedule(scenario.duration_s).is_on(now.seconds_from(self.t0)) {
-                parts.push(format!("a {} is dead", if fault.servers.is_some() { "server" } else { "collector" }));
+                parts.push(format!(
+                    "a {} is dead",
+                    if fault.servers.is_some() { "server" } else { "collector" }
+                ));
             }
         }
         if parts.is_empty() { "calm".into() } else { parts.join("; ") }
@@ -76,10 +83,17 @@ impl Story {
             let (size, routers) = (gbps(*bps as f64), self.routers(entrances.iter().copied()));
             let delay = self.onset(region, *victim, now).map(|onset| now.since(onset).as_millis());
             let delay = delay.map_or(String::new(), |ms| format!(", {ms} ms after it began"));
-            format!("{region} #{seq}: ATTACK on {}{customer}: {vectors}, {size}, by {routers}{delay}", name(*victim))
+            format!(
+                "{region} #{seq}: ATTACK on {}{customer}: {vectors}, {size}, by {routers}{delay}",
+                name(*victim)
+            )
         };
         let ends = ended.iter().map(|it| {
-            format!("{region} #{seq}: the attack on {} has ended; peak {}", name(it.victim), gbps(it.peak_bps as f64))
+            format!(
+                "{region} #{seq}: the attack on {} has ended; peak {}",
+                name(it.victim),
+                gbps(it.peak_bps as f64)
+            )
         });
         let lines = began.iter().map(begin).chain(ends).collect();
         self.named.extend(began.iter().filter_map(|it| it.victim));
@@ -88,7 +102,8 @@ impl Story {
 
     fn onset(&self, region: &RegionName, victim: Option<IpNet>, now: UnixUs) -> Option<UnixUs> {
         let is_its = |event: &&Event| {
-            let is_on_victim = victim.is_none_or(|net| event.target.is_some_and(|target| fits(&net, &target)));
+            let is_on_victim =
+                victim.is_none_or(|net| event.target.is_some_and(|target| fits(&net, &target)));
             event.attack().is_some() && World::region_name(event.region) == *region && is_on_victim
         };
         self.going_on(now).find(is_its).map(|event| Span::of(event.spell, self.t0).start)
@@ -102,7 +117,9 @@ impl Story {
                 let is_forged = |event: &Event| event.attack().is_none() && event.target == Some(*victim);
                 if self.going_on(now).any(is_forged) && self.listed.insert(*victim) {
                     let size = gbps(*bps as f64);
-                    lines.push(format!("{region}: UNCONFIRMED {size} on {victim}: only {vantages} router(s) show it"));
+                    lines.push(format!(
+                        "{region}: UNCONFIRMED {size} on {victim}: only {vantages} router(s) show it"
+                    ));
                 }
             }
         }
