@@ -1,12 +1,14 @@
 //! What a region reads now, and the other bodies of the HTTP API's answers.
 
 use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
 use utoipa::ToSchema;
 
 use crate::attack::Unconfirmed;
-use crate::names::RegionName;
+use crate::names::{CellName, RegionName, VantageId};
 use crate::time::{Epoch, UnixMs};
 use crate::verdict::Verdict;
+use crate::view::VantageState;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
@@ -50,4 +52,21 @@ pub struct Statuses {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct VerdictPage {
     pub verdicts: Vec<Verdict>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct VantageStatus {
+    pub vantage: VantageId,
+    /// The router's name, if the roster gives one.
+    #[schema(value_type = Option<String>)]
+    pub name: Option<SmolStr>,
+    pub region: RegionName,
+    pub cell: CellName,
+    pub state: VantageState,
+}
+
+/// The answer to `GET /v1/vantages`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct VantagePage {
+    pub vantages: Vec<VantageStatus>,
 }

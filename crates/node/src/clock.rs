@@ -1,61 +1,231 @@
-//! True time as one region's reports tell it, so that no server's clock can stretch a lease.
+//! The server's one estimate of time: the interval that a majority of the members' clocks allow.
 //!
-//! A finding's `seen` is the stamp of an honest vantage, so true time was at least that when the
-//! finding arrived, and has since moved on by what the monotonic clock counted. That floor ends
-//! leases when the wall clock is behind. It cannot show that a clock is ahead, as findings may be late.
+//! Every message carries its sender's clocks, and echoes the last that it heard, as NTP does. That bounds
+//! the peer's monotonic clock against ours on both sides, whatever the delay. With those bounds each
+//! member's wall clock is an interval. True time is no earlier than the majority-th latest lower end, and
+//! no later than the majority-th earliest upper end, so long as a majority of the clocks are right. That
+//! is Marzullo's rule, with a member that is not heard counted as a wrong one.
+//!
+//! A peer whose monotonic clock passes its upper bound shows that ours stood still: this machine was paused,
+//! or restored from a snapshot.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use floodwatch_model::names::ServerName;
 use floodwatch_model::time::{Mono, Now, UnixMs};
+use serde::{Deserialize, Serialize};
 
-/// How long a stamp sets the floor while findings keep coming. Forgetting lets it follow the
-/// vantages when their clocks are set back, or run slower than ours.
-const WINDOW: Duration = Duration::from_secs(2);
+/// A wider interval is not known time. A round trip of this much is a lost quorum anyway.
+const MAX_WIDTH_MS: i64 = 700;
+/// How far ahead of the time an honest stamp can be.
+const MAX_AHEAD: Duration = Duration::from_millis(250);
+/// How far our clock must have lost against a peer's for a pause, beyond drift.
+const PAUSE_MS: i64 = 250;
+/// Two crystals part by less than one millisecond in this many.
+const DRIFT_ONE_IN: i64 = 1000;
+/// A wall clock that moves this far against the monotonic one has been stepped.
+const STEP_MS: i64 = 100;
+/// How long a silent member's clock still counts. It outlasts any lease that the member helped to give.
+const REMEMBERED_MS: i64 = 5000;
 
-#[derive(Clone, Copy, Debug)]
-struct Stamp {
-    seen: UnixMs,
-    arrived: Mono,
+/// One reading of the estimate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Time {
+    pub mono: Mono,
+    /// Leases are granted from this. Zero while a majority's clocks are not heard.
+    pub earliest: UnixMs,
+    /// Leases run out by this. The end of time while a majority's clocks are not heard.
+    pub latest: UnixMs,
+    /// Verdicts are dated by this, which is never ahead of a majority's clocks.
+    pub best: UnixMs,
+}
+
+impl Time {
+    /// Whether a majority's clocks are heard, and agree.
+    pub fn is_known(self) -> bool {
+        self.latest.0 - self.earliest.0.min(self.latest.0) <= MAX_WIDTH_MS as u64
+    }
+
+    /// Whether a majority's clocks are heard, though they may disagree.
+    pub fn is_heard(self) -> bool {
+        self.earliest > UnixMs(0)
+    }
+
+    /// Whether only a wrong clock can have made `stamp`.
+    pub(crate) fn is_future(self, stamp: UnixMs) -> bool {
+        stamp > self.latest + MAX_AHEAD
+    }
+}
+
+/// A sender's clocks. Times are milliseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    /// Changes whenever `mono` stops being comparable with its earlier values.
+    life: u32,
+    mono: i64,
+    wall: i64,
+    /// How far `wall` has been stepped since a majority last agreed with it.
+    stepped: i64,
+    echo: Option<Echo>,
+}
+
+/// The receiver's last stamp that the sender heard, and for how long it has held it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Echo {
+    life: u32,
+    mono: i64,
+    held: i64,
 }
 
 impl Stamp {
-    fn at(self, now: Mono) -> UnixMs {
-        self.seen + now.since(self.arrived)
+    pub(crate) fn sent_ms(self) -> u64 {
+        self.mono as u64
     }
 }
 
-#[derive(Debug, Default)]
-pub(crate) struct ReportClock {
-    /// The stamps that imply the latest time, of the last window and of this one.
-    best: [Option<Stamp>; 2],
-    window_ends: Mono,
-}
-
-/// One reading of a [`ReportClock`].
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Time {
-    /// True time is not before this. Leases are granted from it.
-    pub floor: UnixMs,
-    /// The best guess. Leases run out by it.
-    pub now: UnixMs,
+struct Peer {
+    newest: Stamp,
+    arrived: i64,
+    /// Its monotonic clock is ahead of ours by at least `low`, and at most `high`.
+    low: i64,
+    high: Option<i64>,
+    /// When the bounds were last widened for drift.
+    aged: i64,
 }
 
-impl ReportClock {
-    /// Windows turn only here, so the findings that queued up during a pause cannot set time back.
-    pub(crate) fn observe(&mut self, seen: UnixMs, arrived: Mono) {
-        if arrived >= self.window_ends {
-            self.best = [self.best[1], None];
-            self.window_ends = arrived + WINDOW;
-        }
-        if self.best[1].is_none_or(|best| best.at(arrived) < seen) {
-            self.best[1] = Some(Stamp { seen, arrived });
+#[derive(Debug)]
+pub(crate) struct Clock {
+    life: u32,
+    /// The wall clock less the monotonic one, at the last reading.
+    offset: Option<i64>,
+    stepped: i64,
+    peers: BTreeMap<ServerName, Peer>,
+}
+
+fn millis(mono: Mono) -> i64 {
+    mono.0.as_millis() as i64
+}
+
+impl Peer {
+    fn age(&mut self, now: i64) {
+        let drift = (now - self.aged) / DRIFT_ONE_IN;
+        self.aged += drift * DRIFT_ONE_IN;
+        (self.low, self.high) = (self.low - drift, self.high.map(|high| high + drift));
+    }
+
+    /// Its wall clock at `now`, at least and at most.
+    fn wall(&self, now: i64) -> (i64, Option<i64>) {
+        let base = now + self.newest.wall - self.newest.mono;
+        (base + self.low, self.high.map(|high| base + high))
+    }
+
+    /// Whether its clock ran on further than ours allows. Across a restart only its wall clock can tell.
+    fn is_overtaken_by(&self, next: &Self, now: i64) -> bool {
+        match self.newest.life == next.newest.life {
+            true => self.high.is_some_and(|high| next.low > high + PAUSE_MS),
+            false => self.wall(now).1.is_some_and(|high| next.wall(now).0 > high + PAUSE_MS),
         }
     }
 
-    /// None until a finding has arrived.
-    pub(crate) fn read(&self, now: Now) -> Option<Time> {
-        let floor = self.best.iter().flatten().map(|stamp| stamp.at(now.mono)).max()?;
-
-        Some(Time { floor, now: now.wall.max(floor) })
+    /// Keeps the tighter bounds, so that one late message widens nothing. Bounds that part mean that the
+    /// peer's clock stood still, or drifted.
+    fn update(&mut self, next: Self) {
+        let (low, high) = (self.low.max(next.low), self.high.into_iter().chain(next.high).min());
+        if self.newest.life != next.newest.life || high.is_some_and(|high| high < low) {
+            *self = next;
+        } else {
+            let newer = if next.newest.mono >= self.newest.mono { next } else { *self };
+            *self = Self { low, high, aged: self.aged, ..newer };
+        }
     }
+}
+
+impl Clock {
+    pub(crate) fn new(nonce: u64) -> Self {
+        Self { life: nonce as u32, offset: None, stepped: 0, peers: BTreeMap::new() }
+    }
+
+    pub(crate) fn stamp(&self, now: Now, to: &ServerName) -> Stamp {
+        let (mono, wall) = (millis(now.mono), now.wall.0 as i64);
+        let echo =
+            |peer: &Peer| Echo { life: peer.newest.life, mono: peer.newest.mono, held: mono - peer.arrived };
+        let stepped = self.stepped + self.step(wall - mono);
+        Stamp { life: self.life, mono, wall, stepped, echo: self.peers.get(to).map(echo) }
+    }
+
+    /// Returns whether it shows that our clock stood still. All other bounds are then void.
+    pub(crate) fn on_stamp(&mut self, now: Mono, from: &ServerName, stamp: Stamp) -> bool {
+        let now = millis(now);
+        let echo = stamp.echo.filter(|echo| echo.life == self.life);
+        let high = echo.map(|echo| stamp.mono - echo.held - echo.mono + echo.held / DRIFT_ONE_IN);
+        let mut next = Peer { newest: stamp, arrived: now, low: stamp.mono - now, high, aged: now };
+        let round_trip = high.map(|high| high - next.low);
+        next.high = high.map(|high| high.max(next.low));
+        let is_overtaken = self.peers.get_mut(from).is_some_and(|peer| {
+            peer.age(now);
+            peer.is_overtaken_by(&next, now)
+        });
+        let was_paused = is_overtaken || round_trip.is_some_and(|trip| trip < -PAUSE_MS);
+        if was_paused {
+            // A restored machine repeats itself, so the new life comes from what the peer said.
+            self.life = self.life.wrapping_add(stamp.mono as u32 | 1);
+            self.peers.clear();
+            next.high = None;
+        }
+        self.peers.entry(from.clone()).and_modify(|peer| peer.update(next)).or_insert(next);
+        was_paused
+    }
+
+    /// A step since the last reading.
+    fn step(&self, offset: i64) -> i64 {
+        self.offset.map(|last| offset - last).filter(|step| step.abs() >= STEP_MS).unwrap_or(0)
+    }
+
+    /// When the clocks disagree, they are asked again without their recent steps. That settles a tie
+    /// between two in favour of the one that ran steadily.
+    pub(crate) fn read<'a>(
+        &mut self,
+        now: Now,
+        me: &ServerName,
+        members: impl Iterator<Item = &'a ServerName> + Clone,
+    ) -> Time {
+        let (mono, wall) = (millis(now.mono), now.wall.0 as i64);
+        self.stepped += self.step(wall - mono);
+        self.offset = Some(wall - mono);
+        let interval = |undo: i64| {
+            majority(members.clone().map(|member| {
+                let heard = self.peers.get(member).filter(|peer| mono - peer.arrived < REMEMBERED_MS);
+                let peer = heard.map(|peer| (peer.wall(mono), peer.newest.stepped));
+                let own = (member == me).then_some(((wall, Some(wall)), self.stepped));
+                let ((low, high), stepped) = own.or(peer)?;
+                Some((low - undo * stepped, high.map(|high| high - undo * stepped)))
+            }))
+        };
+        let is_narrow = |&(low, high): &(i64, i64)| high - low <= MAX_WIDTH_MS;
+        let plain = interval(0);
+        let steady = || Some(interval(1)).filter(is_narrow);
+        let (low, high) = Some(plain).filter(is_narrow).or_else(steady).unwrap_or(plain);
+        if is_narrow(&plain) && (low - STEP_MS..=high + STEP_MS).contains(&wall) {
+            self.stepped = 0;
+        }
+        let best = match is_narrow(&(low, high)) {
+            true => wall.clamp(low, high),
+            false if low > 0 => low,
+            false => wall,
+        };
+        let [earliest, latest, best] = [low, high, best].map(|ms| UnixMs(ms.max(0) as u64));
+        Time { mono: now.mono, earliest, latest, best }
+    }
+}
+
+/// The ends that a majority of the members' intervals allow. None stands for a member that is not heard.
+fn majority(members: impl Iterator<Item = Option<(i64, Option<i64>)>>) -> (i64, i64) {
+    let ends = members.map(|ends| ends.map_or((0, i64::MAX), |(low, high)| (low, high.unwrap_or(i64::MAX))));
+    let (mut lows, mut highs): (Vec<_>, Vec<_>) = ends.unzip();
+    lows.sort_unstable();
+    highs.sort_unstable();
+    let low = lows.get(lows.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+    (low.max(0), highs.get(highs.len() / 2).copied().unwrap_or(i64::MAX))
 }

@@ -1,21 +1,25 @@
 //! Everything that a server may tell readers at one moment, as one immutable value.
 //!
 //! All subscribers pull from the newest feed, so nothing is queued for any of them: one that stalls
-//! holds a single feed, and later reads what it missed from the store.
+//! holds only its cursor, and later reads what it missed from the store.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
+use floodwatch_log::LedgerId;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::Statuses;
+use floodwatch_model::time::Mono;
 use floodwatch_model::verdict::Verdict;
 use serde::Serialize;
 
-use crate::cursor::Cursor;
+use crate::cursor::{Cursor, Place};
 
-/// How many of a region's newest verdicts a feed holds. They may not be in this server's store yet.
-pub(crate) const RECENT: usize = 32;
+/// How many of the newest slots a feed holds, and how many of their stored bytes. They may not be in this
+/// server's store yet.
+const RECENT_SLOTS: usize = 256;
+const RECENT_BYTES: usize = 4 << 20;
 
 /// A value that is turned into JSON at most once, however many readers are sent it.
 #[derive(Debug)]
@@ -43,36 +47,48 @@ impl<T> Deref for Shared<T> {
     }
 }
 
-/// Each region's newest verdicts, oldest first and without a gap. It changes only with a verdict.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Tails {
-    regions: BTreeMap<RegionName, Arc<[Arc<Shared<Verdict>>]>>,
-    cursor_text: OnceLock<Arc<str>>,
+#[derive(Debug)]
+pub(crate) struct ShownSlot {
+    /// None for an entry that is no verdict.
+    pub entries: Vec<Option<Arc<Shared<Verdict>>>>,
+    pub bytes: usize,
 }
 
-impl Tails {
-    pub(crate) fn push(&mut self, verdict: Verdict) {
-        let tail = self.regions.entry(verdict.region.clone()).or_default();
-        let follows = tail.last().is_some_and(|head| head.seq + 1 == verdict.seq);
-        let kept = if follows { &tail[tail.len().saturating_sub(RECENT - 1)..] } else { &[] };
-        *tail = kept.iter().cloned().chain([Shared::new(verdict)]).collect();
-        self.cursor_text = OnceLock::new();
+/// The end of the log. It changes only with a slot.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Tail {
+    /// The number of the newest slot.
+    pub head: u64,
+    slots: VecDeque<Arc<ShownSlot>>,
+    bytes: usize,
+    /// Each region's newest `seq`, and a place that is after it.
+    pub regions: BTreeMap<RegionName, (u64, Place)>,
+}
+
+impl Tail {
+    /// Starts after a checkpoint.
+    pub(crate) fn at(head: u64, seqs: impl Iterator<Item = (RegionName, u64)>) -> Self {
+        let regions = seqs.map(|(region, seq)| (region, (seq, Place::after_slot(head)))).collect();
+        Self { head, regions, ..Self::default() }
     }
 
-    pub(crate) fn head(&self, region: &RegionName) -> Option<&Verdict> {
-        self.regions.get(region)?.last().map(|head| &head.value)
+    pub(crate) fn push(&mut self, slot: ShownSlot) {
+        self.head += 1;
+        for (verdict, entry) in slot.entries.iter().zip(1..) {
+            if let Some(verdict) = verdict {
+                self.regions.insert(verdict.region.clone(), (verdict.seq, Place { slot: self.head, entry }));
+            }
+        }
+        self.bytes += slot.bytes;
+        self.slots.push_back(Arc::new(slot));
+        while self.slots.len() > RECENT_SLOTS || self.bytes > RECENT_BYTES {
+            self.bytes -= self.slots.pop_front().map_or(0, |oldest| oldest.bytes);
+        }
     }
 
-    pub(crate) fn heads(&self) -> impl Iterator<Item = (&RegionName, u64)> {
-        self.regions.iter().filter_map(|(region, tail)| Some((region, tail.last()?.seq)))
-    }
-
-    pub(crate) fn cursor(&self) -> Cursor {
-        self.heads().map(|(region, seq)| (region.clone(), seq)).collect()
-    }
-
-    pub(crate) fn cursor_text(&self) -> Arc<str> {
-        self.cursor_text.get_or_init(|| self.cursor().to_string().into()).clone()
+    pub(crate) fn slot(&self, number: u64) -> Option<&ShownSlot> {
+        let age = usize::try_from(self.head.checked_sub(number)?).ok()?;
+        Some(&self.slots[self.slots.len().checked_sub(age + 1)?])
     }
 }
 
@@ -80,8 +96,12 @@ impl Tails {
 pub struct Feed {
     /// Rises with each feed of one node.
     pub(crate) version: u64,
+    /// Rises whenever subscribers are due statuses.
+    pub(crate) round: u64,
+    pub(crate) made: Mono,
     pub(crate) confirmed: bool,
-    pub(crate) tails: Arc<Tails>,
+    pub(crate) ledger: Option<LedgerId>,
+    pub(crate) tail: Arc<Tail>,
     pub(crate) statuses: Arc<Shared<Statuses>>,
 }
 
@@ -96,15 +116,27 @@ impl Feed {
         &self.statuses
     }
 
+    /// The number of the log's newest slot.
+    pub fn last_slot(&self) -> u64 {
+        self.tail.head
+    }
+
+    /// The end of the log. None until the server has joined a ledger.
+    pub fn cursor(&self) -> Option<Cursor> {
+        Some(Cursor { ledger: self.ledger?, place: Place::after_slot(self.tail.head) })
+    }
+
     /// The `seq` of the region's newest verdict, or 0.
     pub fn head(&self, region: &RegionName) -> u64 {
-        self.tails.head(region).map_or(0, |head| head.seq)
+        self.tail.regions.get(region).map_or(0, |&(seq, _)| seq)
     }
 
     /// All of the region's verdicts after `after`, or none if the first of them is only in the store.
-    pub fn verdicts_after(&self, region: &RegionName, after: u64) -> Option<&[Arc<Shared<Verdict>>]> {
-        let tail = self.tails.regions.get(region).map_or(&[][..], |tail| tail);
+    pub fn verdicts_after(&self, region: &RegionName, after: u64) -> Option<Vec<Arc<Shared<Verdict>>>> {
         let missed = usize::try_from(self.head(region).saturating_sub(after)).ok()?;
-        Some(&tail[tail.len().checked_sub(missed)?..])
+        let newest_first = self.tail.slots.iter().flat_map(|slot| slot.entries.iter().flatten()).rev();
+        let mut found: Vec<_> = newest_first.filter(|v| v.region == *region).take(missed).cloned().collect();
+        found.reverse();
+        (found.len() == missed).then_some(found)
     }
 }

@@ -1,17 +1,18 @@
-//! A server's logic: findings in, verdicts and statuses out.
+//! A server's logic: judges' news in, verdicts and statuses out.
 //!
-//! [`Node`] combines the judges' findings, proposes verdicts to the ledger and keeps each region's
-//! lease. What readers may be told leaves it as a [`Feed`], from which each [`Subscriber`] draws its
-//! stream. Nothing here does I/O or reads a clock.
+//! [`Node`] combines what the judges of all servers say, proposes verdicts to the log and keeps each
+//! region's lease. What readers may be told leaves it as a [`Feed`], from which each [`Subscriber`] draws
+//! its stream. Nothing here does I/O or reads a clock.
 
+mod action;
+mod attacks;
+mod backlog;
 mod clock;
 mod cursor;
 mod feed;
-mod floods;
 mod message;
 mod node;
 mod outbox;
-mod peers;
 #[cfg(feature = "planted")]
 mod planted;
 mod publisher;
@@ -21,10 +22,14 @@ mod status;
 mod subscriber;
 mod views;
 
+pub use action::Action;
+pub use attacks::OpenAttacks;
+pub use backlog::Backlog;
+pub use clock::Time;
 pub use cursor::{Cursor, CursorError};
 pub use feed::{Feed, Shared};
 pub use message::Message;
-pub use node::{Action, Node, UnknownCell};
+pub use node::{Node, Start, UnknownCell};
 #[cfg(feature = "planted")]
 pub use planted::Bug;
 pub use quorum::Ticket;

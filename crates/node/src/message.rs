@@ -1,29 +1,106 @@
 //! What servers say to each other. Any message may be lost, repeated or late.
 
+use std::sync::Arc;
+
+use floodwatch_model::attack::{Calm, Flood, Unconfirmed};
 use floodwatch_model::finding::Finding;
-use floodwatch_model::names::CellName;
+use floodwatch_model::names::{CellName, RegionName};
 use floodwatch_model::time::UnixMs;
-use floodwatch_model::view::CellView;
+use floodwatch_model::view::{CellView, VantageState};
+use floodwatch_record::{Key, Revision};
 use serde::{Deserialize, Serialize};
 
-/// Encoded with postcard, so new variants go last, and any other change needs a new link version.
+use crate::clock::Stamp;
+use crate::region::Episode;
+
+/// What the items of one message may weigh. With the rest it then fits a datagram of 1,200 bytes.
+pub(crate) const PAGE_BYTES: usize = 1100;
+/// About what a message weighs without its items.
+const HEAD_BYTES: usize = 40;
+
+/// Encoded with postcard. Any change needs a new version of the links.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Message {
-    Ledger(floodwatch_ledger::Message),
-    /// Sent to every server each tick, and at once when a judge sees something new.
-    News {
-        /// Whether the sender has caught up with the ledger.
-        ready: bool,
-        /// Its wall clock, uncorrected, so that no error is echoed back.
-        clock: UnixMs,
-        /// From the sender's own judges, since its last news.
-        /// Under an open alarm, calm comes with the flood before it for 2 s.
-        findings: Vec<Finding>,
-        views: Vec<CellView>,
-    },
-    /// Floods that no recorded alarm overlaps, repeated to the members until one does.
-    /// Each has the kind and rates of its `since`, not of its `seen`.
-    Unrecorded(Vec<Finding>),
-    /// An operator's command, for the cell's judges.
-    Relearn(CellName),
+pub struct Message {
+    pub(crate) stamp: Stamp,
+    pub(crate) body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "half of all messages are the log's")]
+pub(crate) enum Body {
+    /// Sent to every server each tick. It must stay first: the backlog reads its number.
+    News(Page),
+    /// New floods, which wait for nothing.
+    Urgent(Page),
+    /// An operator's order.
+    Order(Page),
+    Log(floodwatch_log::Message),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Page {
+    /// Whether the sender has caught up with the ledger.
+    pub is_ready: bool,
+    /// The sender's best estimate of the time.
+    pub said: UnixMs,
+    pub items: Arc<[Item]>,
+}
+
+/// Each stands alone, and whatever matters is said again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Item {
+    Finding(Finding),
+    Flood(RegionName, Flood),
+    Calm(RegionName, Calm),
+    Unconfirmed(RegionName, Vec<Unconfirmed>),
+    /// A flood that is owed a verdict, from any server that knows of it.
+    Pending(RegionName, Episode),
+    /// The sender's word that these attacks may end.
+    Word(RegionName, Vec<Key>),
+    View(CellView),
+    /// One of the equal parts of a cell's roster, by its number.
+    States(CellName, u32, Vec<VantageState>),
+    /// An operator's order, for the cell's judges, and whether it holds even under an alarm.
+    Relearn(CellName, bool),
+    /// An operator's order, for the members to propose.
+    Revision(Revision),
+}
+
+impl Message {
+    /// Whether it is routine news, which should give way to the rest on a busy link.
+    pub fn may_wait(&self) -> bool {
+        matches!(self.body, Body::News(_))
+    }
+
+    /// News as messages of about `bytes` that each stand alone, for a link that loses packets.
+    pub fn split(&self, bytes: usize) -> Vec<Self> {
+        let (page, body): (_, fn(Page) -> Body) = match &self.body {
+            Body::News(page) => (page, Body::News),
+            Body::Urgent(page) => (page, Body::Urgent),
+            Body::Order(_) | Body::Log(_) => return vec![self.clone()],
+        };
+        let part = |items| Self { stamp: self.stamp, body: body(Page { items, ..*page }) };
+        paginate(page.items.iter().cloned(), bytes.saturating_sub(HEAD_BYTES)).into_iter().map(part).collect()
+    }
+
+    /// Whether a link may send it twice on purpose. An operator's order would take effect twice.
+    pub fn may_repeat(&self) -> bool {
+        !matches!(self.body, Body::Order(_))
+    }
+}
+
+/// Packs items into as many messages' worth as they need, in order, and into one at least.
+pub(crate) fn paginate(items: impl IntoIterator<Item = Item>, bytes: usize) -> Vec<Arc<[Item]>> {
+    let (mut pages, mut page, mut room) = (Vec::new(), Vec::new(), bytes);
+    for item in items {
+        let size = postcard::experimental::serialized_size(&item).expect("items are plain data");
+        if size > room && !page.is_empty() {
+            pages.push(page.drain(..).collect());
+            room = bytes;
+        }
+        room = room.saturating_sub(size);
+        page.push(item);
+    }
+    pages.push(page.into());
+    pages
 }

@@ -8,9 +8,11 @@ use floodwatch_model::verdict::Ruling;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bug {
-    Ledger(floodwatch_ledger::Bug),
+    Log(floodwatch_log::Bug),
     /// A clear finding's lease never runs out.
     EndlessLease,
+    /// One member's word ends an attack.
+    LoneEnd,
 }
 
 pub(crate) fn bend(bug: Option<Bug>, finding: &Finding) -> Cow<'_, Finding> {

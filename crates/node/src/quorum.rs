@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use floodwatch_ledger::ReadId;
+use floodwatch_log::ReadId;
 use floodwatch_model::time::Mono;
 
 /// Short of a second by more than the vantages' clocks may be ahead.
@@ -62,6 +62,12 @@ impl Quorum {
             failed = read.ticket.or(failed);
         }
         failed.inspect(|_| self.lease_ends = Mono::default())
+    }
+
+    /// Ends the lease, and fails every read that is under way. Returns the last of their tickets.
+    pub(crate) fn void(&mut self) -> Option<Ticket> {
+        self.lease_ends = Mono::default();
+        self.reads.drain(..).filter_map(|read| read.ticket).next_back()
     }
 
     /// What is left of the lease.

@@ -5,12 +5,13 @@ use std::fmt;
 use floodwatch_model::names::{CellName, RegionName};
 use floodwatch_model::status::{RegionStatus, Status};
 use floodwatch_model::time::UnixMs;
-use floodwatch_model::verdict::{Ruling, Verdict};
+use floodwatch_record::RegionState;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Reason {
     NoQuorum,
     CatchingUp,
+    ClocksDisagree,
     /// In the ledger's own words.
     Ledger(String),
     NoVerdict,
@@ -25,6 +26,7 @@ impl fmt::Display for Reason {
         match self {
             Self::NoQuorum => f.write_str("this server cannot reach a majority of the ledger"),
             Self::CatchingUp => f.write_str("this server is catching up with the ledger"),
+            Self::ClocksDisagree => f.write_str("the clocks of the ledger's members disagree"),
             Self::Ledger(words) => f.write_str(words),
             Self::NoVerdict => f.write_str("the region's first verdict is not recorded yet"),
             Self::AlarmPending => f.write_str("a flood was seen, and its alarm is not recorded yet"),
@@ -40,43 +42,35 @@ impl fmt::Display for Reason {
 /// Until when the region's latest verdict is also its status, or why it is not.
 pub(crate) type Lease = Result<UnixMs, Reason>;
 
-/// The status of a region whose latest verdict is known to be `head`.
-pub(crate) fn confirmed(region: &RegionName, head: Option<&Verdict>, lease: &Lease) -> RegionStatus {
+/// The status of a region whose latest verdict is known to be the head of `state`.
+pub(crate) fn confirmed(region: &RegionName, state: &RegionState, lease: &Lease) -> RegionStatus {
     let status = match lease {
-        Ok(_) if is_alarm(head) => Status::Attack,
+        Ok(_) if state.is_alarm_open() => Status::Attack,
         Ok(_) => Status::Clear,
         Err(_) => Status::Unknown,
     };
     RegionStatus {
         region: region.clone(),
-        unconfirmed: Vec::new(),
         status,
         reason: lease.as_ref().err().map(Reason::to_string),
-        seq: head.map(|head| head.seq),
-        epoch: head.map(|head| head.epoch),
-        alarm_open: Some(is_alarm(head)),
+        seq: state.head().map(|head| head.seq),
+        epoch: state.head().map(|head| head.epoch),
+        alarm_open: Some(state.is_alarm_open()),
         valid_until_ms: lease.as_ref().ok().copied(),
+        unconfirmed: Vec::new(),
     }
 }
 
-/// The status of a region that may have verdicts after `last_known`.
-pub(crate) fn unconfirmed(
-    region: &RegionName,
-    last_known: Option<&Verdict>,
-    reason: &Reason,
-) -> RegionStatus {
+/// The status of a region that may have verdicts after the last that is known.
+pub(crate) fn unconfirmed(region: &RegionName, was_alarm_open: bool, reason: &Reason) -> RegionStatus {
     RegionStatus {
         region: region.clone(),
-        unconfirmed: Vec::new(),
         status: Status::Unknown,
         reason: Some(reason.to_string()),
         seq: None,
         epoch: None,
-        alarm_open: is_alarm(last_known).then_some(true),
+        alarm_open: was_alarm_open.then_some(true),
         valid_until_ms: None,
+        unconfirmed: Vec::new(),
     }
-}
-
-pub(crate) fn is_alarm(head: Option<&Verdict>) -> bool {
-    head.is_some_and(|head| head.status == Ruling::Attack)
 }

@@ -1,147 +1,187 @@
-//! One subscriber's stream: every verdict once and in order, and statuses that never step back.
+//! One subscriber's stream: every verdict once and in the log's order, and statuses that never step back.
 //!
-//! The cursor moves only by one verdict at a time, and only as that verdict is handed out, so there
-//! is no gap and no repeat. A status may vouch for a region only when the cursor stands exactly at
-//! the feed's head. Behind it, the status would overtake a verdict; ahead of it, the subscriber has
-//! seen more on another server than this one has learned yet.
+//! The cursor moves only by one entry at a time, and only as that entry is handed out, so there is no gap
+//! and no repeat, and no region waits behind another. A status may vouch for a region only when the cursor
+//! has passed its newest verdict, and has not passed the end of the feed. Before the one, the status would
+//! overtake a verdict; beyond the other, the subscriber has seen more elsewhere than this server knows.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use floodwatch_log::Slot;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::Statuses;
+use floodwatch_model::time::{Mono, TICK};
 use floodwatch_model::verdict::Verdict;
+use floodwatch_record::Entry;
 
-use crate::cursor::{Cursor, CursorError};
+use crate::cursor::{Cursor, CursorError, Place};
 use crate::feed::{Feed, Shared};
+use crate::publisher::HEARTBEAT;
 use crate::status::{self, Reason};
 
 /// What a stream does next.
 #[derive(Debug)]
 pub enum Step {
-    /// Send a `verdict` event, with [`Subscriber::id`].
+    /// Send a `verdict` event, with [`Subscriber::cursor`] as its `id`.
     Verdict(Arc<Shared<Verdict>>),
-    /// Send a `status` event, with [`Subscriber::id`].
+    /// Send a `status` event, in the same way.
     Statuses(Arc<Shared<Statuses>>),
-    /// Read a page of the store, of any length, and give it to [`Subscriber::on_page`].
-    Load { region: RegionName, after: u64 },
-    /// Wait for a newer feed, and give it to [`Subscriber::on_feed`].
+    /// Read a few of the slots that follow this one from the store, and give them to [`Subscriber::on_page`].
+    Load { after: u64 },
+    /// Wait for a newer feed.
     Wait,
+    /// End the stream. The server has turned out to serve another ledger than the cursor's.
+    Close,
 }
 
 #[derive(Debug)]
 pub struct Subscriber {
-    feed: Arc<Feed>,
+    /// The answer that the stream starts from, until a newer feed is published.
+    first: Option<Arc<Feed>>,
+    stream: Stream,
+}
+
+#[derive(Debug)]
+struct Stream {
     /// None until a confirmed feed says where "now" is. An unconfirmed one may be far in the past.
     cursor: Option<Cursor>,
-    /// Whether the cursor is exactly the feed's, which lets subscribers share its text.
-    in_step: bool,
-    page: VecDeque<Verdict>,
-    /// Regions whose missed verdicts this server does not hold yet. Each new feed tries them again.
-    starved: Vec<RegionName>,
-    statuses_due: bool,
+    only: Option<BTreeSet<RegionName>>,
+    page: VecDeque<Slot>,
+    /// The version of the feed with which the store was last asked in vain.
+    starved_at: Option<u64>,
+    version: u64,
+    /// The round of the last statuses. None if they vouched for less than the feed's, or there were none.
+    round: Option<u64>,
+    statuses_sent: Mono,
+    /// While it is behind, verdicts and statuses share the link: this counts the bytes still owed to verdicts.
+    owed_bytes: usize,
 }
 
 impl Subscriber {
     /// `answer` must answer a read that began after the request arrived. That keeps a new stream
     /// from starting behind something that its reader saw elsewhere.
     pub fn new(cursor: Option<Cursor>, answer: Arc<Feed>) -> Result<Self, CursorError> {
-        let mut seqs = cursor.iter().flat_map(Cursor::iter);
-        if let Some((region, seq)) = seqs.find(|&(region, seq)| answer.confirmed && seq > answer.head(region))
-        {
-            return Err(CursorError::Ahead { region: region.clone(), seq, head: answer.head(region) });
+        let end = answer.cursor().filter(|_| answer.confirmed);
+        match cursor.zip(end) {
+            Some((own, end)) if own.ledger != end.ledger => return Err(CursorError::OtherLedger),
+            Some((own, end)) if own.place > end.place => return Err(CursorError::Ahead),
+            _ => {}
         }
-        drop(seqs);
-        let (page, starved) = Default::default();
-        Ok(Self { feed: answer, cursor, in_step: false, page, starved, statuses_due: true })
+        let stream = Stream {
+            cursor: cursor.or(end),
+            only: None,
+            page: VecDeque::new(),
+            starved_at: None,
+            version: answer.version,
+            round: None,
+            statuses_sent: answer.made,
+            owed_bytes: 0,
+        };
+        Ok(Self { first: Some(answer), stream })
     }
 
-    /// Takes a published feed. Any may be skipped, and one that is not newer is ignored.
-    pub fn on_feed(&mut self, feed: Arc<Feed>) {
-        if feed.version > self.feed.version {
-            self.in_step &= Arc::ptr_eq(&feed.tails, &self.feed.tails);
-            self.feed = feed;
-            self.starved.clear();
-            self.statuses_due = true;
-        }
-    }
-
-    /// Answers a [`Step::Load`]. The page is empty if the store does not hold those verdicts yet.
-    pub fn on_page(&mut self, region: &RegionName, page: Vec<Verdict>) {
-        let missed = self.cursor.as_ref().map_or(0, |c| c.seq(region)) + 1..=self.feed.head(region);
-        let in_order = page.into_iter().zip(missed).take_while(|(verdict, seq)| verdict.seq == *seq);
-        self.page = in_order.map(|(verdict, _)| verdict).collect();
-        if self.page.is_empty() {
-            self.starved.push(region.clone());
-        }
+    /// Leaves out the verdicts and statuses of all other regions.
+    pub fn only(&mut self, regions: BTreeSet<RegionName>) {
+        self.stream.only = Some(regions);
     }
 
     /// The `id` of the event that `step` last returned. None before the stream has a position: send no `id`.
-    pub fn id(&self) -> Option<Arc<str>> {
-        let cursor = self.cursor.as_ref()?;
-        Some(if self.in_step { self.feed.tails.cursor_text() } else { cursor.to_string().into() })
+    pub fn cursor(&self) -> Option<Cursor> {
+        self.stream.cursor
     }
 
-    /// The position that `id` spells.
-    pub fn cursor(&self) -> Option<&Cursor> {
-        self.cursor.as_ref()
+    /// Answers a [`Step::Load`]. The page is empty if the store does not hold those slots yet.
+    pub fn on_page(&mut self, page: Vec<Slot>) {
+        let next = self.stream.cursor.map_or(0, |cursor| cursor.place.slot);
+        let in_order = page.into_iter().zip(next..).take_while(|(slot, number)| slot.number() == *number);
+        self.stream.page = in_order.map(|(slot, _)| slot).collect();
+        self.stream.starved_at = self.stream.page.is_empty().then_some(self.stream.version);
     }
 
-    pub fn step(&mut self) -> Step {
-        if self.cursor.is_none() && self.feed.confirmed {
-            self.cursor = Some(self.feed.tails.cursor());
+    /// `feed` is the newest that was published. Any number may have been skipped.
+    pub fn step(&mut self, feed: &Feed) -> Step {
+        self.first.take_if(|first| first.version <= feed.version);
+        self.stream.step(self.first.as_deref().unwrap_or(feed))
+    }
+}
+
+impl Stream {
+    fn step(&mut self, feed: &Feed) -> Step {
+        self.version = feed.version;
+        let end = feed.cursor();
+        if self.cursor.is_none() && feed.confirmed {
+            self.cursor = end;
         }
-        if !self.in_step
-            && let Some(step) = self.catch_up()
+        let is_foreign = self.cursor.map(|own| own.ledger) != end.map(|end| end.ledger);
+        if is_foreign && feed.confirmed {
+            return Step::Close;
+        }
+        let waited = feed.made.since(self.statuses_sent);
+        // One that keeps up has had statuses within a heartbeat, and gets the next after the verdicts.
+        let is_starving = waited >= HEARTBEAT + TICK && self.owed_bytes == 0;
+        if !(is_foreign || is_starving)
+            && let Some(step) = self.next_verdict(feed)
         {
             return step;
         }
-        match std::mem::take(&mut self.statuses_due) {
-            true => Step::Statuses(self.statuses()),
-            false => Step::Wait,
+        let is_in_step = self.cursor.is_none() || self.cursor == end;
+        let is_due = waited >= HEARTBEAT || (is_in_step && self.round != Some(feed.round));
+        if !is_due {
+            return Step::Wait;
         }
+        let statuses = self.statuses(feed, is_in_step);
+        (self.round, self.statuses_sent) = (is_in_step.then_some(feed.round), feed.made);
+        self.owed_bytes = if is_in_step { 0 } else { statuses.json().len() };
+        Step::Statuses(statuses)
     }
 
-    fn catch_up(&mut self) -> Option<Step> {
-        let cursor = self.cursor.as_mut()?;
-        let heads = || self.feed.tails.heads();
-        let verdict = if let Some(verdict) = self.page.pop_front() {
-            Shared::new(verdict)
-        } else {
-            // Walking both lists together is far cheaper than looking up each region.
-            let in_step = cursor.iter().zip(heads()).take_while(|(own, head)| own == head).count();
-            let behind = heads()
-                .skip(in_step)
-                .find(|&(region, head)| head > cursor.seq(region) && !self.starved.contains(region));
-            let Some((region, _)) = behind else {
-                self.in_step = cursor.iter().eq(heads());
-                return None;
+    fn next_verdict(&mut self, feed: &Feed) -> Option<Step> {
+        let place = &mut self.cursor.as_mut()?.place;
+        while place.slot <= feed.tail.head {
+            let is_wanted = |region: &RegionName| self.only.as_ref().is_none_or(|only| only.contains(region));
+            while self.page.pop_front_if(|slot| slot.number() < place.slot).is_some() {}
+            let entry = match (feed.tail.slot(place.slot), self.page.front()) {
+                (Some(slot), _) => {
+                    slot.entries.get(place.entry).map(|v| v.clone().filter(|v| is_wanted(&v.region)))
+                }
+                (None, Some(slot)) => slot.entries().get(place.entry).map(|bytes| {
+                    let record = Entry::decode(bytes).ok()?.into_verdict()?;
+                    is_wanted(&record.region).then(|| Shared::new(record.to_verdict()))
+                }),
+                (None, None) if self.starved_at == Some(feed.version) => return None,
+                (None, None) => return Some(Step::Load { after: place.slot - 1 }),
             };
-            let after = cursor.seq(region);
-            match self.feed.verdicts_after(region, after) {
-                Some([next, ..]) => next.clone(),
-                _ => return Some(Step::Load { region: region.clone(), after }),
-            }
-        };
-        cursor.set(&verdict.region, verdict.seq);
-        self.in_step = cursor.iter().eq(heads());
-        Some(Step::Verdict(verdict))
-    }
-
-    fn statuses(&self) -> Arc<Shared<Statuses>> {
-        let Some(cursor) = self.cursor.as_ref().filter(|_| !self.in_step) else {
-            return self.feed.statuses.clone();
-        };
-        let mut statuses = Statuses::clone(&self.feed.statuses);
-        for status in statuses.regions.iter_mut().filter(|_| self.feed.confirmed) {
-            if cursor.seq(&status.region) != self.feed.head(&status.region) {
-                *status = status::unconfirmed(
-                    &status.region,
-                    self.feed.tails.head(&status.region),
-                    &Reason::CatchingUp,
-                );
+            let Some(entry) = entry else {
+                *place = Place::after_slot(place.slot);
+                continue;
+            };
+            place.entry += 1;
+            if let Some(verdict) = entry {
+                self.owed_bytes = self.owed_bytes.saturating_sub(verdict.json().len());
+                return Some(Step::Verdict(verdict));
             }
         }
-        Shared::new(statuses)
+        self.page = VecDeque::new();
+        None
+    }
+
+    fn statuses(&self, feed: &Feed, is_in_step: bool) -> Arc<Shared<Statuses>> {
+        if is_in_step && self.only.is_none() {
+            return feed.statuses.clone();
+        }
+        let place = self.cursor.map(|cursor| cursor.place).filter(|_| !is_in_step && feed.confirmed);
+        let is_astray = |region: &RegionName| {
+            let newest = feed.tail.regions.get(region).map(|&(_, after)| after).unwrap_or_default();
+            place.is_some_and(|place| place < newest || place > Place::after_slot(feed.tail.head))
+        };
+        let Statuses { regions, now_ms, ledger } = &**feed.statuses;
+        let wanted =
+            regions.iter().filter(|s| self.only.as_ref().is_none_or(|only| only.contains(&s.region)));
+        let regions = wanted.map(|own| match is_astray(&own.region) {
+            true => status::unconfirmed(&own.region, own.alarm_open == Some(true), &Reason::CatchingUp),
+            false => own.clone(),
+        });
+        Shared::new(Statuses { regions: regions.collect(), now_ms: *now_ms, ledger: ledger.clone() })
     }
 }

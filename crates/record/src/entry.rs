@@ -1,5 +1,8 @@
 //! One item of a slot.
 
+use std::collections::BTreeSet;
+
+use floodwatch_model::names::ServerName;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -12,10 +15,12 @@ pub enum Entry {
 }
 
 /// A configuration that is put in force. The file itself, which names keys, stays out of the log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Revision {
     pub number: u64,
     pub digest: [u8; 32],
+    /// The log moves towards these. They are here so that no server's own file has a say.
+    pub members: BTreeSet<ServerName>,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

@@ -28,16 +28,16 @@ impl State {
         match entry {
             Entry::Verdict(record) => self.regions.entry(record.region.clone()).or_default().apply(record),
             Entry::Revision(revision) => {
-                if self.revision.is_none_or(|last| revision.number > last.number) {
-                    self.revision = Some(*revision);
+                if self.revision().is_none_or(|last| revision.number > last.number) {
+                    self.revision = Some(revision.clone());
                 }
             }
         }
     }
 
     /// The configuration in force. None until one has been applied.
-    pub fn revision(&self) -> Option<Revision> {
-        self.revision
+    pub fn revision(&self) -> Option<&Revision> {
+        self.revision.as_ref()
     }
 
     /// An empty one if the region has no verdict.
@@ -53,7 +53,7 @@ impl State {
 
     pub fn checkpoint(&self) -> Vec<u8> {
         let regions = self.regions.iter().map(|(name, region)| Part::Region(name.clone(), &region.core));
-        entry::encode(&regions.chain(self.revision.map(Part::Revision)).collect::<Vec<_>>())
+        entry::encode(&regions.chain(self.revision.clone().map(Part::Revision)).collect::<Vec<_>>())
     }
 
     /// No bytes are the state before the first entry.

@@ -4,18 +4,21 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use anyhow::{Error, Result};
+use floodwatch_config::ServerConfig;
+use floodwatch_model::attack::VictimNews;
 use floodwatch_model::finding::Finding;
 use floodwatch_model::names::{CellName, ServerName};
 use floodwatch_model::time::{Now, TICK};
-use floodwatch_model::verdict::Verdict;
 use floodwatch_model::view::{CellView, VantageState};
 use floodwatch_node::{Action, Feed, Message, Node, Ticket};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until};
 use tracing::{info, warn};
 
 use crate::backlog;
-use crate::disk::{Disk, Load};
+use crate::cluster_clock::ClusterClock;
+use crate::disk::{Disk, DiskEvent};
 use crate::host::Clock;
 use crate::ingest::Ingest;
 use crate::metrics::Metrics;
@@ -28,16 +31,19 @@ const BURST: usize = 64;
 /// From the judges, the peers and the disk.
 pub enum Input {
     Finding(Finding),
-    Victims(floodwatch_model::attack::VictimNews),
+    Victims(VictimNews),
     View(CellView),
     /// In the order of the roster.
     States(CellName, Vec<VantageState>),
     /// With the turn that it waited for, if it did.
     Message(ServerName, Message, Option<OwnedSemaphorePermit>),
-    Synced,
-    DiskFailed(Error),
-    /// A page that the node wanted sent to a peer.
-    History(ServerName, Vec<Verdict>),
+    Disk(DiskEvent),
+}
+
+impl From<DiskEvent> for Input {
+    fn from(event: DiskEvent) -> Self {
+        Self::Disk(event)
+    }
 }
 
 /// From the API. Requests have their own queue, so that no number of readers can crowd out an input.
@@ -77,6 +83,9 @@ impl NodeHandle {
 pub struct Driver {
     pub node: Node,
     pub clock: Clock,
+    pub cluster_clock: ClusterClock,
+    /// The server's file, until its founding token has been spent.
+    pub unspent: Option<Arc<ServerConfig>>,
     pub peers: Peers,
     pub disk: Disk,
     pub ingest: Arc<Ingest>,
@@ -114,7 +123,9 @@ impl Driver {
             while let Some(action) = self.node.poll(self.clock.now()) {
                 self.act(action);
             }
-            timer.as_mut().reset(Instant::now() + self.node.next_timer().since(self.clock.now().mono));
+            let now = self.clock.now();
+            self.cluster_clock.set(self.node.time(now));
+            timer.as_mut().reset(Instant::now() + self.node.next_timer().since(now.mono));
             // The links run on this thread. Let them send before the next burst.
             tokio::task::yield_now().await;
         }
@@ -130,12 +141,11 @@ impl Driver {
                 self.node.on_view(now, view);
             }
             Input::Message(from, message, _turn) => self.node.on_message(now, &from, message),
-            Input::States(..) => {}
-            Input::Synced => self.node.on_synced(),
-            Input::DiskFailed(error) => return Err(error),
-            Input::History(to, page) => {
-                self.peers.send(&to, Message::Ledger(floodwatch_ledger::Message::history(page)));
-            }
+            Input::States(cell, states) => self.node.on_states(now, &cell, &states),
+            Input::Disk(DiskEvent::Synced) => self.node.on_synced(),
+            Input::Disk(DiskEvent::Loaded(to, range, slots)) => self.node.on_loaded(&to, range, slots),
+            Input::Disk(DiskEvent::Damaged(gap)) => self.node.on_damaged(gap),
+            Input::Disk(DiskEvent::Failed(error)) => return Err(error),
         }
         Ok(())
     }
@@ -150,29 +160,37 @@ impl Driver {
     fn act(&mut self, action: Action) {
         match action {
             Action::Send { to, message } => self.peers.send(&to, message),
-            Action::Broadcast(message) => self.peers.broadcast(&message),
-            Action::Write(batch) => self.disk.write(batch),
-            Action::SendHistory { to, region, after, limit } => {
-                self.disk.load(Load { to, region, after, limit })
-            }
-            Action::Publish(feed) => {
-                self.metrics.ready.set(feed.is_confirmed().into());
-                let last = self.feeds.send_replace(Some(feed.clone()));
-                match trouble(&feed) {
-                    trouble_now if last.is_some_and(|last| trouble(&last) == trouble_now) => {}
-                    Some(trouble) => warn!("not ready: {trouble}"),
-                    None => info!("ready"),
-                }
-            }
+            Action::Write(write) => self.disk.write(write),
+            Action::Load { to, range } => self.disk.load(to, range),
+            Action::Keep(bytes) => self.disk.keep(bytes),
+            Action::Publish(feed) => self.publish(feed),
             Action::Answer { up_to, feed } => {
                 while let Some((_, reply)) = self.reads.pop_front_if(|(ticket, _)| *ticket <= up_to) {
                     _ = reply.send(feed.clone());
                 }
             }
-            Action::Relearn(cell) => {
+            Action::Relearn { cell, force } => {
                 info!("an operator has told cell {cell} to relearn");
-                self.ingest.relearn(&cell, false);
+                self.ingest.relearn(&cell, force);
             }
+            Action::Recorded(region, recorded) => self.ingest.on_recorded(&region, recorded),
+            Action::Alarm(region, alarm) => self.ingest.set_alarm(&region, alarm),
+            Action::Revision(revision) => {
+                info!("revision {} of the configuration is in force", revision.number)
+            }
+        }
+    }
+
+    fn publish(&mut self, feed: Arc<Feed>) {
+        self.metrics.ready.set(feed.is_confirmed().into());
+        let last = self.feeds.send_replace(Some(feed.clone()));
+        match trouble(&feed) {
+            trouble_now if last.is_some_and(|last| trouble(&last) == trouble_now) => {}
+            Some(trouble) => warn!("not ready: {trouble}"),
+            None => info!("ready"),
+        }
+        if let Some(config) = self.unspent.take_if(|_| feed.is_confirmed()) {
+            spawn_blocking(move || config.spend_founding_token().inspect_err(|error| warn!("{error:#}")));
         }
     }
 }

@@ -36,8 +36,9 @@ pub async fn relearn(
     cell: Result<Path<CellName>, PathRejection>,
 ) -> Answer<impl IntoResponse> {
     let Path(cell) = cell?;
-    let sent =
-        api.call(move |node, now| node.relearn(now, &cell).map(|judges| Relearning { cell, judges })).await?;
+    let sent = api
+        .call(move |node, now| node.relearn(now, &cell, false).map(|judges| Relearning { cell, judges }))
+        .await?;
     let sent = sent.map_err(|error| Refusal::new(StatusCode::NOT_FOUND, error))?;
     if sent.judges.is_empty() {
         return Err(Refusal::unavailable("this server reaches none of the cell's judges: ask another"));
@@ -54,12 +55,7 @@ pub async fn relearn(
     (status = 503, description = "Another backup is running, or this server is behind", body = Refusal),
 ))]
 pub async fn backup(State(api): State<Arc<Api>>) -> Answer<impl IntoResponse> {
-    let feed = api.confirmed_read().await?;
-    for region in &api.regions {
-        if let Some(after) = feed.head(region).checked_sub(1) {
-            api.stored_page(region, after, 1).await?;
-        }
-    }
+    api.stored_up_to(api.confirmed_read().await?.last_slot()).await?;
     let chunks = api.archive.backup().map_err(Refusal::unavailable)?;
     Ok(([(header::CONTENT_TYPE, "application/jsonl")], Body::from_stream(chunks)))
 }

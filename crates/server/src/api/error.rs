@@ -4,6 +4,8 @@ use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use floodwatch_model::names::RegionName;
+use floodwatch_node::CursorError;
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -11,6 +13,8 @@ use utoipa::ToSchema;
 pub struct Refusal {
     #[serde(skip)]
     status: StatusCode,
+    /// What went wrong, for programs. It does not change between releases.
+    code: &'static str,
     /// What went wrong, for people.
     error: String,
 }
@@ -19,12 +23,35 @@ pub type Answer<T> = Result<T, Refusal>;
 
 impl Refusal {
     pub fn new(status: StatusCode, error: impl ToString) -> Self {
-        Self { status, error: error.to_string() }
+        let code = match status {
+            StatusCode::UNAUTHORIZED => "unauthorized",
+            StatusCode::FORBIDDEN => "forbidden",
+            StatusCode::NOT_FOUND => "not-found",
+            StatusCode::METHOD_NOT_ALLOWED => "wrong-method",
+            StatusCode::CONFLICT => "conflict",
+            StatusCode::PAYLOAD_TOO_LARGE => "too-large",
+            StatusCode::SERVICE_UNAVAILABLE => "unavailable",
+            _ => "bad-request",
+        };
+        Self { status, code, error: error.to_string() }
+    }
+
+    /// For a refusal that a client must tell from others with its status.
+    pub fn with_code(self, code: &'static str) -> Self {
+        Self { code, ..self }
     }
 
     /// Another server, or this one a moment later, may be able to answer.
     pub fn unavailable(error: impl ToString) -> Self {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, error)
+    }
+
+    pub fn no_region(region: &RegionName) -> Self {
+        Self::new(StatusCode::NOT_FOUND, format!("there is no region named {region}")).with_code("no-region")
+    }
+
+    pub fn bad_parameter(error: impl ToString) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, error).with_code("bad-parameter")
     }
 }
 
@@ -40,12 +67,23 @@ impl IntoResponse for Refusal {
 
 impl From<PathRejection> for Refusal {
     fn from(rejection: PathRejection) -> Self {
-        Self::new(StatusCode::BAD_REQUEST, rejection.body_text())
+        Self::bad_parameter(rejection.body_text())
     }
 }
 
 impl From<QueryRejection> for Refusal {
     fn from(rejection: QueryRejection) -> Self {
-        Self::new(StatusCode::BAD_REQUEST, rejection.body_text())
+        Self::bad_parameter(rejection.body_text())
+    }
+}
+
+impl From<CursorError> for Refusal {
+    fn from(error: CursorError) -> Self {
+        let (status, code) = match error {
+            CursorError::Malformed => (StatusCode::BAD_REQUEST, "bad-cursor"),
+            CursorError::OtherLedger => (StatusCode::CONFLICT, "other-ledger"),
+            CursorError::Ahead => (StatusCode::CONFLICT, "cursor-ahead"),
+        };
+        Self::new(status, error).with_code(code)
     }
 }

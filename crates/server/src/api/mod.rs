@@ -2,13 +2,16 @@
 
 mod access;
 mod admin;
+mod attacks;
 mod error;
+mod lists;
 mod openapi;
 mod page;
 mod regions;
 mod serve;
 mod state;
 mod stream;
+mod vantages;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,6 +19,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use axum::Router;
+use axum::extract::Request;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::{map_request, map_request_with_state, map_response};
 use axum::response::Response;
@@ -23,13 +27,14 @@ use axum::routing::{get, post};
 use floodwatch_config::{ServerConfig, ServerEntry};
 use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_model::time::Now;
-use floodwatch_model::verdict::Verdict;
 use floodwatch_node::{Feed, Node};
+use floodwatch_store::{Store, StoreError};
 use tokio::runtime::{Builder, Runtime};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use self::access::Tokens;
 use self::error::{Answer, Refusal};
+use self::lists::Lists;
 use crate::disk::Archive;
 use crate::driver::NodeHandle;
 use crate::gate::Gate;
@@ -39,13 +44,16 @@ use crate::tls;
 const WORKERS: usize = 2;
 /// The node answers well before this, even without a quorum, unless its thread is stuck.
 const NODE_TIMEOUT: Duration = Duration::from_millis(950);
+/// A slot may be shown a moment before this server's own disk has it.
+const STORE_WAIT: Duration = Duration::from_millis(600);
+const STORE_POLL: Duration = Duration::from_millis(2);
 
 struct Api {
     node: NodeHandle,
     archive: Archive,
     metrics: Arc<Metrics>,
     tokens: Tokens,
-    regions: Vec<RegionName>,
+    lists: Lists,
     urls: BTreeMap<ServerName, String>,
 }
 
@@ -70,7 +78,7 @@ pub fn start(
         archive,
         metrics,
         tokens: Tokens::new(config),
-        regions: config.topology.regions().to_vec(),
+        lists: Lists::default(),
         urls: config.cluster.servers.iter().map(url).collect(),
     };
     runtime.spawn(serve::serve(gate, tls, router(Arc::new(api))));
@@ -81,9 +89,13 @@ fn router(api: Arc<Api>) -> Router {
     let read = Router::new()
         .route("/v1/regions", get(regions::statuses))
         .route("/v1/regions/{region}", get(regions::view))
+        .route("/v1/attacks/{id}", get(attacks::one))
+        .route("/v1/cluster", get(state::cluster))
+        .route_layer(map_request(no_parameters))
         .route("/v1/regions/{region}/verdicts", get(regions::verdicts))
         .route("/v1/stream", get(stream::stream))
-        .route("/v1/cluster", get(state::cluster))
+        .route("/v1/attacks", get(attacks::list))
+        .route("/v1/vantages", get(vantages::list))
         .route("/metrics", get(state::metrics))
         .route_layer(map_request_with_state(api.clone(), access::readers));
     let administer = Router::new()
@@ -106,6 +118,20 @@ fn router(api: Arc<Api>) -> Router {
         .with_state(api)
 }
 
+/// For the paths that take none. A client that counts on a filter must learn that there is no such thing.
+async fn no_parameters(request: Request) -> Answer<Request> {
+    match request.uri().query().is_none_or(str::is_empty) {
+        true => Ok(request),
+        false => Err(Refusal::bad_parameter("this path takes no query parameters")),
+    }
+}
+
+/// A region that has left the configuration keeps its history.
+fn check_region(feed: &Feed, region: &RegionName) -> Answer<()> {
+    let is_known = feed.head(region) > 0 || feed.statuses().regions.iter().any(|own| own.region == *region);
+    is_known.then_some(()).ok_or_else(|| Refusal::no_region(region))
+}
+
 /// A cached status would be a step back.
 async fn never_cached(mut response: Response) -> Response {
     response.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
@@ -123,13 +149,22 @@ impl Api {
         feed.ok_or_else(|| Refusal::unavailable("this server has no quorum, or is catching up: ask another"))
     }
 
-    /// Verdicts that are known to exist. A server may show one before its own disk has it.
-    async fn stored_page(&self, region: &RegionName, after: u64, limit: usize) -> Answer<Vec<Verdict>> {
-        let page = self.archive.page(region, after, limit).await.map_err(Refusal::unavailable)?;
-        match page.is_empty() {
-            true => Err(Refusal::unavailable("this server has not stored those verdicts yet: ask another")),
-            false => Ok(page),
-        }
+    async fn stored<T: Send + 'static>(
+        &self,
+        query: impl FnOnce(&Store) -> Result<T, StoreError> + Send + 'static,
+    ) -> Answer<T> {
+        self.archive.read(query).await.map_err(Refusal::unavailable)
+    }
+
+    async fn stored_up_to(&self, slot: u64) -> Answer<()> {
+        let stored = timeout(STORE_WAIT, async {
+            while self.archive.head() < slot {
+                sleep(STORE_POLL).await;
+            }
+        });
+        stored
+            .await
+            .map_err(|_| Refusal::unavailable("this server has not stored all verdicts yet: ask another"))
     }
 
     async fn call<T: Send + 'static>(

@@ -4,7 +4,7 @@ use axum::Json;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
-use super::{admin, regions, state, stream};
+use super::{admin, attacks, regions, state, stream, vantages};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -15,6 +15,9 @@ use super::{admin, regions, state, stream};
         regions::view,
         regions::verdicts,
         stream::stream,
+        attacks::list,
+        attacks::one,
+        vantages::list,
         state::cluster,
         state::metrics,
         state::healthz,

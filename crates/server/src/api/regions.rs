@@ -5,8 +5,8 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
-use axum::http::{StatusCode, header};
-use axum::response::IntoResponse;
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{Statuses, VerdictPage};
 use floodwatch_model::verdict::Verdict;
@@ -37,8 +37,10 @@ pub async fn statuses(State(api): State<Arc<Api>>) -> Answer<impl IntoResponse> 
 ))]
 pub async fn view(State(api): State<Arc<Api>>, region: Region) -> Answer<Json<RegionView>> {
     let Path(region) = region?;
-    api.call(move |node, now| node.region_view(now, &region).map(Json).ok_or_else(|| no_such(&region)))
-        .await?
+    api.call(move |node, now| {
+        node.region_view(now, &region).map(Json).ok_or_else(|| Refusal::no_region(&region))
+    })
+    .await?
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -65,21 +67,19 @@ pub async fn verdicts(
     State(api): State<Arc<Api>>,
     region: Region,
     range: Result<Query<Range>, QueryRejection>,
-) -> Answer<Json<VerdictPage>> {
+) -> Answer<Response> {
     let (Path(region), Query(range)) = (region?, range?);
     let (after, limit) = (range.after.unwrap_or(0), range.limit.map_or(MAX_PAGE, |n| n.get().min(MAX_PAGE)));
     let feed = api.confirmed_read().await?;
-    // A region that has left the configuration keeps its history.
-    if feed.head(&region) == 0 && !api.regions.contains(&region) {
-        return Err(no_such(&region));
-    }
+    super::check_region(&feed, &region)?;
     let verdicts = match feed.verdicts_after(&region, after) {
         Some(recent) => recent.iter().take(limit).map(|verdict| Verdict::clone(verdict)).collect(),
-        None => api.stored_page(&region, after, limit).await?,
+        None => {
+            let stored = api.stored(move |store| store.verdicts(&region, after, limit)).await?;
+            let is_behind =
+                || Refusal::unavailable("this server has not stored those verdicts yet: ask another");
+            Some(stored).filter(|page| !page.is_empty()).ok_or_else(is_behind)?
+        }
     };
-    Ok(Json(VerdictPage { verdicts }))
-}
-
-fn no_such(region: &RegionName) -> Refusal {
-    Refusal::new(StatusCode::NOT_FOUND, format!("there is no region named {region}"))
+    api.lists.answer(&VerdictPage { verdicts })
 }

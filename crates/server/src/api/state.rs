@@ -15,7 +15,10 @@ use super::error::{Answer, Refusal};
 #[utoipa::path(get, path = "/v1/cluster", responses((status = 200, description = "The cluster", body = ClusterView)))]
 pub async fn cluster(State(api): State<Arc<Api>>) -> Answer<Json<ClusterView>> {
     let shared = api.clone();
-    api.call(move |node, now| Json(node.cluster_view(now, |server| shared.urls[server].clone()))).await
+    api.call(move |node, now| {
+        Json(node.cluster_view(now, |server| shared.urls.get(server).cloned().unwrap_or_default()))
+    })
+    .await
 }
 
 /// Metrics for Prometheus

@@ -1,58 +1,69 @@
-//! The event stream. A subscriber is asked for its next event only when its socket can take one, so
-//! a stalled one holds a single feed and a buffer, and nothing waits for it.
+//! The event stream. A subscriber is asked for its next events only when its socket can take them, so
+//! a stalled one holds a cursor and a buffer, and nothing waits for it.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::io::Write;
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::State;
-use axum::http::{HeaderMap, StatusCode};
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use axum::http::{HeaderMap, header};
 use axum::response::IntoResponse;
-use axum::response::sse::{Event, Sse};
+use floodwatch_model::names::RegionName;
 use floodwatch_node::{Cursor, Feed, Step, Subscriber};
-use futures_util::TryStreamExt;
+use serde::Deserialize;
 use tokio::sync::watch;
+use utoipa::IntoParams;
 
 use super::Api;
 use super::access::LAST_EVENT_ID;
 use super::error::{Answer, Refusal};
 
-/// How many missed verdicts a subscriber holds at once.
-const PAGE: usize = 128;
-/// The most events in one chunk.
-const BURST: usize = 16;
+/// A chunk of events ends with the one that takes it past this.
+const CHUNK_BYTES: usize = 16 << 10;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Selection {
+    /// Only the verdicts and statuses of these regions, separated by commas.
+    region: Option<String>,
+}
 
 /// Follow verdicts and statuses
 ///
-/// Server-sent events. `verdict` carries each new Verdict once, in order within its region. `status`
+/// Server-sent events. `verdict` carries each new Verdict once, in the ledger's order. `status`
 /// carries the Statuses at the start, on each change, and at least every 250 ms.
 #[utoipa::path(get, path = "/v1/stream",
-    params(("Last-Event-ID" = Option<String>, Header, description = "Resume after this event, on any server")),
+    params(Selection, ("Last-Event-ID" = Option<String>, Header, description = "Resume after this event, on any server")),
     responses(
         (status = 200, description = "The events", content_type = "text/event-stream", body = String),
-        (status = 400, description = "Not an event's id", body = Refusal),
-        (status = 409, description = "The id is ahead of the ledger", body = Refusal),
+        (status = 400, description = "A bad parameter, or not an event's id", body = Refusal),
+        (status = 404, description = "No such region", body = Refusal),
+        (status = 409, description = "The id is of another ledger, or ahead of this one", body = Refusal),
     ))]
-pub async fn stream(State(api): State<Arc<Api>>, headers: HeaderMap) -> Answer<impl IntoResponse> {
+pub async fn stream(
+    State(api): State<Arc<Api>>,
+    query: Result<Query<Selection>, QueryRejection>,
+    headers: HeaderMap,
+) -> Answer<impl IntoResponse> {
+    let parse = |names: String| names.split(',').map(str::parse).collect::<Result<BTreeSet<RegionName>, _>>();
+    let only = query?.0.region.map(parse).transpose().map_err(Refusal::bad_parameter)?;
     let id = headers.get(LAST_EVENT_ID).filter(|id| !id.is_empty());
-    let cursor = id.map(|id| String::from_utf8_lossy(id.as_bytes()).parse::<Cursor>()).transpose();
-    let cursor = cursor.map_err(|error| Refusal::new(StatusCode::BAD_REQUEST, error))?;
-    let feeds = api.node.feeds.clone();
-    let subscriber = Subscriber::new(cursor, api.read().await?)
-        .map_err(|error| Refusal::new(StatusCode::CONFLICT, error))?;
+    let cursor = id.map(|id| String::from_utf8_lossy(id.as_bytes()).parse::<Cursor>()).transpose()?;
+    let (feeds, answer) = (api.node.feeds.clone(), api.read().await?);
+    only.iter().flatten().try_for_each(|region| super::check_region(&answer, region))?;
+    let mut subscriber = Subscriber::new(cursor, answer)?;
+    only.into_iter().for_each(|regions| subscriber.only(regions));
     api.metrics.subscribers.inc();
-    let events = futures_util::stream::unfold(Follower { api, feeds, subscriber }, async |mut follower| {
-        Some((Ok::<_, Infallible>(follower.next().await?), follower))
+    let chunks = futures_util::stream::unfold(Follower { api, feeds, subscriber }, async |mut follower| {
+        Some((Ok::<_, Infallible>(follower.next_chunk().await?), follower))
     });
-    // The header asks a reverse proxy not to hold events back.
-    Ok(([("x-accel-buffering", "no")], Sse::new(events).into_response().map(in_bursts)))
-}
-
-/// Joins the events that are ready into one chunk. A client wakes for each chunk, and between a verdict
-/// and its status it must show unknown.
-fn in_bursts(events: Body) -> Body {
-    let bursts = events.into_data_stream().try_ready_chunks(BURST);
-    Body::from_stream(bursts.map_ok(|events| events.concat()))
+    // The second header asks a reverse proxy not to hold events back.
+    let headers = [(header::CONTENT_TYPE.as_str(), "text/event-stream"), ("x-accel-buffering", "no")];
+    Ok((headers, Body::from_stream(chunks)))
 }
 
 struct Follower {
@@ -62,31 +73,42 @@ struct Follower {
 }
 
 impl Follower {
-    async fn next(&mut self) -> Option<Event> {
+    /// A client wakes for each chunk, and between a verdict and its status it must show unknown. So the
+    /// events that are ready go together.
+    async fn next_chunk(&mut self) -> Option<Vec<u8>> {
+        let mut chunk = Vec::new();
         loop {
-            if self.feeds.has_changed().ok()? {
-                self.subscriber.on_feed(self.feeds.borrow_and_update().clone()?);
-            }
-            match self.subscriber.step() {
-                Step::Verdict(verdict) => return Some(self.event("verdict", verdict.json())),
-                Step::Statuses(statuses) => return Some(self.event("status", statuses.json())),
-                Step::Load { region, after } => {
-                    let page = self.api.archive.page(&region, after, PAGE).await.unwrap_or_default();
-                    self.subscriber.on_page(&region, page);
+            let feed = self.feeds.borrow_and_update().clone();
+            let step = feed.map_or(Step::Wait, |feed| self.fill(&feed, &mut chunk));
+            match step {
+                _ if !chunk.is_empty() => return Some(chunk),
+                Step::Load { after } => {
+                    let page = self.api.stored(move |store| store.slots(after)).await;
+                    self.subscriber.on_page(page.unwrap_or_default());
                 }
-                Step::Wait => {
-                    self.feeds.changed().await.ok()?;
-                    self.feeds.mark_changed();
-                }
+                Step::Close => return None,
+                _ => self.feeds.changed().await.ok()?,
             }
         }
     }
 
-    fn event(&self, kind: &str, json: &str) -> Event {
-        let event = Event::default().event(kind);
-        match self.subscriber.id() {
-            Some(id) => event.id(id).data(json),
-            None => event.data(json),
+    /// Returns the step at which it stopped.
+    fn fill(&mut self, feed: &Feed, chunk: &mut Vec<u8>) -> Step {
+        loop {
+            let step = self.subscriber.step(feed);
+            let (kind, json) = match &step {
+                Step::Verdict(verdict) => ("verdict", verdict.json()),
+                Step::Statuses(statuses) => ("status", statuses.json()),
+                _ => return step,
+            };
+            // JSON has no raw line break, so it is one `data` line.
+            _ = match self.subscriber.cursor() {
+                Some(cursor) => write!(chunk, "event: {kind}\nid: {cursor}\ndata: {json}\n\n"),
+                None => write!(chunk, "event: {kind}\ndata: {json}\n\n"),
+            };
+            if chunk.len() >= CHUNK_BYTES {
+                return step;
+            }
         }
     }
 }

@@ -4,11 +4,9 @@ use std::io::{self, BufWriter, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
-use floodwatch_ledger::Store;
-use floodwatch_model::names::RegionName;
-use floodwatch_model::verdict::Verdict;
+use floodwatch_store::{Store, StoreError};
 use futures_util::{Stream, stream};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::spawn_blocking;
@@ -18,6 +16,7 @@ const CONCURRENT_PAGES: usize = 2;
 const PAGE_TIMEOUT: Duration = Duration::from_secs(2);
 const CHUNK_BYTES: usize = 64 << 10;
 
+#[derive(Clone)]
 pub struct Archive {
     store: Store,
     pages: Arc<Semaphore>,
@@ -29,19 +28,29 @@ impl Archive {
         Self { store, pages: Semaphore::new(CONCURRENT_PAGES).into(), backups: Semaphore::new(1).into() }
     }
 
-    /// The verdicts after `after` that this server has synced.
-    pub async fn page(&self, region: &RegionName, after: u64, limit: usize) -> Result<Vec<Verdict>> {
-        let (store, region) = (self.store.clone(), region.clone());
+    /// The number of the newest slot that can be read.
+    pub fn head(&self) -> u64 {
+        self.store.head().number
+    }
+
+    /// Runs one of the store's queries. Any error means that another server should be asked.
+    pub async fn read<T: Send + 'static>(
+        &self,
+        query: impl FnOnce(&Store) -> Result<T, StoreError> + Send + 'static,
+    ) -> Result<T> {
+        let store = self.store.clone();
         let load = async {
             let turn = self.pages.clone().acquire_owned().await?;
             // The thread keeps the turn, so that a stuck disk cannot collect threads.
-            Ok(spawn_blocking(move || (store.page(&region, after, limit), turn).0).await??)
+            let answer = spawn_blocking(move || (query(&store), turn).0).await?;
+            answer.map_err(|error| anyhow!("{error}: ask another"))
         };
         timeout(PAGE_TIMEOUT, load).await.ok().context("this server's disk is too slow: ask another")?
     }
 
     /// A snapshot of the history, read no faster than the client takes it.
     pub fn backup(&self) -> Result<impl Stream<Item = io::Result<Bytes>> + use<>> {
+        ensure!(self.store.missing() == 0, "{}: ask another", StoreError::Incomplete);
         let turn = self.backups.clone().try_acquire_owned().ok().context("another backup is running")?;
         let ((sender, mut chunks), store) = (mpsc::channel(2), self.store.clone());
         spawn_blocking(move || {

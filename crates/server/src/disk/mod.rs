@@ -1,73 +1,105 @@
 //! The threads that wait for the disk, so that the node never does.
 
 mod archive;
-mod patient;
-#[allow(dead_code, unused_imports)]
-pub mod v2;
 
-use std::thread;
-use std::time::Instant;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
-use floodwatch_config::{ServerConfig, make_private_folder};
-use floodwatch_ledger::{Batch, Store, Stored};
-use floodwatch_model::names::{RegionName, ServerName};
+use anyhow::{Context, Error, Result};
+use bytes::Bytes;
+use floodwatch_config::ServerConfig;
+use floodwatch_log::{Gap, Slot, Stored, Write};
+use floodwatch_model::names::ServerName;
+use floodwatch_store::{Folder, Store, StoreError, Upkeep};
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::mpsc;
+use tracing::{error, info};
 
 pub use self::archive::Archive;
-use self::patient::Patient;
-use crate::driver::Input;
 use crate::host::Host;
 use crate::metrics::DiskMetrics;
 
 /// Peers ask again for any page that is turned away.
-const QUEUED_LOADS: usize = 1024;
+const QUEUED_LOADS: usize = 64;
+const RETRY_WHEN_FULL: Duration = Duration::from_millis(100);
+/// Damage that a reader finds waits this long at most to be reported.
+const LONGEST_REST: Duration = Duration::from_millis(250);
+
+pub enum DiskEvent {
+    Synced,
+    Loaded(ServerName, RangeInclusive<u64>, Vec<Slot>),
+    Damaged(Gap),
+    /// The server must stop.
+    Failed(Error),
+}
 
 pub struct Disk {
     store: Store,
-    writes: mpsc::Sender<Batch>,
-    loads: mpsc::Sender<Load>,
-}
-
-/// A page of history for a peer that is behind.
-pub struct Load {
-    pub to: ServerName,
-    pub region: RegionName,
-    pub after: u64,
-    pub limit: usize,
+    writes: mpsc::Sender<Write>,
+    loads: mpsc::Sender<(ServerName, RangeInclusive<u64>)>,
+    /// The newest bytes that wait to be kept, and a call to the thread that keeps them.
+    unkept: (Arc<Mutex<Option<Bytes>>>, mpsc::Sender<()>),
 }
 
 impl Disk {
-    pub fn open(
+    pub fn open<Input: From<DiskEvent> + Send + 'static>(
         config: &ServerConfig,
-        host: &impl Host,
+        host: Arc<impl Host>,
         metrics: DiskMetrics,
         inputs: mpsc::Sender<Input>,
     ) -> Result<(Self, Stored)> {
         let dir = &config.data_dir;
-        make_private_folder(dir)?;
-        let patient = |file| Patient { disk: host.disk(file), full: metrics.full.clone() };
-        let (store, stored) = Store::open(dir, &config.topology, patient)
+        let open = || {
+            let host = host.clone();
+            Store::open(Folder::writable_on(dir, move |file| host.disk(file))?, config.topology.cluster())
+        };
+        let (store, stored) = until_there_is_space(Some(&metrics.full), open)
             .with_context(|| format!("cannot open the ledger in {}", dir.display()))?;
-        let writes = worker("disk-write", 1, &store, inputs.clone(), move |store, batch| {
+        let tell = move |event: DiskEvent| _ = inputs.blocking_send(event.into());
+
+        let upkeep = keep_up(store.clone(), metrics.clone(), tell.clone())?;
+        let (own, done) = (store.clone(), tell.clone());
+        let writes = worker("disk-write", 1, move |write| {
             let began = Instant::now();
-            let written = store.write(&batch).context("cannot write the ledger");
+            let written = until_there_is_space(Some(&metrics.full), || own.write(&write));
+            done(written.map_or_else(failure, |()| DiskEvent::Synced));
             metrics.write_seconds.observe(began.elapsed().as_secs_f64());
-            written.map(|()| Input::Synced)
+            upkeep.unpark();
         })?;
-        let loads = worker("disk-read", QUEUED_LOADS, &store, inputs, |store, load: Load| {
-            let page = store.page(&load.region, load.after, load.limit).context("cannot read the ledger")?;
-            Ok(Input::History(load.to, page))
+        let (own, done) = (store.clone(), tell.clone());
+        let loads = worker("disk-read", QUEUED_LOADS, move |(to, range): (_, RangeInclusive<u64>)| {
+            done(DiskEvent::Loaded(to, range.clone(), own.load(range)));
         })?;
-        Ok((Self { store, writes, loads }, stored))
+        let (own, unkept) = (store.clone(), Arc::<Mutex<Option<Bytes>>>::default());
+        let waiting = unkept.clone();
+        let keeps = worker("disk-keep", 1, move |()| {
+            let Some(bytes) = waiting.lock().take() else { return };
+            _ = until_there_is_space(None, || own.keep(&bytes)).map_err(|error| tell(failure(error)));
+        })?;
+        Ok((Self { store, writes, loads, unkept: (unkept, keeps) }, stored))
     }
 
-    pub fn write(&self, batch: Batch) {
-        assert!(self.writes.try_send(batch).is_ok(), "the ledger has one write in flight at most");
+    pub fn write(&self, write: Write) {
+        assert!(self.writes.try_send(write).is_ok(), "the log has one write in flight at most");
     }
 
-    pub fn load(&self, load: Load) {
-        _ = self.loads.try_send(load);
+    pub fn load(&self, to: ServerName, range: RangeInclusive<u64>) {
+        _ = self.loads.try_send((to, range));
+    }
+
+    /// Soon makes these the bytes that [`Store::kept`] gives, also after a restart.
+    pub fn keep(&self, bytes: Bytes) {
+        *self.unkept.0.lock() = Some(bytes);
+        _ = self.unkept.1.try_send(());
+    }
+
+    /// Its calls wait for the disk.
+    pub fn store(&self) -> &Store {
+        &self.store
     }
 
     pub fn archive(&self) -> Archive {
@@ -78,16 +110,62 @@ impl Disk {
 fn worker<Job: Send + 'static>(
     name: &str,
     queue: usize,
-    store: &Store,
-    inputs: mpsc::Sender<Input>,
-    work: impl Fn(&Store, Job) -> Result<Input> + Send + 'static,
+    work: impl Fn(Job) + Send + 'static,
 ) -> Result<mpsc::Sender<Job>> {
-    let ((sender, mut jobs), store) = (mpsc::channel(queue), store.clone());
+    let (sender, mut jobs) = mpsc::channel(queue);
     thread::Builder::new().name(name.into()).spawn(move || {
         crate::priority::wake_promptly();
-        while let Some(job) = jobs.blocking_recv() {
-            _ = inputs.blocking_send(work(&store, job).unwrap_or_else(Input::DiskFailed));
-        }
+        std::iter::from_fn(|| jobs.blocking_recv()).for_each(work);
     })?;
     Ok(sender)
+}
+
+/// Starts the thread that settles, indexes and scrubs. Unpark it after a write.
+fn keep_up(store: Store, metrics: DiskMetrics, tell: impl Fn(DiskEvent) + Send + 'static) -> Result<Thread> {
+    let raise = |counter: &Counter, to: u64| counter.inc_by(to - counter.get());
+    let thread = thread::Builder::new().name("disk-upkeep".into()).spawn(move || {
+        let (mut upkeep, mut report_at) = (Upkeep::new(store.clone(), Instant::now()), Instant::now());
+        loop {
+            let next = match until_there_is_space(None, || upkeep.step(Instant::now())) {
+                Ok(next) => next,
+                Err(error) => return tell(failure(error)),
+            };
+            if Instant::now() >= report_at {
+                store.damaged().into_iter().map(DiskEvent::Damaged).for_each(&tell);
+                raise(&metrics.damage_found, store.damage().found());
+                raise(&metrics.damage_repaired, store.damage().repaired());
+                metrics.slots_missing.set(store.missing() as i64);
+                report_at = Instant::now() + LONGEST_REST;
+            }
+            thread::park_timeout(next.min(report_at).saturating_duration_since(Instant::now()));
+        }
+    })?;
+    Ok(thread.thread().clone())
+}
+
+fn failure(error: StoreError) -> DiskEvent {
+    DiskEvent::Failed(Error::from(error).context("cannot write the ledger"))
+}
+
+/// Turns a full disk into a slow one. Meanwhile the server still judges, learns verdicts from the other
+/// members, and answers readers. `full` is for the writes that a vote waits for.
+fn until_there_is_space<T>(
+    full: Option<&Gauge>,
+    mut write: impl FnMut() -> Result<T, StoreError>,
+) -> Result<T, StoreError> {
+    loop {
+        let result = write();
+        let is_full = result.as_ref().is_err_and(StoreError::is_full);
+        match (full.map(|full| full.set(is_full.into())), is_full) {
+            (Some(0), true) => {
+                error!("the ledger's disk is full: this server cannot vote until it has space")
+            }
+            (Some(1), false) => info!("the ledger's disk has space again"),
+            _ => {}
+        }
+        if !is_full {
+            return result;
+        }
+        thread::sleep(RETRY_WHEN_FULL);
+    }
 }

@@ -101,10 +101,6 @@ impl Peers {
             link.metrics.dropped.inc();
         }
     }
-
-    pub fn broadcast(&self, message: &Message) {
-        self.0.keys().for_each(|to| self.send(to, message.clone()));
-    }
 }
 
 impl Local {

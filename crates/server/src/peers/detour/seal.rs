@@ -15,7 +15,7 @@ use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundK
 use serde::{Deserialize, Serialize};
 
 /// A full queue that counts bytes has room for a small packet far more often than for a large one.
-const PIECE_BYTES: usize = 160;
+pub const PIECE_BYTES: usize = 160;
 pub const MAX_DATAGRAM_BYTES: usize = NONCE_LEN + PIECE_BYTES + 16;
 /// Only long pages of history are larger, and they can wait for TCP.
 const MAX_PIECES: usize = 128;

@@ -1,0 +1,74 @@
+//! The open attacks at one place in the log, with their sizes now.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use floodwatch_model::attack::{Attack, AttackId, Flood};
+use floodwatch_model::names::RegionName;
+use floodwatch_model::time::UnixMs;
+use floodwatch_record::{Begin, Key, Profile};
+
+use crate::cursor::Cursor;
+
+/// It shares all that it holds with the node, whose thread thus spends some 20 ns on each attack.
+#[derive(Debug)]
+pub(crate) struct Open {
+    pub key: Key,
+    pub begin: Arc<Begin>,
+    /// With what has not been worth a verdict yet.
+    pub profile: Option<Arc<Profile>>,
+    /// The newest word on it, if a judge still sees it.
+    pub flood: Option<Arc<Flood>>,
+}
+
+#[derive(Debug)]
+pub struct OpenAttacks {
+    pub(crate) cursor: Cursor,
+    /// Each region's newest `seq`, and its attacks by key.
+    pub(crate) regions: BTreeMap<RegionName, (u64, Vec<Open>)>,
+}
+
+impl Open {
+    fn to_attack(&self, region: &RegionName) -> Attack {
+        let profile = self.profile.as_deref().unwrap_or(&self.begin.profile).clone();
+        let attack = self.begin.to_attack(self.key.id(region), profile, None);
+        let Some(flood) = &self.flood else { return attack };
+        Attack { pps: flood.rate.pps, bps: flood.rate.bps, entrance_rates: flood.entrances.clone(), ..attack }
+    }
+}
+
+impl OpenAttacks {
+    /// A stream that is resumed from it carries every later verdict.
+    pub fn cursor(&self) -> Cursor {
+        self.cursor
+    }
+
+    /// The number of the last slot that it takes in.
+    pub fn last_slot(&self) -> u64 {
+        self.cursor.place.slot - 1
+    }
+
+    /// Whether the verdict that `id` names was recorded by then.
+    pub fn knows(&self, id: &AttackId) -> bool {
+        self.regions.get(&id.region).is_some_and(|&(seq, _)| id.seq <= seq)
+    }
+
+    /// None if it is not open.
+    pub fn get(&self, id: &AttackId) -> Option<Attack> {
+        let (_, open) = self.regions.get(&id.region)?;
+        let place = open.binary_search_by_key(&Key::of(id), |open| open.key).ok()?;
+        Some(open[place].to_attack(&id.region))
+    }
+
+    /// The last to begin first, starting after `before`.
+    pub fn newest(&self, before: Option<&Attack>, limit: usize) -> Vec<Attack> {
+        let before = before.map(|attack| (attack.began_ms, &attack.region, Key::of(&attack.id)));
+        let all =
+            self.regions.iter().flat_map(|(region, (_, open))| open.iter().map(move |open| (region, open)));
+        let mut ranked: Vec<((UnixMs, _, _), _)> =
+            all.map(|(region, open)| ((open.begin.began, region, open.key), open)).collect();
+        ranked.retain(|(rank, _)| before.is_none_or(|before| *rank < before));
+        ranked.sort_unstable_by_key(|&(rank, _)| std::cmp::Reverse(rank));
+        ranked.iter().take(limit).map(|((_, region, _), open)| open.to_attack(region)).collect()
+    }
+}

@@ -1,0 +1,159 @@
+//! The node's side of the log: it applies what is chosen, and proposes what is owed.
+
+use bytes::Bytes;
+use floodwatch_log::{self as log, Checkpoint, ENTRY_OVERHEAD, MAX_BATCH, Proposal, Slot};
+use floodwatch_model::attack::Recorded;
+use floodwatch_model::names::RegionName;
+use floodwatch_model::time::{Mono, Now};
+use floodwatch_record::{Entry, Record, State};
+
+use super::Node;
+use crate::action::Action;
+use crate::feed::{Shared, ShownSlot, Tail};
+use crate::message::Body;
+use crate::region::{Jury, links_alarm};
+
+/// The chain's hashes vouch for these bytes. Skipping them would fork this server's state.
+const UNREADABLE: &str = "the ledger was written by a later release: upgrade this server";
+
+impl Node {
+    pub(super) fn on_log_action(&mut self, now: Now, action: log::Action) {
+        match action {
+            log::Action::Send { to, message } => self.send(now, to, Body::Log(message)),
+            log::Action::Write(write) => self.actions.push_back(Action::Write(write)),
+            log::Action::Load { to, range } => self.actions.push_back(Action::Load { to, range }),
+            log::Action::Restore(checkpoint) => self.restore(now.mono, &checkpoint),
+            log::Action::Chosen(slot) => self.apply(now.mono, &slot),
+            log::Action::TakeCheckpoint(link) => self.log.on_checkpoint(link, self.state.checkpoint().into()),
+            log::Action::ReadDone(id) => self.on_read_done(now, id),
+        }
+    }
+
+    fn restore(&mut self, now: Mono, checkpoint: &Checkpoint) {
+        let old = std::mem::replace(&mut self.state, State::restore(&checkpoint.state).expect(UNREADABLE));
+        self.applied = checkpoint.link;
+        let heads =
+            self.state.regions().filter_map(|(name, region)| Some((name.clone(), region.head()?.seq)));
+        *self.publisher.tail() = Tail::at(checkpoint.link.number, heads);
+        for name in self.state.regions().map(|(name, _)| name.clone()).collect::<Vec<_>>() {
+            self.add_region(now, &name);
+        }
+        for (name, region) in &mut self.regions {
+            region.on_restored(self.state.region(name));
+            self.unreviewed.insert(name.clone());
+        }
+        for (name, new) in self.state.regions() {
+            let old = old.region(name);
+            let gone = old.open().iter().filter(|(key, _)| !new.open().contains_key(key));
+            for (victim, began) in gone.filter_map(|(_, begin)| Some((begin.victim?, begin.began))) {
+                let at = new.spans_at(victim).map(|span| span.to).max().unwrap_or(began);
+                self.actions.push_back(Action::Recorded(name.clone(), Recorded::Ended { victim, at }));
+            }
+            let open = new.open().values().filter(|begin| begin.victim.is_some());
+            let told = open.map(|begin| Action::Recorded(name.clone(), Recorded::Open(begin.to_flood())));
+            self.actions.extend(told);
+        }
+        self.on_applied(now, old.revision().map(|revision| revision.number));
+    }
+
+    fn apply(&mut self, now: Mono, slot: &Slot) {
+        let revision = self.state.revision().map(|revision| revision.number);
+        let entries = slot.entries().iter().map(|bytes| {
+            let entry = Entry::decode(bytes).expect(UNREADABLE);
+            self.state.apply(&entry);
+            let record = entry.into_verdict()?;
+            self.on_recorded(now, &record);
+            Some(Shared::new(record.to_verdict()))
+        });
+        let shown = ShownSlot { entries: entries.collect(), bytes: slot.bytes().len() };
+        self.publisher.tail().push(shown);
+        self.applied = slot.link();
+        self.on_applied(now, revision);
+    }
+
+    fn on_applied(&mut self, now: Mono, last_revision: Option<u64>) {
+        if let Some(revision) =
+            self.state.revision().filter(|revision| Some(revision.number) != last_revision)
+        {
+            self.log.set_members(revision.members.iter().cloned());
+            self.actions.push_back(Action::Revision(revision.clone()));
+        }
+        (self.proposal_due, self.is_feed_due) = (Some(now), true);
+    }
+
+    fn on_recorded(&mut self, now: Mono, record: &Record) {
+        let name = &record.region;
+        self.add_region(now, name);
+        self.regions.get_mut(name).into_iter().for_each(|region| region.on_recorded(now, record));
+        self.unreviewed.insert(name.clone());
+        let state = self.state.region(name);
+        // A flood that was recorded late must not pass for the end of a newer attack on the same victim.
+        let ended = record.ended.iter().filter(|end| state.key_of(end.last.victim).is_none());
+        let ended =
+            ended.filter_map(|end| Some(Recorded::Ended { victim: end.last.victim?, at: end.calm_until }));
+        let keys =
+            record.keyed_begins().map(|(key, _)| key).chain(record.changed.iter().map(|change| change.key));
+        let open = keys.filter_map(|key| state.open().get(&key)).filter(|begin| begin.victim.is_some());
+        let told = ended.chain(open.map(|begin| Recorded::Open(begin.to_flood())));
+        self.actions.extend(told.map(|recorded| Action::Recorded(name.clone(), recorded)));
+    }
+
+    /// A cold link learns its normal only on the word that no alarm is open, so that needs a quorum.
+    pub(super) fn tell_alarms(&mut self, now: Now) {
+        for name in self.topology.regions().iter().filter(|_| self.quorum.confirmed_for(now.mono).is_some()) {
+            let alarm = links_alarm(self.state.region(name));
+            if self.alarms.insert(name.clone(), alarm) != Some(alarm) {
+                self.actions.push_back(Action::Alarm(name.clone(), alarm));
+            }
+        }
+    }
+
+    pub(super) fn review(&mut self, now: Now) {
+        if self.unreviewed.is_empty() {
+            return;
+        }
+        let time = self.time(now);
+        for name in std::mem::take(&mut self.unreviewed) {
+            self.regions
+                .get_mut(&name)
+                .into_iter()
+                .for_each(|region| region.review(self.state.region(&name), time));
+        }
+    }
+
+    /// A proposal may be chosen however late, so none is made without a quorum: a flood that begins and
+    /// ends in an outage must not be recorded as open.
+    pub(super) fn propose(&mut self, now: Now) {
+        self.review(now);
+        let time = self.time(now);
+        let can_propose = self.log.is_voting() && self.is_ready(now) && time.is_heard();
+        let Some(members) = self.log.members().filter(|_| can_propose) else { return self.log.withdraw() };
+        let others = members.voters.iter().filter(|&voter| *voter != self.me).collect();
+        let jury = Jury { others, needed: members.majority() - 1 };
+        #[cfg(feature = "planted")]
+        let jury = if self.bug == Some(crate::Bug::LoneEnd) { Jury { needed: 0, ..jury } } else { jury };
+
+        let is_new = |number| self.state.revision().is_none_or(|held| held.number < number);
+        let revision = self.wanted_revision.iter().filter(|wanted| is_new(wanted.number)).cloned();
+        let verdict = |(name, region): (&RegionName, &crate::region::Region)| {
+            region.next_verdict(self.state.region(name), time, &jury)
+        };
+        let verdicts = self.regions.iter().filter_map(verdict).map(Entry::Verdict);
+        // The regions that do not fit have the next slot to themselves, since the others must wait a tick.
+        let (mut entries, mut rank, mut room) = (Vec::new(), 0, MAX_BATCH);
+        for entry in revision.map(Entry::Revision).chain(verdicts) {
+            let bytes = Bytes::from(entry.encode());
+            let Some(left) = room.checked_sub(bytes.len() + ENTRY_OVERHEAD) else { break };
+            rank += entry.into_verdict().map_or(0, |record| record.began.len() as u32);
+            room = left;
+            entries.push(bytes);
+        }
+        match entries.is_empty() {
+            true => self.log.withdraw(),
+            false => self.log.propose(Proposal { after: self.applied, rank, entries }),
+        }
+        let waiting = self.regions.iter().filter(|(_, region)| region.is_owed());
+        let turns = waiting.map(|(name, region)| region.next_turn(self.state.region(name), time));
+        self.proposal_due = turns.filter(|&turn| turn > now.mono).min();
+    }
+}

@@ -1,0 +1,259 @@
+//! One server's logic, as a state machine: give it inputs and the time, then poll it until it is idle.
+
+mod keep;
+mod ledger;
+mod news;
+mod reads;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use floodwatch_log::{Gap, Ledger, LedgerId, Link, Members, Setup, Slot, Standing, Stored};
+use floodwatch_model::link::Alarm;
+use floodwatch_model::names::{CellName, RegionName, ServerName};
+use floodwatch_model::time::{Mono, Now, TICK};
+use floodwatch_model::topology::{MAX_REGIONS, Topology};
+use floodwatch_record::{Revision, State};
+
+use self::keep::Keeper;
+use crate::action::Action;
+use crate::clock::{Clock, Time};
+use crate::message::{Body, Message};
+use crate::outbox::Outbox;
+use crate::publisher::Publisher;
+use crate::quorum::Quorum;
+use crate::region::Region;
+use crate::views::Views;
+
+/// Every so many ticks the node renews its lease on the ledger.
+const TICKS_PER_HEARTBEAT: u64 = 2;
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("there is no cell named {0}")]
+pub struct UnknownCell(pub CellName);
+
+/// What a server has at its start.
+#[derive(Clone, Debug, Default)]
+pub struct Start {
+    pub stored: Stored,
+    /// The last [`Action::Keep`].
+    pub kept: Bytes,
+    /// Founds a ledger if every member's disk is empty.
+    pub token: Option<LedgerId>,
+    /// Must be drawn at random for each start.
+    pub nonce: u64,
+}
+
+pub struct Node {
+    topology: Arc<Topology>,
+    me: ServerName,
+    /// What the judges of each region's links were last told.
+    alarms: BTreeMap<RegionName, Alarm>,
+    log: Ledger,
+    /// What the slots up to `applied` add up to.
+    state: State,
+    applied: Link,
+    /// An operator's order, until the log holds it.
+    wanted_revision: Option<Revision>,
+    clock: Clock,
+    quorum: Quorum,
+    regions: BTreeMap<RegionName, Region>,
+    /// The regions with verdicts that their pending floods have not been held against yet.
+    unreviewed: BTreeSet<RegionName>,
+    /// When the proposal is next worked out, if before the next tick.
+    proposal_due: Option<Mono>,
+    views: Views,
+    /// When each peer's news last came, and whether it was ready.
+    peers: BTreeMap<ServerName, (Mono, bool)>,
+    outbox: Outbox,
+    keeper: Keeper,
+    publisher: Publisher,
+    is_feed_due: bool,
+    actions: VecDeque<Action>,
+    ticks: u64,
+    next_tick: Mono,
+    #[cfg(feature = "planted")]
+    bug: Option<crate::Bug>,
+}
+
+impl Node {
+    pub fn new(topology: Arc<Topology>, me: ServerName, start: Start, now: Now) -> Self {
+        let Start { stored, kept, token, nonce } = start;
+        let servers = topology.servers().iter().map(|server| server.name.clone()).collect();
+        let setup =
+            Setup { me: me.clone(), members: topology.members().cloned().collect(), servers, token, nonce };
+        let mut node = Self {
+            topology: topology.clone(),
+            me,
+            alarms: BTreeMap::new(),
+            log: Ledger::new(setup, stored, now.mono),
+            state: State::default(),
+            applied: Link::default(),
+            wanted_revision: None,
+            clock: Clock::new(nonce),
+            quorum: Quorum::default(),
+            regions: BTreeMap::new(),
+            unreviewed: BTreeSet::new(),
+            proposal_due: None,
+            views: Views::default(),
+            peers: BTreeMap::new(),
+            outbox: Outbox::default(),
+            keeper: Keeper::default(),
+            publisher: Publisher::default(),
+            is_feed_due: false,
+            actions: VecDeque::new(),
+            ticks: 0,
+            next_tick: now.mono,
+            #[cfg(feature = "planted")]
+            bug: None,
+        };
+        node.set_topology(now, topology);
+        node.take_kept(now, kept);
+        node
+    }
+
+    /// Call it before the first input.
+    #[cfg(feature = "planted")]
+    pub fn plant(&mut self, bug: crate::Bug) {
+        if let crate::Bug::Log(bug) = bug {
+            self.log.plant(bug);
+        }
+        self.bug = Some(bug);
+    }
+
+    /// Takes the regions, cells and servers of a new configuration. The members follow the log alone.
+    pub fn set_topology(&mut self, now: Now, topology: Arc<Topology>) {
+        let servers: BTreeSet<_> = topology.servers().iter().map(|server| server.name.clone()).collect();
+        self.peers.retain(|name, _| servers.contains(name));
+        self.log.set_servers(servers);
+        for name in topology.regions() {
+            self.regions.entry(name.clone()).or_insert_with(|| Region::new(name.clone(), now.mono));
+        }
+        for (name, region) in &mut self.regions {
+            region.set_cells(topology.cells_of(name).map(|cell| cell.name.clone()));
+        }
+        self.topology = topology;
+    }
+
+    pub fn topology(&self) -> &Arc<Topology> {
+        &self.topology
+    }
+
+    /// Has the members propose it, until the log holds it or a later one.
+    pub fn propose_revision(&mut self, revision: Revision) {
+        self.wanted_revision = Some(revision);
+    }
+
+    /// The configuration that the log has in force.
+    pub fn revision(&self) -> Option<&Revision> {
+        self.state.revision()
+    }
+
+    /// None until this server holds a ledger.
+    pub fn members(&self) -> Option<&Members> {
+        self.log.members()
+    }
+
+    pub fn standing(&self) -> Standing {
+        self.log.standing()
+    }
+
+    /// The history that this server has still to fill in.
+    pub fn missing(&self) -> &[Gap] {
+        self.log.missing()
+    }
+
+    /// The time, as a majority of the members' clocks tell it.
+    pub fn time(&mut self, now: Now) -> Time {
+        match self.log.members() {
+            Some(members) => self.clock.read(now, &self.me, members.voters.iter()),
+            None => self.clock.read(now, &self.me, self.topology.members().collect::<Vec<_>>().into_iter()),
+        }
+    }
+
+    /// `now` must be read after the message arrived.
+    pub fn on_message(&mut self, now: Now, from: &ServerName, message: Message) {
+        if self.clock.on_stamp(now.mono, from, message.stamp) {
+            self.fail_reads(now);
+        }
+        match message.body {
+            Body::Log(message) => self.log.on_message(now.mono, from, message),
+            Body::News(page) | Body::Urgent(page) | Body::Order(page) => self.on_page(now, from, &page),
+        }
+    }
+
+    /// The last [`Action::Write`] is durable.
+    pub fn on_synced(&mut self) {
+        self.log.on_synced();
+    }
+
+    /// Answers an [`Action::Load`], also if nothing could be read.
+    pub fn on_loaded(&mut self, to: &ServerName, range: RangeInclusive<u64>, slots: Vec<Slot>) {
+        self.log.on_loaded(to, range, slots);
+    }
+
+    /// These stored slots cannot be read. They are fetched from a peer.
+    pub fn on_damaged(&mut self, gap: Gap) {
+        self.log.on_damaged(gap);
+    }
+
+    /// When [`Node::poll`] must be called, at the latest.
+    pub fn next_timer(&self) -> Mono {
+        let timer = self.next_tick.min(self.log.next_timer());
+        self.proposal_due.map_or(timer, |due| due.min(timer))
+    }
+
+    /// Call it after each batch of inputs and at `next_timer`, until it returns none.
+    pub fn poll(&mut self, now: Now) -> Option<Action> {
+        self.send_urgent(now);
+        if now.mono >= self.next_tick {
+            self.tick(now);
+        }
+        loop {
+            if let Some(action) = self.actions.pop_front() {
+                return Some(action);
+            }
+            // A proposal waits until every chosen slot is applied, so that a page of history costs only one.
+            if self.applied == self.log.head() && self.proposal_due.take_if(|due| *due <= now.mono).is_some()
+            {
+                self.propose(now);
+            }
+            match self.log.poll(now.mono) {
+                Some(action) => self.on_log_action(now, action),
+                None => return self.publish(now).map(Action::Publish),
+            }
+        }
+    }
+
+    fn tick(&mut self, now: Now) {
+        self.next_tick =
+            Some(self.next_tick + TICK).filter(|&next| next > now.mono).unwrap_or(now.mono + TICK);
+        let time = self.time(now);
+        for (name, region) in &mut self.regions {
+            region.tick(self.state.region(name), time);
+        }
+        self.time_out_reads(now);
+        if self.ticks.is_multiple_of(TICKS_PER_HEARTBEAT) {
+            self.quorum.begin_heartbeat(self.log.read(), now.mono);
+        }
+        self.send_news(now, time);
+        self.keep_pending(now.mono);
+        self.tell_alarms(now);
+        self.ticks += 1;
+        (self.proposal_due, self.is_feed_due) = (Some(now.mono), true);
+    }
+
+    fn send(&mut self, now: Now, to: ServerName, body: Body) {
+        let message = Message { stamp: self.clock.stamp(now, &to), body };
+        self.actions.push_back(Action::Send { to, message });
+    }
+
+    /// In a rolling change, a flood may come from a region that this server does not have yet.
+    fn add_region(&mut self, now: Mono, name: &RegionName) {
+        if !self.regions.contains_key(name) && self.regions.len() < 4 * MAX_REGIONS {
+            self.regions.insert(name.clone(), Region::new(name.clone(), now));
+        }
+    }
+}

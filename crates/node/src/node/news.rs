@@ -1,0 +1,210 @@
+//! What the judges say: this server's own, whose word is passed on, and its peers'.
+
+use std::time::Duration;
+
+use floodwatch_model::attack::VictimNews;
+use floodwatch_model::finding::Finding;
+use floodwatch_model::names::{CellName, RegionName, ServerName};
+use floodwatch_model::time::{Now, TICK, UnixMs};
+use floodwatch_model::view::{CellView, VantageState};
+use floodwatch_record::RegionState;
+
+use super::{Node, UnknownCell};
+use crate::action::Action;
+use crate::clock::Time;
+use crate::message::{Body, Item, PAGE_BYTES, Page, paginate};
+use crate::region::Region;
+use crate::views::{MAX_UNCONFIRMED, STATES_PER_PART};
+
+/// A peer sends news each tick, so this much silence is no accident.
+const UNREACHABLE_AFTER: Duration = Duration::from_millis(500);
+/// How many of a region's pending floods are repeated to the members in one tick: a verdict's worth.
+const REPEATED_AT_ONCE: usize = 64;
+
+impl Node {
+    /// Takes a finding about whole links, from one of this server's own judges.
+    pub fn on_finding(&mut self, now: Now, finding: Finding) {
+        let time = self.time(now);
+        let is_new = self.take_finding(time, &finding);
+        self.outbox.add_finding(now.mono, finding, is_new);
+    }
+
+    /// Takes what one of this server's own judges says about a region's victims.
+    pub fn on_victims(&mut self, now: Now, news: VictimNews) {
+        let (VictimNews { region: name, floods, calms, unconfirmed }, time) = (news, self.time(now));
+        for flood in floods {
+            let is_new =
+                self.tell(time, &name, |region, state| region.on_flood(state, time, &flood, time.best));
+            self.outbox.add_flood(now.mono, &name, flood, is_new);
+        }
+        let calms = calms.into_iter().map(|calm| Item::Calm(name.clone(), calm));
+        let unconfirmed = unconfirmed.map(|mut list| {
+            list.truncate(MAX_UNCONFIRMED);
+            Item::Unconfirmed(name.clone(), list)
+        });
+        calms.chain(unconfirmed).for_each(|item| self.take_own(time, item));
+    }
+
+    /// Takes the gauges of one of this server's own judges, about four times a second.
+    pub fn on_view(&mut self, now: Now, view: CellView) {
+        let time = self.time(now);
+        self.take_own(time, Item::View(view));
+    }
+
+    /// Takes the states of a cell's vantages, in the order of its roster, about once a second.
+    pub fn on_states(&mut self, now: Now, cell: &CellName, states: &[VantageState]) {
+        let time = self.time(now);
+        for (part, number) in states.chunks(STATES_PER_PART).zip(0..) {
+            self.take_own(time, Item::States(cell.clone(), number, part.to_vec()));
+        }
+    }
+
+    /// Passes an operator's order to each judge of the cell, and returns those that are reachable.
+    pub fn relearn(
+        &mut self,
+        now: Now,
+        cell: &CellName,
+        force: bool,
+    ) -> Result<Vec<ServerName>, UnknownCell> {
+        let found = self.topology.cells().iter().find(|c| c.name == *cell);
+        let judges = found.ok_or_else(|| UnknownCell(cell.clone()))?.judges.clone();
+        let (order, time) = (Item::Relearn(cell.clone(), force), self.time(now));
+        if judges.contains(&self.me) {
+            self.take(time, &self.me.clone(), time.best, &order);
+        }
+        self.send_items(now, time, &judges, vec![order], Body::Order);
+        Ok(judges.into_iter().filter(|judge| self.readiness(now, judge).is_some()).collect())
+    }
+
+    /// None for a server that cannot be reached.
+    pub(super) fn readiness(&self, now: Now, server: &ServerName) -> Option<bool> {
+        if *server == self.me {
+            return Some(self.is_ready(now));
+        }
+        let peer = self.peers.get(server).filter(|(heard, _)| now.mono.since(*heard) < UNREACHABLE_AFTER);
+        peer.map(|&(_, is_ready)| is_ready)
+    }
+
+    pub(super) fn on_page(&mut self, now: Now, from: &ServerName, page: &Page) {
+        self.peers.insert(from.clone(), (now.mono, page.is_ready));
+        let time = self.time(now);
+        page.items.iter().for_each(|item| self.take(time, from, page.said, item));
+    }
+
+    fn take_own(&mut self, time: Time, item: Item) {
+        self.take(time, &self.me.clone(), time.best, &item);
+        self.outbox.add(item);
+    }
+
+    fn take(&mut self, time: Time, from: &ServerName, said: UnixMs, item: &Item) {
+        match item {
+            Item::Finding(finding) => _ = self.take_finding(time, finding),
+            Item::Flood(name, flood) => {
+                _ = self.tell(time, name, |r, state| r.on_flood(state, time, flood, said))
+            }
+            Item::Pending(name, episode) => {
+                self.tell(time, name, |region, state| region.on_episode(state, time, episode.clone()));
+            }
+            Item::Calm(name, calm) => {
+                if let Some(region) = self.regions.get_mut(name) {
+                    region.on_calm(self.state.region(name), time, calm, said);
+                }
+            }
+            Item::Word(name, keys) => {
+                if let Some(region) = self.regions.get_mut(name) {
+                    region.on_word(from, keys, said);
+                }
+            }
+            Item::Unconfirmed(name, list) => self.views.add_unconfirmed(time.mono, from, name, list),
+            Item::View(view) => self.views.add_view(time.mono, from, view),
+            Item::States(cell, part, states) => {
+                self.views.add_states(time.mono, from, (cell.clone(), *part), states)
+            }
+            Item::Relearn(cell, force) => {
+                self.actions.push_back(Action::Relearn { cell: cell.clone(), force: *force })
+            }
+            Item::Revision(revision) => {
+                if self.wanted_revision.as_ref().is_none_or(|wanted| wanted.number < revision.number) {
+                    self.wanted_revision = Some(revision.clone());
+                }
+            }
+        }
+    }
+
+    fn take_finding(&mut self, time: Time, finding: &Finding) -> bool {
+        #[cfg(feature = "planted")]
+        let finding = &*crate::planted::bend(self.bug, finding);
+        self.tell(time, &finding.region, |region, state| region.on_finding(state, time, finding))
+    }
+
+    /// `news` says whether it was of a new flood. That is acted on at once, and all else at the next tick.
+    pub(super) fn tell(
+        &mut self,
+        time: Time,
+        name: &RegionName,
+        news: impl FnOnce(&mut Region, &RegionState) -> bool,
+    ) -> bool {
+        self.add_region(time.mono, name);
+        let is_new = self.regions.get_mut(name).is_some_and(|region| news(region, self.state.region(name)));
+        if is_new && !self.log.is_deciding() {
+            self.proposal_due = Some(time.mono);
+        }
+        is_new
+    }
+
+    pub(super) fn send_urgent(&mut self, now: Now) {
+        let items = self.outbox.take_urgent();
+        if !items.is_empty() {
+            let time = self.time(now);
+            self.send_items(now, time, &self.servers(), items, Body::Urgent);
+        }
+    }
+
+    pub(super) fn send_news(&mut self, now: Now, time: Time) {
+        let mut news = self.outbox.take_news(now.mono);
+        let mut repeats = Vec::new();
+        for (name, region) in &self.regions {
+            let word = Some(region.word()).filter(|word| !word.is_empty() && self.log.is_voting());
+            news.extend(word.map(|word| Item::Word(name.clone(), word)));
+            if region.stalled_for(now.mono) >= TICK {
+                let owed = region.owed().take(REPEATED_AT_ONCE);
+                repeats.extend(owed.map(|episode| Item::Pending(name.clone(), episode.clone())));
+            }
+        }
+        self.wanted_revision
+            .take_if(|wanted| self.state.revision().is_some_and(|held| held.number >= wanted.number));
+        repeats.extend(self.wanted_revision.clone().map(Item::Revision));
+        // Even with no items it carries the clocks.
+        self.send_items(now, time, &self.servers(), news, Body::News);
+        if !repeats.is_empty() {
+            let voters: Vec<_> =
+                self.log.members().iter().flat_map(|members| &members.voters).cloned().collect();
+            self.send_items(now, time, &voters, repeats, Body::News);
+        }
+    }
+
+    /// Those of the configuration, and the members, which may be ahead of it or behind.
+    fn servers(&self) -> Vec<ServerName> {
+        let mut servers: Vec<_> = self.topology.servers().iter().map(|server| server.name.clone()).collect();
+        servers.extend(self.log.members().iter().flat_map(|members| members.all()).cloned());
+        servers.sort_unstable();
+        servers.dedup();
+        servers
+    }
+
+    fn send_items(
+        &mut self,
+        now: Now,
+        time: Time,
+        to: &[ServerName],
+        items: Vec<Item>,
+        body: fn(Page) -> Body,
+    ) {
+        let (is_ready, me) = (self.is_ready(now), self.me.clone());
+        for items in paginate(items, PAGE_BYTES) {
+            for to in to.iter().filter(|&to| *to != me) {
+                self.send(now, to.clone(), body(Page { is_ready, said: time.best, items: items.clone() }));
+            }
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! What readers are told: feeds, the open attacks, and the gauges.
+
+use std::sync::Arc;
+
+use floodwatch_log::{ReadId, Standing};
+use floodwatch_model::attack::Unconfirmed;
+use floodwatch_model::names::{CellName, RegionName, ServerName};
+use floodwatch_model::status::{RegionStatus, Statuses};
+use floodwatch_model::time::Now;
+use floodwatch_model::topology::Cell;
+use floodwatch_model::view::{ClusterView, RegionView, ServerView, VantageState};
+
+use super::Node;
+use crate::action::Action;
+use crate::attacks::OpenAttacks;
+use crate::clock::Time;
+use crate::cursor::{Cursor, Place};
+use crate::feed::Feed;
+use crate::quorum::Ticket;
+use crate::status::{self, Reason};
+
+impl Node {
+    /// Starts a linearizable read. It is answered within 750 ms, with an unconfirmed feed if need be.
+    /// Concurrent reads share one round of messages and one answer.
+    pub fn read(&mut self, now: Now) -> Ticket {
+        self.quorum.begin_read(self.log.read(), now.mono)
+    }
+
+    /// Whether this server has caught up with the ledger, and a majority still stands behind it.
+    pub fn is_ready(&self, now: Now) -> bool {
+        self.quorum.confirmed_for(now.mono).is_some()
+    }
+
+    /// Of one region, or of all. None until this server holds a ledger.
+    pub fn open_attacks(&self, only: Option<&RegionName>) -> Option<OpenAttacks> {
+        let cursor =
+            Cursor { ledger: self.log.members()?.ledger, place: Place::after_slot(self.applied.number) };
+        let regions = self.regions.iter().filter(|(name, _)| only.is_none_or(|only| only == *name));
+        let regions = regions.filter_map(|(name, region)| {
+            let state = self.state.region(name);
+            Some((name.clone(), (state.head()?.seq, region.snapshot(state))))
+        });
+        Some(OpenAttacks { cursor, regions: regions.collect() })
+    }
+
+    /// None for a region that is not configured. A cell whose judges are all silent is left out.
+    pub fn region_view(&self, now: Now, region: &RegionName) -> Option<RegionView> {
+        let cells = self.topology.cells_of(region).filter_map(|cell| self.views.view(now.mono, &cell.name));
+        let known = self.topology.regions().contains(region);
+        known.then(|| RegionView { region: region.clone(), cells: cells.cloned().collect() })
+    }
+
+    /// In the order of the cell's roster.
+    pub fn vantage_states(&self, now: Now, cell: &Cell) -> Vec<VantageState> {
+        self.views.states(now.mono, &cell.name, cell.roster.len())
+    }
+
+    /// `api` gives the base URL of a server's API.
+    pub fn cluster_view(&self, now: Now, api: impl Fn(&ServerName) -> String) -> ClusterView {
+        let servers = self.topology.servers().iter().map(|server| {
+            let readiness = self.readiness(now, &server.name);
+            ServerView {
+                name: server.name.clone(),
+                api: api(&server.name),
+                member: self
+                    .members()
+                    .map_or(server.member, |members| members.all().any(|m| *m == server.name)),
+                reachable: readiness.is_some(),
+                ready: readiness == Some(true),
+            }
+        });
+        ClusterView {
+            cluster: self.topology.cluster().clone(),
+            server: self.me.clone(),
+            servers: servers.collect(),
+        }
+    }
+
+    pub(super) fn on_read_done(&mut self, now: Now, id: ReadId) {
+        if !self.is_ready(now) {
+            (self.proposal_due, self.is_feed_due) = (Some(now.mono), true);
+        }
+        let up_to = self.quorum.on_done(id);
+        self.answer(now, up_to);
+    }
+
+    pub(super) fn time_out_reads(&mut self, now: Now) {
+        let up_to = self.quorum.time_out(now.mono);
+        self.answer(now, up_to);
+    }
+
+    /// The lease, and the reads under way, were timed by a clock that stood still.
+    pub(super) fn fail_reads(&mut self, now: Now) {
+        let up_to = self.quorum.void();
+        self.answer(now, up_to);
+        self.is_feed_due = true;
+    }
+
+    fn answer(&mut self, now: Now, up_to: Option<Ticket>) {
+        if let Some(up_to) = up_to {
+            let feed = Arc::new(self.feed(now));
+            self.actions.push_back(Action::Answer { up_to, feed });
+        }
+    }
+
+    pub(super) fn publish(&mut self, now: Now) -> Option<Arc<Feed>> {
+        let feed = std::mem::take(&mut self.is_feed_due).then(|| self.feed(now))?;
+        self.publisher.admit(feed)
+    }
+
+    fn feed(&mut self, now: Now) -> Feed {
+        self.review(now);
+        let time = self.time(now);
+        let regions = self.topology.regions().iter().map(|name| self.status(time, name)).collect();
+        // Readers end leases by it, so it errs on the late side.
+        let now_ms = if time.is_known() { time.latest } else { time.best };
+        let ledger = self.log.members().map(|members| members.ledger);
+        let statuses = Statuses { regions, now_ms, ledger: ledger.map(|id| id.to_string()) };
+        let is_confirmed = self.is_ready(now);
+        self.publisher.feed(now.mono, statuses, ledger, is_confirmed)
+    }
+
+    fn status(&self, time: Time, name: &RegionName) -> RegionStatus {
+        let state = self.state.region(name);
+        let status = match self.quorum.confirmed_for(time.mono) {
+            Some(confirmed_for) => {
+                let explain = |cell: &CellName| self.views.explain(time.mono, cell);
+                status::confirmed(name, state, &self.regions[name].lease(state, time, confirmed_for, explain))
+            }
+            None => match self.standing() {
+                Standing::Ready => status::unconfirmed(name, state.is_alarm_open(), &Reason::NoQuorum),
+                other => status::unconfirmed(name, state.is_alarm_open(), &Reason::Ledger(other.to_string())),
+            },
+        };
+        let is_news = |flood: &&Unconfirmed| state.covering(flood.victim).next().is_none();
+        let unconfirmed = self.views.unconfirmed(time.mono, name).iter().filter(is_news).cloned().collect();
+        RegionStatus { unconfirmed, ..status }
+    }
+}

@@ -1,0 +1,230 @@
+//! Puts one verdict together: the largest begins first, then the ends and changes that fit.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use floodwatch_model::attack::{Basis, Flood, Rate, Vector};
+use floodwatch_model::names::RegionName;
+use floodwatch_model::time::{Epoch, LEASE, UnixMs};
+use floodwatch_model::verdict::{Evidence, FloodKind, Ruling};
+use floodwatch_record::{Begin, Change, End, Key, Profile, Record, RegionState, target_of};
+use ipnet::IpNet;
+
+use super::links::{self, Links};
+use super::pending::{Episode, Pending, Standing};
+use super::watch::Watch;
+use crate::clock::Time;
+
+/// About how much JSON a verdict's begins may take, and all its lists. The difference keeps a storm of
+/// begins from starving the ends.
+const BEGINS_BYTES: usize = 14 << 10;
+const LISTS_BYTES: usize = 16 << 10;
+const END_BYTES: usize = 125;
+
+fn json_bytes(profile: &Profile) -> usize {
+    220 + 6 * (profile.vectors.len() + profile.source_ports.len() + profile.entrances.len())
+}
+
+pub(super) struct Draft<'a> {
+    region: &'a RegionName,
+    state: &'a RegionState,
+    links: &'a Links,
+    watch: &'a Watch,
+    time: Time,
+    seq: u64,
+    began: Vec<Begin>,
+    changed: Vec<Change>,
+    ended: Vec<End>,
+    /// The places in `began` of the attacks that stay open.
+    opening: Vec<usize>,
+    ending: BTreeSet<Key>,
+    bytes: usize,
+}
+
+impl<'a> Draft<'a> {
+    pub(super) fn new(
+        region: &'a RegionName,
+        state: &'a RegionState,
+        links: &'a Links,
+        watch: &'a Watch,
+        time: Time,
+    ) -> Self {
+        let seq = state.head().map_or(1, |head| head.seq + 1);
+        let (began, changed, ended, opening, ending, bytes) = Default::default();
+        Self { region, state, links, watch, time, seq, began, changed, ended, opening, ending, bytes }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.began.is_empty() && self.changed.is_empty() && self.ended.is_empty()
+    }
+
+    /// Each target of an alarm that format 1 left open becomes an attack, which its judges can then end.
+    pub(super) fn into_migration(mut self) -> Record {
+        let head = self.state.head().expect("an open alarm has a verdict");
+        let evidence = Evidence::from(head.summary.clone());
+        let whole = Flood { since: head.epoch.start().min(self.time.best), ..links::flood_from(&evidence) };
+        let parts = evidence.targets.len().max(1) as u64;
+        let rate = Rate { pps: evidence.pps / parts, bps: evidence.bps / parts };
+        let part =
+            |&target: &IpNet| Flood { victim: Some(target), basis: Basis::Cell, rate, ..whole.clone() };
+        let floods =
+            evidence.targets.iter().map(part).chain(evidence.targets.is_empty().then(|| whole.clone()));
+        floods.for_each(|flood| self.open(Begin::of(&flood)));
+        self.finish()
+    }
+
+    /// Floods that go on come before those that are over, which no one can act on.
+    pub(super) fn add_begins(&mut self, pending: &Pending) {
+        let time = self.time;
+        let owed = pending.with(Standing::Owed);
+        let is_named = |episode: &Episode| {
+            episode.begin.victim.is_some()
+                || episode.is_unexplained
+                || !owed.clone().any(|other| other.begin.victim.is_some() && other.touches(episode))
+        };
+        // While the clocks disagree, nothing shows that a flood is over.
+        let mut ready: Vec<_> =
+            owed.clone().filter(|own| is_named(own) && (own.is_live(time) || time.is_known())).collect();
+        ready.retain(|own| own.is_live(time) || !pending.has_earlier(own));
+        ready.sort_by_key(|own| (!own.is_live(time), Reverse(own.begin.profile.peak.bps)));
+        self.add_all(ready, BEGINS_BYTES);
+    }
+
+    fn add_all<'b>(&mut self, episodes: impl IntoIterator<Item = &'b Episode>, most_bytes: usize) {
+        let mut taken: Vec<&Episode> = Vec::new();
+        for episode in episodes {
+            if self.bytes + json_bytes(&episode.begin.profile) > most_bytes {
+                break;
+            }
+            if !taken.iter().any(|wider| holds(wider, episode)) {
+                taken.push(episode);
+                self.add(episode);
+            }
+        }
+    }
+
+    fn add(&mut self, episode: &Episode) {
+        let now = self.time.best;
+        let earlier = episode.begin.victim.into_iter().flat_map(|victim| self.state.spans_at(victim));
+        let after = earlier.map(|span| span.to).filter(|&to| to < episode.seen).max().unwrap_or_default();
+        let begin = Begin { began: episode.begin.began.max(after).min(now), ..episode.begin.clone() };
+        if episode.is_live(self.time) {
+            return self.open(begin);
+        }
+        let key = Key { seq: self.seq, place: self.began.len() as u32 + 1 };
+        let last = Change { key, victim: begin.victim, profile: begin.profile.clone() };
+        let calm_until = episode.reach().min(now).max(episode.seen);
+        self.ended.push(End { last, ended: episode.seen.max(begin.began), calm_until });
+        self.bytes += json_bytes(&begin.profile) + END_BYTES;
+        self.began.push(begin);
+    }
+
+    fn open(&mut self, begin: Begin) {
+        self.bytes += json_bytes(&begin.profile);
+        self.opening.push(self.began.len());
+        self.began.push(begin);
+    }
+
+    fn open_after(&self) -> usize {
+        self.state.open().len() + self.opening.len() - self.ending.len()
+    }
+
+    /// When a carpet narrows, the verdict that ends it begins what is left. The last attack waits while the
+    /// links show a flood, which then either stops or becomes an attack of its own.
+    pub(super) fn add_ends(&mut self, keys: impl Iterator<Item = Key>, pending: &Pending) {
+        for key in keys {
+            let is_last = self.open_after() == 1;
+            if self.bytes + END_BYTES > LISTS_BYTES || (is_last && self.links.flood(self.time).is_some()) {
+                break;
+            }
+            let end = self.watch.end(key, &self.state.open()[&key]);
+            self.bytes += END_BYTES;
+            self.ending.insert(key);
+            if let Some(carpet) = end.last.victim.filter(|net| net.prefix_len() < net.max_prefix_len()) {
+                self.add_what_is_left(carpet, end.calm_until, pending);
+            }
+            self.ended.push(end);
+        }
+    }
+
+    fn add_what_is_left(&mut self, carpet: IpNet, calm_until: UnixMs, pending: &Pending) {
+        let is_bared = |victim: IpNet| {
+            carpet.contains(&victim) && self.state.covering(victim).all(|key| self.ending.contains(&key))
+        };
+        let sheltered = pending.with(Standing::Sheltered).filter(|own| own.seen + LEASE > calm_until);
+        let mut left: Vec<_> = sheltered.filter(|own| own.begin.victim.is_some_and(is_bared)).collect();
+        left.sort_by_key(|own| Reverse(own.begin.profile.peak.bps));
+        self.add_all(left, LISTS_BYTES);
+    }
+
+    pub(super) fn add_changes(&mut self) {
+        for key in self.watch.changed().filter(|key| !self.ending.contains(key)) {
+            let change = self.watch.change(key, &self.state.open()[&key]);
+            self.bytes += json_bytes(&change.profile);
+            if self.bytes > LISTS_BYTES {
+                break;
+            }
+            self.changed.push(change);
+        }
+    }
+
+    pub(super) fn finish(self) -> Record {
+        let status = if self.open_after() > 0 { Ruling::Attack } else { Ruling::Clear };
+        let cells = self.links.evidence(self.time);
+        let evidence =
+            if status == Ruling::Attack { self.evidence(cells) } else { Evidence { kind: None, ..cells } };
+        let after_head = self.state.head().map_or(Epoch(0), |head| Epoch(head.epoch.0 + 1));
+        let Self { region, seq, began, changed, ended, time, .. } = self;
+        let epoch = time.best.epoch().max(after_head);
+        Record { region: region.clone(), seq, epoch, status, began, changed, ended, summary: evidence.into() }
+    }
+
+    /// The links and the victims' attacks show the same packets, so the larger figure stands.
+    fn evidence(&self, cells: Evidence) -> Evidence {
+        let opening = self.opening.iter().map(|&place| &self.began[place]);
+        let total = self.watch.total();
+        let rate = opening.clone().fold(total.rate, |sum, begin| Rate {
+            pps: sum.pps.saturating_add(begin.profile.peak.pps),
+            bps: sum.bps.saturating_add(begin.profile.peak.bps),
+        });
+        let stays = |key: &Key| !self.ending.contains(key);
+        let largest = total.largest.filter(|(_, key)| stays(key) && self.state.open().contains_key(key));
+        let oldest = || self.state.open().keys().copied().find(stays).map(|key| (0, key));
+        let largest = largest.or_else(oldest).map(|(pps, key)| {
+            let begin = &self.state.open()[&key];
+            (pps, begin.victim, self.watch.profile(key, begin))
+        });
+        let new = opening.clone().map(|begin| (begin.profile.peak.pps, begin.victim, &begin.profile));
+        let largest = new.chain(largest).max_by_key(|&(pps, _, profile)| (!profile.vectors.is_empty(), pps));
+        Evidence {
+            kind: cells.kind.or(largest.and_then(|(_, victim, profile)| kind_of(victim, &profile.vectors))),
+            targets: self.state.targets_after(&self.ending, opening.filter_map(|begin| begin.victim)),
+            pps: cells.pps.max(rate.pps),
+            bps: cells.bps.max(rate.bps),
+            witnesses: cells.witnesses.max(largest.map_or(0, |(_, _, profile)| profile.routers)),
+            ..cells
+        }
+    }
+}
+
+/// Whether `inner` is a part of the flood `wider`, and so needs no attack of its own.
+fn holds(wider: &Episode, inner: &Episode) -> bool {
+    let is_inside = match (wider.begin.victim, inner.begin.victim) {
+        (Some(wider), Some(inner)) => wider.contains(&inner),
+        (wider, inner) => wider == inner,
+    };
+    is_inside && wider.touches(inner)
+}
+
+/// The coarser word that `evidence.kind` has for an attack's vectors.
+pub(super) fn kind_of(victim: Option<IpNet>, vectors: &[Vector]) -> Option<FloodKind> {
+    let is_spread = victim.is_some_and(|victim| victim == target_of(victim));
+    let kind = |&vector: &Vector| match vector {
+        _ if vector >= Vector::Reflection || vector == Vector::Fragment => (3, FloodKind::Amplification),
+        Vector::Syn => (2, FloodKind::Syn),
+        Vector::Udp if is_spread => (1, FloodKind::Carpet),
+        Vector::Udp => (1, FloodKind::Udp),
+        _ => (0, FloodKind::Volume),
+    };
+    vectors.iter().map(kind).max().map(|(_, kind)| kind)
+}

@@ -1,0 +1,162 @@
+//! What the judges of a region's cells say about whole links: the lease on calm, and floods with no victim.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use floodwatch_model::attack::{Basis, Flood, Rate, Vector};
+use floodwatch_model::finding::Finding;
+use floodwatch_model::names::CellName;
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, TICK, UnixMs};
+use floodwatch_model::verdict::{Evidence, FloodKind, Ruling};
+
+use crate::clock::Time;
+
+/// Findings come each tick, so a flood that has had none for this long has stopped.
+const STOPPED_AFTER: Duration = Duration::from_millis(500);
+
+#[derive(Debug, Default)]
+pub(super) struct Links {
+    /// For each configured cell, its unexpired clear findings merged over judges and ticks.
+    calm: BTreeMap<CellName, Option<Finding>>,
+    /// Each cell's newest attack finding. It counts even in a cell that is not configured here yet.
+    floods: BTreeMap<CellName, Finding>,
+}
+
+impl Links {
+    pub(super) fn set_cells(&mut self, cells: impl Iterator<Item = CellName>) {
+        let mut old = std::mem::take(&mut self.calm);
+        self.calm = cells.map(|cell| (cell.clone(), old.remove(&cell).flatten())).collect();
+    }
+
+    pub(super) fn has_cells(&self) -> bool {
+        !self.calm.is_empty()
+    }
+
+    /// Returns the region's flood, if the finding is of one.
+    pub(super) fn on_finding(&mut self, finding: &Finding) -> Option<Flood> {
+        match (finding.ruling, self.calm.get_mut(&finding.cell)) {
+            (Ruling::Attack, _) => return self.add_flood(finding),
+            (Ruling::Clear, Some(Some(calm))) => extend_calm(calm, finding),
+            (Ruling::Clear, Some(calm)) => *calm = Some(finding.clone()),
+            (Ruling::Clear, None) => {}
+        }
+        None
+    }
+
+    /// Within a tick the judge that hears most is believed, and one that names a kind before one that does not.
+    fn add_flood(&mut self, finding: &Finding) -> Option<Flood> {
+        let held = self.floods.entry(finding.cell.clone()).or_insert_with(|| finding.clone());
+        let (seen, valid_until) = (held.seen.max(finding.seen), held.valid_until.max(finding.valid_until));
+        let rank = |f: &Finding| ((f.seen + TICK).min(seen), f.evidence.kind.is_some(), f.evidence.pps);
+        if rank(finding) >= rank(held) {
+            *held = finding.clone();
+        }
+        held.valid_until = valid_until;
+        let cells = self.floods.values().filter(|other| other.cell != finding.cell && near(other, finding));
+        flood_of(cells.chain([finding]))
+    }
+
+    /// Drops the leases that have run out, so that no clock can revive them, and what was stamped before
+    /// the clocks were set back.
+    pub(super) fn expire(&mut self, time: Time) {
+        for calm in self.calm.values_mut() {
+            calm.take_if(|calm| calm.valid_until <= time.earliest || time.is_future(calm.seen));
+        }
+        let matters = |flood: &Finding| flood.seen + CALM_BEFORE_CLEAR + LEASE > time.earliest;
+        self.floods.retain(|_, flood| matters(flood) && !time.is_future(flood.seen));
+    }
+
+    fn flooded(&self, time: Time) -> impl Iterator<Item = &Finding> + Clone {
+        self.floods.values().filter(move |flood| flood.seen + STOPPED_AFTER > time.best)
+    }
+
+    /// The flood that is going on now, summed over its cells.
+    pub(super) fn flood(&self, time: Time) -> Option<Flood> {
+        flood_of(self.flooded(time))
+    }
+
+    /// The figures of the flooded cells, or of all if none is.
+    pub(super) fn evidence(&self, time: Time) -> Evidence {
+        match self.flooded(time).next() {
+            Some(_) => sum(self.flooded(time)),
+            None => Evidence { kind: None, ..sum(self.calm.values().flatten()) },
+        }
+    }
+
+    pub(super) fn flood_lease(&self) -> Option<UnixMs> {
+        self.floods.values().map(|flood| flood.valid_until).max()
+    }
+
+    /// The shortest of the cells' leases, or a cell that has none.
+    pub(super) fn calm_lease(&self, time: Time) -> Result<UnixMs, &CellName> {
+        self.calm.iter().try_fold(UnixMs(u64::MAX), |shortest, (cell, calm)| match calm {
+            Some(calm) if calm.valid_until > time.latest => Ok(shortest.min(calm.valid_until)),
+            _ => Err(cell),
+        })
+    }
+
+    /// From when until when every cell was calm, if that was long enough for an end. Any judge's attack
+    /// finding restarts the wait, so one that hears less overrules no one.
+    pub(super) fn long_calm(&self, time: Time) -> Option<(UnixMs, UnixMs)> {
+        self.calm_lease(time).ok()?;
+        let cells = self.calm.values().flatten();
+        let seen = cells.clone().map(|calm| calm.seen).min()?;
+        let since = cells.map(|calm| calm.since).chain(self.floods.values().map(|flood| flood.seen)).max()?;
+        (seen >= since + CALM_BEFORE_CLEAR).then_some((since, seen))
+    }
+}
+
+fn near(a: &Finding, b: &Finding) -> bool {
+    a.seen <= b.seen + STOPPED_AFTER && b.seen <= a.seen + STOPPED_AFTER
+}
+
+/// Calm that leases cover without a gap is one stretch, whichever judges found it.
+fn extend_calm(calm: &mut Finding, finding: &Finding) {
+    let (earlier, later) = if finding.seen > calm.seen { (&*calm, finding) } else { (finding, &*calm) };
+    let since = if later.since <= earlier.valid_until { earlier.since.min(later.since) } else { later.since };
+    *calm = Finding { since, valid_until: calm.valid_until.max(finding.valid_until), ..later.clone() };
+}
+
+/// Sums, the largest distance, and the kind of the largest flood that has one.
+fn sum<'a>(cells: impl Iterator<Item = &'a Finding> + Clone) -> Evidence {
+    let cells = cells.map(|cell| &cell.evidence);
+    let kind = cells.clone().max_by_key(|cell| (cell.kind.is_some(), cell.pps)).and_then(|cell| cell.kind);
+    cells.fold(Evidence { kind, ..Evidence::default() }, |total, cell| Evidence {
+        pps: total.pps.saturating_add(cell.pps),
+        bps: total.bps.saturating_add(cell.bps),
+        witnesses: total.witnesses.saturating_add(cell.witnesses),
+        heard: total.heard.saturating_add(cell.heard),
+        roster: total.roster.saturating_add(cell.roster),
+        distance: total.distance.max(cell.distance),
+        ..total
+    })
+}
+
+fn flood_of<'a>(cells: impl Iterator<Item = &'a Finding> + Clone) -> Option<Flood> {
+    let since = cells.clone().map(|cell| cell.since).min()?;
+    let seen = cells.clone().map(|cell| cell.seen).max()?;
+    Some(Flood { since, seen, ..flood_from(&sum(cells)) })
+}
+
+/// A flood with no victim and no dates.
+pub(super) fn flood_from(evidence: &Evidence) -> Flood {
+    let vector = evidence.kind.map(|kind| match kind {
+        FloodKind::Udp | FloodKind::Carpet => Vector::Udp,
+        FloodKind::Syn => Vector::Syn,
+        FloodKind::Amplification => Vector::Reflection,
+        FloodKind::Volume => Vector::Volume,
+    });
+    Flood {
+        victim: None,
+        customer: None,
+        vectors: vector.into_iter().collect(),
+        source_ports: Vec::new(),
+        basis: Basis::Links,
+        routers: evidence.witnesses,
+        entrances: Vec::new(),
+        rate: Rate { pps: evidence.pps, bps: evidence.bps },
+        is_slow: false,
+        since: UnixMs(0),
+        seen: UnixMs(0),
+    }
+}

@@ -1,0 +1,313 @@
+//! From what the judges say about one region to its next verdict and its lease.
+//!
+//! A proposal names the slot after the log's head, so one that was made from a stale state loses its slot,
+//! and is made afresh from the state that won.
+
+mod draft;
+mod links;
+mod pending;
+mod watch;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use floodwatch_model::attack::{Calm, Flood};
+use floodwatch_model::finding::Finding;
+use floodwatch_model::link::Alarm;
+use floodwatch_model::names::{CellName, RegionName, ServerName};
+use floodwatch_model::time::{LEASE, Mono, TICK, UnixMs};
+use floodwatch_record::{Key, Record, RegionState};
+
+use self::draft::Draft;
+use self::links::Links;
+pub(crate) use self::pending::Episode;
+use self::pending::{Pending, Standing};
+use self::watch::{Quiet, Watch};
+use crate::attacks::Open;
+use crate::clock::Time;
+use crate::status::{Lease, Reason};
+
+/// How long a region still reads clear after a flood is seen, while the alarm is being recorded.
+/// Without it every onset would blink unknown for the length of a commit.
+const RECORDING_GRACE: Duration = Duration::from_millis(500);
+/// The least time between a verdict and one that begins nothing.
+const REST: Duration = Duration::from_millis(500);
+const SWEEP_EVERY: Duration = Duration::from_millis(250);
+/// How long a member's word stands. It is repeated each tick.
+const WORD_LIFE: Duration = Duration::from_millis(250);
+/// About as many ends as fit a verdict.
+const MAX_WORD: usize = 128;
+/// How long the links' flood must go unexplained beside victims' attacks, before it is an attack of its own.
+const UNEXPLAINED_FOR: Duration = Duration::from_secs(1);
+/// A victim's attack explains the links' flood if they began this close together.
+const COINCIDENCE: Duration = Duration::from_secs(5);
+/// How long no judge must tell of an attack in a region that has left the configuration, before it ends.
+const RETIRED_FOR: Duration = Duration::from_secs(10);
+
+/// Whose word ends an attack.
+pub(crate) struct Jury<'a> {
+    /// The members besides this server.
+    pub others: Vec<&'a ServerName>,
+    /// How many of them must agree with it.
+    pub needed: usize,
+}
+
+#[derive(Debug)]
+pub(crate) struct Region {
+    name: RegionName,
+    links: Links,
+    pending: Pending,
+    watch: Watch,
+    /// The other servers' words, sorted, and when each was said.
+    words: BTreeMap<ServerName, (Vec<Key>, UnixMs)>,
+    /// When this server learned of the region's head, which can be long after its epoch.
+    recorded: Option<Mono>,
+    /// Since when some flood has been owed a verdict, with none recorded.
+    owed_since: Option<Mono>,
+    unexplained_since: Option<(Mono, UnixMs)>,
+    /// When a judge last told of a flood, or the region last had cells.
+    last_alive: Mono,
+    next_sweep: Mono,
+}
+
+impl Region {
+    pub(crate) fn new(name: RegionName, now: Mono) -> Self {
+        Self {
+            name,
+            links: Links::default(),
+            pending: Pending::default(),
+            watch: Watch::default(),
+            words: BTreeMap::new(),
+            recorded: None,
+            owed_since: None,
+            unexplained_since: None,
+            last_alive: now,
+            next_sweep: now,
+        }
+    }
+
+    pub(crate) fn set_cells(&mut self, cells: impl Iterator<Item = CellName>) {
+        self.links.set_cells(cells);
+    }
+
+    /// Returns whether it tells of a new flood, as do `on_flood` and `on_episode`.
+    pub(crate) fn on_finding(&mut self, state: &RegionState, time: Time, finding: &Finding) -> bool {
+        let flood = (!time.is_future(finding.seen)).then(|| self.links.on_finding(finding)).flatten();
+        flood.is_some_and(|flood| self.on_flood(state, time, &flood, flood.seen))
+    }
+
+    pub(crate) fn on_flood(&mut self, state: &RegionState, time: Time, flood: &Flood, said: UnixMs) -> bool {
+        if time.is_future(flood.seen.max(said)) {
+            return false;
+        }
+        self.last_alive = time.mono;
+        if let Some(key) = state.key_of(flood.victim) {
+            self.watch.on_flood(key, &state.open()[&key], flood, said);
+            return false;
+        }
+        self.on_episode(state, time, Episode::of(flood, said))
+    }
+
+    pub(crate) fn on_episode(&mut self, state: &RegionState, time: Time, episode: Episode) -> bool {
+        let is_new = self.pending.add(episode, state, time);
+        if is_new {
+            self.owed_since.get_or_insert(time.mono);
+        }
+        is_new
+    }
+
+    pub(crate) fn on_calm(&mut self, state: &RegionState, time: Time, calm: &Calm, said: UnixMs) {
+        if let Some(key) = state.key_of(Some(calm.victim)).filter(|_| !time.is_future(calm.seen.max(said))) {
+            self.watch.on_quiet(
+                key,
+                &state.open()[&key],
+                Quiet { since: calm.since, until: calm.seen, said },
+            );
+        }
+    }
+
+    pub(crate) fn on_word(&mut self, from: &ServerName, keys: &[Key], said: UnixMs) {
+        self.words.insert(from.clone(), (keys.to_vec(), said));
+    }
+
+    /// `state` already holds the record. Call `review` before the next proposal.
+    pub(crate) fn on_recorded(&mut self, now: Mono, record: &Record) {
+        self.recorded = Some(now);
+        record.keyed_begins().for_each(|(key, begin)| self.watch.on_began(key, begin, record.epoch.start()));
+        record.changed.iter().for_each(|change| self.watch.on_changed(change));
+        record.ended.iter().for_each(|end| self.watch.on_ended(end.last.key));
+        self.owed_since = self.owed_since.map(|_| now);
+    }
+
+    pub(crate) fn on_restored(&mut self, state: &RegionState) {
+        self.watch.retain_open(state);
+    }
+
+    /// Holds the pending floods against the ledger and the time.
+    pub(crate) fn review(&mut self, state: &RegionState, time: Time) {
+        self.pending.review(state, time, |episode| {
+            if let Some(key) = state.key_of(episode.begin.victim).filter(|_| !time.is_future(episode.seen)) {
+                let begin = &state.open()[&key];
+                if episode.seen >= begin.began {
+                    self.watch.on_episode(key, begin, &episode);
+                }
+            }
+        });
+        let is_owed = self.owed().next().is_some();
+        self.owed_since = is_owed.then(|| self.owed_since.unwrap_or(time.mono));
+    }
+
+    pub(crate) fn tick(&mut self, state: &RegionState, time: Time) {
+        self.links.expire(time);
+        self.watch.expire(time);
+        self.words.retain(|_, (_, said)| *said + LEASE > time.best && !time.is_future(*said));
+        if time.mono >= self.next_sweep {
+            self.next_sweep = time.mono + SWEEP_EVERY;
+            self.watch.sweep(state, time);
+        }
+        self.weigh_links(state, time);
+        if self.links.has_cells() {
+            self.last_alive = time.mono;
+        } else if time.mono.since(self.last_alive) >= RETIRED_FOR {
+            let quiet = Quiet { since: time.best, until: time.best, said: time.best };
+            state.open().keys().take(MAX_WORD).for_each(|&key| self.watch.on_explained(key, quiet));
+        }
+        self.review(state, time);
+    }
+
+    /// Begins and ends the attack with no victim. A victim's attack that began at another time explains the
+    /// links' flood if it comes through a good share of the witnesses: half to end, and a quarter not to begin.
+    fn weigh_links(&mut self, state: &RegionState, time: Time) {
+        let (open, flood) = (state.key_of(None), self.links.flood(time));
+        let is_explained = |flood: &Flood, share: u32| {
+            let pending = self.owed().filter(|episode| episode.is_live(time));
+            let pending = pending.map(|episode| (&episode.begin, &episode.begin.profile));
+            self.watch.going_on(state).chain(pending).any(|(begin, profile)| {
+                let apart = begin.began.since(flood.since).max(flood.since.since(begin.began));
+                begin.victim.is_some() && (apart <= COINCIDENCE || profile.routers >= flood.routers / share)
+            })
+        };
+        let unexplained = flood.as_ref().filter(|flood| open.is_none() && !is_explained(flood, 4));
+        let is_replaced = open.is_some() && flood.as_ref().is_some_and(|flood| is_explained(flood, 2));
+        self.unexplained_since =
+            unexplained.map(|flood| self.unexplained_since.unwrap_or((time.mono, flood.seen)));
+        if let Some((flood, (first, since))) = unexplained.zip(self.unexplained_since)
+            && time.mono.since(first) >= UNEXPLAINED_FOR
+        {
+            let episode = Episode::of(&Flood { since, ..flood.clone() }, flood.seen);
+            self.on_episode(state, time, Episode { is_unexplained: true, ..episode });
+        }
+        let Some(key) = open else { return };
+        if let Some(flood) = flood.filter(|_| is_replaced) {
+            self.watch.on_explained(key, Quiet { since: flood.seen, until: flood.seen, said: time.best });
+        } else if let Some((since, until)) = self.links.long_calm(time) {
+            self.watch.on_quiet(key, &state.open()[&key], Quiet { since, until, said: time.best });
+        }
+    }
+
+    /// The floods that are owed a verdict.
+    pub(crate) fn owed(&self) -> impl Iterator<Item = &Episode> + Clone {
+        self.pending.with(Standing::Owed)
+    }
+
+    pub(crate) fn is_owed(&self) -> bool {
+        self.owed_since.is_some()
+    }
+
+    /// For how long floods have been owed with no verdict recorded.
+    pub(crate) fn stalled_for(&self, now: Mono) -> Duration {
+        self.owed_since.map_or(Duration::ZERO, |since| now.since(since))
+    }
+
+    /// The attacks that this server agrees to end.
+    pub(crate) fn word(&self) -> Vec<Key> {
+        self.watch.quiet().take(MAX_WORD).collect()
+    }
+
+    pub(crate) fn snapshot(&self, state: &RegionState) -> Vec<Open> {
+        self.watch.snapshot(state)
+    }
+
+    /// When a verdict that begins an attack may next be proposed: at once if this tick has none, and
+    /// otherwise at the next. An alarm with no victim gets its first at once.
+    pub(crate) fn next_turn(&self, state: &RegionState, time: Time) -> Mono {
+        let (Some(head), Some(recorded)) = (state.head(), self.recorded) else { return time.mono };
+        let is_nameless = state.open().len() == 1 && state.key_of(None).is_some();
+        match is_nameless && head.epoch <= time.best.epoch() {
+            true => time.mono,
+            false => (recorded + TICK).min(time.mono + (head.epoch.start() + TICK).since(time.best)),
+        }
+    }
+
+    /// The verdict that should follow the head of `state`, if any.
+    pub(crate) fn next_verdict(&self, state: &RegionState, time: Time, jury: &Jury) -> Option<Record> {
+        let is_rested = self.recorded.is_none_or(|recorded| time.mono.since(recorded) >= REST);
+        let mut draft = Draft::new(&self.name, state, &self.links, &self.watch, time);
+        if state.migrated_alarm().is_some() {
+            return Some(draft.into_migration());
+        }
+        if self.next_turn(state, time) > time.mono || (self.owed_since.is_none() && !is_rested) {
+            return None;
+        }
+        draft.add_begins(&self.pending);
+        if draft.is_empty() && !is_rested {
+            return None;
+        }
+        if time.is_known() {
+            let agrees = |member: &&&ServerName, key: &Key| {
+                let word =
+                    self.words.get(**member).filter(|(_, said)| *said + WORD_LIFE + delay(time) > time.best);
+                word.is_some_and(|(keys, _)| keys.binary_search(key).is_ok())
+            };
+            let is_agreed =
+                |key: &Key| jury.others.iter().filter(|member| agrees(member, key)).count() >= jury.needed;
+            draft.add_ends(self.watch.quiet().take(MAX_WORD).filter(is_agreed), &self.pending);
+        }
+        draft.add_changes();
+        let is_first =
+            state.head().is_none() && self.links.has_cells() && self.links.calm_lease(time).is_ok();
+        (is_first || !draft.is_empty()).then(|| draft.finish())
+    }
+
+    /// How long the findings let the head stand as the status, if the ledger's majority does for
+    /// `confirmed_for`. An open alarm stands on calm findings too, until its clear is recorded.
+    pub(crate) fn lease(
+        &self,
+        state: &RegionState,
+        time: Time,
+        confirmed_for: Duration,
+        explain: impl Fn(&CellName) -> Reason,
+    ) -> Lease {
+        if !time.is_known() {
+            return Err(Reason::ClocksDisagree);
+        }
+        let calm = self.links.calm_lease(time);
+        let until = if state.is_alarm_open() {
+            let flooded = self.links.flood_lease().max(Some(self.watch.seen() + LEASE));
+            match flooded.filter(|&until| until > time.latest) {
+                Some(flooded) => flooded.max(calm.unwrap_or(flooded)),
+                None => calm.map_err(explain)?,
+            }
+        } else if self.owed_since.is_some() {
+            let grace = time.earliest + RECORDING_GRACE - self.stalled_for(time.mono);
+            calm.ok().min(Some(grace)).filter(|&until| until > time.latest).ok_or(Reason::AlarmPending)?
+        } else {
+            calm.map_err(explain)?
+        };
+        state.head().ok_or(Reason::NoVerdict)?;
+        Some(until.min(time.earliest + confirmed_for))
+            .filter(|&until| until > time.latest)
+            .ok_or(Reason::NoQuorum)
+    }
+}
+
+/// What the judges of a region's links must know of the ledger.
+pub(crate) fn links_alarm(state: &RegionState) -> Alarm {
+    let open = state.key_of(None).map(|key| &state.open()[&key].profile.vectors);
+    open.map_or(Alarm::Closed, |vectors| Alarm::of(draft::kind_of(None, vectors)))
+}
+
+/// At most how long a message from a member is on its way.
+fn delay(time: Time) -> Duration {
+    time.latest.since(time.earliest)
+}

@@ -1,0 +1,221 @@
+//! What judges say about the open attacks: their sizes, their changes, and whether they may end.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwatch_model::attack::{Flood, Rate};
+use floodwatch_model::time::{LEASE, UnixMs};
+use floodwatch_record::{Begin, Change, End, Key, Profile, RegionState};
+
+use super::pending::Episode;
+use crate::attacks::Open;
+use crate::clock::Time;
+
+/// A judge repeats a flood twice a second, so a size that is older than this is not the size now.
+const SIZE_LIFE: Duration = Duration::from_millis(1250);
+/// One judge's calm counts only this long after the last flood that any judge saw. It is short of the calm
+/// that an end needs by what the judges' stamps differ.
+const VETO: Duration = Duration::from_millis(1500);
+
+#[derive(Debug)]
+struct Watched {
+    profile: Arc<Profile>,
+    /// The end of the newest evidence of the flood.
+    seen: UnixMs,
+    /// The newest word on its size, and when that was said.
+    flood: Option<(Arc<Flood>, UnixMs)>,
+    /// Whether any judge has told this server of the flood.
+    was_seen: bool,
+}
+
+/// A stretch in which a judge heard no flood.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Quiet {
+    pub since: UnixMs,
+    pub until: UnixMs,
+    pub said: UnixMs,
+}
+
+/// The victims' attacks, added up.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Total {
+    pub rate: Rate,
+    pub largest: Option<(u64, Key)>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Watch {
+    attacks: BTreeMap<Key, Watched>,
+    changed: BTreeSet<Key>,
+    quiet: BTreeMap<Key, Quiet>,
+    total: Total,
+    /// The newest evidence of any victim's flood.
+    seen: UnixMs,
+}
+
+impl Total {
+    fn add(&mut self, key: Key, rate: Rate) {
+        self.rate.pps = self.rate.pps.saturating_add(rate.pps);
+        self.rate.bps = self.rate.bps.saturating_add(rate.bps);
+        self.largest = self.largest.max(Some((rate.pps, key)));
+    }
+}
+
+impl Watch {
+    fn entry(&mut self, key: Key, begin: &Begin) -> &mut Watched {
+        self.attacks.entry(key).or_insert_with(|| Watched {
+            profile: Arc::new(begin.profile.clone()),
+            seen: begin.began,
+            flood: None,
+            was_seen: false,
+        })
+    }
+
+    /// Takes in word that the flood was there at `seen`.
+    fn update(&mut self, key: Key, begin: &Begin, seen: UnixMs, grow: impl FnOnce(&mut Profile)) {
+        let watched = self.entry(key, begin);
+        grow(Arc::make_mut(&mut watched.profile));
+        (watched.seen, watched.was_seen) = (watched.seen.max(seen), true);
+        if watched.profile.outgrows(&begin.profile) {
+            self.changed.insert(key);
+        }
+        if self.quiet.get(&key).is_some_and(|quiet| quiet.until < seen + VETO) {
+            self.quiet.remove(&key);
+        }
+        if begin.victim.is_some() {
+            self.seen = self.seen.max(seen);
+        }
+    }
+
+    pub(super) fn on_flood(&mut self, key: Key, begin: &Begin, flood: &Flood, said: UnixMs) {
+        self.update(key, begin, flood.seen, |profile| profile.absorb(flood));
+        let watched = self.entry(key, begin);
+        if flood.seen >= watched.seen || watched.flood.is_none() {
+            watched.flood = Some((Arc::new(flood.clone()), said));
+        }
+    }
+
+    /// Takes a flood that was pending until the attack began.
+    pub(super) fn on_episode(&mut self, key: Key, begin: &Begin, episode: &Episode) {
+        self.update(key, begin, episode.seen, |profile| profile.merge(&episode.begin.profile));
+    }
+
+    pub(super) fn on_quiet(&mut self, key: Key, begin: &Begin, quiet: Quiet) {
+        if quiet.until >= self.entry(key, begin).seen + VETO {
+            self.on_explained(key, quiet);
+        }
+    }
+
+    /// The attack may end though its flood goes on.
+    pub(super) fn on_explained(&mut self, key: Key, quiet: Quiet) {
+        let held = self.quiet.entry(key).or_insert(quiet);
+        if quiet.said >= held.said {
+            *held = quiet;
+        }
+    }
+
+    pub(super) fn on_began(&mut self, key: Key, begin: &Begin, at: UnixMs) {
+        self.entry(key, begin).flood = Some((Arc::new(begin.to_flood()), at));
+        if begin.victim.is_some() {
+            self.total.add(key, begin.profile.peak);
+        }
+    }
+
+    pub(super) fn on_changed(&mut self, change: &Change) {
+        let Some(watched) = self.attacks.get_mut(&change.key) else { return };
+        Arc::make_mut(&mut watched.profile).merge(&change.profile);
+        if !watched.profile.outgrows(&change.profile) {
+            self.changed.remove(&change.key);
+        }
+    }
+
+    pub(super) fn on_ended(&mut self, key: Key) {
+        self.attacks.remove(&key);
+        self.changed.remove(&key);
+        self.quiet.remove(&key);
+    }
+
+    pub(super) fn expire(&mut self, time: Time) {
+        self.quiet.retain(|_, quiet| quiet.said + LEASE > time.best && !time.is_future(quiet.until));
+    }
+
+    /// Visits every attack, so it runs a few times a second and never for a verdict.
+    pub(super) fn sweep(&mut self, state: &RegionState, time: Time) {
+        self.total = Total::default();
+        if time.is_future(self.seen) {
+            self.seen = UnixMs(0);
+        }
+        for (&key, watched) in &mut self.attacks {
+            if time.is_future(watched.seen) {
+                watched.seen = time.best;
+            }
+            watched.flood.take_if(|(_, said)| *said + SIZE_LIFE <= time.best || time.is_future(*said));
+            if let Some((flood, _)) = watched.flood.as_ref().filter(|_| Some(key) != state.key_of(None)) {
+                self.total.add(key, flood.rate);
+            }
+        }
+    }
+
+    pub(super) fn total(&self) -> &Total {
+        &self.total
+    }
+
+    pub(super) fn seen(&self) -> UnixMs {
+        self.seen
+    }
+
+    /// This server's word: the attacks that a judge finds calm, and no judge still sees. Oldest first.
+    pub(super) fn quiet(&self) -> impl Iterator<Item = Key> {
+        self.quiet.keys().copied()
+    }
+
+    pub(super) fn changed(&self) -> impl Iterator<Item = Key> {
+        self.changed.iter().copied()
+    }
+
+    /// The open attacks that are not quiet, newest first.
+    pub(super) fn going_on<'a>(
+        &'a self,
+        state: &'a RegionState,
+    ) -> impl Iterator<Item = (&'a Begin, &'a Profile)> {
+        let open = state.open().iter().rev().filter(|(key, _)| !self.quiet.contains_key(key));
+        open.map(|(key, begin)| (&**begin, self.profile(*key, begin)))
+    }
+
+    pub(super) fn profile<'a>(&'a self, key: Key, begin: &'a Begin) -> &'a Profile {
+        self.attacks.get(&key).map_or(&begin.profile, |watched| &watched.profile)
+    }
+
+    pub(super) fn change(&self, key: Key, begin: &Begin) -> Change {
+        Change { key, victim: begin.victim, profile: self.profile(key, begin).clone() }
+    }
+
+    /// For an attack that is quiet. A judge repeats a flood only now and then, but knows when it stopped;
+    /// one that was restarted since knows less than this server does.
+    pub(super) fn end(&self, key: Key, begin: &Begin) -> End {
+        let quiet = self.quiet[&key];
+        let seen = self.attacks.get(&key).filter(|watched| watched.was_seen).map(|watched| watched.seen);
+        let ended = seen.map_or(quiet.since, |seen| quiet.since.clamp(seen, seen + SIZE_LIFE));
+        let ended = ended.min(quiet.until).max(begin.began);
+        End { last: self.change(key, begin), ended, calm_until: quiet.until }
+    }
+
+    /// Both are sorted by key, so they are walked together.
+    pub(super) fn snapshot(&self, state: &RegionState) -> Vec<Open> {
+        let mut watched = self.attacks.iter().peekable();
+        let open = state.open().iter().map(|(&key, begin)| {
+            let own = watched.next_if(|(own, _)| **own == key).map(|(_, own)| own);
+            let flood = own.and_then(|own| Some(own.flood.as_ref()?.0.clone()));
+            Open { key, begin: begin.clone(), profile: own.map(|own| own.profile.clone()), flood }
+        });
+        open.collect()
+    }
+
+    /// After a jump to a checkpoint.
+    pub(super) fn retain_open(&mut self, state: &RegionState) {
+        self.attacks.retain(|key, _| state.open().contains_key(key));
+        self.changed.retain(|key| state.open().contains_key(key));
+        self.quiet.retain(|key, _| state.open().contains_key(key));
+    }
+}
