@@ -16,7 +16,7 @@ const MAX_STRANGERS: usize = 64;
 const STRANGER_GAP: Duration = Duration::from_millis(2);
 
 pub struct Doorman {
-    expected: Mutex<BTreeMap<ServerName, IpAddr>>,
+    expected: Mutex<BTreeMap<ServerName, Vec<IpAddr>>>,
     strangers: Semaphore,
     turn: Semaphore,
 }
@@ -28,13 +28,13 @@ impl Default for Doorman {
 }
 
 impl Doorman {
-    pub fn expect(&self, peer: &ServerName, at: IpAddr) {
+    pub fn expect(&self, peer: &ServerName, at: Vec<IpAddr>) {
         self.expected.lock().insert(peer.clone(), at);
     }
 
     /// Runs the handshake at once for a peer's address, and in its turn for any other.
     pub async fn admit<T>(&self, from: IpAddr, handshake: impl Future<Output = Result<T>>) -> Result<T> {
-        if self.expected.lock().values().any(|&at| at == from.to_canonical()) {
+        if self.expected.lock().values().flatten().any(|&at| at == from.to_canonical()) {
             return handshake.await;
         }
         let _place = self.strangers.try_acquire().ok().context("too many strangers are connecting")?;
@@ -56,7 +56,7 @@ mod tests {
     #[tokio::test]
     async fn strangers_that_never_finish_do_not_keep_a_peer_out() {
         let (doorman, [peer, stranger]) = (Doorman::default(), [1, 2].map(|host| [192, 0, 2, host].into()));
-        doorman.expect(&"s1".parse().unwrap(), peer);
+        doorman.expect(&"s1".parse().unwrap(), vec![peer]);
         let mut idlers: Vec<_> =
             (0..MAX_STRANGERS).map(|_| doorman.admit(stranger, pending::<Result<()>>()).boxed()).collect();
         assert!(idlers.iter_mut().all(|idler| idler.now_or_never().is_none()));

@@ -1,14 +1,13 @@
 //! What two servers tell each other first, and whether they may then talk.
 
-use floodwatch_model::keys::FleetSecret;
-use floodwatch_model::names::{ClusterName, ServerName, list};
-use floodwatch_model::topology::Topology;
+use floodwatch_config::{Address, ServerConfig};
+use floodwatch_model::names::{ClusterName, ServerName};
 use serde::{Deserialize, Serialize};
 
 use super::detour::Key;
 
 /// Rises when the framing or the encoding of messages changes.
-const PROTOCOL: u32 = 1;
+const PROTOCOL: u32 = 2;
 
 /// Sent as JSON, so that any two versions can at least tell each other why they disagree.
 #[derive(Clone, Serialize, Deserialize)]
@@ -16,18 +15,24 @@ pub struct Hello {
     protocol: u32,
     cluster: ClusterName,
     pub server: ServerName,
-    revision: u64,
-    /// In the order of their ranks.
+    pub revision: u64,
+    /// Where that revision says that it is.
+    pub address: Option<Address>,
+    /// Releases up to 0.3.0 cannot read a greeting without it, and so could not say why they refuse it.
     members: Vec<ServerName>,
+    /// With the members that are leaving.
     servers: Vec<ServerName>,
     #[serde(with = "hex")]
     topology: [u8; 32],
     /// A one-way function of the fleet secret.
     #[serde(with = "hex")]
     secret: [u8; 32],
-    /// Only from the server that dialled. A release without detours ignores it, and sends none.
+    /// Only from the server that dialled.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub detour: Option<Key>,
+    /// The connection is for one errand, and is no link.
+    #[serde(default)]
+    pub errand: bool,
 }
 
 /// Worded from the side of the server that logs it.
@@ -44,10 +49,6 @@ pub enum Conflict {
     #[error("{found} answers at the address of {wanted}: check the peer addresses")]
     WrongServer { wanted: ServerName, found: ServerName },
     #[error(
-        "its ledger members are [{theirs}], and this server's [{ours}]: list the same, in the same order"
-    )]
-    Members { ours: String, theirs: String },
-    #[error(
         "its cluster.toml differs from this server's, but both say revision {0}: \
          copy one over the other, or raise `revision` in the newer"
     )]
@@ -59,26 +60,32 @@ pub enum Conflict {
 }
 
 impl Hello {
-    pub fn new(topology: &Topology, server: ServerName, secret: &FleetSecret) -> Self {
+    pub fn new(config: &ServerConfig) -> Self {
+        let ServerConfig { name, topology, cluster, peers, fleet_secret, .. } = config;
         Self {
             protocol: PROTOCOL,
             cluster: topology.cluster().clone(),
-            server,
+            server: name.clone(),
             revision: topology.revision(),
+            address: cluster.server(name).ok().map(|own| own.peer.clone()),
             members: topology.members().cloned().collect(),
-            servers: topology.servers().iter().map(|s| s.name.clone()).collect(),
+            servers: peers.keys().chain([name]).cloned().collect(),
             topology: topology.digest(),
-            secret: blake3::derive_key("floodwatch fleet secret fingerprint v1", &secret.0),
+            secret: blake3::derive_key("floodwatch fleet secret fingerprint v1", &fleet_secret.0),
             detour: None,
+            errand: false,
         }
     }
 
-    pub fn with_detour(&self, key: Key) -> Self {
-        Self { detour: Some(key), ..self.clone() }
+    pub fn with_detour(self, key: Key) -> Self {
+        Self { detour: Some(key), ..self }
     }
 
-    /// Both ends reach the same answer. Revisions may differ, so that a change can roll through the
-    /// cluster, but never the members: two lists could make two majorities.
+    pub fn for_errand(self) -> Self {
+        Self { errand: true, ..self }
+    }
+
+    /// Both ends reach the same answer. Revisions may differ, members included: who votes is for the log to say.
     pub fn check(&self, theirs: &Self) -> Result<(), Conflict> {
         let same_revision = self.revision == theirs.revision;
         let (older, newer) = if self.revision < theirs.revision { (self, theirs) } else { (theirs, self) };
@@ -88,8 +95,6 @@ impl Hello {
             Err(Conflict::Cluster { ours: self.cluster.clone(), theirs: theirs.cluster.clone() })
         } else if theirs.server == self.server {
             Err(Conflict::SameName)
-        } else if theirs.members != self.members {
-            Err(Conflict::Members { ours: list(&self.members), theirs: list(&theirs.members) })
         } else if same_revision && theirs.topology != self.topology {
             Err(Conflict::Topology(self.revision))
         } else if same_revision && theirs.secret != self.secret {
@@ -108,7 +113,7 @@ mod tests {
 
     use super::*;
 
-    const FIXTURE: &[u8] = include_bytes!("../../tests/fixtures/hello-v1.json");
+    const FIXTURE: &[u8] = include_bytes!("../../tests/fixtures/hello-v2.json");
 
     fn name(text: &str) -> ServerName {
         text.parse().unwrap()
@@ -124,40 +129,32 @@ mod tests {
     }
 
     #[test]
-    fn version_1_is_what_this_release_speaks() {
+    fn an_earlier_release_is_told_apart_by_its_version() {
+        let old = serde_json::from_slice(include_bytes!("../../tests/fixtures/hello-v1.json")).unwrap();
+        assert_eq!(meet(|theirs| *theirs = old), Err(Conflict::Protocol(1)));
+    }
+
+    #[test]
+    fn version_2_is_what_this_release_speaks() {
         let hello: Hello = serde_json::from_slice(FIXTURE).unwrap();
         assert_eq!(hello.protocol, PROTOCOL);
         assert_eq!(serde_json::to_vec(&hello).unwrap(), FIXTURE.trim_ascii_end());
     }
 
     #[test]
-    fn a_key_for_the_detour_leaves_the_greeting_at_version_1() {
-        let key = format!(r#"{{"id":1,"secret":"{}","next":2}}"#, "ab".repeat(32));
-        let plain: Hello = serde_json::from_slice(FIXTURE).unwrap();
-        let keyed = serde_json::to_string(&plain.with_detour(serde_json::from_str(&key).unwrap())).unwrap();
-        let fields = str::from_utf8(FIXTURE).unwrap().trim_end().strip_suffix('}').unwrap();
-        assert_eq!(keyed, format!(r#"{fields},"detour":{key}}}"#));
-        assert!(plain.detour.is_none() && serde_json::from_str::<Hello>(&keyed).unwrap().detour.is_some());
-    }
-
-    #[test]
-    fn a_new_revision_may_change_all_but_the_members() {
+    fn a_new_revision_may_change_anything() {
         assert_eq!(meet(|_| ()), Ok(()));
         let added = |h: &mut Hello| {
             (h.revision, h.topology, h.secret, h.server) = (8, [1; 32], [2; 32], name("s9"));
             h.servers.push(name("s9"));
+            h.members.push(name("s9"));
         };
         assert_eq!(meet(added), Ok(()));
-        let reordered = |h: &mut Hello| {
-            h.revision = 8;
-            h.members.reverse();
-        };
-        assert!(matches!(meet(reordered), Err(Conflict::Members { .. })));
     }
 
     #[test]
     fn mistakes_are_refused_by_kind() {
-        assert_eq!(meet(|h| h.protocol = 2), Err(Conflict::Protocol(2)));
+        assert_eq!(meet(|h| h.protocol = 3), Err(Conflict::Protocol(3)));
         assert!(matches!(meet(|h| h.cluster = "other".parse().unwrap()), Err(Conflict::Cluster { .. })));
         assert_eq!(meet(|h| h.server = name("s0")), Err(Conflict::SameName));
         assert_eq!(meet(|h| h.topology = [1; 32]), Err(Conflict::Topology(7)));

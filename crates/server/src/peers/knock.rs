@@ -2,11 +2,14 @@
 //!
 //! The kernel sends a lost SYN again only after a second, and a link would stay down for all of it.
 
+use std::time::Duration;
+
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::timeout;
 
-use super::REDIAL;
+/// A peer that starts dials this server, which cuts the wait short. So this only matters after a cut.
+pub const REDIAL: Duration = Duration::from_millis(100);
 
 /// Starts another attempt every `REDIAL` until one ends, either way. Earlier ones stay open, so that a
 /// distant peer has time to answer. The caller bounds the wait, and with it their number.
@@ -22,8 +25,6 @@ pub async fn knock<F: Future>(attempt: impl Fn() -> F) -> F::Output {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use tokio::time::{Instant, sleep};
 
     use super::*;

@@ -2,6 +2,7 @@
 //!
 //! A frame is a big-endian 32-bit length and that many bytes. The first frame each way is a `Hello`.
 //! After it, the server that dialled sends messages in postcard, and both send empty frames when idle.
+//! Or it sends one errand, and gets one answer.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +12,10 @@ use bytes::{Bytes, BytesMut};
 use floodwatch_model::names::ServerName;
 use floodwatch_node::Message;
 use futures_util::{SinkExt, StreamExt};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::sync::{Semaphore, mpsc};
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
 
@@ -22,11 +26,13 @@ use crate::tls::Stream;
 
 const HEARTBEAT: Duration = Duration::from_millis(250);
 /// After this much silence, a new connection is quicker than TCP's own backoff.
-const SILENCE: Duration = Duration::from_secs(1);
+pub const SILENCE: Duration = Duration::from_secs(1);
 /// Heartbeats may still come while what this server sends is stuck, and TCP would back off for minutes.
 pub const STUCK: Duration = Duration::from_secs(5);
 const MAX_HELLO_BYTES: usize = 32 << 10;
-const MAX_FRAME_BYTES: usize = 16 << 20;
+/// A checkpoint, or a revision with its prefixes.
+pub const MAX_FRAME_BYTES: usize = 128 << 20;
+const ERRAND_TIME: Duration = Duration::from_secs(30);
 
 pub struct Wire(Framed<Stream, LengthDelimitedCodec>);
 
@@ -45,6 +51,37 @@ impl Wire {
         let theirs = serde_json::from_slice(&frame.context(STRANGER)?).context(STRANGER)?;
         framed.codec_mut().set_max_frame_length(MAX_FRAME_BYTES);
         Ok((Self(framed), theirs))
+    }
+
+    pub async fn ask<A: DeserializeOwned>(mut self, question: &impl Serialize) -> Result<A> {
+        let ask = async {
+            self.put(question).await?;
+            self.take().await
+        };
+        timeout(ERRAND_TIME, ask).await.ok().context("it does not answer")?
+    }
+
+    /// `answer` may block.
+    pub async fn answer<Q: DeserializeOwned + Send + 'static, A: Serialize + Send + 'static>(
+        mut self,
+        answer: impl FnOnce(Q) -> A + Send + 'static,
+    ) -> Result<()> {
+        let serve = async {
+            let question = self.take().await?;
+            let answer = spawn_blocking(move || answer(question)).await?;
+            self.put(&answer).await
+        };
+        timeout(ERRAND_TIME, serve).await.ok().context("its errand took too long")?
+    }
+
+    fn put<T: Serialize>(&mut self, value: &T) -> impl Future<Output = Result<()>> + use<'_, T> {
+        let frame = postcard::to_stdvec(value);
+        async { Ok(self.0.send(Bytes::from(frame?)).await?) }
+    }
+
+    async fn take<T: DeserializeOwned>(&mut self) -> Result<T> {
+        let frame = self.0.next().await.context("it closed the connection")??;
+        postcard::from_bytes(&frame).context("it sent a malformed message")
     }
 
     /// Sends the queue's messages until the connection fails.

@@ -9,7 +9,6 @@ mod lanes;
 mod seal;
 mod strain;
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
@@ -100,8 +99,8 @@ impl Detour {
         }
     }
 
-    async fn keep_sending(self: Arc<Self>, socket: Arc<UdpSocket>, most: usize) {
-        let mut beats = interval(BEAT);
+    pub async fn keep_sending(self: Arc<Self>, socket: Arc<UdpSocket>, peers: usize) {
+        let (mut beats, most) = (interval(BEAT), (BEAT_DATAGRAMS / peers).max(1));
         loop {
             self.filled.notified().await;
             beats.reset_immediately();
@@ -122,33 +121,30 @@ impl Detour {
         count > 0
     }
 
-    fn open(&self, datagram: &[u8]) -> Result<Option<Message>, Foreign> {
+    pub fn open(&self, datagram: &[u8]) -> Result<Option<Message>, Foreign> {
         let whole = self.opener.lock().as_mut().ok_or(Foreign)?.open(datagram)?;
         let message = whole.map(|bytes| postcard::from_bytes(&bytes).map_err(|_| Foreign)).transpose()?;
         Ok(message.inspect(|_| _ = self.metrics.detoured.inc()))
     }
 }
 
-/// Carries all detours, on the UDP port with the number of the peers' TCP port. A configuration may give
-/// that port to reports, and the server must still start.
-pub async fn serve(
-    listen: SocketAddr,
-    detours: BTreeMap<ServerName, Arc<Detour>>,
+/// All detours share the UDP port with the number of the peers' TCP port. A configuration may give that port
+/// to reports, and the server must still start.
+pub fn bind(listen: SocketAddr) -> Option<Arc<UdpSocket>> {
+    let socket = bind::udp(listen).and_then(UdpSocket::from_std).map(Arc::new);
+    socket.inspect_err(|error| warn!("cannot use UDP {listen}, so loss will slow the links to peers: {error}")).ok()
+}
+
+pub async fn receive(
+    socket: Arc<UdpSocket>,
+    open: impl Fn(&[u8]) -> Option<(ServerName, Option<Message>)>,
     inputs: mpsc::Sender<Input>,
     foreign: Counter,
 ) {
-    let socket = match bind::udp(listen).and_then(UdpSocket::from_std) {
-        Ok(socket) => Arc::new(socket),
-        Err(error) => return warn!("cannot use UDP {listen}, so loss will slow the links to peers: {error}"),
-    };
-    for detour in detours.values() {
-        tokio::spawn(detour.clone().keep_sending(socket.clone(), (BEAT_DATAGRAMS / detours.len()).max(1)));
-    }
     let mut buffer = [0; MAX_DATAGRAM_BYTES];
     loop {
-        let datagram = socket.recv(&mut buffer).await.map_or(&[][..], |len| &buffer[..len]);
-        match detours.iter().find_map(|(from, detour)| Some((from, detour.open(datagram).ok()?))) {
-            Some((from, Some(message))) => _ = inputs.send(Input::Message(from.clone(), message, None)).await,
+        match open(socket.recv(&mut buffer).await.map_or(&[][..], |len| &buffer[..len])) {
+            Some((from, Some(message))) => _ = inputs.send(Input::Message(from, message, None)).await,
             Some((_, None)) => {}
             None if foreign.inc().is_multiple_of(FOREIGN_PER_BEAT) => sleep(BEAT).await,
             None => {}

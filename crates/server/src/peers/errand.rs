@@ -1,0 +1,45 @@
+//! What one server may ask of another outside the log. These are rare, and may be large.
+
+use anyhow::Result;
+use bytes::Bytes;
+use floodwatch_model::names::RegionName;
+use floodwatch_model::verdict::Verdict;
+use floodwatch_store::Digest;
+use floodwatch_store::format1::{self, Summary};
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+pub enum Errand {
+    /// Check a revision that is about to be logged, and keep it on disk.
+    HoldRevision(Bytes),
+    FetchRevision { number: u64, digest: Digest },
+    /// Say what kind of disk you have.
+    DescribeDisk,
+    /// Verdicts from the ledger of format 1.
+    FetchOld { region: RegionName, after: u64 },
+    FetchVerdict { region: RegionName, seq: u64 },
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Outcome {
+    Held,
+    Revision(Bytes),
+    /// It belongs to a ledger of format 2.
+    NewDisk,
+    /// It does not, and has this in format 1.
+    OldDisk(Option<Summary>),
+    Old(Vec<format1::Verdict>),
+    Verdict(Option<Verdict>),
+}
+
+/// A refusal is in words for the operator.
+pub type Answer = Result<Outcome, String>;
+
+/// Runs the errands of peers. It may wait for the disk.
+pub trait Desk: Fn(Errand) -> Result<Outcome> + Send + Sync + 'static {}
+
+impl<F: Fn(Errand) -> Result<Outcome> + Send + Sync + 'static> Desk for F {}
+
+pub fn run(desk: &dyn Desk, errand: Errand) -> Answer {
+    desk(errand).map_err(|error| format!("{error:#}"))
+}

@@ -1,0 +1,178 @@
+//! The sending ends: a link to each server of the revision in force.
+//!
+//! A peer with a newer revision is also dialled, at the address that it gives. So a member that has moved
+//! is reached even while the log cannot commit the move without it.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use floodwatch_config::{Address, ServerConfig};
+use floodwatch_model::names::ServerName;
+use floodwatch_model::topology::MAX_SERVERS;
+use floodwatch_node::Message;
+use parking_lot::Mutex;
+use tokio::net::UdpSocket;
+use tokio::sync::{Notify, mpsc};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use tracing::{info, warn};
+
+use super::detour::Detour;
+use super::hello::{Conflict, Hello};
+use super::knock::REDIAL;
+use super::local::Local;
+use crate::metrics::{LinkMetrics, Metrics};
+
+const QUEUE: usize = 1024;
+
+pub struct Links {
+    local: Arc<Local>,
+    socket: Option<Arc<UdpSocket>>,
+    metrics: Arc<Metrics>,
+    table: Mutex<Table>,
+}
+
+struct Table {
+    config: Arc<ServerConfig>,
+    /// Where peers say that they are, and by which revision.
+    newer: BTreeMap<ServerName, (u64, Address)>,
+    links: BTreeMap<ServerName, Link>,
+}
+
+struct Link {
+    queue: mpsc::Sender<Message>,
+    dialler: Arc<Dialler>,
+    /// They end with the link.
+    _tasks: JoinSet<()>,
+}
+
+struct Dialler {
+    peer: ServerName,
+    address: Address,
+    detour: Arc<Detour>,
+    /// Tells it that its peer is back.
+    redial: Notify,
+    metrics: LinkMetrics,
+}
+
+impl Links {
+    pub fn new(
+        local: Arc<Local>,
+        socket: Option<Arc<UdpSocket>>,
+        metrics: Arc<Metrics>,
+        config: Arc<ServerConfig>,
+    ) -> Self {
+        let table = Table { config, newer: BTreeMap::new(), links: BTreeMap::new() }.into();
+        let links = Self { local, socket, metrics, table };
+        links.align(&mut links.table.lock());
+        links
+    }
+
+    pub fn reconfigure(&self, config: Arc<ServerConfig>) {
+        let mut table = self.table.lock();
+        table.config = config;
+        self.align(&mut table);
+    }
+
+    /// A peer has dialled this server, and proved its name.
+    pub fn on_greeted(&self, theirs: &Hello) {
+        let mut table = self.table.lock();
+        table.newer.remove(&theirs.server);
+        if let Some(address) = theirs.address.clone().filter(|_| table.newer.len() < MAX_SERVERS) {
+            table.newer.insert(theirs.server.clone(), (theirs.revision, address));
+        }
+        self.align(&mut table);
+        if let Some(Link { dialler, .. }) = table.links.get(&theirs.server) {
+            theirs.detour.clone().into_iter().for_each(|key| dialler.detour.trust(key));
+            dialler.redial.notify_waiters();
+        }
+    }
+
+    fn align(&self, Table { config, newer, links }: &mut Table) {
+        newer.retain(|_, (revision, _)| *revision > config.topology.revision());
+        let mut wanted = config.peers.clone();
+        for (peer, (_, address)) in newer.iter() {
+            // Nothing leaves loopback without TLS.
+            if address.is_loopback() || config.peer_tls.is_some() {
+                wanted.insert(peer.clone(), config.file.peers.get(peer).unwrap_or(address).clone());
+            }
+        }
+        for (peer, _) in links.extract_if(.., |peer, _| !wanted.contains_key(peer)) {
+            self.metrics.forget_link(&peer);
+        }
+        let count = wanted.len();
+        for (peer, address) in wanted {
+            let old = links.get(&peer).map(|link| &link.dialler);
+            if old.is_some_and(|old| old.address == address) {
+                continue;
+            }
+            let metrics = self.metrics.link(&peer);
+            metrics.up.set(0);
+            let detour = old.map_or_else(|| Detour::new(metrics.clone()).into(), |old| old.detour.clone());
+            let dialler = Arc::new(Dialler { peer: peer.clone(), address, detour, redial: Notify::new(), metrics });
+            let ((sender, queue), mut tasks) = (mpsc::channel(QUEUE), JoinSet::new());
+            tasks.spawn(dialler.clone().keep_dialling(self.local.clone(), queue));
+            if let Some(socket) = &self.socket {
+                tasks.spawn(dialler.detour.clone().keep_sending(socket.clone(), count));
+            }
+            links.insert(peer, Link { queue: sender, dialler, _tasks: tasks });
+        }
+    }
+
+    pub fn addresses(&self) -> Vec<(ServerName, Address)> {
+        self.table.lock().links.iter().map(|(peer, link)| (peer.clone(), link.dialler.address.clone())).collect()
+    }
+
+    pub fn send(&self, to: &ServerName, message: Message) {
+        let table = self.table.lock();
+        let Some(link) = table.links.get(to) else { return };
+        link.dialler.detour.offer(&message);
+        if link.queue.try_send(message).is_err() {
+            link.dialler.metrics.dropped.inc();
+        }
+    }
+
+    /// The peer that sealed a datagram, and the message that it completes.
+    pub fn open(&self, datagram: &[u8]) -> Option<(ServerName, Option<Message>)> {
+        let open = |Link { dialler, .. }: &Link| Some((dialler.peer.clone(), dialler.detour.open(datagram).ok()?));
+        self.table.lock().links.values().find_map(open)
+    }
+}
+
+impl Dialler {
+    async fn keep_dialling(self: Arc<Self>, local: Arc<Local>, mut queue: mpsc::Receiver<Message>) {
+        let Self { peer, address, detour, redial, metrics } = &*self;
+        loop {
+            let dialled = local.dial(peer, address, local.hello().with_detour(detour.key())).await;
+            metrics.conflict.set(dialled.as_ref().is_err_and(|error| error.is::<Conflict>()).into());
+            match dialled {
+                Ok((wire, (at, socket))) => {
+                    info!("linked to {peer}");
+                    detour.on_linked(at, socket);
+                    metrics.up.set(1);
+                    if let Err(error) = wire.send_all(&mut queue).await {
+                        warn!("lost the link to {peer}: {error:#}");
+                    }
+                    metrics.up.set(0);
+                    detour.on_unlinked();
+                }
+                Err(error) => {
+                    if is_refusal(&error) {
+                        detour.on_refused();
+                    }
+                    local.complain(format!("no link to {peer} at {address}: {error:#}"));
+                }
+            }
+            while queue.try_recv().is_ok() {
+                metrics.dropped.inc();
+            }
+            _ = timeout(REDIAL, redial.notified()).await;
+        }
+    }
+}
+
+/// Whether a dial failed on an answer, and not for lack of one.
+fn is_refusal(error: &anyhow::Error) -> bool {
+    error.is::<Conflict>() || error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::ConnectionRefused)
+}

@@ -1,0 +1,118 @@
+//! This server's end of every connection to a peer: who it is, and whom it will talk to.
+
+use std::collections::HashMap;
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::{AsFd, OwnedFd};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use floodwatch_config::{Address, ServerConfig};
+use floodwatch_daemon::dns;
+use floodwatch_model::names::ServerName;
+use parking_lot::Mutex;
+use socket2::SockRef;
+use tokio::net::TcpStream;
+use tokio::sync::watch;
+use tokio::time::timeout;
+use tracing::warn;
+
+use super::doorman::Doorman;
+use super::hello::{Conflict, Hello};
+use super::knock::knock;
+use super::wire::{SILENCE, STUCK, Wire, promptly};
+use crate::tls::{MutualTls, Stream};
+
+const REPEAT_COMPLAINT: Duration = Duration::from_secs(60);
+const MAX_COMPLAINTS: usize = 512;
+
+pub struct Local {
+    hello: watch::Sender<Hello>,
+    tls: Option<MutualTls>,
+    doorman: Doorman,
+    complaints: Mutex<HashMap<String, Instant>>,
+}
+
+impl Local {
+    pub fn new(config: &ServerConfig) -> Result<Self> {
+        Ok(Self {
+            hello: watch::Sender::new(Hello::new(config)),
+            tls: config.peer_tls.as_ref().map(MutualTls::new).transpose().context("in [tls]")?,
+            doorman: Doorman::default(),
+            complaints: Mutex::default(),
+        })
+    }
+
+    pub fn reconfigure(&self, config: &ServerConfig) {
+        self.hello.send_replace(Hello::new(config));
+    }
+
+    pub fn hello(&self) -> Hello {
+        self.hello.borrow().clone()
+    }
+
+    /// With the address that answered, and the connection's socket.
+    pub async fn dial(
+        &self,
+        peer: &ServerName,
+        address: &Address,
+        ours: Hello,
+    ) -> Result<(Wire, (SocketAddr, OwnedFd))> {
+        let known = dns::lookup(address).await?;
+        self.doorman.expect(peer, known.iter().map(SocketAddr::ip).collect());
+        // Each address has its turn, however many before it are silent.
+        let tcp = timeout(SILENCE * known.len() as u32, knock(|| dns::connect(address))).await;
+        let tcp = tcp.ok().context("it does not answer")??;
+        tcp.set_nodelay(true)?;
+        SockRef::from(&tcp).set_tcp_user_timeout(Some(STUCK))?;
+        let socket = (tcp.peer_addr()?, tcp.as_fd().try_clone_to_owned()?);
+        let stream = match &self.tls {
+            Some(tls) => promptly(tls.connect(peer, tcp)).await?,
+            None => Box::new(tcp),
+        };
+        let (wire, theirs) = Wire::greet(stream, &ours).await?;
+        ours.check(&theirs)?;
+        if theirs.server != *peer {
+            return Err(Conflict::WrongServer { wanted: peer.clone(), found: theirs.server }.into());
+        }
+        Ok((wire, socket))
+    }
+
+    pub async fn answer(&self, tcp: TcpStream, from: IpAddr) -> Result<(Wire, Hello)> {
+        let handshake = async {
+            tcp.set_nodelay(true)?;
+            let (stream, credential): (Stream, _) = match &self.tls {
+                Some(tls) => promptly(tls.accept(tcp)).await.map(|(stream, shown)| (stream, Some(shown)))?,
+                None => (Box::new(tcp), None),
+            };
+            let ours = self.hello();
+            let (wire, theirs) = Wire::greet(stream, &ours).await?;
+            if let Some(credential) = credential {
+                credential.check_holder(&theirs.server)?;
+            }
+            ours.check(&theirs).with_context(|| format!("server {}", theirs.server))?;
+            Ok((wire, theirs))
+        };
+        self.doorman.admit(from, handshake).await
+    }
+
+    /// Ends when a change of the configuration no longer admits the peer.
+    pub async fn until_conflict(&self, theirs: &Hello) -> Conflict {
+        let mut ours = self.hello.subscribe();
+        loop {
+            if let Err(conflict) = ours.borrow_and_update().check(theirs) {
+                return conflict;
+            }
+            _ = ours.changed().await;
+        }
+    }
+
+    /// Logs a trouble once a minute, however often it recurs, and a bounded number of different ones.
+    pub fn complain(&self, trouble: String) {
+        let mut complaints = self.complaints.lock();
+        complaints.retain(|_, logged| logged.elapsed() < REPEAT_COMPLAINT);
+        if complaints.len() < MAX_COMPLAINTS && !complaints.contains_key(&trouble) {
+            warn!("{trouble}");
+            complaints.insert(trouble, Instant::now());
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! The configuration in force.
+//!
+//! The log names a revision by its hash, once a majority of the members hold it. Each server then takes it from
+//! its own disk or from a peer, and starts from it in future, unless its `cluster.toml` has a higher number.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use floodwatch_config::{Address, ClusterFile, ServerConfig, parse_toml};
+use floodwatch_model::names::ServerName;
+use floodwatch_record::Revision;
+use floodwatch_store::{Store, digest_of};
+use futures_util::future::select_ok;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+use tracing::{error, info, warn};
+
+use crate::peers::{Errand, Outcome, Peers};
+
+const RETRY: Duration = Duration::from_millis(250);
+
+/// What a revision's hash covers.
+#[derive(Serialize, Deserialize)]
+pub struct Contents {
+    /// All of `cluster.toml`.
+    pub file: String,
+    /// The members that the file drops. They vote until the log has removed them, so they must stay in reach.
+    pub leaving: BTreeMap<ServerName, Address>,
+}
+
+impl Contents {
+    pub fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("plain data always fits a vector").into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<(ClusterFile, BTreeMap<ServerName, Address>)> {
+        let Self { file, leaving } = postcard::from_bytes(bytes).context("this is not a revision")?;
+        Ok((parse_toml(&file)?, leaving))
+    }
+}
+
+/// What a server with this file runs with, once the log has put `revision` in force.
+fn configure(own: &ServerConfig, revision: &[u8]) -> Result<ServerConfig> {
+    let (cluster, leaving) = Contents::decode(revision)?;
+    let mut config = own.with_cluster(cluster)?;
+    let reached_at = |(name, address)| own.file.peers.get_key_value(&name).map_or((name, address), |(n, a)| (n.clone(), a.clone()));
+    config.peers.extend(leaving.into_iter().map(reached_at));
+    Ok(config)
+}
+
+pub struct Revisions {
+    store: Store,
+    config: watch::Sender<Arc<ServerConfig>>,
+    /// With the members at the log's head.
+    logged: watch::Sender<(Option<Revision>, BTreeSet<ServerName>)>,
+}
+
+impl Revisions {
+    pub fn open(from_files: ServerConfig, store: Store) -> Result<Self> {
+        let applied = store.revision_in_force().map(|revision| configure(&from_files, &revision)).transpose();
+        let config = match applied.context("in the revision that was last applied")? {
+            Some(applied) if applied.cluster.revision >= from_files.cluster.revision => {
+                if applied.cluster != from_files.cluster {
+                    let (number, path) = (applied.cluster.revision, from_files.file.cluster.display());
+                    info!("revision {number} was applied, and is in force in place of {path}");
+                }
+                applied
+            }
+            _ => from_files,
+        };
+        Ok(Self { store, config: watch::Sender::new(config.into()), logged: Default::default() })
+    }
+
+    pub fn config(&self) -> Arc<ServerConfig> {
+        self.config.borrow().clone()
+    }
+
+    pub fn watch(&self) -> watch::Receiver<Arc<ServerConfig>> {
+        self.config.subscribe()
+    }
+
+    /// What the node knows now. It is cheap if nothing has changed.
+    pub fn on_logged<'a>(&self, revision: Option<&Revision>, members: impl Iterator<Item = &'a ServerName> + Clone) {
+        self.logged.send_if_modified(|logged| {
+            let is_news = logged.0.as_ref() != revision || !logged.1.iter().eq(members.clone());
+            if is_news {
+                *logged = (revision.cloned(), members.cloned().collect());
+            }
+            is_news
+        });
+    }
+
+    /// The newest revision in the log, and the members, fenced ones too.
+    pub fn logged(&self) -> watch::Receiver<(Option<Revision>, BTreeSet<ServerName>)> {
+        self.logged.subscribe()
+    }
+
+    /// Keeps a revision on disk, unless this server could not run with it. It waits for the disk.
+    pub fn hold(&self, revision: &[u8]) -> Result<()> {
+        let ((cluster, _), own) = (Contents::decode(revision)?, self.config());
+        let number = cluster.revision;
+        ensure!(
+            number != own.cluster.revision || cluster == own.cluster,
+            "it runs with another cluster.toml that also says revision {number}"
+        );
+        if cluster.server(&own.name).is_ok() {
+            own.with_cluster(cluster)?;
+        }
+        Ok(self.store.hold_revision(number, revision)?)
+    }
+
+    /// It waits for the disk.
+    pub fn held(&self, number: u64, digest: &[u8; 32]) -> Option<Bytes> {
+        self.store.revision(number, digest).map(Bytes::from)
+    }
+
+    /// Puts each revision that the log names in force. `take` hands it to the rest of the server.
+    pub async fn follow(self: Arc<Self>, peers: Peers, take: impl AsyncFn(Arc<ServerConfig>)) {
+        let (mut logged, mut taken, mut has_warned) = (self.logged(), None, false);
+        loop {
+            let (revision, members) = logged.borrow_and_update().clone();
+            if let Some(revision) = revision.filter(|revision| taken != Some(revision.digest)) {
+                let Some(bytes) = self.fetch(&peers, &revision).await else {
+                    if !std::mem::replace(&mut has_warned, true) {
+                        warn!("no server in reach holds revision {}: still asking", revision.number);
+                    }
+                    _ = timeout(RETRY, logged.changed()).await;
+                    continue;
+                };
+                (taken, has_warned) = (Some(revision.digest), false);
+                self.adopt(revision, bytes, &take).await;
+            }
+            self.forget_those_that_left(&members);
+            _ = logged.changed().await;
+        }
+    }
+
+    async fn fetch(self: &Arc<Self>, peers: &Peers, &Revision { number, digest, .. }: &Revision) -> Option<Bytes> {
+        let own = self.clone();
+        if let Ok(Some(held)) = spawn_blocking(move || own.held(number, &digest)).await {
+            return Some(held);
+        }
+        let ask = async |(peer, address): (ServerName, Address)| {
+            match peers.ask(&peer, &address, &Errand::FetchRevision { number, digest }).await? {
+                Outcome::Revision(bytes) if digest_of(&bytes) == digest => Ok(bytes),
+                _ => bail!("it sent another revision"),
+            }
+        };
+        let asked: Vec<_> = peers.addresses().into_iter().map(|peer| Box::pin(ask(peer))).collect();
+        if asked.is_empty() { None } else { select_ok(asked).await.ok().map(|(bytes, _)| bytes) }
+    }
+
+    async fn adopt(&self, revision: Revision, bytes: Bytes, take: impl AsyncFn(Arc<ServerConfig>)) {
+        let (Revision { number, digest, .. }, own, held) = (revision, self.config(), bytes.clone());
+        if number < own.cluster.revision {
+            return;
+        }
+        let config = match spawn_blocking(move || configure(&own, &held)).await.expect("a panic aborts") {
+            Ok(config) => Arc::new(config),
+            Err(error) => return error!("this server cannot run with revision {number}: {error:#}"),
+        };
+        let old = self.config.send_replace(config.clone());
+        if old.listen != config.listen {
+            warn!("revision {number} gives this server other addresses: restart it to listen on them");
+        }
+        if old.cluster != config.cluster {
+            take(config).await;
+            info!("revision {number} is in force");
+        }
+        // A full or slow disk must not hold it up. Without the file, the next start fetches it again.
+        let store = self.store.clone();
+        let save = move || store.hold_revision(number, &bytes).and_then(|()| store.put_in_force(number, &digest));
+        if let Ok(Err(error)) = spawn_blocking(save).await {
+            warn!("cannot save revision {number}: {error}");
+        }
+    }
+
+    fn forget_those_that_left(&self, members: &BTreeSet<ServerName>) {
+        self.config.send_if_modified(|config| {
+            let has_left = |peer: &ServerName| !members.contains(peer) && config.cluster.server(peer).is_err();
+            let left: Vec<_> = config.peers.keys().filter(|peer| has_left(peer)).cloned().collect();
+            let is_news = !left.is_empty() && !members.is_empty();
+            if is_news {
+                Arc::make_mut(config).peers.retain(|peer, _| !left.contains(peer));
+            }
+            is_news
+        });
+    }
+}
