@@ -10,7 +10,7 @@ use floodwatch_config::ServerConfig;
 use floodwatch_model::names::{RegionName, ServerName};
 use nix::unistd::geteuid;
 
-use crate::{history, members};
+use crate::{history, recovery};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -24,7 +24,7 @@ pub enum Command {
 
 #[derive(Subcommand)]
 pub enum Ledger {
-    /// Check the ledger's file, and print its members and each region's latest verdict
+    /// Check all of the ledger, and print its members and each region's latest verdict; exits 1 on damage
     #[command(after_help = "Example:\n  floodwatch ledger show --config server-s0.toml")]
     Show(Server),
     /// Write the history to a new file (for a running server, use `floodwatch backup`)
@@ -34,7 +34,10 @@ pub enum Ledger {
         server: Server,
         file: PathBuf,
     },
-    /// Add the verdicts of a backup that this server lacks; nothing is ever removed
+    /// Add what this server lacks from a backup; nothing is ever removed
+    ///
+    /// In an empty data directory this founds a new ledger on the backup. Do that on one member only, and
+    /// start the others empty.
     #[command(after_help = "Example:\n  floodwatch ledger restore --config server-s0.toml monday.backup")]
     Restore {
         #[command(flatten)]
@@ -60,18 +63,18 @@ pub enum Ledger {
         #[command(flatten)]
         change: Change,
     },
-    /// Take on the members that cluster.toml now names, as when a dead one is replaced
+    /// Found a new ledger on what is left, after most members have lost their disks
     ///
-    /// Stop every member, edit cluster.toml, run this on each server that was a member before, and
-    /// start them all.
-    #[command(after_help = "Example:\n  floodwatch ledger replace --config server-s0.toml")]
-    Replace(Change),
-    /// Go on with what is left after most members have lost their disks
-    ///
-    /// First restore the longest history that you can find. Then run this on each member that lost its
-    /// disk, and start them all.
+    /// Stop every server. Run this on the one member with the longest history, empty the data directory of
+    /// every other server, and start them all.
     #[command(after_help = "Example:\n  floodwatch ledger recover --config server-s0.toml")]
-    Recover(Change),
+    Recover {
+        /// Go on although this disk holds no history, so that every region starts again at seq 1
+        #[arg(long)]
+        from_nothing: bool,
+        #[command(flatten)]
+        change: Change,
+    },
 }
 
 #[derive(Args)]
@@ -87,9 +90,11 @@ pub struct Server {
 impl Server {
     fn load(self) -> Result<ServerConfig> {
         let config = ServerConfig::load(&self.config)?;
-        let data_dir = self.data_dir.unwrap_or(config.data_dir);
-        refuse_root_in_a_folder_of_others(&data_dir)?;
-        Ok(ServerConfig { data_dir, ..config })
+        Ok(ServerConfig { data_dir: self.data_dir.unwrap_or(config.data_dir), ..config })
+    }
+
+    fn load_to_write(self) -> Result<ServerConfig> {
+        self.load().and_then(|config| refuse_root_in_a_folder_of_others(&config.data_dir).map(|()| config))
     }
 }
 
@@ -116,14 +121,15 @@ pub struct Change {
 pub fn run(Command::Ledger(command): Command) -> Result<ExitCode> {
     let done = |result: Result<()>| result.map(|()| ExitCode::SUCCESS);
     match command {
-        Ledger::Show(server) => done(history::show(&server.load()?)),
+        Ledger::Show(server) => history::show(&server.load()?),
         Ledger::Backup { server, file } => done(history::backup(&server.load()?, &file)),
-        Ledger::Restore { server, file } => done(history::restore(&server.load()?, &file)),
+        Ledger::Restore { server, file } => recovery::restore(&server.load_to_write()?, &file),
         Ledger::Export { file, region, csv } => done(history::export(&file, region.as_ref(), csv)),
         Ledger::StartWithout { dead, change } => {
-            members::start_without(&change.server.load()?, dead.into_iter().collect(), change.accept_risk)
+            recovery::start_without(&change.server.load_to_write()?, dead.into_iter().collect(), change.accept_risk)
         }
-        Ledger::Replace(change) => members::replace(&change.server.load()?, change.accept_risk),
-        Ledger::Recover(change) => members::recover(&change.server.load()?, change.accept_risk),
+        Ledger::Recover { from_nothing, change } => {
+            recovery::recover(&change.server.load_to_write()?, from_nothing, change.accept_risk)
+        }
     }
 }

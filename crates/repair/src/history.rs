@@ -1,38 +1,72 @@
-//! Commands that read or add verdicts. None of them can lose one.
+//! Commands that only read. They open no file of the ledger for writing.
 
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
+use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_config::{Draft, ServerConfig};
-use floodwatch_ledger::{Backup, Offline};
 use floodwatch_model::names::{RegionName, list};
 use floodwatch_model::time::Epoch;
 use floodwatch_model::verdict::{Deviations, FloodKind, Ruling, Verdict};
+use floodwatch_store::format1::OldLedger;
+use floodwatch_store::{Backup, Founding};
 use serde::Serialize;
 
-pub fn show(config: &ServerConfig) -> Result<()> {
-    let ledger = Offline::open(&config.data_dir, &config.topology)?;
-    println!("members: {}", list(ledger.members()));
-    println!("this disk has {} as a member", if ledger.joined() { "served" } else { "never served" });
-    print_heads(&ledger);
-    Ok(())
+use crate::disk::{Disk, Holds};
+
+pub fn show(config: &ServerConfig) -> Result<ExitCode> {
+    let disk = Disk::read(config)?;
+    let (store, stored) = match &disk.holds {
+        Holds::Nothing => return Err(disk.missing()),
+        Holds::New(stored) => (&disk.store, stored),
+        Holds::Old(old) => {
+            println!("ledger: of an earlier release, not yet upgraded");
+            println!("members: {}", list(&old.summary().owner.members));
+            print_old_heads(old);
+            return Ok(ExitCode::SUCCESS);
+        }
+    };
+    println!("ledger: {}", list(store.ledger()));
+    if let Some(members) = stored.meta.as_ref().and_then(|meta| meta.members()) {
+        println!("members: {}", list(members.all()));
+        members.fenced.iter().for_each(|fenced| println!("the others go on without {fenced}"));
+    }
+    print_heads(&Founding::on_what_is_left(store, stored)?);
+    store.scrub()?;
+    println!("slots still to come from peers: {}", store.missing());
+    println!("damaged pieces: {}", store.damage().found());
+    Ok(if store.damage().found() == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-pub fn print_heads(ledger: &Offline) {
-    println!("verdicts on this disk: {}", ledger.heads().map(|head| head.seq).sum::<u64>());
-    for Verdict { region, seq, epoch, status, .. } in ledger.heads() {
-        let status = if *status == Ruling::Attack { "attack" } else { "clear" };
+pub fn print_heads(history: &Founding) {
+    println!("last slot: {}", history.base().number);
+    let heads = history.state().regions().filter_map(|(name, region)| Some((name.clone(), region.head()?)));
+    print_table(heads.map(|(name, head)| (name, head.seq, head.epoch, head.status)).collect());
+}
+
+pub fn print_old_heads(old: &OldLedger) {
+    let heads = old.summary().heads().cloned().map(Verdict::from);
+    print_table(heads.map(|head| (head.region, head.seq, head.epoch, head.status)).collect());
+}
+
+fn print_table(heads: Vec<(RegionName, u64, Epoch, Ruling)>) {
+    println!("verdicts on this disk: {}", heads.iter().map(|(_, seq, ..)| seq).sum::<u64>());
+    for (region, seq, epoch, status) in heads {
+        let status = if status == Ruling::Attack { "attack" } else { "clear" };
         println!("  {region:<12} seq {seq:<10} epoch {:<12} {status}", epoch.0);
     }
 }
 
 pub fn backup(config: &ServerConfig, path: &Path) -> Result<()> {
     ensure!(!path.exists(), "{} exists already: choose another name", path.display());
-    let ledger = Offline::open(&config.data_dir, &config.topology)?;
+    let disk = Disk::read(config)?;
     let write = || -> Result<u64> {
         let draft = Draft::new(path)?;
-        let count = ledger.backup(draft.file())?;
+        let count = match &disk.holds {
+            Holds::Old(old) => old.backup(draft.file())?,
+            _ => disk.store.backup(draft.file())?,
+        };
         draft.create()?;
         Ok(count)
     };
@@ -41,20 +75,8 @@ pub fn backup(config: &ServerConfig, path: &Path) -> Result<()> {
     Ok(())
 }
 
-fn open_backup(path: &Path) -> Result<Backup> {
+pub fn open_backup(path: &Path) -> Result<Backup> {
     Backup::open(path).with_context(|| format!("reading {}", path.display()))
-}
-
-pub fn restore(config: &ServerConfig, path: &Path) -> Result<()> {
-    let mut backup = open_backup(path)?;
-    let mut ledger = Offline::open_or_create(&config.data_dir, &config.topology)?;
-    println!(
-        "added {} verdicts to the ledger in {}",
-        ledger.restore(&mut backup)?,
-        config.data_dir.display()
-    );
-    print_heads(&ledger);
-    Ok(())
 }
 
 #[derive(Serialize)]
@@ -73,10 +95,14 @@ struct Row {
     heard: u32,
     roster: u32,
     distance: Deviations,
+    /// Each attack as its id, `=` and its victim.
+    began: String,
+    ended: String,
 }
 
 impl From<Verdict> for Row {
-    fn from(Verdict { region, seq, epoch, status, evidence, .. }: Verdict) -> Self {
+    fn from(Verdict { region, seq, epoch, status, evidence, began, ended, .. }: Verdict) -> Self {
+        let spaced = |words: Vec<String>| words.join(" ");
         Self {
             region,
             seq,
@@ -84,13 +110,15 @@ impl From<Verdict> for Row {
             unix_ms: epoch.start().0,
             status,
             kind: evidence.kind,
-            targets: evidence.targets.iter().map(ToString::to_string).collect::<Vec<_>>().join(" "),
+            targets: spaced(evidence.targets.iter().map(ToString::to_string).collect()),
             pps: evidence.pps,
             bps: evidence.bps,
             witnesses: evidence.witnesses,
             heard: evidence.heard,
             roster: evidence.roster,
             distance: evidence.distance,
+            began: spaced(began.iter().map(|attack| format!("{}={}", attack.id, list(attack.victim))).collect()),
+            ended: spaced(ended.iter().map(|attack| format!("{}={}", attack.id, list(attack.victim))).collect()),
         }
     }
 }

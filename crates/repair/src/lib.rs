@@ -1,5 +1,6 @@
 //! Operators' commands for the ledger of a stopped server.
 
 pub mod cli;
+mod disk;
 mod history;
-mod members;
+mod recovery;

@@ -12,9 +12,8 @@ use bytes::Bytes;
 use floodwatch_config::{Address, ClusterFile, ServerConfig, parse_toml};
 use floodwatch_model::names::ServerName;
 use floodwatch_record::Revision;
-use floodwatch_store::{Store, digest_of};
+use floodwatch_store::{RevisionFile, Store, digest_of};
 use futures_util::future::select_ok;
-use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -24,32 +23,19 @@ use crate::peers::{Errand, Outcome, Peers};
 
 const RETRY: Duration = Duration::from_millis(250);
 
-/// What a revision's hash covers.
-#[derive(Serialize, Deserialize)]
-pub struct Contents {
-    /// All of `cluster.toml`.
-    pub file: String,
-    /// The members that the file drops. They vote until the log has removed them, so they must stay in reach.
-    pub leaving: BTreeMap<ServerName, Address>,
-}
-
-impl Contents {
-    pub fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("plain data always fits a vector").into()
-    }
-
-    pub fn decode(bytes: &[u8]) -> Result<(ClusterFile, BTreeMap<ServerName, Address>)> {
-        let Self { file, leaving } = postcard::from_bytes(bytes).context("this is not a revision")?;
-        Ok((parse_toml(&file)?, leaving))
-    }
+fn decode(revision: &[u8]) -> Result<(ClusterFile, BTreeMap<ServerName, String>)> {
+    let RevisionFile { cluster, leaving } = RevisionFile::decode(revision).context("this is not a revision")?;
+    Ok((parse_toml(&cluster)?, leaving))
 }
 
 /// What a server with this file runs with, once the log has put `revision` in force.
 fn configure(own: &ServerConfig, revision: &[u8]) -> Result<ServerConfig> {
-    let (cluster, leaving) = Contents::decode(revision)?;
+    let (cluster, leaving) = decode(revision)?;
     let mut config = own.with_cluster(cluster)?;
-    let reached_at = |(name, address)| own.file.peers.get_key_value(&name).map_or((name, address), |(n, a)| (n.clone(), a.clone()));
-    config.peers.extend(leaving.into_iter().map(reached_at));
+    for (name, address) in leaving {
+        let address = own.file.peers.get(&name).cloned().or_else(|| address.parse().ok());
+        config.peers.extend(address.map(|address| (name, address)));
+    }
     Ok(config)
 }
 
@@ -102,7 +88,7 @@ impl Revisions {
 
     /// Keeps a revision on disk, unless this server could not run with it. It waits for the disk.
     pub fn hold(&self, revision: &[u8]) -> Result<()> {
-        let ((cluster, _), own) = (Contents::decode(revision)?, self.config());
+        let ((cluster, _), own) = (decode(revision)?, self.config());
         let number = cluster.revision;
         ensure!(
             number != own.cluster.revision || cluster == own.cluster,

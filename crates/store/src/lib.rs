@@ -37,6 +37,6 @@ pub use damage::Damage;
 pub use error::StoreError;
 pub use folder::Folder;
 pub use founding::Founding;
-pub use revisions::{Digest, digest_of};
+pub use revisions::{Digest, RevisionFile, digest_of};
 pub use store::Store;
 pub use upkeep::Upkeep;

@@ -18,11 +18,11 @@ impl Backup {
         Ok(founding)
     }
 
-    /// Adds the slots that the disk lacks or cannot read, and returns how many. Those past its head count only
-    /// for a recovery. A backup of an earlier ledger, or of format 1, must be a beginning of the disk's history.
-    pub fn mend(&mut self, store: &Store) -> Result<u64> {
+    /// Adds the slots that the disk lacks or cannot read, and returns how many, and the last that is now whole.
+    /// Those past its head count only for a recovery. A backup of an earlier ledger, or of format 1, must be a beginning of the disk's history.
+    pub fn mend(&mut self, store: &Store) -> Result<(u64, u64)> {
         if self.ledger.is_none() {
-            return self.compare_verdicts(store).map(|()| 0);
+            return self.compare_verdicts(store).map(|()| (0, 0));
         }
         let stored = |slot: &Slot| {
             store.0.archive.page(slot.number()..slot.number() + 1, Reading::Forwards).pop().flatten()
@@ -43,15 +43,16 @@ impl Backup {
         if !is_vouched && self.ledger != store.ledger() {
             return Err(StoreError::Foreign("this disk does not hold its last slot".into()));
         }
-        let mut added = 0;
+        let (mut added, mut last) = (0, 0);
         for slot in self.slots()? {
             let slot = slot?;
+            last = slot.number();
             if stored(&slot).as_ref() != Some(&slot) {
                 store.0.archive.put(&[slot])?;
                 added += 1;
             }
         }
-        store.0.archive.sync().map(|()| added)
+        store.0.archive.sync().map(|()| (added, last))
     }
 
     fn compare_verdicts(&mut self, store: &Store) -> Result<()> {

@@ -1,12 +1,38 @@
 //! The files of revisions. The log names one by its hash, and holds nothing of it.
 
+use std::collections::BTreeMap;
+
+use floodwatch_model::names::ServerName;
+use serde::{Deserialize, Serialize};
+
 use crate::Store;
 use crate::error::Result;
+use crate::folder::encode;
 
 pub const PREFIX: &str = "revision-";
 const IN_FORCE: &str = "revision-in-force";
 
 pub type Digest = [u8; 32];
+
+/// What a revision's hash covers.
+#[derive(Serialize, Deserialize)]
+pub struct RevisionFile {
+    /// All of `cluster.toml`.
+    pub cluster: String,
+    /// The peer address of each member that it drops. They vote until the log has removed them, so they must
+    /// stay in reach, also of a server that starts meanwhile.
+    pub leaving: BTreeMap<ServerName, String>,
+}
+
+impl RevisionFile {
+    pub fn encode(&self) -> Vec<u8> {
+        encode(self)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok()
+    }
+}
 
 pub fn digest_of(revision: &[u8]) -> Digest {
     blake3::hash(revision).into()

@@ -29,6 +29,15 @@ enum Part {
     Ends(u64),
 }
 
+impl Store {
+    /// A whole pass at once. [`Self::damage`] tells what it found.
+    pub fn scrub(&self) -> Result<()> {
+        let mut scrub = Scrub::new(self);
+        while scrub.step(self)? {}
+        Ok(())
+    }
+}
+
 impl Scrub {
     pub fn new(store: &Store) -> Self {
         let mark = store.0.index.mark.lock().clone();

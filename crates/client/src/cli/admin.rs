@@ -50,7 +50,7 @@ async fn post(client: &Client, server: usize, path: &str) -> Result<Response, Er
 
 /// Asks one server at a time, because these requests have effects or are costly. It goes on to the next
 /// only after a failure that is the server's.
-async fn in_turn<T>(client: &Client, ask: impl AsyncFn(usize) -> Result<T>) -> Result<(&str, T)> {
+pub async fn in_turn<T>(client: &Client, ask: impl AsyncFn(usize) -> Result<T>) -> Result<(&str, T)> {
     let mut errors = Vec::new();
     for (server, url) in client.servers().iter().enumerate() {
         match ask(server).await {

@@ -1,6 +1,7 @@
 //! The readers' and administrators' subcommands.
 
 mod admin;
+mod apply;
 mod cluster;
 mod history;
 mod status;
@@ -55,6 +56,14 @@ Example:
         #[command(flatten)]
         cluster: ClusterArgs,
     },
+    /// Put a folder's cluster.toml in force on the running cluster (needs the admin token)
+    #[command(after_help = "\
+It says what changes, and exits 0 once that is durable and the new members vote. No server restarts.
+Start new servers first. It is safe to run again.
+
+Example:
+  floodwatch apply site --config site/admin.toml")]
+    Apply(apply::Args),
     /// Copy a running server's ledger to a new file (needs the admin token)
     #[command(after_help = "Example:\n  floodwatch backup --config admin.toml ledger-2027-01-05.backup")]
     Backup {
@@ -73,6 +82,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
             Command::Watch(args) => watch::run(args).await?,
             Command::History(args) => history::run(args).await?,
             Command::Relearn { cell, cluster } => admin::relearn(&cluster.client()?, &cell).await?,
+            Command::Apply(args) => apply::run(args).await?,
             Command::Backup { file, cluster } => admin::backup(&cluster.client()?, &file).await?,
         }
         Ok(ExitCode::SUCCESS)

@@ -1,0 +1,147 @@
+//! Commands by which an operator vouches for what the ledger cannot check. Each first says what that is.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, bail, ensure};
+use floodwatch_config::ServerConfig;
+use floodwatch_log::Write;
+use floodwatch_model::names::{ServerName, list};
+use floodwatch_record::{Entry, Revision};
+use floodwatch_store::{Founding, RevisionFile, Store, StoreError, Upkeep, digest_of};
+
+use crate::disk::{Disk, Holds};
+use crate::history::{open_backup, print_heads, print_old_heads};
+
+const NEXT: &str = "Empty the data folder of every other server, and then start all the members.";
+
+pub fn start_without(config: &ServerConfig, dead: BTreeSet<ServerName>, accepted: bool) -> Result<ExitCode> {
+    let disk = if accepted { Disk::write(config) } else { Disk::read(config) }?;
+    let meta = if let Holds::New(stored) = disk.holds { stored.meta } else { None };
+    let (members, mut meta) = (meta.and_then(|meta| Some((meta.members()?.clone(), meta))))
+        .context("this disk has not served this release's ledger, so it cannot stand in for the dead")?;
+    let me = &config.name;
+    ensure!(members.voters.contains(me), "{me} has no vote in the ledger: run this on a member that waits");
+    ensure!(
+        dead.iter().all(|name| name != me && members.all().any(|member| member == name)),
+        "name only other members: the members are {}, and this server is {me}",
+        list(members.all())
+    );
+    ensure!(
+        (&members.voters - &dead).len() >= members.majority(),
+        "that leaves no majority: bring up new machines, and see `floodwatch ledger recover --help`"
+    );
+    let risk = format!(
+        "{me} will start once without hearing from {dead}. That is safe if the disks of {me} and of the other \
+         live members are the ones that they last ran on. If one is an older copy, such as a restored \
+         snapshot, a verdict that only {dead} holds may be lost, and its number used again.",
+        dead = list(&dead)
+    );
+    if !confirm(&risk, accepted) {
+        return Ok(ExitCode::FAILURE);
+    }
+    meta.excuse(dead);
+    disk.store.write(&Write { meta, checkpoint: None, slots: Vec::new() })?;
+    println!("Done. The server can be started.");
+    Ok(ExitCode::SUCCESS)
+}
+
+pub fn recover(config: &ServerConfig, from_nothing: bool, accepted: bool) -> Result<ExitCode> {
+    match Disk::read(config) {
+        Ok(Disk { store, holds: Holds::New(stored) }) => {
+            let left = Founding::on_what_is_left(&store, &stored)?;
+            print_heads(&left);
+            if left.base().number < store.head().number {
+                println!("DAMAGE hides every later slot, up to {}: restore a backup first", store.head().number);
+            }
+        }
+        Ok(Disk { holds: Holds::Old(old), .. }) => print_old_heads(&old),
+        Err(error) if !matches!(error.downcast_ref(), Some(StoreError::Missing(_))) => return Err(error),
+        _ => ensure!(
+            from_nothing,
+            "there is no ledger in {}. Run this on the one member with the longest history, and start this one \
+             empty. If no disk and no backup is left, add --from-nothing",
+            config.data_dir.display()
+        ),
+    }
+    let risk = "A new ledger will go on from the history on this disk. Any later verdict is lost for good, EVEN IF \
+                IT WAS SHOWN, and its number will be used again. Run this on one member only, after you have \
+                restored to it the history of any other server that holds more.";
+    if !confirm(risk, accepted) {
+        return Ok(ExitCode::FAILURE);
+    }
+    let Disk { store, holds } = Disk::write(config)?;
+    let founding = match holds {
+        Holds::New(stored) => Founding::on_what_is_left(&store, &stored)?,
+        Holds::Nothing => Founding::anew(&store)?,
+        Holds::Old(old) => {
+            let mut founding = Founding::anew(&store)?;
+            let votes = old.summary().tips.values().flat_map(|tip| &tip.vote);
+            let mut verdicts = old.verdicts().chain(votes.map(|vote| Ok(vote.ballot.verdict.clone())));
+            verdicts.try_for_each(|verdict| founding.push_old(verdict?))?;
+            founding
+        }
+    };
+    found(config, &store, founding)
+}
+
+pub fn restore(config: &ServerConfig, path: &Path) -> Result<ExitCode> {
+    let (mut backup, wanted) = (open_backup(path)?, config.topology.cluster().clone());
+    ensure!(backup.cluster == wanted, StoreError::OtherCluster { found: backup.cluster, wanted });
+    let Disk { store, holds } = Disk::write(config)?;
+    let stored = match holds {
+        Holds::New(stored) => stored,
+        Holds::Old(_) => bail!(
+            "{} holds the ledger of an earlier release: start the server to upgrade it, or restore to an empty folder",
+            config.data_dir.display()
+        ),
+        Holds::Nothing => {
+            let founding = backup.found(&store)?;
+            print_heads(&founding);
+            return found(config, &store, founding);
+        }
+    };
+    let (added, last) = backup.mend(&store)?;
+    if let Some(mut meta) = stored.meta {
+        meta.fill_up_to(last);
+        store.write(&Write { meta, checkpoint: None, slots: Vec::new() })?;
+    }
+    println!("added {added} slots to the ledger in {}, and the backup ends at slot {last}", config.data_dir.display());
+    Ok(ExitCode::SUCCESS)
+}
+
+/// The members are those of the newer of `cluster.toml` and the last revision in the history.
+fn found(config: &ServerConfig, store: &Store, mut founding: Founding) -> Result<ExitCode> {
+    let file = RevisionFile { cluster: config.cluster.to_toml()?, leaving: Default::default() }.encode();
+    let members = config.topology.members().cloned().collect();
+    let own = Revision { number: config.cluster.revision, digest: digest_of(&file), members };
+    let last = founding.state().revision().cloned().filter(|last| last.number >= own.number);
+    let revision = match last {
+        Some(last) if store.revision(last.number, &last.digest).is_some() => last,
+        Some(last) if last != own => bail!(
+            "the history names revision {0}, which this disk lacks: set revision = {1} in cluster.toml",
+            last.number,
+            last.number + 1
+        ),
+        _ => {
+            store.hold_revision(own.number, &file)?;
+            founding.push(&Entry::Revision(own.clone()))?;
+            own
+        }
+    };
+    let (me, members) = (&config.name, list(&revision.members));
+    ensure!(revision.members.contains(me), "{me} is not a ledger member: do this on one of {members}");
+    founding.finish(revision.members)?;
+    Upkeep::finish(store)?;
+    println!("Founded a new ledger on this history, with the members {members}. {NEXT}");
+    Ok(ExitCode::SUCCESS)
+}
+
+fn confirm(risk: &str, accepted: bool) -> bool {
+    println!("\n{risk}\n");
+    if !accepted {
+        println!("Nothing was changed. To go ahead, add --accept-risk.");
+    }
+    accepted
+}

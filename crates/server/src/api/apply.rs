@@ -1,0 +1,255 @@
+//! Puts a revision of `cluster.toml` in force.
+//!
+//! Nothing changes until the log names the revision, and from then on the servers finish by themselves. So a
+//! request that is cut off at any point can be sent again, to any member.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use axum::Json;
+use axum::body::{Body, Bytes, to_bytes};
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use axum::http::StatusCode;
+use floodwatch_config::{Address, ClusterFile, ServerConfig, parse_toml};
+use floodwatch_model::names::{ServerName, list};
+use floodwatch_model::topology::{Cell, Topology};
+use floodwatch_record::Revision;
+use floodwatch_store::{RevisionFile, digest_of};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tracing::info;
+use utoipa::{IntoParams, ToSchema};
+
+use super::Api;
+use super::error::{Answer, Refusal};
+use crate::peers::Errand;
+
+pub const PATH: &str = "/v1/admin/cluster";
+const MAX_FILE_BYTES: usize = 64 << 20;
+/// For each of the three steps: holding the file, logging it, and changing the members.
+const PATIENCE: Duration = Duration::from_secs(15);
+const RETRY: Duration = Duration::from_millis(250);
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub struct Options {
+    /// Only check the file, and say what would change.
+    #[serde(default)]
+    dry_run: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Applied {
+    revision: u64,
+    members: BTreeSet<ServerName>,
+    /// What differs from the revision before, for people.
+    changes: Vec<String>,
+}
+
+/// Put a revision of cluster.toml in force
+///
+/// It succeeds once the revision is in the ledger and its members vote. It is safe to repeat.
+#[utoipa::path(put, path = "/v1/admin/cluster", params(Options), security(("admin" = [])),
+    request_body(content = String, content_type = "application/toml"), responses(
+        (status = 200, description = "It is in force", body = Applied),
+        (status = 400, description = "The file is not valid", body = Refusal),
+        (status = 409, description = "It cannot follow the revision in force, or a server that it needs does not answer", body = Refusal),
+        (status = 503, description = "This server is no member, or has no quorum", body = Refusal),
+    ))]
+pub async fn apply(
+    State(api): State<Arc<Api>>,
+    options: Result<Query<Options>, QueryRejection>,
+    body: Body,
+) -> Answer<Json<Applied>> {
+    let Query(Options { dry_run }) = options?;
+    let text = to_bytes(body, MAX_FILE_BYTES).await.context("the file is too large, or was cut off").map_err(invalid)?;
+    api.confirmed_read().await?;
+    let (config, mut logged) = (api.revisions.config(), api.revisions.logged());
+    let (last, members) = logged.borrow().clone();
+    if !members.contains(&config.name) {
+        return Err(Refusal::unavailable("this server is not a ledger member: ask another"));
+    }
+    if last.as_ref().is_some_and(|last| last.number > config.cluster.revision) {
+        return Err(Refusal::unavailable("this server is still taking the last revision: ask another"));
+    }
+    let (own, present) = (config.clone(), members.clone());
+    let draft = spawn_blocking(move || Draft::new(&own, &present, &text)).await.expect("a panic aborts")?;
+    let Revision { number, digest, members: wanted } = draft.revision.clone();
+    let applied = Applied { revision: number, members: wanted.clone(), changes: draft.changes.clone() };
+    if dry_run {
+        return Ok(Json(applied));
+    }
+
+    if last.is_none_or(|last| last.number < number) {
+        hand_out(&api, &config.name, &draft, &members).await.map_err(conflict)?;
+        info!("an operator is applying revision {number}");
+        api.call(move |node, _| node.propose_revision(draft.revision)).await?;
+        let is_logged = logged.wait_for(|(last, _)| last.as_ref().is_some_and(|last| last.number >= number));
+        let Ok(Ok(now)) = timeout(PATIENCE, is_logged).await else {
+            return Err(Refusal::unavailable("the ledger has not yet recorded the revision, and still may"));
+        };
+        if now.0.as_ref().is_some_and(|last| last.digest != digest) {
+            return Err(conflict("another revision was applied meanwhile: run apply again to see what differs"));
+        }
+    }
+    let mut configs = api.revisions.watch();
+    let in_force = async {
+        _ = logged.wait_for(|(_, members)| *members == wanted).await;
+        _ = configs.wait_for(|own| own.cluster.revision >= number || !wanted.contains(&own.name)).await;
+    };
+    match timeout(PATIENCE, in_force).await {
+        Ok(()) => Ok(Json(applied)),
+        Err(_) => Err(Refusal::unavailable(format!(
+            "revision {number} is recorded, but the members are still {}: they change by themselves once the \
+             new ones have caught up",
+            list(&logged.borrow().1)
+        ))),
+    }
+}
+
+fn invalid(error: anyhow::Error) -> Refusal {
+    Refusal::new(StatusCode::BAD_REQUEST, "bad-revision", format!("{error:#}"))
+}
+
+fn conflict(error: impl ToString) -> Refusal {
+    Refusal::new(StatusCode::CONFLICT, "revision-conflict", error)
+}
+
+/// A revision that may follow the one in force.
+struct Draft {
+    revision: Revision,
+    bytes: Bytes,
+    changes: Vec<String>,
+    /// Every other server of either revision, as this one will reach it.
+    servers: BTreeMap<ServerName, Address>,
+    /// Those that are new, have moved, or are to become members.
+    newcomers: BTreeSet<ServerName>,
+}
+
+impl Draft {
+    fn new(own: &ServerConfig, members: &BTreeSet<ServerName>, text: &[u8]) -> Answer<Self> {
+        let read = || {
+            let cluster: ClusterFile = parse_toml(str::from_utf8(text)?)?;
+            anyhow::Ok((cluster.topology()?, cluster.to_toml()?, cluster))
+        };
+        let (topology, file, cluster) = read().map_err(invalid)?;
+        check_succession(own, &cluster, &topology).map_err(conflict)?;
+
+        let wanted: BTreeSet<_> = topology.members().cloned().collect();
+        let mut servers = own.peers.clone();
+        let mut newcomers = &wanted - members;
+        for server in &cluster.servers {
+            let address = own.file.peers.get(&server.name).unwrap_or(&server.peer);
+            servers.insert(server.name.clone(), address.clone());
+            if !own.cluster.server(&server.name).is_ok_and(|old| old.peer == server.peer) {
+                newcomers.insert(server.name.clone());
+            }
+        }
+        servers.remove(&own.name);
+        let address = |name| own.cluster.server(name).map(|server| &server.peer).ok().or(own.peers.get(name));
+        let leaving = members.iter().filter(|member| cluster.server(member).is_err());
+        let leaving = leaving.filter_map(|name| Some((name.clone(), address(name)?.to_string()))).collect();
+        let bytes = Bytes::from(RevisionFile { cluster: file, leaving }.encode());
+        let revision = Revision { number: cluster.revision, digest: digest_of(&bytes), members: wanted };
+        let changes = describe(own, &cluster, &topology);
+        Ok(Self { revision, bytes, changes, servers, newcomers })
+    }
+}
+
+fn check_succession(old: &ServerConfig, cluster: &ClusterFile, topology: &Topology) -> Result<()> {
+    let (name, number) = (&old.cluster.name, old.cluster.revision);
+    ensure!(cluster.name == *name, "this file is of cluster {}, and these servers are {name}", cluster.name);
+    ensure!(
+        cluster.revision > number || *cluster == old.cluster,
+        "revision {number} is in force, and this is another file with revision {}: if it is the newer, set \
+         revision = {} in it",
+        cluster.revision,
+        number + 1
+    );
+    for (before, after) in twins(&old.topology, topology) {
+        let stays = |judge| {
+            after.judges.contains(judge)
+                && cluster.server(judge).ok().map(|new| &new.reports) == old.cluster.server(judge).ok().map(|old| &old.reports)
+        };
+        ensure!(
+            before.judges.iter().any(stays),
+            "cell {} would keep none of the judges that its routers' reports go to: keep one of {} in its `judges`, \
+             apply, hand out the new collector and vantage files, and then move the rest",
+            before.name,
+            list(&before.judges)
+        );
+    }
+    Ok(())
+}
+
+fn twins<'a>(old: &'a Topology, new: &'a Topology) -> impl Iterator<Item = (&'a Cell, &'a Cell)> {
+    let cells: BTreeMap<_, _> = new.cells().iter().map(|cell| (&cell.name, cell)).collect();
+    old.cells().iter().filter_map(move |cell| Some((cell, *cells.get(&cell.name)?)))
+}
+
+fn describe(old: &ServerConfig, cluster: &ClusterFile, topology: &Topology) -> Vec<String> {
+    let mut changes = floodwatch_setup::changes(&old.topology, topology);
+    for new in &cluster.servers {
+        let addresses = |entry: &floodwatch_config::ServerEntry| (entry.peer.clone(), entry.reports.clone(), entry.api.clone());
+        if old.cluster.server(&new.name).is_ok_and(|was| addresses(was) != addresses(new)) {
+            changes.push(format!("changes the addresses of server {}", new.name));
+        }
+    }
+    let judges = |cluster: &ClusterFile, cell: &Cell| -> Vec<_> {
+        cell.judges.iter().flat_map(|judge| cluster.server(judge)).map(|judge| judge.reports.clone()).collect()
+    };
+    let has_moved = |(before, after): &(&Cell, &Cell)| judges(cluster, after).iter().any(|at| !judges(&old.cluster, before).contains(at));
+    match twins(&old.topology, topology).filter(has_moved).count() {
+        0 => {}
+        count => changes.push(format!(
+            "gives {count} cells a new judge, which hears nothing until their collectors and vantages have their new files"
+        )),
+    }
+    changes
+}
+
+/// Has a majority of the old members and of the new hold the revision, and every newcomer. A newcomer that
+/// does not answer is most likely a wrong address, and would leave the cluster with less room for a failure.
+async fn hand_out(api: &Api, me: &ServerName, draft: &Draft, members: &BTreeSet<ServerName>) -> Result<()> {
+    let (revisions, bytes) = (api.revisions.clone(), draft.bytes.clone());
+    let own = timeout(PATIENCE, spawn_blocking(move || revisions.hold(&bytes))).await;
+    own.context("this server's disk is too slow")??.map_err(|error| anyhow::anyhow!("{me}: {error:#}"))?;
+
+    let (errand, give_up) = (Errand::HoldRevision(draft.bytes.clone()), Instant::now() + PATIENCE);
+    let ask = |peer: ServerName, rest| {
+        let errand = &errand;
+        async move {
+            sleep(rest).await;
+            (api.peers.ask(&peer, &draft.servers[&peer], errand).await, peer)
+        }
+    };
+    let mut asked: FuturesUnordered<_> = draft.servers.keys().map(|peer| ask(peer.clone(), Duration::ZERO)).collect();
+    let (mut holders, mut troubles) = (BTreeSet::from([me.clone()]), BTreeMap::new());
+    loop {
+        let mut needed = &draft.newcomers - &holders;
+        for members in [members, &draft.revision.members] {
+            if 2 * (members & &holders).len() <= members.len() {
+                needed.extend(members - &holders);
+            }
+        }
+        let Some(first) = needed.first() else { return Ok(()) };
+        match timeout_at(give_up, asked.next()).await {
+            Ok(Some((Ok(_), peer))) => _ = holders.insert(peer),
+            Ok(Some((Err(error), peer))) => {
+                troubles.insert(peer.clone(), format!("{error:#}"));
+                asked.push(ask(peer, RETRY));
+            }
+            _ => anyhow::bail!(
+                "nothing was changed, for want of {}: start new servers before you apply. {first}: {}",
+                list(&needed),
+                troubles.get(first).map_or("it does not answer", String::as_str)
+            ),
+        }
+    }
+}
