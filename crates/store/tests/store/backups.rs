@@ -1,0 +1,90 @@
+//! Backups, and what is done to a stopped server's folder.
+
+use std::fs;
+
+use floodwatch_store::{Backup, Folder, Founding, Store, StoreError};
+use tempfile::{NamedTempFile, tempdir};
+
+use crate::formats::fixture;
+use crate::server::{Server, cluster, copy_of, expected, files, history, keep_up, me, open};
+
+fn backup_of(store: &Store) -> Backup {
+    let file = NamedTempFile::new().unwrap();
+    store.backup(file.as_file()).unwrap();
+    Backup::open(file.path()).unwrap()
+}
+
+#[test]
+fn a_backup_founds_a_new_ledger_that_goes_on() {
+    let (source, dir) = (tempdir().unwrap(), tempdir().unwrap());
+    let source = Server::with(source.path(), 51).store;
+    let mut backup = backup_of(&source);
+    assert_eq!(backup.verdicts().unwrap().count(), 102);
+    backup.found(&open(dir.path()).0).unwrap().finish([me()]).unwrap();
+    let store = Server::with(dir.path(), 1).store;
+    assert_eq!(history(&store, "r0").unwrap(), expected("r0", 52));
+    assert!(store.attacks(None, 1).unwrap()[0].ended_ms.is_some() && store.ledger() != source.ledger());
+    assert_eq!(backup.mend(&store).unwrap().0, 0, "it is the beginning of this history");
+}
+
+#[test]
+fn a_backup_mends_a_disk_and_extends_it_for_a_recovery() {
+    let dir = tempdir().unwrap();
+    let mut server = Server::with(dir.path(), 20);
+    keep_up(&server.store).unwrap();
+    server.commit().unwrap();
+    let behind = copy_of(dir.path());
+    (0..9).for_each(|_| server.commit().unwrap());
+    let mut bytes = fs::read(behind.path().join("log/slots")).unwrap();
+    bytes[500] ^= 1;
+    fs::write(behind.path().join("log/slots"), bytes).unwrap();
+
+    let (store, stored) = open(behind.path());
+    assert_eq!(backup_of(&server.store).mend(&store).unwrap().0, 10);
+    Founding::on_what_is_left(&store, &stored).unwrap().finish([me()]).unwrap();
+    assert_eq!(history(&store, "r1").unwrap(), expected("r1", 30));
+    assert_ne!(store.ledger(), server.store.ledger());
+}
+
+#[test]
+fn a_backup_of_another_ledger_with_the_same_name_is_refused() {
+    let dirs = [(); 2].map(|()| tempdir().unwrap());
+    let (ours, theirs) = (Server::with(dirs[0].path(), 5).store, Server::with(dirs[1].path(), 9).store);
+    let before = files(dirs[0].path())["log/slots"].clone();
+    for mut backup in [backup_of(&theirs), Backup::open(&fixture("backup-v1.jsonl")).unwrap()] {
+        assert!(matches!(backup.mend(&ours), Err(StoreError::Foreign(_))));
+    }
+    assert!(files(dirs[0].path())["log/slots"] == before);
+}
+
+#[test]
+fn a_backup_that_is_cut_short_changed_or_of_a_later_format_is_refused() {
+    let (whole, file) =
+        (fs::read_to_string(fixture("backup-v2.jsonl")).unwrap(), NamedTempFile::new().unwrap());
+    let open = |text: &str| fs::write(&file, text).map(|()| Backup::open(file.path())).unwrap();
+    for end in whole.match_indices('\n').map(|(at, _)| at + 1).chain([0, 50]).filter(|&end| end < whole.len())
+    {
+        assert!(matches!(open(&whole[..end]), Err(StoreError::BadBackup(_))));
+    }
+    assert!(matches!(open(&whole.replace("acme", "acmf")), Err(StoreError::BadBackup(_))));
+    assert!(matches!(open(r#"{"floodwatch_backup":3}"#), Err(StoreError::LaterFormat)));
+}
+
+#[test]
+fn reading_a_crashed_folder_replays_its_journal_and_writes_nothing() {
+    let dir = copy_of(&fixture("data-v2"));
+    let before = files(dir.path());
+    let (store, _) = Store::open(Folder::read_only(dir.path()).unwrap(), &cluster()).unwrap();
+    assert_eq!(backup_of(&store).verdicts().unwrap().count(), 18);
+    store.scrub().unwrap();
+    assert!(store.damage().found() == 0 && files(dir.path()) == before);
+}
+
+#[test]
+fn a_running_servers_folder_stays_locked_when_its_lock_file_is_removed() {
+    let dir = tempdir().unwrap();
+    let _server = Server::with(dir.path(), 1);
+    fs::remove_file(dir.path().join("ledger.lock")).unwrap();
+    assert!(matches!(Folder::read_only(dir.path()), Err(StoreError::InUse(_))));
+    assert!(matches!(Folder::writable(dir.path()), Err(StoreError::InUse(_))));
+}

@@ -1,0 +1,121 @@
+//! Damage anywhere is found, gives no wrong answer, and is repaired from this disk or by a few slots from a peer.
+
+use std::fs;
+use std::path::Path;
+
+use floodwatch_log::{Meta, Write};
+use floodwatch_store::{Store, StoreError};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tempfile::{TempDir, tempdir};
+
+use crate::server::{REGIONS, Server, copy_of, expected, files, history, keep_up, open};
+
+const VERDICTS: u64 = 200;
+
+/// With all of it settled, so that the journal repairs nothing.
+fn whole() -> TempDir {
+    let dir = tempdir().unwrap();
+    let mut server = Server::with(dir.path(), VERDICTS - 1);
+    server.store.keep(b"floods").unwrap();
+    keep_up(&server.store).unwrap();
+    server.commit().unwrap();
+    keep_up(&server.store).unwrap();
+    dir
+}
+
+fn edit(dir: &Path, name: &str, edit: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(dir.join(name)).unwrap();
+    edit(&mut bytes);
+    fs::write(dir.join(name), bytes).unwrap();
+}
+
+/// Does what the log does, and returns how many slots it fetched.
+fn repair(store: &Store, meta: &Meta, peer: &Store) -> usize {
+    let mut fetched = 0;
+    loop {
+        keep_up(store).unwrap();
+        let gaps = store.damaged();
+        if gaps.is_empty() {
+            return fetched;
+        }
+        for gap in gaps {
+            let slots = peer.load(gap.first..=gap.last.number);
+            assert_eq!(slots.last().unwrap().link(), gap.last);
+            fetched += slots.len();
+            store.write(&Write { meta: meta.clone(), checkpoint: None, slots }).unwrap();
+        }
+    }
+}
+
+fn assert_whole(store: &Store, peer: &Store, what: &str) {
+    for name in REGIONS {
+        assert!(history(store, name).expect(what) == expected(name, VERDICTS), "{what}");
+    }
+    assert!(
+        store.attacks(None, usize::MAX).expect(what) == peer.attacks(None, usize::MAX).unwrap(),
+        "{what}"
+    );
+}
+
+#[test]
+fn a_flipped_bit_in_any_file_costs_one_slot_at_most() {
+    let (original, mut rng) = (whole(), SmallRng::seed_from_u64(7));
+    let peer = copy_of(original.path());
+    let (peer, intact) = open(peer.path());
+    for (name, bytes) in
+        files(original.path()).into_iter().filter(|(_, bytes)| bytes.iter().any(|&byte| byte != 0))
+    {
+        let used: Vec<_> = (0..bytes.len()).filter(|&at| bytes[at] != 0).collect();
+        // The last bytes are the newest record, slot or row.
+        for at in [used[0], used[used.len() - 1]]
+            .into_iter()
+            .chain((0..6).map(|_| used[rng.random_range(0..used.len())]))
+        {
+            let (dir, what) = (copy_of(original.path()), format!("byte {at} of {name}"));
+            edit(dir.path(), &name, |bytes| bytes[at] ^= 1 << (at % 8));
+            let (store, stored) = open(dir.path());
+            assert_eq!((&stored.meta, &stored.checkpoint), (&intact.meta, &intact.checkpoint), "{what}");
+            assert_eq!((store.kept(), store.ledger()), (b"floods".into(), peer.ledger()), "{what}");
+            match history(&store, "r0") {
+                Ok(verdicts) => assert!(verdicts == expected("r0", VERDICTS), "{what}"),
+                Err(error) => assert!(matches!(error, StoreError::Incomplete), "{what}: {error}"),
+            }
+            assert!(repair(&store, &stored.meta.unwrap(), &peer) <= 1, "{what}");
+            assert_whole(&store, &peer, &what);
+            assert_eq!(store.damage().found(), store.damage().repaired(), "{what}");
+        }
+    }
+}
+
+#[test]
+fn the_scrub_finds_damage_that_nobody_asks_for() {
+    let original = whole();
+    let peer = copy_of(original.path());
+    let (peer, _) = open(peer.path());
+    let harms: [(_, fn(&mut Vec<u8>)); 3] = [
+        ("a flip", |bytes| bytes[40] ^= 1),
+        ("zeros", |bytes| bytes[..1024].fill(0)),
+        ("a cut", |bytes| bytes.truncate(bytes.len() / 2)),
+    ];
+    for name in ["slots", "places", "index-of-r1", "index-begins", "index-ends"] {
+        for (harm, apply) in harms {
+            let (dir, what) = (copy_of(original.path()), format!("{harm} in {name}"));
+            edit(dir.path(), &format!("log/{name}"), apply);
+            let (store, stored) = open(dir.path());
+            repair(&store, &stored.meta.unwrap(), &peer);
+            assert!(store.damage().found() > 0, "{what}");
+            assert_whole(&store, &peer, &what);
+        }
+    }
+}
+
+#[test]
+fn a_disk_that_has_lost_its_journal_still_knows_that_it_is_not_new() {
+    let dir = whole();
+    let ledger = open(dir.path()).0.ledger();
+    ["a", "b"].iter().for_each(|half| edit(dir.path(), &format!("log/journal-{half}"), Vec::clear));
+    let (store, stored) = open(dir.path());
+    assert_eq!((stored.meta, store.ledger(), store.damage().found()), (None, ledger, 1));
+    assert!(ledger.is_some() && store.load(1..=9).is_empty());
+}

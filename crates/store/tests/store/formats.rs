@@ -1,0 +1,138 @@
+//! What earlier releases stored opens whole, and what a later one stored is left alone.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use floodwatch_model::verdict::Verdict;
+use floodwatch_store::format1::{self, Ballot, OldLedger, Ruling, Summary, Unsettled, Vote};
+use floodwatch_store::{Backup, Folder, Store, StoreError};
+use tempfile::{TempDir, tempdir};
+
+use crate::server::{REGIONS, Server, cluster, copy_of, expected, files, history, keep_up, me, open, region};
+
+pub fn fixture(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name)
+}
+
+fn old_disk() -> TempDir {
+    let dir = tempdir().unwrap();
+    fs::copy(fixture("ledger-v1.redb"), dir.path().join("ledger.redb")).unwrap();
+    dir
+}
+
+fn old_summary() -> Summary {
+    OldLedger::open(old_disk().path()).unwrap().unwrap().summary().clone()
+}
+
+#[test]
+fn format_1_reads_as_its_own_backup_does_and_its_file_never_changes() {
+    let dir = old_disk();
+    let (store, _) = open(dir.path());
+    let (old, mut backup) = (OldLedger::open(dir.path()).unwrap().unwrap(), Vec::new());
+    assert_eq!(old.backup(&mut backup).unwrap(), 6);
+    assert!(backup == fs::read(fixture("backup-v1.jsonl")).unwrap());
+
+    Backup::open(&fixture("backup-v1.jsonl")).unwrap().found(&store).unwrap().finish([me()]).unwrap();
+    let converted = REGIONS.map(|name| history(&store, name).unwrap()).concat();
+    assert_eq!(converted, old.verdicts().map(|verdict| Verdict::from(verdict.unwrap())).collect::<Vec<_>>());
+    for (verdict, line) in converted.iter().zip(String::from_utf8(backup).unwrap().lines().skip(1)) {
+        let (now, then) =
+            (serde_json::to_value(verdict).unwrap(), line.parse::<serde_json::Value>().unwrap());
+        assert!(
+            then.as_object().unwrap().iter().all(|(field, value)| now[field] == *value),
+            "{now} was {then}"
+        );
+    }
+    assert!(
+        fs::read(dir.path().join("ledger.redb")).unwrap() == fs::read(fixture("ledger-v1.redb")).unwrap()
+    );
+}
+
+/// Of three members that each start from the fixture, which has a vote for verdict 4 of r0.
+fn settle(change: impl FnOnce(&mut [Option<Summary>; 3])) -> Result<format1::Plan, Unsettled> {
+    let names = ["a", "b", "c"].map(|name| name.parse().unwrap());
+    let mut disk = old_summary();
+    disk.owner.members = names.clone().into();
+    let mut disks = [(); 3].map(|()| Some(disk.clone()));
+    change(&mut disks);
+    format1::settle(&BTreeMap::from_iter(names.into_iter().zip(disks)))
+}
+
+fn tip(disk: &mut Option<Summary>) -> &mut format1::Tip {
+    disk.as_mut().unwrap().tips.get_mut(&region("r0")).unwrap()
+}
+
+#[test]
+fn pending_votes_are_settled_in_the_order_of_format_1() {
+    let Ballot { round, verdict } = tip(&mut Some(old_summary())).vote.clone().unwrap().ballot;
+    let vote = |round, status, epoch| {
+        Some(Vote {
+            ballot: Ballot { round, verdict: format1::Verdict { status, epoch, ..verdict.clone() } },
+            cast: true,
+        })
+    };
+    let winner = |votes: [Option<Vote>; 3]| {
+        let plan = settle(|disks| disks.iter_mut().zip(votes).for_each(|(disk, vote)| tip(disk).vote = vote));
+        plan.unwrap().ends[&region("r0")].voted.as_ref().map(|voted| voted.epoch)
+    };
+    let (attack, clear) = (Ruling::Attack, Ruling::Clear);
+    assert_eq!(winner([None, None, None]), None);
+    assert_eq!(winner([None, vote(round, clear, 2000), None]), Some(2000));
+    assert_eq!(winner([vote(0, attack, 2001), vote(0, clear, 2002), vote(0, attack, 2000)]), Some(2001));
+    assert_eq!(winner([vote(0, attack, 2001), vote(1, clear, 2000), None]), Some(2000));
+
+    // One member has learned the choice, so the others' votes are past.
+    let plan =
+        settle(|[_, b, _]| *tip(b) = format1::Tip { head: Some(verdict.clone()), ..Default::default() })
+            .unwrap();
+    let end = &plan.ends[&region("r0")];
+    assert_eq!((plan.founder.as_str(), end.holder.as_str(), end.seq, &end.voted), ("b", "b", 4, &None));
+}
+
+#[test]
+fn an_upgrade_needs_the_disks_that_a_start_needed() {
+    assert_eq!(settle(|disks| disks[0] = None).unwrap().founder.as_str(), "b");
+    assert_eq!(settle(|disks| disks[..2].fill(None)), Err(Unsettled::LostMajority));
+    let other_members = settle(|[a, ..]| _ = a.as_mut().unwrap().owner.members.pop_last());
+    assert!(matches!(other_members, Err(Unsettled::OtherMembers { .. })));
+}
+
+fn refusal(dir: &Path) -> StoreError {
+    let before = files(dir);
+    let error = Store::open(Folder::writable(dir).unwrap(), &cluster()).err().unwrap();
+    assert!(files(dir).iter().all(|(name, bytes)| before.get(name).unwrap_or(&Vec::new()) == bytes));
+    error
+}
+
+#[test]
+fn a_later_format_and_another_clusters_folder_are_refused_untouched() {
+    let new = tempdir().unwrap();
+    drop(Server::with(new.path(), 3));
+    for dir in [old_disk(), copy_of(new.path())] {
+        let other = Store::open(Folder::read_only(dir.path()).unwrap(), &"other".parse().unwrap());
+        assert!(matches!(other, Err(StoreError::OtherCluster { .. })));
+        let mut bytes = fs::read(dir.path().join("ledger.redb")).unwrap();
+        (bytes[64], bytes[192]) = (4, 4);
+        fs::write(dir.path().join("ledger.redb"), bytes).unwrap();
+        assert!(matches!(refusal(dir.path()), StoreError::LaterFormat));
+    }
+    fs::copy(fixture("format-3"), new.path().join("log/format")).unwrap();
+    assert!(matches!(refusal(new.path()), StoreError::LaterFormat));
+}
+
+/// The files were taken as after a crash: 9 verdicts in each region, of which the last 4 are only in the journal.
+#[test]
+fn format_2_still_opens() {
+    let dir = copy_of(&fixture("data-v2"));
+    let server = Server::with(dir.path(), 1);
+    keep_up(&server.store).unwrap();
+    REGIONS.iter().for_each(|name| assert_eq!(history(&server.store, name).unwrap(), expected(name, 10)));
+    assert_eq!((server.store.kept(), server.store.damage().found()), (b"floods".into(), 0));
+    assert_eq!(server.store.attacks(None, 99).unwrap().len(), 20);
+
+    let dir = tempdir().unwrap();
+    let (store, _) = open(dir.path());
+    Backup::open(&fixture("backup-v2.jsonl")).unwrap().found(&store).unwrap().finish([me()]).unwrap();
+    assert_eq!(history(&store, "r1").unwrap(), expected("r1", 9));
+}

@@ -1,0 +1,6 @@
+mod backups;
+mod crashes;
+mod damage;
+mod formats;
+mod history;
+mod server;
