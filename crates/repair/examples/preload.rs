@@ -1,4 +1,5 @@
-//! Gives a stopped server a long, made-up history, for timing restarts and catching up.
+//! Gives a stopped server a long, made-up history, for timing restarts and catching up. Each slot holds one
+//! verdict, which is the most slots that a history can have.
 //!
 //! `cargo run --release -p floodwatch-repair --example preload -- server-s0.toml 10000000`
 
@@ -7,9 +8,12 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Parser;
 use floodwatch_config::ServerConfig;
+use floodwatch_log::LedgerId;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::Epoch;
 use floodwatch_model::verdict::{Evidence, FloodKind, Ruling, Verdict};
+use floodwatch_record::{Entry, Record};
+use floodwatch_store::{Folder, Founding, Store, Upkeep};
 
 #[derive(Parser)]
 struct Args {
@@ -28,7 +32,7 @@ fn verdict(region: &RegionName, seq: u64) -> Verdict {
         let (pps, bps) = (1_200_000_000 + seq, 610_000_000_000 + seq);
         (Ruling::Attack, Evidence { kind: Some(FloodKind::Syn), targets, pps, bps, witnesses: 902, ..calm })
     };
-    Verdict { region: region.clone(), seq, epoch: Epoch(30_000_000_000 + seq), status, evidence }
+    Verdict::plain(region.clone(), seq, Epoch(30_000_000_000 + seq), status, evidence)
 }
 
 fn main() -> Result<()> {
@@ -36,6 +40,12 @@ fn main() -> Result<()> {
     let config = ServerConfig::load(&args.config)?;
     let regions = config.topology.regions();
     let seqs = 1..=args.verdicts / regions.len() as u64;
-    let history = seqs.flat_map(|seq| regions.iter().map(move |region| verdict(region, seq)));
-    Ok(floodwatch_ledger::preload(&config.data_dir, &config.topology, history)?)
+    let (store, _) = Store::open(Folder::writable(&config.data_dir)?, config.topology.cluster())?;
+    let mut founding = Founding::anew(&store)?;
+    for verdict in seqs.flat_map(|seq| regions.iter().map(move |region| verdict(region, seq))) {
+        founding.push(&Entry::Verdict(Record::migrated(&verdict)))?;
+        founding.end_slot()?;
+    }
+    founding.finish_as(LedgerId([1; 16]), config.topology.members().cloned())?;
+    Ok(Upkeep::finish(&store)?)
 }

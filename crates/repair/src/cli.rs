@@ -125,9 +125,11 @@ pub fn run(Command::Ledger(command): Command) -> Result<ExitCode> {
         Ledger::Backup { server, file } => done(history::backup(&server.load()?, &file)),
         Ledger::Restore { server, file } => recovery::restore(&server.load_to_write()?, &file),
         Ledger::Export { file, region, csv } => done(history::export(&file, region.as_ref(), csv)),
-        Ledger::StartWithout { dead, change } => {
-            recovery::start_without(&change.server.load_to_write()?, dead.into_iter().collect(), change.accept_risk)
-        }
+        Ledger::StartWithout { dead, change } => recovery::start_without(
+            &change.server.load_to_write()?,
+            dead.into_iter().collect(),
+            change.accept_risk,
+        ),
         Ledger::Recover { from_nothing, change } => {
             recovery::recover(&change.server.load_to_write()?, from_nothing, change.accept_risk)
         }

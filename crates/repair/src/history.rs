@@ -117,8 +117,12 @@ impl From<Verdict> for Row {
             heard: evidence.heard,
             roster: evidence.roster,
             distance: evidence.distance,
-            began: spaced(began.iter().map(|attack| format!("{}={}", attack.id, list(attack.victim))).collect()),
-            ended: spaced(ended.iter().map(|attack| format!("{}={}", attack.id, list(attack.victim))).collect()),
+            began: spaced(
+                began.iter().map(|attack| format!("{}={}", attack.id, list(attack.victim))).collect(),
+            ),
+            ended: spaced(
+                ended.iter().map(|attack| format!("{}={}", attack.id, list(attack.victim))).collect(),
+            ),
         }
     }
 }

@@ -53,7 +53,10 @@ pub fn recover(config: &ServerConfig, from_nothing: bool, accepted: bool) -> Res
             let left = Founding::on_what_is_left(&store, &stored)?;
             print_heads(&left);
             if left.base().number < store.head().number {
-                println!("DAMAGE hides every later slot, up to {}: restore a backup first", store.head().number);
+                println!(
+                    "DAMAGE hides every later slot, up to {}: restore a backup first",
+                    store.head().number
+                );
             }
         }
         Ok(Disk { holds: Holds::Old(old), .. }) => print_old_heads(&old),
@@ -107,7 +110,10 @@ pub fn restore(config: &ServerConfig, path: &Path) -> Result<ExitCode> {
         meta.fill_up_to(last);
         store.write(&Write { meta, checkpoint: None, slots: Vec::new() })?;
     }
-    println!("added {added} slots to the ledger in {}, and the backup ends at slot {last}", config.data_dir.display());
+    println!(
+        "added {added} slots to the ledger in {}, and the backup ends at slot {last}",
+        config.data_dir.display()
+    );
     Ok(ExitCode::SUCCESS)
 }
 

@@ -23,6 +23,7 @@ use crate::host::Clock;
 use crate::ingest::Ingest;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
+use crate::revisions::Revisions;
 
 pub const QUEUE: usize = 4096;
 /// How many requests are taken between two rounds of actions. Inputs are all taken, so that none waits two rounds.
@@ -86,6 +87,7 @@ pub struct Driver {
     pub cluster_clock: ClusterClock,
     /// The server's file, until its founding token has been spent.
     pub unspent: Option<Arc<ServerConfig>>,
+    pub revisions: Arc<Revisions>,
     pub peers: Peers,
     pub disk: Disk,
     pub ingest: Arc<Ingest>,
@@ -123,6 +125,7 @@ impl Driver {
             while let Some(action) = self.node.poll(self.clock.now()) {
                 self.act(action);
             }
+            self.revisions.on_logged(self.node.revision(), self.node.members());
             let now = self.clock.now();
             self.cluster_clock.set(self.node.time(now));
             timer.as_mut().reset(Instant::now() + self.node.next_timer().since(now.mono));
@@ -175,9 +178,7 @@ impl Driver {
             }
             Action::Recorded(region, recorded) => self.ingest.on_recorded(&region, recorded),
             Action::Alarm(region, alarm) => self.ingest.set_alarm(&region, alarm),
-            Action::Revision(revision) => {
-                info!("revision {} of the configuration is in force", revision.number)
-            }
+            Action::Revision(revision) => info!("the ledger names revision {}", revision.number),
         }
     }
 

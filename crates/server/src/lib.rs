@@ -13,6 +13,7 @@ mod backlog;
 mod bind;
 pub mod cli;
 mod cluster_clock;
+mod desk;
 mod disk;
 mod driver;
 mod gate;
@@ -22,7 +23,9 @@ mod memory;
 mod metrics;
 mod peers;
 mod priority;
+mod revisions;
 mod tls;
+mod upgrade;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -33,16 +36,19 @@ use floodwatch_daemon::signals::{Signal, Signals};
 use floodwatch_log::LedgerId;
 use floodwatch_node::{Node, Start};
 use tokio::sync::{mpsc, watch};
+use tokio::task::spawn_blocking;
 use tracing::info;
 
 use crate::cluster_clock::ClusterClock;
 use crate::disk::Disk;
-use crate::driver::{Driver, NodeHandle, QUEUE};
+use crate::driver::{Driver, NodeHandle, QUEUE, Request};
 use crate::host::Clock;
 pub use crate::host::{Host, SystemHost};
 use crate::ingest::Ingest;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
+use crate::revisions::Revisions;
+use crate::upgrade::Upgrade;
 
 /// Serves until SIGTERM or SIGINT, or until the disk fails. The process must then exit: nothing is
 /// wound down, because a stop has to be as safe as a crash anyway.
@@ -57,28 +63,57 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
     memory::keep_trimming()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let _inside = runtime.enter();
-    let peers = Peers::start(&config, &metrics, inputs.clone())?;
     let (disk, stored) = Disk::open(&config, host, metrics.disk.clone(), inputs.clone())?;
+    let upgrade = Arc::new(Upgrade::open(disk.store().clone())?);
+    let revisions = Arc::new(Revisions::open(config, disk.store().clone())?);
+    let (config, desk) =
+        (revisions.config(), desk::desk(disk.store().clone(), revisions.clone(), upgrade.clone()));
+    metrics.revision.set(config.topology.revision() as i64);
+    let peers = Peers::start(revisions.watch(), desk, &metrics, inputs.clone())?;
     let ingest = Ingest::start(&config, cluster_clock.over(clock.clone()), metrics.ingest.clone(), inputs)?;
     priority::wake_promptly();
-    let api = api::start(&config, NodeHandle { requests, feeds }, disk.archive(), metrics.clone())?;
+    let handle = NodeHandle { requests: requests.clone(), feeds };
+    let api = api::start(revisions.clone(), peers.clone(), handle, disk.archive(), metrics.clone())?;
     let (name, listen) = (config.name.clone(), &config.listen);
     info!(reports = %listen.reports, peers = %listen.peer, api = %listen.api, "server {name} is listening");
 
-    let token = config.file.founding_token.as_ref().map(|token| LedgerId(token.0));
-    let start = Start {
-        stored,
-        kept: disk.store().kept().into(),
-        token: token.filter(|_| disk.store().ledger().is_none()),
-        nonce: rand::random(),
+    let (judges, revision) = (ingest.clone(), metrics.revision.clone());
+    let take = async move |config: Arc<ServerConfig>| {
+        let (topology, judges) = (Arc::new(config.topology.clone()), judges.clone());
+        revision.set(topology.revision() as i64);
+        _ = spawn_blocking(move || judges.reconfigure(&config)).await;
+        _ = requests.send(Request::Call(Box::new(|node, now| node.set_topology(now, topology)))).await;
     };
-    let node = Node::new(Arc::new(config.topology.clone()), name, start, clock.now());
-    let (unspent, reads) = (token.map(|_| Arc::new(config)), VecDeque::new());
-    let driver =
-        Driver { node, clock, cluster_clock, unspent, peers, disk, ingest, metrics, feeds: publish, reads };
+    let following = revisions.clone().follow(peers.clone(), take);
+    let serve = async {
+        let token = config.file.founding_token.as_ref().map(|token| LedgerId(token.0));
+        let start = Start {
+            stored: upgrade.finish(&config, &peers, stored).await?,
+            kept: disk.store().kept().into(),
+            token: token.filter(|_| upgrade.is_blank()),
+            nonce: rand::random(),
+        };
+        let node = Node::new(Arc::new(config.topology.clone()), name, start, clock.now());
+        let (unspent, reads, feeds) = (token.map(|_| config), VecDeque::new(), publish);
+        let driver = Driver {
+            node,
+            clock,
+            cluster_clock,
+            unspent,
+            revisions,
+            peers,
+            disk,
+            ingest,
+            metrics,
+            feeds,
+            reads,
+        };
+        Err(driver.run(inbox, asked).await)
+    };
     let ended = runtime.block_on(async {
         tokio::select! {
-            error = driver.run(inbox, asked) => Err(error),
+            failed = serve => failed,
+            never = following => never,
             () = async { while signals.next().await != Signal::Stop {} } => Ok(()),
         }
     });

@@ -125,8 +125,8 @@ impl Metrics {
     /// Of a server that has left the cluster, so that no alert fires for it.
     pub fn forget_link(&self, peer: &ServerName) {
         let labels = vec![("peer", peer.to_string())];
-        [&self.link_up, &self.link_conflict, &self.link_strained].map(|family| family.remove(&labels));
-        [&self.link_dropped, &self.link_detoured].map(|family| family.remove(&labels));
+        _ = [&self.link_up, &self.link_conflict, &self.link_strained].map(|family| family.remove(&labels));
+        _ = [&self.link_dropped, &self.link_detoured].map(|family| family.remove(&labels));
     }
 
     pub fn set_statuses(&self, statuses: &Statuses) {

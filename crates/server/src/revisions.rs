@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use floodwatch_config::{Address, ClusterFile, ServerConfig, parse_toml};
+use floodwatch_log::Members;
 use floodwatch_model::names::ServerName;
 use floodwatch_record::Revision;
 use floodwatch_store::{RevisionFile, Store, digest_of};
@@ -24,7 +25,8 @@ use crate::peers::{Errand, Outcome, Peers};
 const RETRY: Duration = Duration::from_millis(250);
 
 fn decode(revision: &[u8]) -> Result<(ClusterFile, BTreeMap<ServerName, String>)> {
-    let RevisionFile { cluster, leaving } = RevisionFile::decode(revision).context("this is not a revision")?;
+    let RevisionFile { cluster, leaving } =
+        RevisionFile::decode(revision).context("this is not a revision")?;
     Ok((parse_toml(&cluster)?, leaving))
 }
 
@@ -71,11 +73,12 @@ impl Revisions {
     }
 
     /// What the node knows now. It is cheap if nothing has changed.
-    pub fn on_logged<'a>(&self, revision: Option<&Revision>, members: impl Iterator<Item = &'a ServerName> + Clone) {
+    pub fn on_logged(&self, revision: Option<&Revision>, members: Option<&Members>) {
+        let members = || members.into_iter().flat_map(Members::all);
         self.logged.send_if_modified(|logged| {
-            let is_news = logged.0.as_ref() != revision || !logged.1.iter().eq(members.clone());
+            let is_news = logged.0.as_ref() != revision || !logged.1.iter().eq(members());
             if is_news {
-                *logged = (revision.cloned(), members.cloned().collect());
+                *logged = (revision.cloned(), members().cloned().collect());
             }
             is_news
         });
@@ -106,7 +109,7 @@ impl Revisions {
     }
 
     /// Puts each revision that the log names in force. `take` hands it to the rest of the server.
-    pub async fn follow(self: Arc<Self>, peers: Peers, take: impl AsyncFn(Arc<ServerConfig>)) {
+    pub async fn follow(self: Arc<Self>, peers: Peers, take: impl AsyncFn(Arc<ServerConfig>)) -> ! {
         let (mut logged, mut taken, mut has_warned) = (self.logged(), None, false);
         loop {
             let (revision, members) = logged.borrow_and_update().clone();
@@ -126,16 +129,21 @@ impl Revisions {
         }
     }
 
-    async fn fetch(self: &Arc<Self>, peers: &Peers, &Revision { number, digest, .. }: &Revision) -> Option<Bytes> {
+    async fn fetch(
+        self: &Arc<Self>,
+        peers: &Peers,
+        &Revision { number, digest, .. }: &Revision,
+    ) -> Option<Bytes> {
         let own = self.clone();
         if let Ok(Some(held)) = spawn_blocking(move || own.held(number, &digest)).await {
             return Some(held);
         }
-        let ask = async |(peer, address): (ServerName, Address)| {
-            match peers.ask(&peer, &address, &Errand::FetchRevision { number, digest }).await? {
-                Outcome::Revision(bytes) if digest_of(&bytes) == digest => Ok(bytes),
-                _ => bail!("it sent another revision"),
-            }
+        let ask = async |(peer, address): (ServerName, Address)| match peers
+            .ask(&peer, &address, &Errand::FetchRevision { number, digest })
+            .await?
+        {
+            Outcome::Revision(bytes) if digest_of(&bytes) == digest => Ok(bytes),
+            _ => bail!("it sent another revision"),
         };
         let asked: Vec<_> = peers.addresses().into_iter().map(|peer| Box::pin(ask(peer))).collect();
         if asked.is_empty() { None } else { select_ok(asked).await.ok().map(|(bytes, _)| bytes) }
@@ -160,7 +168,8 @@ impl Revisions {
         }
         // A full or slow disk must not hold it up. Without the file, the next start fetches it again.
         let store = self.store.clone();
-        let save = move || store.hold_revision(number, &bytes).and_then(|()| store.put_in_force(number, &digest));
+        let save =
+            move || store.hold_revision(number, &bytes).and_then(|()| store.put_in_force(number, &digest));
         if let Ok(Err(error)) = spawn_blocking(save).await {
             warn!("cannot save revision {number}: {error}");
         }
@@ -168,7 +177,8 @@ impl Revisions {
 
     fn forget_those_that_left(&self, members: &BTreeSet<ServerName>) {
         self.config.send_if_modified(|config| {
-            let has_left = |peer: &ServerName| !members.contains(peer) && config.cluster.server(peer).is_err();
+            let has_left =
+                |peer: &ServerName| !members.contains(peer) && config.cluster.server(peer).is_err();
             let left: Vec<_> = config.peers.keys().filter(|peer| has_left(peer)).cloned().collect();
             let is_news = !left.is_empty() && !members.is_empty();
             if is_news {

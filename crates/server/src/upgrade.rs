@@ -72,7 +72,12 @@ impl Upgrade {
     }
 
     /// Returns what the node starts from. It waits for as long as a member is missing.
-    pub async fn finish(self: &Arc<Self>, config: &ServerConfig, peers: &Peers, stored: Stored) -> Result<Stored> {
+    pub async fn finish(
+        self: &Arc<Self>,
+        config: &ServerConfig,
+        peers: &Peers,
+        stored: Stored,
+    ) -> Result<Stored> {
         let Some(old) = &self.old else { return Ok(stored) };
         let mut said = String::new();
         loop {
@@ -174,7 +179,9 @@ async fn fetch_rest(
                 _ => return Err(Setback::Wait(format!("{} did not send its verdicts", end.holder))),
             };
             if let Some(head) = head.filter(|head| head.seq == page[0].seq && **head != page[0]) {
-                return Err(anyhow!("{}: empty the data folder that is wrong", differs(head, &end.holder)).into());
+                return Err(
+                    anyhow!("{}: empty the data folder that is wrong", differs(head, &end.holder)).into()
+                );
             }
             let after = std::mem::replace(&mut seq, page[page.len() - 1].seq);
             rest.extend(page.into_iter().filter(|verdict| verdict.seq > after));
@@ -204,5 +211,8 @@ async fn check_heads(
 }
 
 fn differs(verdict: &Verdict, peer: &ServerName) -> String {
-    format!("this server and {peer} have different histories, as verdict {} of {} shows", verdict.seq, verdict.region)
+    format!(
+        "this server and {peer} have different histories, as verdict {} of {} shows",
+        verdict.seq, verdict.region
+    )
 }

@@ -43,7 +43,8 @@ pub async fn run(Args { dir, dry_run, cluster }: Args) -> Result<()> {
     let check = || parse_toml::<ClusterFile>(&text).and_then(|file| file.topology().map(|_| file));
     let file = check().with_context(|| format!("in {}", path.display()))?;
 
-    let (checker, plan) = in_turn(&client, async |server| Ok(put(&client, server, &text, true).await?)).await?;
+    let (checker, plan) =
+        in_turn(&client, async |server| Ok(put(&client, server, &text, true).await?)).await?;
     for change in &plan.changes {
         writeln!(out, "revision {} {}", plan.revision, printable(change))?;
     }
@@ -55,7 +56,12 @@ pub async fn run(Args { dir, dry_run, cluster }: Args) -> Result<()> {
     order.rotate_left(client.servers().iter().position(|url| url == checker).unwrap_or(0));
     let client = client.only(&order);
     let (_, done) = in_turn(&client, async |server| Ok(put(&client, server, &text, false).await?)).await?;
-    writeln!(out, "revision {} is in force, and the ledger's members are {}", done.revision, list(&done.members))?;
+    writeln!(
+        out,
+        "revision {} is in force, and the ledger's members are {}",
+        done.revision,
+        list(&done.members)
+    )?;
     if let Err(error) = file.servers.iter().try_for_each(|server| spend_token(&dir, &server.name)) {
         writeln!(io::stderr(), "warning: {error:#}")?;
     }

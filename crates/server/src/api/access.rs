@@ -13,7 +13,7 @@ use super::Api;
 use super::error::{Answer, Refusal};
 
 pub const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
-/// No request needs a body. This leaves room for clients that send `{}` with every POST.
+/// Only a revision needs a body. This leaves room for clients that send `{}` with every POST.
 const MAX_BODY_BYTES: u64 = 1024;
 
 /// Digests of the tokens. Comparing two `blake3::Hash` takes constant time, and hides the length too.
@@ -73,7 +73,9 @@ pub async fn administrators(State(api): State<Arc<Api>>, request: Request) -> An
 pub async fn small_bodies(request: Request) -> Answer<Request> {
     match request.body().size_hint().upper() {
         Some(..=MAX_BODY_BYTES) => Ok(request),
-        _ => Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, "no request takes a body")),
+        // Its handler reads the body, within a limit of its own, only after the token is checked.
+        _ if request.uri().path() == super::apply::PATH => Ok(request),
+        _ => Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, "this request takes no body")),
     }
 }
 

@@ -68,7 +68,10 @@ pub async fn apply(
     body: Body,
 ) -> Answer<Json<Applied>> {
     let Query(Options { dry_run }) = options?;
-    let text = to_bytes(body, MAX_FILE_BYTES).await.context("the file is too large, or was cut off").map_err(invalid)?;
+    let text = to_bytes(body, MAX_FILE_BYTES)
+        .await
+        .context("the file is too large, or was cut off")
+        .map_err(invalid)?;
     api.confirmed_read().await?;
     let (config, mut logged) = (api.revisions.config(), api.revisions.logged());
     let (last, members) = logged.borrow().clone();
@@ -95,7 +98,9 @@ pub async fn apply(
             return Err(Refusal::unavailable("the ledger has not yet recorded the revision, and still may"));
         };
         if now.0.as_ref().is_some_and(|last| last.digest != digest) {
-            return Err(conflict("another revision was applied meanwhile: run apply again to see what differs"));
+            return Err(conflict(
+                "another revision was applied meanwhile: run apply again to see what differs",
+            ));
         }
     }
     let mut configs = api.revisions.watch();
@@ -114,11 +119,11 @@ pub async fn apply(
 }
 
 fn invalid(error: anyhow::Error) -> Refusal {
-    Refusal::new(StatusCode::BAD_REQUEST, "bad-revision", format!("{error:#}"))
+    Refusal::new(StatusCode::BAD_REQUEST, format!("{error:#}")).with_code("bad-revision")
 }
 
 fn conflict(error: impl ToString) -> Refusal {
-    Refusal::new(StatusCode::CONFLICT, "revision-conflict", error)
+    Refusal::new(StatusCode::CONFLICT, error)
 }
 
 /// A revision that may follow the one in force.
@@ -175,7 +180,8 @@ fn check_succession(old: &ServerConfig, cluster: &ClusterFile, topology: &Topolo
     for (before, after) in twins(&old.topology, topology) {
         let stays = |judge| {
             after.judges.contains(judge)
-                && cluster.server(judge).ok().map(|new| &new.reports) == old.cluster.server(judge).ok().map(|old| &old.reports)
+                && cluster.server(judge).ok().map(|new| &new.reports)
+                    == old.cluster.server(judge).ok().map(|old| &old.reports)
         };
         ensure!(
             before.judges.iter().any(stays),
@@ -196,15 +202,23 @@ fn twins<'a>(old: &'a Topology, new: &'a Topology) -> impl Iterator<Item = (&'a 
 fn describe(old: &ServerConfig, cluster: &ClusterFile, topology: &Topology) -> Vec<String> {
     let mut changes = floodwatch_setup::changes(&old.topology, topology);
     for new in &cluster.servers {
-        let addresses = |entry: &floodwatch_config::ServerEntry| (entry.peer.clone(), entry.reports.clone(), entry.api.clone());
+        let addresses = |entry: &floodwatch_config::ServerEntry| {
+            (entry.peer.clone(), entry.reports.clone(), entry.api.clone())
+        };
         if old.cluster.server(&new.name).is_ok_and(|was| addresses(was) != addresses(new)) {
             changes.push(format!("changes the addresses of server {}", new.name));
         }
     }
     let judges = |cluster: &ClusterFile, cell: &Cell| -> Vec<_> {
-        cell.judges.iter().flat_map(|judge| cluster.server(judge)).map(|judge| judge.reports.clone()).collect()
+        cell.judges
+            .iter()
+            .flat_map(|judge| cluster.server(judge))
+            .map(|judge| judge.reports.clone())
+            .collect()
     };
-    let has_moved = |(before, after): &(&Cell, &Cell)| judges(cluster, after).iter().any(|at| !judges(&old.cluster, before).contains(at));
+    let has_moved = |(before, after): &(&Cell, &Cell)| {
+        judges(cluster, after).iter().any(|at| !judges(&old.cluster, before).contains(at))
+    };
     match twins(&old.topology, topology).filter(has_moved).count() {
         0 => {}
         count => changes.push(format!(
@@ -229,7 +243,8 @@ async fn hand_out(api: &Api, me: &ServerName, draft: &Draft, members: &BTreeSet<
             (api.peers.ask(&peer, &draft.servers[&peer], errand).await, peer)
         }
     };
-    let mut asked: FuturesUnordered<_> = draft.servers.keys().map(|peer| ask(peer.clone(), Duration::ZERO)).collect();
+    let mut asked: FuturesUnordered<_> =
+        draft.servers.keys().map(|peer| ask(peer.clone(), Duration::ZERO)).collect();
     let (mut holders, mut troubles) = (BTreeSet::from([me.clone()]), BTreeMap::new());
     loop {
         let mut needed = &draft.newcomers - &holders;

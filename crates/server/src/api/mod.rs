@@ -2,6 +2,7 @@
 
 mod access;
 mod admin;
+mod apply;
 mod attacks;
 mod error;
 mod lists;
@@ -13,7 +14,6 @@ mod state;
 mod stream;
 mod vantages;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,9 +23,8 @@ use axum::extract::Request;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::{map_request, map_request_with_state, map_response};
 use axum::response::Response;
-use axum::routing::{get, post};
-use floodwatch_config::{ServerConfig, ServerEntry};
-use floodwatch_model::names::{RegionName, ServerName};
+use axum::routing::{get, post, put};
+use floodwatch_model::names::RegionName;
 use floodwatch_model::time::Now;
 use floodwatch_node::{Feed, Node};
 use floodwatch_store::{Store, StoreError};
@@ -39,6 +38,8 @@ use crate::disk::Archive;
 use crate::driver::NodeHandle;
 use crate::gate::Gate;
 use crate::metrics::Metrics;
+use crate::peers::Peers;
+use crate::revisions::Revisions;
 use crate::tls;
 
 const WORKERS: usize = 2;
@@ -54,16 +55,19 @@ struct Api {
     metrics: Arc<Metrics>,
     tokens: Tokens,
     lists: Lists,
-    urls: BTreeMap<ServerName, String>,
+    revisions: Arc<Revisions>,
+    peers: Peers,
 }
 
 /// Serves for as long as the runtime that it returns lives.
 pub fn start(
-    config: &ServerConfig,
+    revisions: Arc<Revisions>,
+    peers: Peers,
     node: NodeHandle,
     archive: Archive,
     metrics: Arc<Metrics>,
 ) -> Result<Runtime> {
+    let config = &*revisions.config();
     let tls =
         config.api_tls.as_ref().map(tls::api_acceptor).transpose().context("in the API's certificate")?;
     let runtime =
@@ -71,15 +75,14 @@ pub fn start(
     let _inside = runtime.enter();
     let gate = Gate::bind(config.listen.api, serve::connection_limit()?, metrics.api_gate.clone())
         .with_context(|| format!("cannot serve the API on {}", config.listen.api))?;
-    let url =
-        |server: &ServerEntry| (server.name.clone(), server.api.as_str().trim_end_matches('/').to_owned());
     let api = Api {
         node,
         archive,
         metrics,
         tokens: Tokens::new(config),
         lists: Lists::default(),
-        urls: config.cluster.servers.iter().map(url).collect(),
+        revisions,
+        peers,
     };
     runtime.spawn(serve::serve(gate, tls, router(Arc::new(api))));
     Ok(runtime)
@@ -100,6 +103,7 @@ fn router(api: Arc<Api>) -> Router {
         .route_layer(map_request_with_state(api.clone(), access::readers));
     let administer = Router::new()
         .route("/v1/admin/cells/{cell}/relearn", post(admin::relearn))
+        .route(apply::PATH, put(apply::apply))
         .route("/v1/admin/backup", post(admin::backup))
         .route_layer(map_request_with_state(api.clone(), access::administrators));
     Router::new()

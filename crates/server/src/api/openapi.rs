@@ -4,7 +4,7 @@ use axum::Json;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
-use super::{admin, attacks, regions, state, stream, vantages};
+use super::{admin, apply, attacks, regions, state, stream, vantages};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -24,6 +24,7 @@ use super::{admin, attacks, regions, state, stream, vantages};
         state::readyz,
         admin::relearn,
         admin::backup,
+        apply::apply,
     )
 )]
 struct Document;

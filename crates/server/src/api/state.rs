@@ -6,6 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
+use floodwatch_model::names::ServerName;
 use floodwatch_model::view::ClusterView;
 
 use super::Api;
@@ -14,11 +15,11 @@ use super::error::{Answer, Refusal};
 /// The servers, as this one sees them
 #[utoipa::path(get, path = "/v1/cluster", responses((status = 200, description = "The cluster", body = ClusterView)))]
 pub async fn cluster(State(api): State<Arc<Api>>) -> Answer<Json<ClusterView>> {
-    let shared = api.clone();
-    api.call(move |node, now| {
-        Json(node.cluster_view(now, |server| shared.urls.get(server).cloned().unwrap_or_default()))
-    })
-    .await
+    let config = api.revisions.config();
+    let url = move |name: &ServerName| {
+        config.cluster.server(name).map_or("", |server| server.api.as_str().trim_end_matches('/')).to_owned()
+    };
+    api.call(move |node, now| Json(node.cluster_view(now, url))).await
 }
 
 /// Metrics for Prometheus

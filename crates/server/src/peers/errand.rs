@@ -12,12 +12,21 @@ use serde::{Deserialize, Serialize};
 pub enum Errand {
     /// Check a revision that is about to be logged, and keep it on disk.
     HoldRevision(Bytes),
-    FetchRevision { number: u64, digest: Digest },
+    FetchRevision {
+        number: u64,
+        digest: Digest,
+    },
     /// Say what kind of disk you have.
     DescribeDisk,
     /// Verdicts from the ledger of format 1.
-    FetchOld { region: RegionName, after: u64 },
-    FetchVerdict { region: RegionName, seq: u64 },
+    FetchOld {
+        region: RegionName,
+        after: u64,
+    },
+    FetchVerdict {
+        region: RegionName,
+        seq: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -110,7 +110,8 @@ impl Links {
             let metrics = self.metrics.link(&peer);
             metrics.up.set(0);
             let detour = old.map_or_else(|| Detour::new(metrics.clone()).into(), |old| old.detour.clone());
-            let dialler = Arc::new(Dialler { peer: peer.clone(), address, detour, redial: Notify::new(), metrics });
+            let dialler =
+                Arc::new(Dialler { peer: peer.clone(), address, detour, redial: Notify::new(), metrics });
             let ((sender, queue), mut tasks) = (mpsc::channel(QUEUE), JoinSet::new());
             tasks.spawn(dialler.clone().keep_dialling(self.local.clone(), queue));
             if let Some(socket) = &self.socket {
@@ -121,7 +122,12 @@ impl Links {
     }
 
     pub fn addresses(&self) -> Vec<(ServerName, Address)> {
-        self.table.lock().links.iter().map(|(peer, link)| (peer.clone(), link.dialler.address.clone())).collect()
+        self.table
+            .lock()
+            .links
+            .iter()
+            .map(|(peer, link)| (peer.clone(), link.dialler.address.clone()))
+            .collect()
     }
 
     pub fn send(&self, to: &ServerName, message: Message) {
@@ -135,7 +141,8 @@ impl Links {
 
     /// The peer that sealed a datagram, and the message that it completes.
     pub fn open(&self, datagram: &[u8]) -> Option<(ServerName, Option<Message>)> {
-        let open = |Link { dialler, .. }: &Link| Some((dialler.peer.clone(), dialler.detour.open(datagram).ok()?));
+        let open =
+            |Link { dialler, .. }: &Link| Some((dialler.peer.clone(), dialler.detour.open(datagram).ok()?));
         self.table.lock().links.values().find_map(open)
     }
 }

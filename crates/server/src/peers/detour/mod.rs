@@ -132,7 +132,9 @@ impl Detour {
 /// to reports, and the server must still start.
 pub fn bind(listen: SocketAddr) -> Option<Arc<UdpSocket>> {
     let socket = bind::udp(listen).and_then(UdpSocket::from_std).map(Arc::new);
-    socket.inspect_err(|error| warn!("cannot use UDP {listen}, so loss will slow the links to peers: {error}")).ok()
+    socket
+        .inspect_err(|error| warn!("cannot use UDP {listen}, so loss will slow the links to peers: {error}"))
+        .ok()
 }
 
 pub async fn receive(
