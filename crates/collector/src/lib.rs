@@ -13,4 +13,4 @@ mod directory;
 mod reporter;
 
 pub use cell::Cell;
-pub use reporter::{Reporter, Setup};
+pub use reporter::{Normals, Reporter, Setup};

@@ -17,8 +17,9 @@ use floodwatch_model::time::{LEASE, Mono, Now, TICK};
 use floodwatch_model::wire::budget::Budget;
 use floodwatch_model::wire::note::{Note, Relearn};
 use floodwatch_model::wire::{self, CellTag, DropReason, Envelope, Header, Kind, links};
-use floodwatch_score::{Counts, Link};
-use floodwatch_victims::{Prefixes, Tracker};
+use floodwatch_score::{Baseline, Counts, Link};
+use floodwatch_victims::{Prefixes, Tracker, Unreadable};
+use serde::{Deserialize, Serialize};
 
 use crate::bucket::Bucket;
 
@@ -53,13 +54,21 @@ pub struct Setup {
     pub seed: u64,
 }
 
+/// What a reporter has learned.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Normals {
+    pub(crate) links: Vec<(VantageId, Baseline)>,
+    /// As the tracker keeps them. Format 1 had none.
+    pub(crate) destinations: Option<Vec<u8>>,
+}
+
 pub struct Reporter {
     key: SenderKey,
     cell: CellTag,
-    pub(crate) routers: Vec<VantageId>,
-    pub(crate) vantages: Vec<Vantage>,
-    pub(crate) roster: usize,
-    pub(crate) tracker: Tracker,
+    routers: Vec<VantageId>,
+    vantages: Vec<Vantage>,
+    roster: usize,
+    tracker: Tracker,
     pages: Vec<Page>,
     period: Duration,
     /// When the next snapshot is due. Pages take turns, so that they leave evenly.
@@ -75,13 +84,13 @@ pub struct Reporter {
     relearned: Option<Relearn>,
 }
 
-pub(crate) struct Vantage {
+struct Vantage {
     /// The end of its newest traffic.
     latest: Mono,
     /// A mirror port with no session, or samples from the wrong ports, look just like an idle link.
     /// It learns all the same, or it would take a flood that is its first traffic for normal.
     has_had_traffic: bool,
-    pub(crate) link: Link,
+    link: Link,
 }
 
 struct Page {
@@ -280,6 +289,23 @@ impl Reporter {
         }
         note.victims.into_iter().for_each(|victim| self.tracker.on_confirmed(now.mono, victim));
         Ok(())
+    }
+
+    /// What to keep across a restart.
+    pub fn save(&self) -> Normals {
+        let baseline = |(&id, vantage): (_, &Vantage)| Some((id, vantage.link.baseline()?));
+        let links = self.routers.iter().zip(&self.vantages).filter_map(baseline).collect();
+        Normals { links, destinations: Some(self.tracker.save()) }
+    }
+
+    /// Before any traffic. The roster may have changed since the save.
+    pub fn restore(&mut self, now: Mono, normals: &Normals) -> Result<(), Unreadable> {
+        for &(id, baseline) in &normals.links {
+            if let Ok(place) = self.routers.binary_search(&id) {
+                self.vantages[place].link = Link::new(Some(baseline), self.roster);
+            }
+        }
+        normals.destinations.iter().try_for_each(|saved| self.tracker.restore(now, saved))
     }
 
     fn is_new(&self, order: &Relearn) -> bool {

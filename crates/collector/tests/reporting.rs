@@ -35,7 +35,8 @@ struct Rig {
 }
 
 fn topology(routers: u32) -> Topology {
-    let seat = |n| Seat { exporter: Some([10, 0, (n >> 8) as u8, n as u8].into()), ..Seat::new(VantageId(n)) };
+    let seat =
+        |n| Seat { exporter: Some([10, 0, (n >> 8) as u8, n as u8].into()), ..Seat::new(VantageId(n)) };
     let cell = Cell {
         name: "edge".parse().unwrap(),
         region: "r0".parse().unwrap(),
@@ -63,7 +64,16 @@ fn topology(routers: u32) -> Topology {
 fn reporter(key: SenderKey, cell: CellTag, routers: impl Iterator<Item = u32>, budget: Budget) -> Reporter {
     let routers: Vec<_> = routers.map(VantageId).collect();
     let prefixes = Arc::new(Prefixes::new(&PrefixList::default()));
-    Reporter::new(Setup { key, cell, roster: routers.len(), routers, tolerance: TOLERANCE, prefixes, budget, seed: 1 })
+    Reporter::new(Setup {
+        key,
+        cell,
+        roster: routers.len(),
+        routers,
+        tolerance: TOLERANCE,
+        prefixes,
+        budget,
+        seed: 1,
+    })
 }
 
 impl Rig {
@@ -92,16 +102,30 @@ impl Rig {
             for router in 0..reporter.routers().len() {
                 let sample = |index| {
                     let (host, flags, length) = match index {
-                        ..2 => (0xc612_0000 + rng.random_range(0..1 << 17), Sample::ACK, rng.random_range(64..1500)),
+                        ..2 => (
+                            0xc612_0000 + rng.random_range(0..1 << 17),
+                            Sample::ACK,
+                            rng.random_range(64..1500),
+                        ),
                         _ => (0x0a00_0001 + (rng.random_range(0..victims) << 12), Sample::SYN, 64),
                     };
                     let destination = Sample::destination_of(std::net::Ipv4Addr::from_bits(host).into());
                     let (source, source_port) = rng.random();
                     let (protocol, destination_port) = (Sample::TCP, 443);
-                    Sample { destination, source, weight: 1000, length, source_port, destination_port, protocol, flags }
+                    Sample {
+                        destination,
+                        source,
+                        weight: 1000,
+                        length,
+                        source_port,
+                        destination_port,
+                        protocol,
+                        flags,
+                    }
                 };
                 let samples: Vec<_> = (0..if victims == 0 { 2 } else { 6 }).map(sample).collect();
-                reporter.on_delivery(router, &Delivery { from, to: now.mono, samples: &samples, is_slow: false });
+                reporter
+                    .on_delivery(router, &Delivery { from, to: now.mono, samples: &samples, is_slow: false });
             }
             let first = sent.len();
             reporter.poll(now, |_| Ok(now.mono), |datagram| sent.push(datagram.to_vec()));
@@ -116,7 +140,8 @@ impl Rig {
     }
 
     fn rulings(&self) -> Vec<Ruling> {
-        let ruling = |output: &Output| if let Output::Finding(finding) = output { Some(finding.ruling) } else { None };
+        let ruling =
+            |output: &Output| if let Output::Finding(finding) = output { Some(finding.ruling) } else { None };
         self.outputs.iter().filter_map(ruling).collect()
     }
 }
@@ -128,7 +153,8 @@ fn calm_routers_make_a_clear_cell_and_a_flood_is_named() {
     assert_eq!(rig.rulings().last(), Some(&Ruling::Clear));
     assert!(!rig.rulings().contains(&Ruling::Attack));
     rig.play(1, 1);
-    let victim = |output: &Output| if let Output::Victims(news) = output { news.floods.first()?.victim } else { None };
+    let victim =
+        |output: &Output| if let Output::Victims(news) = output { news.floods.first()?.victim } else { None };
     assert_eq!(rig.outputs.iter().find_map(victim), "10.0.0.1/32".parse().ok());
 }
 
@@ -171,7 +197,8 @@ fn a_roster_that_is_a_revision_apart_still_counts() {
 fn a_page_counts_only_once_in_time_and_from_its_own_sender() {
     let mut rig = Rig::new(4, 4, Budget::MOST);
     rig.play(2, 0);
-    let mut offer = |now, datagram: &[u8]| rig.judges.on_datagram(now, datagram, |_| panic!("it was answered"));
+    let mut offer =
+        |now, datagram: &[u8]| rig.judges.on_datagram(now, datagram, |_| panic!("it was answered"));
     assert_eq!(offer(rig.now, rig.sent.last().unwrap()), Err(DropReason::Duplicate));
     assert_eq!(offer(rig.now, &rig.sent[0]), Err(DropReason::Late));
 

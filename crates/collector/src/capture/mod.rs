@@ -49,7 +49,8 @@ impl Capture {
         let socket = Socket::new(Domain::PACKET, Type::RAW, None)
             .context("cannot open a packet socket: capture needs CAP_NET_RAW")?;
         socket.set_recv_buffer_size(BUFFER_BYTES)?;
-        packet_socket::attach(&socket, interface).with_context(|| format!("cannot capture on {interface:?}"))?;
+        packet_socket::attach(&socket, interface)
+            .with_context(|| format!("cannot capture on {interface:?}"))?;
         Ok(Self { socket, interface: interface.into(), tunnel_ends, is_attached: true, samples: Vec::new() })
     }
 

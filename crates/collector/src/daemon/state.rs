@@ -12,11 +12,12 @@ use floodwatch_model::keys::Sender;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{Now, UnixMs};
 use floodwatch_model::wire::CellTag;
-use floodwatch_score::{Baseline, Link, format1};
+use floodwatch_score::{Baseline, format1};
 use serde::{Deserialize, Serialize};
 use tracing::{error, warn};
 
 use super::shared::Shared;
+use crate::Normals;
 
 const MAGIC: [u8; 3] = *b"FWB";
 const VERSION: u8 = 2;
@@ -26,41 +27,40 @@ const MAX_FILE_BYTES: u64 = 1 << 30;
 pub(super) struct Saved {
     sender: Sender,
     at: UnixMs,
-    baselines: Vec<(VantageId, Baseline)>,
+    normals: Vec<(CellTag, Normals)>,
     /// Each router's templates and sampling rates, as its decoder keeps them.
     templates: Vec<(VantageId, Vec<u8>)>,
-    /// Each cell's normals by destination, as its tracker keeps them.
-    normals: Vec<(CellTag, Vec<u8>)>,
 }
 
 impl Saved {
     pub(super) fn of(shared: &Shared, sender: Sender, at: UnixMs) -> Self {
-        let mut saved =
-            Self { sender, at, baselines: Vec::new(), templates: Vec::new(), normals: Vec::new() };
+        let mut saved = Self { sender, at, normals: Vec::new(), templates: Vec::new() };
         for cell in &shared.cells {
             let state = cell.state.lock();
-            for (&id, vantage) in state.reporter.routers.iter().zip(&state.reporter.vantages) {
-                saved.baselines.extend(vantage.link.baseline().map(|baseline| (id, baseline)));
+            saved.normals.push((cell.tag, state.reporter.save()));
+            for (entry, exporter) in cell.routers.iter().zip(&state.exporters) {
+                saved.templates.extend(exporter.router.save().map(|templates| (entry.vantage, templates)));
             }
-            saved.normals.push((cell.tag, state.reporter.tracker.save()));
         }
         saved
     }
 
-    /// Before any traffic. The roster may have changed since the save.
+    /// Before any traffic.
     pub(super) fn restore(self, shared: &Shared, now: Now) {
         if now.wall.since(self.at) > Baseline::SHELF_LIFE {
             return warn!("what was saved as normal is hours old, so it is learned afresh");
         }
-        let mut baselines: HashMap<_, _> = self.baselines.into_iter().collect();
+        let templates: HashMap<_, _> = self.templates.into_iter().collect();
         for cell in &shared.cells {
-            let reporter = &mut cell.state.lock().reporter;
-            for (id, vantage) in reporter.routers.iter().zip(&mut reporter.vantages) {
-                vantage.link = Link::new(baselines.remove(id), reporter.roster);
-            }
+            let mut state = cell.state.lock();
             let normals = self.normals.iter().find(|(tag, _)| *tag == cell.tag);
-            if let Some(Err(why)) = normals.map(|(_, normals)| reporter.tracker.restore(now.mono, normals)) {
+            if let Some(Err(why)) = normals.map(|(_, normals)| state.reporter.restore(now.mono, normals)) {
                 warn!("{why}, so they are learned afresh");
+            }
+            for (entry, exporter) in cell.routers.iter().zip(&mut state.exporters) {
+                if let Some(Err(why)) = templates.get(&entry.vantage).map(|it| exporter.router.restore(it)) {
+                    warn!("vantage {} waits for its router's templates: {why}", entry.vantage);
+                }
             }
         }
     }
@@ -106,12 +106,12 @@ impl Saved {
     }
 
     fn migrate((vantage, baseline): (VantageId, Option<format1::Baseline>)) -> Self {
+        let links = baseline.iter().map(|baseline| (vantage, baseline.migrate())).collect();
         Self {
             sender: Sender::Vantage(vantage),
-            at: baseline.as_ref().map(|baseline| baseline.measured).unwrap_or_default(),
-            baselines: baseline.iter().map(|baseline| (vantage, baseline.migrate())).collect(),
+            at: baseline.map(|baseline| baseline.measured).unwrap_or_default(),
+            normals: vec![(CellTag::default(), Normals { links, destinations: None })],
             templates: Vec::new(),
-            normals: Vec::new(),
         }
     }
 }
@@ -125,14 +125,15 @@ mod tests {
     const SENDER: Sender = Sender::Collector(CollectorId(3));
 
     fn saved() -> Saved {
-        let normals = vec![(CellTag::default(), vec![1, 2, 3])];
-        Saved { sender: SENDER, at: UnixMs(5), baselines: Vec::new(), templates: Vec::new(), normals }
+        let normals =
+            vec![(CellTag::default(), Normals { links: Vec::new(), destinations: Some(vec![1, 2, 3]) })];
+        Saved { sender: SENDER, at: UnixMs(5), templates: Vec::new(), normals }
     }
 
     #[test]
     fn a_baseline_of_format_1_is_migrated() {
         let saved = Saved::decode(include_bytes!("../../tests/fixtures/v1.baseline")).unwrap();
-        let [(vantage, baseline)] = &saved.baselines[..] else { panic!("{saved:?}") };
+        let [(vantage, baseline)] = &saved.normals[0].1.links[..] else { panic!("{saved:?}") };
         assert_eq!(saved.sender, Sender::Vantage(*vantage));
         assert!(saved.at > UnixMs(0) && baseline.pps(floodwatch_model::link::Axis::Packets) > 0.0);
     }

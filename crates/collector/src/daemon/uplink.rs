@@ -37,7 +37,8 @@ impl Uplink {
             route: RwLock::default(),
             sent: 0.into(),
             failed: 0.into(),
-            notes: 0.into(), is_answered: false.into(),
+            notes: 0.into(),
+            is_answered: false.into(),
         }
     }
 
@@ -66,7 +67,9 @@ impl Uplink {
         loop {
             let pace = sleep(patience);
             let trouble = match self.try_addresses(patience).await {
-                Ok(()) => format!("the judge at {judge} does not answer, so reports to it may count for nothing"),
+                Ok(()) => {
+                    format!("the judge at {judge} does not answer, so reports to it may count for nothing")
+                }
                 Err(error) => format!("cannot send reports to {judge}: {error}"),
             };
             if self.is_answered.swap(false, Relaxed) || logged != trouble {
