@@ -85,6 +85,10 @@ impl Backfill {
     /// A page that the chain vouches for. Its gap shrinks, so it must go in the next write.
     pub fn take_page(&mut self, gaps: &mut Gaps, now: Mono) -> Result<Vec<Slot>, Contradiction> {
         for Gap { last, .. } in gaps.as_slice().to_vec() {
+            if let Some(spare) = gaps.spare(last) {
+                gaps.shrink(last, spare.prev());
+                return Ok(vec![spare]);
+            }
             let Some(page) = self.pages.get_mut(&last.number) else { continue };
             let State::Held(slots) = &mut page.state else { continue };
             if slots.last().map(Slot::link) != Some(last) {

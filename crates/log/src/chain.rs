@@ -21,7 +21,7 @@ const SLOT_WEIGHT: usize = 512;
 const MAX_UNWRITTEN: usize = 16 << 20;
 
 fn weight(slot: &Slot) -> usize {
-    SLOT_WEIGHT + slot.bytes().len() + slot.entries().len() * size_of::<Bytes>()
+    SLOT_WEIGHT + slot.bytes().len() + size_of_val(slot.entries())
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -105,8 +105,9 @@ impl Chain {
         if self.unwritten_weight <= MAX_UNWRITTEN || !is_covered {
             return None;
         }
-        self.unwritten_weight = 0;
-        let dropped = mem::take(&mut self.unwritten);
+        // Our last vote may have counted towards the first, and the next write replaces that vote.
+        let dropped = self.unwritten.split_off(1);
+        self.unwritten_weight = weight(&self.unwritten[0]);
         Some(Gap { first: dropped.first()?.number(), last: dropped.last()?.link() })
     }
 

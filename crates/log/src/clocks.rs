@@ -1,14 +1,17 @@
 //! Notices a machine that was restored from a snapshot, memory and all.
 //!
 //! Such a machine has forgotten its latest votes, and nothing in it shows that. But its monotonic clock
-//! has lost time against its peers'. So each message says how far the receiver's clock must have got by
-//! now, and a receiver whose clock is short of that recovers as after a restart. Delay only lowers that
-//! figure, so no slow link or stopped process sets it off. A paused machine does, which costs it a recovery.
+//! has lost time against its peers'. So each message says how far every member's clock must have got by
+//! now, and a receiver whose own is short of that recovers as after a restart. Delay only lowers those
+//! figures, so no slow link or stopped process sets it off. A paused machine does, which costs it a recovery.
 //!
 //! The restored machine may speak before it hears. Its messages then look delayed, so one that is much later
 //! than the last is dropped, until its sender shows that it has heard us since.
 //!
-//! Not noticed: a machine set back by less than [`LATE`], or by less than [`SLACK`] and a round trip.
+//! A server that never heard it before has nothing to compare with. But every majority has a voter that
+//! welcomed its present life, and figures travel with that voter's promise, as incarnations do.
+//!
+//! Not noticed: a machine set back by less than [`LATE`] and a round trip.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,44 +20,53 @@ use floodwatch_model::names::ServerName;
 use floodwatch_model::time::Mono;
 use serde::{Deserialize, Serialize};
 
-/// How far a clock may be short of a peer's figure. It covers a slewed clock between two messages.
+use crate::incarnations::Incarnations;
+
+/// How far our clock may be short of a peer's figure. It covers a slewed clock between two messages.
 const SLACK: Millis = 100;
 const LATE: Millis = 200;
 /// Two clocks' rates may differ by one part in this many, which is twice what NTP corrects.
 const DRIFT: u64 = 1000;
 /// A clock that was found short leaps this far past the peer's figure, so that no other peer's finds it short again.
 const LEAP: Millis = 10_000;
+/// A start that died after telling a minority its incarnation shares that number with the next.
+const MAX_PROCESSES_PER_LIFE: usize = 3;
 
 type Millis = u64;
+/// Names a process, and so its clock.
+type Start = [u8; 4];
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stamp {
-    /// Names the sender's process, and so its clock.
-    start: u32,
+    start: Start,
     clock: Millis,
-    echo: Option<Echo>,
+    /// Whether this process took the sender's incarnation. If not, it has promised nothing.
+    is_numbered: bool,
+    /// The highest stamp seen from the receiver.
+    echo: Option<(Start, Millis)>,
+    figures: Vec<Figure>,
 }
 
-/// About the receiver's clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-struct Echo {
-    start: u32,
-    seen: Millis,
+struct Figure {
+    /// Its place among the message's incarnations.
+    member: u16,
+    start: Start,
     at_least: Millis,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct PeerClock {
-    start: u32,
-    /// Its highest stamp, believed or not.
-    seen: Millis,
-    /// The stamp that we reckon from, and when it came.
+struct Process {
+    start: Start,
+    /// The figure that we reckon from, and when it came.
     base: (Millis, Mono),
     /// Our own clock when a message first came late.
     doubted: Option<Millis>,
+    /// How slow its link to us has proved to be. Others' figures may be higher by that much.
+    delay: Millis,
 }
 
-impl PeerClock {
+impl Process {
     fn at_least(&self, now: Mono) -> Millis {
         let elapsed = millis(now.since(self.base.1));
         self.base.0.saturating_add(elapsed - elapsed / DRIFT)
@@ -63,59 +75,113 @@ impl PeerClock {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Clocks {
-    start: u32,
+    start: Start,
     leaps: Millis,
-    peers: BTreeMap<ServerName, PeerClock>,
+    pub is_numbered: bool,
+    /// Those that have spoken under each member's present incarnation.
+    processes: BTreeMap<ServerName, Vec<Process>>,
+    echoes: BTreeMap<ServerName, (Start, Millis)>,
 }
 
 impl Clocks {
     pub fn new(nonce: u64) -> Self {
-        Self { start: (nonce ^ nonce >> 32) as u32, leaps: 0, peers: BTreeMap::new() }
+        let start = ((nonce ^ nonce >> 32) as u32).to_le_bytes();
+        Self { start, leaps: 0, is_numbered: false, processes: BTreeMap::new(), echoes: BTreeMap::new() }
     }
 
     fn ours(&self, now: Mono) -> Millis {
         millis(now.0).saturating_add(self.leaps)
     }
 
-    pub fn stamp(&self, to: &ServerName, now: Mono) -> Stamp {
-        let echo =
-            |peer: &PeerClock| Echo { start: peer.start, seen: peer.seen, at_least: peer.at_least(now) };
-        Stamp { start: self.start, clock: self.ours(now), echo: self.peers.get(to).map(echo) }
+    pub fn stamp(&self, to: &ServerName, lives: &Incarnations, now: Mono) -> Stamp {
+        let figures = (0..).zip(lives.iter()).flat_map(|(member, (name, _))| {
+            let processes = self.processes.get(name).into_iter().flatten();
+            processes.map(move |process| Figure {
+                member,
+                start: process.start,
+                at_least: process.at_least(now),
+            })
+        });
+        Stamp {
+            start: self.start,
+            clock: self.ours(now),
+            is_numbered: self.is_numbered,
+            echo: self.echoes.get(to).copied(),
+            figures: figures.collect(),
+        }
     }
 
-    /// If our clock has stood still, a number that differs each time that one snapshot is restored.
-    pub fn check_ours(&mut self, stamp: &Stamp, now: Mono) -> Option<u64> {
-        let echo = stamp.echo.filter(|echo| echo.start == self.start)?;
-        let short = echo.at_least.checked_sub(self.ours(now)).filter(|short| *short > SLACK)?;
+    /// It has a new incarnation, which voids whatever a machine restored to an earlier one may say.
+    pub fn forget(&mut self, member: &ServerName) {
+        self.processes.remove(member);
+    }
+
+    /// Call it first. If our clock has stood still, it gives a number that differs each time that one snapshot
+    /// is restored.
+    pub fn check_ours(&mut self, from: &ServerName, stamp: &Stamp, now: Mono) -> Option<u64> {
+        let echo = self.echoes.entry(from.clone()).or_default();
+        *echo = (stamp.start, if echo.0 == stamp.start { echo.1.max(stamp.clock) } else { stamp.clock });
+        let figure = stamp.figures.iter().find(|figure| figure.start == self.start)?;
+        let short = figure.at_least.checked_sub(self.ours(now)).filter(|short| *short > SLACK)?;
         self.leaps = self.leaps.saturating_add(short).saturating_add(LEAP);
-        Some(echo.at_least)
+        Some(figure.at_least)
     }
 
-    /// Whether the message may be believed. One from a former life does not displace a later process's clock.
-    pub fn check_theirs(&mut self, from: &ServerName, stamp: &Stamp, is_current: bool, now: Mono) -> bool {
-        let ours = self.ours(now);
-        let Some(peer) = self.peers.get_mut(from).filter(|peer| peer.start == stamp.start) else {
-            if is_current {
-                let base = (stamp.clock, now);
-                self.peers.insert(
-                    from.clone(),
-                    PeerClock { start: stamp.start, seen: stamp.clock, base, doubted: None },
-                );
+    /// Takes in the sender's figures for others. Gives those members whose clocks are much further on than they
+    /// told us, so that what they said is not to be believed.
+    pub fn check_others(
+        &mut self,
+        me: &ServerName,
+        stamp: &Stamp,
+        lives: [&Incarnations; 2],
+        now: Mono,
+    ) -> Vec<ServerName> {
+        let [theirs, ours] = lives;
+        let mut doubted = Vec::new();
+        for figure in &stamp.figures {
+            let member =
+                theirs.iter().nth(figure.member.into()).filter(|(name, life)| ours.of(name) == *life);
+            let Some((name, _)) = member.filter(|(name, _)| *name != me) else { continue };
+            let Some(process) = self.process(name, figure.start, (figure.at_least, now)) else { continue };
+            if figure.at_least > process.at_least(now).saturating_add(process.delay).saturating_add(LATE) {
+                (process.base, process.doubted) = ((figure.at_least, now), None);
+                doubted.push(name.clone());
             }
+        }
+        doubted
+    }
+
+    /// Whether a message under its sender's present incarnation may be believed.
+    pub fn check_sender(&mut self, from: &ServerName, stamp: &Stamp, now: Mono) -> bool {
+        if !stamp.is_numbered {
             return true;
-        };
-        peer.seen = peer.seen.max(stamp.clock);
-        let is_late = stamp.clock.saturating_add(LATE) < peer.at_least(now);
+        }
+        let (ours, start) = (self.ours(now), self.start);
+        let Some(process) = self.process(from, stamp.start, (stamp.clock, now)) else { return true };
+        let expected = process.at_least(now);
+        let is_late = stamp.clock.saturating_add(LATE) < expected;
         if is_late {
-            let since = *peer.doubted.get_or_insert(ours);
-            if !stamp.echo.is_some_and(|echo| echo.start == self.start && echo.seen > since) {
+            let since = *process.doubted.get_or_insert(ours);
+            if !stamp.echo.is_some_and(|echo| echo.0 == start && echo.1 > since) {
                 return false;
             }
+            process.delay = process.delay.saturating_add(expected - stamp.clock);
+        } else {
+            process.delay = process.delay.saturating_sub(stamp.clock.saturating_sub(expected));
         }
-        if is_late || stamp.clock > peer.base.0 {
-            (peer.base, peer.doubted) = ((stamp.clock, now), None);
+        if is_late || stamp.clock > process.base.0 {
+            (process.base, process.doubted) = ((stamp.clock, now), None);
         }
         true
+    }
+
+    fn process(&mut self, member: &ServerName, start: Start, base: (Millis, Mono)) -> Option<&mut Process> {
+        let processes = self.processes.entry(member.clone()).or_default();
+        if processes.len() < MAX_PROCESSES_PER_LIFE && processes.iter().all(|process| process.start != start)
+        {
+            processes.push(Process { start, base, doubted: None, delay: 0 });
+        }
+        processes.iter_mut().find(|process| process.start == start)
     }
 }
 

@@ -72,6 +72,22 @@ impl Meta {
     }
 }
 
+/// What a checker needs, to tell one situation from another.
+#[cfg(feature = "planted")]
+impl Meta {
+    pub fn tip(&self) -> impl std::hash::Hash + std::fmt::Debug + use<> {
+        self.tip
+    }
+
+    pub fn bodies(&self) -> &[Slot] {
+        &self.bodies
+    }
+
+    pub fn is_joined(&self) -> bool {
+        self.joined
+    }
+}
+
 /// What a start reads. The default is an empty disk. Leave out whatever is damaged.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Stored {

@@ -2,10 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::slot::Link;
+use crate::slot::{Link, Slot};
 
 /// With more, the two lowest are joined, and what lies between them is fetched again.
 const MAX_GAPS: usize = 256;
+/// They are written with every vote, so they are few. The oldest has had the most time to be copied.
+const MAX_SPARES: usize = 4;
 
 /// The slots from `first` to `last`. The hash of the last vouches for them all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -20,6 +22,8 @@ pub struct Gaps {
     gaps: Vec<Gap>,
     /// Heads that we jumped from. Whatever fills the gap above one must continue it.
     seams: Vec<Link>,
+    /// What we had voted for when we jumped. If it was chosen, ours is one of the copies that made it durable.
+    spares: Vec<Slot>,
 }
 
 impl Gaps {
@@ -47,11 +51,14 @@ impl Gaps {
     }
 
     /// We go on from `to` without the slots after `from`.
-    pub fn jump(&mut self, from: Link, to: Link) {
+    pub fn jump(&mut self, from: Link, to: Link, voted: Option<Slot>) {
+        self.spares.extend(voted);
+        self.spares.drain(..self.spares.len().saturating_sub(MAX_SPARES));
         self.add(Gap { first: from.number + 1, last: to });
         if from.number < to.number && self.seams.len() < MAX_GAPS {
             self.seams.push(from);
         }
+        self.drop_settled();
     }
 
     /// Whether the history that we hold has another slot under this number.
@@ -62,13 +69,24 @@ impl Gaps {
     pub fn fill_up_to(&mut self, number: u64) {
         self.gaps.retain(|gap| gap.last.number > number);
         self.gaps.iter_mut().for_each(|gap| gap.first = gap.first.max(number + 1));
-        self.seams.retain(|seam| seam.number >= number);
+        self.drop_settled();
     }
 
     /// The gap that ends at `last` now ends at `rest`, or is closed.
     pub fn shrink(&mut self, last: Link, rest: Link) {
         self.gaps.iter_mut().filter(|gap| gap.last == last).for_each(|gap| gap.last = rest);
         self.gaps.retain(|gap| gap.first <= gap.last.number);
-        self.seams.retain(|seam| !(rest.number..last.number).contains(&seam.number));
+        self.drop_settled();
+    }
+
+    /// The slot at the end of a gap, if we kept it.
+    pub fn spare(&self, last: Link) -> Option<Slot> {
+        self.spares.iter().find(|spare| spare.link() == last).cloned()
+    }
+
+    fn drop_settled(&mut self) {
+        let is_missing = |number| self.gaps.iter().any(|gap| (gap.first..=gap.last.number).contains(&number));
+        self.seams.retain(|seam| is_missing(seam.number + 1));
+        self.spares.retain(|spare| is_missing(spare.number()));
     }
 }

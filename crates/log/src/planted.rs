@@ -26,11 +26,13 @@ pub enum Bug {
     NoClockCheck,
     /// A machine that was set back notices when it hears a peer, but peers believe it until then.
     BelievesLateMessages,
+    /// A server judges a peer's clock only by what it has heard from that peer itself.
+    FirstHandClocks,
 }
 
 #[cfg(feature = "planted")]
 impl Bug {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::MergedVoteCounts,
         Self::OwnedBallot,
         Self::IncarnationFromDisk,
@@ -43,6 +45,7 @@ impl Bug {
         Self::AnyMajorityReadmits,
         Self::NoClockCheck,
         Self::BelievesLateMessages,
+        Self::FirstHandClocks,
     ];
 }
 

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use clap::{Args, Parser};
-use floodwatch_ledger::Bug;
+use floodwatch_log::Bug;
 use floodwatch_modelcheck::latency::{Trouble, commit_time};
 use floodwatch_modelcheck::promises::Breach;
 use floodwatch_modelcheck::server::Shape;
@@ -15,7 +15,7 @@ use rayon::prelude::*;
 /// RAYON_NUM_THREADS limits the cores used.
 #[derive(Parser)]
 enum Command {
-    /// Visit every state of three members, within each set of bounds
+    /// Visit every state of a small cluster, within each set of bounds
     Exhaustive {
         /// Only the bounds whose name holds this
         #[arg(default_value = "")]
@@ -28,6 +28,8 @@ enum Command {
     Wander(Search),
     /// Play random runs in one slot, resuming from rare situations; each seed takes seconds
     Dig(Search),
+    /// The same over three slots that fence, readmit and add members
+    DigChanges(Search),
     /// Print commit times in virtual time
     Latency {
         #[arg(long, default_value_t = 65.0)]
@@ -39,11 +41,14 @@ enum Command {
 
 #[derive(Args)]
 struct Search {
-    /// There is one learner besides
+    /// There are two learners besides, which may become members
     #[arg(long, default_value_t = 5)]
     members: usize,
     #[arg(long)]
     seeds: u64,
+    /// Play only the last of them, and print its steps
+    #[arg(long)]
+    trace: bool,
     /// Break one rule on purpose, such as NoPurge
     #[arg(long, value_parser = bug)]
     plant: Option<Bug>,
@@ -57,8 +62,9 @@ fn main() -> ExitCode {
     let started = Instant::now();
     let held = match Command::parse() {
         Command::Exhaustive { only, plant } => exhaust(&only, plant),
-        Command::Wander(args) => random(&args, search::wander, "verdicts"),
+        Command::Wander(args) => random(&args, search::wander, "slots"),
         Command::Dig(args) => random(&args, search::dig, "situations"),
+        Command::DigChanges(args) => random(&args, search::dig_changes, "situations"),
         Command::Latency { rtt_ms, seeds } => {
             latency(Duration::from_secs_f64(rtt_ms / 1000.0), seeds);
             true
@@ -75,7 +81,9 @@ fn exhaust(only: &str, plant: Option<Bug>) -> bool {
         let outcome = exhaustive::check(bounds, plant, rayon::current_num_threads());
         println!("{:<52} {:>11} states {:>8.1?}", bounds.name, outcome.states, started.elapsed());
         if !outcome.commits && outcome.breach.is_none() {
-            println!("no path ends with all servers ready and holding a verdict: these bounds are too tight");
+            println!(
+                "no path ends with all servers ready and holding a new slot: these bounds are too tight"
+            );
             held = false;
         }
         if let Some((breach, steps)) = outcome.breach {
@@ -87,7 +95,11 @@ fn exhaust(only: &str, plant: Option<Bug>) -> bool {
 }
 
 fn random(args: &Search, run: fn(Shape, u64) -> Result<usize, Breach>, found: &str) -> bool {
-    let (shape, seeds) = (Shape { members: args.members, learners: 1, bug: args.plant }, args.seeds);
+    let (shape, seeds) =
+        (Shape { bug: args.plant, is_traced: args.trace, ..Shape::new(args.members, 2) }, args.seeds);
+    if args.trace {
+        return run(shape, seeds - 1).inspect_err(|breach| println!("{breach:?}")).is_ok();
+    }
     let outcomes: Vec<_> = (0..seeds).into_par_iter().map(|seed| run(shape, seed)).collect();
     let mut broken = BTreeMap::<_, Vec<_>>::new();
     for (seed, breach) in

@@ -1,21 +1,23 @@
-//! The bounds within which three members are checked exhaustively.
+//! The bounds within which small clusters are checked exhaustively.
 //!
 //! Each event listed happens at most once, at any moment and in any order. Every message may be
 //! lost, or overtaken by any number of others.
 
-/// Members are servers 0 to 2. Server 3, if an event names it, is a learner.
+use crate::server::Change;
+
+/// The members are numbered from 0, and the learners after them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Event {
-    /// Each member's attack differs, and a higher member's outbids.
-    Attack(usize),
-    Clear(usize),
+    /// Each member's proposal differs, and a higher member's outbids.
+    Propose(usize),
+    Force(usize, Change),
     Read(usize),
     Tick(usize),
     /// Restarts with its disk whole.
     Crash(usize),
     /// Restarts with an empty disk.
     Wipe(usize),
-    /// Restarts with its disk as it was in the first state.
+    /// Restarts with its disk as it was when all were first ready.
     Rollback(usize),
     /// All members restart at once.
     CrashAll,
@@ -33,8 +35,11 @@ impl Event {
 pub struct Bounds {
     pub name: &'static str,
     pub events: &'static [Event],
-    /// Otherwise all servers are ready, with no verdict yet.
+    /// Otherwise all servers are ready, with only the founding slot.
     pub first_boot: bool,
+    /// A change that every server has learned before the first event.
+    pub after: Option<Change>,
+    pub members: usize,
     /// Members whose syncs are steps of their own, so that a crash can undo them. Others sync at once.
     pub slow_disks: &'static [usize],
     /// A member to which every message comes at once. It makes room for three recoveries together.
@@ -53,6 +58,8 @@ impl Bounds {
             name,
             events,
             first_boot: false,
+            after: None,
+            members: 3,
             slow_disks: &[],
             prompt: None,
             learners: 0,
@@ -63,23 +70,31 @@ impl Bounds {
     }
 }
 
-use Event::{Attack, Clear, Crash, CrashAll, Read, Repeat, Rollback, Tick, Wipe};
+use Change::{Add, Fence, Remove};
+use Event::{Crash, CrashAll, Force, Propose, Read, Repeat, Rollback, Wipe};
 
 const ALL: &[usize] = &[0, 1, 2];
 
 /// Quick enough for every test run.
 pub const SMALL: &[Bounds] = &[
-    Bounds { rounds: 4, link_capacity: 4, ..Bounds::new("three rivals", &[Attack(0), Attack(1), Attack(2)]) },
-    Bounds { slow_disks: ALL, ..Bounds::new("two rivals, slow disks", &[Attack(0), Attack(1)]) },
-    Bounds::new("an attack against two clears", &[Attack(0), Clear(1), Clear(2), Tick(0)]),
-    Bounds::new("a clear that outdates another", &[Clear(0), Clear(1), Clear(2), Tick(0)]),
-    Bounds::new("a read, a repeated message", &[Attack(0), Read(2), Repeat]),
-    Bounds { link_capacity: 1, ..Bounds::new("a wipe, two rivals", &[Attack(0), Attack(2), Wipe(1)]) },
-    Bounds { link_capacity: 1, ..Bounds::new("a rollback, a read", &[Attack(0), Read(2), Rollback(1)]) },
+    Bounds {
+        rounds: 4,
+        link_capacity: 4,
+        ..Bounds::new("three rivals", &[Propose(0), Propose(1), Propose(2)])
+    },
+    Bounds { slow_disks: ALL, ..Bounds::new("two rivals, slow disks", &[Propose(0), Propose(1)]) },
+    Bounds::new("a read, a repeated message", &[Propose(0), Read(2), Repeat]),
+    Bounds { link_capacity: 1, ..Bounds::new("a wipe, two rivals", &[Propose(0), Propose(2), Wipe(1)]) },
+    Bounds { link_capacity: 1, ..Bounds::new("a rollback, a read", &[Propose(0), Read(2), Rollback(1)]) },
     Bounds {
         slow_disks: &[1],
         link_capacity: 1,
-        ..Bounds::new("a crash before a sync, a read", &[Attack(0), Read(2), Crash(1)])
+        ..Bounds::new("a crash before a sync, a read", &[Propose(0), Read(2), Crash(1)])
+    },
+    Bounds {
+        slots: 2,
+        link_capacity: 1,
+        ..Bounds::new("a fence, a rival, a read", &[Force(0, Fence(2)), Propose(1), Read(2)])
     },
 ];
 
@@ -88,28 +103,76 @@ pub const LARGE: &[Bounds] = &[
         slow_disks: ALL,
         rounds: 4,
         link_capacity: 3,
-        ..Bounds::new("three rivals, slow disks", &[Attack(0), Attack(1), Attack(2)])
+        ..Bounds::new("three rivals, slow disks", &[Propose(0), Propose(1), Propose(2)])
     },
     Bounds {
         slots: 2,
-        ..Bounds::new("three rivals, two slots, a read", &[Attack(0), Attack(1), Attack(2), Read(2)])
+        ..Bounds::new("three rivals, two slots, a read", &[Propose(0), Propose(1), Propose(2), Read(2)])
     },
-    Bounds::new("two rivals, the lower wiped", &[Attack(0), Attack(2), Wipe(0)]),
-    Bounds::new("two rivals, the higher rolled back", &[Attack(0), Attack(2), Rollback(2)]),
-    Bounds::new("two rivals, the third wiped", &[Attack(0), Attack(2), Wipe(1)]),
+    Bounds::new("two rivals, the lower wiped", &[Propose(0), Propose(2), Wipe(0)]),
+    Bounds::new("two rivals, the higher rolled back", &[Propose(0), Propose(2), Rollback(2)]),
+    Bounds::new("two rivals, the third wiped", &[Propose(0), Propose(2), Wipe(1)]),
     Bounds {
         slow_disks: &[0],
-        ..Bounds::new("two rivals, one crashes before a sync", &[Attack(0), Attack(2), Crash(0)])
+        ..Bounds::new("two rivals, one crashes before a sync", &[Propose(0), Propose(2), Crash(0)])
     },
     Bounds {
         learners: 1,
         link_capacity: 1,
-        ..Bounds::new("two rivals, a wipe, a learner", &[Attack(0), Attack(2), Wipe(1)])
+        ..Bounds::new("two rivals, a wipe, a learner", &[Propose(0), Propose(2), Wipe(1)])
     },
     Bounds {
         link_capacity: 1,
-        ..Bounds::new("two wipes in turn, a read", &[Attack(0), Wipe(0), Wipe(1), Read(2)])
+        ..Bounds::new("two wipes in turn, a read", &[Propose(0), Wipe(0), Wipe(1), Read(2)])
     },
-    Bounds { first_boot: true, ..Bounds::new("first boot", &[Attack(0)]) },
-    Bounds { prompt: Some(1), ..Bounds::new("total restart, two rivals", &[Attack(0), Attack(2), CrashAll]) },
+    Bounds { first_boot: true, ..Bounds::new("first boot", &[Propose(0)]) },
+    Bounds {
+        prompt: Some(1),
+        ..Bounds::new("total restart, two rivals", &[Propose(0), Propose(2), CrashAll])
+    },
+    Bounds {
+        slots: 2,
+        link_capacity: 1,
+        ..Bounds::new("a fence, a rival, a wipe", &[Force(0, Fence(2)), Propose(1), Wipe(0)])
+    },
+    Bounds {
+        slots: 2,
+        link_capacity: 1,
+        ..Bounds::new("rival fences, a wipe", &[Force(0, Fence(2)), Force(2, Fence(1)), Wipe(0)])
+    },
+    Bounds {
+        after: Some(Fence(2)),
+        slots: 2,
+        link_capacity: 1,
+        ..Bounds::new(
+            "a readmission, a proposal, a wipe, a read",
+            &[Force(0, Add(2)), Propose(2), Wipe(0), Read(1)],
+        )
+    },
+    Bounds {
+        after: Some(Fence(2)),
+        slots: 2,
+        link_capacity: 1,
+        ..Bounds::new(
+            "a readmission, a proposal, a rollback, a read",
+            &[Force(0, Add(2)), Propose(2), Rollback(0), Read(1)],
+        )
+    },
+    Bounds {
+        learners: 1,
+        slots: 2,
+        link_capacity: 1,
+        ..Bounds::new("a fourth member added, a rival", &[Force(0, Add(3)), Propose(1)])
+    },
+    Bounds {
+        members: 4,
+        link_capacity: 1,
+        ..Bounds::new("four members, two rivals", &[Propose(0), Propose(3)])
+    },
+    Bounds {
+        members: 4,
+        link_capacity: 1,
+        ..Bounds::new("four members, a removal, a wipe", &[Force(0, Remove(3)), Wipe(1)])
+    },
+    Bounds { members: 5, link_capacity: 1, ..Bounds::new("five members, a fence", &[Force(0, Fence(4))]) },
 ];

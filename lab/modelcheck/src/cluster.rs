@@ -32,6 +32,17 @@ impl Pace {
     }
 }
 
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    pub messages: usize,
+    pub bytes: usize,
+    pub largest: usize,
+}
+
+/// A machine with its memory, its disk and the time.
+#[derive(Clone)]
+pub struct Snapshot(Server, Duration);
+
 #[derive(Clone)]
 pub struct Cluster {
     pub servers: Vec<Server>,
@@ -39,6 +50,8 @@ pub struct Cluster {
     pub links: Vec<Vec<Pace>>,
     pub disks: Vec<Pace>,
     pub promises: Promises,
+    /// It is counted only if this is set, since that takes encoding each message.
+    pub traffic: Option<Traffic>,
     pub rng: SmallRng,
     pub now: Duration,
     /// By time, then by order of scheduling.
@@ -54,17 +67,58 @@ impl Cluster {
             servers: (0..count).map(|k| Server::new(shape, k)).collect(),
             links: vec![vec![link; count]; count],
             disks: vec![disk; count],
-            promises: Promises::default(),
+            promises: Promises::new(shape),
+            traffic: None,
             rng: SmallRng::seed_from_u64(seed),
             now: Duration::ZERO,
             events: BTreeMap::new(),
             scheduled: 0,
         };
         for server in 0..count {
-            let phase = TICK.mul_f64(cluster.rng.random());
-            cluster.schedule(phase, server, Input::Tick);
+            // Each one's ticks fall at moments of its own.
+            cluster.servers[server].lag = TICK.mul_f64(cluster.rng.random());
         }
+        cluster.now = TICK;
         cluster
+    }
+
+    /// The same, run until every server is ready and holds the whole history.
+    pub fn ready(shape: Shape, link: Pace, disk: Pace, seed: u64) -> Self {
+        let mut cluster = Self::new(shape, link, disk, seed);
+        assert!(
+            cluster.run_until(Duration::from_secs(60), Self::is_at_rest),
+            "no first boot with seed {seed}"
+        );
+        cluster
+    }
+
+    pub fn is_at_rest(&self) -> bool {
+        self.servers.iter().all(|s| s.writing.is_empty() && s.ledger.missing().is_empty())
+            && self.is_caught_up()
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.servers.iter().all(|s| s.seq() >= self.promises.seq() && s.is_ready())
+    }
+
+    pub fn may_harm(&self, victim: usize) -> bool {
+        self.promises.may_harm(victim, &self.servers.iter().collect::<Vec<_>>())
+    }
+
+    pub fn snapshot(&self, server: usize) -> Snapshot {
+        Snapshot(self.servers[server].clone(), self.now)
+    }
+
+    pub fn restore(&mut self, server: usize, Snapshot(machine, taken): &Snapshot) {
+        self.servers[server] = machine.restored(self.now - *taken);
+        self.promises.drop_reads(server);
+        if machine.is_traced() {
+            println!("{:.4?} {}\n    after a restore from {taken:.4?}", self.now, machine.summary());
+        }
+        self.events.retain(|_, (owner, _)| *owner != server);
+        for _ in 0..machine.writing.len() {
+            self.schedule(Duration::ZERO, server, Input::Sync);
+        }
     }
 
     pub fn schedule(&mut self, delay: Duration, server: usize, input: Input) {
@@ -95,16 +149,19 @@ impl Cluster {
     pub fn run_until(&mut self, span: Duration, done: impl Fn(&Self) -> bool) -> bool {
         let end = self.now + span;
         while !done(self) {
-            let Some(event) = self.events.first_entry().filter(|event| event.key().0 <= end) else {
+            let timers = self.servers.iter().enumerate().map(|(k, server)| (server.next_timer(), k));
+            let (timer, sleeper) = timers.min().expect("there is a server");
+            if let Some(event) = self.events.first_entry().filter(|event| event.key().0 <= end.min(timer)) {
+                let ((at, _), (server, input)) = event.remove_entry();
+                self.now = at;
+                self.apply(server, input);
+            } else if timer <= end {
+                self.now = self.now.max(timer);
+                self.apply(sleeper, Input::Wake);
+            } else {
                 self.now = end;
                 return false;
-            };
-            let ((at, _), (server, input)) = event.remove_entry();
-            self.now = at;
-            if input == Input::Tick {
-                self.schedule(TICK, server, Input::Tick);
             }
-            self.apply(server, input);
         }
         true
     }
@@ -114,7 +171,12 @@ impl Cluster {
     }
 
     pub fn apply(&mut self, server: usize, input: Input) {
-        let effects = self.servers[server].step(input);
+        let before =
+            self.servers[server].is_traced().then(|| (self.servers[server].summary(), format!("{input:?}")));
+        let effects = self.servers[server].step(self.now, input);
+        if let Some((_, input)) = before.filter(|(before, _)| *before != self.servers[server].summary()) {
+            println!("{:.4?} {}\n    after {input:.900}", self.now, self.servers[server].summary());
+        }
         self.promises.observe(server, &effects);
         if effects.restarted {
             self.events.retain(|_, (owner, input)| *owner != server || *input != Input::Sync);
@@ -124,6 +186,14 @@ impl Cluster {
             self.schedule(delay, server, Input::Sync);
         }
         for (to, message) in effects.sent {
+            if let Some(traffic) = &mut self.traffic {
+                let bytes = postcard::to_stdvec(&message).expect("a vector has room").len();
+                *traffic = Traffic {
+                    messages: traffic.messages + 1,
+                    bytes: traffic.bytes + bytes,
+                    largest: traffic.largest.max(bytes),
+                };
+            }
             let link = self.links[server][to];
             let copies = if self.rng.random_bool(link.loss) {
                 0

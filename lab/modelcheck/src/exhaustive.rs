@@ -1,15 +1,15 @@
-//! Every interleaving of three members within [`Bounds`], by stateright.
+//! Every interleaving of a small cluster within [`Bounds`], by stateright.
 //!
 //! Each distinct (server, input) pair is put through the real ledger once, and its result remembered.
-//! Besides the bounds, two things keep the states few. Heartbeats are always lost. And a message that would
-//! change nothing is dropped, unless its receiver may yet restart.
+//! Besides the bounds, two things keep the states few. Heartbeats are always lost, so a wiped disk keeps the
+//! founding slot, which heartbeats would bring it. And a message that would change nothing is dropped, unless
+//! its receiver may yet restart.
 
 use std::mem;
 use std::time::Duration;
 
 use dashmap::DashMap;
-use floodwatch_ledger::{Bug, MemoryStore, Standing};
-use floodwatch_model::verdict::Ruling;
+use floodwatch_log::{Bug, MemoryStore};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::bounds::{Bounds, Event};
@@ -18,15 +18,14 @@ use crate::intern::{Id, Interner};
 use crate::promises::{Breach, Promises};
 use crate::server::{Effects, Input, Server, Shape};
 
-const MEMBERS: usize = 3;
 const SAFE: &str = "the promises hold";
-const COMMITS: &str = "after every event, all servers are ready and hold a verdict";
+const COMMITS: &str = "after every event, all servers are ready and hold a new slot";
 
 pub struct Outcome {
     pub states: usize,
     /// With the steps that lead to it.
     pub breach: Option<(Breach, Vec<String>)>,
-    /// Whether some path uses every event, and ends with all servers ready and holding a verdict. If none
+    /// Whether some path uses every event, and ends with all servers ready and holding a new slot. If none
     /// does, the bounds are too tight to prove much.
     pub commits: bool,
 }
@@ -70,6 +69,8 @@ struct Space {
     bounds: Bounds,
     shape: Shape,
     first: Vec<Server>,
+    first_promises: Promises,
+    old_disks: Vec<MemoryStore>,
     servers: Interner<Server>,
     letters: Interner<(usize, Input)>,
     promises: Interner<Promises>,
@@ -78,15 +79,29 @@ struct Space {
 
 impl Space {
     fn new(bounds: Bounds, bug: Option<Bug>) -> Self {
-        let shape = Shape { members: MEMBERS, learners: bounds.learners, bug };
+        let shape = Shape { bug, is_timeless: true, ..Shape::new(bounds.members, bounds.learners) };
         let mut cluster = Cluster::new(shape, Pace::default(), Pace::default(), 0);
-        if !bounds.first_boot {
+        let everyone = |cluster: &mut Cluster, input: Input| {
+            (0..shape.servers()).for_each(|k| cluster.apply(k, input.clone()));
+            cluster.run_for(Duration::from_secs(1));
+        };
+        if bounds.first_boot {
+            cluster.servers.iter_mut().for_each(|server| server.disk = shape.founded_disk());
+        } else {
+            everyone(&mut cluster, Input::Restart { disk: Some(shape.founded_disk()), nonce: 0 });
+            everyone(&mut cluster, Input::Tick);
+        }
+        let old_disks = cluster.servers.iter().map(|server| server.disk.clone()).collect();
+        if let Some(change) = bounds.after {
+            cluster.apply(0, Input::Force(change));
             cluster.run_for(Duration::from_secs(1));
         }
         Self {
             bounds,
             shape,
             first: cluster.servers,
+            old_disks,
+            first_promises: cluster.promises,
             servers: Interner::new(),
             letters: Interner::new(),
             promises: Interner::new(),
@@ -100,9 +115,9 @@ impl Space {
         }
         let (index, input) = &*letter;
         let mut next = Server::clone(&server);
-        let mut effects = vec![next.step(input.clone())];
+        let mut effects = vec![next.step(Duration::ZERO, input.clone())];
         while !next.writing.is_empty() && !self.bounds.slow_disks.contains(index) {
-            effects.push(next.step(Input::Sync));
+            effects.push(next.step(Duration::ZERO, Input::Sync));
         }
         let messages = effects.iter_mut().flat_map(|effects| effects.sent.drain(..));
         let messages = messages
@@ -132,23 +147,24 @@ impl Space {
     fn inputs(&self, state: &State, event: Event) -> Option<Vec<(usize, Input)>> {
         let nonce = 1 + self.bounds.events.iter().position(|other| *other == event)? as u64;
         let harm = |k, disk| {
-            let allowed = self.shape.may_harm(k, |k| state.servers[k].harmed);
-            allowed.then(|| vec![(k, Input::Restart { disk: Some(disk), nonce })])
+            let servers: Vec<&Server> = state.servers.iter().map(|server| &**server).collect();
+            state
+                .promises
+                .may_harm(k, &servers)
+                .then(|| vec![(k, Input::Restart { disk: Some(disk), nonce })])
         };
-        let propose = |k: usize, status| {
-            let allowed = state.servers[k].seq() < self.bounds.slots;
-            allowed.then(|| vec![(k, Input::Propose { status, mark: k as u64 })])
-        };
+        let last_slot = self.first_promises.seq() + self.bounds.slots;
+        let propose = |k: usize, input| (state.servers[k].seq() < last_slot).then(|| vec![(k, input)]);
         match event {
-            Event::Attack(k) => propose(k, Ruling::Attack),
-            Event::Clear(k) => propose(k, Ruling::Clear),
+            Event::Propose(k) => propose(k, Input::Propose(k as u32)),
+            Event::Force(k, change) => propose(k, Input::Force(change)),
             Event::Read(k) => Some(vec![(k, Input::Read)]),
             Event::Tick(k) => Some(vec![(k, Input::Tick)]),
             Event::Crash(k) => Some(vec![(k, Input::Restart { disk: None, nonce })]),
-            Event::Wipe(k) => harm(k, MemoryStore::default()),
-            Event::Rollback(k) => harm(k, self.first[k].disk.clone()),
+            Event::Wipe(k) => harm(k, self.shape.founded_disk()),
+            Event::Rollback(k) => harm(k, self.old_disks[k].clone()),
             Event::CrashAll => {
-                Some((0..MEMBERS).map(|k| (k, Input::Restart { disk: None, nonce })).collect())
+                Some((0..self.bounds.members).map(|k| (k, Input::Restart { disk: None, nonce })).collect())
             }
             Event::Repeat => None,
         }
@@ -191,10 +207,11 @@ impl Model for Space {
             servers: self.first.iter().map(|server| self.servers.intern(server.clone())).collect(),
             pending: Vec::new(),
             events_left: self.bounds.events.to_vec(),
-            promises: self.promises.intern(Promises::default()),
+            promises: self.promises.intern(self.first_promises.clone()),
         };
         if self.bounds.first_boot {
-            (0..self.first.len()).for_each(|k| self.apply(&mut state, self.letters.intern((k, Input::Tick))));
+            let start = |k| self.letters.intern((k, Input::Restart { disk: None, nonce: 0 }));
+            (0..self.first.len()).for_each(|k| self.apply(&mut state, start(k)));
         }
         self.tidy(&mut state);
         vec![state]
@@ -239,12 +256,12 @@ impl Model for Space {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(SAFE, |_, state: &State| state.promises.breach.is_none()),
-            Property::sometimes(COMMITS, |_, state: &State| {
+            Property::sometimes(COMMITS, |space: &Self, state: &State| {
                 state.events_left.is_empty()
                     && state
                         .servers
                         .iter()
-                        .all(|server| server.seq() > 0 && server.standing() == Standing::Ready)
+                        .all(|server| server.seq() > space.first_promises.seq() && server.is_ready())
             }),
         ]
     }

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use floodwatch_ledger::Standing;
-use floodwatch_model::verdict::Ruling;
 use rand::Rng;
 
 use crate::cluster::{Cluster, Pace};
@@ -18,6 +16,8 @@ pub enum Trouble {
     None,
     /// Dead, paused or cut off since before the proposals: the others cannot tell which.
     Gone,
+    /// The same, while every other link loses a tenth of its messages.
+    GoneAmidLoss,
     /// It goes at a random moment of the commit.
     GoesMidway,
     /// The same, while each message takes from a fifth of its usual time to nearly twice it.
@@ -33,9 +33,10 @@ pub enum Trouble {
 }
 
 impl Trouble {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::None,
         Self::Gone,
+        Self::GoneAmidLoss,
         Self::GoesMidway,
         Self::GoesAmidJitter,
         Self::MinorityGoes,
@@ -48,13 +49,15 @@ impl Trouble {
 /// From the first proposal by an untroubled member until the last server that can hear has the verdict.
 /// Proposals are spread over one round trip. Links vary by a tenth, and a sync takes 0.5 to 1 ms.
 pub fn commit_time(members: usize, rtt: Duration, trouble: Trouble, seed: u64) -> Duration {
-    let shape = Shape { members, learners: 1, bug: None };
+    let shape = Shape::new(members, 1);
     let link = match trouble {
         Trouble::GoesAmidJitter => Pace::new(rtt.mul_f64(0.1), rtt.mul_f64(0.8)),
         _ => Pace::new(rtt.mul_f64(0.475), rtt / 20),
     };
-    let mut cluster = Cluster::new(shape, link, Pace::new(SYNC, SYNC), seed);
-    assert!(cluster.run_until(PATIENCE, |c| c.servers.iter().all(|s| s.standing() == Standing::Ready)));
+    let mut cluster = Cluster::ready(shape, link, Pace::new(SYNC, SYNC), seed);
+    if trouble == Trouble::GoneAmidLoss {
+        cluster.open_only(Pace { loss: 0.1, ..link }, |_, _| true);
+    }
     let victim = cluster.rng.random_range(0..members);
     let count =
         if matches!(trouble, Trouble::MinorityGoes | Trouble::HalfCutMidway) { members / 2 } else { 1 };
@@ -62,7 +65,7 @@ pub fn commit_time(members: usize, rtt: Duration, trouble: Trouble, seed: u64) -
     let mut first = Duration::MAX;
     for member in 0..members {
         let (delay, mark) = (rtt.mul_f64(cluster.rng.random()), cluster.rng.random());
-        cluster.schedule(delay, member, Input::Propose { status: Ruling::Attack, mark });
+        cluster.schedule(delay, member, Input::Propose(mark));
         if !victims.contains(&member) || trouble == Trouble::None {
             first = first.min(cluster.now + delay);
         }
@@ -76,9 +79,11 @@ pub fn commit_time(members: usize, rtt: Duration, trouble: Trouble, seed: u64) -
     }
     match trouble {
         Trouble::None => {}
-        Trouble::Gone | Trouble::GoesMidway | Trouble::GoesAmidJitter | Trouble::MinorityGoes => {
-            victims.iter().for_each(|&k| cluster.cut_links(k, 1.0))
-        }
+        Trouble::Gone
+        | Trouble::GoneAmidLoss
+        | Trouble::GoesMidway
+        | Trouble::GoesAmidJitter
+        | Trouble::MinorityGoes => victims.iter().for_each(|&k| cluster.cut_links(k, 1.0)),
         Trouble::HalfCut | Trouble::HalfCutMidway => victims.iter().for_each(|&k| cluster.cut_links(k, 0.5)),
         Trouble::SlowDisk => cluster.disks[victim] = Pace::new(Duration::from_millis(500), Duration::ZERO),
     }

@@ -1,17 +1,18 @@
-//! The ledger's promises, judged only from what its callers are told.
+//! The log's promises, judged only from what its callers are told, and the harm that it promises to bear.
 
-use floodwatch_ledger::ReadId;
-use floodwatch_model::verdict::Verdict;
+use floodwatch_log::{Members, ReadId, Slot};
 
-use crate::server::Effects;
+use crate::server::{Effects, Server, Shape, name};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Breach {
-    /// Two different verdicts were shown under one number.
+    /// Two different slots were shown under one number.
     Changed,
-    /// A verdict was shown before the one ahead of it.
+    /// A slot was shown before the one ahead of it.
     Gap,
-    /// A read ended behind a verdict that was shown before it began.
+    /// A slot changed more than one voter.
+    Leap,
+    /// A read ended behind a slot that was shown before it began.
     StaleRead,
     /// After healing, a server's history is not what was shown.
     Lost,
@@ -19,15 +20,29 @@ pub enum Breach {
     Stuck,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Promises {
-    pub shown: Vec<Verdict>,
-    /// Each open read: its server, and how many verdicts had been shown when it began.
+    /// From the founding slot on.
+    pub shown: Vec<Slot>,
+    /// Each open read: its server, and how many slots had been shown when it began.
     reads: Vec<(usize, ReadId, u64)>,
     pub breach: Option<Breach>,
 }
 
 impl Promises {
+    pub fn new(shape: Shape) -> Self {
+        Self { shown: shape.founded_disk().slots.into_values().collect(), reads: Vec::new(), breach: None }
+    }
+
+    /// How many slots were shown after the founding one.
+    pub fn seq(&self) -> u64 {
+        self.shown.len() as u64 - 1
+    }
+
+    pub fn members(&self) -> &Members {
+        self.shown.iter().rev().find_map(Slot::members).expect("the founding slot names them")
+    }
+
     pub fn reads_open(&self) -> bool {
         !self.reads.is_empty()
     }
@@ -36,25 +51,58 @@ impl Promises {
         self.reads.iter().any(|(reader, ..)| *reader == server)
     }
 
+    pub fn drop_reads(&mut self, server: usize) {
+        self.reads.retain(|(reader, ..)| *reader != server);
+    }
+
+    /// Whether `victim` may lose its disk or memory. The log promises nothing once more than half of any set
+    /// of voters is harmed at once, be that set past, present or proposed.
+    pub fn may_harm(&self, victim: usize, servers: &[&Server]) -> bool {
+        self.may_join(victim, servers, |k| servers[k].harmed)
+    }
+
+    /// The same, by any other measure of harm.
+    pub fn may_join(&self, victim: usize, servers: &[&Server], is_hurt: impl Fn(usize) -> bool) -> bool {
+        let pending = servers.iter().flat_map(|server| server.pending_members());
+        self.shown.iter().filter_map(Slot::members).chain(pending).all(|members| {
+            let is_harmed = |k: &usize| members.voters.contains(&name(*k)) && (*k == victim || is_hurt(*k));
+            !is_harmed(&victim) || (0..servers.len()).filter(is_harmed).count() <= members.voters.len() / 2
+        })
+    }
+
     pub fn observe(&mut self, server: usize, effects: &Effects) {
         if effects.restarted {
-            self.reads.retain(|(reader, ..)| *reader != server);
+            self.drop_reads(server);
         }
         self.reads.extend(effects.began_read.map(|id| (server, id, self.shown.len() as u64)));
-        for verdict in &effects.shown {
-            match self.shown.get(verdict.seq as usize - 1) {
-                Some(earlier) if earlier == verdict => {}
-                Some(_) => self.breach = Some(Breach::Changed),
-                None if verdict.seq as usize == self.shown.len() + 1 => self.shown.push(verdict.clone()),
-                None => self.breach = Some(Breach::Gap),
+        effects.shown.iter().for_each(|slot| self.on_shown(slot));
+        for link in &effects.restored {
+            if self.shown.get(link.number as usize - 1).map(Slot::link) != Some(*link) {
+                self.breach = Some(Breach::Changed);
             }
         }
-        if let Some((done, seq)) = effects.read_done {
+        if let Some((done, head)) = effects.read_done {
             for (.., floor) in self.reads.extract_if(.., |(reader, id, _)| *reader == server && *id <= done) {
-                if seq < floor {
+                if head < floor {
                     self.breach = Some(Breach::StaleRead);
                 }
             }
+        }
+    }
+
+    fn on_shown(&mut self, slot: &Slot) {
+        match self.shown.get(slot.number() as usize - 1) {
+            Some(earlier) if earlier == slot => {}
+            Some(_) => self.breach = Some(Breach::Changed),
+            None if self.shown.last().map(Slot::link) == Some(slot.prev()) => {
+                let changed =
+                    |next: &Members| next.voters.symmetric_difference(&self.members().voters).count();
+                if slot.members().map_or(0, changed) > 1 {
+                    self.breach = Some(Breach::Leap);
+                }
+                self.shown.push(slot.clone());
+            }
+            None => self.breach = self.breach.or(Some(Breach::Gap)),
         }
     }
 }

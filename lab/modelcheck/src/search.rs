@@ -16,7 +16,7 @@ const MOVES_PER_DIG: usize = 4;
 
 /// One long run over many slots. Now and then a copy of it must go on with a bare majority. It ends by
 /// healing, and then demands progress and a whole history.
-/// Returns how many verdicts it showed.
+/// Returns how many slots it showed.
 pub fn wander(shape: Shape, seed: u64) -> Result<usize, Breach> {
     let mut storm = Storm::new(shape, Proposals::Any, seed);
     for moves in 1..=WANDER_MOVES {
@@ -32,8 +32,17 @@ pub fn wander(shape: Shape, seed: u64) -> Result<usize, Breach> {
 /// equally often, however rare, so a bug that needs ten unlikely steps is found one step at a time.
 /// Returns how many situations it reached.
 pub fn dig(shape: Shape, seed: u64) -> Result<usize, Breach> {
+    dig_with(shape, Proposals::TwoRivals, seed)
+}
+
+/// The same over three slots, which may fence, readmit and add members.
+pub fn dig_changes(shape: Shape, seed: u64) -> Result<usize, Breach> {
+    dig_with(shape, Proposals::FewChanges, seed)
+}
+
+fn dig_with(shape: Shape, proposals: Proposals, seed: u64) -> Result<usize, Breach> {
     let mut rng = SmallRng::seed_from_u64(seed);
-    let mut saved = vec![Storm::new(shape, Proposals::TwoRivals, seed)];
+    let mut saved = vec![Storm::new(shape, proposals, seed)];
     let mut places = HashMap::new();
     for _ in 0..DIGS {
         let mut storm = saved[rng.random_range(0..saved.len())].fork(rng.random());

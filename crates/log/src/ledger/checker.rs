@@ -1,6 +1,6 @@
 //! What a model checker needs, to steer and bound its search.
 
-use super::Ledger;
+use super::{Ledger, Phase};
 use crate::members::Members;
 use crate::planted::Bug;
 
@@ -12,6 +12,23 @@ impl Ledger {
 
     pub fn checkpoint_every(&mut self, slots: u64) {
         self.chain.slots_per_checkpoint = Some(slots);
+    }
+
+    /// Does what a tick and a resend would, with no time passing.
+    pub fn force_timers(&mut self) {
+        self.on_tick();
+        self.resends = 0;
+        self.resend();
+        self.settled = false;
+    }
+
+    /// It changes whenever the server begins its recovery anew.
+    pub fn nonce(&self) -> u64 {
+        self.setup.nonce
+    }
+
+    pub fn has_recovered(&self) -> bool {
+        self.phase == Phase::Running
     }
 
     /// Proposes these members for the open slot, however unwise that is.

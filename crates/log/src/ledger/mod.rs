@@ -60,7 +60,6 @@ pub struct Proposal {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-#[expect(clippy::large_enum_variant, reason = "most actions are messages, which are as large")]
 pub enum Action {
     Send {
         to: ServerName,
@@ -310,6 +309,10 @@ impl Ledger {
     fn on_news(&mut self) {
         self.next_resend.get_or_insert(self.now + RESEND);
         (self.resends, self.settled) = (0, false);
+    }
+
+    fn is_recovering(&self) -> bool {
+        self.phase != Phase::Running && self.is_voter(&self.setup.me)
     }
 
     fn is_voter(&self, server: &ServerName) -> bool {

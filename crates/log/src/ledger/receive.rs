@@ -6,6 +6,7 @@ use floodwatch_model::time::Mono;
 use super::{Action, Ledger, OpenSlot, Phase};
 use crate::ballot::Tip;
 use crate::bodies::{MAX_WANTED, Piece};
+use crate::clocks::Stamp;
 use crate::durable::Checkpoint;
 use crate::incarnations::Incarnations;
 use crate::message::{Body, Message};
@@ -33,14 +34,6 @@ impl Ledger {
             }
             return;
         }
-        if !self.planted.has(Bug::NoClockCheck) {
-            self.clocks.check_ours(&stamp, self.now).into_iter().for_each(|salt| self.start_again(salt));
-            let is_current = lives.of(from) >= self.meta.lives.of(from);
-            let is_believed = self.clocks.check_theirs(from, &stamp, is_current, self.now);
-            if !is_believed && !self.planted.has(Bug::BelievesLateMessages) {
-                return;
-            }
-        }
         if let Body::Beat(beat) = &body {
             // It is heard again once it has been wiped or mended.
             self.peers.entry(from).has_diverged &= !self.chain.confirms(beat.head) && beat.head.number > 0;
@@ -50,6 +43,9 @@ impl Ledger {
             return;
         }
         self.merge_lives(&lives);
+        if !self.planted.has(Bug::NoClockCheck) && !self.check_clocks(from, &stamp, &lives) {
+            return;
+        }
         let current = |server| lives.of(server) == self.meta.lives.of(server);
         let counts = match body {
             Body::Tip { .. } | Body::Reach { .. } => current(from),
@@ -61,13 +57,30 @@ impl Ledger {
         }
     }
 
+    /// Returns whether the message may be believed.
+    fn check_clocks(&mut self, from: &ServerName, stamp: &Stamp, lives: &Incarnations) -> bool {
+        if let Some(salt) = self.clocks.check_ours(from, stamp, self.now) {
+            self.start_again(salt);
+        }
+        if !self.planted.has(Bug::FirstHandClocks) {
+            let doubted =
+                self.clocks.check_others(&self.setup.me, stamp, [lives, &self.meta.lives], self.now);
+            doubted.iter().for_each(|member| self.forget(member));
+        }
+        let is_current = lives.of(from) == self.meta.lives.of(from);
+        !is_current
+            || self.clocks.check_sender(from, stamp, self.now)
+            || self.planted.has(Bug::BelievesLateMessages)
+    }
+
     fn merge_lives(&mut self, lives: &Incarnations) {
         for (member, life) in lives.iter() {
             if !self.meta.lives.raise(member, life) {
                 continue;
             }
+            self.clocks.forget(member);
             if *member == self.setup.me {
-                self.on_outnumbered();
+                self.on_outnumbered(life);
             } else if !self.planted.has(Bug::NoPurge) {
                 self.forget(member);
             }
@@ -116,7 +129,7 @@ impl Ledger {
             Body::Checkpoint(checkpoint) if checkpoint.link.number > self.head().number => {
                 // If only our checkpoint was damaged, the history is still on the disk.
                 let from = if self.head().number == 0 { self.meta.tip.head } else { self.head() };
-                self.meta.gaps.jump(from, checkpoint.link);
+                self.meta.gaps.jump(from, checkpoint.link, self.meta.voted().cloned());
                 self.restore(checkpoint);
                 self.chain.shed().into_iter().for_each(|gap| self.meta.gaps.add(gap));
             }

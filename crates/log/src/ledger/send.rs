@@ -18,7 +18,7 @@ impl Ledger {
         if *to == self.setup.me {
             return self.on_body(to, body);
         }
-        let stamp = self.clocks.stamp(to, self.now);
+        let stamp = self.clocks.stamp(to, &self.meta.lives, self.now);
         let message = Message { ledger: self.ledger, stamp, lives: self.meta.lives.clone(), body };
         self.actions.push_back(Action::Send { to: to.clone(), message });
     }

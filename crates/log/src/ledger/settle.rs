@@ -143,8 +143,7 @@ impl Ledger {
     }
 
     fn serve_reads(&mut self) {
-        let is_recovering = self.is_voter(&self.setup.me) && self.phase != Phase::Running;
-        if is_recovering || self.head() != self.meta.tip.head {
+        if self.is_recovering() || self.head() != self.meta.tip.head {
             return;
         }
         let head = self.head().number;
@@ -162,7 +161,7 @@ impl Ledger {
         let head = self.head().number;
         let mut ahead: Vec<_> = self.peers.iter().filter(|(_, peer)| peer.head.number > head).collect();
         // The very next slot comes sooner in pieces, and most likely is on its way.
-        if !self.catch_up.is_stuck(head) {
+        if !self.catch_up.is_stuck(head) && !self.is_recovering() {
             ahead.retain(|(_, peer)| peer.head.number > head + 1);
         }
         ahead.sort_by_key(|(_, peer)| (peer.beat.is_none(), u64::MAX - peer.head.number));

@@ -38,34 +38,36 @@ impl Ledger {
         self.meta.tip.vote.iter_mut().for_each(|vote| vote.cast = false);
     }
 
-    /// Our machine was paused or restored. Its random numbers may repeat, so `salt` makes the nonce new.
+    /// A restored machine's random numbers repeat, so `salt` makes the nonce new.
     pub(super) fn start_again(&mut self, salt: u64) {
         let hash = blake3::hash([self.setup.nonce.to_le_bytes(), salt.to_le_bytes()].as_flattened());
         self.setup.nonce = hash.as_bytes()[..8].iter().fold(0, |nonce, byte| nonce << 8 | u64::from(*byte));
         self.meta.excused.clear();
         self.phase = Phase::Starting(Recovery::default());
+        self.clocks.is_numbered = false;
         self.withdraw();
+        self.reads.forget(&self.setup.me);
     }
 
     /// An earlier start of ours got no further than telling a minority its number, and that number is
     /// above ours. We cannot just adopt it, since our next start might not hear of it.
     ///
-    /// Or our disk is an old copy. Then any waiver on it was for an earlier start, and is void.
-    pub(super) fn on_outnumbered(&mut self) {
-        self.meta.excused.clear();
-        if let Phase::Starting(recovery) = &mut self.phase {
-            recovery.excused.clear();
-            if !recovery.numbered {
-                return;
+    /// Or our disk or memory is an old copy. Then any waiver in it was for an earlier start, and is void.
+    pub(super) fn on_outnumbered(&mut self, life: u64) {
+        match &mut self.phase {
+            Phase::Starting(recovery) if !recovery.numbered => {
+                recovery.excused.clear();
+                self.meta.excused.clear();
             }
+            _ => self.start_again(life),
         }
-        self.take_next_incarnation();
     }
 
     /// A waiver leaves the disk here, so that no copy holds both it and the number that it was used for.
     fn take_next_incarnation(&mut self) {
         let life = self.meta.lives.of(&self.setup.me).saturating_add(1);
         self.meta.lives.raise(&self.setup.me, life);
+        self.clocks.is_numbered = true;
         self.disown_vote();
         self.phase = Phase::Starting(Recovery::second_round(life, mem::take(&mut self.meta.excused)));
     }
