@@ -23,14 +23,51 @@ tests:
         alertname: FloodwatchServerDown
         exp_alerts:
           - exp_labels: {severity: warning, instance: b}
-            exp_annotations: {summary: "b is down, cut off or still catching up"}
-  - name: no metrics at all is not a quiet network
+            exp_annotations: {summary: "b is stalled, cut off or still catching up"}
+  - name: a stale token is not a quiet network, nor a lost quorum
+    interval: 1m
+    input_series:
+      - {series: 'up{job="floodwatch",instance="a"}', values: 0+0x10}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: FloodwatchNoServerReady}
+      - eval_time: 5m
+        alertname: FloodwatchNotScraped
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "No server can be scraped: see the targets' errors. With a 401, the token is stale and the cluster may be well"
+  - name: a lost quorum
+    interval: 1m
+    input_series:
+      - {series: 'floodwatch_ready{instance="a"}', values: 0+0x10}
     alert_rule_test:
       - eval_time: 5m
         alertname: FloodwatchNoServerReady
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "No server has a ledger quorum, so no alarm can be raised"}
+            exp_annotations: {summary: "No server that is scraped has a ledger quorum, so it can raise no alarm"}
+  - name: a target's own region label hides no region
+    interval: 1m
+    input_series:
+      - {series: 'floodwatch_region_status{region="eu",exported_region="r0",status="unknown"}', values: 0+0x10}
+      - {series: 'floodwatch_region_status{region="eu",exported_region="r1",status="unknown"}', values: 1+0x10}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: FloodwatchRegionUnknown
+        exp_alerts:
+          - exp_labels: {severity: critical, region: r1}
+            exp_annotations: {summary: No server can tell whether region r1 is under attack}
+  - name: one deaf judge is named, though the others hear
+    interval: 1m
+    input_series:
+      - {series: 'floodwatch_cell_deaf{instance="a",region="r0",cell="c0"}', values: 0+0x10}
+      - {series: 'floodwatch_cell_deaf{instance="b",region="r0",cell="c0"}', values: 1+0x10}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: FloodwatchJudgeDeaf
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: b, region: r0, cell: c0}
+            exp_annotations: {summary: "b hears nothing from cell c0: check the path to its reports port"}
   - name: vantages are missing only if the best judge misses them
     interval: 1m
     input_series:

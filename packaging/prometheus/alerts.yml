@@ -1,31 +1,70 @@
 # Alert rules for servers scraped under job="floodwatch". They watch the watcher: a scrape is far too
 # slow to act on a flood, which is the controller's job.
+#
+# If a scrape target has a `region` label of its own, Prometheus renames Floodwatch's to `exported_region`.
+# Each `label_replace` puts it back.
 groups:
   - name: floodwatch
     rules:
       - alert: FloodwatchAlarmOpen
-        expr: max by (region) (floodwatch_region_alarm_open and on (instance) floodwatch_ready == 1) == 1
+        expr: >
+          max by (region) (label_replace(
+            floodwatch_region_alarm_open and on (instance) floodwatch_ready == 1,
+            "region", "$1", "exported_region", "(.+)")) == 1
         labels: {severity: critical}
         annotations:
           summary: "Region {{ $labels.region }} has an open alarm"
       - alert: FloodwatchRegionUnknown
-        expr: min by (region) (floodwatch_region_status{status="unknown"}) == 1
+        expr: >
+          min by (region) (label_replace(
+            floodwatch_region_status{status="unknown"}, "region", "$1", "exported_region", "(.+)")) == 1
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "No server can tell whether region {{ $labels.region }} is under attack"
+      - alert: FloodwatchUnconfirmedFlood
+        expr: >
+          max by (region) (label_replace(
+            floodwatch_region_unconfirmed, "region", "$1", "exported_region", "(.+)")) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Too few routers show a flood in {{ $labels.region }} to confirm it: `floodwatch status` names the victim"
       - alert: FloodwatchNoServerReady
-        expr: absent(floodwatch_ready == 1)
+        expr: max(floodwatch_ready) == 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "No server has a ledger quorum, so no alarm can be raised"
-      - alert: FloodwatchServerDown
-        expr: up{job="floodwatch"} == 0 or floodwatch_ready == 0
+          summary: "No server that is scraped has a ledger quorum, so it can raise no alarm"
+      - alert: FloodwatchNotScraped
+        expr: absent(floodwatch_ready)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No server can be scraped: see the targets' errors. With a 401, the token is stale and the cluster may be well"
+      - alert: FloodwatchScrapeFails
+        expr: up{job="floodwatch"} == 0
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is down, cut off or still catching up"
+          summary: "{{ $labels.instance }} cannot be scraped: it is down, or Prometheus has a stale token or authority"
+      - alert: FloodwatchJudgeDeaf
+        expr: label_replace(floodwatch_cell_deaf, "region", "$1", "exported_region", "(.+)") == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} hears nothing from cell {{ $labels.cell }}: check the path to its reports port"
+      - alert: FloodwatchCertificateExpires
+        expr: (floodwatch_api_certificate_expiry_seconds > 0) - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The API certificate of {{ $labels.instance }} has under two weeks left: renew it, and reload the server"
+      - alert: FloodwatchServerDown
+        expr: floodwatch_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is stalled, cut off or still catching up"
       - alert: FloodwatchLinkDown
         expr: floodwatch_link_up == 0
         for: 5m
@@ -69,16 +108,18 @@ groups:
           summary: "Many reports reach {{ $labels.instance }} late or early: check the clocks"
       - alert: FloodwatchVantagesMissing
         expr: >
-          min by (region, cell) (
+          min by (region, cell) (label_replace(
             sum without (state) (floodwatch_cell_vantages{state=~"late|silent"})
-            / sum without (state) (floodwatch_cell_vantages)
-          ) > 0.1
+            / sum without (state) (floodwatch_cell_vantages),
+            "region", "$1", "exported_region", "(.+)")) > 0.1
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "Over a tenth of cell {{ $labels.cell }} is unheard, so its liars could deny it a clear"
       - alert: FloodwatchSuspectVantages
-        expr: max by (region, cell) (floodwatch_cell_suspects) > 0
+        expr: >
+          max by (region, cell) (label_replace(
+            floodwatch_cell_suspects, "region", "$1", "exported_region", "(.+)")) > 0
         for: 15m
         labels: {severity: warning}
         annotations:

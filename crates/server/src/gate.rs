@@ -12,7 +12,8 @@ use prometheus_client::metrics::gauge::Gauge;
 use socket2::Type;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use crate::bind::socket_for;
+use floodwatch_daemon::bind::socket_for;
+use tracing::warn;
 
 const BACKLOG: u32 = 4096;
 /// How long to wait when the process is out of files or memory.
@@ -52,14 +53,39 @@ impl Gate {
         Ok(Self { listener: socket.listen(BACKLOG)?, most, occupancy })
     }
 
+    pub fn most(&self) -> usize {
+        self.most
+    }
+
+    pub fn refused(&self) -> Counter {
+        self.occupancy.metrics.refused.clone()
+    }
+
     /// The next connection within the limits. Others are closed at once.
     pub async fn accept(&self) -> (TcpStream, Pass) {
         loop {
+            let (stream, from) = self.next().await;
+            if let Some(pass) = self.admit(from) {
+                return (stream, pass);
+            }
+            warn!("too many connections are open, so one from {from} is closed");
+            self.occupancy.metrics.refused.inc();
+        }
+    }
+
+    /// For a caller that keeps to the limits by closing older connections.
+    pub async fn accept_any(&self) -> (TcpStream, Pass) {
+        let (stream, from) = self.next().await;
+        (stream, self.pass(from))
+    }
+
+    async fn next(&self) -> (TcpStream, SocketAddr) {
+        loop {
             match self.listener.accept().await {
-                Ok((stream, from)) => match self.admit(from) {
-                    Some(pass) => return (stream, pass),
-                    None => _ = self.occupancy.metrics.refused.inc(),
-                },
+                // A listener on both families sees IPv4 addresses in IPv6's form.
+                Ok((stream, from)) => {
+                    return (stream, SocketAddr::new(from.ip().to_canonical(), from.port()));
+                }
                 Err(_) => tokio::time::sleep(RETRY).await,
             }
         }
@@ -67,17 +93,23 @@ impl Gate {
 
     /// One source may take a quarter of the places. Loopback, where a proxy may stand for all, is exempt.
     fn admit(&self, from: SocketAddr) -> Option<Pass> {
-        // A listener on both families sees IPv4 addresses in IPv6's form.
-        let from = SocketAddr::new(from.ip().to_canonical(), from.port());
-        let Occupancy { by_source, metrics } = &*self.occupancy;
-        let (source, mut by_source) = (source(from), by_source.lock());
-        let held = by_source.get(&source).copied().unwrap_or(0);
-        if metrics.open.get() as usize >= self.most || (held >= self.most / 4 && !source.is_loopback()) {
-            return None;
-        }
-        by_source.insert(source, held + 1);
-        metrics.open.inc();
-        Some(Pass { from, occupancy: self.occupancy.clone() })
+        let (Occupancy { by_source, metrics }, source) = (&*self.occupancy, source(from));
+        let held = by_source.lock().get(&source).copied().unwrap_or(0);
+        let is_full =
+            metrics.open.get() as usize >= self.most || (held >= self.most / 4 && !source.is_loopback());
+        (!is_full).then(|| self.pass(from))
+    }
+
+    fn pass(&self, from: SocketAddr) -> Pass {
+        *self.occupancy.by_source.lock().entry(source(from)).or_default() += 1;
+        self.occupancy.metrics.open.inc();
+        Pass { from, occupancy: self.occupancy.clone() }
+    }
+}
+
+impl Pass {
+    pub fn source(&self) -> IpAddr {
+        source(self.from)
     }
 }
 

@@ -13,6 +13,7 @@ mod backlog;
 mod bind;
 pub mod cli;
 mod cluster_clock;
+mod deaf;
 mod desk;
 mod disk;
 mod driver;

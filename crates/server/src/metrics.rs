@@ -1,10 +1,13 @@
 //! Everything that `/metrics` shows. `docs/api.md` lists the same names.
 
+use std::time::Instant;
+
 use floodwatch_config::ServerConfig;
 use floodwatch_model::names::ServerName;
 use floodwatch_model::report::DropReason;
 use floodwatch_model::status::{Status, Statuses};
 use floodwatch_model::view::CellView;
+use parking_lot::Mutex;
 use prometheus_client::encoding::prometheus_text;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -12,20 +15,24 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 
+use crate::deaf::DeafCells;
 use crate::gate::GateMetrics;
 
 type Labelled<M> = Family<Vec<(&'static str, String)>, M>;
 
 pub struct Metrics {
-    registry: Registry,
+    /// Locked for a whole scrape.
+    registry: Mutex<Registry>,
     pub ingest: IngestMetrics,
     pub disk: DiskMetrics,
     pub peer_gate: GateMetrics,
     pub api_gate: GateMetrics,
     pub foreign_datagrams: Counter,
+    pub certificate_expiry: Gauge,
     pub subscribers: Gauge,
     pub ready: Gauge,
     pub revision: Gauge,
+    ready_shown: Gauge,
     link_up: Labelled<Gauge>,
     link_conflict: Labelled<Gauge>,
     link_dropped: Labelled<Counter>,
@@ -33,8 +40,11 @@ pub struct Metrics {
     link_detoured: Labelled<Counter>,
     region_status: Labelled<Gauge>,
     region_alarm_open: Labelled<Gauge>,
+    region_unconfirmed: Labelled<Gauge>,
     region_seq: Labelled<Gauge>,
     cell_vantages: Labelled<Gauge>,
+    deaf: Mutex<DeafCells>,
+    cell_deaf: Labelled<Gauge>,
     cell_suspects: Labelled<Gauge>,
     cell_unconfirmed: Labelled<Gauge>,
 }
@@ -93,8 +103,10 @@ impl Metrics {
             peer_gate: gate("peer"),
             api_gate: gate("api"),
             foreign_datagrams: add(r, "peer_datagrams_refused", "Datagrams on the peer port from no peer"),
+            certificate_expiry: add(r, "api_certificate_expiry_seconds", "In Unix time, or 0 without TLS"),
             subscribers: add(r, "subscribers", "Open event streams"),
-            ready: add(r, "ready", "1 if caught up and backed by a majority of the ledger"),
+            ready: Gauge::default(),
+            ready_shown: add(r, "ready", "1 if caught up and backed by a majority of the ledger"),
             link_up: add(r, "link_up", "1 if the link to the peer is up"),
             link_conflict: add(r, "link_conflict", "1 if the peer's configuration conflicts with this one"),
             link_dropped: add(r, "link_messages_dropped", "Messages lost to a link that was down or full"),
@@ -102,12 +114,15 @@ impl Metrics {
             link_detoured: add(r, "link_messages_detoured", "Messages that came from the peer by UDP"),
             region_status: add(r, "region_status", "1 for the region's status, 0 for the others"),
             region_alarm_open: add(r, "region_alarm_open", "1 if the newest known verdict is an attack"),
+            region_unconfirmed: add(r, "region_unconfirmed", "Floods that too few routers show to confirm"),
             region_seq: add(r, "region_seq", "The seq of the newest confirmed verdict"),
             cell_vantages: add(r, "cell_vantages", "Vantages in each state, by this server's judge"),
+            deaf: Mutex::default(),
+            cell_deaf: add(r, "cell_deaf", "1 if this judge has heard none of the cell for 10 s"),
             cell_suspects: add(r, "cell_suspects", "Vantages that persistently contradict their cell"),
             cell_unconfirmed: add(r, "cell_unconfirmed", "1 during a flood with too few witnesses"),
             revision,
-            registry,
+            registry: registry.into(),
         }
     }
 
@@ -129,13 +144,28 @@ impl Metrics {
         _ = [&self.link_dropped, &self.link_detoured].map(|family| family.remove(&labels));
     }
 
-    pub fn set_statuses(&self, statuses: &Statuses) {
+    /// `is_current` says whether the main loop has just answered. If not, its last word proves nothing.
+    pub fn scrape(&self, statuses: Option<&Statuses>, is_current: bool) -> String {
+        let (registry, mut text) = (self.registry.lock(), String::new());
+        statuses.inspect(|statuses| self.set_statuses(statuses, is_current));
+        self.ready_shown.set(if is_current { self.ready.get() } else { 0 });
+        prometheus_text::encode(&mut text, &registry).expect("writing to a string cannot fail");
+        text
+    }
+
+    fn set_statuses(&self, statuses: &Statuses, is_current: bool) {
+        // A region that a new revision has dropped must not keep its last status.
+        for family in [&self.region_status, &self.region_alarm_open, &self.region_unconfirmed] {
+            family.clear();
+        }
         for status in &statuses.regions {
             let region = ("region", status.region.as_str());
+            let reads = if is_current { status.status } else { Status::Unknown };
+            get(&self.region_unconfirmed, &[region]).set(status.unconfirmed.len() as i64);
             for (name, one) in
                 [("attack", Status::Attack), ("clear", Status::Clear), ("unknown", Status::Unknown)]
             {
-                get(&self.region_status, &[region, ("status", name)]).set((status.status == one).into());
+                get(&self.region_status, &[region, ("status", name)]).set((reads == one).into());
             }
             get(&self.region_alarm_open, &[region]).set((status.alarm_open == Some(true)).into());
             if let Some(seq) = status.seq {
@@ -151,14 +181,9 @@ impl Metrics {
         {
             get(&self.cell_vantages, &[region, cell, ("state", state)]).set(count.into());
         }
+        get(&self.cell_deaf, &[region, cell]).set(self.deaf.lock().on_view(Instant::now(), view).into());
         get(&self.cell_suspects, &[region, cell]).set(view.suspect_count.into());
         get(&self.cell_unconfirmed, &[region, cell]).set(view.unconfirmed.is_some().into());
-    }
-
-    pub fn text(&self) -> String {
-        let mut text = String::new();
-        prometheus_text::encode(&mut text, &self.registry).expect("writing to a string cannot fail");
-        text
     }
 }
 

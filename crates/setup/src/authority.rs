@@ -1,13 +1,18 @@
 //! The cluster's own certificate authority.
 
+use std::time::{SystemTime, UNIX_EPOCH};
+
 use anyhow::Result;
 use floodwatch_config::{Identity, PeerTls, Secret, ServerEntry, peer_tls_name};
 use floodwatch_model::names::ClusterName;
 use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    BasicConstraints, CertificateParams, CidrSubnet, DnType, ExtendedKeyUsagePurpose, GeneralSubtree, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose, NameConstraints, date_time_ymd,
 };
 use serde::{Deserialize, Serialize};
+use url::Host;
+
+const PUBLIC_YEARS: i32 = 10;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -22,6 +27,33 @@ impl Authority {
         let (name, key) = (format!("Floodwatch {cluster}"), KeyPair::generate()?);
         let certificate = authority_params(&name).self_signed(&key)?.pem();
         Ok(Self { name, certificate, key: Secret::new(key.serialize_pem()) })
+    }
+
+    /// The authority as a browser may trust it: for these servers' APIs alone, and for ten years. It has the
+    /// same name and key, so it vouches for the same certificates, and a new one leaves the old one good.
+    pub fn for_browsers(&self, servers: &[ServerEntry]) -> Result<String> {
+        let mut names = NameConstraints { permitted_subtrees: Vec::new(), excluded_subtrees: Vec::new() };
+        let subnet = |ip, length| GeneralSubtree::IpAddress(CidrSubnet::from_addr_prefix(ip, length));
+        for server in servers {
+            let host = match server.api_address()?.host {
+                Host::Domain(name) => GeneralSubtree::DnsName(name),
+                Host::Ipv4(ip) => subnet(ip.into(), 32),
+                Host::Ipv6(ip) => subnet(ip.into(), 128),
+            };
+            names.permitted_subtrees.extend([GeneralSubtree::DnsName(peer_tls_name(&server.name)), host]);
+        }
+        // A kind of name that no constraint mentions is free.
+        if !names.permitted_subtrees.iter().any(|name| matches!(name, GeneralSubtree::IpAddress(_))) {
+            names.excluded_subtrees = vec![subnet([0; 4].into(), 0), subnet([0; 16].into(), 0)];
+        }
+        let year = 1970 + (SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs() / 31_556_952) as i32;
+        let mut params = authority_params(&self.name);
+        params.name_constraints = Some(names);
+        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+        params.not_after = date_time_ymd(year + PUBLIC_YEARS + 1, 1, 1);
+        // Firefox refuses two certificates with one issuer and serial number.
+        params.serial_number = Some((rand::random::<u64>() | 1 << 62).into());
+        Ok(params.self_signed(&KeyPair::from_pem(self.key.expose())?)?.pem())
     }
 
     /// The certificate does not expire: a wrong clock or a forgotten renewal must not split the ledger.

@@ -3,9 +3,11 @@
 use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
-use floodwatch_config::{ClusterFile, ServerConfig, read_toml};
+use floodwatch_config::{ClusterFile, Identity, PeerTls, ServerConfig, ServerFile, peer_tls_name, read_toml};
+use floodwatch_daemon::certificate::{certificates, certified_key, check_fits};
 use floodwatch_model::names::{ClusterName, ServerName};
 use floodwatch_model::topology::{Cell, Topology};
 use serde::de::IgnoredAny;
@@ -63,15 +65,37 @@ fn load(path: &Path) -> Result<Topology> {
         fleet_secret: Option<IgnoredAny>,
     }
     if !path.is_dir() && read_toml::<Kind>(path)?.fleet_secret.is_some() {
-        return Ok(ServerConfig::load(path)?.topology);
+        let config = ServerConfig::load(path)?;
+        check_certificates(path, &config.cluster)?;
+        return Ok(config.topology);
     }
     let file = if path.is_dir() { &path.join(CLUSTER) } else { path };
     let cluster: ClusterFile = read_toml(file)?;
     let topology = cluster.topology().with_context(|| format!("in {}", file.display()))?;
     for server in cluster.servers.iter().map(|server| server_path(path, &server.name)) {
-        server.exists().then(|| ServerConfig::check(&server, &cluster)).transpose()?;
+        if server.exists() {
+            ServerConfig::check(&server, &cluster)?;
+            check_certificates(&server, &cluster)?;
+        }
     }
     Ok(topology)
+}
+
+fn check_certificates(path: &Path, cluster: &ClusterFile) -> Result<()> {
+    let file = ServerFile::load(path)?;
+    let entry = cluster.server(&file.name)?;
+    let check = |identity: &Identity, host: &str| {
+        check_fits(&certified_key(identity)?.cert[0], host, SystemTime::now())
+    };
+    if let Some(PeerTls { ca, identity }) = &file.tls {
+        let checked = certificates(ca.as_bytes()).and_then(|_| check(identity, &peer_tls_name(&file.name)));
+        checked.with_context(|| format!("in [tls] of {}", path.display()))?;
+    }
+    if entry.api.scheme() == "https" {
+        check(&file.api_identity()?, &entry.api_address()?.host.to_string())
+            .with_context(|| format!("in the API's certificate of {}", path.display()))?;
+    }
+    Ok(())
 }
 
 fn summarise(topology: &Topology) -> Summary<'_> {

@@ -207,7 +207,8 @@ impl Deployment {
             }
             write_toml(&path, &file)?;
         }
-        if let Some(ca) = self.reader_file().ca {
+        if self.cluster.leaves_loopback() {
+            let ca = self.secrets.authority.for_browsers(&self.cluster.servers)?;
             replace(&self.dir.join("ca.pem"), ca.as_bytes())?;
         }
         write_toml(&self.reader_path(), &self.reader_file())?;

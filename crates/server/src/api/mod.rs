@@ -6,9 +6,11 @@ mod apply;
 mod attacks;
 mod error;
 mod lists;
+mod metered;
 mod openapi;
 mod page;
 mod regions;
+mod room;
 mod serve;
 mod state;
 mod stream;
@@ -68,8 +70,7 @@ pub fn start(
     metrics: Arc<Metrics>,
 ) -> Result<Runtime> {
     let config = &*revisions.config();
-    let tls =
-        config.api_tls.as_ref().map(tls::api_acceptor).transpose().context("in the API's certificate")?;
+    let tls = tls::api_acceptor(config, metrics.certificate_expiry.clone())?;
     let runtime =
         Builder::new_multi_thread().worker_threads(WORKERS).thread_name("api").enable_all().build()?;
     let _inside = runtime.enter();

@@ -1,10 +1,16 @@
 //! HTTP connections, and the limits that keep one client from costing the others anything.
 
+use std::convert::Infallible;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::http::{HeaderValue, Request, header};
+use axum::response::{IntoResponse, Response};
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
@@ -16,13 +22,19 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tracing::warn;
 
+use super::error::Refusal;
+use super::metered::{Metered, charged};
+use super::room::{Place, Room};
 use crate::gate::Gate;
 use crate::tls::Stream;
 
-const MAX_CONNECTIONS: usize = 4096;
+/// That leaves 4,096 for anybody's streams.
+const MAX_CONNECTIONS: usize = 4608;
+/// Any reader may send it. It keeps a controller ahead of a crowd of pages, not of an attacker with a token.
+const ROLE: &str = "floodwatch-role";
 /// Files kept back for the links, the report sockets and the store, so that readers cannot starve them.
 const RESERVED_FILES: usize = crate::peers::MAX_CONNECTIONS + 512;
-/// For the request line and headers, which may hold the longest cursor. Also bounds buffered output.
+/// For the request line and headers, with a proxy's cookies. Also bounds buffered output.
 const MAX_HEAD_BYTES: usize = 64 << 10;
 /// For a TLS handshake, for a request's head, and between two requests.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -30,6 +42,8 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const MAX_STALL: Duration = Duration::from_secs(30);
 /// Without this the kernel would hold megabytes of expired statuses for each stalled subscriber.
 const MAX_UNSENT_BYTES: u32 = 32 << 10;
+/// What TLS may hold besides, where the room does not see it.
+const MAX_ENCRYPTED_BYTES: usize = 4 << 10;
 /// Before TCP resends, beyond the round trip. Longer than Linux delays an acknowledgement.
 const LEAST_TIMEOUT_US: usize = 50_000;
 const TCP_RTO_MIN_US: libc::c_int = 45;
@@ -48,33 +62,72 @@ pub fn connection_limit() -> io::Result<usize> {
 }
 
 pub async fn serve(gate: Gate, tls: Option<TlsAcceptor>, router: Router) {
+    let room = Room::new(gate.most(), gate.refused());
     loop {
-        let (tcp, pass) = gate.accept().await;
-        let (tls, router) = (tls.clone(), router.clone());
+        let (tcp, pass) = gate.accept_any().await;
+        let (tls, router, place) = (tls.clone(), router.clone(), room.enter(pass.source()));
         tokio::spawn(async move {
-            // A client that hangs up or talks nonsense is its own affair, and must not fill the log.
-            _ = converse(tcp, tls, router).await;
+            tokio::select! {
+                // A client that hangs up or talks nonsense is its own affair, and must not fill the log.
+                _ = converse(tcp, tls, router, &place) => {}
+                () = place.closed() => {}
+            }
+            place.leave();
             drop(pass);
         });
+        // A burst of connections must not be let in faster than those that they displace can close.
+        tokio::task::yield_now().await;
     }
 }
 
-async fn converse(tcp: TcpStream, tls: Option<TlsAcceptor>, router: Router) -> io::Result<()> {
+async fn answer(
+    router: Router,
+    place: Arc<Place>,
+    request: Request<Incoming>,
+) -> Result<Response, Infallible> {
+    place.on_request();
+    let is_controller = request.headers().get(ROLE).is_some_and(|role| role == "controller");
+    let mut response = TowerToHyperService::new(router).call(request).await?;
+    let is_stream =
+        response.headers().get(header::CONTENT_TYPE).is_some_and(|kind| kind == "text/event-stream");
+    if is_stream && !place.begin_stream(is_controller) {
+        response = Refusal::unavailable("this server has all the streams that it can take: ask another")
+            .into_response();
+        response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+    }
+    Ok(response.map(|body| charged(body, place)))
+}
+
+async fn converse(
+    tcp: TcpStream,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+    place: &Arc<Place>,
+) -> io::Result<()> {
     SockRef::from(&tcp).set_tcp_user_timeout(Some(MAX_STALL))?;
     SockRef::from(&tcp).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     // A stream has too few packets in flight to show a loss but by a timeout, and a few that double outlast a lease.
     SockRef::from(&tcp).set_tcp_thin_linear_timeouts(true)?;
     // Kernels before 6.15 refuse this, and keep their 200 ms.
     _ = setsockopt(&tcp, LeastTimeoutUs, &LEAST_TIMEOUT_US);
+    let tcp = Metered::new(tcp, place.clone());
     let stream: Stream = match tls {
-        Some(tls) => Box::new(timeout(PATIENCE, tls.accept(tcp)).await??),
+        Some(tls) => {
+            let accept = tls.accept_with(tcp, |session| session.set_buffer_limit(Some(MAX_ENCRYPTED_BYTES)));
+            Box::new(timeout(PATIENCE, Box::pin(accept)).await??)
+        }
         None => Box::new(tcp),
     };
     http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(PATIENCE)
+        // A probe such as `nc -N` closes its sending half, and then waits for the answer.
+        .half_close(true)
         .max_buf_size(MAX_HEAD_BYTES)
-        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
+        .serve_connection(
+            TokioIo::new(stream),
+            service_fn(|request| answer(router.clone(), place.clone(), request)),
+        )
         .await
         .map_err(io::Error::other)
 }

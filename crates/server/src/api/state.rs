@@ -25,11 +25,10 @@ pub async fn cluster(State(api): State<Arc<Api>>) -> Answer<Json<ClusterView>> {
 /// Metrics for Prometheus
 #[utoipa::path(get, path = "/metrics", responses((status = 200, description = "Prometheus text", body = String)))]
 pub async fn metrics(State(api): State<Arc<Api>>) -> impl IntoResponse {
+    let is_current = api.call(|_, _| ()).await.is_ok();
     let feed = api.node.feeds.borrow().clone();
-    if let Some(feed) = feed {
-        api.metrics.set_statuses(feed.statuses());
-    }
-    ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], api.metrics.text())
+    let text = api.metrics.scrape(feed.as_ref().map(|feed| &***feed.statuses()), is_current);
+    ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text)
 }
 
 /// Whether the server is alive
