@@ -1,8 +1,9 @@
-//! The merge of two streams, in virtual time.
+//! The table, and what holds of the merge for any events. `cases.json` has the particular cases.
 
 use std::time::Duration;
 
 use floodwatch_client::{Board, table};
+use floodwatch_model::attack::Unconfirmed;
 use floodwatch_model::status::{RegionStatus, Status, Statuses};
 use floodwatch_model::time::{Epoch, Mono, Now, UnixMs};
 use floodwatch_model::verdict::{Evidence, FloodKind, Ruling, Verdict};
@@ -30,8 +31,9 @@ fn statuses(ms: u64, seq: u64, clock_error: i64) -> Statuses {
         epoch: Some(Epoch(seq)),
         alarm_open: Some(attack),
         valid_until_ms: Some(UnixMs(T0 + ms + LEASE_LEFT)),
+        unconfirmed: Vec::new(),
     };
-    Statuses { regions: vec![status], now_ms: at(ms, clock_error).wall }
+    Statuses { regions: vec![status], now_ms: at(ms, clock_error).wall, ledger: None }
 }
 
 fn cut_off(ms: u64) -> Statuses {
@@ -48,88 +50,24 @@ fn attack(seq: u64) -> Verdict {
     let kind = Some(FloodKind::Syn);
     let evidence =
         Evidence { kind, targets, pps: 1_200_000, bps: 900, witnesses: 9, roster: 12, ..Evidence::default() };
-    Verdict { region: "r0".parse().unwrap(), seq, epoch: Epoch(seq), status: Ruling::Attack, evidence }
+    Verdict::plain("r0".parse().unwrap(), seq, Epoch(seq), Ruling::Attack, evidence)
 }
 
 fn read(board: &Board, now: Now) -> RegionStatus {
     board.statuses(now).remove(0)
 }
 
-/// The true time at which the region turns unknown.
-fn expiry(board: &Board, from: u64, clock_error: i64) -> u64 {
-    (from..).find(|&ms| read(board, at(ms, clock_error)).status == Status::Unknown).unwrap()
-}
-
 #[test]
-fn a_lease_runs_out_whatever_the_readers_clock_says() {
-    for (clock_error, runs_out) in [(0, 900), (-HOUR, 920), (HOUR, 670)] {
-        let mut board = Board::default();
-        board.on_statuses(at(20, clock_error), 0, &statuses(0, 1, 0));
-        assert_eq!(expiry(&board, 20, clock_error), runs_out, "with a clock off by {clock_error} ms");
-    }
-}
-
-#[test]
-fn a_server_whose_clock_is_behind_cannot_stretch_a_lease() {
-    for (clock_error, runs_out) in [(0, 900), (-HOUR, 1_000)] {
-        let mut board = Board::default();
-        board.on_statuses(at(0, clock_error), 0, &statuses(0, 1, -HOUR));
-        assert_eq!(expiry(&board, 0, clock_error), runs_out);
-    }
-}
-
-#[test]
-fn a_stream_recovers_when_its_servers_clock_steps_ahead_and_back() {
-    let mut board = Board::default();
-    for (ms, clock_error) in [(0, 0), (250, HOUR), (500, 0)] {
-        board.on_statuses(at(ms, 0), 0, &statuses(ms, 1, clock_error));
-    }
-    assert_eq!(expiry(&board, 500, 0), 1_400);
-}
-
-#[test]
-fn a_status_that_sat_in_a_buffer_is_not_fresh() {
-    let mut board = Board::default();
-    board.on_statuses(at(0, -HOUR), 0, &statuses(0, 1, 0));
-    board.on_statuses(at(5_000, -HOUR), 0, &statuses(250, 1, 0));
-    assert_eq!(read(&board, at(5_000, -HOUR)).status, Status::Unknown);
-}
-
-#[test]
-fn a_first_answer_that_was_slow_is_not_fresh() {
-    let mut board = Board::default();
-    board.on_connected(0, at(0, 0).mono);
-    board.on_statuses(at(1_500, 0), 0, &statuses(10, 1, 0));
-    assert_eq!(read(&board, at(1_500, 0)).status, Status::Unknown);
-}
-
-#[test]
-fn one_stream_shows_that_anothers_lease_is_over() {
-    let mut board = Board::default();
-    board.on_statuses(at(0, 0), 0, &statuses(0, 1, 0));
-    board.on_statuses(at(3_000, 0), 0, &cut_off(3_000));
-    board.on_statuses(at(3_000, 0), 1, &statuses(1_000, 1, 0));
-    assert_eq!(read(&board, at(3_001, 0)).status, Status::Unknown);
-}
-
-#[test]
-fn one_good_server_is_enough() {
-    let mut board = Board::default();
-    board.on_statuses(at(0, 0), 0, &statuses(0, 1, 0));
-    board.on_statuses(at(1, 0), 1, &cut_off(1));
-    assert_eq!(read(&board, at(2, 0)).status, Status::Clear);
-    let lapsed = read(&board, at(2_000, 0));
-    assert_eq!((lapsed.status, lapsed.seq, lapsed.alarm_open), (Status::Unknown, Some(1), None));
-}
-
-#[test]
-fn a_lagging_clear_never_follows_an_attack() {
-    let mut board = Board::default();
-    assert!(board.on_verdict(&attack(2)));
-    assert!(!board.on_verdict(&attack(2)));
-    board.on_statuses(at(0, 0), 1, &statuses(0, 1, 0));
-    let status = read(&board, at(0, 0));
-    assert_eq!((status.status, status.seq, status.alarm_open), (Status::Unknown, Some(2), Some(true)));
+fn the_table_shows_no_bare_clear_beside_an_unconfirmed_flood() {
+    let (mut board, mut said) = (Board::default(), statuses(0, 1, 0));
+    let flood = |host: &str, vantages| Unconfirmed { victim: host.parse().unwrap(), vantages, bps: 52_000_000_000 };
+    said.regions[0].unconfirmed = vec![flood("192.0.2.1/32", 1), flood("192.0.2.9/32", 16)];
+    board.on_statuses(at(0, 0), 0, &said);
+    assert_eq!(
+        table::render(&board, at(0, 0), false).lines().nth(1).unwrap(),
+        "r0      clear?        1  1970-01-01T00:00:00Z  UNCONFIRMED flood on 192.0.2.9/32, 52.0 Gbit/s at 16 routers \
+         and 1 more"
+    );
 }
 
 #[test]

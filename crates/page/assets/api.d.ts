@@ -2,13 +2,29 @@
 
 type Status = "attack" | "clear" | "unknown";
 
+/** The page's two clocks, in milliseconds. */
+interface Now {
+  mono: number;
+  wall: number;
+}
+
 interface Evidence {
-  kind: string | null;
   targets: string[];
+  witnesses: number;
+}
+
+interface Attack {
+  id: string;
+  region: string;
+  victim: string | null;
+  customer: string | null;
+  vectors: string[];
+  began_ms: number;
   pps: number;
   bps: number;
-  witnesses: number;
-  roster: number;
+  peak_bps: number;
+  routers: number;
+  entrances: number[];
 }
 
 interface Verdict {
@@ -16,7 +32,16 @@ interface Verdict {
   seq: number;
   epoch: number;
   status: "attack" | "clear";
+  began?: Omit<Attack, "region" | "peak_bps">[];
+  changed?: Pick<Attack, "id" | "victim" | "vectors" | "peak_bps" | "routers" | "entrances">[];
+  ended?: Pick<Attack, "id" | "victim">[];
   evidence: Evidence;
+}
+
+interface Unconfirmed {
+  victim: string;
+  vantages: number;
+  bps: number;
 }
 
 interface RegionStatus {
@@ -24,13 +49,22 @@ interface RegionStatus {
   status: Status;
   reason: string | null;
   seq: number | null;
+  epoch: number | null;
   alarm_open: boolean | null;
   valid_until_ms: number | null;
+  unconfirmed?: Unconfirmed[];
 }
 
 interface Statuses {
   regions: RegionStatus[];
   now_ms: number;
+  ledger?: string | null;
+}
+
+interface Vantage {
+  vantage: number;
+  name: string | null;
+  state: string;
 }
 
 interface CellView {
@@ -71,6 +105,6 @@ interface Reading {
   reason: string;
   seq: number;
   alarmOpen: boolean;
-  /** The verdict with that `seq`, once it has been fetched. */
-  verdict: Verdict | undefined;
+  /** The best supported first. */
+  unconfirmed: Unconfirmed[];
 }

@@ -1,70 +1,173 @@
-// Merges the streams. A region keeps the highest seq seen, and reads as an unexpired status with
-// that seq says, or else unknown.
+// Merges the streams. A region keeps the highest seq seen, and reads as an unexpired status with that seq
+// says, or else unknown. The client's `board.rs` follows the same rules, and its `cases.json` holds both to them.
 
-const LEASE_MS = 1000;
-/** A lease ends this much early, so that the draw that shows it is not late. */
-export const DRAW_MS = 40;
+import { LEASE_MS, StreamClock } from "./stream-clock.js";
+
+const CLOCKS_DISAGREE = "this clock and the servers' disagree: waiting for newer reports";
+
+/** @typedef {{seq: number, epoch: number | null, alarmOpen: boolean, said: Map<string, RegionStatus>}} Region */
+/** @typedef {{clock: StreamClock, next?: StreamClock, heard: number, ledger: string | null, hasQuorum: boolean}} Stream */
+/** @typedef {{region: string, seq: number, epoch: number | null}} Seen */
+
+/** @param {RegionStatus} status */
+export const isConfirmed = ({ seq, alarm_open }) => seq !== null || alarm_open === false;
 
 /**
- * @typedef {object} Region
- * @property {number} seq
- * @property {boolean} alarmOpen
- * @property {Verdict} [verdict]
- * @property {Map<number, {status: RegionStatus, written: number, expires: number}>} bySource
+ * By the answer to a `GET /v1/regions` that began after `seen` was.
+ * @param {Seen} seen
+ * @param {Statuses} answer
  */
+export function isDisproved({ region, seq, epoch }, answer) {
+  const status = answer.regions.find((status) => status.region === region && isConfirmed(status));
+  return status !== undefined && ((status.seq ?? 0) < seq || (status.seq === seq && status.epoch !== epoch));
+}
 
 export class Board {
+  /** @type {string | null} */
+  #ledger = null;
   /** @type {Map<string, Region>} */
   #regions = new Map();
-
-  /** @param {Verdict} verdict */
-  addVerdict(verdict) {
-    const region = this.#region(verdict.region);
-    if (verdict.seq < region.seq) return;
-    Object.assign(region, { seq: verdict.seq, alarmOpen: verdict.status === "attack", verdict });
-  }
+  /** @type {Map<string, Stream>} */
+  #streams = new Map();
+  /** Rises whenever a region starts over, so that what was fetched before can be dropped. */
+  restores = 0;
 
   /**
-   * @param {number} source which stream
-   * @param {Statuses} statuses
-   * @param {number} written by the page's clock, no later than the server wrote them
+   * @param {string} server
+   * @param {number} asked
    */
-  addStatuses(source, statuses, written) {
-    for (const status of statuses.regions) {
-      const region = this.#region(status.region);
-      if ((status.seq ?? 0) > region.seq) {
-        Object.assign(region, { seq: status.seq, alarmOpen: status.alarm_open === true, verdict: undefined });
-      }
-      const left = Math.min(LEASE_MS, (status.valid_until_ms ?? 0) - statuses.now_ms);
-      region.bySource.set(source, { status, written, expires: written + left });
-    }
+  onConnected(server, asked) {
+    this.#stream(server).next = new StreamClock(asked);
   }
 
   /**
-   * @param {number} now
-   * @returns {Reading[]}
+   * @param {Now} now
+   * @param {string} server
+   * @param {Statuses} statuses
+   * @returns {number} how far the stream has fallen behind
+   */
+  onStatuses({ mono }, server, statuses) {
+    const stream = this.#stream(server);
+    const hasQuorum = statuses.regions.some(isConfirmed);
+    Object.assign(stream, { clock: stream.next ?? stream.clock, next: undefined, heard: mono, ledger: statuses.ledger ?? null, hasQuorum });
+    // A ledger with a quorum takes the place of one without. Two with a quorum must not take turns.
+    const stands = [...this.#streams.values()].some((other) => other.ledger === this.#ledger && other.hasQuorum && mono - other.heard < LEASE_MS);
+    if (stream.ledger && hasQuorum && !(this.#ledger && stands)) {
+      if (this.#ledger) [...this.#regions.keys()].forEach((name) => this.forget(name));
+      this.#ledger = stream.ledger;
+    }
+    for (const { said } of this.#regions.values()) {
+      for (const other of said.keys()) if (other === server || mono - this.#stream(other).heard >= 2 * LEASE_MS) said.delete(other);
+    }
+    for (const status of this.follows(server) ? statuses.regions : []) {
+      const region = this.#region(status.region);
+      const { seq, epoch, alarm_open } = status;
+      if ((seq ?? 0) > region.seq) Object.assign(region, { seq, epoch, alarmOpen: alarm_open === true });
+      const until = Math.min(status.valid_until_ms ?? 0, statuses.now_ms + LEASE_MS);
+      region.said.set(server, { ...status, valid_until_ms: until > statuses.now_ms ? until : null });
+    }
+    return stream.clock.observe(mono, statuses);
+  }
+
+  /** @param {string} server */
+  follows(server) {
+    const { ledger } = this.#stream(server);
+    return !ledger || !this.#ledger || ledger === this.#ledger;
+  }
+
+  /**
+   * @param {Verdict} verdict
+   * @returns {boolean} whether it is news
+   */
+  onVerdict({ region: name, seq, epoch, status }) {
+    const region = this.#region(name);
+    const isNews = seq > region.seq;
+    if (isNews) Object.assign(region, { seq, epoch, alarmOpen: status === "attack" });
+    return isNews;
+  }
+
+  /** @returns {Seen[]} */
+  seen() {
+    return [...this.#regions].filter(([, { seq }]) => seq > 0).map(([region, { seq, epoch }]) => ({ region, seq, epoch }));
+  }
+
+  /** @param {string} name */
+  forget(name) {
+    this.#regions.delete(name);
+    this.restores++;
+  }
+
+  /**
+   * @param {Now} now
+   * @returns {Reading[]} without the regions that the servers have dropped
    */
   read(now) {
-    return [...this.#regions].map(([name, { seq, alarmOpen, verdict, bySource }]) => {
-      const heard = [...bySource.values()];
-      const live = heard.find(({ status, expires }) => status.status !== "unknown" && (status.seq ?? 0) === seq && now + DRAW_MS < expires);
-      const recent = heard.filter(({ written }) => now < written + LEASE_MS);
-      const reason = recent.find(({ status }) => status.reason)?.status.reason;
+    return this.#listed().map(([name, region]) => {
+      const words = [...region.said.keys()].map((server) => this.#judge(now, region, server));
+      const status = words.find((word) => word === "attack" || word === "clear") ?? "unknown";
+      const current = [...region.said].filter(([server]) => now.mono - this.#stream(server).heard < LEASE_MS).map(([, said]) => said);
+      const floods = current.flatMap(({ unconfirmed }) => unconfirmed ?? []).sort((a, b) => b.vantages - a.vantages || b.bps - a.bps);
       return {
         region: name,
-        status: live?.status.status ?? "unknown",
-        reason: live ? "" : (reason ?? (recent.length ? "no fresh status" : "no server is answering")),
-        seq,
-        alarmOpen: alarmOpen || (!live && heard.some(({ status }) => status.seq === null && status.alarm_open === true)),
-        verdict,
+        status,
+        reason: status !== "unknown" ? "" : words.includes("doubted") ? CLOCKS_DISAGREE : whyUnknown(region.seq, current),
+        seq: region.seq,
+        alarmOpen: region.alarmOpen || (status === "unknown" && current.some((said) => (said.seq ?? 0) === region.seq && said.alarm_open)),
+        unconfirmed: floods.filter(({ victim }, index) => floods.findIndex((flood) => flood.victim === victim) === index),
       };
     });
   }
 
+  /**
+   * Which of two followed servers to trade for a third, if either.
+   * @param {Now} now
+   * @param {string[]} servers
+   */
+  dispensable(now, servers) {
+    const holders = this.#listed().map(([, region]) => servers.map((server) => ["attack", "clear"].includes(this.#judge(now, region, server))));
+    /** @param {number} k */
+    const isWanted = (k) => holders.some((held) => !held[0] && !held[1]) || !holders.some((held) => held[k]);
+    return servers[[1, 0].find((k) => isWanted(k) && holders.every((held) => !held[k] || held[1 - k])) ?? -1];
+  }
+
+  /**
+   * @param {Now} now
+   * @param {Region} region
+   * @param {string} server
+   * @returns {Status | "doubted"}
+   */
+  #judge(now, region, server) {
+    const [said, { clock }] = [region.said.get(server), this.#stream(server)];
+    if (!said?.valid_until_ms || (said.seq ?? 0) !== region.seq || clock.time(now) >= said.valid_until_ms) return "unknown";
+    return said.status === "clear" && !clock.corroborates(now, said.valid_until_ms) ? "doubted" : said.status;
+  }
+
+  #listed() {
+    return [...this.#regions].filter(([, { said }]) => said.size > 0);
+  }
+
   /** @param {string} name */
   #region(name) {
-    const region = this.#regions.get(name) ?? { seq: 0, alarmOpen: false, bySource: new Map() };
+    const region = this.#regions.get(name) ?? { seq: 0, epoch: null, alarmOpen: false, said: new Map() };
     this.#regions.set(name, region);
     return region;
   }
+
+  /** @param {string} server */
+  #stream(server) {
+    /** @type {Stream} */
+    const stream = this.#streams.get(server) ?? { clock: new StreamClock(), heard: -Infinity, ledger: null, hasQuorum: false };
+    this.#streams.set(server, stream);
+    return stream;
+  }
+}
+
+/**
+ * @param {number} seq
+ * @param {RegionStatus[]} current
+ */
+function whyUnknown(seq, current) {
+  const [best] = current.toSorted((a, b) => (b.seq ?? 0) - (a.seq ?? 0) || Number(!a.reason) - Number(!b.reason));
+  if (!best) return "no server is answering";
+  return best.reason ?? ((best.seq ?? 0) < seq ? "waiting for the latest verdict's status" : "the lease ran out");
 }

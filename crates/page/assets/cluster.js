@@ -1,30 +1,41 @@
 // Talks to the servers: follows two streams, and asks whichever server answers for the rest.
 
+import { isConfirmed, isDisproved } from "./board.js";
 import { now, sleep } from "./clock.js";
 import { share } from "./share.js";
 
 const SILENCE_MS = 1500;
 const RETRY_MS = 200;
-const CLOCK_CHECK_MS = 2000;
+/** An answer that has begun may take this long on a slow link. */
+const BODY_MS = 30_000;
+/** A stream that lags by more has little lease left to give, and a new connection sheds its backlog. */
+const MAX_LAG_MS = 500;
+/** How long a server may be of no use before another is tried. */
+const TRADE_AFTER_MS = 1000;
+/** With its path, behind a proxy. */
+const HOME = new URL(".", location.href).href.slice(0, -1);
 
 export class Cluster {
   token = "";
   /** @type {ClusterView | undefined} unset while no server answers */
   view;
   /** @type {Map<string, string>} each server's name by its base URL */
-  #servers = new Map([[location.origin, ""]]);
+  #servers = new Map([[HOME, ""]]);
   /** @type {string[]} the base URL that each stream is on, or is trying */
   #claimed = [];
   /** @type {Set<string>} */
   #live = new Set();
   #board;
+  #attacks;
   #onRefused;
 
   /**
    * @param {import("./board.js").Board} board
+   * @param {import("./attacks.js").Attacks} attacks
    * @param {() => void} onRefused called when a server wants another token
    */
-  constructor(board, onRefused) {
+  constructor(board, attacks, onRefused) {
+    this.#attacks = attacks;
     this.#board = board;
     this.#onRefused = onRefused;
   }
@@ -54,8 +65,20 @@ export class Cluster {
     this.view = view;
     if (!view) return;
     // The page's own server stays at the address by which the browser reached it.
-    const home = this.#servers.get(location.origin) || view.server;
-    this.#servers = new Map(view.servers.map(({ name, api }) => [name === home ? location.origin : new URL(api).origin, name]));
+    const home = this.#servers.get(HOME) || view.server;
+    this.#servers = new Map(view.servers.map(({ name, api }) => [name === home ? HOME : new URL(api).origin, name]));
+  }
+
+  /** Starts a region over if the ledger has lost its verdict, as when every disk is rolled back. */
+  async checkLedger() {
+    const [seen, restores] = [this.#board.seen(), this.#board.restores];
+    for (const base of [...this.#live].filter((base) => this.#board.follows(base))) {
+      /** @type {Statuses | undefined} */
+      const answer = await this.#json(base, "/v1/regions").catch(() => undefined);
+      if (restores !== this.#board.restores) return;
+      if (!answer?.regions.some(isConfirmed)) continue;
+      return seen.filter((seen) => isDisproved(seen, answer)).forEach(({ region }) => this.#board.forget(region));
+    }
   }
 
   /**
@@ -69,55 +92,49 @@ export class Cluster {
       const base = [...bases.slice(last + 1), ...bases.slice(0, last + 1)].find(
         (candidate) => candidate !== this.#claimed[1 - source],
       );
-      if (base) {
-        this.#claimed[source] = base;
-        await this.#stream(source, base).catch(() => undefined);
-        this.#live.delete(base);
-      }
-      await sleep(RETRY_MS);
+      if (base) this.#claimed[source] = base;
+      const began = now().mono;
+      if (base) await this.#stream(base).catch(() => undefined);
+      this.#live.delete(base ?? "");
+      await sleep(began + RETRY_MS - now().mono);
     }
   }
 
-  /**
-   * @param {number} source
-   * @param {string} base
-   */
-  async #stream(source, base) {
-    let offset = await this.#clockOffset(base);
+  /** @param {string} base */
+  async #stream(base) {
+    // The stream may be another tab's, so a request of this tab's own sets its clock.
+    const asked = now().mono;
+    /** @type {Statuses} */
+    const first = await this.#json(base, "/v1/regions");
+    this.#board.onConnected(base, asked);
+    this.#board.onStatuses(now(), base, first);
     const hangUp = new AbortController();
-    let heard = now();
-    const watchdog = setInterval(() => now() - heard > SILENCE_MS && hangUp.abort(), RETRY_MS);
-    const clockCheck = setInterval(async () => (offset = await this.#clockOffset(base).catch(() => offset)), CLOCK_CHECK_MS);
-    /** @param {{event: string | undefined, data: string}} message */
-    const hear = ({ event, data }) => {
-      heard = now();
+    let [heard, useful] = [now().mono, now().mono];
+    const watchdog = setInterval(() => now().mono - heard > SILENCE_MS && hangUp.abort(), RETRY_MS);
+    /** @param {Statuses} statuses */
+    const onStatuses = (statuses) => {
+      const lag = this.#board.onStatuses(now(), base, statuses);
+      if (!lag) this.#attacks.offset = statuses.now_ms - heard;
+      if (this.#servers.size < 3 || this.#board.dispensable(now(), this.#claimed) !== base) useful = heard;
+      if (lag > MAX_LAG_MS || heard - useful > TRADE_AFTER_MS) hangUp.abort();
+    };
+    /** @param {Verdict} verdict */
+    const onVerdict = (verdict) => this.#board.follows(base) && this.#board.onVerdict(verdict) && this.#attacks.onVerdict(verdict);
+    /** @param {{event: string | undefined, data: string}[]} burst empty while a large event is on its way */
+    const hear = (burst) => {
+      heard = now().mono;
       this.#live.add(base);
-      if (event === "verdict") this.#board.addVerdict(JSON.parse(data));
-      if (event === "status") {
-        /** @type {Statuses} */
-        const statuses = JSON.parse(data);
-        this.#board.addStatuses(source, statuses, Math.min(heard, statuses.now_ms + offset));
+      for (const { event, data } of burst) {
+        if (event === "verdict") onVerdict(JSON.parse(data));
+        if (event === "status") onStatuses(JSON.parse(data));
       }
     };
     try {
-      await share(base, (signal) => bursts(this.#fetch(base, "/v1/stream", signal)), (burst) => burst.forEach(hear), hangUp.signal);
+      await share(base, (signal) => bursts(this.#fetch(base, "/v1/stream", signal)), hear, hangUp.signal);
     } finally {
       clearInterval(watchdog);
-      clearInterval(clockCheck);
       hangUp.abort();
     }
-  }
-
-  /**
-   * A lower bound on the page's clock less the server's. With it, an event that waited in a buffer
-   * while the tab slept is seen to be old.
-   * @param {string} base
-   */
-  async #clockOffset(base) {
-    const asked = now();
-    /** @type {Statuses} */
-    const statuses = await this.#json(base, "/v1/regions");
-    return asked - statuses.now_ms;
   }
 
   /**
@@ -125,7 +142,10 @@ export class Cluster {
    * @param {string} path
    */
   async #json(base, path) {
-    return (await this.#fetch(base, path, AbortSignal.timeout(SILENCE_MS))).json();
+    const unanswered = new AbortController();
+    const patience = setTimeout(() => unanswered.abort(), SILENCE_MS);
+    const signal = AbortSignal.any([unanswered.signal, AbortSignal.timeout(BODY_MS)]);
+    return (await this.#fetch(base, path, signal).finally(() => clearTimeout(patience))).json();
   }
 
   /**

@@ -17,7 +17,7 @@ export function el(tag, attributes, ...children) {
 }
 
 /**
- * Leaves the children that are already right alone, so that focus, selections and clicks survive.
+ * Changes the children that are there, and no more than it must, so that focus, selections and clicks survive.
  * @param {Element} parent
  * @param {...Child} children
  */
@@ -27,10 +27,20 @@ export function show(parent, ...children) {
     const old = parent.childNodes[index];
     if (!old) parent.append(node);
     else if (old.isEqualNode(node)) return;
-    else if (old instanceof Element && old.cloneNode().isEqualNode(node.cloneNode())) show(old, ...node.childNodes);
+    else if (old instanceof Element && node instanceof Element && old.tagName === node.tagName) update(old, node);
     else old.replaceWith(node);
   });
   while (parent.childNodes.length > wanted.length) parent.lastChild?.remove();
+}
+
+/**
+ * @param {Element} old
+ * @param {Element} wanted
+ */
+function update(old, wanted) {
+  for (const name of old.getAttributeNames()) if (!wanted.hasAttribute(name)) old.removeAttribute(name);
+  for (const { name, value } of wanted.attributes) if (old.getAttribute(name) !== value) old.setAttribute(name, value);
+  show(old, ...wanted.childNodes);
 }
 
 /** @param {Child[]} children */

@@ -1,19 +1,24 @@
 // Wires the page together.
 
-import { Board, DRAW_MS } from "./board.js";
+import { Attacks } from "./attacks.js";
+import { Board } from "./board.js";
 import { now, sleep } from "./clock.js";
 import { Cluster } from "./cluster.js";
 import { byId } from "./dom.js";
 import { RegionPanel } from "./region.js";
 import { showCluster, showWall } from "./wall.js";
 
+const DRAW_MS = 40;
+
 const login = /** @type {HTMLDialogElement} */ (byId("login"));
 const token = /** @type {HTMLInputElement} */ (byId("token"));
 const board = new Board();
-const cluster = new Cluster(board, askForToken);
+const attacks = new Attacks();
+const cluster = new Cluster(board, attacks, askForToken);
 /** @type {RegionPanel | undefined} */
 let panel;
 let newestSeq = 0;
+let restores = 0;
 
 function askForToken() {
   if (login.open) return;
@@ -23,24 +28,18 @@ function askForToken() {
 }
 
 function draw() {
-  const readings = board.read(now());
+  // Read a draw ahead, so that the draw that shows a lease's end is not late.
+  const { mono, wall } = now();
+  const readings = board.read({ mono: mono + DRAW_MS, wall: wall + DRAW_MS });
   const selected = readings.find(({ region }) => `#${region}` === location.hash);
-  if (panel?.region !== selected?.region) panel = selected && new RegionPanel(selected.region);
+  if (panel?.region !== selected?.region || restores !== board.restores) panel = selected && new RegionPanel(selected.region);
+  restores = board.restores;
+  byId("restored").hidden = !restores;
   byId("region").hidden = !selected;
   newestSeq = selected?.seq ?? 0;
   if (selected) panel?.show(selected);
-  showWall(readings, selected?.region ?? "");
+  showWall(readings, attacks, selected?.region ?? "");
   showCluster(cluster.view, cluster.followed);
-}
-
-/** Fetches the evidence of the alarms that opened before this page was listening. */
-async function fetchOpenAlarms() {
-  const missing = board.read(now()).filter(({ seq, alarmOpen, verdict }) => seq > 0 && alarmOpen && !verdict);
-  for (const { region, seq } of missing) {
-    /** @type {{verdicts: Verdict[]} | undefined} */
-    const page = await cluster.get(`/v1/regions/${region}/verdicts?after=${seq - 1}&limit=1`);
-    page?.verdicts.forEach((verdict) => board.addVerdict(verdict));
-  }
 }
 
 /**
@@ -63,9 +62,13 @@ byId("cells").addEventListener("click", ({ target }) => {
 });
 document.addEventListener("visibilitychange", draw);
 setInterval(draw, DRAW_MS);
+setInterval(() => attacks.show(panel?.region ?? ""), 250);
 
 every(1000, () => cluster.refreshView());
-every(250, fetchOpenAlarms);
+every(2000, () => cluster.checkLedger());
+every(100, () => attacks.poll(cluster));
+every(250, () => attacks.pollNames(cluster));
+every(2000, () => panel?.pollVantages(cluster));
 every(250, () => panel?.pollGauges(cluster));
 every(100, () => panel?.pollHistory(cluster, newestSeq));
 cluster.follow(0);

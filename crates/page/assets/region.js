@@ -1,4 +1,4 @@
-// The panel for one region: its evidence, its cells' gauges and its history.
+// The panel for one region: its unconfirmed floods, its routers, its cells' gauges and its history.
 
 import { SPAN_MS, chart } from "./chart.js";
 import { now } from "./clock.js";
@@ -7,6 +7,8 @@ import * as words from "./words.js";
 
 const PAGE = 8;
 const STALE_MS = 1500;
+const UNHEARD = ["silent", "late", "abstaining", "maintenance"];
+const NAMES = 40;
 const GROUPS = /** @type {const} */ (["calm", "anomalous", "late", "silent"]);
 
 export class RegionPanel {
@@ -16,6 +18,9 @@ export class RegionPanel {
   #history = [];
   /** @type {number | undefined} the last seq of the history's page; unset to follow the newest */
   #until;
+  #historyFails = false;
+  /** @type {Vantage[]} */
+  #vantages = [];
   /** The charted cell; unset for the one nearest an alarm. */
   cell = "";
 
@@ -28,8 +33,15 @@ export class RegionPanel {
   async pollGauges(cluster) {
     /** @type {{cells: CellView[]} | undefined} */
     const view = await cluster.get(`/v1/regions/${this.region}`);
-    if (view) this.#samples.push({ at: now(), cells: view.cells });
-    this.#samples = this.#samples.filter(({ at }) => now() - at < SPAN_MS);
+    if (view) this.#samples.push({ at: now().mono, cells: view.cells });
+    this.#samples = this.#samples.filter(({ at }) => now().mono - at < SPAN_MS);
+  }
+
+  /** @param {import("./cluster.js").Cluster} cluster */
+  async pollVantages(cluster) {
+    /** @type {{vantages: Vantage[]} | undefined} */
+    const page = await cluster.get(`/v1/vantages?region=${this.region}`);
+    this.#vantages = page?.vantages ?? [];
   }
 
   /**
@@ -42,6 +54,7 @@ export class RegionPanel {
     const after = Math.max(0, last - PAGE);
     /** @type {{verdicts: Verdict[]} | undefined} */
     const page = await cluster.get(`/v1/regions/${this.region}/verdicts?after=${after}&limit=${last - after}`);
+    this.#historyFails = !page;
     this.#history = page?.verdicts ?? this.#history;
   }
 
@@ -56,15 +69,18 @@ export class RegionPanel {
 
   /** @param {Reading} reading */
   show(reading) {
-    const cells = this.#samples.findLast(({ at }) => now() - at < STALE_MS)?.cells ?? [];
+    const cells = this.#samples.findLast(({ at }) => now().mono - at < STALE_MS)?.cells ?? [];
     show(byId("region-name"), this.region);
-    show(byId("region-status"), el("span", { class: `badge ${reading.status}` }, words.label(reading.status)));
-    show(byId("region-facts"), ...facts(reading), ...cells.map(advisory));
+    show(byId("region-status"), el("span", { class: `badge ${words.look(reading)}` }, words.state(reading)));
+    show(byId("region-facts"), unknown(reading), unconfirmed(reading), ...cells.map(advisory));
     show(byId("cells"), cells.length ? table(["cell", "", ...GROUPS, "to clear"], cells.map(cellRow)) : "No judge's gauges are arriving.");
     show(byId("charts"), ...this.#charts());
-    show(byId("suspects"), ...cells.map(suspects));
+    show(byId("suspects"), ...UNHEARD.map((state) => unheard(state, this.#vantages)), ...cells.map((view) => suspects(view, this.#vantages)));
     const rows = this.#history.toReversed().map(verdictRow);
-    show(byId("history"), rows.length ? table(["seq", "time (UTC)", "verdict", "kind", "targets"], rows) : "None yet.");
+    const failure = this.#historyFails && el("p", { class: "advisory" }, "The latest verdicts cannot be fetched. Trying again.");
+    const isEmpty = reading.seq === 0 && reading.status !== "unknown";
+    const none = !failure && (isEmpty ? "None yet." : "Waiting for a server to confirm the history.");
+    show(byId("history"), failure, rows.length ? table(["seq", "time (UTC)", "verdict", ""], rows) : none);
     byId("older").hidden = (this.#history[0]?.seq ?? 1) === 1;
     byId("newer").hidden = this.#until === undefined;
   }
@@ -77,35 +93,35 @@ export class RegionPanel {
     const series = all.filter(({ view }) => view.cell === name);
     const witnesses = series.map(({ at, view }) => ({ at, value: view.witnesses, threshold: view.witnesses_needed }));
     const distance = series.map(({ at, view }) => ({ at, value: view.distance, threshold: view.distance_threshold }));
-    return name ? [chart(`Witnesses in ${name}`, witnesses, now()), chart(`Distance from normal in ${name}`, distance, now())] : [];
+    return name ? [chart(`Witnesses in ${name}`, witnesses, now().mono), chart(`Distance from normal in ${name}`, distance, now().mono)] : [];
   }
 }
 
 /** @param {Reading} reading */
-function facts({ status, reason, alarmOpen, verdict }) {
-  const unknown = status === "unknown" && el("p", { class: "advisory" }, `Unknown: ${reason}.`, alarmOpen && " An alarm is open.");
-  if (verdict?.status !== "attack") return [unknown];
-  const { evidence } = verdict;
-  const pairs = [
-    ["Kind", words.kind(evidence) || "none that enough witnesses name"],
-    ["Size", `at least ${words.rate(evidence.pps, "pps")}, ${words.rate(evidence.bps, "bit/s")}`],
-    ["Targets", words.targets(evidence, Infinity) || "none that enough witnesses name"],
-    ["Witnesses", `${words.number(evidence.witnesses)} of ${words.number(evidence.roster)}, when the verdict was made`],
-  ];
-  return [unknown, el("dl", {}, ...pairs.flatMap(([name, value]) => [el("dt", {}, name), el("dd", {}, value)]))];
+function unknown({ status, reason, alarmOpen }) {
+  return status === "unknown" && el("p", { class: "advisory" }, `Unknown: ${reason}.`, alarmOpen && " An alarm is open.");
+}
+
+/** @param {Reading} reading */
+function unconfirmed({ unconfirmed }) {
+  const rows = unconfirmed.map((flood) => [words.victim(flood), words.number(flood.vantages), words.rate(flood.bps, "bit/s")]);
+  const why = " Too few routers show these floods to rule out a lie, so nothing is diverted.";
+  return rows.length > 0 && el("div", { class: "advisory" }, el("b", {}, "Unconfirmed."), why, table(["victim", "routers", "size"], rows));
 }
 
 /** @param {CellView} view */
 function advisory({ cell, unconfirmed, witnesses_needed }) {
-  if (!unconfirmed) return undefined;
-  const claim = [words.kind(unconfirmed), "flood", unconfirmed.targets.length ? `on ${words.targets(unconfirmed, 4)}` : ""];
-  return el(
-    "p",
-    { class: "advisory" },
-    el("b", {}, "Unconfirmed"),
-    ` in ${cell}: ${unconfirmed.witnesses} of the ${witnesses_needed} witnesses needed claim a ${claim.join(" ").trim()}.`,
-    " Liars could fake this, so do not scrub on it.",
-  );
+  const claim = ` in ${cell}: ${unconfirmed?.witnesses} of the ${witnesses_needed} witnesses needed see a flood on their whole links.`;
+  return unconfirmed && el("p", { class: "advisory" }, el("b", {}, "Unconfirmed"), claim);
+}
+
+/**
+ * @param {string} state
+ * @param {Vantage[]} vantages
+ */
+function unheard(state, vantages) {
+  const names = vantages.filter((vantage) => vantage.state === state).map(({ vantage, name }) => name ?? `#${vantage}`);
+  return names.length > 0 && el("p", {}, el("b", {}, `${words.number(names.length)} ${state}`), `: ${words.someOf(names, NAMES)}`);
 }
 
 /** @param {CellView} view */
@@ -120,16 +136,25 @@ function cellRow(view) {
   ];
 }
 
-/** @param {CellView} view */
-function suspects({ cell, suspect_count, suspects }) {
-  const more = suspect_count > suspects.length ? ` and ${suspect_count - suspects.length} more` : "";
+/**
+ * @param {CellView} view
+ * @param {Vantage[]} vantages
+ */
+function suspects({ cell, suspect_count, suspects }, vantages) {
+  const names = suspects.map((number) => vantages.find(({ vantage }) => vantage === number)?.name ?? `#${number}`);
   const summary = el("b", {}, `${words.number(suspect_count)} suspect in ${cell}`);
-  return suspect_count > 0 && el("p", {}, summary, ` (they keep contradicting the cell): ${suspects.join(", ")}${more}`);
+  return suspect_count > 0 && el("p", {}, summary, ` (they keep contradicting the cell): ${words.someOf(names, NAMES, suspect_count)}`);
 }
 
 /** @param {Verdict} verdict */
 function verdictRow(verdict) {
-  const { seq, status, evidence } = verdict;
+  const { seq, status, began = [], changed = [], ended = [], evidence } = verdict;
+  const news = [
+    ...began.map((attack) => `${words.vectors(attack)} on ${words.victim(attack)} began`),
+    ...changed.map((attack) => `${words.victim(attack)} at ${words.rate(attack.peak_bps, "bit/s")}`),
+    ...ended.map((attack) => `${words.victim(attack)} ended`),
+  ];
   const badge = el("span", { class: `badge ${status}` }, words.label(status));
-  return [String(seq), words.time(verdict), badge, words.kind(evidence), words.targets(evidence, 2)];
+  // Verdicts from before 0.4 list no attacks.
+  return [String(seq), words.time(verdict), badge, words.someOf(news.length ? news : evidence.targets, 2)];
 }

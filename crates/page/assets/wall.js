@@ -7,14 +7,16 @@ const TILE_ASPECT = 1.5;
 
 /**
  * @param {Reading[]} readings
+ * @param {import("./attacks.js").Attacks} attacks
  * @param {string} selected
  */
-export function showWall(readings, selected) {
+export function showWall(readings, attacks, selected) {
   const wall = byId("wall");
-  show(wall, ...readings.map((reading) => tile(reading, reading.region === selected)));
+  const open = Map.groupBy(attacks.list(), ({ region }) => region);
+  show(wall, ...readings.map((reading) => tile(reading, open.get(reading.region) ?? [], attacks.isFresh, reading.region === selected)));
   wall.style.setProperty("--columns", String(columns(readings.length, wall.clientWidth, wall.clientHeight)));
-  const counts = /** @type {const} */ (["attack", "unknown", "clear"])
-    .map((status) => ({ status, count: readings.filter((reading) => reading.status === status).length }))
+  const counts = /** @type {const} */ (["attack", "unknown", "unconfirmed", "clear"])
+    .map((status) => ({ status, count: readings.filter((reading) => words.look(reading) === status).length }))
     .filter(({ count }) => count > 0);
   const summary = counts.map(({ status, count }) => el("span", { class: `badge ${status}` }, `${count} ${status}`));
   show(byId("summary"), ...summary, !counts.length && "Connecting…");
@@ -38,19 +40,26 @@ export function showCluster(view, followed) {
 
 /**
  * @param {Reading} reading
+ * @param {Attack[]} open the largest first
+ * @param {boolean} isFresh
  * @param {boolean} selected
  */
-function tile({ region, status, reason, alarmOpen, verdict }, selected) {
-  const evidence = alarmOpen && verdict?.status === "attack" && verdict.evidence;
+function tile(reading, open, isFresh, selected) {
+  const { region, status, reason, alarmOpen, unconfirmed } = reading;
+  const largest = alarmOpen && open[0];
+  const size = isFresh ? ` · ${words.rate(open.reduce((sum, { bps }) => sum + bps, 0), "bit/s")}` : "";
+  const doubts = words.someOf(unconfirmed.map(words.victim), 1);
+  const look = words.look(reading);
   return el(
     "a",
-    { href: `#${region}`, class: `tile ${status}`, "data-region": region, "aria-current": String(selected) },
+    { href: `#${region}`, class: `tile ${look}`, "data-region": region, "aria-current": String(selected) },
     el("span", { class: region.length > 12 ? "name long" : "name" }, region),
-    el("span", { class: "state" }, words.label(status)),
+    el("span", { class: "state" }, words.state(reading)),
     status === "unknown" && alarmOpen && el("span", { class: "badge attack" }, "▲ alarm open"),
     reason && el("span", { class: "note" }, reason),
-    evidence && status === "attack" && el("span", { class: "note" }, `${words.kind(evidence)} ≥ ${words.rate(evidence.pps, "pps")}`),
-    evidence && el("span", { class: "note" }, words.targets(evidence, 1)),
+    largest && el("span", { class: "note" }, `${words.count(open.length, "attack")}${size}`),
+    largest && el("span", { class: "note" }, `${words.vectors(largest)} on ${words.victim(largest)}`),
+    doubts && el("span", { class: "note doubt" }, look === "unconfirmed" ? `flood on ${doubts}` : `⚠ unconfirmed: ${doubts}`),
   );
 }
 
