@@ -23,7 +23,7 @@ enum Command {
     #[command(flatten)]
     Collector(floodwatch_collector::cli::Command),
     #[command(flatten)]
-    Vantage(floodwatch_vantage::cli::Command),
+    Inspect(floodwatch_inspect::cli::Command),
     #[command(flatten)]
     Client(floodwatch_client::cli::Command),
     #[command(flatten)]
@@ -72,7 +72,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Setup(command) => floodwatch_setup::cli::run(command),
         Command::Server(command) => floodwatch_server::cli::run(command),
         Command::Collector(command) => floodwatch_collector::cli::run(command),
-        Command::Vantage(command) => floodwatch_vantage::cli::run(command),
+        Command::Inspect(command) => floodwatch_inspect::cli::run(command),
         Command::Client(command) => floodwatch_client::cli::run(command),
         Command::Controller(command) => floodwatch_controller::cli::run(command),
         Command::Repair(command) => floodwatch_repair::cli::run(command),

@@ -2,9 +2,12 @@
 //!
 //! A region never steps back, because only a status with the highest `seq` ever seen is shown. It never
 //! goes stale, because a status is shown only while its lease lasts, and every reading checks that anew.
+//! The page's `board.js` follows the same rules, and `tests/cases.json` holds both to them.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use floodwatch_model::attack::Unconfirmed;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{RegionStatus, Status, Statuses};
 use floodwatch_model::time::{Epoch, LEASE, Mono, Now};
@@ -13,9 +16,13 @@ use floodwatch_model::verdict::{Ruling, Verdict};
 use crate::Seen;
 use crate::stream_clock::StreamClock;
 
+pub(crate) const CLOCKS_DISAGREE: &str = "this clock and the servers' disagree: waiting for newer reports";
+
 /// One reader's knowledge. A `server` is any number that tells one stream from another.
 #[derive(Clone, Debug, Default)]
 pub struct Board {
+    /// The identity within which each `seq` counts.
+    ledger: Option<String>,
     regions: BTreeMap<RegionName, Region>,
     streams: BTreeMap<usize, Stream>,
 }
@@ -42,6 +49,13 @@ struct Stream {
     /// Takes over at the new connection's first status. Until then the old leases need the old clock.
     next_clock: Option<StreamClock>,
     heard: Mono,
+    ledger: Option<String>,
+    has_quorum: bool,
+}
+
+/// Whether the server knows which verdict is the region's latest. "There is none" counts too.
+pub(crate) fn is_confirmed(status: &RegionStatus) -> bool {
+    status.seq.is_some() || status.alarm_open == Some(false)
 }
 
 impl Board {
@@ -50,28 +64,61 @@ impl Board {
         self.streams.entry(server).or_default().next_clock = Some(StreamClock::new(asked));
     }
 
-    /// A `status` event, or an answer to `GET /v1/regions`, that arrived at `now`.
-    pub fn on_statuses(&mut self, now: Now, server: usize, statuses: &Statuses) {
+    /// A `status` event, or an answer to `GET /v1/regions`, that arrived at `now`. If another ledger has
+    /// replaced the board's, every region starts over, and it returns what had been seen.
+    pub fn on_statuses(&mut self, now: Now, server: usize, statuses: &Statuses) -> Option<Vec<Seen>> {
         let stream = self.streams.entry(server).or_default();
         if let Some(clock) = stream.next_clock.take() {
             stream.clock = clock;
         }
         stream.clock.observe(now.mono, statuses);
-        stream.heard = now.mono;
+        stream.ledger.clone_from(&statuses.ledger);
+        (stream.heard, stream.has_quorum) = (now.mono, statuses.regions.iter().any(is_confirmed));
+        let gone = self.settle_ledger(now, server);
         // What a server said long ago would keep a region listed after the cluster has dropped it.
         let recent = |other: usize| now.mono.since(self.streams[&other].heard) < 2 * LEASE;
         for region in self.regions.values_mut() {
             region.said.retain(|&other, _| other != server && recent(other));
         }
-        for status in &statuses.regions {
+        let is_followed = self.follows(server);
+        for status in statuses.regions.iter().filter(|_| is_followed) {
             let region = self.regions.entry(status.region.clone()).or_default();
             if let Some(seq) = status.seq {
                 region.advance(Head { seq, epoch: status.epoch, alarm_open: status.alarm_open });
             }
-            let mut said = status.clone();
-            said.valid_until_ms = said.valid_until_ms.filter(|&until| until > statuses.now_ms);
-            region.said.insert(server, said);
+            // Whatever clock dated the reports, no lease is longer than this.
+            let until = status.valid_until_ms.map(|until| until.min(statuses.now_ms + LEASE));
+            let valid_until_ms = until.filter(|&until| until > statuses.now_ms);
+            region.said.insert(server, RegionStatus { valid_until_ms, ..status.clone() });
         }
+        gone
+    }
+
+    /// A ledger with a quorum takes the place of one without. Two with a quorum must not take turns.
+    fn settle_ledger(&mut self, now: Now, server: usize) -> Option<Vec<Seen>> {
+        let stream = &self.streams[&server];
+        let stands =
+            |other: &Stream| other.ledger == self.ledger && other.has_quorum && other.is_talking(now);
+        if stream.ledger.is_none() || !stream.has_quorum {
+            return None;
+        }
+        if self.ledger.is_some() && self.streams.values().any(stands) {
+            return None;
+        }
+        let replaced = std::mem::replace(&mut self.ledger, stream.ledger.clone());
+        let gone = replaced.map(|_| self.seen())?;
+        self.regions.clear();
+        Some(gone)
+    }
+
+    pub fn ledger(&self) -> Option<&String> {
+        self.ledger.as_ref()
+    }
+
+    /// Whether the server's verdicts are those of the board's ledger, as far as it has said.
+    pub fn follows(&self, server: usize) -> bool {
+        let theirs = self.streams.get(&server).and_then(|stream| stream.ledger.as_ref());
+        theirs.zip(self.ledger.as_ref()).is_none_or(|(theirs, ours)| theirs == ours)
     }
 
     /// Returns whether the verdict is newer than every verdict of its region that came before.
@@ -88,8 +135,7 @@ impl Board {
 
     /// What every region reads at `now`, by name. Regions that the servers have dropped are left out.
     pub fn statuses(&self, now: Now) -> Vec<RegionStatus> {
-        let listed = self.regions.iter().filter(|(_, region)| !region.said.is_empty());
-        listed.map(|(name, region)| self.read(now, name, region)).collect()
+        self.listed().map(|(name, region)| self.read(now, name, region)).collect()
     }
 
     /// What one region reads at `now`; `None` if no server has named it.
@@ -103,8 +149,18 @@ impl Board {
         region.verdict.as_ref().filter(|verdict| Some(verdict.seq) == region.seq())
     }
 
+    /// Which of two followed servers to trade for a third: while a region is unknown or a server says only
+    /// that, one whose leases the other has too. Of equals it is always the second, so all others get a turn.
+    pub fn dispensable(&self, now: Now, servers: [usize; 2]) -> Option<usize> {
+        let holders = |(_, region)| servers.map(|server| self.lease(now, region, server).is_some());
+        let holders: Vec<_> = self.listed().map(holders).collect();
+        let is_wanted = |k: usize| holders.contains(&[false; 2]) || !holders.iter().any(|held| held[k]);
+        let is_covered = |k: usize| holders.iter().all(|held| !held[k] || held[1 - k]);
+        [1, 0].into_iter().find(|&k| is_wanted(k) && is_covered(k)).map(|k| servers[k])
+    }
+
     /// The highest verdict known to exist in each region.
-    pub(crate) fn seen(&self) -> Vec<Seen> {
+    pub fn seen(&self) -> Vec<Seen> {
         let seen = |(name, region): (&RegionName, &Region)| {
             let head = region.head?;
             Some(Seen { region: name.clone(), seq: head.seq, epoch: head.epoch? })
@@ -112,33 +168,51 @@ impl Board {
         self.regions.iter().filter_map(seen).collect()
     }
 
-    /// The only way back. The caller must tell its user.
-    pub(crate) fn forget(&mut self, name: &RegionName) {
+    /// The way back, once a verdict is proved gone. The caller must tell its user.
+    pub fn forget(&mut self, name: &RegionName) {
         self.regions.remove(name);
     }
 
+    fn listed(&self) -> impl Iterator<Item = (&RegionName, &Region)> {
+        self.regions.iter().filter(|(_, region)| !region.said.is_empty())
+    }
+
+    /// The server's word, if it may be shown. If not, the reason, when only the clocks are in the way.
+    fn judge<'a>(
+        &self,
+        now: Now,
+        region: &'a Region,
+        server: usize,
+    ) -> Option<Result<&'a RegionStatus, &'a str>> {
+        let said =
+            region.said.get(&server).filter(|s| s.status != Status::Unknown && s.seq == region.seq())?;
+        let clock = &self.streams[&server].clock;
+        let until = said.valid_until_ms.filter(|&until| clock.time(now) < until)?;
+        Some(if said.status == Status::Attack || clock.corroborates(now, until) {
+            Ok(said)
+        } else {
+            Err(CLOCKS_DISAGREE)
+        })
+    }
+
+    fn lease<'a>(&self, now: Now, region: &'a Region, server: usize) -> Option<&'a RegionStatus> {
+        self.judge(now, region, server)?.ok()
+    }
+
     fn read(&self, now: Now, name: &RegionName, region: &Region) -> RegionStatus {
-        // Every floor is under the true time, so one server whose clock is behind cannot hold it back.
-        let talking = self.streams.values().filter(|stream| stream.is_talking(now));
-        let floor = talking.map(|stream| stream.clock.floor(now.mono)).max().unwrap_or_default();
-        let leased = region.said.iter().filter(|&(server, said)| {
-            said.status != Status::Unknown
-                && said.seq == region.seq()
-                && said
-                    .valid_until_ms
-                    .is_some_and(|until| self.streams[server].clock.time(now).max(floor) < until)
-        });
-        match leased.max_by_key(|(_, said)| said.valid_until_ms) {
-            Some((_, said)) => said.clone(),
+        let leased = region.said.keys().filter_map(|&server| self.lease(now, region, server));
+        let unconfirmed = self.unconfirmed(now, region);
+        match leased.max_by_key(|said| said.valid_until_ms) {
+            Some(said) => RegionStatus { unconfirmed, ..said.clone() },
             None => RegionStatus {
                 region: name.clone(),
-                unconfirmed: Vec::new(),
                 status: Status::Unknown,
                 reason: Some(self.why_unknown(now, region).to_owned()),
                 seq: region.seq(),
                 epoch: region.head.and_then(|head| head.epoch),
                 alarm_open: self.alarm_open(now, region),
                 valid_until_ms: None,
+                unconfirmed,
             },
         }
     }
@@ -152,7 +226,20 @@ impl Board {
             .map(|(_, said)| said)
     }
 
+    /// Those that any server lists, the best supported first.
+    fn unconfirmed(&self, now: Now, region: &Region) -> Vec<Unconfirmed> {
+        let mut floods: Vec<_> =
+            self.current(now, region).flat_map(|said| said.unconfirmed.clone()).collect();
+        floods.sort_by_key(|flood| (flood.victim, Reverse(flood.vantages)));
+        floods.dedup_by_key(|flood| flood.victim);
+        floods.sort_by_key(|flood| Reverse((flood.vantages, flood.bps)));
+        floods
+    }
+
     fn why_unknown<'a>(&'a self, now: Now, region: &'a Region) -> &'a str {
+        if let Some(doubt) = region.said.keys().find_map(|&server| self.judge(now, region, server)?.err()) {
+            return doubt;
+        }
         match self.current(now, region).max_by_key(|said| (said.seq, said.reason.is_some())) {
             None => "no server is answering",
             Some(RegionStatus { reason: Some(reason), .. }) => reason,

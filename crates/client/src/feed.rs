@@ -3,7 +3,6 @@
 //! The streams are only the quick way. Whenever a status or a verdict shows that a region is further on
 //! than what was handed out, the rest is read from the history, so no fault of a stream leaves a gap.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
@@ -11,14 +10,14 @@ use floodwatch_model::names::RegionName;
 use floodwatch_model::verdict::Verdict;
 use tokio::task::JoinSet;
 
-use crate::{Arrival, Board, Client, Error, Event, Seen, Subscription, restore};
+use crate::subscription::Told;
+use crate::{Arrival, Board, Client, Error, Event, Seen, Subscription};
 
 /// What does not fit is read from the history when there is room.
 const MAX_READY: usize = 4_000;
 const PAUSE_AFTER_FAILED_READ: Duration = Duration::from_millis(200);
-/// A dead server is tried several times a second, but the same trouble is told only this often.
-const QUIET_AFTER_TROUBLE: Duration = Duration::from_secs(60);
-const CHECK_LEDGER_EVERY: Duration = Duration::from_secs(2);
+/// On a link that is too slow for a replay ever to end, verdicts still come out.
+const LONGEST_HOLD: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub enum Update {
@@ -42,11 +41,10 @@ pub struct Feed {
     live: [bool; 2],
     /// A resumed stream sends what was missed before it says how things stand. Until it has, `ready`
     /// waits, or a flood that is long over would look like the present.
-    replaying: bool,
+    replaying_since: Option<Instant>,
     reading: BTreeSet<RegionName>,
     reads: JoinSet<(RegionName, Result<Vec<Verdict>, Error>)>,
-    ledger_check: JoinSet<Vec<Seen>>,
-    told: BTreeMap<String, Instant>,
+    told: Told,
 }
 
 struct Progress {
@@ -59,30 +57,21 @@ struct Progress {
 impl Feed {
     /// The region of each verdict in `after` goes on from there. Any other starts with its latest verdict.
     pub fn new<'a>(client: &Client, after: impl IntoIterator<Item = &'a Verdict>) -> Self {
-        let mut feed = Self {
-            client: client.clone(),
-            subscription: Subscription::new(client),
-            regions: BTreeMap::new(),
-            ready: VecDeque::new(),
-            live: [false; 2],
-            replaying: false,
-            reading: BTreeSet::new(),
-            reads: JoinSet::new(),
-            ledger_check: JoinSet::new(),
-            told: BTreeMap::new(),
-        };
+        let (mut board, mut regions) = (Board::default(), BTreeMap::new());
         for verdict in after {
-            feed.regions.insert(verdict.region.clone(), Progress { queued: verdict.seq, head: verdict.seq });
-            feed.subscription.board_mut().on_verdict(verdict);
+            regions.insert(verdict.region.clone(), Progress { queued: verdict.seq, head: verdict.seq });
+            board.on_verdict(verdict);
         }
-        feed.check_ledger(Duration::ZERO);
-        feed
+        let (ready, live, replaying_since, reading, reads, told) = Default::default();
+        let (subscription, client) = (Subscription::knowing(client, board), client.clone());
+        Self { client, subscription, regions, ready, live, replaying_since, reading, reads, told }
     }
 
     /// Safe to cancel.
     pub async fn next(&mut self) -> Update {
         loop {
-            if let Some(verdict) = self.ready.pop_front_if(|_| !self.replaying) {
+            let is_held = self.replaying_since.is_some_and(|since| since.elapsed() < LONGEST_HOLD);
+            if let Some(verdict) = self.ready.pop_front_if(|_| !is_held) {
                 return Update::Verdict(verdict);
             }
             if let Some(update) = self.step().await {
@@ -100,49 +89,37 @@ impl Feed {
         self.read_what_is_missing();
         tokio::select! {
             biased;
-            arrival = self.subscription.next() => self.on_arrival(arrival),
             Some(read) = self.reads.join_next() => self.on_read(read.expect("a read does not panic")),
-            Some(gone) = self.ledger_check.join_next() => self.on_checked(gone.expect("a check does not panic")),
+            arrival = self.subscription.next() => self.on_arrival(arrival),
         }
-    }
-
-    /// What was seen is noted before the wait, or a restored ledger's own verdicts could take its place.
-    fn check_ledger(&mut self, wait: Duration) {
-        let (client, seen) = (self.client.clone(), self.board().seen());
-        self.ledger_check.spawn(async move {
-            tokio::time::sleep(wait).await;
-            restore::gone(&client, seen).await
-        });
-    }
-
-    fn on_checked(&mut self, gone: Vec<Seen>) -> Option<Update> {
-        for Seen { region, .. } in &gone {
-            self.subscription.board_mut().forget(region);
-            self.regions.remove(region);
-            self.ready.retain(|verdict| verdict.region != *region);
-        }
-        self.check_ledger(CHECK_LEDGER_EVERY);
-        if gone.is_empty() {
-            return None;
-        }
-        self.subscription.start_over(&self.client);
-        (self.live, self.reading, self.reads) = Default::default();
-        Some(Update::Restored(gone))
     }
 
     fn on_arrival(&mut self, Arrival { lane, event, .. }: Arrival) -> Option<Update> {
         match event {
-            Event::Connected(_) => None,
+            Event::Connected(_) => {
+                self.live[lane] = false;
+                None
+            }
             Event::Lost(error) => {
-                (self.live[lane], self.replaying) = (false, false);
+                self.replaying_since = None;
                 self.trouble(error)
             }
+            Event::Restored(gone) => {
+                for Seen { region, .. } in &gone {
+                    self.regions.remove(region);
+                    self.ready.retain(|verdict| verdict.region != *region);
+                }
+                (self.reading, self.reads) = Default::default();
+                Some(Update::Restored(gone))
+            }
             Event::Verdict(verdict) => {
-                self.replaying |= self.offer(verdict) && !self.live[lane];
+                if self.offer(verdict) && !self.live[lane] {
+                    self.replaying_since.get_or_insert_with(Instant::now);
+                }
                 None
             }
             Event::Statuses(statuses) => {
-                (self.live[lane], self.replaying) = (true, false);
+                (self.live[lane], self.replaying_since) = (true, None);
                 for status in &statuses.regions {
                     if let Some(seq) = status.seq {
                         self.progress(&status.region, seq);
@@ -168,10 +145,7 @@ impl Feed {
     }
 
     fn trouble(&mut self, error: Error) -> Option<Update> {
-        self.told.retain(|_, told| told.elapsed() < QUIET_AFTER_TROUBLE);
-        let Entry::Vacant(untold) = self.told.entry(error.to_string()) else { return None };
-        untold.insert(Instant::now());
-        Some(Update::Trouble(error))
+        self.told.if_new(error).map(Update::Trouble)
     }
 
     /// Queues the verdict if it is its region's next, and returns whether it did.

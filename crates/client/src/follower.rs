@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
 use floodwatch_model::time::{LEASE, Mono, Now};
 use futures_util::stream::BoxStream;
@@ -15,17 +15,22 @@ use reqwest::{Method, StatusCode};
 use sse_stream::{Sse, SseByteStream};
 use tokio::time::{sleep, timeout};
 
-use crate::http::MAX_BODY_BYTES;
 use crate::{Client, Error, clock};
 
+const MAX_EVENT_BYTES: usize = 16 << 20;
 /// For the handshakes, and again for the first event.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// Four missed status events.
+/// Four missed status events. Any byte ends a silence, so that a large event gets through a slow link.
 const MAX_SILENCE: Duration = LEASE;
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_millis(320);
 const BAD_CURSOR: [StatusCode; 3] =
     [StatusCode::BAD_REQUEST, StatusCode::CONFLICT, StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE];
+
+/// Such a cursor would be refused for ever, so the follower drops it. That may leave a gap.
+pub(crate) fn is_bad_cursor(error: &Error) -> bool {
+    matches!(error, Error::Refused { status, .. } if BAD_CURSOR.contains(status))
+}
 
 #[derive(Debug)]
 pub enum RawEvent {
@@ -52,6 +57,11 @@ impl Follower {
         Self { client, server, cursor: None, connection: None, pause: Duration::ZERO }
     }
 
+    /// Starts after an event, or an answer, that had this cursor.
+    pub fn resuming(self, cursor: Option<&str>) -> Self {
+        Self { cursor: cursor.map(String::from), ..self }
+    }
+
     pub fn server(&self) -> usize {
         self.server
     }
@@ -75,8 +85,7 @@ impl Follower {
         };
         if let Err(error) = &event {
             self.connection = None;
-            // Such a cursor would be refused for ever. Dropping it leaves a gap, which `Feed` fills.
-            if matches!(error, Error::Refused { status, .. } if BAD_CURSOR.contains(status)) {
+            if is_bad_cursor(error) {
                 self.cursor = None;
             }
         }
@@ -115,7 +124,7 @@ impl Connection {
         let counter = unparsed_bytes.clone();
         let chunks = body.map(move |chunk| {
             let chunk = chunk.map_err(|_| io::Error::other("the connection broke"))?;
-            if counter.fetch_add(chunk.len(), Ordering::Relaxed) > MAX_BODY_BYTES {
+            if counter.fetch_add(chunk.len(), Ordering::Relaxed) > MAX_EVENT_BYTES {
                 return Err(io::Error::other("an event is too large"));
             }
             Ok(chunk)
@@ -125,7 +134,11 @@ impl Connection {
 
     async fn next(&mut self, cursor: &mut Option<String>) -> anyhow::Result<RawEvent> {
         loop {
-            let next = timeout(self.patience, self.events.next()).await.ok().context("the stream stalled")?;
+            let before = self.unparsed_bytes.load(Ordering::Relaxed);
+            let Ok(next) = timeout(self.patience, self.events.next()).await else {
+                ensure!(self.unparsed_bytes.load(Ordering::Relaxed) > before, "the stream stalled");
+                continue;
+            };
             let Sse { event, data, id, .. } = next.context("the stream ended")??;
             self.unparsed_bytes.store(0, Ordering::Relaxed);
             self.patience = MAX_SILENCE;

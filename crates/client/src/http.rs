@@ -5,22 +5,27 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use anyhow::anyhow;
+use anyhow::{Context, anyhow};
+use floodwatch_model::attack::{Attack, AttackPage};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{Status, Statuses, VerdictPage};
+use floodwatch_model::time::LEASE;
 use floodwatch_model::verdict::Verdict;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use reqwest::{Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
+use crate::board::{CLOCKS_DISAGREE, is_confirmed};
 use crate::{Board, Error, clock, connector};
 
-/// The largest answer or event that a reader takes.
-pub(crate) const MAX_BODY_BYTES: usize = 16 << 20;
-/// Servers answer within a second.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// The largest answer that a reader takes.
+const MAX_BODY_BYTES: usize = 64 << 20;
+/// Servers answer within a second. This also covers a name lookup behind a dead first name server.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(8);
+/// An answer may take any time on a slow link, but must not stand still for this long.
+const MAX_STALL: Duration = Duration::from_secs(2);
 /// How long one server has to itself before the next is asked as well.
 const HEAD_START: Duration = Duration::from_millis(200);
 const PAGE_LEN: usize = 1_000;
@@ -32,6 +37,7 @@ pub struct Client {
     servers: Arc<[String]>,
     /// The server that answered last, which is asked first.
     preferred: Arc<AtomicUsize>,
+    is_controller: bool,
 }
 
 impl Client {
@@ -43,7 +49,12 @@ impl Client {
         let urls = servers.iter().map(|server| base_url(server)).collect::<Result<Vec<_>, _>>()?;
         let http = connector(&urls, token, ca_pem)?;
         let servers = urls.iter().map(|url| url.as_str().trim_end_matches('/').to_owned()).collect();
-        Ok(Self { http, servers, preferred: Arc::default() })
+        Ok(Self { http, servers, preferred: Arc::default(), is_controller: false })
+    }
+
+    /// Servers keep some streams back for controllers.
+    pub fn as_controller(&self) -> Self {
+        Self { is_controller: true, ..self.clone() }
     }
 
     /// A client of only these of its servers, in this order. Far cheaper than `new`.
@@ -53,7 +64,7 @@ impl Client {
     pub fn only(&self, servers: &[usize]) -> Self {
         assert!(!servers.is_empty(), "a client needs a server");
         let servers = servers.iter().map(|&server| self.servers[server].clone()).collect();
-        Self { http: self.http.clone(), servers, preferred: Arc::default() }
+        Self { servers, preferred: Arc::default(), ..self.clone() }
     }
 
     pub fn servers(&self) -> &[String] {
@@ -66,7 +77,8 @@ impl Client {
     }
 
     /// What the cluster says now. The first answer is enough unless it leaves a region unknown; then
-    /// the other servers have `HEAD_START` to do better.
+    /// the other servers have `HEAD_START` to do better. If this machine's clock disagrees with theirs,
+    /// it takes a second longer.
     pub async fn board(&self) -> Result<Board, Error> {
         let ask = |server| async move {
             let asked = clock::now().mono;
@@ -86,7 +98,75 @@ impl Client {
             let answers = others.map(ask).collect::<FuturesUnordered<_>>();
             _ = timeout(HEAD_START, answers.any(|answer| ready(answer.is_ok_and(&mut settles)))).await;
         }
+        for _ in 0..2 {
+            if board
+                .statuses(clock::now())
+                .iter()
+                .any(|region| region.reason.as_deref() == Some(CLOCKS_DISAGREE))
+            {
+                sleep(LEASE / 2).await;
+                let statuses = self.statuses_of(first).await?;
+                board.on_statuses(clock::now(), first, &statuses);
+            }
+        }
         Ok(board)
+    }
+
+    /// From a server that has a quorum in `ledger`.
+    pub(crate) async fn confirmed_statuses(&self, ledger: &Option<String>) -> Option<Statuses> {
+        let ask = |server| async move {
+            let statuses = self.statuses_of(server).await?;
+            let is_usable =
+                statuses.regions.iter().any(is_confirmed) && (ledger.is_none() || statuses.ledger == *ledger);
+            is_usable
+                .then_some(statuses)
+                .ok_or_else(|| Error::unavailable(&self.servers[server], anyhow!("no quorum")))
+        };
+        self.any(ask).await.ok()
+    }
+
+    /// Every open attack, newest first, and the cursor from which a stream goes on from them.
+    pub async fn open_attacks(&self) -> Result<(Vec<Attack>, String), Error> {
+        const PATH: &str = "/v1/attacks?open=true";
+        let AttackPage { mut attacks, cursor, mut next } = self.fetch(PATH).await?;
+        // Later pages are read later, which is harmless: the stream repeats what has happened since the first.
+        while let Some(before) = next {
+            let page: AttackPage = self.fetch(&format!("{PATH}&before={before}")).await?;
+            next = page.next.filter(|next| *next != before);
+            attacks.extend(page.attacks);
+        }
+        Ok((attacks, cursor))
+    }
+
+    /// `GET path`, from any server.
+    pub async fn fetch<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
+        self.fetch_checked(path, |_| Ok(())).await
+    }
+
+    /// Servers race only until one begins to answer, so that a slow link carries the answer once.
+    async fn fetch_checked<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        check: impl Fn(&T) -> anyhow::Result<()>,
+    ) -> Result<T, Error> {
+        let mut broken = Vec::new();
+        let mut errors = Vec::new();
+        while broken.len() < self.servers.len() {
+            let ask = |server| async move { Ok((server, self.ask(server, path).await?)) };
+            let (server, response) = match self.any_but(&broken, ask).await {
+                Ok(begun) => begun,
+                Err(Error::AllFailed(others)) => {
+                    return Err(Error::AllFailed(errors.into_iter().chain(others).collect()));
+                }
+                Err(error) => return Err(error),
+            };
+            match parsed(response).await.and_then(|answer| check(&answer).map(|()| answer)) {
+                Ok(answer) => return Ok(answer),
+                Err(why) => errors.push(Error::unavailable(&self.servers[server], why)),
+            }
+            broken.push(server);
+        }
+        Err(Error::AllFailed(errors))
     }
 
     /// Fails if the cluster turns this client away. A cluster that is merely down may come back.
@@ -99,28 +179,40 @@ impl Client {
 
     /// The page of a region's history that follows `after`, from any server. Only the end is empty.
     pub async fn verdicts(&self, region: &RegionName, after: u64) -> Result<Vec<Verdict>, Error> {
-        let path = &format!("/v1/regions/{region}/verdicts?after={after}&limit={PAGE_LEN}");
-        self.any(|server| async move {
-            let VerdictPage { verdicts } = self.get(server, path).await?;
-            let follows = |(verdict, k): (&Verdict, u64)| {
-                verdict.region == *region && Some(verdict.seq) == after.checked_add(k)
-            };
-            if verdicts.iter().zip(1..).all(follows) {
-                Ok(verdicts)
-            } else {
-                Err(Error::unavailable(&self.servers[server], anyhow!("its history has a gap")))
-            }
-        })
-        .await
+        self.page(region, after, PAGE_LEN).await
+    }
+
+    pub(crate) async fn page(
+        &self,
+        region: &RegionName,
+        after: u64,
+        limit: usize,
+    ) -> Result<Vec<Verdict>, Error> {
+        let follows = |(verdict, k): (&Verdict, u64)| {
+            verdict.region == *region && Some(verdict.seq) == after.checked_add(k)
+        };
+        let check = |page: &VerdictPage| {
+            page.verdicts.iter().zip(1..).all(follows).then_some(()).context("its history has a gap")
+        };
+        let path = format!("/v1/regions/{region}/verdicts?after={after}&limit={limit}");
+        Ok(self.fetch_checked(&path, check).await?.verdicts)
+    }
+
+    async fn any<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        ask: impl Fn(usize) -> F,
+    ) -> Result<T, Error> {
+        self.any_but(&[], ask).await
     }
 
     /// The first success of `ask`. A slow server costs `HEAD_START`, and a dead one nothing.
-    async fn any<T, F>(&self, ask: impl Fn(usize) -> F) -> Result<T, Error>
+    async fn any_but<T, F>(&self, skipped: &[usize], ask: impl Fn(usize) -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<T, Error>>,
     {
         let (first, count) = (self.preferred.load(Ordering::Relaxed), self.servers.len());
-        let mut unasked = (first..first + count).map(|server| server % count);
+        let in_turn = (first..first + count).map(|server| server % count);
+        let mut unasked = in_turn.filter(|server| !skipped.contains(server)).collect::<Vec<_>>().into_iter();
         let mut asked = FuturesUnordered::new();
         let mut errors = Vec::new();
         loop {
@@ -141,14 +233,20 @@ impl Client {
     }
 
     pub(crate) fn request(&self, server: usize, method: Method, path: &str) -> RequestBuilder {
-        self.http.request(method, format!("{}{path}", self.servers[server]))
+        let request = self.http.request(method, format!("{}{path}", self.servers[server]));
+        if self.is_controller { request.header("Floodwatch-Role", "controller") } else { request }
     }
 
     async fn get<T: DeserializeOwned>(&self, server: usize, path: &str) -> Result<T, Error> {
-        let request = self.request(server, Method::GET, path).timeout(REQUEST_TIMEOUT);
-        let response = self.send(server, request).await?;
-        let parsed = async { Ok(serde_json::from_slice(&bounded_body(response).await?)?) };
-        parsed.await.map_err(|error: anyhow::Error| Error::unavailable(&self.servers[server], error))
+        parsed(self.ask(server, path).await?)
+            .await
+            .map_err(|why| Error::unavailable(&self.servers[server], why))
+    }
+
+    async fn ask(&self, server: usize, path: &str) -> Result<Response, Error> {
+        let answer =
+            timeout(ANSWER_TIMEOUT, self.send(server, self.request(server, Method::GET, path))).await;
+        answer.map_err(|_| Error::unavailable(&self.servers[server], anyhow!("no answer")))?
     }
 
     /// Turns any answer but a success into an error that quotes the server.
@@ -167,9 +265,15 @@ impl Client {
     }
 }
 
+async fn parsed<T: DeserializeOwned>(response: Response) -> anyhow::Result<T> {
+    Ok(serde_json::from_slice(&bounded_body(response).await?)?)
+}
+
 async fn bounded_body(mut response: Response) -> anyhow::Result<Vec<u8>> {
     let mut body = Vec::new();
-    while let Some(chunk) = response.chunk().await? {
+    while let Some(chunk) =
+        timeout(MAX_STALL, response.chunk()).await.ok().context("the answer stalled")??
+    {
         body.extend_from_slice(&chunk);
         anyhow::ensure!(body.len() <= MAX_BODY_BYTES, "the answer is over {} MiB", MAX_BODY_BYTES >> 20);
     }
@@ -180,7 +284,7 @@ async fn bounded_body(mut response: Response) -> anyhow::Result<Vec<u8>> {
 fn quoted(body: &[u8]) -> String {
     let json = serde_json::from_slice::<serde_json::Value>(body).unwrap_or_default();
     let text = json["error"].as_str().map_or_else(|| String::from_utf8_lossy(body), Into::into);
-    crate::table::printable(text.trim()).chars().take(300).collect()
+    crate::words::printable(text.trim()).chars().take(300).collect()
 }
 
 fn base_url(server: &str) -> Result<Url, Error> {

@@ -1,13 +1,18 @@
-//! One of a subscription's two streams. It leaves a server that is dead, stalled, late or cut off.
+//! One of a subscription's two streams. It leaves a server that is dead, stalled, late or cut off, and
+//! when the subscription asks.
 
+use std::mem;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::ensure;
-use floodwatch_model::status::{RegionStatus, Statuses};
+use floodwatch_model::status::Statuses;
 use floodwatch_model::time::{Mono, Now};
 use tokio::sync::mpsc;
 
+use crate::board::is_confirmed;
 use crate::stream_clock::StreamClock;
 use crate::{Arrival, Client, Error, Event, Follower, RawEvent, clock};
 
@@ -20,14 +25,23 @@ const MAX_BLINDNESS: Duration = Duration::from_secs(1);
 pub(crate) struct Seats {
     servers: usize,
     taken: Mutex<[usize; 2]>,
+    is_asked_to_leave: [AtomicBool; 2],
 }
 
 impl Seats {
-    pub fn new(servers: usize) -> Self {
-        Self { servers, taken: Mutex::new([0, 1]) }
+    pub fn new(servers: usize, taken: [usize; 2]) -> Self {
+        Self { servers, taken: Mutex::new(taken), is_asked_to_leave: Default::default() }
     }
 
-    fn has_spare(&self) -> bool {
+    pub fn taken(&self) -> [usize; 2] {
+        *self.taken.lock().expect("nothing panics under this lock")
+    }
+
+    pub fn ask_to_leave(&self, server: usize) {
+        self.is_asked_to_leave[usize::from(self.taken()[1] == server)].store(true, Relaxed);
+    }
+
+    pub fn has_spare(&self) -> bool {
         self.servers > 2
     }
 
@@ -49,20 +63,38 @@ pub(crate) struct Lane {
     clock: StreamClock,
     /// When this server last confirmed a verdict.
     sighted: Mono,
+    has_spoken: bool,
 }
 
 impl Lane {
-    pub fn new(lane: usize, client: Client, seats: Arc<Seats>) -> Self {
-        let follower = Follower::new(client, lane);
-        Self { lane, follower, seats, clock: StreamClock::default(), sighted: Mono::default() }
+    pub fn new(lane: usize, client: Client, seats: Arc<Seats>, cursor: Option<&str>) -> Self {
+        let follower = Follower::new(client, seats.taken()[lane]).resuming(cursor);
+        Self {
+            lane,
+            follower,
+            seats,
+            clock: StreamClock::default(),
+            sighted: Mono::default(),
+            has_spoken: false,
+        }
     }
 
     pub async fn run(mut self, arrivals: mpsc::Sender<Arrival>) {
         loop {
             let server = self.follower.server();
             let (at, event) = self.next().await.unwrap_or_else(|error| (clock::now(), Event::Lost(error)));
-            if let Event::Lost(_) = event {
+            let is_asked = &self.seats.is_asked_to_leave[self.lane];
+            let leaves = match event {
+                Event::Lost(_) => true,
+                // A request that came before this server's first word was not about its worth.
+                Event::Statuses(_) => {
+                    is_asked.swap(false, Relaxed) & mem::replace(&mut self.has_spoken, true)
+                }
+                _ => false,
+            };
+            if leaves {
                 self.follower.move_to(self.seats.move_on(self.lane));
+                self.has_spoken = false;
             }
             if arrivals.send(Arrival { server, lane: self.lane, at, event }).await.is_err() {
                 return;
@@ -92,10 +124,8 @@ impl Lane {
 
     fn check_health(&mut self, arrived: Mono, statuses: &Statuses) -> anyhow::Result<()> {
         let lag = self.clock.observe(arrived, statuses);
-        ensure!(lag <= MAX_LAG, "the stream is {} ms behind", lag.as_millis());
-        // "No verdict yet" is a confirmation too.
-        let confirmed = |region: &RegionStatus| region.seq.is_some() || region.alarm_open == Some(false);
-        if !self.seats.has_spare() || statuses.regions.iter().any(confirmed) {
+        ensure!(lag <= MAX_LAG, "the stream has fallen behind");
+        if !self.seats.has_spare() || statuses.regions.iter().any(is_confirmed) {
             self.sighted = arrived;
         }
         ensure!(arrived.since(self.sighted) <= MAX_BLINDNESS, "it cannot confirm any region");

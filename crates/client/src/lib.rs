@@ -1,8 +1,10 @@
 //! Reads verdicts from a cluster.
 //!
 //! [`Client`] makes single requests. A [`Subscription`] follows two servers and merges what they say
-//! in a [`Board`], which is pure. A [`Feed`] adds every verdict once and in order. [`table`] draws a board.
+//! in a [`Board`], which is pure. A [`Feed`] adds every verdict once and in order, and an [`AttackFeed`] the open
+//! attacks. [`table`] draws them.
 
+mod attack_feed;
 mod board;
 pub mod cli;
 pub mod clock;
@@ -16,7 +18,9 @@ mod restore;
 mod stream_clock;
 mod subscription;
 pub mod table;
+pub mod words;
 
+pub use attack_feed::{AttackFeed, AttackUpdate, OpenAttacks};
 pub use board::Board;
 pub use connector::connector;
 pub use error::Error;

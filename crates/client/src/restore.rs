@@ -1,15 +1,17 @@
-//! Notices that the ledger no longer holds a verdict that a reader has seen.
+//! Notices that a ledger has kept its identity but lost a verdict, as when every disk is rolled back.
 //!
 //! A read is never behind a verdict that was shown before it began, and a verdict never changes. So a
-//! later read of the history that lacks the verdict proves a restore, where a lagging stream proves nothing.
+//! later read that lacks the verdict proves a restore, where a lagging stream proves nothing.
 
 use std::fmt;
 
 use floodwatch_model::names::RegionName;
+use floodwatch_model::status::{RegionStatus, Statuses};
 use floodwatch_model::time::Epoch;
 use serde::Serialize;
 
-use crate::{Client, clock};
+use crate::Client;
+use crate::board::is_confirmed;
 
 /// Names one verdict, even if its `seq` is used again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -25,19 +27,31 @@ impl fmt::Display for Seen {
     }
 }
 
-/// Those of `seen` that are proved gone. A cluster that does not answer proves nothing.
-pub(crate) async fn gone(client: &Client, seen: Vec<Seen>) -> Vec<Seen> {
-    let board = client.board().await.unwrap_or_default();
+impl Seen {
+    /// By the answer to a `GET /v1/regions` that began after this was seen.
+    pub fn is_disproved_by(&self, answer: &Statuses) -> bool {
+        self.status(answer).is_some_and(|status| {
+            status.seq < Some(self.seq) || (status.seq == Some(self.seq) && status.epoch != Some(self.epoch))
+        })
+    }
+
+    fn status<'a>(&self, answer: &'a Statuses) -> Option<&'a RegionStatus> {
+        answer.regions.iter().find(|status| status.region == self.region && is_confirmed(status))
+    }
+}
+
+/// Those of `seen`, in `ledger`, that are proved gone. A cluster that does not answer proves nothing.
+pub(crate) async fn gone(client: &Client, ledger: Option<String>, seen: Vec<Seen>) -> Vec<Seen> {
+    let Some(answer) = client.confirmed_statuses(&ledger).await else { return Vec::new() };
     let mut gone = Vec::new();
     for seen in seen {
-        let Some(status) = board.status(clock::now(), &seen.region) else { continue };
-        let confirmed = status.seq.is_some() || status.alarm_open == Some(false);
-        if !confirmed || (status.seq, status.epoch) == (Some(seen.seq), Some(seen.epoch)) {
-            continue;
-        }
         // Even a higher `seq` may belong to a restored ledger that has grown past ours.
-        let page = client.verdicts(&seen.region, seen.seq.saturating_sub(1)).await;
-        if page.is_ok_and(|page| page.first().map(|verdict| verdict.epoch) != Some(seen.epoch)) {
+        let is_outgrown = async || {
+            let page = client.page(&seen.region, seen.seq.saturating_sub(1), 1).await;
+            page.is_ok_and(|page| page.first().is_some_and(|verdict| verdict.epoch != seen.epoch))
+        };
+        let has_grown = seen.status(&answer).is_some_and(|status| status.seq > Some(seen.seq));
+        if seen.is_disproved_by(&answer) || (has_grown && is_outgrown().await) {
             gone.push(seen);
         }
     }

@@ -1,4 +1,5 @@
 //! Tells the time at the far end of one stream, so that leases run out whatever the reader's clock says.
+//! Each stream has its own, so that one server's wrong clock spoils no other's leases.
 //!
 //! An event cannot arrive before it was written, so the stamp of the promptest event, carried forward
 //! by the monotonic clock, is a floor under the time. Events that sat in a buffer fall behind that
@@ -11,7 +12,7 @@ use std::time::Duration;
 use floodwatch_model::status::Statuses;
 use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
 
-/// The band's least width. It covers a server whose clock is behind, whose leases then give the floor.
+/// The band's least width. It covers a server whose clock is a little behind.
 const LEAST_DOUBT: Duration = Duration::from_millis(250);
 /// The floor runs slow by one part in this many, more than quartz drifts, so that it stays a floor.
 const DRIFT: u32 = 2_000;
@@ -20,6 +21,7 @@ const DRIFT: u32 = 2_000;
 pub(crate) struct StreamClock {
     asked: Option<Mono>,
     first_answer_took: Duration,
+    first_stamp: Option<UnixMs>,
     promptest: Option<(UnixMs, Mono)>,
 }
 
@@ -34,14 +36,12 @@ impl StreamClock {
         if let Some(asked) = self.asked.take() {
             self.first_answer_took = arrived.since(asked);
         }
-        // Leases are in true time and last at most `LEASE`, so they bound a server's wrong clock.
-        let Some(longest) = statuses.regions.iter().filter_map(|region| region.valid_until_ms).max() else {
-            return Duration::ZERO;
-        };
-        if longest <= statuses.now_ms && self.promptest.is_some() {
+        let written = statuses.now_ms;
+        // A stamp that is past all of its own leases is not believed.
+        if !statuses.regions.iter().any(|region| region.valid_until_ms > Some(written)) {
             return Duration::ZERO;
         }
-        let written = statuses.now_ms.max(longest - LEASE);
+        self.first_stamp.get_or_insert(written);
         let floor = self.floor(arrived);
         if written >= floor {
             self.promptest = Some((written, arrived));
@@ -55,7 +55,15 @@ impl StreamClock {
         now.wall.clamp(floor, floor + self.first_answer_took.max(LEAST_DOUBT))
     }
 
-    pub fn floor(&self, now: Mono) -> UnixMs {
+    /// Whether anything but the servers' word shows that a lease rests on fresh reports. Servers that were
+    /// all paused cannot know it. So either the reader's own clock agrees, or those reports are newer than
+    /// this stream.
+    pub fn corroborates(&self, now: Now, valid_until: UnixMs) -> bool {
+        (self.floor(now.mono) - LEASE..valid_until).contains(&now.wall)
+            || self.first_stamp.is_some_and(|first| first + LEASE <= valid_until)
+    }
+
+    fn floor(&self, now: Mono) -> UnixMs {
         self.promptest.map_or(UnixMs(0), |(written, arrived)| {
             let passed = now.since(arrived);
             // Rounded up, so that no lease outlasts its end by a part of a millisecond.

@@ -76,9 +76,11 @@ fn with_port(ips: Vec<IpAddr>, port: u16) -> Vec<SocketAddr> {
     ips.into_iter().map(|ip| SocketAddr::new(ip, port)).collect()
 }
 
+type Resolve = dyn Fn(&str) -> io::Result<Vec<IpAddr>> + Send + Sync;
+
 struct Name {
     text: String,
-    resolve: Box<dyn Fn(&str) -> io::Result<Vec<IpAddr>> + Send + Sync>,
+    resolve: Box<Resolve>,
     state: watch::Sender<State>,
 }
 

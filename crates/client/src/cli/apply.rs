@@ -12,7 +12,7 @@ use serde::Deserialize;
 
 use super::ClusterArgs;
 use super::admin::in_turn;
-use crate::table::printable;
+use crate::words::printable;
 use crate::{Client, Error};
 
 /// Longer than a server takes to give up.

@@ -8,6 +8,7 @@ use floodwatch_model::status::RegionStatus;
 
 use super::status::chosen;
 use super::{ClusterArgs, write_json_line};
+use crate::board::is_confirmed;
 use crate::{clock, table};
 
 #[derive(clap::Args)]
@@ -40,7 +41,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             for verdict in &page {
                 match args.json {
                     true => write_json_line(&mut out, verdict)?,
-                    false => writeln!(out, "{}", table::verdict_line(verdict))?,
+                    false => writeln!(out, "{}", table::verdict_lines(verdict).join("\n"))?,
                 }
             }
         }
@@ -51,7 +52,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 impl Args {
     fn start(&self, status: &RegionStatus) -> anyhow::Result<u64> {
         let Some(last) = self.last else { return Ok(self.after) };
-        if status.seq.is_none() && status.alarm_open != Some(false) {
+        if !is_confirmed(status) {
             bail!("no server can confirm which verdict of {} is the last", status.region);
         }
         Ok(status.seq.unwrap_or(0).saturating_sub(last))

@@ -2,9 +2,11 @@
 
 mod admin;
 mod apply;
+mod attacks;
 mod cluster;
 mod history;
 mod status;
+mod vantages;
 mod watch;
 
 use std::io::{self, IsTerminal, Write};
@@ -19,7 +21,7 @@ pub enum Command {
     /// Print what each region reads now
     #[command(after_help = "\
 Exit codes:
-  0  every region is clear
+  0  every region is clear, though it may list an unconfirmed flood
   1  an alarm is open
   2  bad input, or no server answered
   3  no alarm is known to be open, but a region is unknown
@@ -44,6 +46,16 @@ Examples:
   floodwatch history --config reader.toml r3 --last 10
   floodwatch history --config reader.toml --json > verdicts.jsonl")]
     History(history::Args),
+    /// List the open attacks, or show one
+    #[command(after_help = "\
+Examples:
+  floodwatch attacks --config reader.toml
+  floodwatch attacks --config reader.toml --all --limit 20
+  floodwatch attacks --config reader.toml r3-8-1")]
+    Attacks(attacks::Args),
+    /// List the routers, and what their judges make of each
+    #[command(after_help = "Example:\n  floodwatch vantages --config reader.toml --region r3 | grep -v calm")]
+    Vantages(vantages::Args),
     /// Tell a cell's vantages that their present traffic is normal (needs the admin token)
     #[command(after_help = "\
 Use it after a lasting, legitimate change, such as a rerouted link. A flood in progress is learned too.
@@ -81,6 +93,8 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
             Command::Status(args) => return status::run(args).await,
             Command::Watch(args) => watch::run(args).await?,
             Command::History(args) => history::run(args).await?,
+            Command::Attacks(args) => attacks::run(args).await?,
+            Command::Vantages(args) => vantages::run(args).await?,
             Command::Relearn { cell, cluster } => admin::relearn(&cluster.client()?, &cell).await?,
             Command::Apply(args) => apply::run(args).await?,
             Command::Backup { file, cluster } => admin::backup(&cluster.client()?, &file).await?,

@@ -7,14 +7,13 @@ use std::time::Duration;
 use anyhow::ensure;
 use floodwatch_model::names::{RegionName, list};
 use floodwatch_model::status::{RegionStatus, Status, Statuses};
-use futures_util::future::join_all;
 use tokio::time::timeout;
 
 use super::{ClusterArgs, colour, write_json_line};
-use crate::{Board, Client, clock, table};
+use crate::{clock, table};
 
-/// The table is printed without an alarm's evidence rather than late.
-const EVIDENCE_TIMEOUT: Duration = Duration::from_millis(500);
+/// The table is printed without the attacks rather than late.
+const ATTACKS_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 #[group(id = "status")]
@@ -30,15 +29,23 @@ pub struct Args {
 
 pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let client = args.cluster.client()?;
-    let mut board = client.board().await?;
+    let board = client.board().await?;
     let now = clock::now();
     let regions = chosen(board.statuses(now), &args.regions)?;
     let code = exit_code(&regions);
     if args.json {
-        write_json_line(&mut io::stdout(), &Statuses { regions, now_ms: now.wall, ledger: None })?;
+        write_json_line(
+            &mut io::stdout(),
+            &Statuses { regions, now_ms: now.wall, ledger: board.ledger().cloned() },
+        )?;
     } else {
-        add_evidence(&client, &regions, &mut board).await;
-        write!(io::stdout(), "{}", table::render_some(&board, regions, colour()))?;
+        let mut open = Vec::new();
+        if regions.iter().any(|region| region.alarm_open == Some(true))
+            && let Ok(Ok((attacks, _))) = timeout(ATTACKS_TIMEOUT, client.open_attacks()).await
+        {
+            open = attacks;
+        }
+        write!(io::stdout(), "{}", table::regions(&board, regions, &open, colour()))?;
     }
     Ok(ExitCode::from(code))
 }
@@ -63,15 +70,5 @@ fn exit_code(regions: &[RegionStatus]) -> u8 {
         3
     } else {
         0
-    }
-}
-
-async fn add_evidence(client: &Client, regions: &[RegionStatus], board: &mut Board) {
-    let reads = regions.iter().filter(|status| status.alarm_open == Some(true)).map(|status| async {
-        let page = client.verdicts(&status.region, status.seq?.checked_sub(1)?);
-        timeout(EVIDENCE_TIMEOUT, page).await.ok()?.ok()?.into_iter().next()
-    });
-    for verdict in join_all(reads).await.into_iter().flatten() {
-        board.on_verdict(&verdict);
     }
 }

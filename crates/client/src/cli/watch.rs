@@ -1,21 +1,30 @@
 //! `floodwatch watch`.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, IsTerminal, Write};
 use std::time::Duration;
 
+use floodwatch_model::attack::Attack;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::RegionStatus;
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::verdict::Verdict;
 use serde::Serialize;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::sync::watch;
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
-use super::{ClusterArgs, colour, write_json_line};
-use crate::{Board, Error, Feed, Seen, Update, clock, table};
+use super::{ClusterArgs, attacks, colour, write_json_line};
+use crate::table::Names;
+use crate::{Board, Client, Error, Feed, Seen, Update, clock, table};
 
 /// How often the board is read, which is how a lease that runs out is noticed.
 const REFRESH: Duration = Duration::from_millis(20);
+/// Sizes are measured about this often.
+const POLL_ATTACKS: Duration = Duration::from_secs(1);
+/// A long list is fetched less often.
+const PAUSE_FOR_AN_ATTACK: Duration = Duration::from_millis(2);
+const ATTACKS_ON_SCREEN: usize = 10;
 
 #[derive(clap::Args)]
 #[group(id = "watch")]
@@ -32,7 +41,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     client.check_access().await?;
     let feed = Feed::new(&client, []);
     if io::stdout().is_terminal() && !args.json {
-        follow(feed, Screen::default()).await
+        let (latest, open) = watch::channel(Open::default());
+        tokio::spawn(poll_attacks(client, latest));
+        follow(
+            feed,
+            Screen { open, drawn: String::new(), last_trouble: String::new(), restores: BTreeMap::new() },
+        )
+        .await
     } else {
         follow(feed, Lines { json: args.json, shown: BTreeMap::new() }).await
     }
@@ -73,7 +88,9 @@ async fn follow(mut feed: Feed, mut view: impl View) -> anyhow::Result<()> {
 
 fn restored_line(gone: &Seen) -> String {
     let now = table::timestamp(clock::now().wall);
-    format!("{now:.3} {gone} IS GONE: the ledger was restored or replaced, so its region starts over")
+    format!(
+        "{now:.3} {gone} NO LONGER COUNTS: the ledger was restored or replaced, so its region starts over"
+    )
 }
 
 struct Lines {
@@ -98,7 +115,7 @@ impl Lines {
         let mut out = io::stdout().lock();
         match line {
             _ if self.json => write_json_line(&mut out, &line),
-            Line::Verdict(verdict) => writeln!(out, "{}", table::verdict_line(verdict)),
+            Line::Verdict(verdict) => writeln!(out, "{}", table::verdict_lines(verdict).join("\n")),
             Line::Restored(gone) => writeln!(out, "{}", restored_line(gone)),
             Line::Status { at_ms, status } => writeln!(out, "{}", table::status_line(at_ms, status)),
         }
@@ -121,7 +138,10 @@ impl View for Lines {
 
     fn refresh(&mut self, board: &Board) -> io::Result<()> {
         let now = clock::now();
-        let gist = |status: &RegionStatus| (status.status, status.seq, status.alarm_open);
+        let gist = |status: &RegionStatus| {
+            let unconfirmed: BTreeSet<_> = status.unconfirmed.iter().map(|flood| flood.victim).collect();
+            (status.status, status.seq, status.alarm_open, unconfirmed)
+        };
         for status in board.statuses(now) {
             if self.shown.get(&status.region).map(gist) != Some(gist(&status)) {
                 self.print(Line::Status { at_ms: now.wall, status: &status })?;
@@ -133,7 +153,35 @@ impl View for Lines {
 }
 
 #[derive(Default)]
+struct Open {
+    /// The largest first.
+    attacks: Vec<Attack>,
+    names: Names,
+    fresh_until: Option<Instant>,
+}
+
+async fn poll_attacks(client: Client, latest: watch::Sender<Open>) {
+    let mut named = BTreeSet::new();
+    loop {
+        let mut pause = POLL_ATTACKS;
+        if let Ok((mut open, _)) = client.open_attacks().await {
+            pause = pause.max(PAUSE_FOR_AN_ATTACK * open.len() as u32);
+            open.sort_by_key(|attack| Reverse(attack.bps));
+            let shown = open.iter().take(ATTACKS_ON_SCREEN);
+            let unnamed: Vec<_> =
+                shown.filter(|attack| named.insert(attack.region.clone())).cloned().collect();
+            latest.send_modify(|latest| {
+                (latest.attacks, latest.fresh_until) = (open, Some(Instant::now() + 3 * pause))
+            });
+            let names = attacks::names(&client, &unnamed).await;
+            latest.send_modify(|latest| latest.names.extend(names));
+        }
+        sleep(pause).await;
+    }
+}
+
 struct Screen {
+    open: watch::Receiver<Open>,
     drawn: String,
     last_trouble: String,
     /// These stay on the screen, for whoever was not looking.
@@ -159,13 +207,22 @@ impl View for Screen {
         let now = clock::now();
         // The ticking time tells a calm network from a frozen terminal.
         let time = table::timestamp(now.wall);
-        let (table, restores) =
-            (table::render(board, now, colour()), String::from_iter(self.restores.values().cloned()));
+        let open = self.open.borrow();
+        // Old sizes must not pass for live ones.
+        let is_fresh = open.fresh_until > Some(Instant::now());
+        let attacks = if is_fresh { &open.attacks[..] } else { &[] };
+        let mut table = table::regions(board, board.statuses(now), attacks, colour());
+        if !attacks.is_empty() {
+            let largest = table::attacks(attacks.iter().take(ATTACKS_ON_SCREEN), &open.names, now.wall);
+            table += &format!("\nOpen attacks: {}. The largest:\n{largest}", attacks.len());
+        }
+        let restores = String::from_iter(self.restores.values().cloned());
         let frame = format!("{table}\n{time:.0}\n{restores}{}", self.last_trouble);
         if frame != self.drawn {
             // Home, each line with the rest of it erased, then the rest of the screen erased: no flicker.
+            // Long lines are cut off.
             let mut out = io::stdout().lock();
-            write!(out, "\x1b[H{}\x1b[J", frame.replace('\n', "\x1b[K\n"))?;
+            write!(out, "\x1b[?7l\x1b[H{}\x1b[J\x1b[?7h", frame.replace('\n', "\x1b[K\n"))?;
             out.flush()?;
             self.drawn = frame;
         }

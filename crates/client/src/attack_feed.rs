@@ -1,0 +1,240 @@
+//! The open attacks, kept current: a snapshot, and then the stream from that snapshot's cursor.
+//!
+//! Both streams start at the cursor, and neither has a gap, so a verdict is new exactly if its `seq` is its
+//! region's highest yet. What a stream replays is held back until it has caught up, so that a flood which is
+//! long over never shows as open. A replay that takes longer than a snapshot would is given up for one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use floodwatch_model::attack::{Attack, AttackId};
+use floodwatch_model::names::RegionName;
+use floodwatch_model::verdict::{Began, Verdict};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use crate::board::is_confirmed;
+use crate::follower::is_bad_cursor;
+use crate::subscription::Told;
+use crate::{Arrival, Board, Client, Error, Event, Seen, Subscription};
+
+/// The most verdicts that one stream's replay may hold back.
+const MAX_HELD: usize = 2_000;
+/// How long a replay may take, beyond twice what the last snapshot took.
+const REPLAY_PATIENCE: Duration = Duration::from_secs(1);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
+
+pub type OpenAttacks = BTreeMap<AttackId, Attack>;
+/// With its cursor.
+type Snapshot = Result<(Vec<Attack>, String), Error>;
+
+#[derive(Debug)]
+pub enum AttackUpdate {
+    /// Anything in `open` may have changed: at the start, after a replay, and after a restore.
+    Replaced,
+    /// A live verdict, which `open` already reflects. An attack in both `began` and `ended` was never open.
+    Verdict(Verdict),
+    /// The board may read differently.
+    Statuses,
+    /// A stream or a snapshot failed, and will be tried again.
+    Trouble(Error),
+    /// The ledger was restored or replaced, so ids may be used again. `open` is None until `Replaced`.
+    Restored(Vec<Seen>),
+}
+
+pub struct AttackFeed {
+    client: Client,
+    subscription: Subscription,
+    open: Option<OpenAttacks>,
+    /// Each region's last verdict since the snapshot.
+    applied: BTreeMap<RegionName, u64>,
+    /// For each stream: None while it is live, and otherwise what it has replayed.
+    replays: [Option<Vec<Verdict>>; 2],
+    /// Since when a replay has held news back.
+    behind_since: Option<Instant>,
+    patience: Duration,
+    /// While one is being fetched, the streams serve only the board.
+    snapshot: JoinSet<(Duration, Snapshot)>,
+    told: Told,
+}
+
+impl AttackFeed {
+    /// Needs a Tokio runtime.
+    pub fn new(client: &Client) -> Self {
+        let (open, applied, replays, behind_since, patience, snapshot, told) = Default::default();
+        let (subscription, client) = (Subscription::new(client), client.clone());
+        let mut feed =
+            Self { client, subscription, open, applied, replays, behind_since, patience, snapshot, told };
+        feed.fetch_snapshot(Duration::ZERO);
+        feed
+    }
+
+    /// None until the first snapshot. Sizes are those of the snapshot or the first verdict, and peaks are current.
+    pub fn open(&self) -> Option<&OpenAttacks> {
+        self.open.as_ref()
+    }
+
+    /// It may be ahead of `open`.
+    pub fn board(&self) -> &Board {
+        self.subscription.board()
+    }
+
+    /// Whether `open` has all that the streams have told of. An attack's absence means its end only while this
+    /// holds, and its region does not read unknown.
+    pub fn is_current(&self) -> bool {
+        self.snapshot.is_empty() && self.behind_since.is_none()
+    }
+
+    /// Safe to cancel.
+    pub async fn next(&mut self) -> AttackUpdate {
+        loop {
+            let update = tokio::select! {
+                biased;
+                Some(fetched) = self.snapshot.join_next() => {
+                    let (took, snapshot) = fetched.expect("a fetch does not panic");
+                    self.on_snapshot(took, snapshot)
+                }
+                arrival = self.subscription.next() => self.on_arrival(arrival),
+            };
+            if let Some(update) = update {
+                return update;
+            }
+        }
+    }
+
+    fn fetch_snapshot(&mut self, pause: Duration) {
+        let client = self.client.clone();
+        self.snapshot = JoinSet::from_iter([async move {
+            if !pause.is_zero() {
+                sleep(pause).await;
+            }
+            let (asked, snapshot) = (Instant::now(), client.open_attacks().await);
+            (asked.elapsed(), snapshot)
+        }]);
+    }
+
+    fn on_snapshot(&mut self, took: Duration, snapshot: Snapshot) -> Option<AttackUpdate> {
+        match snapshot {
+            Ok((attacks, cursor)) => {
+                self.open = Some(attacks.into_iter().map(|attack| (attack.id.clone(), attack)).collect());
+                self.applied.clear();
+                self.replays = [Some(Vec::new()), Some(Vec::new())];
+                (self.behind_since, self.patience) = (None, REPLAY_PATIENCE + 2 * took);
+                self.subscription.resume(Some(&cursor));
+                Some(AttackUpdate::Replaced)
+            }
+            Err(error) => {
+                self.fetch_snapshot(PAUSE_AFTER_FAILURE);
+                self.told.if_new(error).map(AttackUpdate::Trouble)
+            }
+        }
+    }
+
+    fn on_arrival(&mut self, Arrival { lane, event, .. }: Arrival) -> Option<AttackUpdate> {
+        let is_fetching = !self.snapshot.is_empty();
+        match event {
+            Event::Restored(gone) => {
+                self.open = None;
+                self.fetch_snapshot(Duration::ZERO);
+                Some(AttackUpdate::Restored(gone))
+            }
+            Event::Lost(error) => {
+                // That stream goes on without its cursor, so it may have a gap.
+                if is_bad_cursor(&error) && !is_fetching {
+                    self.fetch_snapshot(PAUSE_AFTER_FAILURE);
+                }
+                self.told.if_new(error).map(AttackUpdate::Trouble)
+            }
+            Event::Statuses(_) if is_fetching => Some(AttackUpdate::Statuses),
+            _ if is_fetching => None,
+            Event::Connected(_) => {
+                self.replays[lane].get_or_insert_default();
+                None
+            }
+            Event::Statuses(statuses) if statuses.regions.iter().any(is_confirmed) => {
+                let replayed = self.replays[lane].take().unwrap_or_default();
+                let news = replayed.iter().filter(|verdict| self.apply(verdict)).count();
+                self.behind_since = None;
+                Some(if news > 0 { AttackUpdate::Replaced } else { AttackUpdate::Statuses })
+            }
+            // A server that has lost its quorum will catch up, and that is a replay too.
+            Event::Statuses(_) => {
+                self.replays[lane].get_or_insert_default();
+                self.give_up_a_long_replay(lane);
+                Some(AttackUpdate::Statuses)
+            }
+            Event::Verdict(verdict) => match &mut self.replays[lane] {
+                None => self.apply(&verdict).then_some(AttackUpdate::Verdict(verdict)),
+                Some(replay) => {
+                    if self.applied.get(&verdict.region) < Some(&verdict.seq) {
+                        replay.push(verdict);
+                        self.behind_since.get_or_insert_with(Instant::now);
+                    }
+                    self.give_up_a_long_replay(lane);
+                    None
+                }
+            },
+        }
+    }
+
+    fn give_up_a_long_replay(&mut self, lane: usize) {
+        let is_full = self.replays[lane].as_ref().is_some_and(|replay| replay.len() > MAX_HELD);
+        if is_full || self.behind_since.is_some_and(|since| since.elapsed() > self.patience) {
+            self.fetch_snapshot(Duration::ZERO);
+        }
+    }
+
+    /// Returns whether it was new.
+    fn apply(&mut self, verdict: &Verdict) -> bool {
+        let applied = self.applied.entry(verdict.region.clone()).or_default();
+        let Some(open) = self.open.as_mut().filter(|_| *applied < verdict.seq) else { return false };
+        *applied = verdict.seq;
+        open.extend(verdict.began.iter().map(|began| (began.id.clone(), begun(began.clone()))));
+        for changed in &verdict.changed {
+            let Some(attack) = open.get_mut(&changed.id) else { continue };
+            attack.vectors.clone_from(&changed.vectors);
+            attack.source_ports.clone_from(&changed.source_ports);
+            attack.entrances.clone_from(&changed.entrances);
+            (attack.routers, attack.peak_pps, attack.peak_bps) =
+                (changed.routers, changed.peak_pps, changed.peak_bps);
+        }
+        verdict.ended.iter().for_each(|ended| _ = open.remove(&ended.id));
+        true
+    }
+}
+
+fn begun(began: Began) -> Attack {
+    let Began {
+        id,
+        victim,
+        customer,
+        vectors,
+        source_ports,
+        basis,
+        routers,
+        entrances,
+        began_ms,
+        pps,
+        bps,
+        slow,
+    } = began;
+    Attack {
+        region: id.region.clone(),
+        id,
+        victim,
+        customer,
+        vectors,
+        source_ports,
+        basis,
+        slow,
+        began_ms,
+        ended_ms: None,
+        pps,
+        bps,
+        peak_pps: pps,
+        peak_bps: bps,
+        routers,
+        entrances,
+        entrance_rates: Vec::new(),
+    }
+}

@@ -1,0 +1,45 @@
+//! `floodwatch vantages`.
+
+use std::io::{self, Write};
+
+use floodwatch_model::names::RegionName;
+use floodwatch_model::status::{VantagePage, VantageStatus};
+use serde_json::Value;
+
+use super::{ClusterArgs, write_json_line};
+use crate::{table, words};
+
+#[derive(clap::Args)]
+#[group(id = "vantages")]
+pub struct Args {
+    /// Only this region's
+    #[arg(long, value_name = "NAME")]
+    region: Option<RegionName>,
+    /// Print the API's answer
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let query = args.region.map(|region| format!("?region={region}")).unwrap_or_default();
+    let answer: Value = args.cluster.client()?.fetch(&format!("/v1/vantages{query}")).await?;
+    if args.json {
+        return Ok(write_json_line(&mut io::stdout(), &answer)?);
+    }
+    let VantagePage { vantages } = serde_json::from_value(answer)?;
+    let row = |row: VantageStatus| {
+        [
+            row.vantage.to_string(),
+            row.name.as_deref().unwrap_or("-").into(),
+            row.cell.to_string(),
+            words::word(&row.state),
+        ]
+    };
+    Ok(write!(
+        io::stdout(),
+        "{}",
+        table::columns(["VANTAGE", "NAME", "CELL", "STATE"], vantages.into_iter().map(row))
+    )?)
+}
