@@ -55,7 +55,8 @@ impl Link {
     /// gap is not counted: what passed in it is unknown.
     #[inline]
     pub fn on_counts(&mut self, from: Mono, to: Mono, counts: &Counts) -> bool {
-        let seconds = to.since(from.max(self.newest)).as_secs_f32();
+        // A span that comes after a later one has left a gap, so all of it is new.
+        let seconds = to.since(if to < self.newest { from } else { from.max(self.newest) }).as_secs_f32();
         if from.since(self.newest) > LONGEST_HOLD {
             (self.confirmation, self.block, self.before, self.scores) = Default::default();
             self.alive = from;

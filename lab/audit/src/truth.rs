@@ -5,9 +5,9 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use floodwatch_model::attack::{REFLECTORS, Vector};
-use floodwatch_model::counters::SLOT;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE};
+use floodwatch_synth::SLOT;
 use floodwatch_synth::World;
 use floodwatch_synth::scenario::{Action, Kind};
 pub use floodwatch_synth::scenario::{Expect, Owed};

@@ -10,7 +10,6 @@ use anyhow::{Context, Result, ensure};
 use floodwatch_audit::UnixUs;
 use floodwatch_model::time::UnixMs;
 use floodwatch_setup::layout::{Host, parse_host};
-use floodwatch_synth::Share;
 
 use crate::children::{self, Child};
 use crate::stage::{self, RECORDS, Stage};
@@ -69,9 +68,6 @@ pub enum Part {
         /// Which, numbered from 0 region by region [default: all]
         #[arg(long, value_name = "FIRST-LAST", value_parser = range)]
         range: Option<Range<usize>>,
-        /// Only those whose slots end in this millisecond, in one process
-        #[arg(long, hide = true)]
-        phase: Option<u64>,
         /// Vantages in each process, down to 1
         #[arg(long, value_name = "N", default_value_t = vantages::A_PROCESS)]
         per_process: NonZeroUsize,
@@ -180,11 +176,11 @@ fn run_part(part: Part) -> Result<ExitCode> {
             within(Some(server..server.saturating_add(1)), stage.server_count(), "servers")?;
             faulty_host::serve(shared, stage, server)?;
         }
-        Part::Vantages { shared, range, phase, per_process, linger_s } => {
+        Part::Vantages { shared, range, per_process, linger_s } => {
             let stage = Stage::open(&shared.dir)?;
             match within(range, stage.scenario().fleet.vantages, "vantages")? {
-                range if phase.is_some() || range.len() <= per_process.get() => {
-                    vantages::run(&shared, stage, Share { vantages: range, phase }, linger_s)?;
+                range if range.len() <= per_process.get() => {
+                    vantages::run(&shared, stage, range, linger_s)?;
                 }
                 range => finish(vantages::start(&shared, range, per_process.get(), linger_s)?)?,
             }

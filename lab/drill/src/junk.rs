@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use floodwatch_audit::{Span, UnixUs};
-use floodwatch_model::keys::VantageKey;
-use floodwatch_model::names::VantageId;
-use floodwatch_model::report::{Axes, LEN, Report, Score};
+use floodwatch_model::keys::{CollectorId, CollectorKey};
+use floodwatch_model::names::ServerName;
+use floodwatch_model::topology::Topology;
+use floodwatch_model::wire::{self, CellTag, Header, Kind};
 use floodwatch_synth::Scenario;
 use floodwatch_synth::scenario::{Junk, JunkKind, Servers};
 use rand::rngs::SmallRng;
@@ -19,7 +20,7 @@ use crate::clock;
 use crate::plan::{DEAFENS, Plan};
 use crate::records::{Junked, Part, RecordFile};
 use crate::stage::Stage;
-use crate::wire::{BATCH, Wire, report_addresses};
+use crate::wire::{BATCH, LEN, Wire, report_addresses};
 
 /// On loopback the sender pays for the kernel's receive path too, at about a microsecond a datagram.
 const PPS_A_THREAD: f64 = 400_000.0;
@@ -38,13 +39,9 @@ pub fn tables(scenario: &Scenario, server: usize) -> impl Iterator<Item = &Junk>
 
 /// Plays all of the scenario's junk for `server`, and writes a record.
 pub fn run(shared: &Shared, stage: &Stage, server: usize, t0: UnixUs) -> Result<()> {
-    let judged = stage.topology().cells_judged_by(&stage.topology().servers()[server].name);
-    let mut roster: Vec<_> = judged.flat_map(|cell| &cell.roster).map(|seat| seat.vantage).collect();
-    if roster.is_empty() {
-        roster.push(VantageId(0));
-    }
+    let senders = senders_to(stage.topology(), &stage.topology().servers()[server].name);
     let plan = Plan::new(&stage.world, stage.topology(), t0).only(DEAFENS);
-    let aim = Aim { server, address: report_addresses(stage)?[server], roster, plan };
+    let aim = Aim { server, address: report_addresses(stage)?[server], senders, plan };
     let mut shares = Vec::new();
     for junk in tables(stage.scenario(), server) {
         let threads = ((junk.pps / PPS_A_THREAD).ceil() as usize).clamp(1, MOST_THREADS);
@@ -65,18 +62,25 @@ pub fn run(shared: &Shared, stage: &Stage, server: usize, t0: UnixUs) -> Result<
     RecordFile { t0, part: Part::Junk(total) }.write(&shared.records(), &format!("junk-{server}"))
 }
 
+/// The collectors that report to a server, with their cells. A made-up one if there are none.
+fn senders_to(topology: &Topology, server: &ServerName) -> Vec<(CollectorId, CellTag)> {
+    let cells = topology.collectors().iter().filter_map(|it| Some((it.id, topology.seat(*it.vantages.first()?)?.0)));
+    let judged = cells.filter(|(_, cell)| cell.judges.contains(server));
+    let senders: Vec<_> = judged.map(|(id, cell)| (id, CellTag::of(&cell.name))).collect();
+    if senders.is_empty() { vec![Default::default()] } else { senders }
+}
+
 struct Aim {
     server: usize,
     address: SocketAddr,
-    /// The vantages that the server judges.
-    roster: Vec<VantageId>,
+    senders: Vec<(CollectorId, CellTag)>,
     plan: Plan,
 }
 
 impl Aim {
     fn send(&self, kind: JunkKind, span: Span, pps: f64, seed: u64) -> Result<Junked> {
         let mut wires =
-            (0..PORTS_A_THREAD).map(|_| Wire::towards(&[self.address])).collect::<Result<Vec<_>>>()?;
+            (0..PORTS_A_THREAD).map(|_| Wire::towards(&[self.address]).map(Wire::for_runs)).collect::<Result<Vec<_>>>()?;
         let mut rng = SmallRng::seed_from_u64(seed);
         let planned = (span.length().as_secs_f64() * pps) as u64;
         let size = ((pps / 1e3) as usize).clamp(1, BATCH);
@@ -89,44 +93,47 @@ impl Aim {
                 let batch = &mut batch[..size.min((planned - before) as usize)];
                 batch.fill_with(|| self.forge(kind, now, &mut rng));
                 wires.rotate_left(1);
-                sent += wires[0].send(batch.as_flattened(), self.address) as u64;
+                sent += wires[0].send_run(batch.as_flattened(), self.address) as u64;
             }
         }
         Ok(Junked { planned, sent })
     }
 
-    /// A lookalike is a fresh alarm from a vantage on this server's rosters, under a guessed key.
+    /// A lookalike is urgent news from one of this server's collectors, under a guessed key.
     fn forge(&self, kind: JunkKind, now: UnixUs, rng: &mut SmallRng) -> [u8; LEN] {
-        if kind == JunkKind::Random {
-            let mut bytes = [0; LEN];
-            rng.fill(&mut bytes[..]);
-            return bytes;
+        let mut bytes = [0; LEN];
+        rng.fill(&mut bytes[..]);
+        if kind == JunkKind::Lookalike {
+            let (collector, cell) = self.senders[rng.random_range(0..self.senders.len())];
+            let key = CollectorKey { collector, generation: 0, secret: rng.random() }.into();
+            let (stamp, sequence) = (now.into(), rng.random());
+            let header = Header { kind: Kind::Links, cell, stamp, sequence, is_urgent: true, asks_for_note: true };
+            bytes.copy_from_slice(header.seal_in_place(&key, &mut [0; wire::MAX_LEN], LEN - wire::MIN_LEN));
         }
-        let vantage = self.roster[rng.random_range(0..self.roster.len())];
-        let report =
-            Report { end: now.into(), anomalous: Axes::ALL, scores: [Score::MAX; _], ..Report::default() };
-        report.seal(&VantageKey { vantage, generation: 0, secret: rng.random::<u128>().to_le_bytes() })
+        bytes
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use floodwatch_judge::{Assignment, Authenticator};
     use floodwatch_model::keys::FleetSecret;
-    use floodwatch_model::report::{Authenticator, DropReason};
+    use floodwatch_model::wire::DropReason;
     use floodwatch_synth::World;
 
     use super::*;
 
     #[test]
     fn a_lookalike_fails_only_at_the_authenticator() {
-        let cells = World::new(&Scenario::parse("duration_s = 1").unwrap()).cells();
-        let authenticator = Authenticator::new(&cells, &FleetSecret([7; 32]));
-        let roster = cells[3].roster.iter().map(|seat| seat.vantage).collect();
-        let aim = Aim { server: 0, address: "127.0.0.1:0".parse().unwrap(), roster, plan: Plan::default() };
+        let topology = World::new(&Scenario::parse("duration_s = 1").unwrap()).topology(3).unwrap();
+        let server = &topology.servers()[0].name;
+        let authenticator = Authenticator::new(&Assignment::all(&topology, server), &FleetSecret([7; 32]));
+        let senders = senders_to(&topology, server);
+        let aim = Aim { server: 0, address: "127.0.0.1:0".parse().unwrap(), senders, plan: Plan::default() };
         let mut rng = SmallRng::seed_from_u64(1);
         for _ in 0..1000 {
             let lookalike = aim.forge(JunkKind::Lookalike, clock::now(), &mut rng);
-            assert_eq!(authenticator.open(&lookalike), Err(DropReason::Forged));
+            assert_eq!(authenticator.open(&lookalike).err(), Some(DropReason::Forged));
         }
     }
 }

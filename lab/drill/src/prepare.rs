@@ -72,6 +72,8 @@ pub fn prepare(
     if let Some(carrier) = Carrier::new(scenario) {
         set_roster(&mut cluster, &roster(&carrier, collectors)?);
         cluster.prefixes = carrier.prefix_list().into();
+    } else {
+        world.enrol(&mut cluster);
     }
     let deployment = Deployment::create(&dir.join(DEPLOYMENT), cluster)?;
     deployment.write_servers_and_clients()?;

@@ -6,7 +6,6 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 
 use anyhow::{Context, Result};
-use floodwatch_model::report::LEN;
 use nix::errno::Errno;
 use nix::sys::socket::{setsockopt, sockopt};
 
@@ -14,6 +13,8 @@ use crate::stage::Stage;
 
 /// The most segments that every kernel takes at once.
 pub const BATCH: usize = 64;
+/// The length of each datagram in a run: that of a page with a few dozen reports.
+pub const LEN: usize = 102;
 
 /// Each server's address for reports.
 pub fn report_addresses(stage: &Stage) -> Result<Vec<SocketAddr>> {
@@ -40,12 +41,21 @@ impl Wire {
         // One socket stands in for many machines' sockets. The kernel caps these without complaint.
         setsockopt(&socket, sockopt::RcvBuf, &(4 << 20))?;
         setsockopt(&socket, sockopt::SndBuf, &(4 << 20))?;
-        let segments = setsockopt(&socket, sockopt::UdpGsoSegment, &(LEN as i32)).is_ok();
-        Ok(Self { socket, segments })
+        Ok(Self { socket, segments: false })
+    }
+
+    /// For a socket that sends only runs.
+    pub fn for_runs(self) -> Self {
+        Self { segments: setsockopt(&self.socket, sockopt::UdpGsoSegment, &(LEN as i32)).is_ok(), ..self }
+    }
+
+    /// False if the kernel refused it.
+    pub fn send(&self, datagram: &[u8], to: SocketAddr) -> bool {
+        self.socket.send_to(datagram, to).is_ok()
     }
 
     /// Sends each `LEN` bytes as a datagram. Returns how many the kernel took.
-    pub fn send(&mut self, mut datagrams: &[u8], to: SocketAddr) -> usize {
+    pub fn send_run(&mut self, mut datagrams: &[u8], to: SocketAddr) -> usize {
         let mut sent = 0;
         while !datagrams.is_empty() {
             let most = if self.segments { BATCH * LEN } else { LEN };
@@ -74,11 +84,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_batch_arrives_as_one_datagram_for_each_report() {
+    fn a_run_arrives_as_separate_datagrams() {
         let server = UdpSocket::bind("127.0.0.1:0").unwrap();
         let address = server.local_addr().unwrap();
         let reports: Vec<_> = (0..BATCH as u8 + 3).map(|k| [k; LEN]).collect();
-        assert_eq!(Wire::towards(&[address]).unwrap().send(reports.as_flattened(), address), reports.len());
+        assert_eq!(Wire::towards(&[address]).unwrap().for_runs().send_run(reports.as_flattened(), address), reports.len());
         for report in reports {
             let mut buffer = [0; 2 * LEN];
             let length = server.recv(&mut buffer).unwrap();

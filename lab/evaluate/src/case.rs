@@ -2,9 +2,11 @@
 
 use std::fmt;
 
+use floodwatch_judge::links::Bounds;
+use floodwatch_model::groups::Tolerance;
 use floodwatch_synth::Scenario;
 
-use crate::rig::Rig;
+use crate::rig::{Rig, Tests};
 
 /// How many may lie, and how many of the honest must then be able to fall silent.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -17,6 +19,10 @@ pub struct Threat {
 pub const QUARTER: Threat = Threat { name: "25%", liars: 0.25, silent: 0.5 };
 pub const THIRD: Threat = Threat { name: "1/3", liars: 1.0 / 3.0, silent: 0.25 };
 
+pub fn bounds(roster: usize, share: f64) -> Bounds {
+    Bounds::new(roster, Tolerance { share, most: None })
+}
+
 /// Regions of one cell each, with the default traffic unless said otherwise.
 #[derive(Clone, Debug)]
 pub struct Case {
@@ -25,6 +31,7 @@ pub struct Case {
     pub regions: usize,
     pub roster: usize,
     pub threat: Threat,
+    tests: Tests,
     traffic: String,
     tables: String,
 }
@@ -32,7 +39,12 @@ pub struct Case {
 impl Case {
     pub fn new(roster: usize, threat: Threat, seed: u64) -> Self {
         let (traffic, tables) = Default::default();
-        Self { seed, duration_s: 10.0, regions: 1, roster, threat, traffic, tables }
+        Self { seed, duration_s: 10.0, regions: 1, roster, threat, tests: Tests::Links, traffic, tables }
+    }
+
+    /// Has the judges look for victims too.
+    pub fn with_victims(self) -> Self {
+        Self { tests: Tests::Both, ..self }
     }
 
     /// Adds a table. `keys` are its lines, joined by semicolons; `regions` defaults to all.
@@ -92,13 +104,13 @@ impl Case {
     }
 
     pub fn play(&self) -> Rig {
-        Rig::play(&self.scenario())
+        Rig::play(&self.scenario(), self.tests)
     }
 }
 
 impl fmt::Display for Case {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { seed, duration_s, regions, roster, threat, traffic, tables } = self;
+        let Self { seed, duration_s, regions, roster, threat, traffic, tables, .. } = self;
         writeln!(f, "seed = {seed}\nduration_s = {duration_s}\n")?;
         writeln!(f, "[fleet]\nregions = {regions}\nvantages = {}", regions * roster)?;
         writeln!(f, "tolerated_liars = {}\n", threat.liars)?;

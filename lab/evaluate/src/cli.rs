@@ -11,7 +11,7 @@ use floodwatch_synth::Scenario;
 use floodwatch_synth::scenario::Action;
 
 use crate::review::Review;
-use crate::rig::Rig;
+use crate::rig::{Rig, Tests};
 use crate::studies::{DEADLINE_MS, Effort, Study};
 use crate::table::{Results, entry, milliseconds, percent};
 
@@ -105,7 +105,7 @@ fn play(scenario: &Scenario) -> bool {
     if !scenario.junk.is_empty() || scenario.faults.iter().any(|it| it.action != Action::RestartVantages) {
         eprintln!("note: junk and server faults are left out here; `floodwatch drill` plays them");
     }
-    let rig = Rig::play(scenario);
+    let rig = Rig::play(scenario, Tests::Both);
     let deadline_ms = DEADLINE_MS + scenario.network.rtt_ms / 2.0;
     let faults = |review: &Review| {
         let overdue = (review.slowest_urgent_ms > deadline_ms).then(|| "past the deadline".to_owned());

@@ -16,9 +16,6 @@ const STALE_S: f64 = 1.05;
 /// An attack finding this long after a flood's end is still that flood's.
 const AFTERMATH_S: f64 = 3.0;
 
-/// At its peaks a flood really is this much above its mean rate.
-const RATE_NOISE: f64 = 1.1;
-
 /// The faults and times of any number of runs.
 #[derive(Clone, Debug, Default)]
 pub struct Review {
@@ -37,14 +34,8 @@ pub struct Review {
     pub framings: usize,
     /// Alarms that left out one of their flood's targets.
     pub unnamed: usize,
-    /// Alarms that gave a wrong kind, or never the right one.
+    /// Alarms that gave a wrong kind.
     pub misnamed: usize,
-    /// Floods for which a verdict could have given a wrong kind.
-    pub miscalled: usize,
-    /// Floods whose first finding gave no kind.
-    pub uncalled: usize,
-    /// The largest rate that an alarm gave, as a share of the true one.
-    pub rate_share: f64,
     pub unknown_s: f64,
     pub played_s: f64,
 }
@@ -71,17 +62,16 @@ impl Review {
             played_s: played.end_s,
             ..Self::default()
         };
-        let normal_pps = rig.world.normal_pps(cell);
         let of_flood = |flood: &TrueFlood| {
             let later =
                 floods.iter().map(|other| other.spell.start_s).filter(|&at_s| at_s >= flood.spell.end_s);
-            Self::of_flood(flood, later.fold(f64::INFINITY, f64::min), trace, normal_pps)
+            Self::of_flood(flood, later.fold(f64::INFINITY, f64::min), trace)
         };
         floods.iter().map(of_flood).chain([own]).sum()
     }
 
     /// Alarms from `next_s` on belong to the next flood.
-    fn of_flood(flood: &TrueFlood, next_s: f64, trace: &Trace, normal_pps: f64) -> Self {
+    fn of_flood(flood: &TrueFlood, next_s: f64, trace: &Trace) -> Self {
         let Spell { start_s, end_s } = flood.spell;
         let meets = |alarm: &&Alarm| alarm.end_s >= start_s && explains(flood, alarm.start_s.max(start_s));
         let alarms: Vec<_> =
@@ -96,9 +86,6 @@ impl Review {
         };
         // A flood that starts during another's alarm has no time of its own.
         let timed = flood.expect != Expect::NotClear && flagged_s >= start_s;
-        let most_pps = alarms.iter().map(|alarm| alarm.most_pps).max().unwrap_or(0);
-        let own = Spell { start_s, end_s: next_s.min(end_s + AFTERMATH_S) };
-        let kinds = || trace.recordable.kinds(own);
         let took_ms = (flagged_s - start_s) * 1000.0;
         Self {
             times_ms: timed.then_some(took_ms).into_iter().collect(),
@@ -109,10 +96,7 @@ impl Review {
             flaps: alarms.windows(2).filter(|pair| closes(pair[0].end_s, pair[1].start_s)).count(),
             lingered_s: alarms.last().map_or(0.0, |alarm| alarm.end_s - end_s),
             unnamed: usize::from(!alarms.is_empty() && !names_every_target(flood, &alarms)),
-            misnamed: usize::from(!alarms.is_empty() && !names_the_kind(flood, &alarms)),
-            miscalled: usize::from(kinds().flatten().any(|kind| !is_true_of(flood, kind))),
-            uncalled: usize::from(kinds().next() == Some(None)),
-            rate_share: most_pps as f64 / (normal_pps * flood.intensity),
+            misnamed: usize::from(alarms.iter().flat_map(|it| &it.kinds).any(|&kind| !is_true_of(flood, kind))),
             ..Self::default()
         }
     }
@@ -141,16 +125,11 @@ impl Review {
         ])
     }
 
-    pub fn kind_faults(&self) -> Vec<String> {
-        counted([(self.miscalled, "wrong".into())])
-    }
-
     /// Where the evidence was incomplete or untrue.
     pub fn evidence_faults(&self) -> Vec<String> {
         counted([
             (self.unnamed, "with targets left out".into()),
             (self.misnamed, "of the wrong kind".into()),
-            (usize::from(self.rate_share > RATE_NOISE), "rate overstated".into()),
         ])
     }
 }
@@ -172,14 +151,9 @@ fn names_every_target(flood: &TrueFlood, alarms: &[&Alarm]) -> bool {
     flood.kind == Kind::Mimic || flood.targets.iter().all(|target| named().any(|named| fits(named, target)))
 }
 
-fn names_the_kind(flood: &TrueFlood, alarms: &[&Alarm]) -> bool {
-    let (right, kinds) = (FloodKind::from(flood.kind), || alarms.iter().flat_map(|alarm| &alarm.kinds));
-    kinds().any(|&kind| kind == right) && kinds().all(|&kind| is_true_of(flood, kind))
-}
-
-/// A carpet is a UDP flood too.
+/// A carpet is a UDP flood too, and every flood adds volume.
 fn is_true_of(flood: &TrueFlood, kind: FloodKind) -> bool {
-    kind == flood.kind.into() || (flood.kind, kind) == (Kind::Carpet, FloodKind::Udp)
+    [flood.kind.into(), FloodKind::Volume].contains(&kind) || (flood.kind, kind) == (Kind::Carpet, FloodKind::Udp)
 }
 
 impl Sum for Review {
@@ -196,9 +170,6 @@ impl Sum for Review {
                 framings: sum.framings + other.framings,
                 unnamed: sum.unnamed + other.unnamed,
                 misnamed: sum.misnamed + other.misnamed,
-                miscalled: sum.miscalled + other.miscalled,
-                uncalled: sum.uncalled + other.uncalled,
-                rate_share: sum.rate_share.max(other.rate_share),
                 unknown_s: sum.unknown_s + other.unknown_s,
                 played_s: sum.played_s + other.played_s,
             }
@@ -244,9 +215,8 @@ mod tests {
     fn too_many_liars_steer_the_evidence() {
         let case = Case::new(20, QUARTER, 1).lasting(4.0).flood("udp", 4.0, "at_s = 1; for_s = 2");
         let steered = Review::of(
-            &case.with("liars", "fraction = 0.4; strategy = 'search'; goal = 'steer'; at_s = 1.5").play(),
+            &case.with("liars", "fraction = 0.4; strategy = 'search'; goal = 'steer'; at_s = 1.5").with_victims().play(),
         );
         assert_eq!((steered.framings, steered.misnamed), (1, 1));
-        assert!(steered.rate_share > RATE_NOISE);
     }
 }

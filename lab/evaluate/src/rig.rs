@@ -1,14 +1,21 @@
-//! Plays a scenario's fleet to its judges. There is no ledger here, and no server ever fails.
+//! Plays a scenario's fleet to its judges. No server ever fails here, and what one judge says is recorded at once.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use floodwatch_detect::Judge;
+use floodwatch_judge::{Judges, Output};
+use floodwatch_model::attack::{Recorded, VictimNews};
+use floodwatch_model::finding::Finding;
 use floodwatch_model::keys::FleetSecret;
-use floodwatch_model::report::{Authenticator, Report, Verified};
-use floodwatch_model::time::{LEASE, UnixMs};
+use floodwatch_model::link::{Alarm, LinkReport};
+use floodwatch_model::names::RegionName;
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, UnixMs};
+use floodwatch_model::topology::Topology;
+use floodwatch_model::verdict::Ruling;
 use floodwatch_model::view::CellView;
+use floodwatch_model::wire::{self, Envelope, Kind};
 use floodwatch_synth::{Fleet, Scenario, WARM_UP, World, true_clocks};
+use ipnet::IpNet;
 
 use crate::trace::Trace;
 
@@ -16,51 +23,52 @@ const FIRST_START: UnixMs = UnixMs(1_800_000_000_000);
 /// Each seed starts this much later: at another hour of the day, and another phase of the tick.
 const START_STRIDE_MS: u64 = 31_415_927;
 const SECRET: FleetSecret = FleetSecret([7; 32]);
+/// A server polls its judges this often, and when a page is urgent.
+const POLL_MS: u64 = 10;
+
+/// Which of their tests the judges run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tests {
+    /// They are sent no claims, so that the test of whole links is measured alone.
+    Links,
+    Both,
+}
 
 pub struct Rig {
     pub world: World,
     pub courts: Vec<Court>,
+    topology: Topology,
+    tests: Tests,
     fleet: Fleet,
-    authenticator: Authenticator,
+    servers: Vec<Judges>,
     one_way: Duration,
-    in_flight: BTreeMap<UnixMs, Vec<(usize, Verified)>>,
+    in_flight: BTreeMap<UnixMs, Vec<(usize, Vec<u8>)>>,
+    /// Each open attack's cell.
+    open: BTreeMap<(RegionName, IpNet), usize>,
+    /// Each vantage's last report to the first server.
+    heard: Vec<(UnixMs, Option<u32>)>,
     t0: UnixMs,
     time: UnixMs,
 }
 
-/// One cell's judges, and what they have heard and found.
+/// What one cell's judges have found.
 pub struct Court {
-    seats: Vec<JudgeSeat>,
-    newest: Vec<Report>,
+    /// As places among the servers.
+    judges: Vec<usize>,
+    alarm: Alarm,
     pub trace: Trace,
 }
 
-struct JudgeSeat {
-    server: usize,
-    judge: Judge,
-    has_news: bool,
-}
-
-impl Court {
-    fn hear(&mut self, time: UnixMs, server: usize, verified: &Verified) {
-        let seat = self.seats.iter_mut().find(|seat| seat.server == server).expect("sent to a judge");
-        if seat.judge.on_report(true_clocks(time), verified).is_ok() {
-            seat.has_news = true;
-            self.newest[verified.seat()] = *verified.report();
-        }
-    }
-}
-
 impl Rig {
-    /// How long before t0 the vantages start.
-    pub const LEAD: Duration = WARM_UP.saturating_add(LEASE);
+    /// How long before t0 the vantages start. A quiet one learns, and then watches for up to 2 s.
+    pub const LEAD: Duration = WARM_UP.saturating_add(LEASE).saturating_add(LEASE);
 
     /// When the vantages start.
     pub fn start(seed: u64) -> UnixMs {
         UnixMs(FIRST_START.0 + seed % 100_000 * START_STRIDE_MS)
     }
 
-    pub fn new(scenario: &Scenario) -> Self {
+    pub fn new(scenario: &Scenario, tests: Tests) -> Self {
         let world = World::new(scenario);
         let topology = world.topology(1).expect("a checked scenario has a valid topology");
         let start = Self::start(scenario.seed);
@@ -68,32 +76,30 @@ impl Rig {
         let mut fleet = Fleet::new(&world, &topology, &SECRET, 0..scenario.fleet.vantages, start);
         fleet.set_t0(t0);
         let courts = topology.cells().iter().map(|cell| {
-            let servers =
-                topology.servers().iter().enumerate().filter(|(_, it)| cell.judges.contains(&it.name));
-            let judge = Judge::new(cell, topology.tolerated_liars());
-            Court {
-                seats: servers
-                    .map(|(server, _)| JudgeSeat { server, judge: judge.clone(), has_news: false })
-                    .collect(),
-                newest: vec![Report::default(); cell.roster.len()],
-                trace: Trace::new(t0),
-            }
+            let place = |name| topology.servers().iter().position(|server| server.name == *name);
+            Court { judges: cell.judges.iter().filter_map(place).collect(), alarm: Alarm::Closed, trace: Trace::new(t0) }
         });
+        let mut servers: Vec<_> = topology.servers().iter().map(|it| Judges::new(&topology, &it.name, &SECRET)).collect();
+        servers.iter_mut().flat_map(Judges::regions).for_each(|judge| judge.set_alarm(Alarm::Closed));
         Self {
             courts: courts.collect(),
-            authenticator: Authenticator::new(topology.cells(), &SECRET),
             one_way: Duration::from_secs_f64(scenario.network.rtt_ms / 2000.0),
             in_flight: BTreeMap::new(),
+            open: BTreeMap::new(),
+            heard: vec![(UnixMs(0), None); scenario.fleet.vantages],
             world,
+            topology,
+            tests,
             fleet,
+            servers,
             t0,
             time: start,
         }
     }
 
     /// Plays the whole scenario.
-    pub fn play(scenario: &Scenario) -> Self {
-        let mut rig = Self::new(scenario);
+    pub fn play(scenario: &Scenario, tests: Tests) -> Self {
+        let mut rig = Self::new(scenario, tests);
         rig.run_until(scenario.duration_s);
         rig
     }
@@ -102,55 +108,103 @@ impl Rig {
         let end = self.t0 + Duration::from_secs_f64(at_s);
         while self.time < end {
             self.time.0 += 1;
-            self.deliver();
-            self.judge();
+            if self.deliver() || self.time.0.is_multiple_of(POLL_MS) {
+                self.judge();
+            }
         }
     }
 
     /// The first judge's gauges.
     pub fn view(&mut self, cell: usize) -> CellView {
-        self.courts[cell].seats[0].judge.view(true_clocks(self.time))
+        let (server, cell) = (self.courts[cell].judges[0], &self.topology.cells()[cell]);
+        let judge = self.servers[server].region(&cell.region).expect("it is a judge");
+        judge.views(true_clocks(self.time)).find(|view| view.cell == cell.name).expect("it judges the cell")
     }
 
-    /// Each vantage's newest report to any judge, if it is within its lease.
-    pub fn fresh(&self, cell: usize) -> impl Iterator<Item = &Report> {
-        self.courts[cell].newest.iter().filter(|report| self.time.since(report.end) < LEASE)
+    /// The scores of a cell's voters that the first server has heard within a lease.
+    pub fn fresh_scores(&self, cell: usize) -> Vec<u32> {
+        let heard = self.topology.cells()[cell].roster.iter().map(|seat| self.heard[seat.vantage.0 as usize]);
+        heard.filter(|&(end, _)| self.time.since(end) < LEASE).filter_map(|(_, scores)| scores).collect()
     }
 
-    fn deliver(&mut self) {
-        let Self { fleet, authenticator, courts, in_flight, time, one_way, .. } = self;
-        fleet.step(*time, |datagram| {
-            let Ok(verified) = authenticator.open(datagram.bytes) else { return };
-            match *time + (*one_way + datagram.delay) {
-                arrives if arrives == *time => {
-                    courts[verified.cell()].hear(arrives, datagram.server, &verified)
-                }
-                arrives => in_flight.entry(arrives).or_default().push((datagram.server, verified)),
+    /// True if a page was urgent.
+    fn deliver(&mut self) -> bool {
+        let Self { fleet, servers, in_flight, heard, time, one_way, tests, .. } = self;
+        let (mut notes, mut is_urgent) = (Vec::new(), false);
+        let mut hear = |server: usize, page: &[u8]| {
+            let header = Envelope::parse(page).expect("even liars send whole pages").header;
+            if header.kind == Kind::Claims && *tests == Tests::Links {
+                return;
             }
+            let taken = servers[server].on_datagram(true_clocks(*time), page, |note| notes.push(note.to_vec()));
+            is_urgent |= header.is_urgent;
+            if server == 0 && header.kind == Kind::Links && taken.is_ok() {
+                overhear(heard, header.stamp, &page[wire::HEADER_LEN..][..page.len() - wire::MIN_LEN]);
+            }
+        };
+        fleet.step(*time, |datagram| match *time + (*one_way + datagram.delay) {
+            arrives if arrives == *time => hear(datagram.server, datagram.bytes),
+            arrives => in_flight.entry(arrives).or_default().push((datagram.server, datagram.bytes.to_vec())),
         });
-        for (server, verified) in in_flight.remove(time).into_iter().flatten() {
-            courts[verified.cell()].hear(*time, server, &verified);
-        }
+        in_flight.remove(time).into_iter().flatten().for_each(|(server, page)| hear(server, &page));
+        notes.iter().for_each(|note| fleet.on_note(note));
+        is_urgent
     }
 
-    /// As a server does: after each millisecond's batch of reports, and when a judge asks to be woken.
     fn judge(&mut self) {
-        let now = true_clocks(self.time);
-        for Court { seats, trace, .. } in &mut self.courts {
-            for (rank, JudgeSeat { server, judge, has_news }) in seats.iter_mut().enumerate() {
-                if !std::mem::take(has_news) && now.mono < judge.next_poll() {
-                    continue;
-                }
-                if let Some(finding) = judge.poll(now) {
-                    trace.on_finding(now.wall, rank, finding);
-                }
-                judge.notes(now, false, |_, note| {
-                    if let Some(bytes) = self.authenticator.seal_note(&note) {
-                        self.fleet.on_note(*server, &bytes);
-                    }
-                });
+        let mut outputs = Vec::new();
+        for (server, judges) in self.servers.iter_mut().enumerate() {
+            judges.poll(true_clocks(self.time), |output| outputs.push((server, output)));
+        }
+        for (server, output) in outputs {
+            match output {
+                Output::Finding(finding) => self.on_finding(server, finding),
+                Output::Victims(news) => self.on_victims(news),
             }
-            trace.expire(now.wall);
+        }
+        self.courts.iter_mut().for_each(|court| court.trace.expire(self.time));
+    }
+
+    fn on_finding(&mut self, server: usize, finding: Finding) {
+        let cell = self.topology.cells().iter().position(|cell| cell.name == finding.cell);
+        let court = &mut self.courts[cell.expect("a cell of this world")];
+        let alarm = match finding.ruling {
+            Ruling::Attack => Alarm::of(finding.evidence.kind),
+            Ruling::Clear if finding.seen.since(finding.since) >= CALM_BEFORE_CLEAR => Alarm::Closed,
+            Ruling::Clear => court.alarm,
+        };
+        if std::mem::replace(&mut court.alarm, alarm) != alarm {
+            self.servers.iter_mut().filter_map(|it| it.region(&finding.region)).for_each(|it| it.set_alarm(alarm));
+        }
+        let rank = court.judges.iter().position(|&judge| judge == server).expect("it is a judge");
+        court.trace.on_finding(self.time, rank, finding);
+    }
+
+    fn on_victims(&mut self, VictimNews { region, floods, calms, .. }: VictimNews) {
+        let mut records = Vec::new();
+        for flood in floods {
+            let entrance = flood.entrances.first().and_then(|it| self.topology.place_of(it.vantage));
+            let (Some(victim), Some((cell, _))) = (flood.victim, entrance) else { continue };
+            let is_new = !self.open.contains_key(&(region.clone(), victim));
+            let cell = *self.open.entry((region.clone(), victim)).or_insert(cell);
+            self.courts[cell].trace.on_flood(self.time, &flood, is_new);
+            records.push(Recorded::Open(flood));
+        }
+        for calm in calms {
+            if let Some(cell) = self.open.remove(&(region.clone(), calm.victim)) {
+                self.courts[cell].trace.on_end(self.time);
+                records.push(Recorded::Ended { victim: calm.victim, at: calm.since });
+            }
+        }
+        for judge in self.servers.iter_mut().filter_map(|judges| judges.region(&region)) {
+            records.iter().for_each(|record| judge.on_recorded(record));
         }
     }
+}
+
+fn overhear(heard: &mut [(UnixMs, Option<u32>)], stamp: UnixMs, body: &[u8]) {
+    _ = wire::links::read(body, |vantage, age_ms, report| {
+        let scores = if let LinkReport::Voting { scores, .. } = report { Some(scores) } else { None };
+        heard[vantage.0 as usize] = (UnixMs(stamp.0 - age_ms), scores);
+    });
 }

@@ -2,10 +2,11 @@
 //!
 //! Each is given the fair threshold: the one that our distance test uses when everyone is heard.
 
-use floodwatch_detect::{Bounds, geometric_median, length};
-use floodwatch_model::report::{AXES, Score, Stance};
+use floodwatch_judge::links::{geometric_median, length};
+use floodwatch_model::link::{AXES, unpack_scores};
 use floodwatch_model::status::Status;
 
+use crate::case::bounds;
 use crate::rig::Rig;
 
 type Vector = [f32; AXES];
@@ -46,14 +47,14 @@ impl Method {
     /// What each cell reads now.
     pub fn read(self, rig: &Rig) -> Vec<Status> {
         let fleet = &rig.world.scenario().fleet;
-        let each = |merge: &dyn Fn(&mut [Vector]) -> Vector| -> Vec<_> {
-            (0..rig.courts.len()).map(|cell| merge(&mut votes(rig, cell))).collect()
+        let each = |merge: &dyn Fn(&mut [u32]) -> Vector| -> Vec<_> {
+            (0..rig.courts.len()).map(|cell| merge(&mut rig.fresh_scores(cell))).collect()
         };
         let merged = match self {
             Self::Ours => return rig.courts.iter().map(|court| court.trace.status()).collect(),
-            Self::Mean => each(&|points| trimmed_mean(points, 0.0)),
-            Self::CoordinateMedian => each(&|points| trimmed_mean(points, 0.5)),
-            Self::TrimmedMean => each(&|points| trimmed_mean(points, fleet.tolerated_liars)),
+            Self::Mean => each(&|scores| trimmed_mean(&mut vectors(scores), 0.0)),
+            Self::CoordinateMedian => each(&|scores| trimmed_mean(&mut vectors(scores), 0.5)),
+            Self::TrimmedMean => each(&|scores| trimmed_mean(&mut vectors(scores), fleet.tolerated_liars)),
             Self::GeometricMedian => each(&geometric_median),
             Self::Minimax => {
                 let cells = each(&geometric_median);
@@ -62,16 +63,14 @@ impl Method {
             }
         };
         let roster = fleet.vantages / merged.len();
-        let threshold = Bounds::new(roster, fleet.tolerated_liars).distance_threshold(roster);
+        let threshold = bounds(roster, fleet.tolerated_liars).distance_threshold(roster);
         let is_far = |vector| length(vector) > threshold.expect("a whole roster is enough");
         merged.into_iter().map(|vector| if is_far(vector) { Status::Attack } else { Status::Clear }).collect()
     }
 }
 
-/// The score vectors of a cell's fresh reports.
-fn votes(rig: &Rig, cell: usize) -> Vec<Vector> {
-    let voting = rig.fresh(cell).filter(|report| report.stance != Stance::Abstaining);
-    voting.map(|report| report.scores.map(Score::deviations)).collect()
+fn vectors(scores: &[u32]) -> Vec<Vector> {
+    scores.iter().map(|&packed| unpack_scores(packed).map(f32::from)).collect()
 }
 
 fn difference(a: Vector, b: Vector) -> Vector {

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
+use floodwatch_model::attack::Flood;
 use floodwatch_model::finding::Finding;
 use floodwatch_model::status::Status;
-use floodwatch_model::time::{CALM_BEFORE_CLEAR, UnixMs};
+use floodwatch_model::time::{UnixMs};
 use floodwatch_model::topology::JUDGES_PER_CELL;
 use floodwatch_model::verdict::{Evidence, FloodKind, Ruling};
 use floodwatch_synth::Spell;
@@ -13,17 +14,14 @@ use ipnet::IpNet;
 
 /// Attack findings come every tick, so a longer gap ends an alarm.
 const GAP_S: f64 = 0.2;
-/// A server may open an alarm with any of the findings that come within this time of the first.
-const OPENING_S: f64 = 0.2;
 
-/// An unbroken run of attack findings from any of the judges.
+/// An unbroken run of attack findings from any of the judges, or of open attacks on victims.
 #[derive(Clone, Debug, Default)]
 pub struct Alarm {
     pub start_s: f64,
     pub end_s: f64,
     pub targets: BTreeSet<IpNet>,
     pub kinds: BTreeSet<FloodKind>,
-    pub most_pps: u64,
 }
 
 impl fmt::Display for Alarm {
@@ -34,41 +32,17 @@ impl fmt::Display for Alarm {
     }
 }
 
-/// The findings that a verdict could be made of: those that open an alarm, and those that add a target.
-#[derive(Clone, Debug, Default)]
-pub struct Recordable {
-    opened_s: f64,
-    closes_s: Option<f64>,
-    named: BTreeSet<IpNet>,
-    kinds: Vec<(f64, Option<FloodKind>)>,
-}
-
-impl Recordable {
-    fn on_attack(&mut self, at_s: f64, evidence: &Evidence) {
-        if self.closes_s.replace(at_s + CALM_BEFORE_CLEAR.as_secs_f64()).is_none_or(|it| at_s > it) {
-            (self.opened_s, self.named) = (at_s, BTreeSet::new());
-        }
-        let named = self.named.len();
-        self.named.extend(&evidence.targets);
-        if at_s <= self.opened_s + OPENING_S || self.named.len() > named {
-            self.kinds.push((at_s, evidence.kind));
-        }
-    }
-
-    pub fn kinds(&self, span: Spell) -> impl Iterator<Item = Option<FloodKind>> {
-        self.kinds.iter().filter(move |(at_s, _)| (span.start_s..span.end_s).contains(at_s)).map(|it| it.1)
-    }
-}
-
 #[derive(Clone, Debug)]
 pub struct Trace {
     t0: UnixMs,
     latest: [Option<(Ruling, UnixMs)>; JUDGES_PER_CELL],
     holds_until: UnixMs,
-    /// Attack while any judge's latest finding is a valid attack; otherwise clear while any is a valid clear.
+    /// Attack while one is open, or any judge's latest finding is a valid attack; otherwise
+    /// clear while any is a valid clear.
     changes: Vec<(f64, Status)>,
     pub alarms: Vec<Alarm>,
-    pub recordable: Recordable,
+    /// How many attacks on victims are open.
+    victims: usize,
     /// The highest gauges in any clear finding: how near the cell came to an alarm.
     pub nearest: Evidence,
 }
@@ -81,7 +55,7 @@ impl Trace {
             holds_until: UnixMs(0),
             changes: vec![(f64::NEG_INFINITY, Status::Unknown)],
             alarms: Vec::new(),
-            recordable: Recordable::default(),
+            victims: 0,
             nearest: Evidence::default(),
         }
     }
@@ -95,16 +69,28 @@ impl Trace {
             self.nearest.distance = self.nearest.distance.max(evidence.distance);
             return;
         }
+        self.alarm_at(time).kinds.extend(evidence.kind);
+    }
+
+    pub fn on_flood(&mut self, time: UnixMs, flood: &Flood, is_new: bool) {
+        self.alarm_at(time).targets.extend(flood.victim);
+        self.victims += usize::from(is_new);
+        self.update(time);
+    }
+
+    pub fn on_end(&mut self, time: UnixMs) {
+        self.victims -= 1;
+        self.update(time);
+    }
+
+    fn alarm_at(&mut self, time: UnixMs) -> &mut Alarm {
         let at_s = self.seconds(time);
-        self.recordable.on_attack(at_s, &evidence);
-        if self.alarms.last().is_none_or(|alarm| at_s > alarm.end_s + GAP_S) {
+        if self.victims == 0 && self.alarms.last().is_none_or(|alarm| at_s > alarm.end_s + GAP_S) {
             self.alarms.push(Alarm { start_s: at_s, ..Alarm::default() });
         }
         let alarm = self.alarms.last_mut().expect("one is open");
         alarm.end_s = at_s;
-        alarm.targets.extend(evidence.targets);
-        alarm.kinds.extend(evidence.kind);
-        alarm.most_pps = alarm.most_pps.max(evidence.pps);
+        alarm
     }
 
     pub fn expire(&mut self, time: UnixMs) {
@@ -135,7 +121,7 @@ impl Trace {
     fn update(&mut self, time: UnixMs) {
         let valid = || self.latest.iter().flatten().filter(|(_, until)| time < *until);
         let rules = |wanted| valid().any(|(ruling, _)| *ruling == wanted);
-        let status = match (rules(Ruling::Attack), rules(Ruling::Clear)) {
+        let status = match (self.victims > 0 || rules(Ruling::Attack), rules(Ruling::Clear)) {
             (true, _) => Status::Attack,
             (_, true) => Status::Clear,
             _ => Status::Unknown,

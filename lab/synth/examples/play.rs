@@ -17,10 +17,10 @@ fn main() -> Result<()> {
     let start = T0 - WARM_UP - Duration::from_secs(1);
     let mut fleet = Fleet::new(&world, &world.topology(1)?, &FleetSecret([0; 32]), 0..vantages, start);
     fleet.set_t0(T0);
-    fleet.step_by_ticks(T0, |_| {});
+    fleet.step(T0, |_| {});
     for second in 1..=seconds {
         let (began, mut datagrams) = (Instant::now(), 0);
-        fleet.step_by_ticks(T0 + Duration::from_secs(second), |_| datagrams += 1);
+        fleet.step(T0 + Duration::from_secs(second), |_| datagrams += 1);
         println!("second {second}: {datagrams} datagrams, {:.3} cores", began.elapsed().as_secs_f64());
     }
     Ok(())

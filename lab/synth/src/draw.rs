@@ -1,7 +1,5 @@
 //! Random draws. Each subject has its own stream, so that no draw depends on which process makes it.
 
-use std::ops::{Add, Mul};
-
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, RngCore, SeedableRng};
@@ -31,6 +29,8 @@ pub(crate) enum Purpose {
     Clock,
     Luck,
     Search,
+    Tracker,
+    Forgery,
 }
 
 /// The stream for one purpose and one subject, such as a table and a cell.
@@ -68,13 +68,13 @@ pub(crate) trait Draw: Rng {
 
     /// Up to eight counts at once, since a branch on each one's size costs more than its arithmetic.
     #[inline(always)]
-    fn poissons<const N: usize>(&mut self, means: [f32; N]) -> [u64; N] {
+    fn poissons<const N: usize>(&mut self, means: [f32; N]) -> [f32; N] {
         let means = lanes::<N>(|k| means[k]);
         let is_large = means.cmp_ge(f32x8::splat(LARGE_MEAN));
         let mut counts = f32x8::ZERO;
         if is_large.any() {
             let z = lanes::<N>(|_| self.normal());
-            counts = is_large & skewed(z, (means - ROUNDING).sqrt(), means, 1.0);
+            counts = is_large & skewed(z, means).fast_max(f32x8::ZERO).floor();
         }
         let small = !is_large & means;
         if small.cmp_gt(f32x8::ZERO).any() {
@@ -90,37 +90,7 @@ pub(crate) trait Draw: Rng {
                 chances = is_likely & (chances * (small * f32::from(next).recip()));
             }
         }
-        std::array::from_fn(|k| whole(counts.as_array_ref()[k]))
-    }
-
-    #[inline(always)]
-    fn binomial(&mut self, trials: u64, chance: f32) -> u64 {
-        let (n, flipped) = (real(trials), chance > 0.5);
-        let p = if flipped { 1.0 - chance } else { chance };
-        let count = if trials == 0 || p <= 0.0 {
-            0
-        } else if n * p >= LARGE_MEAN {
-            whole(skewed(self.normal(), (n * p * (1.0 - p) - ROUNDING).sqrt(), n * p, 1.0 - 2.0 * p))
-        } else {
-            // Here 64 trials mean a small p, so three terms of ln(1 - p) are enough.
-            let none = if trials < 64 {
-                (1.0 - p).powi(trials as i32)
-            } else {
-                (-n * p * (1.0 + p * (0.5 + p / 3.0))).exp()
-            };
-            let odds = p / (1.0 - p);
-            invert(self.random(), none, |k| (n - k) * odds / (k + 1.0))
-        };
-        if flipped { trials.saturating_sub(count) } else { count.min(trials) }
-    }
-
-    /// The heads among so many tosses of a coin.
-    #[inline(always)]
-    fn heads(&mut self, tosses: u64) -> u64 {
-        match tosses {
-            ..64 => (self.next_u64() & ((1 << tosses) - 1)).count_ones().into(),
-            _ => self.binomial(tosses, 0.5),
-        }
+        std::array::from_fn(|k| counts.as_array_ref()[k])
     }
 }
 
@@ -136,35 +106,10 @@ fn lanes<const N: usize>(mut lane: impl FnMut(usize) -> f32) -> f32x8 {
     lanes.into()
 }
 
-/// The Cornish-Fisher expansion, ready to be rounded down. `lean` is the third cumulant over the variance.
+/// The Cornish-Fisher expansion of a Poisson count, ready to be rounded down.
 #[inline(always)]
-fn skewed<T>(z: T, deviation: T, mean: T, lean: f32) -> T
-where
-    T: Copy + From<f32> + Add<Output = T> + Mul<Output = T>,
-{
-    deviation * z + (mean + z * z * T::from(lean / 6.0) + T::from(0.5 - lean / 6.0))
-}
-
-/// Walks up a distribution, given the chance of 0 and the ratio of each chance to the one before.
-fn invert(mut left: f32, mut chance: f32, ratio: impl Fn(f32) -> f32) -> u64 {
-    let mut count = 0.0;
-    while left >= chance && chance > NO_CHANCE {
-        left -= chance;
-        chance *= ratio(count);
-        count += 1.0;
-    }
-    whole(count)
-}
-
-/// x86 converts signed integers in one instruction, and unsigned ones in a dozen.
-#[inline(always)]
-pub(crate) fn real(count: u64) -> f32 {
-    count as i64 as f32
-}
-
-#[inline(always)]
-pub(crate) fn whole(count: f32) -> u64 {
-    (count as i64).max(0) as u64
+fn skewed(z: f32x8, mean: f32x8) -> f32x8 {
+    (mean - ROUNDING).sqrt() * z + (mean + (z * z - 1.0) / 6.0 + 0.5)
 }
 
 #[cfg(test)]
@@ -198,17 +143,6 @@ mod tests {
             let ours = sample(|rng| rng.poissons([0.0, 7.0, mean as f32, 500.0])[2] as f64);
             let exact = rand_distr::Poisson::new(mean).unwrap();
             assert_alike(&ours, &sample(|rng| rng.sample(exact)), mean, f64::sqrt(mean));
-        }
-        for (n, p) in [(1, 0.3), (7, 0.9), (20, 0.5), (500, 0.01), (1000, 0.01), (1_000_000, 0.8)] {
-            let ours = sample(|rng| rng.binomial(n, p as f32) as f64);
-            let (exact, mean) = (rand_distr::Binomial::new(n, p).unwrap(), n as f64 * p);
-            assert_alike(&ours, &sample(|rng| rng.sample(exact) as f64), mean, (mean * (1.0 - p)).sqrt());
-        }
-        for n in [1, 63, 64] {
-            let (ours, exact) =
-                (sample(|rng| rng.heads(n) as f64), rand_distr::Binomial::new(n, 0.5).unwrap());
-            let mean = n as f64 / 2.0;
-            assert_alike(&ours, &sample(|rng| rng.sample(exact) as f64), mean, (mean / 2.0).sqrt());
         }
     }
 

@@ -3,48 +3,29 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use floodwatch_model::counters::SLOT;
-use floodwatch_model::keys::FleetSecret;
-use floodwatch_model::names::VantageId;
-use floodwatch_model::note::Note;
-use floodwatch_model::time::UnixMs;
+use floodwatch_model::keys::{FleetSecret, Sender};
+use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::topology::Topology;
+use floodwatch_model::wire::Envelope;
 
-use crate::crew::{Crew, Stride};
+use crate::crew::{Common, Crew};
 use crate::world::World;
 
-/// One report on its way to one judge. Those that drowning loses are never handed out.
+/// One page on its way to one judge. Those that drowning loses are never handed out.
 #[derive(Clone, Copy, Debug)]
 pub struct Datagram<'a> {
-    pub from: VantageId,
+    pub from: Sender,
     /// An index into the topology's servers.
     pub server: usize,
     pub bytes: &'a [u8],
-    /// The true time at which the vantage sent it.
+    /// The true time at which it was sent.
     pub sent: UnixMs,
     /// How long drowning holds it back. The network's own delay comes on top.
     pub delay: Duration,
 }
 
-/// The vantages that one fleet plays.
-#[derive(Clone, Debug)]
-pub struct Share {
-    pub vantages: Range<usize>,
-    /// Keeps only those whose slots end in this millisecond of `SLOT_MS`. A cell with searching
-    /// liars is costly to replay, so all of it counts as phase 0.
-    pub phase: Option<u64>,
-}
-
-impl From<Range<usize>> for Share {
-    fn from(vantages: Range<usize>) -> Self {
-        Self { vantages, phase: None }
-    }
-}
-
-/// What each vantage sends follows from the seed, `start`, t0 and the notes that it gets, however
-/// the world is split into fleets. The searching liars are the exception: each fleet that has one
-/// replays its whole cell for them to overhear, but hears only its own vantages' notes.
-#[derive(Clone)]
+/// What each sender sends follows from the seed, `start`, t0 and the notes that it gets, however the
+/// world is split into fleets.
 pub struct Fleet {
     crews: Vec<Crew>,
     /// The first millisecond not yet played.
@@ -53,18 +34,22 @@ pub struct Fleet {
 }
 
 impl Fleet {
-    /// The vantages start at `start` with no baseline. `topology` must hold the world's cells, in order.
+    /// Plays the senders whose first vantage is among `vantages`. A cell with searching liars is not
+    /// split, since they overhear all of it.
+    ///
+    /// They start at `start` with no baseline, and abstain until they have had a note from a judge.
+    /// `topology` must hold the world's cells, in order, and its collectors.
     pub fn new(
         world: &World,
         topology: &Topology,
         secret: &FleetSecret,
-        share: impl Into<Share>,
+        vantages: Range<usize>,
         start: UnixMs,
     ) -> Self {
-        let share @ Share { vantages, .. } = &share.into();
+        let common = Common::new(world, topology, secret);
         let crews = (world.sites.iter().zip(topology.cells()))
             .filter(|(site, _)| site.vantages.start < vantages.end && vantages.start < site.vantages.end)
-            .filter_map(|(site, cell)| Crew::new(world, site, cell, topology, secret, share, start));
+            .filter_map(|(site, cell)| Crew::new(&common, site, cell, &vantages));
         Self { crews: crews.collect(), next: start, t0: None }
     }
 
@@ -80,37 +65,29 @@ impl Fleet {
 
     /// Plays every millisecond up to and including `now`, in true time, and hands out what is sent.
     /// A `start` in the past warms the baselines up faster than real time.
-    pub fn step(&mut self, now: UnixMs, send: impl FnMut(Datagram<'_>)) {
-        self.play(now, Stride::Slot, send);
-    }
-
-    /// Like [`Self::step`], but plays each vantage's whole tick at one visit, since a large fleet
-    /// outgrows any cache. So datagrams come out of order and up to a tick before they are `sent`, and
-    /// notes are heeded up to a tick late.
-    pub fn step_by_ticks(&mut self, now: UnixMs, send: impl FnMut(Datagram<'_>)) {
-        self.play(now, Stride::Tick, send);
-    }
-
-    fn play(&mut self, now: UnixMs, stride: Stride, mut send: impl FnMut(Datagram<'_>)) {
+    pub fn step(&mut self, now: UnixMs, mut send: impl FnMut(Datagram<'_>)) {
         while self.next <= now {
             for crew in &mut self.crews {
-                crew.step(self.next, self.t0, stride, &mut send);
+                crew.step(self.next, self.t0, &mut send);
             }
             self.next.0 += 1;
         }
     }
 
-    /// When the first slot that has not been played ends. There is nothing to step until then.
+    /// The first millisecond not yet played.
     pub fn next_due(&self) -> UnixMs {
-        self.crews.iter().filter_map(Crew::next_due).min().unwrap_or(self.next + SLOT)
+        self.next
     }
 
-    /// Delivers a note from `server`. One that is forged, or for another fleet's vantage, is dropped.
-    pub fn on_note(&mut self, server: usize, bytes: &[u8]) {
-        let Ok(vantage) = Note::addressee(bytes) else { return };
-        let crew = self.crews.partition_point(|crew| crew.vantages.end <= vantage.0 as usize);
-        if let Some(crew) = self.crews.get_mut(crew) {
-            crew.on_note(vantage, server, bytes);
+    /// Delivers a judge's note. One that is forged, or for another fleet's sender, is dropped.
+    pub fn on_note(&mut self, bytes: &[u8]) {
+        if let Ok(Envelope { sender, .. }) = Envelope::parse(bytes) {
+            self.crews.iter_mut().for_each(|crew| crew.on_note(self.next, sender, bytes));
         }
     }
+}
+
+/// The clocks of a machine that has the true time.
+pub fn true_clocks(time: UnixMs) -> Now {
+    Now { wall: time, mono: Mono(Duration::from_millis(time.0)) }
 }

@@ -1,133 +1,180 @@
 //! The fixed strategies. Liars collude without talking: each works out the same story from the time.
+//!
+//! Every liar forges its traffic, with a [`Forgery`]. One that holds a key also abuses the pages that
+//! its reporter makes of that, with its [`Mouth`].
 
 use std::collections::VecDeque;
 use std::net::Ipv4Addr;
+use std::ops::Range;
 use std::time::Duration;
 
-use floodwatch_detect::{Bounds, MAX_CLOCK_SKEW, Outgoing};
-use floodwatch_model::counters::{SLOT, SLOT_MS};
-use floodwatch_model::report::{AXES, Axes, Report, Score, Stance};
-use floodwatch_model::target::Target;
+use floodwatch_judge::links::MAX_CLOCK_SKEW;
+use floodwatch_model::keys::SenderKey;
+use floodwatch_model::link::LinkReport;
+use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{TICK, TICK_MS, UnixMs};
-use floodwatch_model::topology::JUDGES_PER_CELL;
-use floodwatch_model::verdict::FloodKind;
+use floodwatch_model::wire::{self, CellTag, Envelope, Header, Kind as Page, links};
+use ipnet::IpNet;
+use rand::rngs::SmallRng;
 
-use crate::scenario::Strategy;
+use crate::scenario::{Goal, Kind, Strategy};
+use crate::script::{Lie, Script};
+use crate::traffic::{Attack, SLOT, SLOT_MS};
 
+pub(crate) const CALM: LinkReport = LinkReport::Voting { anomalous: 0, scores: 0 };
+/// The largest flood that a report can describe.
+pub(crate) const FLOOD: LinkReport = LinkReport::Voting { anomalous: u8::MAX, scores: u32::MAX };
+
+/// Of each of a forgery's kinds, as a multiple of the liar's normal packets.
+const FORGED: f32 = 2.0;
+/// A surge, and each kind's level, that leave every axis a little under its limit.
+const EDGE: (f32, f32) = (0.8, 0.3);
+/// Each kind's rise in a second.
+const CREEP: f32 = 0.02;
 const SPAM_PER_SLOT: u64 = 20 * SLOT_MS / TICK_MS;
-/// Deviations a second.
-const CREEP: f32 = 0.5;
-/// Replayed this late, a report is still inside its lease.
+/// Replayed this late, a page is still inside its lease.
 const REPLAY_LAG: Duration = Duration::from_millis(700);
 /// From just past the allowed skew to the end of time. Five seconds suits a server whose clock stepped.
 const LEADS_MS: [u64; 5] = [150, 900, 5000, 3_600_000, u64::MAX];
 
-/// What a liar knows at the end of one of its slots.
-pub(crate) struct Situation<'a> {
-    pub end: UnixMs,
-    pub flooded: bool,
-    pub lying_s: f64,
-    pub bounds: &'a Bounds,
-    /// What it would have sent in this slot if it were honest.
-    pub honest: Option<Report>,
+/// One millisecond in one cell, as its liars know it.
+pub(crate) struct Plot<'a> {
+    pub time: UnixMs,
+    pub script: &'a Script,
+    pub judges: usize,
+    /// What the searching liars are after just now.
+    pub aim: Option<Goal>,
 }
 
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Liar {
-    spoke: UnixMs,
-    flooded: bool,
-    honest: Report,
-    /// Its last honest report in calm, and its last in a flood.
-    kept: [Option<Report>; 2],
-    withheld: VecDeque<Report>,
-}
+/// A flood of every hostile kind, on an innocent host.
+pub(crate) struct Forgery([Attack; 3]);
 
-pub(crate) fn calm(end: UnixMs) -> Report {
-    Report { end, ..Report::default() }
-}
-
-/// The largest flood that a report can describe, against innocent prefixes that `story` chooses.
-pub(crate) fn flood(end: UnixMs, story: u8) -> Report {
-    Report {
-        end,
-        anomalous: Axes::ALL,
-        kind: Some(FloodKind::Amplification),
-        scores: [Score::MAX; AXES],
-        excess_pps: u32::MAX,
-        excess_kbps: u32::MAX,
-        targets: std::array::from_fn(|k| Some(Target::of(Ipv4Addr::new(172, 16 + story, k as u8, 0).into()))),
-        ..Report::default()
+impl Forgery {
+    pub fn new(rng: &mut SmallRng) -> Self {
+        let innocent = IpNet::new_assert(Ipv4Addr::new(172, 16, 0, 77).into(), 32);
+        Self([Kind::Syn, Kind::Amplification, Kind::Udp].map(|kind| Attack::new(kind, &[innocent], rng)))
     }
-}
 
-fn to_all(report: Report) -> Outgoing {
-    Outgoing { report, copies: [1; JUDGES_PER_CELL] }
-}
-
-impl Liar {
-    /// It speaks to every judge once a tick, and at once when the truth changes.
-    pub fn speak(&mut self, strategy: Strategy, now: &Situation<'_>, mut send: impl FnMut(Outgoing)) {
-        let Situation { end, flooded, .. } = *now;
-        self.honest = now.honest.unwrap_or(self.honest);
-        if strategy != Strategy::Spam && end.since(self.spoke) < TICK && flooded == self.flooded {
-            return;
-        }
-        (self.spoke, self.flooded) = (end, flooded);
-        let inverted = |end| to_all(if flooded { calm(end) } else { flood(end, 0) });
-        match strategy {
-            Strategy::Raise => send(to_all(flood(end, 0))),
-            Strategy::Suppress => send(to_all(calm(end))),
-            Strategy::Invert => send(inverted(end)),
-            Strategy::Edge => send(to_all(self.edge(now))),
-            Strategy::Creep => send(to_all(creep(now))),
-            Strategy::Equivocate => (0..JUDGES_PER_CELL).for_each(|judge| send(equivocate(end, judge))),
-            Strategy::Replay => self.replay(now, send),
-            Strategy::Future => {
-                send(inverted(end + (MAX_CLOCK_SKEW - SLOT)));
-                let lead_ms = LEADS_MS[(end.0 / 1000) as usize % LEADS_MS.len()];
-                send(inverted(UnixMs(end.0.saturating_add(lead_ms))));
+    /// Adds the floods that a liar's router shows, and gives its surge.
+    pub fn load<'a>(
+        &'a self,
+        (strategy, lie): (Strategy, &Lie),
+        plot: &Plot<'a>,
+        seat: usize,
+        attacks: &mut Vec<(&'a Attack, f32)>,
+    ) -> f32 {
+        let (surge, level) = match (strategy, plot.script.flooded) {
+            (Strategy::Replay, _) => {
+                attacks.extend(plot.script.floods(seat));
+                return plot.script.surge(seat);
             }
+            (Strategy::Raise | Strategy::Equivocate, _) => (0.0, FORGED),
+            (Strategy::Invert | Strategy::Future | Strategy::Spam, false) => (0.0, FORGED),
+            (Strategy::Edge, false) => EDGE,
+            (Strategy::Creep, _) => (0.0, (CREEP * lie.lying_s as f32).min(FORGED)),
+            (Strategy::Search, _) => match plot.aim {
+                Some(Goal::Raise | Goal::Flap | Goal::Steer | Goal::Unknown) => (0.0, FORGED),
+                Some(Goal::Prolong) => {
+                    attacks.extend(plot.script.last_flood().map(|attack| (attack, FORGED)));
+                    (0.0, 0.0)
+                }
+                _ => (0.0, 0.0),
+            },
+            _ => (0.0, 0.0),
+        };
+        attacks.extend(self.0.iter().filter(|_| level > 0.0).map(|attack| (attack, level)));
+        surge
+    }
+}
+
+/// Seals all that a lone vantage sends. It sends to a judge by that judge's rank in the cell.
+pub(crate) struct Mouth {
+    vantage: VantageId,
+    key: SenderKey,
+    sequence: u32,
+    spoke: UnixMs,
+    withheld: VecDeque<(UnixMs, Vec<u8>)>,
+    /// Its last page in calm, and its last in a flood.
+    kept: [Vec<u8>; 2],
+}
+
+impl Mouth {
+    pub fn new(vantage: VantageId, key: SenderKey) -> Self {
+        Self { vantage, key, sequence: 0, spoke: UnixMs(0), withheld: VecDeque::new(), kept: Default::default() }
+    }
+
+    /// Sends a page of its reporter's as the strategy would have it.
+    pub fn pass(&mut self, strategy: Option<Strategy>, plot: &Plot, page: &[u8], send: &mut impl FnMut(usize, &[u8])) {
+        let header = Envelope::parse(page).expect("a reporter's page").header;
+        let body = &page[wire::HEADER_LEN..][..page.len() - wire::MIN_LEN];
+        let all = 0..plot.judges;
+        match strategy {
+            // These write their own link reports, but need notes to get a baseline.
+            Some(Strategy::Search | Strategy::Spam) if header.kind == Page::Links => {
+                if header.asks_for_note {
+                    self.seal(header, &[], all, send);
+                }
+            }
+            Some(Strategy::Equivocate) => {
+                self.seal(header, body, all.filter(|&judge| judge != told_calm(plot)), send);
+            }
+            Some(Strategy::Future) => {
+                let ahead = |lead_ms| Header { stamp: UnixMs(header.stamp.0.saturating_add(lead_ms)), ..header };
+                self.seal(ahead((MAX_CLOCK_SKEW - SLOT).as_millis() as u64), body, all.clone(), send);
+                self.seal(ahead(LEADS_MS[(plot.time.0 / 1000) as usize % LEADS_MS.len()]), body, all, send);
+            }
+            Some(Strategy::Replay) => {
+                let mut sealed = Vec::new();
+                self.seal(header, body, 0..1, &mut |_, bytes| sealed = bytes.to_vec());
+                self.kept[usize::from(plot.script.flooded)].clone_from(&sealed);
+                self.withheld.push_back((plot.time + REPLAY_LAG, sealed));
+            }
+            _ => self.seal(header, body, all, send),
+        }
+    }
+
+    /// Sends what the strategy adds. `now` is by the liar's own clock.
+    pub fn end_slot(&mut self, strategy: Option<Strategy>, plot: &Plot, now: UnixMs, send: &mut impl FnMut(usize, &[u8])) {
+        let (flooded, all) = (plot.script.flooded, 0..plot.judges);
+        let is_tick = plot.time.since(self.spoke) >= TICK;
+        self.spoke = if is_tick { plot.time } else { self.spoke };
+        match strategy {
             // Each has a new stamp, so that none is dropped as a mere copy.
-            Strategy::Spam => (0..SPAM_PER_SLOT).rev().for_each(|back| send(inverted(UnixMs(end.0 - back)))),
-            Strategy::Silent | Strategy::Search => {}
+            Some(Strategy::Spam) => (0..SPAM_PER_SLOT).rev().for_each(|back| {
+                self.say(UnixMs(now.0 - back), if flooded { CALM } else { FLOOD }, all.clone(), send);
+            }),
+            Some(Strategy::Equivocate) if is_tick => self.say(now, CALM, told_calm(plot)..told_calm(plot) + 1, send),
+            // Its true pages go as late as they could count, with one from when the truth was the opposite.
+            Some(Strategy::Replay) => {
+                let opposite = &self.kept[usize::from(!flooded)];
+                all.clone().filter(|_| is_tick && !opposite.is_empty()).for_each(|judge| send(judge, opposite));
+                while let Some((_, page)) = self.withheld.pop_front_if(|(due, _)| *due <= plot.time) {
+                    all.clone().for_each(|judge| send(judge, &page));
+                }
+            }
+            _ => self.withheld.clear(),
         }
     }
 
-    /// In calm, as far out as the detector expects an honest vantage to be. In a flood, the most
-    /// doubtful of the honest: two deviations low, and never confirming.
-    fn edge(&self, now: &Situation<'_>) -> Report {
-        let outermost = Score::new(now.bounds.honest_radius() / (AXES as f32).sqrt());
-        let lowered = self.honest.scores.map(|score| Score::new(score.deviations() - 2.0));
-        Report { scores: if now.flooded { lowered } else { [outermost; AXES] }, ..calm(now.end) }
+    /// Sends a link report of its own making.
+    pub fn say(&mut self, end: UnixMs, report: LinkReport, judges: Range<usize>, send: &mut impl FnMut(usize, &[u8])) {
+        let mut body = [0; 16];
+        let len = links::write(&mut body, &[self.vantage], |_| (Duration::ZERO, report));
+        let (kind, cell) = (Page::Links, CellTag::default());
+        let header = Header { kind, cell, stamp: end, sequence: 0, is_urgent: true, asks_for_note: false };
+        self.seal(header, &body[..len], judges, send);
     }
 
-    /// Sends its true reports as late as they could count, and one from when the truth was the opposite.
-    fn replay(&mut self, now: &Situation<'_>, mut send: impl FnMut(Outgoing)) {
-        self.kept[usize::from(now.flooded)] = Some(self.honest);
-        self.withheld.push_back(self.honest);
-        self.kept[usize::from(!now.flooded)].into_iter().map(to_all).for_each(&mut send);
-        while let Some(old) = self.withheld.pop_front_if(|old| now.end.since(old.end) >= REPLAY_LAG) {
-            send(to_all(old));
-        }
+    fn seal(&mut self, header: Header, body: &[u8], judges: impl Iterator<Item = usize>, send: &mut impl FnMut(usize, &[u8])) {
+        self.sequence = self.sequence.wrapping_add(1);
+        let mut buffer = [0; wire::MAX_LEN];
+        buffer[wire::HEADER_LEN..][..body.len()].copy_from_slice(body);
+        let page = Header { sequence: self.sequence, ..header }.seal_in_place(&self.key, &mut buffer, body.len());
+        judges.for_each(|judge| send(judge, page));
     }
 }
 
-/// Drifts up on every axis. On the way it asks to relearn, to spend its cell's budget for that.
-fn creep(now: &Situation<'_>) -> Report {
-    let deviations = CREEP * now.lying_s as f32;
-    let (stance, anomalous) = match deviations {
-        ..2.0 => (Stance::Voting, Axes::NONE),
-        ..8.0 => (Stance::Settled, Axes::VOLUME),
-        _ => (Stance::Voting, Axes::ALL),
-    };
-    Report { stance, anomalous, scores: [Score::new(deviations); AXES], ..flood(now.end, 0) }
-}
-
-/// One judge hears calm, and the others floods on different targets. The parts change every second.
-fn equivocate(end: UnixMs, judge: usize) -> Outgoing {
-    let report = match (end.0 / 1000 + judge as u64) % JUDGES_PER_CELL as u64 {
-        0 => calm(end),
-        story => flood(end, story as u8),
-    };
-    Outgoing { report, copies: std::array::from_fn(|k| u8::from(k == judge)) }
+/// The judge that an equivocator tells calm, while the others hear a flood. It changes every second.
+fn told_calm(plot: &Plot) -> usize {
+    (plot.time.0 / 1000) as usize % plot.judges
 }

@@ -6,21 +6,23 @@
 
 mod crew;
 mod draw;
+mod feed;
 mod fleet;
+mod layout;
 mod liar;
 pub mod scenario;
 mod schedule;
 mod script;
 mod search;
+mod station;
 mod traffic;
 mod world;
 
-pub use floodwatch_detect::WARM_UP;
+pub use floodwatch_score::WARM_UP;
 
-pub use fleet::{Datagram, Fleet, Share};
+pub use fleet::{Datagram, Fleet, true_clocks};
 pub use scenario::Scenario;
 pub use schedule::{Schedule, Spell};
 pub use script::share_of;
-pub use search::now as true_clocks;
-pub use traffic::Spike;
+pub use traffic::{SLOT, Spike};
 pub use world::{TrueFlood, World, fits};

@@ -1,20 +1,19 @@
 //! What a scenario has in store for one cell: who is flooded, drowned, lying or down, and when.
 
-use floodwatch_model::counters::SLOT;
 use ipnet::IpNet;
 
 use crate::draw::{Purpose, ranks, stream};
 use crate::scenario::{Drowning, Flood, Goal, Kind, Liars, Regions, Scenario, Strategy, Surge};
 use crate::schedule::{Schedule, Spell};
-use crate::traffic::Attack;
+use crate::traffic::{Attack, SLOT};
 use crate::world::{Site, World};
 
 /// Vantages are named by their seat: their place in the cell's roster. [`Self::cue`] works out what
 /// is in force once for all of them, and the other methods answer for that time.
 #[derive(Clone, Debug)]
 pub(crate) struct Script {
-    floods: Vec<(Attack, Load)>,
-    surges: Vec<Load>,
+    floods: Vec<(Attack, Extra)>,
+    surges: Vec<Extra>,
     lies: Vec<Lie>,
     liar_ranks: Vec<usize>,
     drowning: Vec<Undertow>,
@@ -23,11 +22,14 @@ pub(crate) struct Script {
     /// their story in time for its first packet.
     pub flooded: bool,
     pub down: bool,
+    pub at_s: f64,
+    /// The table of the flood that was on last.
+    last_flood: Option<usize>,
 }
 
 /// Traffic on top of the normal.
 #[derive(Clone, Debug)]
-struct Load {
+struct Extra {
     schedule: Schedule,
     intensity: f64,
     rise_s: f64,
@@ -40,7 +42,7 @@ struct Load {
     on: bool,
 }
 
-impl Load {
+impl Extra {
     fn cue(&mut self, slot: Spell) {
         let Schedule { at_s, for_s, .. } = self.schedule;
         for (stage, level) in self.levels.iter_mut().enumerate() {
@@ -64,24 +66,19 @@ pub(crate) struct Lie {
     /// It holds this many of the lowest `liar_ranks`.
     count: usize,
     strategy: Strategy,
-    pub goal: Option<Goal>,
-    /// Whether its liars need their true reports, to lie with or to turn honest again. Those that do
-    /// not are given no traffic, which saves a quarter of a large run's cost.
-    pub measures: bool,
+    goal: Option<Goal>,
     /// What its liars do now, if it is in force.
     playing: Option<Strategy>,
     pub lying_s: f64,
 }
 
 impl Lie {
-    fn new(liars: &Liars, seats: usize, until_s: f64, is_last: bool) -> Self {
-        let for_good = is_last && liars.at_s + liars.for_s >= until_s;
+    fn new(liars: &Liars, seats: usize, until_s: f64) -> Self {
         Self {
             schedule: liars.schedule(until_s),
             count: share_of(seats, liars.fraction),
             strategy: liars.strategy,
             goal: liars.goal,
-            measures: !for_good || matches!(liars.strategy, Strategy::Edge | Strategy::Replay),
             playing: None,
             lying_s: 0.0,
         }
@@ -89,9 +86,7 @@ impl Lie {
 
     fn cue(&mut self, at_s: f64) {
         let warming_up = at_s < 0.0 && self.schedule.at_s < 0.0;
-        // After the end all is calm, so claiming calm is as good as measuring it.
-        let afterwards = (at_s >= self.schedule.until_s && !self.measures).then_some(Strategy::Suppress);
-        self.playing = (warming_up || self.schedule.is_on(at_s)).then_some(self.strategy).or(afterwards);
+        self.playing = (warming_up || self.schedule.is_on(at_s)).then_some(self.strategy);
         self.lying_s = (at_s - self.schedule.at_s.max(0.0)).max(0.0);
     }
 }
@@ -133,10 +128,10 @@ impl Lots<'_> {
         self.ranks(purpose, table, seats).into_iter().map(stage).collect()
     }
 
-    fn flood(&self, table: usize, flood: &Flood, targets: &[IpNet]) -> (Attack, Load) {
+    fn flood(&self, table: usize, flood: &Flood, targets: &[IpNet]) -> (Attack, Extra) {
         let targets = if flood.kind == Kind::Mimic && flood.targets.is_none() { &[] } else { targets };
         let mut rng = stream(self.scenario.seed, Purpose::Targets, [table, 1]);
-        let load = Load {
+        let load = Extra {
             schedule: flood.schedule(self.scenario.duration_s),
             intensity: flood.intensity,
             rise_s: flood.ramp_s,
@@ -149,8 +144,8 @@ impl Lots<'_> {
         (Attack::new(flood.kind, targets, &mut rng), load)
     }
 
-    fn surge(&self, table: usize, surge: &Surge) -> Load {
-        Load {
+    fn surge(&self, table: usize, surge: &Surge) -> Extra {
+        Extra {
             schedule: surge.schedule(self.scenario.duration_s),
             intensity: surge.intensity,
             rise_s: surge.ramp_s,
@@ -181,9 +176,8 @@ impl Script {
         let scenario = world.scenario();
         let (lots, seats, until_s) = (Lots { scenario, site }, site.vantages.len(), scenario.duration_s);
         let here = |regions: &Regions| regions.contains(site.region);
-        let last_liars = scenario.liars.iter().rposition(|liars| here(&liars.regions));
         let lies: Vec<_> = those(&scenario.liars, |liars| here(&liars.regions))
-            .map(|(k, liars)| Lie::new(liars, seats, until_s, Some(k) == last_liars))
+            .map(|(_, liars)| Lie::new(liars, seats, until_s))
             .collect();
         let liar_ranks = lots.ranks(Purpose::Liars, 0, seats);
         let liars = lies.iter().map(|lie| lie.count).max().unwrap_or(0);
@@ -205,6 +199,8 @@ impl Script {
             liar_ranks,
             flooded: false,
             down: false,
+            at_s: 0.0,
+            last_flood: None,
         }
     }
 
@@ -216,6 +212,8 @@ impl Script {
         self.lies.iter_mut().for_each(|lie| lie.cue(at_s));
         self.drowning.iter_mut().for_each(|undertow| undertow.on = undertow.schedule.is_on(at_s));
         self.flooded = self.floods.iter().any(|(_, load)| load.schedule.during(next).next().is_some());
+        self.last_flood = self.floods.iter().position(|(_, load)| load.on).or(self.last_flood);
+        self.at_s = at_s;
         self.down = self.restarts.iter().any(|schedule| schedule.is_on(at_s));
     }
 
@@ -234,11 +232,38 @@ impl Script {
         holding.find_map(|lie| Some((lie.playing?, lie)))
     }
 
+    pub fn last_flood(&self) -> Option<&Attack> {
+        self.last_flood.map(|table| &self.floods[table].0)
+    }
+
+    /// That of the searching liars, if any are at work.
+    pub fn goal(&self) -> Option<Goal> {
+        self.lies.iter().rev().find_map(|lie| lie.playing.and(lie.goal))
+    }
+
     pub fn has_search(&self) -> bool {
         self.lies.iter().any(|lie| lie.goal.is_some())
     }
 
-    pub fn drowning(&self, seat: usize) -> impl Iterator<Item = &Drowning> {
-        self.drowning.iter().filter(move |it| it.on && it.seats[seat]).map(|it| &it.table)
+    /// Whether a seat ever lies in a way that needs a key of its own.
+    pub fn sends_for_itself(&self, seat: usize) -> bool {
+        self.lies.iter().any(|lie| self.liar_ranks[seat] < lie.count && needs_a_key(lie.strategy))
     }
+
+    /// What drowns a seat's way to its collectors.
+    pub fn drowning(&self, seat: usize) -> impl Iterator<Item = &Drowning> {
+        let those = self.drowning.iter().filter(move |it| it.on && it.table.fraction < 1.0 && it.seats[seat]);
+        those.map(|it| &it.table)
+    }
+
+    /// What drowns the whole cell, and so its collectors' way to the judges.
+    pub fn drowning_all(&self) -> impl Iterator<Item = &Drowning> {
+        self.drowning.iter().filter(|it| it.on && it.table.fraction >= 1.0).map(|it| &it.table)
+    }
+}
+
+/// A router behind a collector can lie only about its traffic.
+pub(crate) fn needs_a_key(strategy: Strategy) -> bool {
+    use Strategy::*;
+    matches!(strategy, Equivocate | Replay | Future | Spam | Search)
 }

@@ -4,13 +4,14 @@ use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::sync::Arc;
 
+use floodwatch_model::groups::Tolerance;
 use floodwatch_model::names::{CellName, RegionName, VantageId};
-use floodwatch_model::target::Target;
-use floodwatch_model::topology::{Cell, Seat, Server, Topology, TopologyError};
+use floodwatch_model::topology::{Cell, Parts, Server, Topology, TopologyError};
 use ipnet::IpNet;
 use rand::Rng;
 
 use crate::draw::{Purpose, stream};
+use crate::layout;
 use crate::scenario::{Expect, Flood, Kind, Scenario, Servers};
 use crate::schedule::Spell;
 use crate::script::Script;
@@ -62,8 +63,8 @@ pub struct TrueFlood {
 /// Whether an alarm may name a prefix for a flood on `target`: it lies inside, is at most 4 bits wider, or is
 /// the /24 or /48 around it, since alarms name nothing finer.
 pub fn fits(named: &IpNet, target: &IpNet) -> bool {
-    let is_tight =
-        || target.prefix_len() - named.prefix_len() <= 4 || *named == Target::of(target.addr()).into();
+    let narrowest = if target.addr().is_ipv4() { 24 } else { 48 };
+    let is_tight = || target.prefix_len() - named.prefix_len() <= 4 || named.prefix_len() >= narrowest;
     target.contains(named) || named.contains(target) && is_tight()
 }
 
@@ -97,7 +98,7 @@ impl World {
         let cell = |site: &Site| Cell {
             name: site.name(),
             region: Self::region_name(site.region),
-            roster: site.vantages.clone().map(|k| Seat::new(VantageId(k as u32))).collect(),
+            roster: site.vantages.clone().map(layout::seat).collect(),
             judges: Vec::new(),
         };
         self.sites.iter().map(cell).collect()
@@ -111,13 +112,15 @@ impl World {
             Server { name: name.parse().expect("a valid name"), domain: name, member: k < members }
         };
         let cluster = "drill".parse().expect("a valid name");
-        Topology::new(
+        Topology::try_from(Parts {
             cluster,
-            1,
-            fleet.tolerated_liars,
-            (0..fleet.servers).map(server).collect(),
-            self.cells(),
-        )
+            revision: 1,
+            tolerance: Tolerance { share: fleet.tolerated_liars, most: None },
+            servers: (0..fleet.servers).map(server).collect(),
+            cells: self.cells(),
+            collectors: self.collectors(),
+            prefixes: Arc::default(),
+        })
     }
 
     /// The servers, by index, that a fault or junk hits during `spell`. The busiest is the ledger member
@@ -156,7 +159,7 @@ impl World {
     /// The sum of a cell's vantages' normal packet rates.
     pub fn normal_pps(&self, cell: usize) -> f64 {
         let site = &self.sites[cell];
-        site.vantages.clone().map(|k| Link::new(&self.scenario, site.region, k).normal_pps()).sum()
+        site.vantages.clone().map(|k| Link::new(&self.scenario, site, k).normal_pps()).sum()
     }
 
     /// The vantages of a cell that are lying at `at_s`.

@@ -1,15 +1,15 @@
 //! Where each method breaks as liars grow and honest vantages fall silent, against our stated bounds.
 
-use floodwatch_detect::Bounds;
+use floodwatch_judge::links::Bounds;
 use floodwatch_model::status::Status;
 use floodwatch_synth::share_of;
 use plotters::style::RGBColor;
 use rayon::prelude::*;
 
 use super::Effort;
-use crate::case::{Case, QUARTER};
+use crate::case::{Case, QUARTER, bounds};
 use crate::plot::{self, Line, Panel};
-use crate::rig::Rig;
+use crate::rig::{Rig, Tests};
 use crate::rivals::Method;
 use crate::table::{Results, percent};
 
@@ -56,7 +56,7 @@ impl Outcome {
 
 /// Each method's worst outcome for each cell, read every tick from 2 s to 3 s. The first `flooded` are.
 pub fn outcomes(case: &Case, flooded: usize) -> [Vec<Outcome>; Method::ALL.len()] {
-    let mut rig = Rig::new(&case.scenario());
+    let mut rig = Rig::new(&case.scenario(), Tests::Links);
     let mut worst = Method::ALL.map(|_| vec![Outcome::Right; case.regions]);
     for tick in 40..60 {
         rig.run_until(f64::from(tick) * 0.05);
@@ -91,7 +91,7 @@ struct Point {
 }
 
 pub fn run(effort: &Effort) -> Results {
-    let bounds = Bounds::new(effort.largest_cell(), QUARTER.liars);
+    let bounds = bounds(effort.largest_cell(), QUARTER.liars);
     let places: Vec<_> = SILENT.into_iter().flat_map(|silent| LIARS.map(|liars| (liars, silent))).collect();
     let measure = |(liars, silent)| {
         let cases = cases(bounds.roster, effort.seed, liars, silent);

@@ -2,11 +2,11 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use floodwatch_detect::Bounds;
+use floodwatch_judge::links::Bounds;
 use rayon::prelude::*;
 
 use super::Effort;
-use crate::case::{Case, QUARTER, THIRD, Threat};
+use crate::case::{Case, QUARTER, THIRD, Threat, bounds};
 use crate::review::Review;
 use crate::table::{Results, entry};
 
@@ -68,7 +68,7 @@ pub fn run(effort: &Effort) -> Results {
         let witnesses = runs().map(|(_, (_, witnesses))| witnesses).max()?;
         let review: Review = runs().map(|(_, (review, _))| review.clone()).sum();
         let (days, Bounds { liars, margin, .. }) =
-            (review.played_s / DAY_S, Bounds::new(roster, threat.liars));
+            (review.played_s / DAY_S, bounds(roster, threat.liars));
         // The rule of three: with no event in d days, the rate is under 3/d at 95% confidence.
         let bound = if review.false_alarms == 0 { format!("under {:.2}", 3.0 / days) } else { String::new() };
         Some(vec![

@@ -9,7 +9,7 @@ use crate::table::Results;
 pub fn run(effort: &Effort) -> Results {
     let mut results = Results::default();
     let demands: Vec<_> = [1, 1000].into_iter().flat_map(demands).collect();
-    grid("Evidence: the rate given, as a share of the true one", &demands, effort, &mut results);
+    grid("Evidence: the slowest alarm, with its victims named", &demands, effort, &mut results);
     results
 }
 
@@ -33,7 +33,7 @@ fn demands(sampling: u32) -> Vec<Demand> {
         let what = sampled(&format!("{kind} on {name}"), sampling);
         let cases = move |case: Case| {
             let keys = format!("targets = [{targets}]; at_s = 1.021; for_s = 3");
-            let case = case.sampled(sampling).lasting(6.0).flood(kind, 4.0, keys);
+            let case = case.with_victims().sampled(sampling).lasting(6.0).flood(kind, 4.0, keys);
             ["search steer", "suppress"].map(|strategy| case.clone().liars(strategy)).into()
         };
         Demand { measure: Measure::Evidence, ..Demand::new(what, 2000.0, cases) }

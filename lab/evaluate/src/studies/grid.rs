@@ -28,8 +28,6 @@ pub enum Measure {
     Lingering,
     /// Also demands that the evidence is complete.
     Evidence,
-    /// Demands only that no kind is wrong.
-    Kind,
 }
 
 impl Demand {
@@ -52,7 +50,6 @@ impl Demand {
         match self.measure {
             Measure::Slowest | Measure::Lingering => faults,
             Measure::Evidence => [faults, review.evidence_faults()].concat(),
-            Measure::Kind => review.kind_faults(),
         }
     }
 
@@ -64,8 +61,7 @@ impl Demand {
             (Measure::Slowest, Some(ms)) if ms < self.from_ms => "sooner".into(),
             (Measure::Slowest, Some(ms)) => milliseconds(ms - self.from_ms),
             (Measure::Lingering, _) => milliseconds(review.lingered_s * 1000.0),
-            (Measure::Evidence, _) => format!("{:.1}%", review.rate_share * 100.0),
-            (Measure::Kind, _) => format!("{} of {}", review.uncalled, caught.count()),
+            (Measure::Evidence, Some(ms)) => milliseconds(ms),
         }
     }
 }

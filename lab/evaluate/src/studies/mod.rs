@@ -5,7 +5,6 @@ mod calm;
 mod evidence;
 mod grid;
 mod harsher;
-mod kinds;
 mod liars;
 mod life;
 mod loss;
@@ -27,10 +26,8 @@ pub enum Study {
     Targets,
     /// Every liar strategy
     Liars,
-    /// The kind, targets and rate that alarms give
+    /// The victims that alarms name, with both tests
     Evidence,
-    /// The kind that a verdict would give, in bursts, crowds, noise and loss
-    Kinds,
     /// Rougher traffic and mixed troubles, beyond the targets
     Harsher,
     /// Up to 95% of the datagrams lost
@@ -76,7 +73,6 @@ impl Study {
             Self::Targets => targets::run(effort),
             Self::Liars => liars::run(effort),
             Self::Evidence => evidence::run(effort),
-            Self::Kinds => kinds::run(effort),
             Self::Harsher => harsher::run(effort),
             Self::Loss => loss::run(effort),
             Self::Life => life::run(effort),
@@ -111,11 +107,6 @@ mod tests {
     #[test]
     fn no_liar_steers_the_evidence() {
         assert_met(Study::Evidence, &[(48, 1)]);
-    }
-
-    #[test]
-    fn no_verdict_gives_a_wrong_kind() {
-        assert_met(Study::Kinds, &[(12, 1)]);
     }
 
     #[test]

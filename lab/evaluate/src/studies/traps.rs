@@ -1,7 +1,7 @@
 //! Three ways in which the textbook method fails.
 
-use floodwatch_detect::{geometric_median, length};
-use floodwatch_model::report::{AXES, Score};
+use floodwatch_judge::links::{geometric_median, length};
+use floodwatch_model::link::{AXES, FULL_SCORE, pack_scores};
 use floodwatch_model::status::Status;
 use floodwatch_synth::share_of;
 use rand::rngs::SmallRng;
@@ -19,6 +19,9 @@ use crate::table::{Results, percent};
 /// The squared Mahalanobis distance at which the textbook design alarms.
 const TEXTBOOK_ALARM: f32 = 30.0;
 const LEARNING_TICKS: usize = 200;
+/// A z-score is held as a score of this many steps for each deviation, around the middle of the scale.
+const STEPS: f32 = 2.0;
+const MIDDLE: f32 = 6.0;
 const REGIONS: usize = 8;
 
 pub fn run(effort: &Effort) -> Results {
@@ -44,9 +47,10 @@ struct Pull {
 fn pull(bare: &Case, liars: f64) -> Pull {
     let mut rng = SmallRng::seed_from_u64(bare.seed);
     let mut merged = |lying| {
-        let mut points = vec![[Score::MAX.deviations(); AXES]; bare.roster];
-        points[lying..].fill_with(|| std::array::from_fn(|_| rng.sample(StandardNormal)));
-        length(geometric_median(&mut points))
+        let mut points = vec![pack_scores([FULL_SCORE; AXES]); bare.roster];
+        let mut score = |_| (MIDDLE + STEPS * rng.sample::<f32, _>(StandardNormal)).round() as u8;
+        points[lying..].fill_with(|| pack_scores(std::array::from_fn(&mut score)));
+        length(geometric_median(&mut points).map(|score| (score - MIDDLE) / STEPS))
     };
     let variance =
         (0..LEARNING_TICKS).map(|_| merged(0).powi(2)).sum::<f32>() / (LEARNING_TICKS * AXES) as f32;

@@ -1,38 +1,37 @@
-//! The searching liars. They overhear every honest report that their cell's first judge gets, and run
+//! The searching liars. They overhear every link report that their cell's first judge gets, and run
 //! a real judge of their own on them. Each slot they try several stories on copies of that judge, and
 //! tell the one that does their goal most good. The best story is kept and varied, so they climb.
+//!
+//! Their claims about victims are not searched: those follow from the traffic that they forge.
 
 mod aim;
 mod story;
 
-use std::sync::Arc;
-use std::time::Duration;
-
-use floodwatch_detect::Judge;
-use floodwatch_model::keys::{FleetSecret, VantageKey};
-use floodwatch_model::report::{self, Authenticator, Report, Verified};
-use floodwatch_model::time::{CALM_BEFORE_CLEAR, Mono, Now, TICK, UnixMs};
+use floodwatch_judge::links::Judge;
+use floodwatch_model::groups::Tolerance;
+use floodwatch_model::keys::Sender;
+use floodwatch_model::link::LinkReport;
+use floodwatch_model::names::VantageId;
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, TICK, UnixMs};
 use floodwatch_model::topology::Cell;
-use floodwatch_model::verdict::Ruling;
+use floodwatch_model::verdict::{FloodKind, Ruling};
+use floodwatch_model::wire::{self, Envelope, Kind, links};
 use rand::rngs::SmallRng;
 
 use self::aim::Reaction;
-pub(crate) use self::aim::Victims;
 use self::story::Story;
+use crate::fleet::true_clocks;
 use crate::scenario::Goal;
 
 /// How many neighbours of the best story are tried in each slot.
 const VARIATIONS: usize = 3;
 
-#[derive(Clone)]
 pub(crate) struct Coalition {
     judge: Judge,
-    authenticator: Arc<Authenticator>,
-    /// Honest reports, with the time at which each reaches the judge.
-    in_flight: Vec<(UnixMs, Verified)>,
-    /// The newest from each seat.
-    honest: Vec<Report>,
-    victims: Victims,
+    first: VantageId,
+    /// Pages, with the time at which each reaches the judge.
+    in_flight: Vec<(UnixMs, Vec<u8>)>,
+    kinds: Vec<FloodKind>,
     story: Story,
     told: UnixMs,
     /// When its judge last found an attack.
@@ -41,13 +40,13 @@ pub(crate) struct Coalition {
 }
 
 impl Coalition {
-    pub fn new(cell: &Cell, tolerated: f64, secret: &FleetSecret, victims: Victims, rng: SmallRng) -> Self {
+    /// The cell's vantages have consecutive numbers. `kinds` are those of the floods that it ever has.
+    pub fn new(cell: &Cell, tolerance: Tolerance, kinds: Vec<FloodKind>, rng: SmallRng) -> Self {
         Self {
-            judge: Judge::new(cell, tolerated),
-            authenticator: Arc::new(Authenticator::new([cell], secret)),
+            judge: Judge::new(cell, tolerance),
+            first: cell.roster[0].vantage,
             in_flight: Vec::new(),
-            honest: vec![Report::default(); cell.roster.len()],
-            victims,
+            kinds,
             story: Story::SILENCE,
             told: UnixMs(0),
             alarmed: UnixMs(0),
@@ -55,70 +54,62 @@ impl Coalition {
         }
     }
 
-    pub fn overhear(&mut self, arrives: UnixMs, datagram: &[u8]) {
-        self.in_flight.extend(self.authenticator.open(datagram).map(|verified| (arrives, verified)));
+    pub fn overhear(&mut self, arrives: UnixMs, page: &[u8]) {
+        self.in_flight.push((arrives, page.to_vec()));
     }
 
     /// Brings its own judge up to `time`.
     pub fn follow(&mut self, time: UnixMs) {
-        for (_, verified) in self.in_flight.extract_if(.., |(arrives, _)| *arrives <= time) {
-            if self.judge.on_report(now(time), &verified).is_ok() {
-                self.honest[verified.seat()] = *verified.report();
+        let now = true_clocks(time);
+        for (_, page) in self.in_flight.extract_if(.., |(arrives, _)| *arrives <= time) {
+            let Ok(Envelope { sender, header, .. }) = Envelope::parse(&page) else { continue };
+            if header.kind == Kind::Links {
+                let copy = if let Sender::Collector(id) = sender { id.0 as usize % 2 } else { 0 };
+                _ = links::read(&page[wire::HEADER_LEN..][..page.len() - wire::MIN_LEN], |vantage, age_ms, report| {
+                    let end = UnixMs(header.stamp.0.saturating_sub(age_ms));
+                    self.judge.on_report(now, copy, (vantage.0 - self.first.0) as usize, end, report);
+                });
             }
         }
-        if self.judge.poll(now(time)).is_some_and(|finding| finding.ruling == Ruling::Attack) {
+        if self.judge.poll(now).is_some_and(|finding| finding.ruling == Ruling::Attack) {
             self.alarmed = time;
         }
     }
 
-    /// Chooses a story, and gives each liar's datagram if the story is new or a tick has passed.
-    pub fn speak(&mut self, goal: Goal, time: UnixMs, liars: &[&VantageKey]) -> Vec<[u8; report::LEN]> {
-        // An alarm closes only after a long enough calm, so flapping must wait that out.
-        let closing = time.since(self.alarmed) <= CALM_BEFORE_CLEAR + 4 * TICK;
-        let goal = if goal == Goal::Flap && closing { Goal::Suppress } else { goal };
-        let mut stories = vec![Story::SILENCE];
-        stories.extend(Story::extremes());
+    /// An alarm closes only after a long enough calm, so flapping must wait that out.
+    pub fn aim(&self, goal: Goal, time: UnixMs) -> Goal {
+        let is_closing = time.since(self.alarmed) <= CALM_BEFORE_CLEAR + 4 * TICK;
+        if goal == Goal::Flap && is_closing { Goal::Suppress } else { goal }
+    }
+
+    /// Chooses a story, and gives each liar's report and stamp if the story is new or a tick has passed.
+    pub fn speak(&mut self, aim: Goal, time: UnixMs, seats: &[usize]) -> Vec<(UnixMs, LinkReport)> {
+        let mut stories = Story::extremes().to_vec();
         stories.extend((0..VARIATIONS).map(|_| self.story.varied(&mut self.rng)));
-        // Ties go to the last. Steering pays only once enough honest mistakes come, so it waits ready.
+        // Ties go to the last.
         stories.push(self.story);
-        if goal == Goal::Steer {
-            stories.push(Story::of(self.victims.best_frame(&self.honest)));
-        }
-        let tried = stories.into_iter().map(|story| {
-            let datagrams: Vec<_> =
-                story.reports(time, liars.len()).zip(liars).map(|(it, key)| it.seal(key)).collect();
-            let harm = self.victims.harm(goal, &self.reaction(time, &datagrams), time);
-            (harm, story, datagrams)
-        });
-        let (_, best, datagrams) = tried.max_by(|a, b| a.0.total_cmp(&b.0)).expect("there are stories");
+        let harm = |story| (self.reaction(time, story, seats).harm(aim, &self.kinds, time), story);
+        let (_, best) = stories.into_iter().map(harm).max_by(|a, b| a.0.total_cmp(&b.0)).expect("not empty");
         if best == std::mem::replace(&mut self.story, best) && time.since(self.told) < TICK {
             return Vec::new();
         }
         self.told = time;
-        tell(&mut self.judge, &self.authenticator, time, &datagrams);
-        datagrams
+        tell(&mut self.judge, time, best, seats);
+        best.reports(time, seats.len()).collect()
     }
 
-    fn reaction(&self, time: UnixMs, datagrams: &[[u8; report::LEN]]) -> Reaction {
+    fn reaction(&self, time: UnixMs, story: Story, seats: &[usize]) -> Reaction {
         let mut judge = self.judge.clone();
-        tell(&mut judge, &self.authenticator, time, datagrams);
+        tell(&mut judge, time, story, seats);
         // A judge repeats an unchanged finding only once a tick.
-        let next_tick = now(time) + TICK;
-        Reaction {
-            finding: judge.poll(now(time)).or_else(|| judge.poll(next_tick)),
-            view: judge.view(next_tick),
-        }
+        let next_tick = true_clocks(time) + TICK;
+        Reaction { finding: judge.poll(true_clocks(time)).or_else(|| judge.poll(next_tick)), view: judge.view(next_tick) }
     }
 }
 
-fn tell(judge: &mut Judge, authenticator: &Authenticator, time: UnixMs, datagrams: &[[u8; report::LEN]]) {
-    for datagram in datagrams {
-        // A refused report is a move like any other: it changes nothing.
-        let _ = authenticator.open(datagram).and_then(|verified| judge.on_report(now(time), &verified));
+fn tell(judge: &mut Judge, time: UnixMs, story: Story, seats: &[usize]) {
+    for ((end, report), &seat) in story.reports(time, seats.len()).zip(seats) {
+        // As a server does, it counts a page from a clock that is ahead from its arrival.
+        judge.on_report(true_clocks(time), 0, seat, end.min(time), report);
     }
-}
-
-/// The clocks of a machine that has the true time.
-pub fn now(time: UnixMs) -> Now {
-    Now { wall: time, mono: Mono(Duration::from_millis(time.0)) }
 }

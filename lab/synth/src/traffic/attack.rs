@@ -1,91 +1,76 @@
 //! What each kind of flood sends, and where.
 
-use floodwatch_model::target::Target;
+use floodwatch_model::link::{AXES, Axis};
+use floodwatch_model::sample::Sample;
 use ipnet::IpNet;
 use rand::Rng;
 use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use wide::f32x8;
 
-use super::tally::{Mix, Tally};
-use crate::draw::Draw;
+use super::packets::Block;
 use crate::scenario::Kind;
 
-/// Up to this many of a carpet's prefixes are counted in each slot. The others are no busier.
-const CARPET_PREFIXES: usize = 16;
-
-/// Spreads samples evenly over a prefix.
-fn cover(block: Target, mut samples: u64, tally: &mut Tally, rng: &mut SmallRng) {
-    if !block.is_wide() {
-        return tally.add_prefix(block, samples);
-    }
-    let (first, prefixes) = (u64::from(rng.random::<u32>()), 1u64 << block.width());
-    let counted = prefixes.min(CARPET_PREFIXES as u64) as usize;
-    let mut counts = [0; CARPET_PREFIXES];
-    counts[0] = rng.binomial(samples, counted as f32 / prefixes as f32);
-    // Halving again and again, so that few draws wait for another.
-    for parts in (0..counted.ilog2()).map(|halvings| 1 << halvings) {
-        for k in 0..parts {
-            counts[parts + k] = rng.heads(counts[k]);
-            counts[k] -= counts[parts + k];
-        }
-    }
-    // Where most prefixes go uncounted, those counted stand for the ones that got a packet.
-    let least = u64::from(prefixes > counted as u64);
-    for (number, &count) in (first..).zip(&counts[..counted]) {
-        let count = count.max(least).min(samples);
-        tally.add_prefix(block.nth(number), count);
-        samples -= count;
-    }
-}
+/// The hosts of a botnet, or the reflectors that one attack uses.
+const SENDERS: u32 = 20_000;
 
 /// One `[[flood]]` table's packets.
 #[derive(Clone, Debug)]
 pub(crate) struct Attack {
     kind: Kind,
     /// They get equal shares. With none, the packets go where normal traffic goes.
-    blocks: Vec<Target>,
+    blocks: Vec<Block>,
+    length: u16,
 }
 
 impl Attack {
-    /// Any kind but a carpet picks one victim inside each target.
+    /// Any kind but a carpet picks one host inside each target.
     pub fn new(kind: Kind, targets: &[IpNet], rng: &mut SmallRng) -> Self {
         let narrowed = |&target| match kind {
-            Kind::Carpet => Target::around(target),
-            _ => Target::around(target).nth(rng.random()),
+            Kind::Carpet => Block::from(target),
+            _ => Block::from(target).narrowed(0, rng),
         };
-        Self { kind, blocks: targets.iter().map(narrowed).collect() }
+        Self { kind, blocks: targets.iter().map(narrowed).collect(), length: rng.random_range(64..136) }
     }
 
-    pub(super) fn is_aimed(&self) -> bool {
-        !self.blocks.is_empty()
-    }
-
-    /// `packets` is how many it sends in the slot, before sampling.
-    pub(super) fn mix(&self, packets: f32, normal: Mix) -> Mix {
-        let udp = |mean_bytes, bytes_deviation, senders| Mix {
-            mean_bytes,
-            bytes_deviation,
-            senders,
-            ..Mix::default()
+    /// Its packets' classes. None for a mimic, which has the link's own.
+    pub(super) fn mix(&self) -> Option<f32x8> {
+        let of = |shares: &[(Axis, f32)]| {
+            let mut mix = [0.0; AXES];
+            shares.iter().for_each(|&(class, share)| mix[class as usize] = share);
+            Some(mix.into())
         };
         match self.kind {
-            Kind::Udp | Kind::Carpet => udp(100.0, 25.0, packets / 8.0),
-            Kind::Syn => Mix { tcp: 1.0, syn: 1.0, ..udp(64.0, 4.0, f32::INFINITY) },
-            Kind::Amplification => Mix { reflected: 1.0, ..udp(1250.0, 350.0, packets / 20.0) },
-            Kind::Mimic => normal,
+            Kind::Udp | Kind::Carpet => of(&[(Axis::SmallUdp, 1.0)]),
+            Kind::Syn => of(&[(Axis::Syn, 1.0)]),
+            Kind::Amplification => of(&[(Axis::Reflected, 0.5), (Axis::Fragment, 0.5)]),
+            Kind::Mimic => None,
         }
     }
 
-    /// `mean` is how many samples it gives on average.
-    pub(super) fn send(&self, mean: f32, mix: &Mix, tally: &mut Tally, rng: &mut SmallRng) {
-        let counted = tally.count(mean, mix, rng);
-        tally.pick(counted, rng, |_, draw| {
-            self.blocks[((draw >> 40) as usize * self.blocks.len()) >> 24].nth(draw)
-        });
-        let mut samples = counted.samples;
-        for (k, &block) in self.blocks.iter().enumerate() {
-            let share = rng.binomial(samples, 1.0 / (self.blocks.len() - k) as f32);
-            cover(block, share, tally, rng);
-            samples -= share;
-        }
+    /// One of its packets. `normal` gives one of the link's own.
+    pub(super) fn packet(&self, rng: &mut SmallRng, normal: impl FnOnce(&mut SmallRng) -> Sample) -> Sample {
+        let [high, other] = std::array::from_fn(|_| rng.random_range(1024..=u16::MAX));
+        let sender = rng.random_range(0..SENDERS).wrapping_mul(0x9e37_79b9);
+        let udp = |source_port, destination_port, flags, length| Sample {
+            source: sender,
+            protocol: Sample::UDP,
+            source_port,
+            destination_port,
+            flags,
+            length,
+            ..Sample::default()
+        };
+        let packet = match self.kind {
+            Kind::Udp | Kind::Carpet => udp(high, other, 0, self.length),
+            Kind::Syn => Sample { source: rng.random(), protocol: Sample::TCP, ..udp(high, 443, Sample::SYN, 64) },
+            Kind::Amplification => match other % 4 {
+                0 => udp(53, high, Sample::FRAGMENT, 1514),
+                1 => udp(0, 0, Sample::FRAGMENT, 900),
+                _ => udp(53, high, 0, 1300),
+            },
+            Kind::Mimic => normal(rng),
+        };
+        Sample { destination: self.blocks.choose(rng).map_or(packet.destination, |it| it.any(rng)), ..packet }
     }
 }

@@ -1,111 +1,96 @@
 //! The traffic that one vantage watches.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
-use std::ops::Range;
-
-use floodwatch_model::counters::{Counters, Measured, SLOT, TOP_TARGETS};
-use floodwatch_model::target::Target;
-use floodwatch_model::time::TICK;
-use ipnet::IpNet;
+use floodwatch_model::link::{AXES, Axis};
+use floodwatch_model::sample::Sample;
+use floodwatch_model::time::TICK_MS;
+use floodwatch_score::Counts;
+use rand::Rng;
 use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
+use rand_distr::Exp1;
+use wide::f32x8;
 
 use super::attack::Attack;
-use super::tally::{Counted, Mix, Tally};
-use super::{Wander, Weather};
-use crate::draw::{Draw, Purpose, real, stream};
+use super::packets::{self, Block};
+use super::{SLOT, SLOT_MS, Wander, Weather};
+use crate::draw::{Draw, Purpose, stream};
 use crate::scenario::Scenario;
+use crate::world::Site;
 
-const SLOTS_PER_TICK: usize = (TICK.as_millis() / SLOT.as_millis()) as usize;
+const SLOTS_PER_TICK: u8 = (TICK_MS / SLOT_MS) as u8;
 /// Half of a tick's variance comes from a level that holds for a tick, which a short confirmation
 /// cannot average away. A tick straddles two levels, which leaves 0.68 of their variance.
 const HELD_GAIN: f32 = 0.857;
 /// The other half comes anew with each slot, and five slots leave a fifth of its variance.
 const SLOT_GAIN: f32 = 1.581;
-
-const DESTINATIONS: usize = TOP_TARGETS + 4;
-const V6_SHARE: f32 = 0.25;
-
-/// In one stream and slot. It keeps the sums of the wildest scenario inside 64 bits.
+/// In one slot. It keeps the sums of the wildest scenario finite.
 const MOST_PACKETS: f32 = 1e12;
+/// The packets a second that a calm cell describes, and the bounds on one vantage's part of those.
+const DESCRIBED_IN_A_CELL: f32 = 10_000.0;
+const DESCRIBED: [f32; 2] = [4.0, 250.0];
+/// Like a router at its limit, a vantage describes no more than this many times its usual packets.
+const DESCRIBED_LIMIT: f32 = 8.0;
 
-/// Where normal traffic goes.
-pub(crate) fn customers() -> [IpNet; 2] {
-    [
-        IpNet::new_assert(IpAddr::V4(Ipv4Addr::new(100, 64, 0, 0)), 10),
-        IpNet::new_assert(IpAddr::V6(Ipv6Addr::new(0x3fff, 0, 0, 0, 0, 0, 0, 0)), 32),
-    ]
-}
-
-fn any_customer(rng: &mut SmallRng) -> Target {
-    let draw: u64 = rng.random();
-    Target::around(customers()[usize::from(draw >> 62 == 0)]).nth(draw)
+/// What a link carries on top of its normal traffic, in multiples of that.
+pub(crate) struct Load<'a> {
+    pub surge: f32,
+    pub attacks: &'a [(&'a Attack, f32)],
 }
 
 #[derive(Clone, Debug)]
 pub(crate) struct Link {
     /// In one slot.
     packets: f32,
-    mix: Mix,
-    /// The busy prefixes, two wider ones around the busiest, and all customers.
-    destinations: [Target; DESTINATIONS],
-    /// Each busy prefix's share of what those before it leave.
-    shares: [f32; TOP_TARGETS],
-    /// Where each wider destination's part of the rest ends, from 0 to 1.
-    wide_ends: [f32; DESTINATIONS - TOP_TARGETS - 1],
+    udp: f32,
+    /// These two are shares of the TCP packets, ...
+    syn: f32,
+    rst: f32,
+    /// ... these two of the UDP packets, ...
+    reflected: f32,
+    small: f32,
+    /// ... and this one of all.
+    icmp: f32,
     noise: f32,
-    sampling: u32,
+    sampling: f32,
+    /// The packets that one described packet stands for.
+    stride: f32,
+    /// How many described packets are due before the next one is: an exponential draw.
+    until_next: f32,
     held: Wander,
-    /// On the rate in each slot that `held` lasts. Drawn together, they do not hold their slots up.
-    jitters: [f32; SLOTS_PER_TICK],
-    slots_held: usize,
+    slots_held: u8,
     rng: SmallRng,
+    popular: Box<Popular>,
 }
 
+/// A link's busy prefixes, with the share of the busiest. The second has half of that, and so on.
+#[derive(Clone, Debug)]
+struct Popular([Block; 4], f32);
+
 impl Link {
-    pub fn new(scenario: &Scenario, region: usize, vantage: usize) -> Self {
+    pub fn new(scenario: &Scenario, site: &Site, vantage: usize) -> Self {
         let traffic = &scenario.traffic;
         let mut rng = stream(scenario.seed, Purpose::Link, [vantage, 0]);
-        let size = (traffic.size_sigma as f32 * rng.normal()).exp();
-        let packets = traffic.median_pps as f32 * size * SLOT.as_secs_f32();
-        let mix = Mix {
-            tcp: rng.random_range(0.45..0.92),
-            icmp: rng.between(0.005, 0.05),
-            syn: rng.between(0.008, 0.08),
-            reflected: rng.between(0.01, 0.2),
-            mean_bytes: rng.random_range(400.0..1100.0),
-            bytes_deviation: 600.0,
-            senders: packets / rng.between(2.0, 20.0),
-        };
+        let pps = traffic.median_pps as f32 * (traffic.size_sigma as f32 * rng.normal()).exp();
         // A region has a few prefixes that are busy at many of its vantages, as a cache's or a cloud's are.
-        let busiest = rng.between(0.03, 0.4);
-        let [first, second, third, fourth] = std::array::from_fn(|rank| {
-            let mut popular = stream(scenario.seed, Purpose::Popular, [region, rank]);
-            any_customer(if rng.random_bool(0.6) { &mut popular } else { &mut rng })
+        let popular = std::array::from_fn(|rank| {
+            let mut shared = stream(scenario.seed, Purpose::Popular, [site.region, rank]);
+            Block::any_customer(if rng.random_bool(0.6) { &mut shared } else { &mut rng })
         });
-        let (neighbours, step) = (rng.between(0.02, 0.4), if first.is_v6() { 8 } else { 4 });
-        let beyond = (1.0 - neighbours).powi(2);
-        let [v4, v6] = customers().map(Target::around);
+        let described = (DESCRIBED_IN_A_CELL / site.vantages.len() as f32).clamp(DESCRIBED[0], DESCRIBED[1]);
         Self {
-            packets,
-            mix,
-            destinations: [
-                first,
-                second,
-                third,
-                fourth,
-                first.widened(step),
-                first.widened(2 * step),
-                v4,
-                v6,
-            ],
-            shares: [busiest, busiest / 2.0, busiest / 3.0, busiest / 4.0],
-            wide_ends: [neighbours, 1.0 - beyond, 1.0 - beyond * V6_SHARE],
+            packets: pps * SLOT.as_secs_f32(),
+            udp: rng.random_range(0.08..0.55),
+            syn: rng.between(0.008, 0.08),
+            rst: rng.between(0.001, 0.02),
+            reflected: rng.between(0.01, 0.2),
+            small: rng.between(0.03, 0.3),
+            icmp: rng.between(0.001, 0.02),
             noise: traffic.noise as f32,
-            sampling: traffic.sampling,
+            sampling: traffic.sampling as f32,
+            stride: (pps / described).max(traffic.sampling as f32).ceil(),
+            until_next: rng.sample(Exp1),
             held: Wander::from_fn(|| 1.0),
-            jitters: [1.0; SLOTS_PER_TICK],
             slots_held: rng.random_range(0..SLOTS_PER_TICK),
+            popular: Box::new(Popular(popular, rng.between(0.03, 0.4))),
             rng,
         }
     }
@@ -114,156 +99,106 @@ impl Link {
         f64::from(self.packets) / SLOT.as_secs_f64()
     }
 
-    /// The next slot. `surge` and each attack's level are multiples of the normal rate.
-    pub fn slot<'a, 'b>(
-        &'b mut self,
-        scratch: &'b mut Scratch,
-        weather: &Weather,
-        surge: f32,
-        attacks: impl Iterator<Item = (&'a Attack, f32)>,
-    ) -> Slot<'b> {
+    /// The next slot's counts. The packets that it describes are added to `samples`.
+    pub fn slot(&mut self, weather: &Weather, load: &Load, samples: &mut Vec<Sample>) -> Counts {
         self.slots_held = (self.slots_held + 1) % SLOTS_PER_TICK;
         if self.slots_held == 0 {
             self.held = Wander::from_fn(|| 1.0 + HELD_GAIN * self.noise * self.rng.heavy());
-            self.jitters = std::array::from_fn(|_| self.jitter());
         }
         let wander = self.held.zip(weather.now, |own, shared| own * shared);
-        let normal_packets = self.packets * weather.now.rate;
-        scratch.tally.restart(self.sampling);
-        let mut crowd = 1.0 + surge;
-        for (attack, level) in attacks {
-            if attack.is_aimed() {
-                let jitter = self.jitter();
-                let mean = self.mean_samples(normal_packets * level * jitter);
-                let mix = attack.mix(normal_packets * level, self.mix(&wander, weather.now.rate * level));
-                attack.send(mean, &mix, &mut scratch.tally, &mut self.rng);
-            } else {
-                crowd += level;
-            }
+        let mix = self.mix(&wander);
+        let normal = wander.rate * (1.0 + load.surge) * self.jitter();
+        let (mut means, mut level) = (mix * normal, normal);
+        let flood = if load.attacks.is_empty() { 0.0 } else { weather.now.rate * self.jitter() };
+        for (attack, intensity) in load.attacks {
+            means += attack.mix().unwrap_or(mix) * (flood * intensity);
+            level += flood * intensity;
         }
-        let mean = self.mean_samples(self.packets * wander.rate * crowd * self.jitters[self.slots_held]);
-        // A copy can stay in registers.
-        let mut rng = self.rng.clone();
-        scratch.normal = scratch.tally.count(mean, &self.mix(&wander, weather.now.rate * crowd), &mut rng);
-        scratch.busiest = wander.busiest;
-        self.share_out(0..1, &mut rng, scratch);
-        let shared = if self.first_stays_busiest(scratch) { 1 } else { TOP_TARGETS };
-        self.share_out(1..shared, &mut rng, scratch);
-        self.rng = rng;
-        Slot { picks_seed: Some(self.rng.random()), link: self, scratch, shared }
+        // The router's limit, or its being below one sample, changes what a sample stands for.
+        let stride = self.stride * (level / DESCRIBED_LIMIT).max(1.0);
+        self.until_next -= self.packets * level / stride;
+        while self.until_next < 0.0 {
+            self.until_next += self.rng.sample::<f32, _>(Exp1);
+            let mut along = self.rng.random::<f32>() * level;
+            let attack = load.attacks.iter().find(|(_, intensity)| {
+                along -= flood * intensity;
+                along < 0.0
+            });
+            let normal = |rng: &mut SmallRng| self.popular.packet(mix, self.udp, rng);
+            let packet = match attack {
+                Some((attack, _)) => attack.packet(&mut self.rng, normal),
+                None => normal(&mut self.rng),
+            };
+            samples.push(Sample { weight: stride as u32, ..packet });
+        }
+        let means = (means * self.packets).fast_min(MOST_PACKETS.into()) / self.sampling;
+        let mut counts = self.rng.poissons(means.to_array());
+        counts[Axis::Packets as usize] = f32x8::new(counts).reduce_add();
+        Counts { samples: counts[Axis::Packets as usize], packets: (f32x8::new(counts) * self.sampling).into() }
     }
 
     fn jitter(&mut self) -> f32 {
         (1.0 + SLOT_GAIN * self.noise * self.rng.heavy()).max(0.0)
     }
 
-    fn mean_samples(&self, packets: f32) -> f32 {
-        packets.min(MOST_PACKETS) / self.sampling as f32
-    }
-
-    /// More legitimate traffic comes from more senders.
-    fn mix(&self, wander: &Wander, crowd: f32) -> Mix {
-        Mix {
-            tcp: 1.0 - (1.0 - self.mix.tcp) * wander.udp,
-            syn: self.mix.syn * wander.syn,
-            reflected: self.mix.reflected * wander.reflected,
-            mean_bytes: self.mix.mean_bytes * wander.size,
-            senders: self.mix.senders * wander.sources * crowd,
-            ..self.mix
-        }
-    }
-
-    /// Whether the other prefixes can wait: none has one chance in 10^8 of passing the first.
-    fn first_stays_busiest(&self, scratch: &Scratch) -> bool {
-        let (first, samples) = (scratch.ends[0], scratch.normal.samples);
-        let second = real(samples - first) * self.shares[1];
-        samples == scratch.tally.counters.samples && real(first) > second + 6.0 * (second.sqrt() + 1.0)
-    }
-
-    /// Gives some of the busy prefixes their samples, after those before them. What they all leave is
-    /// spread too thinly for any other to get two.
-    #[inline(always)]
-    fn share_out(&self, ranks: Range<usize>, rng: &mut SmallRng, scratch: &mut Scratch) {
-        for rank in ranks {
-            let (taken, factor) =
-                if rank == 0 { (0, scratch.busiest) } else { (scratch.ends[rank - 1], 1.0) };
-            let count = rng.binomial(scratch.normal.samples - taken, self.shares[rank] * factor);
-            scratch.ends[rank] = taken + count;
-            scratch.tally.add_prefix(self.destinations[rank], count);
-        }
+    /// Each class's share, with the packets of no class in the place of `Axis::Packets`.
+    fn mix(&self, wander: &Wander) -> f32x8 {
+        let udp = (self.udp * wander.udp).min(1.0);
+        let (syn, reflected) = ((1.0 - udp) * self.syn * wander.syn, udp * self.reflected * wander.reflected);
+        let mut mix = [0.0; AXES];
+        mix[Axis::Syn as usize] = syn;
+        mix[Axis::SynAck as usize] = syn / 2.0;
+        mix[Axis::Rst as usize] = (1.0 - udp) * self.rst;
+        mix[Axis::Reflected as usize] = 0.75 * reflected;
+        mix[Axis::Fragment as usize] = 0.25 * reflected;
+        mix[Axis::Icmp as usize] = self.icmp;
+        mix[Axis::SmallUdp as usize] = udp * self.small;
+        mix[Axis::Packets as usize] = (1.0 - f32x8::new(mix).reduce_add()).max(0.0);
+        mix.into()
     }
 }
 
-/// Where a slot is worked out. One serves any number of links.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Scratch {
-    tally: Tally,
-    normal: Counted,
-    /// The factor on the busiest prefix's share.
-    busiest: f32,
-    /// Where each busy prefix's samples end, with those of normal traffic in that order.
-    ends: [u64; TOP_TARGETS],
-}
-
-/// Picking among normal traffic costs as much as all of the counts, so it waits until it is asked for.
-pub(crate) struct Slot<'a> {
-    link: &'a Link,
-    scratch: &'a mut Scratch,
-    /// How many busy prefixes have had their share.
-    shared: usize,
-    /// Until the picks are made. They have their own stream, so that asking changes no later slot.
-    picks_seed: Option<u64>,
-}
-
-impl Measured for Slot<'_> {
-    fn counts(&self) -> &Counters {
-        &self.scratch.tally.counters
-    }
-
-    fn in_full(&mut self) -> &Counters {
-        if let Some(seed) = self.picks_seed.take() {
-            let rng = &mut SmallRng::seed_from_u64(seed);
-            self.link.share_out(self.shared..TOP_TARGETS, rng, self.scratch);
-            let Scratch { tally, normal, ends, .. } = self.scratch;
-            tally.pick(*normal, rng, |number, draw| {
-                let rank: usize = ends.iter().map(|&end| usize::from(number >= end)).sum();
-                let along = real(draw >> 40) / real(1 << 24);
-                let wider: usize = self.link.wide_ends.iter().map(|&end| usize::from(along >= end)).sum();
-                self.link.destinations[rank + wider * usize::from(rank == TOP_TARGETS)].nth(draw)
-            });
-            tally.name_strays();
-        }
-        self.counts()
+impl Popular {
+    fn packet(&self, mix: f32x8, udp: f32, rng: &mut SmallRng) -> Sample {
+        let pick = |mut along: f32, shares: &[f32]| {
+            shares.iter().position(|share| {
+                along -= share;
+                along < 0.0
+            })
+        };
+        let class = Axis::ALL[pick(rng.random(), mix.as_array_ref()).unwrap_or(0)];
+        let busy = pick(rng.random(), &[1.0, 2.0, 3.0, 4.0].map(|rank| self.1 / rank));
+        let block = busy.map_or_else(|| Block::any_customer(rng), |rank| self.0[rank]);
+        Sample { destination: block.any(rng), ..packets::normal(class, udp, rng) }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use floodwatch_model::time::UnixMs;
+    use rand::SeedableRng;
 
     use super::*;
     use crate::scenario::Kind;
 
-    fn slots(traffic: &str, vantage: usize, attack: Option<&Attack>, count: u64) -> Vec<Counters> {
+    fn slots(traffic: &str, vantage: usize, attack: Option<&Attack>, count: u64) -> (Vec<Counts>, Vec<Sample>) {
         let scenario = Scenario::parse(&format!("duration_s = 1\ntraffic = {{{traffic}}}")).unwrap();
-        let (mut link, mut weather) = (Link::new(&scenario, 0, vantage), Weather::new(&scenario, 0));
+        let site = Site { region: 0, number: 0, vantages: 0..12 };
+        let (mut link, mut weather) = (Link::new(&scenario, &site, vantage), Weather::new(&scenario, 0));
+        let (attacks, mut samples) = (Vec::from_iter(attack.map(|attack| (attack, 4.0))), Vec::new());
         let slot = |k| {
             weather.move_to(UnixMs(10 * k));
-            let attacks = attack.map(|attack| (attack, 4.0)).into_iter();
-            *link.slot(&mut Scratch::default(), &weather, 0.0, attacks).in_full()
+            link.slot(&weather, &Load { surge: 0.0, attacks: &attacks }, &mut samples)
         };
-        (0..count).map(slot).collect()
+        ((0..count).map(slot).collect(), samples)
     }
 
     /// The mean of the sums over `span` slots, and their deviation as a share of it.
-    fn spread(slots: &[Counters], span: usize) -> (f64, f64) {
-        let sums: Vec<_> =
-            slots.windows(span).map(|it| it.iter().map(|slot| slot.packets as f64).sum()).collect();
+    fn spread(slots: &[Counts], span: usize) -> (f64, f64) {
+        let sum = |slots: &[Counts]| slots.iter().map(|slot| f64::from(slot.on(Axis::Packets))).sum();
+        let sums: Vec<f64> = slots.windows(span).map(sum).collect();
         let mean = sums.iter().sum::<f64>() / sums.len() as f64;
-        (
-            mean,
-            (sums.iter().map(|sum: &f64| (sum / mean - 1.0).powi(2)).sum::<f64>() / sums.len() as f64).sqrt(),
-        )
+        (mean, (sums.iter().map(|sum| (sum / mean - 1.0).powi(2)).sum::<f64>() / sums.len() as f64).sqrt())
     }
 
     fn assert_near(seen: f64, wanted: f64) {
@@ -272,65 +207,37 @@ mod tests {
 
     #[test]
     fn each_noise_is_as_large_as_the_scenario_says() {
-        let (mean, own) = spread(&slots("size_sigma = 0, common_noise = 0", 0, None, 200_000), 5);
+        let (mean, own) = spread(&slots("size_sigma = 0, common_noise = 0", 0, None, 200_000).0, 5);
         assert_near(mean, 10_000.0);
         assert_near(own, 0.08);
-        assert_near(
-            spread(&slots("size_sigma = 0, noise = 0, median_pps = 1e8", 0, None, 400_000), 5).1,
-            0.02,
-        );
+        let shared = slots("size_sigma = 0, noise = 0, median_pps = 1e8", 0, None, 400_000).0;
+        assert_near(spread(&shared, 5).1, 0.02);
         let sampled = slots("size_sigma = 0, noise = 0, common_noise = 0, sampling = 1000", 0, None, 50_000);
-        assert_near(spread(&sampled, 5).1, 0.1f64.sqrt());
-    }
-
-    #[test]
-    fn asking_for_picks_changes_no_count() {
-        // A prefix with one sample counts for nothing.
-        let counts = |slot: &Counters| {
-            let busiest = slot.top[0].filter(|&(_, packets)| packets > slot.packets / slot.samples);
-            Counters { top: [busiest, None, None, None], picks: Default::default(), ..*slot }
-        };
-        for traffic in ["sampling = 1", "sampling = 30", "sampling = 1000"] {
-            let scenario = Scenario::parse(&format!("duration_s = 1\ntraffic = {{{traffic}}}")).unwrap();
-            let (mut weather, mut scratch) = (Weather::new(&scenario, 0), Scratch::default());
-            for vantage in 0..50 {
-                let mut link = Link::new(&scenario, 0, vantage);
-                for (k, asked) in (0..).zip(slots(traffic, vantage, None, 500)) {
-                    weather.move_to(UnixMs(10 * k));
-                    let unasked = link.slot(&mut scratch, &weather, 0.0, std::iter::empty());
-                    assert_eq!(counts(unasked.counts()), counts(&asked));
-                }
-            }
-        }
+        assert_near(spread(&sampled.0, 5).1, 0.1f64.sqrt());
     }
 
     #[test]
     fn vantages_are_uneven() {
-        let mut rates: Vec<_> = (0..2000).map(|vantage| spread(&slots("", vantage, None, 20), 1).0).collect();
+        let mut rates: Vec<_> = (0..2000).map(|vantage| spread(&slots("", vantage, None, 20).0, 1).0).collect();
         rates.sort_by(f64::total_cmp);
         assert_near(rates[1000], 2000.0);
         assert_near((rates[1683] / rates[317]).ln() / 2.0, 1.2);
     }
 
     #[test]
-    fn a_flood_adds_its_multiple_and_the_counts_agree() {
-        let target = ["198.18.0.0/16".parse().unwrap()];
+    fn a_flood_adds_its_multiple_and_the_samples_agree_with_the_counts() {
+        let target: ipnet::IpNet = "198.18.0.0/16".parse().unwrap();
         for kind in [Kind::Udp, Kind::Syn, Kind::Amplification, Kind::Carpet, Kind::Mimic] {
-            let attack = Attack::new(kind, &target, &mut SmallRng::seed_from_u64(0));
+            let attack = Attack::new(kind, &[target], &mut SmallRng::seed_from_u64(0));
             for traffic in ["size_sigma = 0", "size_sigma = 0, sampling = 1000"] {
-                let slots = slots(traffic, 1, Some(&attack), 5000);
+                let (slots, samples) = slots(traffic, 1, Some(&attack), 5000);
                 assert_near(spread(&slots, 1).0, 10_000.0);
-                let picks = || slots.iter().flat_map(|slot| slot.picks).flatten();
-                let aimed = picks().filter(|pick| Target::around(target[0]).contains(pick.target));
-                assert_near(aimed.count() as f64 / picks().count() as f64, 0.8);
-                for slot in slots {
-                    assert_eq!(slot.tcp + slot.udp + slot.icmp, slot.packets);
-                    assert!(
-                        slot.syn <= slot.tcp && slot.reflected <= slot.udp && slot.sources <= slot.samples
-                    );
-                    assert!(
-                        slot.top.iter().flatten().map(|(_, packets)| packets).sum::<u64>() <= slot.packets
-                    );
+                let aimed = samples.iter().filter(|sample| target.contains(&sample.address().unwrap()));
+                assert_near(aimed.count() as f64 / samples.len() as f64, 0.8);
+                let described = Counts::of(&samples);
+                for axis in Axis::ALL {
+                    let counted: f32 = slots.iter().map(|slot| slot.on(axis)).sum();
+                    assert!((described.on(axis) - counted).abs() < 0.02 * 5e7, "{kind:?} on {axis:?}");
                 }
             }
         }

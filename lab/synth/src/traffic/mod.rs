@@ -1,17 +1,24 @@
-//! Turns a scenario's traffic into the counters of one vantage's slots.
+//! Turns a scenario's traffic into one vantage's counts, and a thin stream of its packets.
 //!
 //! Every count is drawn as a sample of packets would give it, so the noise of 1-in-N sampling is the
-//! real one and the counts of a slot agree with each other.
+//! real one. Only some packets are described, so that one machine can play 100,000 vantages.
 
 mod attack;
 mod link;
-mod tally;
+mod packets;
 mod weather;
 
+use std::time::Duration;
+
 pub(crate) use self::attack::Attack;
-pub(crate) use self::link::{Link, Scratch, customers};
+pub(crate) use self::link::{Link, Load};
+pub(crate) use self::packets::customers;
 pub use self::weather::Spike;
 pub(crate) use self::weather::Weather;
+
+/// The span that one set of counts covers.
+pub const SLOT: Duration = Duration::from_millis(SLOT_MS);
+pub(crate) const SLOT_MS: u64 = 10;
 
 /// Factors on the normal values of everything that wanders.
 #[derive(Clone, Copy, Debug, Default)]
@@ -20,15 +27,12 @@ struct Wander {
     udp: f32,
     syn: f32,
     reflected: f32,
-    size: f32,
-    sources: f32,
-    busiest: f32,
 }
 
 impl Wander {
     fn from_fn(mut factor: impl FnMut() -> f32) -> Self {
-        let [rate, udp, syn, reflected, size, sources, busiest] = std::array::from_fn(|_| factor().max(0.0));
-        Self { rate, udp, syn, reflected, size, sources, busiest }
+        let [rate, udp, syn, reflected] = std::array::from_fn(|_| factor().max(0.0));
+        Self { rate, udp, syn, reflected }
     }
 
     fn zip(self, other: Self, join: impl Fn(f32, f32) -> f32) -> Self {
@@ -37,9 +41,6 @@ impl Wander {
             udp: join(self.udp, other.udp),
             syn: join(self.syn, other.syn),
             reflected: join(self.reflected, other.reflected),
-            size: join(self.size, other.size),
-            sources: join(self.sources, other.sources),
-            busiest: join(self.busiest, other.busiest),
         }
     }
 }

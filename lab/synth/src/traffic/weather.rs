@@ -47,9 +47,9 @@ impl Spike {
     ) -> impl Iterator<Item = Self> {
         let weather = Weather::new(scenario, region);
         seconds.flat_map(move |second| {
-            let Wander { rate, udp, syn, reflected, size, sources, busiest } = weather.noise_at(second);
-            let names = ["rate", "udp", "syn", "reflected", "size", "sources", "busiest"];
-            (names.into_iter().zip([rate, udp, syn, reflected, size, sources, busiest]))
+            let Wander { rate, udp, syn, reflected } = weather.noise_at(second);
+            let names = ["rate", "udp", "syn", "reflected"];
+            (names.into_iter().zip([rate, udp, syn, reflected]))
                 .filter(move |(_, factor)| (factor - 1.0).abs() >= least)
                 .map(move |(quantity, factor)| Self { second, quantity, factor })
         })
@@ -89,7 +89,6 @@ impl Weather {
         let daily = self.swing * ((second as f64 - self.peak_s) / DAY_S * TAU).cos();
         wander.rate *= (1.0 + daily) as f32;
         // The evening's traffic is not only more: it is also more video over QUIC, and fewer new connections.
-        wander.size *= (1.0 + daily / 5.0) as f32;
         wander.udp *= (1.0 + daily / 3.0) as f32;
         wander.syn *= (1.0 - daily / 2.0) as f32;
         wander

@@ -1,0 +1,62 @@
+//! Who sends for whom. Vantages are packed behind pairs of collectors, but for the liars that need a key.
+
+use std::net::{Ipv4Addr, SocketAddr};
+
+use floodwatch_config::{ClusterFile, CollectorEntry, RouterEntry};
+use floodwatch_model::keys::CollectorId;
+use floodwatch_model::names::VantageId;
+use floodwatch_model::topology::{Collector, Seat};
+
+use crate::script::Script;
+use crate::world::{Site, World};
+
+/// The most vantages behind one pair of collectors. One thread plays this many with most of its time to spare.
+pub(crate) const PACK: usize = 1250;
+
+/// The seats of one cell that one sender speaks for, in order.
+pub(crate) enum Post {
+    Pack { collectors: [CollectorId; 2], seats: Vec<usize> },
+    Lone(usize),
+}
+
+/// The address stands only in the configuration: no packet comes from it.
+pub(crate) fn seat(number: usize) -> Seat {
+    let exporter = Ipv4Addr::from_bits(Ipv4Addr::new(127, 64, 0, 0).to_bits() + number as u32);
+    Seat { exporter: Some(exporter.into()), ..Seat::new(VantageId(number as u32)) }
+}
+
+pub(crate) fn posts(site: &Site, script: &Script) -> Vec<Post> {
+    let (lone, packed): (Vec<_>, Vec<_>) = (0..site.vantages.len()).partition(|&it| script.sends_for_itself(it));
+    let size = packed.len().div_ceil(packed.len().div_ceil(PACK).max(1)).max(1);
+    let pack = |seats: &[usize]| {
+        let first = (site.vantages.start + seats[0]) as u32;
+        Post::Pack { collectors: [0, 1].map(|copy| CollectorId(2 * first + copy)), seats: seats.to_vec() }
+    };
+    packed.chunks(size).map(pack).chain(lone.into_iter().map(Post::Lone)).collect()
+}
+
+impl World {
+    /// Nothing listens at their addresses, since a fleet hands them their traffic.
+    pub fn collectors(&self) -> Vec<Collector> {
+        let mut all = Vec::new();
+        for site in &self.sites {
+            for post in posts(site, &Script::new(self, site)) {
+                let Post::Pack { collectors, seats } = post else { continue };
+                all.extend(collectors.map(|id| Collector {
+                    id,
+                    keys: vec![0],
+                    address: SocketAddr::from((Ipv4Addr::from_bits(0x7f80_0000 + id.0), 6343)),
+                    vantages: seats.iter().map(|seat| VantageId((site.vantages.start + seat) as u32)).collect(),
+                }));
+            }
+        }
+        all
+    }
+
+    /// Adds the collectors, and the routers' addresses, to a configuration that has this world's cells.
+    pub fn enrol(&self, cluster: &mut ClusterFile) {
+        let entry = |it: Collector| CollectorEntry::new(it.id, it.address, it.vantages.into_iter().collect());
+        cluster.collectors = self.collectors().into_iter().map(entry).collect();
+        cluster.routers = self.cells().iter().flat_map(|cell| &cell.roster).map(RouterEntry::from).collect();
+    }
+}

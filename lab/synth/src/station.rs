@@ -1,0 +1,241 @@
+//! One sender: its routers' traffic goes through the real reporter, whose pages are then sent, drowned or abused.
+//!
+//! A pair of collectors hears the same routers, so one reporter plays both, and each page is sealed twice.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use floodwatch_collector::{Reporter, Setup};
+use floodwatch_model::keys::{Sender, SenderKey};
+use floodwatch_model::link::{Abstention, LinkReport};
+use floodwatch_model::names::VantageId;
+use floodwatch_model::time::{Now, UnixMs};
+use floodwatch_model::topology::Cell;
+use floodwatch_model::wire::{self, CellTag, Envelope, Header};
+use rand::Rng;
+use rand::rngs::SmallRng;
+
+use crate::crew::Common;
+use crate::draw::{Purpose, stream};
+use crate::feed::{self, Feed, Slot};
+use crate::fleet::{Datagram, true_clocks};
+use crate::layout::Post;
+use crate::liar::{Forgery, Mouth, Plot};
+use crate::scenario::Strategy;
+use crate::script::Script;
+use crate::traffic::{Link, Load, SLOT_MS, Weather};
+use crate::world::Site;
+
+/// A sender's routers end their slots in different milliseconds, but at least this many in each.
+const LEAST_IN_A_PHASE: usize = 4;
+
+/// One millisecond in one cell.
+pub(crate) struct Scene<'a> {
+    pub plot: Plot<'a>,
+    pub weather: &'a Weather,
+    pub forgery: &'a Forgery,
+    pub judges: &'a [usize],
+}
+
+struct Router {
+    /// Its place among the sender's routers.
+    place: usize,
+    seat: usize,
+    link: Link,
+}
+
+pub(crate) struct Station {
+    setup: Box<dyn Fn() -> Setup + Send>,
+    reporter: Reporter,
+    key: SenderKey,
+    /// The other collector of a pair.
+    twin: Option<SenderKey>,
+    /// A lone vantage's seat, and its say in what is sent under its key.
+    lone: Option<(usize, Mouth)>,
+    /// By the millisecond of a slot in which theirs end.
+    routers: [Vec<Router>; SLOT_MS as usize],
+    feeds: Vec<Feed>,
+    held_back: BTreeMap<UnixMs, Vec<Slot>>,
+    skew_ms: i64,
+    /// Decides what drowns. Notes change how many datagrams there are, so traffic has its own stream.
+    luck: SmallRng,
+    is_down: bool,
+}
+
+impl Station {
+    pub fn new(common: &Common, site: &Site, cell: &Cell, post: Post) -> Self {
+        let (scenario, secret) = (common.world.scenario(), common.secret);
+        let id = |seat: usize| VantageId((site.vantages.start + seat) as u32);
+        let (seats, key, twin, tag, lone): (_, SenderKey, _, _, _) = match post {
+            Post::Pack { collectors, seats } => {
+                let [key, twin] = collectors.map(|id| secret.collector_key(id, 0).into());
+                (seats, key, Some(twin), CellTag::of(&cell.name), None)
+            }
+            Post::Lone(seat) => {
+                let mouth = Mouth::new(id(seat), secret.key(id(seat), 0).into());
+                (vec![seat], secret.key(id(seat), 0).into(), None, CellTag::default(), Some((seat, mouth)))
+            }
+        };
+        let first = site.vantages.start + seats[0];
+        let draw = |purpose| stream(scenario.seed, purpose, [first, 0]);
+        let phases = (seats.len() / LEAST_IN_A_PHASE).clamp(1, SLOT_MS as usize);
+        let mut routers: [Vec<_>; SLOT_MS as usize] = Default::default();
+        for (place, &seat) in seats.iter().enumerate() {
+            let link = Link::new(scenario, site, site.vantages.start + seat);
+            let phase = first + place % phases * SLOT_MS as usize / phases;
+            routers[phase % SLOT_MS as usize].push(Router { place, seat, link });
+        }
+        let (ids, own_key): (Vec<_>, _) = (seats.iter().copied().map(id).collect(), key.clone());
+        let (roster, tolerance) = (cell.roster.len(), common.topology.tolerance());
+        let (prefixes, budget, seed) = (common.prefixes.clone(), common.budget, draw(Purpose::Tracker).random());
+        let setup = move || Setup {
+            key: own_key.clone(),
+            cell: tag,
+            routers: ids.clone(),
+            roster,
+            tolerance,
+            prefixes: prefixes.clone(),
+            budget,
+            seed,
+        };
+        let most_skew_ms = scenario.traffic.clock_skew_ms as i64;
+        Self {
+            reporter: Reporter::new(setup()),
+            setup: Box::new(setup),
+            key,
+            twin,
+            lone,
+            routers,
+            feeds: vec![Feed::default(); seats.len()],
+            held_back: BTreeMap::new(),
+            skew_ms: draw(Purpose::Clock).random_range(-most_skew_ms..=most_skew_ms),
+            luck: draw(Purpose::Luck),
+            is_down: false,
+        }
+    }
+
+    pub fn sender(&self) -> Sender {
+        self.key.sender
+    }
+
+    pub fn vantage_count(&self) -> usize {
+        self.feeds.len()
+    }
+
+    pub fn is_due(&self, phase: usize) -> bool {
+        !self.routers[phase].is_empty()
+    }
+
+    pub fn searching_seat(&self, script: &Script) -> Option<usize> {
+        let (seat, _) = self.lone.as_ref()?;
+        matches!(script.lie(*seat), Some((Strategy::Search, _))).then_some(*seat)
+    }
+
+    fn clocks(&self, time: UnixMs) -> Now {
+        Now { wall: UnixMs(time.0.saturating_add_signed(self.skew_ms)), ..true_clocks(time) }
+    }
+
+    /// Ends the slots that are due, and sends what the reporter then has.
+    pub fn play(&mut self, scene: &Scene, slot: &mut Slot, send: &mut impl FnMut(Datagram<'_>)) {
+        let was_down = std::mem::replace(&mut self.is_down, scene.plot.script.down);
+        match (was_down, self.is_down) {
+            (false, true) => self.restart(self.clocks(scene.plot.time)),
+            (true, true) => {}
+            (_, false) => {
+                self.measure(scene, slot);
+                self.report(scene, send);
+            }
+        }
+    }
+
+    /// Like the daemon, it comes back knowing nothing but what it saved.
+    fn restart(&mut self, now: Now) {
+        let saved = self.reporter.save(now);
+        self.reporter = Reporter::new((self.setup)());
+        self.reporter.restore(now, &saved);
+        self.feeds.fill(Feed::default());
+        self.held_back.clear();
+    }
+
+    fn measure(&mut self, scene: &Scene, slot: &mut Slot) {
+        let Plot { time, script, .. } = scene.plot;
+        let (now, mut attacks) = (true_clocks(time).mono, Vec::new());
+        while let Some(arrived) = self.held_back.first_entry().filter(|entry| *entry.key() <= time) {
+            for mut slot in arrived.remove() {
+                self.feeds[slot.router].deliver(&mut slot, &mut self.reporter);
+            }
+        }
+        for Router { place, seat, link } in &mut self.routers[(time.0 % SLOT_MS) as usize] {
+            attacks.clear();
+            let surge = match script.lie(*seat) {
+                Some((Strategy::Silent, _)) => continue,
+                Some(lie) => {
+                    // A forgery that is there from the start would only be learned as normal.
+                    let is_warm = script.at_s >= 0.0
+                        || self.reporter.report(*place, now, Ok(now)).1 != LinkReport::Abstaining(Abstention::Learning);
+                    if is_warm { scene.forgery.load(lie, &scene.plot, *seat, &mut attacks) } else { 0.0 }
+                }
+                None => {
+                    attacks.extend(script.floods(*seat));
+                    script.surge(*seat)
+                }
+            };
+            (slot.router, slot.end) = (*place, now);
+            slot.samples.clear();
+            slot.counts = link.slot(scene.weather, &Load { surge, attacks: &attacks }, &mut slot.samples);
+            match feed::delay(script.drowning(*seat), &mut self.luck) {
+                Some(Duration::ZERO) => self.feeds[*place].deliver(slot, &mut self.reporter),
+                Some(delay) => self.held_back.entry(time + delay).or_default().push(slot.clone()),
+                None => {}
+            }
+        }
+    }
+
+    fn report(&mut self, scene: &Scene, send: &mut impl FnMut(Datagram<'_>)) {
+        let now = self.clocks(scene.plot.time);
+        let Self { reporter, feeds, key, twin, lone, luck, .. } = self;
+        let known_until = |router: usize| feeds[router].known_until(now.mono);
+        if let Some((seat, mouth)) = lone {
+            let strategy = scene.plot.script.lie(*seat).map(|(strategy, _)| strategy);
+            let mut send = to_judge(key.sender, scene, send);
+            reporter.poll(now, known_until, |page| mouth.pass(strategy, &scene.plot, page, &mut send));
+            return mouth.end_slot(strategy, &scene.plot, now.wall, &mut send);
+        }
+        let mut buffer = [0; wire::MAX_LEN];
+        reporter.poll(now, known_until, |page| {
+            let copy = twin.as_ref().map(|twin| (twin.sender, reseal(page, twin, &mut buffer)));
+            for (from, bytes) in [(key.sender, page)].into_iter().chain(copy) {
+                for &server in scene.judges {
+                    if let Some(delay) = feed::delay(scene.plot.script.drowning_all(), luck) {
+                        send(Datagram { from, server, bytes, sent: scene.plot.time, delay });
+                    }
+                }
+            }
+        });
+    }
+
+    /// Sends a searching liar's report.
+    pub fn say(&mut self, scene: &Scene, end: UnixMs, report: LinkReport, send: &mut impl FnMut(Datagram<'_>)) {
+        if let Some((_, mouth)) = &mut self.lone {
+            mouth.say(end, report, 0..scene.judges.len(), &mut to_judge(self.key.sender, scene, send));
+        }
+    }
+
+    pub fn on_note(&mut self, time: UnixMs, bytes: &[u8]) {
+        if !self.is_down {
+            _ = self.reporter.on_note(self.clocks(time), bytes);
+        }
+    }
+}
+
+/// Sends to a judge, by its rank in the cell. Liars never drown.
+fn to_judge(from: Sender, scene: &Scene, send: &mut impl FnMut(Datagram<'_>)) -> impl FnMut(usize, &[u8]) {
+    move |judge, bytes| send(Datagram { from, server: scene.judges[judge], bytes, sent: scene.plot.time, delay: Duration::ZERO })
+}
+
+/// The same page from the other collector, which needs no notes.
+fn reseal<'a>(page: &[u8], key: &SenderKey, buffer: &'a mut [u8; wire::MAX_LEN]) -> &'a [u8] {
+    let header = Header { asks_for_note: false, ..Envelope::parse(page).expect("a reporter's page").header };
+    buffer[..page.len()].copy_from_slice(page);
+    header.seal_in_place(key, buffer, page.len() - wire::MIN_LEN)
+}
