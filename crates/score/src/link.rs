@@ -18,6 +18,10 @@ const VANISHED: f32 = 0.01;
 /// ... for [`LONGEST_HOLD`], and for as long as it normally takes to give this many samples.
 const SAMPLES_MISSED: f32 = 50.0;
 
+/// After a start or a gap, calm takes this many samples and three blocks, or else [`LONGEST_HOLD`].
+/// A flood would have been confirmed by then.
+const SAMPLES_FOR_CALM: f32 = 32.0;
+
 /// One vantage's view of its whole link.
 ///
 /// Fields are in order of use, most frequent first, since a fleet of these outgrows any cache.
@@ -32,11 +36,14 @@ pub struct Link {
     weight: f32,
     scores: u32,
     is_warm: bool,
+    has_watched: bool,
     /// The end of the last block in which the link had not vanished.
     alive: Mono,
     confirmation: Confirmation,
     /// The last two blocks' scores, newest first.
     before: [[u8; AXES]; 2],
+    /// What it has scored since it began to, until that is enough.
+    watched: Sum,
     learner: Learner,
 }
 
@@ -58,7 +65,7 @@ impl Link {
         // A span that comes after a later one has left a gap, so all of it is new.
         let seconds = to.since(if to < self.newest { from } else { from.max(self.newest) }).as_secs_f32();
         if from.since(self.newest) > LONGEST_HOLD {
-            (self.confirmation, self.block, self.before, self.scores) = Default::default();
+            self.begin_to_watch();
             self.alive = from;
         }
         self.newest = self.newest.max(to);
@@ -79,8 +86,19 @@ impl Link {
         self.confirmation.confirmed & !was_confirmed != 0
     }
 
+    fn begin_to_watch(&mut self) {
+        (self.confirmation, self.block, self.before, self.scores) = Default::default();
+        (self.watched, self.has_watched) = Default::default();
+    }
+
     fn end_block(&mut self) {
         let block = std::mem::take(&mut self.block);
+        if !self.has_watched {
+            self.watched.add(&block);
+            let Sum { samples, seconds, .. } = self.watched;
+            self.has_watched =
+                seconds > LONGEST_HOLD.as_secs_f32() || (samples >= SAMPLES_FOR_CALM && seconds > 2.5 * BLOCK_S);
+        }
         let normal = self.limits.normal_pps * block.seconds;
         let room = self.limits.over(block.seconds, all_of(block.packets)) - normal;
         let scores = (block.packets - normal) / room * f32::from(SCORE_AT_LIMIT);
@@ -99,7 +117,7 @@ impl Link {
     fn adopt(&mut self, normal_pps: Option<f32x8>) {
         if let Some(normal_pps) = normal_pps {
             if !self.is_warm {
-                (self.before, self.scores) = Default::default();
+                self.begin_to_watch();
             }
             (self.limits.normal_pps, self.is_warm) = (normal_pps, true);
         }
@@ -109,7 +127,7 @@ impl Link {
     pub fn report(&self, now: Mono) -> LinkReport {
         let quiet = now.since(self.alive);
         let missed = quiet.as_secs_f32() * all_of(self.limits.normal_pps) / self.weight;
-        if !self.is_warm {
+        if !self.is_warm || !self.has_watched && self.confirmation.confirmed == 0 {
             LinkReport::Abstaining(Abstention::Learning)
         } else if quiet > LONGEST_HOLD && missed > SAMPLES_MISSED {
             LinkReport::Abstaining(Abstention::Vanished)
