@@ -96,8 +96,8 @@ impl Link {
         if !self.has_watched {
             self.watched.add(&block);
             let Sum { samples, seconds, .. } = self.watched;
-            self.has_watched =
-                seconds > LONGEST_HOLD.as_secs_f32() || (samples >= SAMPLES_FOR_CALM && seconds > 2.5 * BLOCK_S);
+            self.has_watched = seconds > LONGEST_HOLD.as_secs_f32()
+                || (samples >= SAMPLES_FOR_CALM && seconds > 2.5 * BLOCK_S);
         }
         let normal = self.limits.normal_pps * block.seconds;
         let room = self.limits.over(block.seconds, all_of(block.packets)) - normal;

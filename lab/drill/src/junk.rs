@@ -64,7 +64,8 @@ pub fn run(shared: &Shared, stage: &Stage, server: usize, t0: UnixUs) -> Result<
 
 /// The collectors that report to a server, with their cells. A made-up one if there are none.
 fn senders_to(topology: &Topology, server: &ServerName) -> Vec<(CollectorId, CellTag)> {
-    let cells = topology.collectors().iter().filter_map(|it| Some((it.id, topology.seat(*it.vantages.first()?)?.0)));
+    let cells =
+        topology.collectors().iter().filter_map(|it| Some((it.id, topology.seat(*it.vantages.first()?)?.0)));
     let judged = cells.filter(|(_, cell)| cell.judges.contains(server));
     let senders: Vec<_> = judged.map(|(id, cell)| (id, CellTag::of(&cell.name))).collect();
     if senders.is_empty() { vec![Default::default()] } else { senders }
@@ -79,8 +80,9 @@ struct Aim {
 
 impl Aim {
     fn send(&self, kind: JunkKind, span: Span, pps: f64, seed: u64) -> Result<Junked> {
-        let mut wires =
-            (0..PORTS_A_THREAD).map(|_| Wire::towards(&[self.address]).map(Wire::for_runs)).collect::<Result<Vec<_>>>()?;
+        let mut wires = (0..PORTS_A_THREAD)
+            .map(|_| Wire::towards(&[self.address]).map(Wire::for_runs))
+            .collect::<Result<Vec<_>>>()?;
         let mut rng = SmallRng::seed_from_u64(seed);
         let planned = (span.length().as_secs_f64() * pps) as u64;
         let size = ((pps / 1e3) as usize).clamp(1, BATCH);
@@ -107,7 +109,8 @@ impl Aim {
             let (collector, cell) = self.senders[rng.random_range(0..self.senders.len())];
             let key = CollectorKey { collector, generation: 0, secret: rng.random() }.into();
             let (stamp, sequence) = (now.into(), rng.random());
-            let header = Header { kind: Kind::Links, cell, stamp, sequence, is_urgent: true, asks_for_note: true };
+            let header =
+                Header { kind: Kind::Links, cell, stamp, sequence, is_urgent: true, asks_for_note: true };
             bytes.copy_from_slice(header.seal_in_place(&key, &mut [0; wire::MAX_LEN], LEN - wire::MIN_LEN));
         }
         bytes

@@ -169,7 +169,8 @@ impl Player {
     fn generate(&mut self, until: UnixMs) {
         self.fleet.step(until, |Datagram { from, server, bytes, sent, delay }| {
             let (Sender::Vantage(VantageId(number)) | Sender::Collector(CollectorId(number))) = from;
-            let page = Travelling::Page { server, port: number as usize % self.wires.len(), bytes: bytes.to_vec() };
+            let page =
+                Travelling::Page { server, port: number as usize % self.wires.len(), bytes: bytes.to_vec() };
             self.travelling.entry(sent + delay + self.delay).or_default().push(page);
         });
     }

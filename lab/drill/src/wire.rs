@@ -88,7 +88,10 @@ mod tests {
         let server = UdpSocket::bind("127.0.0.1:0").unwrap();
         let address = server.local_addr().unwrap();
         let reports: Vec<_> = (0..BATCH as u8 + 3).map(|k| [k; LEN]).collect();
-        assert_eq!(Wire::towards(&[address]).unwrap().for_runs().send_run(reports.as_flattened(), address), reports.len());
+        assert_eq!(
+            Wire::towards(&[address]).unwrap().for_runs().send_run(reports.as_flattened(), address),
+            reports.len()
+        );
         for report in reports {
             let mut buffer = [0; 2 * LEN];
             let length = server.recv(&mut buffer).unwrap();

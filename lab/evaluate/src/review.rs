@@ -96,7 +96,9 @@ impl Review {
             flaps: alarms.windows(2).filter(|pair| closes(pair[0].end_s, pair[1].start_s)).count(),
             lingered_s: alarms.last().map_or(0.0, |alarm| alarm.end_s - end_s),
             unnamed: usize::from(!alarms.is_empty() && !names_every_target(flood, &alarms)),
-            misnamed: usize::from(alarms.iter().flat_map(|it| &it.kinds).any(|&kind| !is_true_of(flood, kind))),
+            misnamed: usize::from(
+                alarms.iter().flat_map(|it| &it.kinds).any(|&kind| !is_true_of(flood, kind)),
+            ),
             ..Self::default()
         }
     }
@@ -127,10 +129,7 @@ impl Review {
 
     /// Where the evidence was incomplete or untrue.
     pub fn evidence_faults(&self) -> Vec<String> {
-        counted([
-            (self.unnamed, "with targets left out".into()),
-            (self.misnamed, "of the wrong kind".into()),
-        ])
+        counted([(self.unnamed, "with targets left out".into()), (self.misnamed, "of the wrong kind".into())])
     }
 }
 
@@ -153,7 +152,8 @@ fn names_every_target(flood: &TrueFlood, alarms: &[&Alarm]) -> bool {
 
 /// A carpet is a UDP flood too, and every flood adds volume.
 fn is_true_of(flood: &TrueFlood, kind: FloodKind) -> bool {
-    [flood.kind.into(), FloodKind::Volume].contains(&kind) || (flood.kind, kind) == (Kind::Carpet, FloodKind::Udp)
+    [flood.kind.into(), FloodKind::Volume].contains(&kind)
+        || (flood.kind, kind) == (Kind::Carpet, FloodKind::Udp)
 }
 
 impl Sum for Review {
@@ -215,7 +215,10 @@ mod tests {
     fn too_many_liars_steer_the_evidence() {
         let case = Case::new(20, QUARTER, 1).lasting(4.0).flood("udp", 4.0, "at_s = 1; for_s = 2");
         let steered = Review::of(
-            &case.with("liars", "fraction = 0.4; strategy = 'search'; goal = 'steer'; at_s = 1.5").with_victims().play(),
+            &case
+                .with("liars", "fraction = 0.4; strategy = 'search'; goal = 'steer'; at_s = 1.5")
+                .with_victims()
+                .play(),
         );
         assert_eq!((steered.framings, steered.misnamed), (1, 1));
     }

@@ -8,7 +8,7 @@ use floodwatch_model::attack::{Recorded, VictimNews};
 use floodwatch_model::finding::Finding;
 use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::link::{Alarm, LinkReport};
-use floodwatch_model::names::RegionName;
+use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, UnixMs};
 use floodwatch_model::topology::Topology;
 use floodwatch_model::verdict::Ruling;
@@ -76,10 +76,15 @@ impl Rig {
         let mut fleet = Fleet::new(&world, &topology, &SECRET, 0..scenario.fleet.vantages, start);
         fleet.set_t0(t0);
         let courts = topology.cells().iter().map(|cell| {
-            let place = |name| topology.servers().iter().position(|server| server.name == *name);
-            Court { judges: cell.judges.iter().filter_map(place).collect(), alarm: Alarm::Closed, trace: Trace::new(t0) }
+            let place = |name: &ServerName| topology.servers().iter().position(|server| server.name == *name);
+            Court {
+                judges: cell.judges.iter().filter_map(place).collect(),
+                alarm: Alarm::Closed,
+                trace: Trace::new(t0),
+            }
         });
-        let mut servers: Vec<_> = topology.servers().iter().map(|it| Judges::new(&topology, &it.name, &SECRET)).collect();
+        let mut servers: Vec<_> =
+            topology.servers().iter().map(|it| Judges::new(&topology, &it.name, &SECRET)).collect();
         servers.iter_mut().flat_map(Judges::regions).for_each(|judge| judge.set_alarm(Alarm::Closed));
         Self {
             courts: courts.collect(),
@@ -136,7 +141,8 @@ impl Rig {
             if header.kind == Kind::Claims && *tests == Tests::Links {
                 return;
             }
-            let taken = servers[server].on_datagram(true_clocks(*time), page, |note| notes.push(note.to_vec()));
+            let taken =
+                servers[server].on_datagram(true_clocks(*time), page, |note| notes.push(note.to_vec()));
             is_urgent |= header.is_urgent;
             if server == 0 && header.kind == Kind::Links && taken.is_ok() {
                 overhear(heard, header.stamp, &page[wire::HEADER_LEN..][..page.len() - wire::MIN_LEN]);
@@ -174,7 +180,10 @@ impl Rig {
             Ruling::Clear => court.alarm,
         };
         if std::mem::replace(&mut court.alarm, alarm) != alarm {
-            self.servers.iter_mut().filter_map(|it| it.region(&finding.region)).for_each(|it| it.set_alarm(alarm));
+            self.servers
+                .iter_mut()
+                .filter_map(|it| it.region(&finding.region))
+                .for_each(|it| it.set_alarm(alarm));
         }
         let rank = court.judges.iter().position(|&judge| judge == server).expect("it is a judge");
         court.trace.on_finding(self.time, rank, finding);

@@ -6,7 +6,7 @@ use std::fmt;
 use floodwatch_model::attack::Flood;
 use floodwatch_model::finding::Finding;
 use floodwatch_model::status::Status;
-use floodwatch_model::time::{UnixMs};
+use floodwatch_model::time::UnixMs;
 use floodwatch_model::topology::JUDGES_PER_CELL;
 use floodwatch_model::verdict::{Evidence, FloodKind, Ruling};
 use floodwatch_synth::Spell;

@@ -108,7 +108,8 @@ impl Crew {
         let Self { stations, script, weather, forgery, judges, slot, coalition, .. } = self;
         let goal = script.goal().filter(|_| !script.down);
         let aim = coalition.as_ref().zip(goal).map(|(coalition, goal)| coalition.aim(goal, time));
-        let scene = Scene { plot: Plot { time, script, judges: judges.len(), aim }, weather, forgery, judges };
+        let scene =
+            Scene { plot: Plot { time, script, judges: judges.len(), aim }, weather, forgery, judges };
         for &station in &self.due[phase] {
             stations[station].play(&scene, slot, &mut |datagram| {
                 if let Some(coalition) = coalition.as_mut().filter(|_| datagram.server == judges[0]) {
@@ -119,7 +120,8 @@ impl Crew {
         }
         let Some(coalition) = coalition.as_mut().filter(|_| is_plotting) else { return };
         coalition.follow(time);
-        let mut liars: Vec<_> = stations.iter_mut().filter_map(|it| Some((it.searching_seat(script)?, it))).collect();
+        let mut liars: Vec<_> =
+            stations.iter_mut().filter_map(|it| Some((it.searching_seat(script)?, it))).collect();
         if let Some(aim) = aim {
             let seats: Vec<_> = liars.iter().map(|(seat, _)| *seat).collect();
             for ((end, report), (_, liar)) in coalition.speak(aim, time, &seats).into_iter().zip(&mut liars) {

@@ -17,7 +17,10 @@ use crate::traffic::SLOT;
 const DEAD: Duration = Duration::from_secs(3);
 
 /// How late a datagram is, or None if it is lost.
-pub(crate) fn delay<'a>(mut tables: impl Iterator<Item = &'a Drowning>, luck: &mut SmallRng) -> Option<Duration> {
+pub(crate) fn delay<'a>(
+    mut tables: impl Iterator<Item = &'a Drowning>,
+    luck: &mut SmallRng,
+) -> Option<Duration> {
     tables.try_fold(Duration::ZERO, |delay, drowning| {
         let [least, most] = drowning.delay_ms;
         let late = Duration::from_secs_f64(luck.random_range(least..=most) / 1000.0);
@@ -47,7 +50,8 @@ impl Feed {
         if self.known.is_some_and(|known| slot.end <= known) {
             return;
         }
-        let from = self.known.filter(|&known| slot.end.since(known) <= LEASE).unwrap_or(Mono(slot.end.0 - SLOT));
+        let from =
+            self.known.filter(|&known| slot.end.since(known) <= LEASE).unwrap_or(Mono(slot.end.0 - SLOT));
         if slot.end.since(from) > SLOT {
             let slots = slot.end.since(from).div_duration_f32(SLOT);
             slot.counts.packets = slot.counts.packets.map(|packets| packets * slots);

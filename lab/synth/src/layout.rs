@@ -26,7 +26,8 @@ pub(crate) fn seat(number: usize) -> Seat {
 }
 
 pub(crate) fn posts(site: &Site, script: &Script) -> Vec<Post> {
-    let (lone, packed): (Vec<_>, Vec<_>) = (0..site.vantages.len()).partition(|&it| script.sends_for_itself(it));
+    let (lone, packed): (Vec<_>, Vec<_>) =
+        (0..site.vantages.len()).partition(|&it| script.sends_for_itself(it));
     let size = packed.len().div_ceil(packed.len().div_ceil(PACK).max(1)).max(1);
     let pack = |seats: &[usize]| {
         let first = (site.vantages.start + seats[0]) as u32;
@@ -46,7 +47,8 @@ impl World {
                     id,
                     keys: vec![0],
                     address: SocketAddr::from((Ipv4Addr::from_bits(0x7f80_0000 + id.0), 6343)),
-                    vantages: seats.iter().map(|seat| VantageId((site.vantages.start + seat) as u32)).collect(),
+                    vantages:
+                        seats.iter().map(|seat| VantageId((site.vantages.start + seat) as u32)).collect(),
                 }));
             }
         }

@@ -100,11 +100,24 @@ pub(crate) struct Mouth {
 
 impl Mouth {
     pub fn new(vantage: VantageId, key: SenderKey) -> Self {
-        Self { vantage, key, sequence: 0, spoke: UnixMs(0), withheld: VecDeque::new(), kept: Default::default() }
+        Self {
+            vantage,
+            key,
+            sequence: 0,
+            spoke: UnixMs(0),
+            withheld: VecDeque::new(),
+            kept: Default::default(),
+        }
     }
 
     /// Sends a page of its reporter's as the strategy would have it.
-    pub fn pass(&mut self, strategy: Option<Strategy>, plot: &Plot, page: &[u8], send: &mut impl FnMut(usize, &[u8])) {
+    pub fn pass(
+        &mut self,
+        strategy: Option<Strategy>,
+        plot: &Plot,
+        page: &[u8],
+        send: &mut impl FnMut(usize, &[u8]),
+    ) {
         let header = Envelope::parse(page).expect("a reporter's page").header;
         let body = &page[wire::HEADER_LEN..][..page.len() - wire::MIN_LEN];
         let all = 0..plot.judges;
@@ -119,7 +132,8 @@ impl Mouth {
                 self.seal(header, body, all.filter(|&judge| judge != told_calm(plot)), send);
             }
             Some(Strategy::Future) => {
-                let ahead = |lead_ms| Header { stamp: UnixMs(header.stamp.0.saturating_add(lead_ms)), ..header };
+                let ahead =
+                    |lead_ms| Header { stamp: UnixMs(header.stamp.0.saturating_add(lead_ms)), ..header };
                 self.seal(ahead((MAX_CLOCK_SKEW - SLOT).as_millis() as u64), body, all.clone(), send);
                 self.seal(ahead(LEADS_MS[(plot.time.0 / 1000) as usize % LEADS_MS.len()]), body, all, send);
             }
@@ -134,7 +148,13 @@ impl Mouth {
     }
 
     /// Sends what the strategy adds. `now` is by the liar's own clock.
-    pub fn end_slot(&mut self, strategy: Option<Strategy>, plot: &Plot, now: UnixMs, send: &mut impl FnMut(usize, &[u8])) {
+    pub fn end_slot(
+        &mut self,
+        strategy: Option<Strategy>,
+        plot: &Plot,
+        now: UnixMs,
+        send: &mut impl FnMut(usize, &[u8]),
+    ) {
         let (flooded, all) = (plot.script.flooded, 0..plot.judges);
         let is_tick = plot.time.since(self.spoke) >= TICK;
         self.spoke = if is_tick { plot.time } else { self.spoke };
@@ -143,11 +163,15 @@ impl Mouth {
             Some(Strategy::Spam) => (0..SPAM_PER_SLOT).rev().for_each(|back| {
                 self.say(UnixMs(now.0 - back), if flooded { CALM } else { FLOOD }, all.clone(), send);
             }),
-            Some(Strategy::Equivocate) if is_tick => self.say(now, CALM, told_calm(plot)..told_calm(plot) + 1, send),
+            Some(Strategy::Equivocate) if is_tick => {
+                self.say(now, CALM, told_calm(plot)..told_calm(plot) + 1, send)
+            }
             // Its true pages go as late as they could count, with one from when the truth was the opposite.
             Some(Strategy::Replay) => {
                 let opposite = &self.kept[usize::from(!flooded)];
-                all.clone().filter(|_| is_tick && !opposite.is_empty()).for_each(|judge| send(judge, opposite));
+                all.clone()
+                    .filter(|_| is_tick && !opposite.is_empty())
+                    .for_each(|judge| send(judge, opposite));
                 while let Some((_, page)) = self.withheld.pop_front_if(|(due, _)| *due <= plot.time) {
                     all.clone().for_each(|judge| send(judge, &page));
                 }
@@ -157,7 +181,13 @@ impl Mouth {
     }
 
     /// Sends a link report of its own making.
-    pub fn say(&mut self, end: UnixMs, report: LinkReport, judges: Range<usize>, send: &mut impl FnMut(usize, &[u8])) {
+    pub fn say(
+        &mut self,
+        end: UnixMs,
+        report: LinkReport,
+        judges: Range<usize>,
+        send: &mut impl FnMut(usize, &[u8]),
+    ) {
         let mut body = [0; 16];
         let len = links::write(&mut body, &[self.vantage], |_| (Duration::ZERO, report));
         let (kind, cell) = (Page::Links, CellTag::default());
@@ -165,11 +195,18 @@ impl Mouth {
         self.seal(header, &body[..len], judges, send);
     }
 
-    fn seal(&mut self, header: Header, body: &[u8], judges: impl Iterator<Item = usize>, send: &mut impl FnMut(usize, &[u8])) {
+    fn seal(
+        &mut self,
+        header: Header,
+        body: &[u8],
+        judges: impl Iterator<Item = usize>,
+        send: &mut impl FnMut(usize, &[u8]),
+    ) {
         self.sequence = self.sequence.wrapping_add(1);
         let mut buffer = [0; wire::MAX_LEN];
         buffer[wire::HEADER_LEN..][..body.len()].copy_from_slice(body);
-        let page = Header { sequence: self.sequence, ..header }.seal_in_place(&self.key, &mut buffer, body.len());
+        let page =
+            Header { sequence: self.sequence, ..header }.seal_in_place(&self.key, &mut buffer, body.len());
         judges.for_each(|judge| send(judge, page));
     }
 }

@@ -87,7 +87,8 @@ impl Station {
         }
         let (ids, own_key): (Vec<_>, _) = (seats.iter().copied().map(id).collect(), key.clone());
         let (roster, tolerance) = (cell.roster.len(), common.topology.tolerance());
-        let (prefixes, budget, seed) = (common.prefixes.clone(), common.budget, draw(Purpose::Tracker).random());
+        let (prefixes, budget, seed) =
+            (common.prefixes.clone(), common.budget, draw(Purpose::Tracker).random());
         let setup = move || Setup {
             key: own_key.clone(),
             cell: tag,
@@ -150,9 +151,9 @@ impl Station {
 
     /// Like the daemon, it comes back knowing nothing but what it saved.
     fn restart(&mut self, now: Now) {
-        let saved = self.reporter.save(now);
+        let saved = self.reporter.save();
         self.reporter = Reporter::new((self.setup)());
-        self.reporter.restore(now, &saved);
+        self.reporter.restore(now.mono, &saved).expect("it has just saved them");
         self.feeds.fill(Feed::default());
         self.held_back.clear();
     }
@@ -172,7 +173,8 @@ impl Station {
                 Some(lie) => {
                     // A forgery that is there from the start would only be learned as normal.
                     let is_warm = script.at_s >= 0.0
-                        || self.reporter.report(*place, now, Ok(now)).1 != LinkReport::Abstaining(Abstention::Learning);
+                        || self.reporter.report(*place, now, Ok(now)).1
+                            != LinkReport::Abstaining(Abstention::Learning);
                     if is_warm { scene.forgery.load(lie, &scene.plot, *seat, &mut attacks) } else { 0.0 }
                 }
                 None => {
@@ -215,7 +217,13 @@ impl Station {
     }
 
     /// Sends a searching liar's report.
-    pub fn say(&mut self, scene: &Scene, end: UnixMs, report: LinkReport, send: &mut impl FnMut(Datagram<'_>)) {
+    pub fn say(
+        &mut self,
+        scene: &Scene,
+        end: UnixMs,
+        report: LinkReport,
+        send: &mut impl FnMut(Datagram<'_>),
+    ) {
         if let Some((_, mouth)) = &mut self.lone {
             mouth.say(end, report, 0..scene.judges.len(), &mut to_judge(self.key.sender, scene, send));
         }
@@ -230,7 +238,15 @@ impl Station {
 
 /// Sends to a judge, by its rank in the cell. Liars never drown.
 fn to_judge(from: Sender, scene: &Scene, send: &mut impl FnMut(Datagram<'_>)) -> impl FnMut(usize, &[u8]) {
-    move |judge, bytes| send(Datagram { from, server: scene.judges[judge], bytes, sent: scene.plot.time, delay: Duration::ZERO })
+    move |judge, bytes| {
+        send(Datagram {
+            from,
+            server: scene.judges[judge],
+            bytes,
+            sent: scene.plot.time,
+            delay: Duration::ZERO,
+        })
+    }
 }
 
 /// The same page from the other collector, which needs no notes.

@@ -115,7 +115,7 @@ impl World {
         Topology::try_from(Parts {
             cluster,
             revision: 1,
-            tolerance: Tolerance { share: fleet.tolerated_liars, most: None },
+            tolerance: Tolerance { share: fleet.tolerated_liars, most: fleet.max_liars },
             servers: (0..fleet.servers).map(server).collect(),
             cells: self.cells(),
             collectors: self.collectors(),

@@ -67,8 +67,7 @@ pub fn run(effort: &Effort) -> Results {
         let runs = || played.iter().filter(|(case, _)| (case.roster, case.threat) == (roster, threat));
         let witnesses = runs().map(|(_, (_, witnesses))| witnesses).max()?;
         let review: Review = runs().map(|(_, (review, _))| review.clone()).sum();
-        let (days, Bounds { liars, margin, .. }) =
-            (review.played_s / DAY_S, bounds(roster, threat.liars));
+        let (days, Bounds { liars, margin, .. }) = (review.played_s / DAY_S, bounds(roster, threat.liars));
         // The rule of three: with no event in d days, the rate is under 3/d at 95% confidence.
         let bound = if review.false_alarms == 0 { format!("under {:.2}", 3.0 / days) } else { String::new() };
         Some(vec![

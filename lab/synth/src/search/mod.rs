@@ -65,10 +65,13 @@ impl Coalition {
             let Ok(Envelope { sender, header, .. }) = Envelope::parse(&page) else { continue };
             if header.kind == Kind::Links {
                 let copy = if let Sender::Collector(id) = sender { id.0 as usize % 2 } else { 0 };
-                _ = links::read(&page[wire::HEADER_LEN..][..page.len() - wire::MIN_LEN], |vantage, age_ms, report| {
-                    let end = UnixMs(header.stamp.0.saturating_sub(age_ms));
-                    self.judge.on_report(now, copy, (vantage.0 - self.first.0) as usize, end, report);
-                });
+                _ = links::read(
+                    &page[wire::HEADER_LEN..][..page.len() - wire::MIN_LEN],
+                    |vantage, age_ms, report| {
+                        let end = UnixMs(header.stamp.0.saturating_sub(age_ms));
+                        self.judge.on_report(now, copy, (vantage.0 - self.first.0) as usize, end, report);
+                    },
+                );
             }
         }
         if self.judge.poll(now).is_some_and(|finding| finding.ruling == Ruling::Attack) {
@@ -103,7 +106,10 @@ impl Coalition {
         tell(&mut judge, time, story, seats);
         // A judge repeats an unchanged finding only once a tick.
         let next_tick = true_clocks(time) + TICK;
-        Reaction { finding: judge.poll(true_clocks(time)).or_else(|| judge.poll(next_tick)), view: judge.view(next_tick) }
+        Reaction {
+            finding: judge.poll(true_clocks(time)).or_else(|| judge.poll(next_tick)),
+            view: judge.view(next_tick),
+        }
     }
 }
 

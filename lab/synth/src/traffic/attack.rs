@@ -63,7 +63,9 @@ impl Attack {
         };
         let packet = match self.kind {
             Kind::Udp | Kind::Carpet => udp(high, other, 0, self.length),
-            Kind::Syn => Sample { source: rng.random(), protocol: Sample::TCP, ..udp(high, 443, Sample::SYN, 64) },
+            Kind::Syn => {
+                Sample { source: rng.random(), protocol: Sample::TCP, ..udp(high, 443, Sample::SYN, 64) }
+            }
             Kind::Amplification => match other % 4 {
                 0 => udp(53, high, Sample::FRAGMENT, 1514),
                 1 => udp(0, 0, Sample::FRAGMENT, 900),

@@ -134,7 +134,10 @@ impl Link {
         let means = (means * self.packets).fast_min(MOST_PACKETS.into()) / self.sampling;
         let mut counts = self.rng.poissons(means.to_array());
         counts[Axis::Packets as usize] = f32x8::new(counts).reduce_add();
-        Counts { samples: counts[Axis::Packets as usize], packets: (f32x8::new(counts) * self.sampling).into() }
+        Counts {
+            samples: counts[Axis::Packets as usize],
+            packets: (f32x8::new(counts) * self.sampling).into(),
+        }
     }
 
     fn jitter(&mut self) -> f32 {
@@ -181,7 +184,12 @@ mod tests {
     use super::*;
     use crate::scenario::Kind;
 
-    fn slots(traffic: &str, vantage: usize, attack: Option<&Attack>, count: u64) -> (Vec<Counts>, Vec<Sample>) {
+    fn slots(
+        traffic: &str,
+        vantage: usize,
+        attack: Option<&Attack>,
+        count: u64,
+    ) -> (Vec<Counts>, Vec<Sample>) {
         let scenario = Scenario::parse(&format!("duration_s = 1\ntraffic = {{{traffic}}}")).unwrap();
         let site = Site { region: 0, number: 0, vantages: 0..12 };
         let (mut link, mut weather) = (Link::new(&scenario, &site, vantage), Weather::new(&scenario, 0));
@@ -218,7 +226,8 @@ mod tests {
 
     #[test]
     fn vantages_are_uneven() {
-        let mut rates: Vec<_> = (0..2000).map(|vantage| spread(&slots("", vantage, None, 20).0, 1).0).collect();
+        let mut rates: Vec<_> =
+            (0..2000).map(|vantage| spread(&slots("", vantage, None, 20).0, 1).0).collect();
         rates.sort_by(f64::total_cmp);
         assert_near(rates[1000], 2000.0);
         assert_near((rates[1683] / rates[317]).ln() / 2.0, 1.2);

@@ -25,7 +25,10 @@ pub(super) struct Block {
 
 impl From<IpNet> for Block {
     fn from(net: IpNet) -> Self {
-        Self { first: Sample::destination_of(net.network()), host_bits: net.max_prefix_len() - net.prefix_len() }
+        Self {
+            first: Sample::destination_of(net.network()),
+            host_bits: net.max_prefix_len() - net.prefix_len(),
+        }
     }
 }
 
@@ -64,5 +67,13 @@ pub(super) fn normal(class: Axis, udp_share: f32, rng: &mut SmallRng) -> Sample 
         Axis::Icmp => (Sample::ICMP, 0, [0, 0], between(70, 200)),
         Axis::SmallUdp => (Sample::UDP, 0, [high, [53, 3478, 27015][draw as usize % 3]], between(70, 200)),
     };
-    Sample { source: rng.random(), length, source_port, destination_port, protocol, flags, ..Sample::default() }
+    Sample {
+        source: rng.random(),
+        length,
+        source_port,
+        destination_port,
+        protocol,
+        flags,
+        ..Sample::default()
+    }
 }
