@@ -78,6 +78,10 @@ impl Link {
             let per_packet = self.weight.recip();
             let (seen, limit) = (packets * per_packet, self.limits.over(seconds, all) * per_packet);
             self.confirmation.add(&Evidence { from, to, seconds, seen, limit });
+            // The scores end with the flood, and not a block later.
+            if was_confirmed != 0 && self.confirmation.confirmed == 0 {
+                (self.before, self.scores) = Default::default();
+            }
         }
         self.block.add(&Sum { packets, samples: counts.samples, seconds });
         if self.block.seconds > 0.999 * BLOCK_S {
