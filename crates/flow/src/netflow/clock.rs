@@ -37,26 +37,30 @@ impl Clock {
         ExportTime { unix_ms, uptime_ms: message.uptime_ms }
     }
 
-    /// How long before the export a record's time lies. One that lies after it has no age.
+    /// How long before the export a flow's start and end lie. A time that lies after it has no age.
     #[inline(always)]
-    pub fn age_ms(&mut self, now: Micros, export: ExportTime, unit: TimeUnit, time: u64) -> u32 {
-        let age = match unit {
+    pub fn ages_ms(&mut self, now: Micros, export: ExportTime, unit: TimeUnit, times: [u64; 2]) -> [u32; 2] {
+        let ages = match unit {
             TimeUnit::UptimeMs => {
-                // IPFIX's header has no uptime, so the newest time in any record stands in for it.
-                let uptime = export
-                    .uptime_ms
-                    .unwrap_or_else(|| self.uptime.read(now, (time as u32).into(), 3_600_000) as u32);
-                uptime.wrapping_sub(time as u32).cast_signed().into()
+                let uptime = export.uptime_ms.unwrap_or_else(|| self.uptime_by(now, times[1] as u32));
+                times.map(|time| uptime.wrapping_sub(time as u32).cast_signed().into())
             }
-            TimeUnit::UnixS => export.unix_ms - i64::from(time as u32) * 1000,
-            TimeUnit::UnixMs => export.unix_ms.saturating_sub_unsigned(time),
-            TimeUnit::Ntp => {
+            TimeUnit::UnixS => times.map(|time| export.unix_ms - i64::from(time as u32) * 1000),
+            TimeUnit::UnixMs => times.map(|time| export.unix_ms.saturating_sub_unsigned(time)),
+            TimeUnit::Ntp => times.map(|time| {
                 let seconds = i64::from(((time >> 32) as i64 - NTP_TO_UNIX_S) as u32);
                 export.unix_ms - seconds * 1000 - ((i64::from(time as u32) * 1000) >> 32)
-            }
-            TimeUnit::MicrosBeforeExport => (time / 1000) as i64,
+            }),
+            TimeUnit::MicrosBeforeExport => times.map(|time| (time / 1000) as i64),
         };
-        age.clamp(0, u32::MAX.into()) as u32
+        ages.map(|age| age.clamp(0, u32::MAX.into()) as u32)
+    }
+
+    /// IPFIX's header has no uptime, so the newest end of any flow stands in for it.
+    fn uptime_by(&mut self, now: Micros, end: u32) -> u32 {
+        let estimate = self.uptime.time(now);
+        let unwrapped = estimate + i64::from(end.wrapping_sub(estimate as u32).cast_signed());
+        self.uptime.read(now, unwrapped, 2 * 60_000) as u32
     }
 }
 
@@ -64,8 +68,7 @@ impl Offset {
     /// The remote time now. A reading that is more than `slack_ms` behind means that the clock was set back.
     #[inline]
     fn read(&mut self, now: Micros, reading_ms: i64, slack_ms: i64) -> i64 {
-        let now_ms = (now / MILLISECOND) as i64;
-        let offset = reading_ms - now_ms;
+        let offset = reading_ms - (now / MILLISECOND) as i64;
         let [present, before] =
             self.highest.filter(|it| offset + slack_ms >= it[0].max(it[1])).unwrap_or([offset; 2]);
         let highest = if now < self.window_ends {
@@ -75,6 +78,11 @@ impl Offset {
             [offset, present]
         };
         self.highest = Some(highest);
-        now_ms + highest[0].max(highest[1])
+        self.time(now)
+    }
+
+    #[inline]
+    fn time(&self, now: Micros) -> i64 {
+        (now / MILLISECOND) as i64 + self.highest.map_or(0, |[present, before]| present.max(before))
     }
 }

@@ -155,8 +155,8 @@ impl Decoder {
             });
             if let Some(unit) = time_unit {
                 let time = |own, other| values[if fields.has(own) { own } else { other }];
-                let end = clock.age_ms(now, export, unit, time(Field::End, Field::Start));
-                let start = clock.age_ms(now, export, unit, time(Field::Start, Field::End));
+                let times = [time(Field::Start, Field::End), time(Field::End, Field::Start)];
+                let [start, end] = clock.ages_ms(now, export, unit, times);
                 let longest = self.active_timeout_s.map_or(u32::MAX, |timeout| timeout.saturating_mul(1000));
                 flow.ages_ms = Some([start.clamp(end, end.saturating_add(longest)), end]);
             }

@@ -66,7 +66,9 @@ impl Feed {
                     };
                     let taker = self.samplers.note(now, stream.id, &flow, &mut scratch.samplers);
                     let is_egress = self.samplers.is_egress(taker, &flow);
-                    if self.entrances.counts(now, flow.sampler, flow.input, is_egress, MAX_GAP) {
+                    // Nothing says on which way a packet that turns round was sampled.
+                    let input = if flow.input == flow.output { 0 } else { flow.input };
+                    if self.entrances.counts(now, flow.sampler, input, is_egress, MAX_GAP) {
                         scratch.samples.push(Sample { weight: flow.rate, ..flow.reading.sample });
                         scratch.takers.push(taker);
                     }

@@ -4,6 +4,7 @@ mod feed;
 mod ports;
 mod sampler;
 mod samplers;
+mod shortfall;
 mod stream;
 mod wire;
 

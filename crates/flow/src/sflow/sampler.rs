@@ -1,20 +1,14 @@
 //! What one port's samples stand for, by its own running counts.
 //!
 //! The stated rate is believed unless the pool refutes it. Samples that were lost on the way, or dropped at
-//! the router's limit, are added to those that came. An agent may drop without saying so, and then only a
-//! pool that lastingly outgrows the samples shows it.
+//! the router's limit, are added to those that came.
 
+use super::shortfall::{SLOWEST_COUNT, Shortfall, Tally};
 use super::wire::FlowSample;
-use crate::timing::{MILLISECOND, Micros, SECOND, TICK, seconds};
+use crate::timing::{Micros, SECOND, TICK, seconds};
 
 /// A higher rate needs the pool's word.
 const MAX_PLAIN_RATE: u32 = 1 << 17;
-/// A shortfall counts once it has lasted `WINDOWS` windows. A short burst touches two at most.
-const WINDOW: Micros = 100 * MILLISECOND;
-const WINDOWS: usize = 3;
-const WINDOW_SAMPLES: f32 = 16.0;
-/// Deviations of sampling noise that are not taken for a shortfall.
-const DEVIATIONS: f32 = 3.0;
 
 #[derive(Clone, Copy, Default)]
 pub struct Counts {
@@ -54,29 +48,22 @@ pub struct Sampler {
     settled: Counts,
     pub heard: Micros,
     drops_grew: Micros,
-    /// Samples chosen since the pool last grew, and whether it grew in the datagram before.
-    chosen: u32,
-    is_pool_fresh: bool,
-    /// Packets a sample by the pool, while that refutes the stated rate.
-    measured: Option<u32>,
-    has_pool: bool,
-    window: Window,
-    /// For each of the last windows, the samples due for each that was counted.
-    shortfalls: [f32; WINDOWS],
-    /// Samples a second in the last window.
-    pub per_second: f32,
+    pool: Pool,
+    pub shortfall: Shortfall,
     /// The packets that its samples have stood for. It wraps, as a port's own count does.
     pub packets: u32,
 }
 
+/// What the pool says of the rate.
 #[derive(Default)]
-struct Window {
-    from: Micros,
-    pool: u32,
-    /// Samples that came or are known to be lost, the drops declared, and those of them believed at once.
-    made: f32,
-    declared: f32,
-    believed: f32,
+struct Pool {
+    /// Samples made and dropped since it last grew.
+    made: u32,
+    dropped: u32,
+    /// Packets a sample when it last did, or 0 if it is no pool.
+    rate: f32,
+    /// The highest stated rate that this bears out.
+    most: f32,
 }
 
 /// What a datagram's header and its other samples say.
@@ -93,9 +80,8 @@ pub struct Context<'a> {
 impl Sampler {
     pub fn new(now: Micros, key: (u32, u32), first: &FlowSample) -> Self {
         let settled = Counts { sequence: first.sequence.wrapping_sub(1), ..Counts::of(first) };
-        let window = Window { from: now, pool: first.pool, ..Window::default() };
-        let homes = [first.input, first.output];
-        Self { key, homes, settled, heard: now, drops_grew: now, window, ..Self::default() }
+        let (homes, shortfall) = ([first.input, first.output], Shortfall::new(now));
+        Self { key, homes, settled, heard: now, shortfall, ..Self::default() }
     }
 
     /// The drops that it declares in the present datagram.
@@ -106,107 +92,78 @@ impl Sampler {
 
     /// For a datagram that was overtaken: its samples count as themselves, and its running counts are old.
     pub fn settle_late(&mut self) {
-        self.window.made += self.count as f32;
-        self.weight = Weight { rate: self.rate(), factor: 1.0 };
+        self.shortfall.add(Tally { made: self.count as f32, ..Tally::default() }, 0, false);
+        self.weight = Weight { rate: self.pool.in_place_of(self.stated), factor: 1.0 };
     }
 
     /// Weighs its samples in the present datagram, and gives the number that were lost before them.
     #[inline]
     pub fn settle(&mut self, Context { now, gap, dropped, missing }: Context) -> f32 {
         let (count, numbered) = (self.count as f32, growth(self.newest.sequence, self.settled.sequence));
-        let pool = growth(self.newest.pool, self.settled.pool);
-        let lost = (numbered.saturating_sub(self.count) as f32).min(*missing);
-        *missing -= lost;
-        let made = count + lost;
-        let was_fresh = self.measure(pool, numbered.max(self.count), dropped as u32);
-        let rate = self.rate();
+        let packets = growth(self.newest.pool, self.settled.pool);
+        let is_pool_fresh = self.pool.made == 0 && packets > 0;
+        self.pool.add(packets, numbered.max(self.count), dropped as u32);
+        let rate = self.pool.in_place_of(self.stated);
+        let due = if rate.is_none() { packets as f32 / self.stated as f32 } else { 0.0 };
         // What went missing over a longer time than this datagram's span would be heaped into a spike.
-        let share =
-            |since: Micros| (seconds(gap.max(TICK)) / seconds(now - since).min(seconds(SECOND))).min(1.0);
-        let mut counted = count;
-        if lost > 0.0 {
+        let share = |since: Micros| (seconds(gap.max(TICK)) / seconds((now - since).min(SECOND))).min(1.0);
+        let (mut part, mut counted) = (Tally { made: count, declared: dropped, believed: 0.0, due }, count);
+        if numbered > self.count && *missing > 0.0 {
+            let by_pool =
+                if is_pool_fresh && self.pool.rate > 0.0 && due > 0.0 { due - count } else { f32::MAX };
+            let lost = ((numbered - self.count) as f32).min(*missing).min(by_pool).max(0.0);
+            *missing -= lost;
+            part.made += lost;
             counted += lost * share(self.heard);
         }
         if dropped > 0.0 {
-            let believed = dropped * share(std::mem::replace(&mut self.drops_grew, now));
-            counted += believed;
-            self.window.believed += believed;
-            self.window.declared += dropped;
+            part.believed = dropped * share(std::mem::replace(&mut self.drops_grew, now));
+            counted += part.believed;
         }
-        self.window.made += made;
-        let shortfall = self.shortfalls.into_iter().fold(f32::MAX, f32::min);
-        if shortfall > 1.0 {
-            // A pool that is up to date shows at once that the flood has ended.
-            let due = if was_fresh && pool > 0 {
-                1.5 * pool as f32 / self.stated as f32 + dropped
-            } else {
-                f32::MAX
-            };
-            counted = (counted * shortfall).min(due.max(counted));
-        }
+        counted = counted.max(self.shortfall.add(part, now - self.heard, is_pool_fresh));
         (self.settled, self.heard) = (self.newest, now);
-        self.weight = Weight { rate, factor: counted / count };
-        lost
+        self.weight = Weight { rate, factor: if counted > count { counted / count } else { 1.0 } };
+        part.made - count
     }
 
-    /// Compares the stated rate with the pool. Says whether the pool also grew in the datagram before.
-    #[inline]
-    fn measure(&mut self, pool: u32, made: u32, dropped: u32) -> bool {
-        self.chosen = self.chosen.saturating_add(made).saturating_add(dropped);
-        if pool > 0 {
-            let chosen = u64::from(std::mem::take(&mut self.chosen));
-            // A few samples can come close together by chance. A pool that counts samples is no pool.
-            let margin = if chosen < 4 { 64 } else { 8 };
-            let is_refuted = u64::from(pool) < u64::from(self.stated) * chosen.min(1 << 24) / margin;
-            self.has_pool = u64::from(pool) >= 2 * chosen;
-            self.measured = (self.has_pool && (is_refuted || self.stated == 0)).then(|| pool / chosen as u32);
-        }
-        std::mem::replace(&mut self.is_pool_fresh, pool > 0)
-    }
-
-    #[inline]
-    fn rate(&self) -> Option<u32> {
-        let is_plain = (1..=MAX_PLAIN_RATE).contains(&self.stated);
-        let is_borne_out = self.has_pool && self.stated > 0;
-        self.measured.or((!is_plain && !is_borne_out).then_some(0))
-    }
-
-    /// Many agents update their counts only now and then, so a window ends when the pool has moved.
     #[inline]
     pub fn is_window_over(&self, now: Micros) -> bool {
-        let Window { from, made, .. } = self.window;
-        now >= from + WINDOW && made >= WINDOW_SAMPLES && (self.is_pool_fresh || now > from + 2 * SECOND)
+        let awaits_drops = self.drops_grew + SLOWEST_COUNT > now
+            && !self.shortfall.is_by_pool
+            && self.shortfall.excess_due().is_none();
+        self.shortfall
+            .is_window_over(now, if awaits_drops { self.drops_grew == now } else { self.pool.made == 0 })
     }
 
-    /// Whether the pool outgrew the samples in this window.
-    pub fn is_short(&self) -> bool {
-        self.due_by_pool() > self.window.made + self.window.declared
-    }
-
-    /// Whether the other's pool lies so near that the two may be one count, as threads of one agent share it.
-    pub fn may_share_pool(&self, other: &Self) -> bool {
+    /// Whether the other's pool lies within a few windows' growth of this one's, as when threads share one.
+    pub fn may_share_pool(&self, other: &Self, due: f32) -> bool {
         let distance = other.settled.pool.wrapping_sub(self.settled.pool).cast_signed().unsigned_abs();
-        distance <= growth(self.settled.pool, self.window.pool).saturating_mul(2)
+        distance as f32 <= 2.0 * due * self.stated as f32
     }
+}
 
-    /// `others` is the samples a second of those that share its pool.
-    pub fn end_window(&mut self, now: Micros, others: f32) {
-        let Window { from, made, declared, believed, .. } = self.window;
-        let length = seconds(now - from);
-        let due = (self.due_by_pool() - others * length * 1.25).max(made + declared);
-        self.shortfalls.rotate_left(1);
-        self.shortfalls[0] = due / (made + believed);
-        self.per_second = (made + declared) / length;
-        self.window = Window { from: now, pool: self.settled.pool, ..Window::default() };
-    }
-
-    /// The fewest samples that the pool's growth calls for, given sampling noise.
-    fn due_by_pool(&self) -> f32 {
-        if self.weight.rate.is_some() {
-            return 0.0;
+impl Pool {
+    #[inline]
+    fn add(&mut self, packets: u32, made: u32, dropped: u32) {
+        (self.made, self.dropped) = (self.made.saturating_add(made), self.dropped.saturating_add(dropped));
+        if packets == 0 {
+            return;
         }
-        let due = growth(self.settled.pool, self.window.pool) as f32 / self.stated as f32;
-        due / (1.0 + DEVIATIONS / (self.window.made + self.window.declared).sqrt())
+        let (packets, made) = (packets as f32, self.made as f32);
+        // A few samples can come close together by chance. Some pools leave the drops out, and some only count samples.
+        let most = packets / made * if self.made < 4 { 64.0 } else { 8.0 };
+        let rate = if packets < 2.0 * made { 0.0 } else { packets / (made + self.dropped as f32) };
+        *self = Self { made: 0, dropped: 0, rate, most };
+    }
+
+    /// The rate to use if the stated one will not do, or 0 if there is none.
+    #[inline]
+    fn in_place_of(&self, stated: u32) -> Option<u32> {
+        if self.rate > 0.0 {
+            (stated == 0 || stated as f32 > self.most).then(|| (self.rate as u32).max(1))
+        } else {
+            (!(1..=MAX_PLAIN_RATE).contains(&stated)).then_some(0)
+        }
     }
 }
 

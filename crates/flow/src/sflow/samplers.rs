@@ -154,12 +154,11 @@ impl Samplers {
     #[inline(never)]
     fn end_window(&mut self, now: Micros, place: usize) {
         let own = &self.all[place];
-        let shares = |other: &&Sampler| {
-            other.key != own.key && now <= other.heard + MAX_GAP && own.may_share_pool(other)
-        };
-        let others =
-            if own.is_short() { self.all.iter().filter(shares).map(|it| it.per_second).sum() } else { 0.0 };
-        self.all[place].end_window(now, others);
+        let others = own.shortfall.excess_due().map_or(0.0, |due| {
+            let alive = self.all.iter().filter(|other| other.key != own.key && now <= other.heard + MAX_GAP);
+            alive.filter(|other| own.may_share_pool(other, due)).map(|other| other.shortfall.per_second).sum()
+        });
+        self.all[place].shortfall.end_window(now, others);
     }
 
     #[cold]

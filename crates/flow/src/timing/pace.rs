@@ -20,8 +20,7 @@ const MEMORY_S: f32 = 2.0;
 /// A lump holds more than usual beyond this factor, plus this many deviations of sampling noise.
 const USUAL_FACTOR: f32 = 1.25;
 const DEVIATIONS: f32 = 3.0;
-/// A lump takes at most a quarter of the gap before it to arrive, and at most this long.
-const MAX_LUMP: Micros = 100 * MILLISECOND;
+
 /// Nothing says how far back the first lump reaches, so what arrives in this time is not counted.
 const FIRST_LUMP: Micros = 25 * MILLISECOND;
 /// No silence is vouched for beyond this, and after a longer one a busy sender starts afresh.
@@ -59,11 +58,23 @@ pub struct Pace {
 struct Lump {
     /// The gap before it, which is empty if unknown.
     gap: Range<Micros>,
-    ends: Micros,
+
     /// At the usual rate, if there is one yet.
     expected: Option<f32>,
     samples: f32,
     datagrams: u32,
+}
+
+impl Lump {
+    /// Whether a datagram belongs to it. A backlog that is sent at three times the usual speed takes half
+    /// as long as its stall, and a slower one looks like no flood.
+    #[inline]
+    fn takes(&self, at: Micros, last: Micros) -> bool {
+        match self.gap.end - self.gap.start {
+            0 => self.datagrams > 0 && at < self.gap.end + FIRST_LUMP,
+            gap => at - last <= gap / 8 && at - self.gap.end <= gap / 2,
+        }
+    }
 }
 
 impl Pace {
@@ -78,7 +89,7 @@ impl Pace {
     #[inline]
     pub fn place(&mut self, at: Micros, count: usize, samples: f32, weight: f32) -> Option<Range<Micros>> {
         let at = at.max(self.last);
-        if at >= self.lump.ends {
+        if !self.lump.takes(at, self.last) {
             self.next_lump(at);
         }
         if count > 0 {
@@ -98,7 +109,8 @@ impl Pace {
         let length = seconds(gap.end - gap.start);
         if let Some(rate) = self.lumpy_rate {
             // After a flood the usual rate is too high, and would squeeze calm traffic into another.
-            let room = expected.min(rate * length);
+            let usual = expected.min(rate * length);
+            let room = usual - usual.sqrt();
             let at = |samples: f32| {
                 gap.start + ((samples / room * length * 1e6) as Micros).min(gap.end - gap.start)
             };
@@ -128,14 +140,14 @@ impl Pace {
         // One long silence of a busy sender is an outage. Two in a row are its new habit.
         let is_outage = is_long && was_placed && expected.is_some_and(|samples| samples > self.surely_full());
         if is_first || is_outage {
-            self.lump = Lump { gap: at..at, ends: at + FIRST_LUMP, ..Lump::default() };
+            self.lump = Lump { gap: at..at, ..Lump::default() };
             return;
         }
         if is_long {
             self.held_down = Some((at + HOLD_DOWN, Abstention::Sparse));
         }
         let gap = at - silence.min(MAX_SILENCE)..at;
-        self.lump = Lump { gap, ends: at + (silence / 4).clamp(1, MAX_LUMP), expected, ..Lump::default() };
+        self.lump = Lump { gap, expected, ..Lump::default() };
     }
 
     #[inline]

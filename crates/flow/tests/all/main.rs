@@ -1,0 +1,10 @@
+mod agent;
+mod build;
+mod exporter;
+mod flows;
+mod headers;
+mod sflow_wire;
+mod templates;
+mod timing;
+mod trace;
+mod weights;

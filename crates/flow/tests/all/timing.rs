@@ -1,0 +1,239 @@
+//! When samples passed, and what a silence means.
+
+use floodwatch_model::link::Abstention::{NoSamples, Slow, Sparse};
+
+use crate::agent::{Agent, CALM_PPS, Flush};
+use crate::build::{Head, counter_sample, datagram, tagged};
+use crate::trace::{Arrival, play};
+
+/// As pmacct does.
+fn lumpy(flush: Flush) -> Agent {
+    Agent { flush, uptime_grain_ms: 1000, ..Agent::default() }
+}
+
+#[test]
+fn lumps_of_any_size_read_as_the_steady_traffic_that_they_hold() {
+    for period_ms in [1, 5, 35, 300, 700, 1000, 2000] {
+        let trace = play(lumpy(Flush::EveryMs(period_ms)).run(503..20_000));
+        trace.assert_steady(2100..18_000, CALM_PPS);
+        let highest = trace.windows(2100..18_000, 50).fold(0.0, f64::max);
+        assert!(highest < 2.2 * CALM_PPS, "{period_ms} ms: {highest}");
+    }
+}
+
+#[test]
+fn every_datagram_is_delivered_as_it_arrives() {
+    for flush in [Flush::WhenFull, Flush::EveryMs(300)] {
+        let arrivals = lumpy(flush).run(0..5000);
+        let later = arrivals.iter().filter(|arrival| arrival.0 >= 1_000_000).count();
+        assert_eq!(play(arrivals).given.iter().filter(|given| given.arrived_ms > 999.99).count(), later);
+    }
+}
+
+#[test]
+fn an_abrupt_flood_is_smeared_back_by_a_datagram_or_two() {
+    for (seed, calm_pps) in (0..20).zip([400_000.0, 40_000.0, 10_000.0, 3000.0].into_iter().cycle()) {
+        let agent = Agent { seed, calm_pps, flood: (10_000..11_000, 10e6), ..Agent::default() };
+        let trace = play(agent.run(0..11_000));
+        let early_samples = trace.victim_pps(7000..9998) * 3.0 / 1000.0;
+        assert!(early_samples <= 21.0, "seed {seed}: {early_samples}");
+        assert!(trace.victim_pps(10_000..10_020) > 7e6, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_burst_inside_long_lumps_is_not_stretched() {
+    for (times, onset_ms) in
+        [4.0, 10.0, 30.0].into_iter().flat_map(|it| (3000..3300).step_by(13).map(move |ms| (it, ms)))
+    {
+        let flood = (onset_ms..onset_ms + 50, times * 2e6);
+        let trace = play(Agent { calm_pps: 2e6, flood, ..lumpy(Flush::EverySamples(600)) }.run(0..5000));
+        let is_raised = |ms: &u64| trace.pps(*ms..ms + 20) > 4e6;
+        let raised: Vec<_> = (2000..4500).step_by(20).filter(is_raised).collect();
+        assert!(raised.iter().all(|ms| ms - raised[0] <= 60), "{times} times from {onset_ms}: {raised:?}");
+    }
+}
+
+#[test]
+fn a_flood_inside_long_lumps_shows_evenly_from_its_third_lump_and_ends_with_it() {
+    for onset_ms in (3000..3300).step_by(13) {
+        let flood = (onset_ms..6000, 6e6);
+        let trace = play(Agent { calm_pps: 2e6, flood, ..lumpy(Flush::EverySamples(600)) }.run(0..9000));
+        let windows: Vec<_> = trace.windows(onset_ms + 3 * 75..5800, 25).collect();
+        assert!(windows.iter().all(|pps| (4e6..14e6).contains(pps)), "{onset_ms}: {windows:?}");
+        trace.assert_steady(6600..8600, 2e6);
+    }
+}
+
+/// Nothing arrives from 5 s on for `stall_ms`, and then the backlog does, at `speed` times the usual.
+fn stalled(mut arrivals: Vec<Arrival>, stall_ms: u64, speed: u64) -> Vec<Arrival> {
+    for (micros, _) in arrivals.iter_mut().filter(|arrival| arrival.0 >= 5_000_000) {
+        *micros = (*micros).max(5_000_000 + stall_ms * 1000 + (*micros - 5_000_000) / speed);
+    }
+    arrivals
+}
+
+#[test]
+fn the_backlog_of_a_stall_is_no_flood() {
+    for (uptime_grain_ms, speed) in [(1, 1000), (1, 5), (1000, 1000), (1000, 5)] {
+        for (flush, stall_ms) in [(1, 400), (5, 1100), (30, 600), (120, 900), (30, 2000), (30, 2900)] {
+            let agent = Agent { flush: Flush::EveryMs(flush), uptime_grain_ms, ..Agent::default() };
+            let trace = play(stalled(agent.run(0..15_000), stall_ms, speed));
+            let raised = trace.windows(1000..14_000, 50).filter(|&pps| pps > 2.2 * CALM_PPS).count();
+            assert!(
+                raised <= 1,
+                "clock {uptime_grain_ms}, speed {speed}, every {flush}, stall {stall_ms}: {raised}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_good_clock_puts_a_backlog_where_it_belongs() {
+    let agent = Agent { flood: (5600..7000, 4e6), ..Agent::default() };
+    let trace = play(stalled(agent.run(0..9000), 2000, 1000));
+    trace.assert_steady(4000..5500, CALM_PPS);
+    trace.assert_steady(5700..6900, 4.4e6);
+    trace.assert_steady(7100..8900, CALM_PPS);
+}
+
+#[test]
+fn a_stall_hides_no_more_of_a_flood_than_its_backlog() {
+    let agent = Agent { flood: (5400..9000, 1.2e6), uptime_grain_ms: 1000, ..Agent::default() };
+    let mut arrivals = agent.run(0..9000);
+    arrivals.retain(|arrival| !(5_000_000..5_400_000).contains(&arrival.0));
+    play(arrivals).assert_steady(5650..8900, 1.6e6);
+}
+
+#[test]
+fn a_clock_that_runs_at_the_wrong_speed_is_not_believed() {
+    for (times, per) in [(1, 10), (1, 1000), (9, 10), (10, 1), (0, 1)] {
+        let mut arrivals = Agent::default().run(0..10_000);
+        for (micros, bytes) in &mut arrivals {
+            bytes[20..24].copy_from_slice(&((*micros / 1000 * times / per) as u32).to_be_bytes());
+        }
+        let trace = play(arrivals);
+        trace.assert_steady(500..9500, CALM_PPS);
+        assert!(trace.given.iter().all(|given| given.arrived_ms - given.span_ms.end < 30.0));
+    }
+}
+
+#[test]
+fn a_dead_router_is_unknown_within_the_lease_and_its_return_is_no_flood() {
+    for agent in [Agent::default(), lumpy(Flush::EveryMs(300))] {
+        let trace = play([agent.run(0..3001), agent.run(8000..12_000)].concat());
+        trace.assert_status(700..3000, Ok(()));
+        trace.assert_status(4000..8000, Err(NoSamples));
+        assert_eq!(trace.pps(3100..8000), 0.0);
+        trace.assert_status(8500..12_000, Ok(()));
+        trace.assert_steady(8200..11_500, CALM_PPS);
+    }
+}
+
+#[test]
+fn a_router_that_restarts_is_heard_again_at_once() {
+    let trace = play([Agent::default().run(0..5000), Agent::default().run(5100..9000)].concat());
+    trace.assert_status(100..9000, Ok(()));
+    trace.assert_steady(5200..8900, CALM_PPS);
+}
+
+#[test]
+fn a_quiet_router_reads_steadily() {
+    for seed in 0..5 {
+        let router = |calm_pps| play(Agent { seed, calm_pps, ..Agent::default() }.run(0..100_000));
+        for calm_pps in [4000.0, 7000.0, 10_000.0, 20_000.0, 40_000.0] {
+            let trace = router(calm_pps);
+            trace.assert_status(5000..99_000, Ok(()));
+            trace.assert_status(103_000..103_500, Err(NoSamples));
+        }
+        router(300.0).assert_status(30_000..95_000, Err(Sparse));
+        for calm_pps in [700.0, 1000.0, 2000.0] {
+            let swaps = router(calm_pps).swaps(5000..99_000);
+            assert!(swaps <= 5, "seed {seed}, {calm_pps} packets a second: {swaps}");
+        }
+    }
+}
+
+#[test]
+fn one_lump_a_second_cannot_hold_a_lease_and_says_so_steadily() {
+    play(lumpy(Flush::EveryMs(1000)).run(0..60_000)).assert_status(4100..59_000, Err(Slow));
+    play(lumpy(Flush::EveryMs(700)).run(0..60_000)).assert_status(1500..59_000, Ok(()));
+}
+
+#[test]
+fn sampling_that_stays_sparse_after_a_flood_is_weighed_right_or_named() {
+    let adaptive = |rate| play(Agent { flood: (5000..8000, 40e6), rate, ..Agent::default() }.run(0..60_000));
+    let trace = adaptive(|ms| if ms < 6000 { 1000 } else { 32_000 });
+    trace.assert_steady(6100..7900, 40.4e6);
+    assert!((0.8..1.2).contains(&(trace.pps(9000..59_000) / CALM_PPS)));
+    trace.assert_status(12_000..59_000, Ok(()));
+    adaptive(|ms| if ms < 6000 { 1000 } else { 2_000_000 }).assert_status(30_000..55_000, Err(Sparse));
+}
+
+#[test]
+fn a_flooded_line_card_does_not_wait_for_the_others() {
+    let card = |card: u32| {
+        let flood = if card == 3 { (5000..6000, 5e6) } else { (0..0, 0.0) };
+        Agent { seed: card.into(), sub_agent: card, calm_pps: CALM_PPS / 8.0, flood, ..Agent::default() }
+            .run(0..6000)
+    };
+    let mut trace = play((0..8).flat_map(card).collect());
+    trace.assert_steady(1000..4700, CALM_PPS);
+    trace.assert_status(1000..6000, Ok(()));
+    trace.given.retain(|given| given.arrived_ms <= 5050.0);
+    assert!(trace.victim_pps(5000..5050) > 4e6);
+}
+
+#[test]
+fn a_lumpy_line_card_does_not_spike_beside_a_smooth_one() {
+    let second = Agent { seed: 2, sub_agent: 1, ..lumpy(Flush::EveryMs(500)) };
+    play([Agent::default().run(0..6000), second.run(0..6000)].concat())
+        .assert_steady(1100..5000, 2.0 * CALM_PPS);
+}
+
+#[test]
+fn a_dead_line_card_is_not_vouched_for_by_a_quiet_one() {
+    let idle = Agent { sub_agent: 1, calm_pps: 0.0, poll_ms: Some(500), ..Agent::default() };
+    let quiet = Agent { sub_agent: 1, calm_pps: 10_000.0, ..Agent::default() };
+    for other in [idle, quiet] {
+        let trace = play([Agent::default().run(0..3000), other.run(0..20_000)].concat());
+        trace.assert_status(100..3000, Ok(()));
+        trace.assert_status(4000..20_000, Err(NoSamples));
+    }
+}
+
+/// The counters of an idle port and of one with this many packets a second, twice a second.
+fn polls(pps: u32, from_ms: u32) -> Vec<Arrival> {
+    let count = |ms: u32| (ms / 500 * pps / 2).wrapping_sub(1000);
+    let poll =
+        |ms| datagram(0, ms / 17, ms, &[counter_sample(false, 1, 0), counter_sample(true, 2, count(ms))]);
+    (from_ms..9000).step_by(500).map(|ms| (u64::from(ms) * 1000, poll(ms))).collect()
+}
+
+#[test]
+fn only_counters_that_stand_still_vouch_for_an_idle_link() {
+    let trace = play(polls(4, 0));
+    trace.assert_status(1100..9000, Ok(()));
+    assert!(trace.given.len() > 10 && trace.pps(0..9000) == 0.0);
+    play(polls(100_000, 0)).assert_status(0..9000, Err(NoSamples));
+    let request = Head::PLAIN.sample(&[&tagged(2206, &[&[0; 64]])]);
+    for samples in
+        [vec![], vec![counter_sample(false, 1, u32::MAX)], vec![tagged(1, &[&[0; 8]])], vec![request]]
+    {
+        let arrivals = (0..60).map(|n| (u64::from(n) * 100_000, datagram(0, n, 100 * n, &samples)));
+        play(arrivals.collect()).assert_status(0..6000, Err(NoSamples));
+    }
+}
+
+#[test]
+fn a_router_that_stops_sampling_is_unknown_unless_its_ports_are_too_quiet_to_give_samples() {
+    let router = |pps| play([Agent::default().run(0..2001), polls(pps, 2010)].concat());
+    router(400_000).assert_status(3000..9000, Err(NoSamples));
+    router(2000).assert_status(100..9000, Ok(()));
+}
+
+#[test]
+fn counters_between_two_lumps_do_not_squeeze_the_second() {
+    play(Agent { poll_ms: Some(470), ..lumpy(Flush::EveryMs(300)) }.run(0..9000))
+        .assert_steady(700..8000, CALM_PPS);
+}
