@@ -7,7 +7,7 @@ use std::ops::Range;
 use floodwatch_model::groups::{Listing, PrefixList, Tolerance};
 use floodwatch_model::names::VantageId;
 use floodwatch_synth::Scenario;
-use floodwatch_synth::scenario::{Routers, customer_prefixes};
+use floodwatch_synth::scenario::{Format, Routers, customer_prefixes};
 use ipnet::IpNet;
 use rand::seq::index::sample;
 
@@ -34,6 +34,7 @@ pub struct Router {
     pub pps: f64,
     /// It samples one packet in this many.
     pub sampling: u32,
+    pub format: Format,
     pub lies: bool,
     /// Places in the list of collectors.
     pub collectors: Vec<usize>,
@@ -108,6 +109,9 @@ impl Carrier {
     fn add(&mut self, region: usize, cell: String, name: String, pps: f64) {
         let (number, table) = (self.routers.len() as u32 + 1, &self.table);
         let power_of_two = || 1 << (pps / table.samples_per_s).log2().clamp(0.0, 20.0) as u32;
+        let format = table.formats[self.routers.len() % table.formats.len()];
+        // NetFlow 5 has 14 bits for the rate.
+        let most = if format == Format::Netflow5 { 1 << 13 } else { u32::MAX };
         let site = match region / CITIES.len() {
             0 => CITIES[region].to_owned(),
             round => format!("{}{}", CITIES[region % CITIES.len()], round + 1),
@@ -121,7 +125,8 @@ impl Carrier {
             cell: format!("r{region}-{cell}"),
             address: Ipv4Addr::new(127, 1, (number / 250) as u8, (number % 250 + 1) as u8),
             pps,
-            sampling: table.sampling.unwrap_or_else(power_of_two),
+            sampling: table.sampling.unwrap_or_else(power_of_two).min(most),
+            format,
             lies: false,
             collectors,
         });
@@ -130,6 +135,11 @@ impl Carrier {
     pub fn entrances(&self, region: usize) -> Range<usize> {
         let cells = &self.cells[region];
         cells[0].start..cells[cells.len() - 1].end
+    }
+
+    /// The longest that a flow cache keeps a sample.
+    pub fn cache_s(&self) -> f64 {
+        if self.table.formats.iter().any(|format| format.is_cached()) { self.table.timeout_s } else { 0.0 }
     }
 
     pub fn region_pps(&self, region: usize) -> f64 {

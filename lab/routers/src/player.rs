@@ -10,7 +10,7 @@ use rand_distr::Exp1;
 
 use crate::draw::{Subject, generator, hash, wander};
 use crate::elephants::Elephants;
-use crate::export::Agent;
+use crate::export::Exporter;
 use crate::script::Script;
 use crate::stream::{Effect, Leg};
 
@@ -49,7 +49,7 @@ pub struct Player {
 
 struct Sampler {
     rng: SmallRng,
-    agent: Agent,
+    exporter: Exporter,
     /// Samples for each packet of a stream, in this frame.
     chance: f64,
     /// The expected samples that must pass before the next is taken, which makes a Poisson process.
@@ -65,10 +65,9 @@ impl Player {
     pub fn new(script: Arc<Script>, range: Range<usize>) -> Self {
         let sampler = |k: usize| {
             let (router, mut rng) = (&script.carrier.routers[k], generator(script.seed, Subject::Router, k));
-            let agent =
-                Agent::new(router.address, router.sampling, script.carrier.table.flush_ms / 1e3, &mut rng);
+            let exporter = Exporter::new(router, &script.carrier.table, &mut rng);
             let (wait, picked, troubles) = (rng.sample(Exp1), Vec::new(), Vec::new());
-            Sampler { rng, agent, chance: 0.0, wait, picked, full_s: 0.0, troubles }
+            Sampler { rng, exporter, chance: 0.0, wait, picked, full_s: 0.0, troubles }
         };
         Self {
             samplers: range.clone().map(sampler).collect(),
@@ -176,7 +175,7 @@ impl Player {
     fn export(&mut self, frame: Spell) {
         let cost_s = 1.0 / self.script.carrier.table.limit;
         for (router, sampler) in self.range.clone().zip(&mut self.samplers) {
-            let Sampler { rng, agent, picked, full_s, troubles, .. } = sampler;
+            let Sampler { rng, exporter, picked, full_s, troubles, .. } = sampler;
             let in_force = |at_s: f64| {
                 troubles.iter().filter(move |(it, _)| (it.start_s..it.end_s).contains(&at_s)).map(|it| it.1)
             };
@@ -201,7 +200,7 @@ impl Player {
             let has_limit = !self.script.carrier.routers[router].lies;
             for (at_s, place) in picked.drain(..) {
                 if has_limit && *full_s > at_s + BURST_S {
-                    agent.on_drop(rng);
+                    exporter.on_drop(rng);
                     continue;
                 }
                 *full_s = full_s.max(at_s) + cost_s;
@@ -211,9 +210,9 @@ impl Player {
                     Effect::Inflating(times) => times.max(most),
                     Effect::Drowning { .. } => most,
                 });
-                agent.on_sample(at_s, &leg.stream.draw(rng), inflation, rng, &mut send);
+                exporter.on_sample(at_s, &leg.stream.draw(rng), inflation, rng, &mut send);
             }
-            agent.poll(frame.end_s, &mut send);
+            exporter.poll(frame.end_s, &mut send);
         }
     }
 }

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use floodwatch_audit::{Span, Truth, UnixUs, Victim};
+use floodwatch_audit::{GRACE, Span, Truth, UnixUs, Victim};
 use floodwatch_model::attack::Vector;
-use floodwatch_synth::scenario::Owed;
+use floodwatch_synth::scenario::{Format, Owed};
 use floodwatch_synth::{Spell, World};
 use ipnet::IpNet;
 
+use crate::carrier::Carrier;
 use crate::script::Script;
 use crate::stream::Effect;
 
@@ -57,7 +58,7 @@ pub struct TrueAttack {
     pub cell_samples: f64,
     /// The same for its guard.
     pub guard_samples: f64,
-    /// Whether it keeps one size, and stays in sight of every router on its path.
+    /// Whether it keeps one size, and every router on its path tells of it at once.
     pub is_steady: bool,
     /// How many routers of one group misstate it, at most.
     pub liars: usize,
@@ -86,7 +87,7 @@ impl Event {
 impl Script {
     /// Tells an audit of the floods, in the order of the events, and of the exports that are hindered.
     pub fn add_to(&self, truth: &mut Truth, t0: UnixUs) {
-        truth.victims.extend(self.events.iter().filter_map(|event| victim(event, t0)));
+        truth.victims.extend(self.events.iter().filter_map(|event| victim(event, &self.carrier, t0)));
         for trouble in self.troubles.iter().filter(|it| matches!(it.effect, Effect::Drowning { .. })) {
             let mut regions: Vec<_> =
                 trouble.routers.iter().map(|&k| self.carrier.routers[k].region).collect();
@@ -97,21 +98,25 @@ impl Script {
     }
 }
 
-fn victim(event: &Event, t0: UnixUs) -> Option<Victim> {
+fn victim(event: &Event, carrier: &Carrier, t0: UnixUs) -> Option<Victim> {
     let (attack, span) = (event.attack()?, Span::of(event.spell, t0));
     let has_peaked = span.length().as_secs_f64() >= event.ramp_s + SIZED_AFTER_S;
-    let least = if has_peaked && attack.liars == 0 { event.pps / SIZE_FACTOR } else { 0.0 };
+    // Only sFlow tells of the samples that a router drops.
+    let is_counted = carrier.table.formats == [Format::Sflow];
+    let cache = Duration::from_secs_f64(carrier.cache_s());
+    let least = if has_peaked && is_counted && attack.liars == 0 { event.pps / SIZE_FACTOR } else { 0.0 };
     // A liar can count as much as the loudest honest router.
     let most = event.pps * SIZE_FACTOR * (1 + attack.liars) as f64;
+    let within = attack.within_ms.map(|ms| Duration::from_secs_f64(ms / 1e3));
     Some(Victim {
         regions: attack.regions.iter().copied().map(World::region_name).collect(),
         net: event.target?,
         span,
         ramp: Duration::from_secs_f64(event.ramp_s),
-        linger: if attack.is_plain() { LINGER } else { THIN_LINGER },
+        linger: if attack.is_plain() { LINGER } else { THIN_LINGER + 3 * cache },
         is_plain: attack.is_plain(),
         owed: attack.expect,
-        within: attack.within_ms.map(|ms| Duration::from_secs_f64(ms / 1e3)),
+        within: within.or((!cache.is_zero()).then(|| span.length() + cache + GRACE)),
         vectors: attack.vectors.clone(),
         peak_pps: least..=most,
     })

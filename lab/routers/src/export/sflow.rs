@@ -5,10 +5,9 @@ use std::net::Ipv4Addr;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use super::Send;
+use super::{MOST_BYTES, Send};
 use crate::packet::{FCS, HEAD, Packet};
 
-const MOST_BYTES: usize = 1400;
 const HEADER_BYTES: usize = 28;
 /// An expanded flow sample with a whole header and a switch record.
 const LARGEST_SAMPLE: usize = 52 + 24 + HEAD + 24;
@@ -74,7 +73,6 @@ impl Agent {
         }
     }
 
-    /// A packet was picked, but the router is at its limit.
     pub fn on_drop(&mut self, rng: &mut SmallRng) {
         let (port, skipped) = self.pick(self.sampling, rng);
         let source = &mut self.sources[port];
@@ -89,9 +87,7 @@ impl Agent {
         (rng.random_range(0..self.sources.len()), skipped)
     }
 
-    /// A liar's `inflation` multiplies the rate that it claims.
     pub fn on_sample(&mut self, at_s: f64, packet: &Packet, inflation: u32, rng: &mut SmallRng, send: Send) {
-        self.poll(at_s, send);
         let sampling = self.sampling.saturating_mul(inflation);
         let (port, skipped) = self.pick(sampling, rng);
         let source = &mut self.sources[port];
@@ -130,7 +126,6 @@ impl Agent {
         self.added(at_s, send);
     }
 
-    /// Sends what has waited long enough by `now_s`.
     pub fn poll(&mut self, now_s: f64, send: Send) {
         if self.counters_due_s <= now_s.min(self.due_s) {
             // Generic interface counters, of a port of 100 Gbit/s that is up.

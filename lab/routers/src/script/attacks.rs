@@ -87,7 +87,7 @@ impl Writer<'_> {
             entrances: entrances.iter().map(|&(k, _)| k).collect(),
             cell_samples: carrier.cells[region].iter().map(in_cell).fold(0.0, f64::max),
             guard_samples: samples(guard, guard.len()),
-            is_steady: table.pulse_s.is_none() && !is_mitigated,
+            is_steady: table.pulse_s.is_none() && !is_mitigated && carrier.cache_s() == 0.0,
             liars: table.lie.map_or(0, |_| {
                 lying(&mut carrier.entrances(region)).max(lying(&mut guard.iter().map(|it| it.0)))
             }),

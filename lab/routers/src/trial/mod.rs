@@ -57,9 +57,10 @@ impl Trial {
         let known = rig.ledger.known(truth.run);
         let (attacks, listed) = (rig.ledger.attacks, rig.ledger.listed);
         let review = review(&attacks, &truth);
+        let cache = Duration::from_secs_f64(script.carrier.cache_s());
         let mut named = review.named.into_iter();
         let outcome = |event: &Event| {
-            let during = Span::of(event.spell, t0).extended(GRACE);
+            let during = Span::of(event.spell, t0).extended(GRACE + cache);
             let named = event.attack().and_then(|_| named.next()).unwrap_or_default();
             let first = named.first().map(|&k| attacks[k].shown).filter(|&shown| during.contains(shown));
             let is_its = |net| event.target.is_some_and(|target| fits(net, &target));

@@ -74,6 +74,8 @@ fn check_table(routers: &Routers, scenario: &Scenario) -> Checked {
     at.within("sampling", routers.sampling.unwrap_or(64), 64..=1 << 20)?;
     at.within("limit", routers.limit, 10.0..=1e6)?;
     at.within("flush_ms", routers.flush_ms, 0.0..=10_000.0)?;
+    at.require(!routers.formats.is_empty(), "formats", "is empty: list at least one")?;
+    at.within("timeout_s", routers.timeout_s, 1.0..=300.0)?;
     at.within("customers", routers.customers, 1..=MAX_CUSTOMERS / fleet.regions)?;
     at.within("guards", routers.guards, 0..=64)?;
     at.within("standby", routers.standby, 0..=routers.guards.saturating_sub(1))?;

@@ -36,6 +36,10 @@ pub struct Routers {
     pub limit: f64,
     /// The longest that a sample waits for a full datagram.
     pub flush_ms: f64,
+    /// The routers take these in turn.
+    pub formats: Vec<Format>,
+    /// The active timeout of a flow cache. The inactive one is the same, or 15 s if that is less.
+    pub timeout_s: f64,
     /// In each region, each with a /16 and a /40.
     pub customers: usize,
     /// Routers in each customer's guard.
@@ -66,6 +70,8 @@ impl Default for Routers {
             sampling: None,
             limit: 1000.0,
             flush_ms: 250.0,
+            formats: vec![Format::Sflow],
+            timeout_s: 10.0,
             customers: 4,
             guards: 0,
             standby: 0,
@@ -75,6 +81,25 @@ impl Default for Routers {
             collectors: 2,
             warm_up_s: 30.0,
         }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Format {
+    Sflow,
+    /// The first bytes of each sampled frame.
+    IpfixSections,
+    /// A record for each sampled packet, with no cache.
+    IpfixPackets,
+    Ipfix,
+    Netflow9,
+    Netflow5,
+}
+
+impl Format {
+    pub fn is_cached(self) -> bool {
+        matches!(self, Self::Ipfix | Self::Netflow9 | Self::Netflow5)
     }
 }
 

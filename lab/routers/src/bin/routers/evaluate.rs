@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use floodwatch_audit::{Attack, Promise};
@@ -26,6 +27,9 @@ pub struct Options {
     /// List each missed flood that gave this many samples a second, without its loudest routers
     #[arg(long, value_name = "N", default_value_t = 10.0)]
     misses_from: f64,
+    /// Count a flood as caught only if it is named this soon after its onset
+    #[arg(long, value_name = "MS")]
+    within_ms: Option<u64>,
 }
 
 /// What came of one flood.
@@ -56,7 +60,11 @@ pub fn run(options: &Options) -> Result<()> {
             (file.file_stem().unwrap_or_default().display(), options.seed.unwrap_or(scenario.seed));
         let tallies = (0..options.runs).into_par_iter().map(|run| {
             let seed = first.wrapping_add(run);
-            let trial = Trial::run(&Scenario { seed, ..scenario.clone() }).context("it has no [routers]")?;
+            let mut trial =
+                Trial::run(&Scenario { seed, ..scenario.clone() }).context("it has no [routers]")?;
+            let is_in_time =
+                |took: &Duration| options.within_ms.is_none_or(|ms| took.as_millis() <= ms.into());
+            trial.outcomes.iter_mut().for_each(|outcome| outcome.took = outcome.took.filter(is_in_time));
             remarks(&trial, options.misses_from).for_each(|remark| println!("{name} seed {seed}: {remark}"));
             Ok(Tally::of(&trial))
         });
