@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use floodwatch_audit::Promise::{self, *};
-use floodwatch_audit::{Expect, Flood, Record, Report, Span, StreamId, Truth, UnixUs, audit};
+use floodwatch_audit::{Expect, Flood, Owed, Record, Report, Span, StreamId, Truth, UnixUs, Victim, audit};
+use floodwatch_model::attack::{AttackId, Basis, Unconfirmed, Vector};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{RegionStatus, Status, Statuses};
 use floodwatch_model::time::UnixMs;
-use floodwatch_model::verdict::{Evidence, Ruling, Verdict};
+use floodwatch_model::verdict::{Began, Ended, Evidence, Ruling, Verdict};
 
 const T0: u64 = 1_800_000_000_000;
+const VICTIM: &str = "203.0.113.0/24";
 const END: u64 = 20_000;
 const ONSET: u64 = 2_000;
 
@@ -25,10 +27,44 @@ fn region() -> RegionName {
     "r0".parse().unwrap()
 }
 
+/// An alarm begins an attack, and a clear after the first ends the one before it.
 fn verdict(seq: u64, ms: u64, status: Ruling) -> Verdict {
-    let targets = if status == Ruling::Attack { vec!["203.0.113.0/24".parse().unwrap()] } else { vec![] };
-    let evidence = Evidence { targets, ..Evidence::default() };
-    Verdict { region: region(), seq, epoch: UnixMs(T0 + ms).epoch(), status, evidence }
+    let mut verdict = Verdict::plain(region(), seq, UnixMs(T0 + ms).epoch(), status, Evidence::default());
+    if status == Ruling::Attack {
+        verdict.began.push(begin(seq, 1, ms, VICTIM));
+        verdict.evidence.targets.push(VICTIM.parse().unwrap());
+    } else if seq > 1 {
+        verdict.ended.push(end(seq - 1, 1, ms));
+    }
+    verdict
+}
+
+fn begin(seq: u64, place: u32, ms: u64, victim: &str) -> Began {
+    Began {
+        id: AttackId { region: region(), seq, place },
+        victim: victim.parse().ok(),
+        customer: None,
+        vectors: vec![Vector::Syn],
+        source_ports: vec![],
+        basis: Basis::Cell,
+        routers: 3,
+        entrances: vec![],
+        began_ms: UnixMs(T0 + ms),
+        pps: 500,
+        bps: 500_000,
+        slow: false,
+    }
+}
+
+fn end(seq: u64, place: u32, ms: u64) -> Ended {
+    let id = AttackId { region: region(), seq, place };
+    Ended { id, victim: None, ended_ms: UnixMs(T0 + ms), peak_pps: 1000, peak_bps: 1_000_000 }
+}
+
+/// Gives an alarm's attack another victim.
+fn rename(alarm: &mut Verdict, victim: &str) {
+    alarm.began[0].victim = victim.parse().ok();
+    alarm.evidence.targets = victim.parse().into_iter().collect();
 }
 
 fn status(verdict: &Verdict, ms: u64) -> RegionStatus {
@@ -41,6 +77,7 @@ fn status(verdict: &Verdict, ms: u64) -> RegionStatus {
         epoch: Some(verdict.epoch),
         alarm_open: Some(attack),
         valid_until_ms: Some(UnixMs(T0 + ms + 900)),
+        unconfirmed: vec![],
     }
 }
 
@@ -84,7 +121,9 @@ impl Run {
             span: span(ONSET, ONSET + 3_000),
             ramp: Duration::ZERO,
             expect: Expect::Deadline,
-            targets: vec!["203.0.113.0/24".parse().unwrap()],
+            targets: vec![VICTIM.parse().unwrap()],
+            vectors: vec![Vector::Syn],
+            most_pps: 2000.0,
         };
         let truth =
             Truth { run: span(0, END), regions: vec![region()], floods: vec![flood], ..Truth::default() };
@@ -97,9 +136,27 @@ impl Run {
         }
     }
 
+    /// The flawless run's flood, as routers would play it.
+    fn by_routers(&mut self) -> &mut Victim {
+        let Flood { span, vectors, .. } = self.truth.floods.remove(0);
+        self.truth.victims.push(Victim {
+            regions: vec![region()],
+            net: VICTIM.parse().unwrap(),
+            span,
+            ramp: Duration::ZERO,
+            linger: Duration::from_secs(10),
+            is_plain: true,
+            owed: Owed::Named,
+            within: Some(Duration::from_millis(160)),
+            vectors,
+            peak_pps: 500.0..=2000.0,
+        });
+        &mut self.truth.victims[0]
+    }
+
     fn record(&self, reader: u32) -> Record {
         let mut record = Record::default();
-        let body = |status: &RegionStatus| Statuses { regions: vec![status.clone()], now_ms: UnixMs(0) };
+        let body = |status: &RegionStatus| Statuses { regions: vec![status.clone()], now_ms: UnixMs(0), ledger: None };
         for (server, events) in self.streams.iter().enumerate() {
             let stream = StreamId::Reader { reader, lane: server as u8 };
             record.subscribed(stream);
@@ -224,32 +281,70 @@ fn an_alarm_needs_a_flood_even_in_an_outage() {
 }
 
 #[test]
-fn an_alarm_names_an_earlier_floods_target_only_if_the_two_ran_together_through_an_outage() {
-    // Every alarm here names the target of the first flood, which ends at 5 s.
-    let breaks = |promises, changes: &[(u64, Ruling)], second: u64, outage: Option<Span>| {
+fn an_attack_may_be_recorded_late_only_after_an_outage_and_dated_to_its_flood() {
+    let breaks = |promises, began_ms: u64, outage: Span| {
         breaks(promises, |run| {
-            *run = Run::showing(changes);
-            let (span, targets) = (span(second, 14_000), vec!["198.51.100.0/24".parse().unwrap()]);
-            run.truth.floods.push(Flood { span, targets, ..run.truth.floods[0].clone() });
-            run.truth.outages.extend(outage);
+            *run = Run::showing(&[(12_080, Ruling::Attack), (14_200, Ruling::Clear)]);
+            run.rewrite(2, |alarm| alarm.began[0].began_ms = UnixMs(T0 + began_ms));
+            run.truth.floods[0].expect = Expect::Eventually;
+            run.truth.outages.push(outage);
         });
     };
-    let held_back = [(12_080, Ruling::Attack), (16_000, Ruling::Clear)];
-    breaks(&[NoFalseClear], &held_back, 5_700, Some(span(1_000, 12_000)));
-    breaks(&[NoFalseAlarm, NoFalseClear], &held_back, 5_700, Some(span(1_000, 8_000)));
-    breaks(&[NoFalseAlarm, NoFalseClear], &held_back, 12_000, Some(span(1_000, 12_000)));
-    // Nor does a later outage revive the target of a flood that was never flagged.
-    breaks(&[NoFalseAlarm, NoFalseClear, Deadline], &held_back, 12_000, Some(span(7_900, 12_000)));
-    let closed = |second: u64| {
-        [
-            (2_080, Ruling::Attack),
-            (7_000, Ruling::Clear),
-            (second + 80, Ruling::Attack),
-            (16_000, Ruling::Clear),
-        ]
+    breaks(&[], ONSET, span(1_000, 12_000));
+    breaks(&[NoFalseAlarm], 12_000, span(1_000, 12_000));
+    breaks(&[NoFalseAlarm, Progress], ONSET, span(1_000, 6_000));
+}
+
+#[test]
+fn verdicts_must_tell_one_story_of_each_attack() {
+    breaks(&[Records], |run| run.rewrite(3, |clear| clear.ended.push(end(2, 2, 7_000))));
+    breaks(&[Records], |run| run.rewrite(3, |clear| clear.ended[0].peak_pps = 499));
+    breaks(&[Records], |run| run.rewrite(3, |clear| clear.ended[0].ended_ms = UnixMs(T0)));
+    breaks(&[Records, Progress], |run| run.rewrite(3, |clear| clear.ended.clear()));
+    breaks(&[Records], |run| run.rewrite(2, |alarm| alarm.evidence.targets.push("10.0.0.0/24".parse().unwrap())));
+    breaks(&[Records, Deadline], |run| run.rewrite(2, |alarm| alarm.evidence.targets.clear()));
+    breaks(&[Records], |run| {
+        run.rewrite(2, |alarm| alarm.began.push(begin(2, 2, ONSET, "203.0.113.9/32")));
+        run.rewrite(3, |clear| clear.ended.push(end(2, 2, 7_000)));
+    });
+    breaks(&[Records], |run| {
+        run.rewrite(2, |alarm| alarm.began[0].id.place = 7);
+        run.rewrite(3, |clear| clear.ended[0].id.place = 7);
+    });
+}
+
+#[test]
+fn a_plain_flood_has_its_date_vector_and_size() {
+    breaks(&[], |run| _ = run.by_routers());
+    breaks(&[Described], |run| run.rewrite(2, |alarm| alarm.began[0].began_ms = UnixMs(T0 + 900)));
+    breaks(&[Described], |run| run.by_routers().vectors = vec![Vector::Ntp]);
+    breaks(&[Described], |run| run.by_routers().peak_pps = 1001.0..=4000.0);
+    breaks(&[Described], |run| run.by_routers().peak_pps = 0.0..=999.0);
+    breaks(&[], |run| {
+        let victim = run.by_routers();
+        (victim.is_plain, victim.peak_pps) = (false, 0.0..=999.0);
+    });
+}
+
+#[test]
+fn a_victim_is_named_in_time_and_stays_named_until_its_flood_is_over() {
+    breaks(&[Deadline], |run| run.by_routers().within = Some(Duration::from_millis(79)));
+    breaks(&[NoFalseClear], |run| run.by_routers().span.end = at(7_100));
+    breaks(&[Progress], |run| run.by_routers().linger = Duration::from_millis(1_900));
+    breaks(&[NoFalseAlarm, Deadline], |run| run.by_routers().net = "203.0.114.1/32".parse().unwrap());
+    let unnamed = |promises, owed, is_listed: bool| {
+        breaks(promises, |run| {
+            *run = Run::showing(&[]);
+            run.by_routers().owed = owed;
+            let claim = Unconfirmed { victim: VICTIM.parse().unwrap(), vantages: 1, bps: 1 };
+            let unconfirmed = if is_listed { vec![claim] } else { vec![] };
+            run.insert(2_100, Told::Status(RegionStatus { unconfirmed, ..status(&run.ledger[0], 2_100) }));
+        });
     };
-    breaks(&[NoFalseAlarm], &closed(12_000), 12_000, Some(span(1_000, 12_000)));
-    breaks(&[NoFalseAlarm], &closed(7_200), 7_200, None);
+    unnamed(&[Deadline], Owed::Named, true);
+    unnamed(&[], Owed::Noticed, true);
+    unnamed(&[Deadline], Owed::Noticed, false);
+    unnamed(&[], Owed::Nothing, false);
 }
 
 #[test]
@@ -275,7 +370,7 @@ fn a_flood_must_be_flagged_in_time() {
 
 #[test]
 fn an_alarm_owes_a_target_unless_its_flood_has_none() {
-    let name_none = |run: &mut Run| run.rewrite(2, |alarm| alarm.evidence.targets.clear());
+    let name_none = |run: &mut Run| run.rewrite(2, |alarm| rename(alarm, "none"));
     breaks(&[Deadline], name_none);
     breaks(&[], |run| {
         name_none(run);
@@ -296,7 +391,7 @@ fn a_target_may_be_rounded_up_by_four_bits_or_to_its_24() {
     for (hit, named, broken) in cases {
         breaks(broken, |run| {
             run.truth.floods[0].targets = vec![hit.parse().unwrap()];
-            run.rewrite(2, |alarm| alarm.evidence.targets = vec![named.parse().unwrap()]);
+            run.rewrite(2, |alarm| rename(alarm, named));
         });
     }
 }

@@ -7,11 +7,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_config::{CellEntry, ClusterFile, RouterEntry, ServerConfig, read_text, replace};
+use floodwatch_log::LedgerId;
 use floodwatch_model::time::{Epoch, UnixMs};
 use floodwatch_model::verdict::{Evidence, FloodKind, Ruling, Verdict};
 use floodwatch_routers::Carrier;
 use floodwatch_setup::layout::{self, Addresses, Host};
 use floodwatch_setup::{Deployment, Router, set_roster};
+use floodwatch_store::{Folder, Founding, Store, Upkeep};
 use floodwatch_synth::{Scenario, World};
 
 use crate::clock;
@@ -108,23 +110,21 @@ pub fn preload_history(stage: &Stage) -> Result<()> {
             let count = (total + k) / regions.len() as u64;
             (1..=count).map(move |seq| {
                 let attack = (count - seq) % 2 == 1;
-                Verdict {
-                    region: region.clone(),
-                    seq,
-                    began: Vec::new(),
-                    changed: Vec::new(),
-                    ended: Vec::new(),
-                    epoch: Epoch(last_epoch - (count - seq)),
-                    status: if attack { Ruling::Attack } else { Ruling::Clear },
-                    evidence: Evidence { kind: attack.then_some(FloodKind::Volume), ..Evidence::default() },
-                }
+                let status = if attack { Ruling::Attack } else { Ruling::Clear };
+                let evidence = Evidence { kind: attack.then_some(FloodKind::Volume), ..Evidence::default() };
+                Verdict::plain(region.clone(), seq, Epoch(last_epoch - (count - seq)), status, evidence)
             })
         })
     };
+    let ledger = LedgerId(rand::random());
     for server in 0..stage.server_count() {
         let config = ServerConfig::load(&stage.server_config(server))?;
         std::fs::create_dir_all(&config.data_dir)?;
-        floodwatch_ledger::preload(&config.data_dir, &config.topology, past())?;
+        let (store, _) = Store::open(Folder::writable(&config.data_dir)?, config.topology.cluster())?;
+        let mut founding = Founding::anew(&store)?;
+        past().try_for_each(|verdict| founding.push_old(verdict))?;
+        founding.finish_as(ledger, config.topology.members().cloned())?;
+        Upkeep::finish(&store)?;
     }
     Ok(())
 }
