@@ -165,6 +165,53 @@ fn links_clocks_and_syncs_fail_with_no_wrong_verdict() {
     assert_eq!((&summary["generator"]["processes"], &summary["junk"]["planned"]), (&4.into(), &5000.into()));
 }
 
+const ROUTERS: &str = "[fleet]\nregions = 2\nvantages = 24\nreaders = 2\nmax_liars = 1\n\
+    [routers]\nwarm_up_s = 8\nsamples_per_s = 100\nbusy_hosts = 6\nliars = 0.25\n";
+
+fn attack(region: &str, vector: &str, at_s: f64, for_s: f64) -> String {
+    format!(
+        "[[attack]]\nregions = ['{region}']\nat_s = {at_s}\nfor_s = {for_s}\nvectors = ['{vector}']\ngbps = 20\n"
+    )
+}
+
+fn collector_fault(action: &str, collectors: &str, at_s: f64, for_s: f64) -> String {
+    fault(action, collectors, at_s, for_s).replace("servers", "collectors")
+}
+
+#[test]
+fn collectors_fail_in_mid_flood_with_no_wrong_verdict() {
+    let tables = [
+        attack("r0", "ntp", 0.5, 15.0) + "lie = 'hide'\n",
+        collector_fault("kill", "[0]", 0.5, 1.5),
+        collector_fault("pause", "[1]", 5.0, 2.0),
+        attack("r1", "syn", 5.0, 4.0),
+        fault("isolate", "[1]", 5.0, 2.0),
+        collector_fault("wipe", "[0, 1]", 11.0, 0.5),
+        "[[forgery]]\nregions = 'all'\nat_s = 0\nfor_s = 16\ngbps = 100\n".into(),
+    ];
+    let folder = Folder::with_scenario(&format!(
+        "duration_s = 16\n{ROUTERS}[network]\nrtt_ms = 4\n{}",
+        tables.concat()
+    ));
+    let summary = folder.start("drill scenario.toml --json").summary();
+    assert_right(&summary, 2);
+    assert_eq!((&summary["victims"], &summary["victims_named"]), (&2.into(), &2.into()), "{summary:#}");
+    assert!(folder.processes().is_empty());
+}
+
+#[test]
+fn each_fault_between_routers_and_servers_holds_an_attack_back() {
+    let faults = [collector_fault("kill", "[0, 1]", 0.0, 1.5), collector_fault("pause", "[0, 1]", 5.0, 1.5)];
+    let tables = faults.concat() + &fault("deaf", "'all'", 10.0, 1.5);
+    let attacks = [0.0, 5.0, 10.0].map(|at_s| attack("r0", "ntp", at_s + 0.2, 4.0)).concat();
+    let folder = Folder::with_scenario(&format!("duration_s = 15\n{ROUTERS}{tables}{attacks}"));
+    let summary = folder.start("drill scenario.toml --json").summary();
+    assert_right(&summary, 3);
+    for onset in 0..3 {
+        assert!(summary["onsets"][onset]["took_ms"].as_f64().unwrap() > 1250.0, "{summary:#}");
+    }
+}
+
 /// A fault that did nothing would pass every other test.
 #[test]
 fn each_fault_on_every_server_holds_an_alarm_back() {
@@ -290,15 +337,24 @@ fn not_even_a_paused_server_outlives_a_killed_drill() {
 }
 
 #[test]
-fn the_demo_flags_a_flood_and_leaves_nothing_at_ctrl_c() {
+fn the_demo_tells_a_flood_from_a_vpn_and_a_lie_and_leaves_nothing_at_ctrl_c() {
     let folder = Folder::with_scenario("");
     let output = fs::File::create(folder.path("output")).unwrap();
-    let mut demo = Process::start(folder.command("demo --vantages 160").stdout(output));
-    let expected = ["http://127.0.0.1:", "regions clear", "ATTACK", "would divert 203.0.113.0/24"];
-    eventually("an alarm and a diversion", || {
-        let output = fs::read_to_string(folder.path("output")).unwrap();
-        expected.iter().all(|text| output.contains(text)).then_some(())
-    });
+    let mut demo = Process::start(folder.command("demo").stdout(output));
+    let output = || fs::read_to_string(folder.path("output")).unwrap();
+    for expected in [
+        "http://127.0.0.1:",
+        "regions clear",
+        "ATTACK on 10.8.113.77/32 (customer-8): syn",
+        "by lon-peer",
+        "would divert 10.8.113.0/24",
+        "the new VPN at 10.4.0.10/32 was left alone",
+        "UNCONFIRMED",
+        "the claim on 10.20.100.9/32 was left unconfirmed",
+    ] {
+        eventually(expected, || output().contains(expected).then_some(()));
+    }
+    assert!(!output().contains("FALSE ALARM"), "{}", output());
     signal(demo.0.id().into(), Signal::SIGINT);
     assert!(demo.0.wait().unwrap().success());
     assert!(folder.processes().is_empty());

@@ -156,7 +156,11 @@ impl Run {
 
     fn record(&self, reader: u32) -> Record {
         let mut record = Record::default();
-        let body = |status: &RegionStatus| Statuses { regions: vec![status.clone()], now_ms: UnixMs(0), ledger: None };
+        let body = |status: &RegionStatus| Statuses {
+            regions: vec![status.clone()],
+            now_ms: UnixMs(0),
+            ledger: None,
+        };
         for (server, events) in self.streams.iter().enumerate() {
             let stream = StreamId::Reader { reader, lane: server as u8 };
             record.subscribed(stream);
@@ -301,7 +305,9 @@ fn verdicts_must_tell_one_story_of_each_attack() {
     breaks(&[Records], |run| run.rewrite(3, |clear| clear.ended[0].peak_pps = 499));
     breaks(&[Records], |run| run.rewrite(3, |clear| clear.ended[0].ended_ms = UnixMs(T0)));
     breaks(&[Records, Progress], |run| run.rewrite(3, |clear| clear.ended.clear()));
-    breaks(&[Records], |run| run.rewrite(2, |alarm| alarm.evidence.targets.push("10.0.0.0/24".parse().unwrap())));
+    breaks(&[Records], |run| {
+        run.rewrite(2, |alarm| alarm.evidence.targets.push("10.0.0.0/24".parse().unwrap()))
+    });
     breaks(&[Records, Deadline], |run| run.rewrite(2, |alarm| alarm.evidence.targets.clear()));
     breaks(&[Records], |run| {
         run.rewrite(2, |alarm| alarm.began.push(begin(2, 2, ONSET, "203.0.113.9/32")));

@@ -10,6 +10,7 @@ use floodwatch_config::{CellEntry, ClusterFile, RouterEntry, ServerConfig, read_
 use floodwatch_log::LedgerId;
 use floodwatch_model::time::{Epoch, UnixMs};
 use floodwatch_model::verdict::{Evidence, FloodKind, Ruling, Verdict};
+use floodwatch_record::{Entry, Record};
 use floodwatch_routers::Carrier;
 use floodwatch_setup::layout::{self, Addresses, Host};
 use floodwatch_setup::{Deployment, Router, set_roster};
@@ -122,7 +123,7 @@ pub fn preload_history(stage: &Stage) -> Result<()> {
         std::fs::create_dir_all(&config.data_dir)?;
         let (store, _) = Store::open(Folder::writable(&config.data_dir)?, config.topology.cluster())?;
         let mut founding = Founding::anew(&store)?;
-        past().try_for_each(|verdict| founding.push_old(verdict))?;
+        past().try_for_each(|verdict| founding.push(&Entry::Verdict(Record::migrated(&verdict))))?;
         founding.finish_as(ledger, config.topology.members().cloned())?;
         Upkeep::finish(&store)?;
     }
