@@ -1,46 +1,228 @@
 //! Decides from the senders' claims which victims are flooded.
+//!
+//! [`rule`] is the test, and [`tiers`] what it demands of each shape. Senders apply the same test to their own
+//! routers, to know what is worth sending. The rest keeps their words, and says when an attack begins and ends.
 
+pub mod carpet;
+mod dossier;
+mod ends;
+mod groups;
+pub mod rule;
+pub mod tiers;
+pub mod trim;
+mod words;
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use floodwatch_model::attack::{Recorded, VictimNews};
-use floodwatch_model::claim::BadPage;
+use floodwatch_model::attack::{Flood, Recorded, Unconfirmed, VictimNews};
+use floodwatch_model::claim::{BadPage, Page};
 use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::names::{RegionName, VantageId};
-use floodwatch_model::time::{Now, UnixMs};
+use floodwatch_model::time::{Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::Cell;
+use ipnet::IpNet;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use self::dossier::Dossier;
+use self::groups::{Groups, Owner};
+use self::words::{FRESH, Word};
+
+/// The most keys on which one sender's word is held, so that no sender takes another's room.
+const WORDS_PER_SENDER: usize = 16_384;
+const MAX_UNCONFIRMED: usize = 16;
+const UNCONFIRMED_EVERY: Duration = Duration::from_millis(240);
+
+struct Sender {
+    routers: Arc<[VantageId]>,
+    words: usize,
+}
 
 /// Judges one region's victims.
-pub struct Judge {}
+pub struct Judge {
+    region: RegionName,
+    groups: Groups,
+    senders: FxHashMap<u64, Sender>,
+    /// A block comes before what it contains.
+    dossiers: BTreeMap<IpNet, Dossier>,
+    /// The keys with new words.
+    stale: Vec<IpNet>,
+    next_round: Mono,
+    next_unconfirmed: Mono,
+    has_unconfirmed: bool,
+    witnesses: FxHashSet<VantageId>,
+}
 
 impl Judge {
-    pub fn new(_region: RegionName, _cells: &[&Cell], _tolerance: Tolerance, _list: Arc<PrefixList>) -> Self {
-        Self {}
+    pub fn new(region: RegionName, cells: &[&Cell], tolerance: Tolerance, list: Arc<PrefixList>) -> Self {
+        let (senders, dossiers, stale, next_round, next_unconfirmed, witnesses) = Default::default();
+        let groups = Groups::new(cells, tolerance, list);
+        Self {
+            region,
+            groups,
+            senders,
+            dossiers,
+            stale,
+            next_round,
+            next_unconfirmed,
+            has_unconfirmed: false,
+            witnesses,
+        }
     }
 
-    /// `speaks_for` is sorted: the routers of the `Tracker` that wrote the page.
+    /// `sender` stands for one tracker, and `speaks_for` is its routers: sorted, and all of one cell.
     pub fn on_page(
         &mut self,
-        _now: Now,
-        _sender: u64,
-        _speaks_for: &[VantageId],
-        _stamp: UnixMs,
-        _page: &[u8],
+        now: Now,
+        sender: u64,
+        speaks_for: &[VantageId],
+        stamp: UnixMs,
+        page: &[u8],
     ) -> Result<(), BadPage> {
+        let page = Page::decode(page)?;
+        let from =
+            self.senders.entry(sender).or_insert_with(|| Sender { routers: speaks_for.into(), words: 0 });
+        let unheard: Arc<[_]> = page.unheard.into();
+        for claim in page.claims {
+            let key = claim.key;
+            let dossier = self.dossiers.get(&key);
+            let held = dossier.and_then(|dossier| dossier.words.get(&sender));
+            // Pages overtake each other, and clocks step back.
+            let is_older =
+                held.is_some_and(|held| stamp < held.stamp && now.mono.since(held.arrived) < FRESH);
+            let is_wanted = dossier.is_some_and(Dossier::is_open)
+                || !claim.parts.is_empty() && from.words < WORDS_PER_SENDER;
+            if is_older || held.is_none() && !is_wanted {
+                continue;
+            }
+            let Some(owner) = dossier.map(|dossier| dossier.owner).or_else(|| self.groups.owner(key)) else {
+                continue;
+            };
+            let is_a_key = carpet::key_of(key, self.groups.listed_length(owner)) == key && !is_too_wide(key);
+            if dossier.is_none() && !is_a_key {
+                continue;
+            }
+            let dossier = self.dossiers.entry(key).or_insert_with(|| Dossier::new(owner));
+            let word = Word {
+                routers: from.routers.clone(),
+                unheard: unheard.clone(),
+                arrived: now.mono,
+                stamp,
+                claim,
+            };
+            from.words += usize::from(dossier.words.insert(sender, word).is_none());
+            if !std::mem::replace(&mut dossier.is_stale, true) {
+                self.stale.push(key);
+            }
+        }
         Ok(())
     }
 
-    /// `sender` has this seat's traffic up to `end`. `cell` is a place in the `cells` given to `new`.
-    pub fn on_heard(&mut self, _sender: u64, _cell: usize, _seat: usize, _end: UnixMs) {}
-
-    pub fn on_recorded(&mut self, _recorded: &Recorded) {}
+    pub fn on_recorded(&mut self, recorded: &Recorded) {
+        let (&Recorded::Open(Flood { victim: Some(victim), .. }) | &Recorded::Ended { victim, .. }) =
+            recorded
+        else {
+            return;
+        };
+        let owner = self.groups.owner(victim).unwrap_or(Owner::NONE);
+        let key = carpet::key_of(victim, self.groups.listed_length(owner));
+        let dossier = self.dossiers.entry(key).or_insert_with(|| Dossier::new(owner));
+        match recorded {
+            Recorded::Open(flood) => dossier.on_open(victim, flood),
+            Recorded::Ended { at, .. } => dossier.on_ended(victim, *at),
+        }
+    }
 
     /// Call it after each batch of pages, and at least once a tick.
-    pub fn poll(&mut self, _now: Now) -> Option<VictimNews> {
-        None
+    pub fn poll(&mut self, now: Now) -> Option<VictimNews> {
+        let now = now.mono;
+        let is_round = now >= self.next_round;
+        if !is_round && self.stale.is_empty() {
+            return None;
+        }
+        let mut keys = std::mem::take(&mut self.stale);
+        if is_round {
+            self.next_round = now + TICK * 9 / 10;
+            self.expire(now);
+            keys = self.dossiers.keys().copied().collect();
+        }
+        for &key in &keys {
+            match self.dossiers.get_mut(&key).filter(|dossier| dossier.is_stale) {
+                Some(dossier) if now < dossier.rested => self.stale.push(key),
+                Some(dossier) => dossier.weigh(now, key, &self.groups),
+                None => {}
+            }
+        }
+        let (mut floods, mut calms) = (Vec::new(), Vec::new());
+        for key in keys {
+            let Some(dossier) = self.dossiers.get(&key) else { continue };
+            // A carpet speaks for its parts while it is seen. After that, what is left of it begins anew.
+            let is_due = dossier.confirmed().map(|sighting| sighting.finding.victim).is_some_and(|victim| {
+                let is_over =
+                    |wider: &Dossier| wider.confirmed().is_some_and(|it| it.finding.victim.contains(&victim));
+                dossier.covers(victim) || !self.wider(key, dossier.owner).any(is_over)
+            });
+            let Some(dossier) = self.dossiers.get_mut(&key) else { continue };
+            if is_due {
+                floods.extend(dossier.flood(now, &self.groups));
+            }
+            if is_round {
+                dossier.calms(now, &self.groups, &mut calms);
+            }
+        }
+        let unconfirmed = (now >= self.next_unconfirmed).then(|| self.survey(now)).flatten();
+        let is_news = !floods.is_empty() || !calms.is_empty() || unconfirmed.is_some();
+        is_news.then(|| VictimNews { region: self.region.clone(), floods, calms, unconfirmed })
     }
 
     /// Whether the router carries a confirmed flood.
-    pub fn is_witness(&self, _vantage: VantageId) -> bool {
-        false
+    pub fn is_witness(&self, vantage: VantageId) -> bool {
+        self.witnesses.contains(&vantage)
     }
+
+    fn expire(&mut self, now: Mono) {
+        let senders = &mut self.senders;
+        let mut on_dropped =
+            |sender| senders.get_mut(&sender).into_iter().for_each(|sender| sender.words -= 1);
+        self.dossiers.retain(|_, dossier| dossier.expire(now, &mut on_dropped));
+    }
+
+    /// The dossiers of the blocks around `key`.
+    fn wider(&self, key: IpNet, owner: Owner) -> impl Iterator<Item = &Dossier> {
+        let lengths = carpet::block_lengths(key)
+            .iter()
+            .map(move |&length| length.max(self.groups.listed_length(owner)));
+        let blocks = lengths.filter(move |&length| length < key.prefix_len());
+        blocks.filter_map(move |length| self.dossiers.get(&IpNet::new(key.addr(), length).ok()?.trunc()))
+    }
+
+    /// Lists the witnesses, and the unconfirmed floods. An empty list is told only once.
+    fn survey(&mut self, now: Mono) -> Option<Vec<Unconfirmed>> {
+        self.next_unconfirmed = now + UNCONFIRMED_EVERY;
+        let entrances =
+            self.dossiers.values().filter_map(Dossier::confirmed).flat_map(|sighting| &sighting.entrances);
+        self.witnesses = entrances.map(|entrance| entrance.vantage).collect();
+        let uncovered = |(&key, dossier): (&IpNet, &Dossier)| {
+            let claim = dossier.unconfirmed()?;
+            let is_over = |wider: &Dossier| {
+                wider.covers(claim.victim)
+                    || wider
+                        .unconfirmed()
+                        .is_some_and(|it| it.vantages >= claim.vantages && it.victim.contains(&claim.victim))
+            };
+            (!self.wider(key, dossier.owner).any(is_over)).then_some(claim)
+        };
+        let mut list: Vec<_> = self.dossiers.iter().filter_map(uncovered).collect();
+        list.sort_by_key(|claim| Reverse((claim.vantages, claim.bps)));
+        list.truncate(MAX_UNCONFIRMED);
+        let had = std::mem::replace(&mut self.has_unconfirmed, !list.is_empty());
+        (had || self.has_unconfirmed).then_some(list)
+    }
+}
+
+/// No sender seeks carpets in such a block, so only a liar would name it.
+fn is_too_wide(key: IpNet) -> bool {
+    carpet::block_lengths(key).iter().all(|&length| key.prefix_len() < length)
 }

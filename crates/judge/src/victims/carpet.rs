@@ -1,0 +1,89 @@
+//! Names the prefix that a flood is spread over, if it is spread.
+//!
+//! Diverting a prefix moves all its hosts, so the name must be as narrow as the flood, and many flooded hosts
+//! are not a carpet. All of it is judged on distinct addresses, of which a flooded host is only one.
+
+use std::net::{Ipv4Addr, Ipv6Addr};
+
+use floodwatch_model::claim::Table;
+use ipnet::IpNet;
+
+use super::trim::{share_out, trimmed};
+
+/// Fewer addresses than this are hosts.
+const LEAST_BITS: u8 = 3;
+/// A carpet hits at least this share of the addresses that as many samples of an even one would,
+const EVENNESS: f32 = 0.7;
+/// or this share of all its addresses.
+const DENSITY: f32 = 0.25;
+/// Each half must stand without this many of the prefix's sixteenths, the loudest.
+const LOUD_PARTS: usize = 2;
+
+/// The lengths of the blocks in which carpets are sought, narrowest first. A carpet between two of them is
+/// found in the wider.
+pub fn block_lengths(net: IpNet) -> &'static [u8] {
+    match net {
+        IpNet::V4(_) => &[24, 20, 16],
+        IpNet::V6(_) => &[112, 64, 48, 32],
+    }
+}
+
+/// The key under which senders speak of `victim`. `listed` is the length of its longest listed prefix.
+pub fn key_of(victim: IpNet, listed: u8) -> IpNet {
+    if victim.prefix_len() == victim.max_prefix_len() {
+        return victim;
+    }
+    let block = block_lengths(victim).iter().find(|&&length| length <= victim.prefix_len());
+    let length = block.map_or(victim.prefix_len(), |&length| length.max(listed));
+    IpNet::new(victim.addr(), length).map_or(victim, |key| key.trunc())
+}
+
+pub(super) fn name(key: IpNet, table: &Table, loudest: usize) -> Option<IpNet> {
+    let mut hosts: Vec<_> = table.rows.iter().map(|row| row.hosts.clone()).collect();
+    share_out(&mut hosts.iter_mut().collect::<Vec<_>>());
+    let count = |is_in: &dyn Fn(u16) -> bool| {
+        trimmed(hosts.iter().map(|hosts| hosts.iter().filter(|&&host| is_in(host)).count() as f32), loudest)
+    };
+    let samples = trimmed(table.rows.iter().map(|row| row.samples as f32), loudest);
+    let spread = trimmed(table.rows.iter().map(|row| row.spread as f32), loudest);
+    let normal = table.normal + trimmed(table.rows.iter().map(|row| row.normal.max(0.0)), loudest);
+    // Calm traffic is spread too. This many of the listed addresses may be its.
+    let calm = count(&|_| true) * (normal / spread.max(1.0)).min(1.0) / 2.0;
+    let stands = |hosts: f32| hosts >= 2.0 + calm + 2.0 * calm.sqrt();
+
+    let bits = (key.max_prefix_len() - key.prefix_len()).min(16);
+    let next = block_lengths(key).iter().rev().find(|&&length| length > key.prefix_len());
+    let deepest =
+        next.map_or(16, |next| next - key.prefix_len() - 1).min(bits.checked_sub(LEAST_BITS)?).min(12);
+    let mut path = 0u32;
+    for depth in 0..=deepest {
+        let half_of = |host: u16| u32::from(host) >> (15 - depth);
+        let halves = [0, 1].map(|side| count(&|host| half_of(host) == 2 * path + side));
+        if !halves.into_iter().all(stands) {
+            path = 2 * path + u32::from(halves[1] > halves[0]);
+            continue;
+        }
+        let part_of = |host: u16| u32::from(host) >> (12 - depth);
+        let mut parts: Vec<_> =
+            (16 * path..16 * path + 16).map(|at| (count(&|host| part_of(host) == at), at)).collect();
+        parts.sort_unstable_by(|a, b| b.0.total_cmp(&a.0));
+        let is_quiet = |host| parts[..LOUD_PARTS].iter().all(|part| part.1 != part_of(host));
+        let is_wide = [0, 1].map(|side| count(&|host| half_of(host) == 2 * path + side && is_quiet(host)));
+        let addresses = (1u32 << (bits - depth)) as f32;
+        let even = -addresses * (-samples / addresses).exp_m1();
+        let is_spread = spread >= (EVENNESS * even).min(DENSITY * addresses + normal);
+        return (is_spread && is_wide.into_iter().all(stands)).then(|| within(key, path, depth))?;
+    }
+    None
+}
+
+/// The prefix whose next `depth` bits after `key` are `path`.
+fn within(key: IpNet, path: u32, depth: u8) -> Option<IpNet> {
+    let length = key.prefix_len() + depth;
+    let offset = u128::from(path).checked_shl((key.max_prefix_len() - length).into()).unwrap_or(0);
+    let address = match key {
+        IpNet::V4(key) => Ipv4Addr::from_bits(key.addr().to_bits() | offset as u32).into(),
+        IpNet::V6(key) => Ipv6Addr::from_bits(key.addr().to_bits() | offset).into(),
+    };
+    IpNet::new(address, length).ok()
+}

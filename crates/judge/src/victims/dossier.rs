@@ -1,0 +1,167 @@
+//! All that a judge holds on one key, and what it has to say about it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use floodwatch_model::attack::{Calm, Flood, MAX_ENTRANCES, Rate, Unconfirmed, Vector};
+use floodwatch_model::time::{Mono, TICK, UnixMs};
+use ipnet::IpNet;
+
+use super::ends::Trace;
+use super::groups::{Groups, Owner};
+use super::words::{FRESH, Sighting, Word};
+
+/// How often a recorded flood's size is told.
+const FLOOD_EVERY: Duration = Duration::from_millis(450);
+const CALM_EVERY: Duration = Duration::from_millis(240);
+/// Senders repeat their calm on thousands of open attacks in turn.
+const CALM_WORD_LIFE: Duration = Duration::from_secs(10);
+
+struct Open {
+    trace: Trace,
+    vectors: Vec<Vector>,
+    told_calm: Option<Mono>,
+}
+
+pub struct Dossier {
+    pub owner: Owner,
+    /// By sender.
+    pub words: BTreeMap<u64, Word>,
+    /// Whether a word has come or lapsed since they were added up.
+    pub is_stale: bool,
+    /// When they may next be added up. That costs time, and a thousand lone vantages speak at once.
+    pub rested: Mono,
+    sighting: Option<Sighting>,
+    /// The latest confirmed one, for an attack that is recorded after its flood.
+    trace: Option<(Mono, Trace)>,
+    told: Option<(Mono, IpNet, Vec<Vector>)>,
+    open: Vec<Open>,
+    /// The last end at these addresses.
+    ended: Option<(IpNet, UnixMs)>,
+}
+
+impl Dossier {
+    pub fn new(owner: Owner) -> Self {
+        let (words, rested, sighting, trace, told, open, ended) = Default::default();
+        Self { owner, words, is_stale: false, rested, sighting, trace, told, open, ended }
+    }
+
+    pub fn weigh(&mut self, now: Mono, key: IpNet, groups: &Groups) {
+        let is_fresh = |word: &&Word| now.since(word.arrived) < FRESH && !word.claim.parts.is_empty();
+        let words: Vec<_> = self.words.values().filter(is_fresh).collect();
+        let all = groups.of(self.owner, words.iter().filter_map(|word| word.routers.first().copied()));
+        let limits = groups.limits(self.owner);
+        self.sighting = Sighting::of(key, &limits, &words, &all).filter(|_| !limits.is_exempt);
+        self.is_stale = false;
+        self.rested = now + Duration::from_micros(10) * words.len().saturating_sub(8) as u32;
+        let Some(sighting) = self.sighting.as_ref().filter(|sighting| sighting.finding.is_confirmed) else {
+            return;
+        };
+        let victim = sighting.finding.victim;
+        for open in self.open.iter_mut().filter(|open| victim.contains(&open.trace.victim)) {
+            (open.trace, open.told_calm) = (Trace::seen(open.trace.victim, sighting), None);
+        }
+        self.trace = Some((now, Trace::seen(victim, sighting)));
+    }
+
+    /// Drops what has lapsed, and tells which senders' words those were. False if nothing is left.
+    pub fn expire(&mut self, now: Mono, mut on_dropped: impl FnMut(u64)) -> bool {
+        let life = if self.open.is_empty() { FRESH } else { CALM_WORD_LIFE };
+        self.words.retain(|&sender, word| {
+            let age = now.since(word.arrived);
+            if age >= FRESH && !word.claim.parts.is_empty() || age >= life {
+                self.is_stale |= !word.claim.parts.is_empty();
+                on_dropped(sender);
+                return false;
+            }
+            true
+        });
+        self.trace.take_if(|(at, _)| now.since(*at) >= CALM_WORD_LIFE);
+        !self.words.is_empty() || !self.open.is_empty() || self.trace.is_some()
+    }
+
+    pub fn confirmed(&self) -> Option<&Sighting> {
+        self.sighting.as_ref().filter(|sighting| sighting.finding.is_confirmed)
+    }
+
+    pub fn unconfirmed(&self) -> Option<Unconfirmed> {
+        let sighting = self.sighting.as_ref().filter(|sighting| !sighting.finding.is_confirmed)?;
+        let victim = sighting.finding.victim;
+        let unconfirmed = Unconfirmed { victim, vantages: sighting.routers, bps: sighting.size.bps as u64 };
+        (!self.covers(victim)).then_some(unconfirmed)
+    }
+
+    pub fn is_open(&self) -> bool {
+        !self.open.is_empty()
+    }
+
+    /// Whether an open attack does.
+    pub fn covers(&self, victim: IpNet) -> bool {
+        self.open.iter().any(|open| open.trace.victim.contains(&victim))
+    }
+
+    /// The confirmed flood, if it is time to tell it.
+    pub fn flood(&mut self, now: Mono, groups: &Groups) -> Option<Flood> {
+        let sighting = self.sighting.as_ref().filter(|sighting| sighting.finding.is_confirmed)?;
+        let finding = &sighting.finding;
+        let are_among = |known: &[Vector]| finding.vectors.iter().all(|vector| known.contains(vector));
+        let is_recorded =
+            self.open.iter().any(|open| open.trace.victim == finding.victim && are_among(&open.vectors));
+        let pause = if is_recorded { FLOOD_EVERY } else { TICK * 4 / 5 };
+        let was_told = |told: &(Mono, IpNet, Vec<Vector>)| {
+            now.since(told.0) < pause && told.1 == finding.victim && are_among(&told.2)
+        };
+        let ago = |ms: u16| sighting.stamp - Duration::from_millis(ms.into());
+        let ended = self.ended.filter(|ended| ended.0.contains(&finding.victim)).map(|ended| ended.1);
+        if self.told.as_ref().is_some_and(was_told) || Some(ago(finding.latest_ms)) <= ended {
+            return None;
+        }
+        self.told = Some((now, finding.victim, finding.vectors.clone()));
+        Some(Flood {
+            victim: Some(finding.victim),
+            customer: groups.prefix(self.owner).and_then(|prefix| prefix.customer.clone()),
+            vectors: finding.vectors.clone(),
+            source_ports: finding.source_ports.clone(),
+            basis: sighting.basis,
+            routers: sighting.routers,
+            entrances: sighting.entrances.iter().take(MAX_ENTRANCES).copied().collect(),
+            rate: Rate { pps: sighting.size.pps as u64, bps: sighting.size.bps as u64 },
+            is_slow: sighting.is_slow,
+            since: ago(finding.first_ms.max(finding.latest_ms)).max(ended.unwrap_or_default()),
+            seen: ago(finding.latest_ms),
+        })
+    }
+
+    /// The open attacks that may end, if it is time to tell them.
+    pub fn calms(&mut self, now: Mono, groups: &Groups, calms: &mut Vec<Calm>) {
+        let flooded = self.confirmed().map(|sighting| sighting.finding.victim);
+        for open in &mut self.open {
+            let was_told = open.told_calm.is_some_and(|told| now.since(told) < CALM_EVERY);
+            if was_told || self.is_stale || flooded.is_some_and(|victim| victim.contains(&open.trace.victim))
+            {
+                continue;
+            }
+            let words: Vec<_> = self.words.values().collect();
+            let live = self.sighting.as_ref().map_or(&[][..], |sighting| &sighting.entrances);
+            if let Some(calm) = open.trace.calm(now, &words, live, groups, self.owner) {
+                open.told_calm = Some(now);
+                calms.push(calm);
+            }
+        }
+    }
+
+    pub fn on_open(&mut self, victim: IpNet, flood: &Flood) {
+        if let Some(open) = self.open.iter_mut().find(|open| open.trace.victim == victim) {
+            open.vectors.clone_from(&flood.vectors);
+            return;
+        }
+        let seen = self.trace.take_if(|(_, trace)| trace.victim == victim);
+        let trace = seen.map_or_else(|| Trace::recorded(victim, flood), |seen| seen.1);
+        self.open.push(Open { trace, vectors: flood.vectors.clone(), told_calm: None });
+    }
+
+    pub fn on_ended(&mut self, victim: IpNet, at: UnixMs) {
+        self.open.retain(|open| open.trace.victim != victim);
+        (self.ended, self.told) = (Some((victim, at)), None);
+    }
+}

@@ -1,0 +1,121 @@
+//! When an open attack may end. Silence is not calm.
+
+use std::time::Duration;
+
+use floodwatch_model::attack::{Calm, Entrance, Flood};
+use floodwatch_model::claim::Group;
+use floodwatch_model::names::VantageId;
+use floodwatch_model::time::{Mono, UnixMs};
+use ipnet::IpNet;
+use rustc_hash::FxHashSet;
+
+use super::groups::{Groups, Members, Owner};
+use super::rule::hold_ms;
+use super::words::{self, FRESH, Sighting, Word};
+
+/// A router that falls silent keeps its last figures for this long.
+const KEPT: Duration = Duration::from_secs(600);
+/// Few routers sample more coarsely. It bounds how seldom a recorded flood was sampled.
+const COARSEST: f32 = 32_768.0;
+
+/// The last that was seen of a flood.
+pub struct Trace {
+    pub victim: IpNet,
+    /// None until a restarted judge first has the time.
+    seen: Option<Mono>,
+    stamp: Option<UnixMs>,
+    hold: Duration,
+    witnesses: Vec<Entrance>,
+    /// Whether more routers saw it than are listed.
+    is_cut: bool,
+    /// The routers that have since been heard, for long enough.
+    heard: FxHashSet<VantageId>,
+}
+
+impl Trace {
+    pub fn seen(victim: IpNet, sighting: &Sighting) -> Self {
+        let ago = Duration::from_millis(sighting.finding.latest_ms.into());
+        Self {
+            victim,
+            seen: Some(Mono(sighting.at.0.saturating_sub(ago))),
+            stamp: Some(sighting.stamp - ago),
+            hold: Duration::from_millis(sighting.finding.hold_ms.min(hold_ms(0.0, 0.0)).into()),
+            witnesses: sighting.entrances.clone(),
+            is_cut: sighting.routers as usize > sighting.entrances.len(),
+            heard: FxHashSet::default(),
+        }
+    }
+
+    pub fn recorded(victim: IpNet, flood: &Flood) -> Self {
+        Self {
+            victim,
+            seen: None,
+            stamp: None,
+            hold: Duration::from_millis(hold_ms(flood.rate.pps as f32 / COARSEST, 0.0).into()),
+            witnesses: flood.entrances.clone(),
+            is_cut: flood.routers as usize > flood.entrances.len(),
+            heard: FxHashSet::default(),
+        }
+    }
+
+    /// Call it only while no group confirms the flood. `live` is what the loudest routers still show.
+    pub fn calm(
+        &mut self,
+        now: Mono,
+        words: &[&Word],
+        live: &[Entrance],
+        groups: &Groups,
+        owner: Owner,
+    ) -> Option<Calm> {
+        let seen = *self.seen.get_or_insert(now);
+        // A word that shows something counts only while it is among those that are added up.
+        let is_calm = |word: &&Word| {
+            word.arrived >= seen + self.hold
+                && u128::from(word.claim.calm_ms) >= self.hold.as_millis()
+                && (word.claim.parts.is_empty() || now.since(word.arrived) < FRESH)
+        };
+        let words: Vec<_> = words.iter().copied().filter(is_calm).collect();
+        for word in &words {
+            let is_heard =
+                |vantage: &&VantageId| word.unheard.iter().all(|run| !(run.0..=run.1).contains(vantage));
+            self.heard.extend(word.routers.iter().filter(is_heard));
+        }
+        let is_kept = now.since(seen) < KEPT;
+        // Once the figures have lapsed, or if the roster has lost all who saw it, any cell will do.
+        let mut all = groups.of(owner, self.witnesses.iter().map(|witness| witness.vantage));
+        if !is_kept || all.iter().all(|members| members.group != Group::Cell) {
+            all = groups.of(owner, self.heard.iter().copied());
+        }
+        if is_kept && all.iter().any(|members| self.is_held(members, live)) {
+            return None;
+        }
+        let quorum = all.iter().find(|members| self.is_quorum(members))?;
+        let theirs = words.iter().copied().filter(|word| word.among(quorum).next().is_some());
+        let at = theirs.clone().map(|word| word.arrived).max()?;
+        let stamp = words::stamp(theirs, at, quorum)?;
+        Some(Calm {
+            victim: self.victim,
+            since: self.stamp.unwrap_or(stamp - at.since(seen)).min(stamp),
+            seen: stamp,
+        })
+    }
+
+    /// Whether the silent witnesses, with those that still see it, are more than the liars can be.
+    fn is_held(&self, members: &Members, live: &[Entrance]) -> bool {
+        let listed = || self.witnesses.iter().filter(|witness| members.has(witness.vantage));
+        let is_silent = |vantage: &VantageId| !self.heard.contains(vantage);
+        if self.is_cut && members.group == Group::Cell && (1..=members.liars).contains(&listed().count()) {
+            return members.vantages.iter().filter(|vantage| is_silent(vantage)).count() > members.liars;
+        }
+        let is_live =
+            |was: &&Entrance| live.iter().any(|is| is.vantage == was.vantage && is.pps >= was.pps / 4);
+        let (silent, heard): (Vec<_>, Vec<_>) = listed().partition(|witness| is_silent(&witness.vantage));
+        !silent.is_empty() && silent.len() + heard.into_iter().filter(is_live).count() > members.liars
+    }
+
+    /// Half of a guard may stand by, with nothing to sample.
+    fn is_quorum(&self, members: &Members) -> bool {
+        let heard = members.vantages.iter().filter(|vantage| self.heard.contains(vantage)).count();
+        heard > members.liars && (members.group != Group::Cell || 2 * heard >= members.vantages.len())
+    }
+}

@@ -1,0 +1,91 @@
+//! Who speaks for which addresses in one region.
+
+use std::sync::Arc;
+
+use floodwatch_model::attack::Basis;
+use floodwatch_model::claim::Group;
+use floodwatch_model::groups::{Limits, Prefix, PrefixList, Tolerance};
+use floodwatch_model::names::VantageId;
+use floodwatch_model::topology::Cell;
+use ipnet::IpNet;
+use rustc_hash::FxHashMap;
+
+pub struct Groups {
+    cells: Vec<Vec<VantageId>>,
+    cell_of: FxHashMap<VantageId, usize>,
+    tolerance: Tolerance,
+    list: Arc<PrefixList>,
+}
+
+/// A cell or a guard.
+#[derive(Clone, Copy)]
+pub struct Members<'a> {
+    pub group: Group,
+    pub vantages: &'a [VantageId],
+    pub liars: usize,
+}
+
+impl Members<'_> {
+    pub fn has(&self, vantage: VantageId) -> bool {
+        self.vantages.binary_search(&vantage).is_ok()
+    }
+
+    pub fn basis(&self) -> Basis {
+        if self.group == Group::Cell { Basis::Cell } else { Basis::Guard }
+    }
+}
+
+/// The longest listed prefix of some addresses, as a place in the list. None if there is no list.
+#[derive(Clone, Copy, Debug)]
+pub struct Owner(Option<usize>);
+
+impl Groups {
+    pub fn new(cells: &[&Cell], tolerance: Tolerance, list: Arc<PrefixList>) -> Self {
+        let roster = |cell: &&Cell| cell.roster.iter().map(|seat| seat.vantage).collect();
+        let cells: Vec<Vec<_>> = cells.iter().map(roster).collect();
+        let seats =
+            cells.iter().enumerate().flat_map(|(cell, roster)| roster.iter().map(move |&id| (id, cell)));
+        Self { cell_of: seats.collect(), cells, tolerance, list }
+    }
+
+    /// None if the list leaves `net` out.
+    pub fn owner(&self, net: IpNet) -> Option<Owner> {
+        if self.list.is_empty() {
+            return Some(Owner(None));
+        }
+        let mut covering = std::iter::successors(Some(net), IpNet::supernet);
+        let place =
+            covering.find_map(|net| self.list.prefixes.binary_search_by_key(&net, |prefix| prefix.net).ok());
+        place.map(|place| Owner(Some(place)))
+    }
+
+    pub fn prefix(&self, owner: Owner) -> Option<&Prefix> {
+        owner.0.map(|place| &self.list.prefixes[place])
+    }
+
+    pub fn listed_length(&self, owner: Owner) -> u8 {
+        self.prefix(owner).map_or(0, |prefix| prefix.net.prefix_len())
+    }
+
+    pub fn limits(&self, owner: Owner) -> Limits {
+        self.prefix(owner).map(|prefix| prefix.limits).unwrap_or_default()
+    }
+
+    /// The owner's guards in this region, and then the cells of `vantages`.
+    pub fn of(&self, owner: Owner, vantages: impl Iterator<Item = VantageId>) -> Vec<Members<'_>> {
+        let guards = self.prefix(owner).into_iter().flat_map(|prefix| self.list.guards_of(prefix));
+        let guards = guards.filter(|guard| guard.vantages.iter().any(|id| self.cell_of.contains_key(id)));
+        let mut cells: Vec<_> = vantages.filter_map(|id| self.cell_of.get(&id)).collect();
+        cells.sort_unstable();
+        cells.dedup();
+        let guards = guards.map(|guard| (Group::of(guard), &guard.vantages));
+        let all = guards.chain(cells.into_iter().map(|&cell| (Group::Cell, &self.cells[cell])));
+        all.map(|(group, vantages)| Members { group, vantages, liars: self.tolerance.liars(vantages.len()) })
+            .collect()
+    }
+}
+
+impl Owner {
+    /// For an open attack whose prefix has left the list. It must still be able to end.
+    pub const NONE: Self = Self(None);
+}

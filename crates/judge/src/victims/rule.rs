@@ -1,0 +1,208 @@
+//! The one rule: is it a flood without the f loudest routers?
+//!
+//! Every figure is trimmed by its own size, so a liar gains nothing by being loud in one and quiet in another.
+
+use floodwatch_model::attack::{REFLECTORS, Vector};
+use floodwatch_model::claim::{Finding, Row, Shape, Size, Table, WINDOWS_MS};
+use floodwatch_model::groups::Limits;
+use ipnet::IpNet;
+
+use super::carpet;
+use super::tiers::{self, Demand};
+use super::trim::{excess, share_out, trimmed};
+
+/// Traffic that spans no more than this is one burst: 50 ms, and a little for jitter in its delivery.
+pub const BURST_MS: u16 = 54;
+/// A long window remembers a flood that is over. Only this long after its last samples does it still count.
+pub const RECENT_MS: u16 = 2000;
+
+/// The rises that are tested for, as multiples of the normal. The first breaks even at three times the normal;
+/// the others need fewer samples where the normal is near nothing.
+const RISES: [f32; 3] = [7.0, 30.0, 300.0];
+/// The log-likelihood ratio that a rise must reach. Calm traffic does that once in e^NATS windows, at the most.
+const NATS: f32 = 18.0;
+/// Calm traffic seldom has a certain shape, so far fewer windows get the chance.
+const CERTAIN_NATS: f32 = 11.0;
+/// What a sender with only some of a group's members needs before it asks the judges to add them up.
+const PROMISING_NATS: f32 = 6.0;
+
+/// Whom a table is about, and how far its routers are trusted.
+#[derive(Clone, Copy, Debug)]
+pub struct Case<'a> {
+    pub key: IpNet,
+    pub limits: &'a Limits,
+    pub liars: usize,
+    /// The nats that the rows gained because only senders with a rise sent theirs.
+    pub selection: f32,
+}
+
+impl Case<'_> {
+    /// A confirmed flood, or else one that is there only with the loudest routers.
+    pub fn weigh(&self, table: &Table) -> Option<Finding> {
+        let confirmed = self.weigh_without(self.liars, table);
+        confirmed.or_else(|| self.weigh_without(0, table).filter(|_| self.liars > 0))
+    }
+
+    /// Whether the table could be `share` of a flood. It ignores what other traffic explains: if only the
+    /// senders whose samples happen to look hostile spoke up, their sum would look hostile too.
+    pub fn is_promising(&self, table: &Table, share: f32) -> bool {
+        let limit = tiers::limit(table.shape, self.key, self.limits);
+        let limit = Size { pps: limit.pps * share, bps: limit.bps * share };
+        self.rise(0, table) >= PROMISING_NATS
+            && Timing::of(table, 0).is_some_and(|timing| timing.reaches(limit, table, 0))
+    }
+
+    fn weigh_without(&self, loudest: usize, table: &Table) -> Option<Finding> {
+        let demand = Demand::of(table.shape);
+        let samples = trimmed(table.rows.iter().map(|row| row.samples as f32), loudest);
+        if self.limits.is_exempt || samples < demand.samples {
+            return None;
+        }
+        let unexplained =
+            table.rows.iter().map(|row| row.samples as f32 - row.normal.max(0.0) - row.explained);
+        let unexplained = excess(unexplained, loudest, self.liars, demand.most_explained());
+        let nats = self.selection + if demand.is_certain { CERTAIN_NATS } else { NATS };
+        if unexplained - table.normal - table.explained < demand.samples - 0.5
+            || self.rise(loudest, table) < nats
+        {
+            return None;
+        }
+        let timing = Timing::of(table, loudest)
+            .filter(|timing| timing.first > timing.last.saturating_add(BURST_MS))?;
+        let is_host = self.key.prefix_len() == self.key.max_prefix_len();
+        let victim = if is_host { self.key } else { carpet::name(self.key, table, loudest)? };
+        let reaches = |limit| timing.reaches(limit, table, loudest);
+        if !reaches(tiers::limit(table.shape, victim, self.limits)) {
+            return None;
+        }
+        // Scans and tests come from a few sources. They stay far below the ceiling.
+        if sources(table, loudest) < demand.sources
+            && !(demand.is_certain && is_host && reaches(tiers::ceiling(victim, self.limits)))
+        {
+            return None;
+        }
+        let (vectors, source_ports) = vectors(table, loudest)?;
+        Some(Finding {
+            victim,
+            is_confirmed: loudest == self.liars,
+            vectors,
+            source_ports,
+            first_ms: timing.first,
+            latest_ms: timing.latest,
+            hold_ms: hold_ms(samples * 1e3 / f32::from(timing.first - timing.last), demand.samples),
+        })
+    }
+
+    /// Poisson's log-likelihood ratio for the likeliest of the rises.
+    ///
+    /// It is a sum of each router's excess over its own normal, trimmed as such. So a liar that repeats a busy
+    /// router's traffic adds nothing, and one that poisons its normal takes away one sample.
+    fn rise(&self, loudest: usize, table: &Table) -> f32 {
+        let nats = |rise: f32| {
+            let even = (rise - 1.0) / rise.ln();
+            let each = table.rows.iter().map(|row| row.samples as f32 - even * row.normal.max(0.0));
+            rise.ln() * (excess(each, loudest, self.liars, 1.0) - even * table.normal)
+        };
+        RISES.into_iter().map(nats).fold(f32::MIN, f32::max)
+    }
+}
+
+/// The calm that ends a flood: 2 s from 20 samples a second, and 15 s under 7. It is longer for a shape that
+/// needs many `samples`, since a restarted collector must have had the time to find it again.
+pub fn hold_ms(samples_per_s: f32, samples: f32) -> u16 {
+    let seconds = (2.0 * (20.0 / samples_per_s).powi(2)).max(2.0 * samples / samples_per_s);
+    (seconds.clamp(2.0, 15.0) * 1e3) as u16
+}
+
+/// How many of a flood's earliest or latest samples may be strays, given the calm traffic among them.
+pub fn strays(samples: f32, normal: f32) -> f32 {
+    (samples / 32.0 + normal + 2.0 * normal.sqrt()).min(samples / 2.0 - 0.5).floor().max(0.0)
+}
+
+/// A flood's ages, as in a [`Row`], that the loudest routers cannot stretch.
+struct Timing {
+    first: u16,
+    last: u16,
+    latest: u16,
+}
+
+impl Timing {
+    /// None unless the traffic is recent.
+    fn of(table: &Table, loudest: usize) -> Option<Self> {
+        let mut counts: Vec<u32> = table.rows.iter().map(|row| row.samples).collect();
+        let place = counts.len().checked_sub(loudest + 1)?;
+        let most = *counts.select_nth_unstable(place).1;
+        let samples = trimmed(table.rows.iter().map(|row| row.samples as f32), loudest);
+        let normal = table.normal + trimmed(table.rows.iter().map(|row| row.normal), loudest);
+        // Rows count for no more than the loudest that is kept, so the liars' together stay within this.
+        let skipped = strays(samples, normal.max(0.0)) + loudest as f32 * most as f32;
+        let rank = |order: fn(&Row) -> i32| {
+            let mut rows: Vec<_> = table.rows.iter().map(|row| (order(row), row.samples.min(most))).collect();
+            rows.sort_unstable();
+            let mut sum = 0.0;
+            let found = rows.into_iter().find(|row| {
+                sum += row.1 as f32;
+                sum > skipped
+            });
+            found.map(|row| row.0.unsigned_abs() as u16)
+        };
+        Some(Self {
+            first: rank(|row| -i32::from(row.first_ms))?,
+            last: rank(|row| row.last_ms.into())?,
+            latest: rank(|row| row.latest_ms.into()).filter(|&latest| latest <= RECENT_MS)?,
+        })
+    }
+
+    /// What has lasted under a second needs a higher rate, by the root of how short it is.
+    fn reaches(&self, limit: Size, table: &Table, loudest: usize) -> bool {
+        let window = WINDOWS_MS[usize::from(table.window)];
+        let seconds = u32::from(self.first).clamp(BURST_MS.into(), window) as f32 / 1e3;
+        let seconds = seconds.max(seconds.sqrt());
+        trimmed(table.rows.iter().map(|row| row.packets.max(0.0)), loudest) >= limit.pps * seconds
+            || trimmed(table.rows.iter().map(|row| row.bits.max(0.0)), loudest) >= limit.bps * seconds
+    }
+}
+
+fn sources(table: &Table, loudest: usize) -> f32 {
+    let mut sources: Vec<_> = table.rows.iter().map(|row| row.sources.clone()).collect();
+    share_out(&mut sources.iter_mut().collect::<Vec<_>>());
+    trimmed(sources.iter().map(|sources| sources.len() as f32), loudest)
+}
+
+/// None for later fragments that follow no amplifier's answer.
+fn vectors(table: &Table, loudest: usize) -> Option<(Vec<Vector>, Vec<u16>)> {
+    let shown = |place: usize| table.rows.iter().filter(|row| row.reflectors >> place & 1 == 1).count();
+    // Filters are built from these ports, so a liar must not be able to add one.
+    let (source_ports, vectors): (Vec<_>, Vec<_>) =
+        (0..REFLECTORS.len()).filter(|&place| shown(place) > loudest).map(|place| REFLECTORS[place]).unzip();
+    match table.shape {
+        Shape::Amplified if table.rows.iter().all(|row| row.reflectors == 0) => None,
+        Shape::OnePort(port) => Some((vec![Vector::Reflection], vec![port])),
+        _ if !vectors.is_empty() => Some((vectors, source_ports)),
+        shape => Some((vec![tiers::vector(shape)], source_ports)),
+    }
+}
+
+/// Adds another shape or window of the same key to what has been found. What is confirmed counts alone.
+pub fn combine(found: &mut Option<Finding>, other: Finding) {
+    let Some(found) = found.as_mut().filter(|found| found.is_confirmed >= other.is_confirmed) else {
+        *found = Some(other);
+        return;
+    };
+    if found.is_confirmed == other.is_confirmed {
+        if other.victim.contains(&found.victim) {
+            found.victim = other.victim;
+        }
+        join(&mut found.vectors, &other.vectors);
+        join(&mut found.source_ports, &other.source_ports);
+        found.first_ms = found.first_ms.max(other.first_ms);
+        found.latest_ms = found.latest_ms.min(other.latest_ms);
+        found.hold_ms = found.hold_ms.min(other.hold_ms);
+    }
+}
+
+pub(super) fn join<T: Ord + Copy>(set: &mut Vec<T>, more: &[T]) {
+    set.extend(more);
+    set.sort_unstable();
+    set.dedup();
+}

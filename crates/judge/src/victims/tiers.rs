@@ -1,0 +1,127 @@
+//! What each shape must show before it is an attack.
+//!
+//! A rise is not enough, since new services rise too. A service sends a mix of packets, so each shape names
+//! the other traffic that would explain it, and how many samples must be left unexplained. The more a shape
+//! looks like some service, the more samples it needs: that is the price of telling them apart.
+
+use floodwatch_model::attack::Vector;
+use floodwatch_model::claim::Class::{self, *};
+use floodwatch_model::claim::{Shape, Size};
+use floodwatch_model::groups::Limits;
+use ipnet::IpNet;
+
+/// A hostile shape is an attack from here.
+pub const FLOOR: Size = Size { pps: 20e3, bps: 30e6 };
+/// The shape of a service is one from here.
+pub const CEILING: Size = Size { pps: 400e3, bps: 4e9 };
+
+/// How many samples of a shape one sample of harmless traffic explains, at the least. So a shape that is a few
+/// per cent of a new service is no attack, while a fifth of a mixed flood is.
+const STRANGER: f32 = 0.125;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Demand {
+    /// No service looks like this. It needs less of a rise, no normal, and above the ceiling only one source.
+    pub is_certain: bool,
+    /// How many samples other traffic must leave unexplained.
+    pub samples: f32,
+    pub sources: f32,
+    /// How many samples of the shape are explained by one of these classes that is not of the shape.
+    pub kin: &'static [(Class, f32)],
+}
+
+impl Demand {
+    pub fn of(shape: Shape) -> Self {
+        let certain = |samples, sources, kin| Self { is_certain: true, samples, sources, kin };
+        let likely = |samples, sources, kin| Self { is_certain: false, samples, sources, kin };
+        match shape {
+            // A connection has one handshake, and at least one request or answer.
+            Shape::Only(Syn | SynAck | Rst | OddFlags) => {
+                certain(10.0, 8.0, &[(Request, 1.0), (Download, 0.5), (Ack, 0.25)])
+            }
+            // A few per cent of a resolver's answers are large. A tunnel's fragments come in pairs.
+            Shape::Amplified => certain(4.0, 4.0, &[(Service, 3.0), (Head, 3.0)]),
+            Shape::Fragments => likely(12.0, 12.0, &[(Udp, 3.0), (Service, 3.0), (Amplified, 3.0)]),
+            // A video cache hears one request in fifty packets, and a sender pushes once in 64 KB.
+            Shape::Only(Ack | Bulk) => likely(500.0, 16.0, &[(Request, 200.0), (Download, 4.0)]),
+            // Clients' stacks differ in their options, so their acknowledgements differ in length.
+            Shape::OneSize(Ack, _) => likely(48.0, 16.0, &[(Ack, 8.0), (Request, 16.0), (Download, 4.0)]),
+            Shape::OneSize(Request, _) => likely(10.0, 8.0, &[(Request, 4.0), (Bulk, 8.0), (Ack, 0.25)]),
+            // Most of what a VPN carries can be of full size.
+            Shape::OneSize(..) => likely(40.0, 16.0, &[(Udp, 8.0), (Service, 8.0), (Other, 8.0)]),
+            Shape::Spray(_) => likely(6.0, 6.0, &[(Udp, 3.0)]),
+            // Half of a game's players can be consoles, which all use one port.
+            Shape::OnePort(_) => likely(20.0, 16.0, &[(Udp, 4.0), (Download, 1.0), (Quic, 1.0)]),
+            Shape::Only(Quic) => likely(32.0, 16.0, &[(Download, 16.0)]),
+            Shape::Only(_) => likely(8.0, 8.0, &[]),
+            Shape::Surge => likely(16.0, 16.0, &[(Download, 1.0), (Quic, 1.0), (Request, 1.0)]),
+            Shape::Volume => likely(16.0, 0.0, &[]),
+        }
+    }
+
+    pub fn explained_by(&self, class: Class) -> f32 {
+        let is_harmless = matches!(class, Ack | Bulk | Request | Download | Quic | Service | Udp | Other);
+        let otherwise = if is_harmless { STRANGER } else { 0.0 };
+        self.kin.iter().find(|kin| kin.0 == class).map_or(otherwise, |kin| kin.1)
+    }
+
+    /// The most that one sample can explain.
+    pub fn most_explained(&self) -> f32 {
+        self.kin.iter().map(|kin| kin.1).fold(1.0, f32::max)
+    }
+}
+
+/// The rate from which `shape` is an attack on `victim`.
+pub fn limit(shape: Shape, victim: IpNet, limits: &Limits) -> Size {
+    match shape {
+        Shape::Volume if victim.prefix_len() == victim.max_prefix_len() => {
+            or(limits.ceiling_pps, limits.ceiling_bps, Size { pps: f32::INFINITY, bps: f32::INFINITY }, 1.0)
+        }
+        Shape::Surge | Shape::Only(Quic) => ceiling(victim, limits),
+        Shape::Volume => Size { pps: f32::INFINITY, bps: f32::INFINITY },
+        _ => floor(victim, limits),
+    }
+}
+
+pub fn floor(victim: IpNet, limits: &Limits) -> Size {
+    or(limits.floor_pps, limits.floor_bps, FLOOR, breadth(victim))
+}
+
+/// Never below the floor.
+pub fn ceiling(victim: IpNet, limits: &Limits) -> Size {
+    let (floor, ceiling) =
+        (floor(victim, limits), or(limits.ceiling_pps, limits.ceiling_bps, CEILING, breadth(victim)));
+    Size { pps: ceiling.pps.max(floor.pps), bps: ceiling.bps.max(floor.bps) }
+}
+
+/// A /24 has twice a host's limits, and a /16 three times.
+fn breadth(victim: IpNet) -> f32 {
+    1.0 + f32::from((victim.max_prefix_len() - victim.prefix_len()).min(16)) / 8.0
+}
+
+fn or(pps: Option<u64>, bps: Option<u64>, default: Size, times: f32) -> Size {
+    let figure = |own: Option<u64>, default| own.map_or(default, |own| own as f32) * times;
+    Size { pps: figure(pps, default.pps), bps: figure(bps, default.bps) }
+}
+
+/// What to call a shape, apart from the reflectors that it comes from.
+pub fn vector(shape: Shape) -> Vector {
+    match shape {
+        Shape::Only(class) | Shape::OneSize(class, _) => match class {
+            Syn => Vector::Syn,
+            SynAck => Vector::SynAck,
+            Rst => Vector::Rst,
+            Ack | Bulk | Request => Vector::Ack,
+            OddFlags | Download => Vector::Tcp,
+            Quic | Amplified | Service | Udp => Vector::Udp,
+            Head | Tail => Vector::Fragment,
+            Icmp => Vector::Icmp,
+            Gre => Vector::Gre,
+            Other => Vector::Other,
+        },
+        Shape::Amplified | Shape::Fragments => Vector::Fragment,
+        Shape::Spray(_) | Shape::Surge => Vector::Udp,
+        Shape::OnePort(_) => Vector::Reflection,
+        Shape::Volume => Vector::Volume,
+    }
+}

@@ -1,0 +1,73 @@
+//! Sums that f liars cannot raise.
+
+use floodwatch_model::claim::Size;
+
+/// The sum without the `liars` largest. It is never more than the honest values' sum, and never less than
+/// that sum without its own `liars` largest.
+pub fn trimmed(values: impl Iterator<Item = f32>, liars: usize) -> f32 {
+    excess(values, liars, 0, 0.0)
+}
+
+/// The sum of values that may be negative, without the `loudest` largest, and with the `liars` lowest raised
+/// to `-least`. So a liar can take no more than `least` away, whatever normal it claims.
+pub fn excess(values: impl Iterator<Item = f32>, loudest: usize, liars: usize, least: f32) -> f32 {
+    let (mut above, mut below): (Vec<f32>, Vec<f32>) = values.partition(|&value| value > 0.0);
+    let kept = above.len().saturating_sub(loudest);
+    if kept < above.len() {
+        above.select_nth_unstable_by(kept, f32::total_cmp);
+    }
+    let raised = liars.min(below.len());
+    if raised < below.len() {
+        below.select_nth_unstable_by(raised, f32::total_cmp);
+    }
+    below[..raised].iter_mut().for_each(|value| *value = value.max(-least));
+    above[..kept].iter().chain(&below).sum()
+}
+
+/// The largest value that more than `liars` of them reach.
+pub fn honest_most<T: Ord + Copy>(values: impl Iterator<Item = T>, liars: usize) -> Option<T> {
+    let mut values: Vec<T> = values.collect();
+    let place = values.len().checked_sub(liars + 1)?;
+    Some(*values.select_nth_unstable(place).1)
+}
+
+/// Leaves each item in only one of the lists, which take turns to pick.
+///
+/// Then the lists' trimmed lengths count distinct items that honest routers saw. A liar that repeats the
+/// others' items gets only as many turns as they do.
+pub fn share_out(lists: &mut [&mut Vec<u16>]) {
+    let mut is_taken = [0u64; 1 << 10];
+    let mut turns: Vec<_> = (0..lists.len()).map(|list| (list, 0, 0)).collect();
+    while !turns.is_empty() {
+        turns.retain_mut(|(list, read, kept)| {
+            let list = &mut *lists[*list];
+            while let Some(&item) = list.get(*read) {
+                *read += 1;
+                let (word, bit) = (&mut is_taken[usize::from(item >> 6)], 1 << (item & 63));
+                if *word & bit == 0 {
+                    *word |= bit;
+                    list[*kept] = item;
+                    *kept += 1;
+                    return true;
+                }
+            }
+            list.truncate(*kept);
+            false
+        });
+    }
+}
+
+/// A flood's size from the figures of the routers that carry the victim's traffic. The f largest and the f
+/// smallest count as the nearest that remains, so with `a` routers sharing evenly it is within f/a of the truth.
+pub fn size(sizes: impl Iterator<Item = Size> + Clone, liars: usize) -> Size {
+    let sum = |figure: fn(Size) -> f32| {
+        let mut values: Vec<f32> = sizes.clone().map(|size| figure(size).max(0.0)).collect();
+        values.sort_unstable_by(f32::total_cmp);
+        if values.len() <= 2 * liars {
+            return values.iter().sum();
+        }
+        let (least, most) = (values[liars], values[values.len() - 1 - liars]);
+        values.iter().map(|value| value.clamp(least, most)).sum()
+    };
+    Size { pps: sum(|size| size.pps), bps: sum(|size| size.bps) }
+}

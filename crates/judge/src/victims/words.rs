@@ -1,0 +1,238 @@
+//! Adds up what the senders say about one key.
+//!
+//! A collector that has more than f members of a group is trusted to apply the rule to them, as it is trusted
+//! to count their samples. Where a group is spread over senders, their tables are merged and weighed here.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwatch_model::attack::{Basis, Entrance};
+use floodwatch_model::claim::{Claim, Finding, Group, Part, Row, Run, Size, Table};
+use floodwatch_model::groups::Limits;
+use floodwatch_model::names::VantageId;
+use floodwatch_model::time::{Mono, UnixMs};
+use ipnet::IpNet;
+
+use super::groups::Members;
+use super::rule::{Case, combine};
+use super::{carpet, trim};
+
+/// For how long a claim can show a flood. Senders repeat theirs several times in that.
+pub const FRESH: Duration = Duration::from_millis(1500);
+
+/// A sender's latest claim on a key.
+pub struct Word {
+    /// Sorted.
+    pub routers: Arc<[VantageId]>,
+    pub unheard: Arc<[Run]>,
+    pub arrived: Mono,
+    pub stamp: UnixMs,
+    pub claim: Claim,
+}
+
+impl Word {
+    pub fn speaks_for(&self, vantage: VantageId) -> bool {
+        self.routers.binary_search(&vantage).is_ok()
+    }
+
+    /// The group's members that it speaks for.
+    pub fn among<'a>(&'a self, members: &Members<'a>) -> impl Iterator<Item = VantageId> + 'a {
+        let mut both = [&self.routers[..], members.vantages];
+        both.sort_by_key(|list| list.len());
+        both[0].iter().copied().filter(move |vantage| both[1].binary_search(vantage).is_ok())
+    }
+}
+
+/// What a key's groups show. The finding's ages count back from `at`, which is `stamp` by the senders' clocks.
+#[derive(Clone, Debug)]
+pub struct Sighting {
+    pub finding: Finding,
+    pub at: Mono,
+    pub stamp: UnixMs,
+    pub basis: Basis,
+    pub size: Size,
+    pub routers: u32,
+    /// The loudest first.
+    pub entrances: Vec<Entrance>,
+    pub is_slow: bool,
+}
+
+impl Sighting {
+    /// None unless some group shows a flood, confirmed or not. No group overrules another.
+    pub fn of(key: IpNet, limits: &Limits, words: &[&Word], groups: &[Members]) -> Option<Self> {
+        let mut each: Vec<_> =
+            groups.iter().filter_map(|members| Self::by(members, key, limits, words)).collect();
+        each.sort_by_key(|one| (!one.finding.is_confirmed, one.basis, std::cmp::Reverse(one.routers)));
+        let mut each = each.into_iter();
+        let mut all = each.next()?;
+        for other in each {
+            // One packet passes an entrance and a guard, so their sizes are not added.
+            if other.finding.is_confirmed == all.finding.is_confirmed {
+                all.size = larger(all.size, other.size);
+                all.is_slow &= other.is_slow;
+            }
+            all.routers = all.routers.max(other.routers);
+            all.entrances.extend(other.entrances);
+            all.add(other.finding, other.at);
+        }
+        all.entrances.sort_unstable_by_key(|entrance| (entrance.vantage, std::cmp::Reverse(entrance.pps)));
+        all.entrances.dedup_by_key(|entrance| entrance.vantage);
+        all.entrances.sort_by_key(|entrance| std::cmp::Reverse(entrance.pps));
+        all.routers = all.routers.max(all.entrances.len() as u32);
+        Some(all)
+    }
+
+    fn add(&mut self, mut finding: Finding, at: Mono) {
+        if at > self.at {
+            age(&mut self.finding, at.since(self.at));
+            (self.stamp, self.at) = (self.stamp + at.since(self.at), at);
+        }
+        age(&mut finding, self.at.since(at));
+        let mut found = Some(self.finding.clone());
+        combine(&mut found, finding);
+        self.finding = found.expect("combining keeps a finding");
+    }
+
+    fn by(members: &Members, key: IpNet, limits: &Limits, words: &[&Word]) -> Option<Self> {
+        let voices: Vec<_> = words.iter().filter_map(|word| Voice::of(word, members)).collect();
+        let at = voices.iter().map(|voice| voice.word.arrived).max()?;
+        let mut found = None;
+        for voice in &voices {
+            let Some(mut finding) = voice.part.finding.clone() else { continue };
+            let is_named_well = key.contains(&finding.victim)
+                && finding.victim == finding.victim.trunc()
+                && carpet::key_of(finding.victim, key.prefix_len()) == key;
+            if is_named_well && !finding.vectors.is_empty() {
+                finding.is_confirmed &= voice.members > members.liars;
+                age(&mut finding, at.since(voice.word.arrived));
+                combine(&mut found, finding);
+            }
+        }
+        let mut tables: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for voice in &voices {
+            for table in &voice.part.tables {
+                tables.entry((table.shape, table.window)).or_default().push((voice, table));
+            }
+        }
+        for tables in tables.into_values() {
+            let (table, selection) = merge(&tables, members, at);
+            let finding = Case { key, limits, liars: members.liars, selection }.weigh(&table);
+            finding.into_iter().for_each(|finding| combine(&mut found, finding));
+        }
+        let finding = found?;
+
+        let mut entrances = BTreeMap::new();
+        for voice in &voices {
+            for &(vantage, size) in
+                voice.part.entrances.iter().filter(|entrance| voice.has(entrance.0, members))
+            {
+                entrances.entry(vantage).and_modify(|held| *held = larger(*held, size)).or_insert(size);
+            }
+        }
+        let trusted = || voices.iter().filter(|voice| voice.members > members.liars);
+        let is_spread = voices.iter().all(|voice| voice.members < members.vantages.len());
+        let merged =
+            if is_spread { trim::size(entrances.values().copied(), members.liars) } else { Size::default() };
+        let entrance =
+            |(vantage, size): (_, Size)| Entrance { vantage, pps: size.pps as u64, bps: size.bps as u64 };
+        let entrances: Vec<_> =
+            entrances.into_iter().map(entrance).filter(|entrance| entrance.pps > 0).collect();
+        let routers = voices.iter().map(|voice| voice.part.routers.min(voice.members as u32));
+        Some(Self {
+            finding,
+            at,
+            stamp: stamp(voices.iter().map(|voice| voice.word), at, members)?,
+            basis: members.basis(),
+            size: trusted().map(|voice| voice.part.size).fold(merged, larger),
+            routers: routers.fold(entrances.len() as u32, u32::max),
+            entrances,
+            is_slow: voices
+                .iter()
+                .filter(|voice| !voice.part.is_slow)
+                .map(|voice| voice.members)
+                .sum::<usize>()
+                <= members.liars
+                && voices.iter().any(|voice| voice.part.is_slow),
+        })
+    }
+}
+
+/// What the senders' clocks read at `at`. Collectors are trusted; of lone vantages, the f latest are not.
+pub fn stamp<'a>(
+    words: impl Iterator<Item = &'a Word> + Clone,
+    at: Mono,
+    members: &Members,
+) -> Option<UnixMs> {
+    let read = |word: &Word| word.stamp + at.since(word.arrived);
+    let collectors = words.clone().filter(|word| word.routers.len() > 1).map(read).max();
+    collectors
+        .or_else(|| trim::honest_most(words.clone().map(read), members.liars))
+        .or_else(|| words.map(read).min())
+}
+
+/// What one word says for one group.
+struct Voice<'a> {
+    word: &'a Word,
+    part: &'a Part,
+    /// How many of the group's members its sender has.
+    members: usize,
+}
+
+impl<'a> Voice<'a> {
+    fn of(word: &'a Word, members: &Members) -> Option<Self> {
+        let part = word.claim.parts.iter().find(|part| part.group == members.group)?;
+        // A sender speaks for one cell at a time.
+        let count = match members.group {
+            Group::Cell => word.routers.len() * usize::from(members.has(*word.routers.first()?)),
+            Group::Guard(_) => word.among(members).count(),
+        };
+        (count > 0).then_some(Self { word, part, members: count })
+    }
+
+    fn has(&self, vantage: VantageId, members: &Members) -> bool {
+        self.word.speaks_for(vantage) && members.has(vantage)
+    }
+}
+
+/// One table of all the senders', with the louder of each router's copies, and the nats that selection gave it.
+fn merge(tables: &[(&Voice, &Table)], members: &Members, at: Mono) -> (Table, f32) {
+    let (mut rows, mut rests) = (BTreeMap::<_, Row>::new(), BTreeMap::new());
+    let loudness = |row: &Row| row.samples as f32 - row.normal;
+    for (voice, table) in tables {
+        let later = millis(at.since(voice.word.arrived));
+        for row in table.rows.iter().filter(|row| voice.has(row.vantage, members)) {
+            if rows.get(&row.vantage).is_none_or(|held| loudness(held) < loudness(row)) {
+                let [first_ms, last_ms, latest_ms] =
+                    [row.first_ms, row.last_ms, row.latest_ms].map(|age| age.saturating_add(later));
+                rows.insert(row.vantage, Row { first_ms, last_ms, latest_ms, ..row.clone() });
+            }
+        }
+        // Two copies of the same routers have one rest. A lone vantage's could take any amount away.
+        let routers = &voice.word.routers;
+        let rest = if routers.len() > 1 { (table.normal.max(0.0), table.explained) } else { (0.0, 0.0) };
+        rests.insert((routers[0], routers.len()), (rest, voice.members));
+    }
+    // There are at most (e n / k)^k ways to pick k of n senders, and the luckiest k are those that speak up.
+    let luck = |members_here: usize| {
+        (members.vantages.len() as f32 / (members_here * rests.len()) as f32).ln() + 1.0
+    };
+    let selection = rests.values().map(|rest| luck(rest.1).max(0.0)).sum();
+    let (normal, explained) =
+        rests.values().fold((0.0, 0.0), |sum, (rest, _)| (sum.0 + rest.0, sum.1 + rest.1));
+    let Table { shape, window, .. } = *tables[0].1;
+    (Table { shape, window, rows: rows.into_values().collect(), normal, explained }, selection)
+}
+
+fn larger(one: Size, other: Size) -> Size {
+    Size { pps: one.pps.max(other.pps), bps: one.bps.max(other.bps) }
+}
+
+fn age(finding: &mut Finding, by: Duration) {
+    finding.first_ms = finding.first_ms.saturating_add(millis(by));
+    finding.latest_ms = finding.latest_ms.saturating_add(millis(by));
+}
+
+fn millis(span: Duration) -> u16 {
+    span.as_millis().try_into().unwrap_or(u16::MAX)
+}

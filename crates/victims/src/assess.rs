@@ -1,0 +1,215 @@
+//! Weighs one key for each of its groups, and words the claim.
+
+use floodwatch_judge::victims::rule::{BURST_MS, Case, combine};
+use floodwatch_judge::victims::tiers::Demand;
+use floodwatch_judge::victims::trim::excess;
+use floodwatch_model::attack::MAX_ENTRANCES;
+use floodwatch_model::claim::{Finding, Group, Part, Size, Table, WINDOWS_MS};
+use floodwatch_model::groups::Tolerance;
+use floodwatch_model::names::VantageId;
+
+use crate::classes::Care;
+use crate::prefixes::Prefixes;
+use crate::routers::{Millis, Router};
+use crate::tables::{Strand, View};
+use crate::watch::{Entry, Watch};
+
+/// The loudest rows of a table that are sent.
+const ROWS: usize = 24;
+
+/// What the tracker lends to an assessment.
+pub struct Assessor<'a> {
+    pub now: Millis,
+    pub routers: &'a [Router],
+    pub cell_roster: usize,
+    pub tolerance: Tolerance,
+    pub prefixes: &'a Prefixes,
+    pub cares: &'a [Care],
+    pub weight: f32,
+    pub doubt: f32,
+    /// Whether a router has lately carried traffic for a guard's prefixes.
+    pub is_active: &'a dyn Fn(u32, VantageId) -> bool,
+}
+
+/// A group, as far as this tracker has it.
+struct Team<'a> {
+    group: Group,
+    /// A guard's place and members.
+    guard: Option<(u32, &'a [VantageId])>,
+    roster: usize,
+    here: usize,
+}
+
+impl Assessor<'_> {
+    /// What the first `windows` show.
+    pub fn parts(&self, watch: &Watch, windows: usize) -> Vec<Part> {
+        let recent =
+            watch.log.iter().rev().take_while(|entry| entry.age(self.now) <= WINDOWS_MS[windows - 1]);
+        let mut entries: Vec<Entry> = recent.copied().collect();
+        entries.sort_by_key(|entry| entry.router);
+        let strands = self.strands(watch, &entries);
+
+        let is_here = |vantage: &&VantageId| {
+            self.routers.binary_search_by_key(vantage, |router| &router.vantage).is_ok()
+        };
+        let guard = |&place: &u32| {
+            let (group, members) = self.prefixes.guard(place);
+            Team {
+                group,
+                guard: Some((place, members)),
+                roster: members.len(),
+                here: members.iter().filter(is_here).count(),
+            }
+        };
+        let guards = self.prefixes.owner(watch.owner).guards.iter().map(guard);
+        let mut teams: Vec<_> = guards.filter(|team| team.here > 0).collect();
+        // A cell can add nothing to a guard that has all its samples, and no more liars.
+        let is_covered = |team: &Team| {
+            team.roster <= self.cell_roster
+                && strands.iter().all(|strand| strand.entries.is_empty() || team.has(strand.router.vantage))
+        };
+        if self.routers.len() < self.cell_roster || !teams.iter().any(is_covered) {
+            teams.push(Team {
+                group: Group::Cell,
+                guard: None,
+                roster: self.cell_roster,
+                here: self.routers.len(),
+            });
+        }
+        teams.iter().filter_map(|team| self.part(watch, team, &strands, windows)).collect()
+    }
+
+    fn strands<'a>(&'a self, watch: &'a Watch, entries: &'a [Entry]) -> Vec<Strand<'a>> {
+        let mut samples = entries.chunk_by(|a, b| a.router == b.router).peekable();
+        let mut normals = watch.normals.chunk_by(|a, b| a.router == b.router).peekable();
+        let next = || {
+            let heads = [samples.peek().map(|run| run[0].router), normals.peek().map(|run| run[0].router)];
+            let router = heads.into_iter().flatten().min()?;
+            Some(Strand {
+                router: &self.routers[router as usize],
+                entries: samples.next_if(|run| run[0].router == router).unwrap_or_default(),
+                normals: normals.next_if(|run| run[0].router == router).unwrap_or_default(),
+            })
+        };
+        std::iter::from_fn(next).collect()
+    }
+
+    fn view<'a>(&'a self, watch: &'a Watch, team: &Team, strands: &[Strand<'a>], window: usize) -> View<'a> {
+        let cut = |strand: &Strand<'a>| {
+            let inside = strand.entries.partition_point(|entry| entry.age(self.now) <= WINDOWS_MS[window]);
+            Strand { entries: &strand.entries[..inside], ..*strand }
+        };
+        View {
+            watch,
+            cares: self.cares,
+            now: self.now,
+            window,
+            strands: strands.iter().filter(|strand| team.has(strand.router.vantage)).map(cut).collect(),
+            liars: self.tolerance.liars(team.roster),
+            is_pooled: team.guard.is_none(),
+            weight: self.weight,
+            doubt: self.doubt,
+        }
+    }
+
+    /// None if the team shows nothing.
+    fn part(&self, watch: &Watch, team: &Team, strands: &[Strand], windows: usize) -> Option<Part> {
+        let limits = &self.prefixes.owner(watch.owner).limits;
+        let case =
+            Case { key: watch.key.net(), limits, liars: self.tolerance.liars(team.roster), selection: 0.0 };
+        let is_limited = watch.key.is_host() && watch.owner.has_ceiling;
+        let is_spread = team.here < team.roster;
+        let (mut finding, mut tables, mut settled, mut sized) =
+            (None::<Finding>, Vec::new(), Vec::new(), None);
+        let mut first_ms = 0;
+        for window in 0..windows {
+            let view = self.view(watch, team, strands, window);
+            for shape in view.shapes(is_limited) {
+                let least = if is_spread { 2.0 } else { Demand::of(shape).samples };
+                // A cold tracker must not call an open attack calm, so it weighs that with no normal.
+                let table = (!settled.contains(&shape))
+                    .then(|| view.table(shape, least, self.now < watch.open_until));
+                let Some(table) = table.flatten() else { continue };
+                if let Some(found) = case.weigh(&table) {
+                    // A longer window can only add an earlier start, which no longer matters.
+                    let is_ongoing = u32::from(found.latest_ms) <= WINDOWS_MS[window] / 2;
+                    settled
+                        .extend((found.is_confirmed && is_ongoing && found.hold_ms <= 2000).then_some(shape));
+                    first_ms = first_ms.max(stretched(found.first_ms, window));
+                    combine(&mut finding, found);
+                }
+                if is_spread && case.is_promising(&table, team.here as f32 / team.roster as f32 / 2.0) {
+                    first_ms =
+                        table.rows.iter().map(|row| stretched(row.first_ms, window)).fold(first_ms, u16::max);
+                    tables.push(abridge(table, case.liars));
+                }
+            }
+            if sized.is_none() && (view.is_sized() || window + 1 == windows) {
+                sized = Some(view);
+            }
+        }
+        if finding.is_none() && tables.is_empty() {
+            return None;
+        }
+        let view = sized?;
+        let mut entrances = view.sizes(first_ms);
+        let routers = entrances.len() as u32;
+        let is_slow = view.strands.iter().all(|strand| strand.entries.is_empty() || strand.router.is_slow);
+        // A member that carries the prefix and sees no flood may be hiding it. A standby is not.
+        if let Some((place, members)) = team.guard {
+            let unlisted =
+                members.iter().filter(|&&member| entrances.iter().all(|entrance| entrance.0 != member));
+            let hiding: Vec<_> = unlisted.filter(|&&member| (self.is_active)(place, member)).collect();
+            entrances.extend(hiding.into_iter().map(|&member| (member, Size::default())));
+        }
+        let size = view.size(&entrances);
+        entrances.sort_unstable_by(|a, b| b.1.pps.total_cmp(&a.1.pps));
+        entrances.truncate(MAX_ENTRANCES);
+        Some(Part { group: team.group, finding, tables, size, routers, entrances, is_slow })
+    }
+}
+
+impl Team<'_> {
+    fn has(&self, vantage: VantageId) -> bool {
+        self.guard.is_none_or(|guard| guard.1.binary_search(&vantage).is_ok())
+    }
+}
+
+/// A flood's age, with the strays that were skipped. One that fills its window may be of any age.
+fn stretched(first_ms: u16, window: usize) -> u16 {
+    if u32::from(first_ms) > WINDOWS_MS[window] * 7 / 8 { u16::MAX } else { first_ms + first_ms / 31 }
+}
+
+/// Keeps the loudest rows. The others can only count against the flood, and the f worst by no more than a sample.
+fn abridge(mut table: Table, liars: usize) -> Table {
+    table
+        .rows
+        .sort_unstable_by(|a, b| (b.samples as f32 - b.normal).total_cmp(&(a.samples as f32 - a.normal)));
+    let kept = table.rows.iter().take(ROWS).take_while(|row| row.samples as f32 > row.normal).count();
+    let rest = table.rows.split_off(kept);
+    let most_explained = Demand::of(table.shape).most_explained();
+    let short =
+        -excess(rest.iter().map(|row| row.samples as f32 / 3.0 - row.normal), 0, liars, 1.0 / 3.0).min(0.0);
+    let unexplained = rest.iter().map(|row| row.samples as f32 - row.normal - row.explained);
+    let explained = -excess(unexplained, liars, liars, most_explained).min(0.0);
+    table.explained += explained - short;
+    table.normal += short;
+    table
+}
+
+/// Grows with what a claim shows, in steps that are worth sending at once.
+pub fn strength(parts: &[Part]) -> (usize, usize, u32) {
+    let vectors = |is_confirmed: bool| {
+        let findings = parts.iter().filter_map(|part| part.finding.as_ref());
+        findings
+            .filter(|finding| finding.is_confirmed == is_confirmed)
+            .map(|finding| finding.vectors.len())
+            .sum()
+    };
+    let step = |table: &Table| {
+        let lasting = table.rows.iter().filter(|row| row.first_ms > row.last_ms.saturating_add(BURST_MS));
+        let samples = table.rows.iter().map(|row| (1 + row.samples.min(1024)).ilog2());
+        4 * lasting.count() as u32 + samples.sum::<u32>()
+    };
+    (vectors(true), vectors(false), parts.iter().flat_map(|part| &part.tables).map(step).max().unwrap_or(0))
+}

@@ -1,0 +1,81 @@
+//! How closely each class of packet is followed.
+//!
+//! Most packets are downloads, which only serve to explain others. Those are sampled again, more coarsely. It
+//! depends on nothing but the sample, so no liar can change it for another router.
+
+use floodwatch_judge::victims::tiers::FLOOR;
+use floodwatch_model::claim::Class::{self, *};
+
+/// No flood needs finer samples than this: the floor is 75 of them in a quarter of a second.
+const FINEST: f32 = 64.0;
+
+#[derive(Clone, Copy)]
+pub struct Care {
+    /// For a host and then for a block: samples are thinned up to this weight, but by no more than this factor.
+    thinning: [(f32, f32); 2],
+    /// A key is picked when it has had this many seconds' worth of the floor,
+    seconds: f32,
+    /// and this many samples.
+    samples: f32,
+    /// A usual length, for when no sample is at hand.
+    length: u16,
+}
+
+impl Care {
+    pub fn of(class: Class, fineness: f32) -> Self {
+        let (rare, common, bulk) =
+            ([(0.0, 1.0), (4096.0, 4.0)], [(0.0, 1.0), (8192.0, 8.0)], [(8192.0, 8.0), (32768.0, 32.0)]);
+        let (thinning, seconds, samples, length) = match class {
+            Amplified | Tail => (rare, 0.25, 1.0, 1000),
+            Syn | SynAck | Rst | OddFlags | Icmp => (rare, 0.5, 1.7, 64),
+            Udp | Head | Gre => (rare, 0.5, 1.7, 1000),
+            Service | Other => (rare, 1.0, 3.5, 500),
+            Request => (common, 2.0, 2.5, 1000),
+            Ack => (common, 1.0, 4.0, 64),
+            Bulk | Download | Quic => (bulk, 8.0, 4.0, 1500),
+        };
+        Self {
+            thinning: thinning.map(|(up_to, factor)| (up_to * fineness, factor)),
+            seconds: seconds * fineness,
+            samples,
+            length,
+        }
+    }
+
+    /// The weight to which a sample is thinned, for a host or a block.
+    #[inline]
+    pub fn thinned(&self, weight: f32, is_host: bool) -> f32 {
+        let (up_to, factor) = self.thinning[usize::from(!is_host)];
+        let weight = weight.max(FINEST);
+        (weight * factor).min(up_to).max(weight)
+    }
+
+    /// How much of the count that picks a key one sample is.
+    #[inline]
+    pub fn share(&self, weight: f32, length: u16) -> f32 {
+        let seconds = weight * (f32::from(length) * (8.0 / FLOOR.bps)).max(1.0 / FLOOR.pps);
+        (seconds / self.seconds).min(1.0 / self.samples)
+    }
+
+    pub fn usual_share(&self, weight: f32) -> f32 {
+        self.share(weight, self.length)
+    }
+}
+
+/// A xorshift generator, for thinning.
+pub struct Dice(u64);
+
+impl Dice {
+    pub fn new(seed: u64) -> Self {
+        Self(seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) | 1)
+    }
+
+    /// In [0, 1).
+    #[inline]
+    pub fn roll(&mut self) -> f32 {
+        self.0 ^= self.0 << 13;
+        self.0 ^= self.0 >> 7;
+        self.0 ^= self.0 << 17;
+        (self.0 >> 40) as i32 as f32 / (1 << 24) as f32
+    }
+}

@@ -1,0 +1,84 @@
+//! Counters by destination and class, shared by all the routers, which pick the keys worth following.
+//!
+//! A key is picked by a fixed count: never by rank or against a normal, which a liar could raise to hide a flood.
+//! Collisions and liars can only add, so they can only get more keys picked.
+
+use floodwatch_model::claim::Class;
+
+use crate::key::Key;
+
+/// The count that picks a key.
+const PICK: u16 = 256;
+/// A sample that is a smaller share of the count is counted at random, which spares most of the cache misses.
+pub const LEAST_SHARE: f32 = 1.0 / 8.0;
+/// The recent count loses an eighth each second.
+const RECENT_S: f32 = 8.0;
+/// The lasting count loses a 32nd at every eighth second.
+const LASTING_S: f32 = 256.0;
+/// With this many counters for each sample a second, a quiet key's is seldom another's too.
+const ROOM: usize = 256;
+const MOST: usize = 1 << 20;
+
+#[derive(Clone, Copy, Default)]
+struct Counter {
+    recent: u16,
+    lasting: u16,
+}
+
+pub struct Counters {
+    all: Vec<Counter>,
+    seed: u64,
+    /// In this second.
+    added: usize,
+    seconds: u32,
+}
+
+impl Counters {
+    pub fn new(routers: usize, seed: u64) -> Self {
+        let len = (routers * ROOM).next_power_of_two().min(MOST);
+        Self { all: vec![Counter::default(); len], seed, added: 0, seconds: 0 }
+    }
+
+    #[inline]
+    fn place(&self, key: Key, class: Class) -> usize {
+        (key.digest(self.seed) as usize).wrapping_add(class as usize) & (self.all.len() - 1)
+    }
+
+    /// Whether the key is now above the count.
+    #[inline]
+    pub fn add(&mut self, key: Key, class: Class, share: f32) -> bool {
+        self.added += 1;
+        if self.added * ROOM > self.all.len() && self.all.len() < MOST {
+            self.all.extend_from_within(..);
+        }
+        let (place, amount) = (self.place(key, class), (share * f32::from(PICK)) as u16);
+        let counter = &mut self.all[place];
+        counter.recent = counter.recent.saturating_add(amount).min(2 * PICK);
+        counter.lasting = counter.lasting.saturating_add(amount);
+        counter.recent >= PICK
+    }
+
+    /// The normal of a key that has not been followed, in samples a second that are each `share` of the count.
+    ///
+    /// At any higher rate than the bound here it would have been picked before, so a liar can raise it no further.
+    pub fn prior(&self, key: Key, class: Class, share: f32) -> f32 {
+        let counter = self.all[self.place(key, class)];
+        let counts = f32::from(counter.lasting.saturating_sub(counter.recent)) / f32::from(PICK);
+        let rate = counts / self.watched_s() / share;
+        rate.min(1.0 / RECENT_S / share)
+    }
+
+    /// How much time the lasting counts stand for.
+    pub fn watched_s(&self) -> f32 {
+        -LASTING_S * (-(self.seconds as f32 + 1.0) / LASTING_S).exp_m1()
+    }
+
+    pub fn on_second(&mut self) {
+        (self.seconds, self.added) = (self.seconds.saturating_add(1), 0);
+        let is_due = u16::from(self.seconds.is_multiple_of(8));
+        for counter in &mut self.all {
+            counter.recent -= (counter.recent + 7) >> 3;
+            counter.lasting -= is_due * ((counter.lasting >> 5) + u16::from(counter.lasting != 0));
+        }
+    }
+}

@@ -1,0 +1,315 @@
+//! Takes in samples, picks keys, and keeps each router within its share of memory.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use floodwatch_model::claim::{CLASSES, Class};
+use floodwatch_model::names::VantageId;
+use floodwatch_model::sample::Sample;
+use rustc_hash::{FxHashMap, FxHashMapSeed, FxSeededState};
+
+use crate::classes::{Care, Dice};
+use crate::counters::{Counters, LEAST_SHARE};
+use crate::key::Key;
+use crate::prefixes::{Match, Prefixes};
+use crate::routers::{Millis, Router};
+use crate::watch::{Entry, FOLD_MS, Learning, Watch};
+
+/// The samples that each router may have kept before those of its busiest keys are thinned,
+const ENTRIES_EACH: usize = 8192;
+/// and those that the routers share evenly, so that a lone vantage has room.
+const ENTRIES_SHARED: usize = 1 << 17;
+/// A key with fewer is thinned only when a router has four times its share.
+const BUSY_KEY: usize = 512;
+const WATCHES_EACH: usize = 32;
+const WATCHES_SHARED: usize = 16_384;
+/// A key that stays under the count for this long is dropped. Its counters remember its normal.
+const IDLE_MS: u64 = 20_000;
+/// A guard's member that has sampled none of its prefixes for this long stands by.
+const ACTIVE_MS: u64 = 60_000;
+/// Flow caches are swept about once a second, so their records come in lumps.
+const LEAST_FLOW_MS: u64 = 2000;
+
+pub struct Intake {
+    pub routers: Vec<Router>,
+    pub prefixes: Arc<Prefixes>,
+    pub cares: [Care; CLASSES],
+    pub counters: Counters,
+    pub watches: Vec<Watch>,
+    places: FxHashMapSeed<Key, u32>,
+    /// The keys whose gauges have newly filled.
+    pub woken: Vec<Key>,
+    /// When each router last sampled each guard's prefixes.
+    active: FxHashMap<(u32, VantageId), Millis>,
+    /// Cached flows, which are played over as long as they took. So their rate is the true one.
+    flows: BTreeMap<Millis, Vec<(u32, Sample)>>,
+    /// The median router's sampling weight, and the router that has been heard longest.
+    pub weight: f32,
+    eldest: usize,
+    liars: usize,
+    share: u32,
+    dice: Dice,
+    /// Where the next fold starts.
+    turn: usize,
+}
+
+impl Intake {
+    pub fn new(routers: &[VantageId], liars: usize, prefixes: Arc<Prefixes>, seed: u64) -> Self {
+        Self {
+            routers: routers.iter().map(|&vantage| Router::new(vantage)).collect(),
+            cares: Class::ALL.map(|class| Care::of(class, prefixes.fineness())),
+            prefixes,
+            counters: Counters::new(routers.len(), seed),
+            watches: Vec::new(),
+            places: FxHashMapSeed::with_hasher(FxSeededState::with_seed(seed as usize)),
+            woken: Vec::new(),
+            active: FxHashMap::default(),
+            flows: BTreeMap::new(),
+            weight: 0.0,
+            eldest: 0,
+            liars,
+            share: (ENTRIES_EACH + ENTRIES_SHARED / routers.len().max(1)) as u32,
+            dice: Dice::new(seed),
+            turn: 0,
+        }
+    }
+
+    #[inline]
+    pub fn place(&self, key: Key) -> Option<usize> {
+        self.places.get(&key).map(|&place| place as usize)
+    }
+
+    pub fn is_active(&self, now: Millis, guard: u32, vantage: VantageId) -> bool {
+        self.active.get(&(guard, vantage)).is_some_and(|&at| now < at + ACTIVE_MS)
+    }
+
+    #[inline]
+    pub fn on_sample(&mut self, router: u32, from: Millis, to: Millis, sample: &Sample) {
+        let class = Class::of(sample);
+        let (care, weight) = (&self.cares[class as usize], sample.weight as f32);
+        let (for_host, for_blocks, roll) =
+            (care.thinned(weight, true), care.thinned(weight, false), self.dice.roll());
+        if roll * for_host >= weight || sample.destination == 0 {
+            return;
+        }
+        let entry = Entry {
+            at: to as u32,
+            span_ms: to.saturating_sub(from).try_into().unwrap_or(u16::MAX),
+            router,
+            weight: for_host,
+            class,
+            length: sample.length,
+            source_port: sample.source_port,
+            source: (sample.source.wrapping_mul(0x9e37_79b1) >> 16) as u16,
+            port: (sample.destination_port ^ sample.destination_port >> 8) as u8,
+            host: 0,
+        };
+        let host = Key::host(sample.destination);
+        let is_attacked = self.on_entry(to, host, None, entry);
+        if roll * for_blocks < weight {
+            self.on_blocks(to, host, Entry { weight: for_blocks, ..entry }, is_attacked);
+        }
+    }
+
+    fn on_blocks(&mut self, now: Millis, host: Key, entry: Entry, mut is_attacked: bool) {
+        let Some(owner) = self.prefixes.find(host.first()).filter(|owner| !owner.is_exempt) else { return };
+        if owner.is_guarded && self.dice.roll() < 1.0 / 8.0 {
+            let vantage = self.routers[entry.router as usize].vantage;
+            let guards = self.prefixes.owner(owner).guards.iter();
+            for &guard in guards.filter(|&&guard| self.prefixes.guard(guard).1.contains(&vantage)) {
+                self.active.insert((guard, vantage), now);
+            }
+        }
+        for block in host.blocks(owner.length) {
+            // A carpet must stand without the narrower victims, unless they are parts of it.
+            if !is_attacked || self.place(block).is_some_and(|place| self.watches[place].is_attacked(now)) {
+                is_attacked |= self.on_entry(
+                    now,
+                    block,
+                    Some(owner),
+                    Entry { host: block.host_bits(host.first()), ..entry },
+                );
+            }
+        }
+    }
+
+    /// Whether the key is under attack.
+    #[inline]
+    fn on_entry(&mut self, now: Millis, key: Key, owner: Option<Match>, mut entry: Entry) -> bool {
+        let share = self.cares[entry.class as usize].share(entry.weight, entry.length);
+        let is_counted = share >= LEAST_SHARE || self.dice.roll() * LEAST_SHARE < share;
+        let is_picked = is_counted && self.counters.add(key, entry.class, share.max(LEAST_SHARE));
+        let Some(place) = self.place(key).or_else(|| is_picked.then(|| self.pick(now, key, owner)).flatten())
+        else {
+            return false;
+        };
+        let (watch, router) = (&mut self.watches[place], &mut self.routers[entry.router as usize]);
+        if is_picked {
+            watch.picked = now;
+        }
+        // Each further quarter of its share halves what a router may add.
+        let over = router.entries.saturating_sub(if watch.log.len() < BUSY_KEY {
+            4 * self.share
+        } else {
+            self.share
+        });
+        if over > 0 {
+            let factor = (1u64 << (1 + 4 * over / self.share).min(24)) as f32;
+            if self.dice.roll() * factor >= 1.0 {
+                return watch.is_attacked(now);
+            }
+            entry.weight *= factor;
+        }
+        router.entries += 1;
+        let mut has_risen = watch.push(entry);
+        if watch.owner.has_ceiling {
+            let limits = &self.prefixes.owner(watch.owner).limits;
+            let of =
+                |ceiling: Option<u64>, amount: f32| ceiling.map_or(0.0, |ceiling| amount / ceiling as f32);
+            let bits = entry.weight * 8.0 * f32::from(entry.length);
+            // The gauge's mark is then an eighth of a second at the ceiling, and it drains at half the ceiling.
+            let seconds = of(limits.ceiling_pps, entry.weight).max(of(limits.ceiling_bps, bits));
+            has_risen |= key.is_host() && watch.volume.add(entry.at, 64.0 * seconds, 16.0);
+        }
+        if has_risen {
+            if watch.fresh == [0; _] {
+                self.woken.push(key);
+            }
+            watch.rise(entry.class);
+        }
+        watch.is_attacked(now)
+    }
+
+    #[cold]
+    fn pick(&mut self, now: Millis, key: Key, owner: Option<Match>) -> Option<usize> {
+        let owner = owner.or_else(|| self.prefixes.find(key.first())).filter(|owner| !owner.is_exempt)?;
+        // The hosts of a large carpet would fill the table.
+        let is_attacked = |block| self.place(block).is_some_and(|place| self.watches[place].is_flooded);
+        if self.watches.len() >= WATCHES_SHARED / 2 && key.blocks(owner.length).any(is_attacked) {
+            return None;
+        }
+        self.watch(now, key, owner)
+    }
+
+    /// Follows a key that is not followed yet. None if all the room is taken by attacks.
+    pub fn watch(&mut self, now: Millis, key: Key, owner: Match) -> Option<usize> {
+        if self.watches.len() >= WATCHES_SHARED + WATCHES_EACH * self.routers.len() {
+            let weakest = self.weakest(now)?;
+            self.remove(weakest);
+        }
+        let mut watch = Watch::new(key, owner, now);
+        for (class, shared) in Class::ALL.into_iter().zip(&mut watch.shared) {
+            shared.prior = self.counters.prior(key, class, self.usual_share(key, class));
+        }
+        self.places.insert(key, self.watches.len() as u32);
+        self.watches.push(watch);
+        Some(self.watches.len() - 1)
+    }
+
+    fn usual_share(&self, key: Key, class: Class) -> f32 {
+        let care = &self.cares[class as usize];
+        care.usual_share(care.thinned(self.weight, key.is_host()))
+    }
+
+    /// Of a few keys at random, the one that the fewest routers see. A liar's decoys go first.
+    fn weakest(&mut self, now: Millis) -> Option<usize> {
+        let places: [_; 8] = std::array::from_fn(|_| (self.dice.roll() * self.watches.len() as f32) as usize);
+        let support = |watch: &Watch| {
+            let routers = watch.log.iter().rev().take(32).map(|entry| entry.router);
+            let mut routers: Vec<_> =
+                routers.chain(watch.normals.iter().take(32).map(|own| own.router)).collect();
+            routers.sort_unstable();
+            routers.dedup();
+            let burden = routers.iter().map(|&router| self.routers[router as usize].entries).min();
+            (routers.len(), Reverse(burden))
+        };
+        let free = places
+            .into_iter()
+            .filter(|&place| self.watches.get(place).is_some_and(|watch| now >= watch.open_until));
+        free.min_by_key(|&place| support(&self.watches[place]))
+    }
+
+    fn remove(&mut self, place: usize) {
+        let watch = self.watches.swap_remove(place);
+        self.places.remove(&watch.key);
+        if let Some(moved) = self.watches.get(place) {
+            self.places.insert(moved.key, place as u32);
+        }
+        watch.release(&mut self.routers);
+    }
+
+    pub fn on_flows(&mut self, now: Millis, router: u32, span: u64, samples: &[Sample]) {
+        for sample in samples {
+            let from = &mut self.routers[router as usize];
+            let mut at = now + (self.dice.roll() * span.clamp(LEAST_FLOW_MS, 5 * ACTIVE_MS) as f32) as u64;
+            at -= at % 16;
+            // Beyond its share, a router's flows count at once.
+            if from.flows >= 4 * self.share {
+                self.on_sample(router, now.saturating_sub(span), now, sample);
+                continue;
+            }
+            from.flows += 1;
+            self.flows.entry(at).or_default().push((router, *sample));
+        }
+    }
+
+    pub fn play_flows(&mut self, now: Millis) {
+        while let Some(due) = self.flows.first_entry().filter(|first| *first.key() <= now) {
+            for (router, sample) in due.remove() {
+                self.routers[router as usize].flows -= 1;
+                self.on_sample(router, now, now, &sample);
+            }
+        }
+    }
+
+    pub fn on_second(&mut self, now: Millis) {
+        self.counters.on_second();
+        let mut weights: Vec<_> =
+            self.routers.iter().map(|router| router.weight).filter(|&weight| weight > 0.0).collect();
+        weights.sort_unstable_by(f32::total_cmp);
+        self.weight = weights.get(weights.len() / 2).copied().unwrap_or(0.0);
+        let eldest = (0..self.routers.len())
+            .max_by_key(|&at| (self.routers[at].is_heard(now), self.routers[at].heard_ms));
+        self.eldest = eldest.unwrap_or(0);
+    }
+
+    /// Folds the keys whose turn it is, after `elapsed`. Each is looked at several times in a period.
+    pub fn fold(&mut self, now: Millis, elapsed: u64) {
+        let count = (self.watches.len() as u64 * elapsed.min(FOLD_MS / 4)).div_ceil(FOLD_MS / 4);
+        for _ in 0..count {
+            self.turn = if self.turn + 1 < self.watches.len() { self.turn + 1 } else { 0 };
+            let Some(watch) = self.watches.get(self.turn).filter(|watch| now >= watch.next_fold) else {
+                continue;
+            };
+            let is_attacked = |key| self.place(key).is_some_and(|place| self.watches[place].is_flooded);
+            let is_frozen = watch.is_attacked(now) || watch.key.blocks(watch.owner.length).any(is_attacked);
+            let is_busy = |class: Class| 8.0 * watch.drain(class) * self.usual_share(watch.key, class) >= 0.5;
+            let is_idle =
+                now >= watch.picked + IDLE_MS && !watch.has_largest() && !Class::ALL.into_iter().any(is_busy);
+            if is_frozen {
+                self.watches[self.turn].learned = now;
+            } else if is_idle {
+                self.remove(self.turn);
+                continue;
+            }
+            self.learn(self.turn, |watch, learning| watch.fold(now, learning));
+        }
+    }
+
+    pub fn learn(&mut self, place: usize, learn: impl FnOnce(&mut Watch, &mut Learning)) {
+        let watch = &mut self.watches[place];
+        let (is_host, guards) = (watch.key.is_host(), &self.prefixes.owner(watch.owner).guards);
+        let mut learning = Learning {
+            routers: &mut self.routers,
+            eldest: self.eldest,
+            liars: self.liars,
+            most_normals: self.share,
+            weight: &|router, class| self.cares[class as usize].thinned(router.weight, is_host),
+            is_guard: &|router| {
+                guards.iter().any(|&guard| self.prefixes.guard(guard).1.contains(&router.vantage))
+            },
+        };
+        learn(watch, &mut learning);
+    }
+}

@@ -1,0 +1,180 @@
+//! Which claims go next.
+//!
+//! The budget decides how many pages are written. News goes first, and is repeated quickly in case it is lost;
+//! the rest is refreshed in turn. Within each of those, routers take turns, so decoys crowd out no victim.
+
+use floodwatch_model::claim::{Claim, Run, Table, Writer};
+use floodwatch_model::names::VantageId;
+use rustc_hash::FxHashMap;
+
+use crate::key::Key;
+use crate::routers::Millis;
+
+/// With 95% lost, one of the 40 repeats reaches one of three judges 998 times in 1,000.
+const NEWS_MS: u64 = 320;
+const NEWS_EVERY_MS: u64 = 8;
+/// For a confirmed flood that no judge has answered.
+const UNANSWERED_EVERY_MS: u64 = 50;
+const REFRESH_EVERY_MS: u64 = 400;
+
+struct Item {
+    claim: Claim,
+    /// The claim's ages count back from here.
+    assessed: Millis,
+    news_until: Millis,
+    is_answered: bool,
+    is_unsent_news: bool,
+    sent: Option<Millis>,
+}
+
+impl Item {
+    fn is_confirmed(&self) -> bool {
+        self.claim.parts.iter().filter_map(|part| part.finding.as_ref()).any(|finding| finding.is_confirmed)
+    }
+
+    /// The lower the more urgent, and when it is due.
+    fn turn(&self, now: Millis) -> (u8, Millis) {
+        let has_tables = self.claim.parts.iter().any(|part| !part.tables.is_empty());
+        let (rank, pause) = match (self.is_confirmed(), now < self.news_until) {
+            _ if self.is_unsent_news => (0, 0),
+            _ if self.is_answered => (2, REFRESH_EVERY_MS),
+            (true, true) => (1, NEWS_EVERY_MS),
+            (true, false) => (1, UNANSWERED_EVERY_MS),
+            (false, true) if has_tables => (1, NEWS_EVERY_MS),
+            (false, _) => (2, REFRESH_EVERY_MS),
+        };
+        (rank, self.sent.map_or(0, |sent| sent + pause))
+    }
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    items: FxHashMap<Key, Item>,
+    /// The keys that are due, the most urgent last.
+    queue: Vec<Key>,
+    /// When the queue may next be drawn up.
+    next_draw: Millis,
+    has_news: bool,
+}
+
+impl Outbox {
+    pub fn put(&mut self, now: Millis, key: Key, claim: Claim, is_news: bool, is_answered: bool) {
+        let held = self.items.remove(&key);
+        let (news_until, was_news, sent) =
+            held.map_or((0, false, None), |it| (it.news_until, it.is_unsent_news, it.sent));
+        let news_until = if is_news { now + NEWS_MS } else { news_until };
+        let is_unsent_news = is_news || was_news;
+        self.items.insert(key, Item { claim, assessed: now, news_until, is_answered, is_unsent_news, sent });
+        if is_news {
+            (self.has_news, self.next_draw) = (true, 0);
+        }
+    }
+
+    pub fn on_answered(&mut self, key: Key) {
+        self.items.entry(key).and_modify(|item| item.is_answered = true);
+    }
+
+    pub fn remove(&mut self, key: Key) {
+        self.items.remove(&key);
+    }
+
+    pub fn has_news(&self) -> bool {
+        self.has_news
+    }
+
+    pub fn write(&mut self, now: Millis, unheard: impl FnOnce() -> Vec<Run>, page: &mut [u8]) -> usize {
+        if now >= self.next_draw {
+            self.draw(now);
+        }
+        let mut writer = (!self.queue.is_empty()).then(|| Writer::new(page, &unheard())).flatten();
+        let Some(writer) = writer.as_mut() else { return 0 };
+        let empty = writer.written();
+        while let Some(key) = self.queue.pop() {
+            let Some(item) = self.items.get_mut(&key) else { continue };
+            let mut claim = aged(&item.claim, now.saturating_sub(item.assessed));
+            let is_alone = writer.written() == empty;
+            while !writer.push(&claim) {
+                if !is_alone {
+                    self.queue.push(key);
+                    return writer.written();
+                }
+                if !shorten(&mut claim) {
+                    break;
+                }
+            }
+            (item.sent, item.is_unsent_news) = (Some(now), false);
+        }
+        self.has_news = false;
+        if writer.written() == empty { 0 } else { writer.written() }
+    }
+
+    fn draw(&mut self, now: Millis) {
+        let mut due = Vec::new();
+        // Drawing costs some 100 ns an item, so it is done less often when there are thousands.
+        self.next_draw = now + (self.items.len() as u64 / 200).max(NEWS_EVERY_MS / 4);
+        for (&key, item) in &self.items {
+            let (rank, at) = item.turn(now);
+            if at <= now {
+                due.push((rank, 0, at, key));
+            }
+        }
+        due.sort_unstable();
+        // A claim waits behind those of its least busy router, so a liar cannot bury one by joining it.
+        let mut waiting: FxHashMap<(u8, VantageId), u32> = FxHashMap::default();
+        for (rank, behind, _, key) in &mut due {
+            let routers = self.items[key].claim.parts.iter().flat_map(|part| &part.entrances);
+            let routers = routers.filter(|entrance| entrance.1.pps > 0.0).map(|entrance| (*rank, entrance.0));
+            let least_busy =
+                routers.min_by_key(|router| waiting.get(router)).unwrap_or((*rank, VantageId(u32::MAX)));
+            let count = waiting.entry(least_busy).or_default();
+            (*behind, *count) = (*count, *count + 1);
+        }
+        due.sort_unstable_by(|a, b| b.cmp(a));
+        self.has_news = due.last().is_some_and(|first| first.0 == 0);
+        self.queue = due.into_iter().map(|item| item.3).collect();
+    }
+}
+
+/// The claim as it reads `by` later. Its calm is no longer for that: nothing has been weighed since.
+fn aged(claim: &Claim, by: u64) -> Claim {
+    let mut claim = claim.clone();
+    let add = |age: &mut u16| *age = age.saturating_add(by.try_into().unwrap_or(u16::MAX));
+    for part in &mut claim.parts {
+        part.finding
+            .iter_mut()
+            .flat_map(|finding| [&mut finding.first_ms, &mut finding.latest_ms])
+            .for_each(add);
+        let rows = part.tables.iter_mut().flat_map(|table| &mut table.rows);
+        rows.flat_map(|row| [&mut row.first_ms, &mut row.last_ms, &mut row.latest_ms]).for_each(add);
+    }
+    claim
+}
+
+/// Leaves something out of a claim that is longer than a page: first the weakest table.
+fn shorten(claim: &mut Claim) -> bool {
+    let unexplained = |table: &Table| {
+        let each =
+            table.rows.iter().map(|row| (row.samples as f32 - row.normal - row.explained).clamp(0.0, 16.0));
+        each.sum::<f32>() as u32
+    };
+    let tables = claim.parts.iter().enumerate().flat_map(|(place, part)| {
+        part.tables
+            .iter()
+            .enumerate()
+            .map(move |(at, table)| (unexplained(table), std::cmp::Reverse(table.window), place, at))
+    });
+    if tables.clone().count() > 1
+        && let Some((_, _, place, at)) = tables.min()
+    {
+        claim.parts[place].tables.remove(at);
+        return true;
+    }
+    let mut rows = claim.parts.iter_mut().flat_map(|part| &mut part.tables);
+    rows.any(|table| table.rows.pop().is_some())
+        || claim
+            .parts
+            .iter_mut()
+            .max_by_key(|part| part.entrances.len())
+            .is_some_and(|part| part.entrances.pop().is_some())
+        || claim.parts.len() > 1 && claim.parts.pop().is_some()
+}

@@ -1,0 +1,98 @@
+//! What the tracker knows about each router: whether it is heard, how it samples, and its share of memory.
+
+use floodwatch_model::claim::{LONGEST_MS, Run};
+use floodwatch_model::names::VantageId;
+
+use crate::watch::FOLD_MS;
+
+/// Milliseconds of [`floodwatch_model::time::Mono`].
+pub type Millis = u64;
+
+/// A normal is the mean of about this long.
+pub const MEMORY_MS: u64 = 300_000;
+/// By then every normal has taken in some samples that have left the longest window.
+const WARM_MS: u64 = LONGEST_MS as u64 + 2 * FOLD_MS;
+/// Less than the shortest calm that ends an attack, so that no end can rest on silence.
+const SILENT_MS: u64 = 1500;
+/// Flow caches commonly export once a minute.
+const SLOW_SILENT_MS: u64 = 75_000;
+/// After a silence, a router's calm counts once it has been heard for this long.
+const RETURN_MS: u64 = 2000;
+const MOST_RUNS: usize = 32;
+
+pub struct Router {
+    pub vantage: VantageId,
+    /// Its latest samples' usual weight.
+    pub weight: f32,
+    pub is_slow: bool,
+    /// How many of its samples and normals are held.
+    pub entries: u32,
+    pub normals: u32,
+    pub flows: u32,
+    /// For how long it has been heard, in this run and those before.
+    pub heard_ms: u64,
+    /// The stretch of time in which it was last heard without a break.
+    stretch: Option<(Millis, Millis)>,
+}
+
+impl Router {
+    pub fn new(vantage: VantageId) -> Self {
+        Self {
+            vantage,
+            weight: 0.0,
+            is_slow: false,
+            entries: 0,
+            normals: 0,
+            flows: 0,
+            heard_ms: 0,
+            stretch: None,
+        }
+    }
+
+    #[inline]
+    pub fn on_heard(&mut self, from: Millis, to: Millis) {
+        let (since, until) = match self.stretch {
+            Some(stretch) if from <= stretch.1 + self.patience() => stretch,
+            _ => (from, from),
+        };
+        self.heard_ms += to.saturating_sub(until);
+        self.stretch = Some((since, until.max(to)));
+    }
+
+    fn patience(&self) -> u64 {
+        if self.is_slow { SLOW_SILENT_MS } else { SILENT_MS }
+    }
+
+    pub fn is_heard(&self, now: Millis) -> bool {
+        self.stretch
+            .is_some_and(|(since, until)| now <= until + self.patience() && until >= since + RETURN_MS)
+    }
+
+    /// Whether its normals say anything.
+    pub fn is_warm(&self) -> bool {
+        self.heard_ms >= WARM_MS + if self.is_slow { SLOW_SILENT_MS } else { 0 }
+    }
+
+    /// How much of its normals the `span` before the longest window replaces. A young normal is a plain mean.
+    pub fn gain(&self, now: Millis, span: u64) -> f32 {
+        if self.stretch.is_none_or(|stretch| now > stretch.1 + self.patience() + span) {
+            return 0.0;
+        }
+        span as f32
+            / self.heard_ms.saturating_sub(LONGEST_MS.into()).clamp(span.min(MEMORY_MS), MEMORY_MS).max(span)
+                as f32
+    }
+}
+
+/// The routers for which claims say nothing. If they are scattered, the last run takes in some that are heard.
+pub fn unheard(routers: &[Router], now: Millis) -> Vec<Run> {
+    let runs =
+        routers.chunk_by(|a, b| a.is_heard(now) == b.is_heard(now)).filter(|run| !run[0].is_heard(now));
+    let mut runs: Vec<Run> = runs.map(|run| (run[0].vantage, run[run.len() - 1].vantage)).collect();
+    while runs.len() > MOST_RUNS {
+        let gap = |at: &usize| runs[*at].0.0 - runs[at - 1].1.0;
+        let nearest = (1..runs.len()).min_by_key(gap).expect("there are many runs");
+        runs[nearest - 1].1 = runs.remove(nearest).1;
+    }
+    runs
+}

@@ -1,0 +1,278 @@
+//! Decides when each key is weighed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use floodwatch_judge::victims::carpet::key_of;
+use floodwatch_model::claim::{Claim, LONGEST_MS, Part, WINDOWS_MS};
+use floodwatch_model::groups::Tolerance;
+use floodwatch_model::names::VantageId;
+use floodwatch_model::sample::Delivery;
+use floodwatch_model::time::Mono;
+use ipnet::IpNet;
+
+use crate::assess::{Assessor, strength};
+use crate::intake::Intake;
+use crate::key::Key;
+use crate::outbox::Outbox;
+use crate::prefixes::Prefixes;
+use crate::routers::{self, Millis};
+use crate::saved::{self, Unreadable};
+
+const WINDOWS: usize = WINDOWS_MS.len();
+/// For how long a judge's word that an attack is open holds. With thousands open, it is repeated in turn.
+const OPEN_MS: u64 = 30_000;
+/// How often a claim is weighed anew. That is also how soon its end is seen.
+const REFRESH_MS: u64 = 400;
+/// How often a key can be weighed. It is the most that waiting adds to an abrupt flood's delay.
+const SOONEST_MS: u64 = 2;
+
+/// A key that has risen, or is under attack.
+#[derive(Default)]
+struct Rising {
+    /// When each window was last weighed, and how many samples it had then.
+    weighed: [(Millis, u32); WINDOWS],
+    /// The most that its claim has lately shown.
+    strength: (usize, usize, u32),
+    has_claim: bool,
+    /// Until then, a judge's word that the attack is open may be about the one before.
+    unanswered_until: Millis,
+    /// When a gauge was last full.
+    risen: Millis,
+}
+
+/// Follows the routers of one cell at one sender, and puts their victims forward.
+pub struct Tracker {
+    intake: Intake,
+    cell_roster: usize,
+    tolerance: Tolerance,
+    /// Blocks come before what they contain, so that a carpet is named before its parts.
+    rising: BTreeMap<Key, Rising>,
+    outbox: Outbox,
+    now: Millis,
+    /// When the first delivery began.
+    started: Option<Millis>,
+    polled: Millis,
+    next_second: Millis,
+    next_round: Millis,
+}
+
+impl Tracker {
+    /// `routers` are sorted. `seed` must be secret, so that nobody can aim at one counter.
+    pub fn new(
+        routers: &[VantageId],
+        cell_roster: usize,
+        tolerance: Tolerance,
+        prefixes: Arc<Prefixes>,
+        seed: u64,
+    ) -> Self {
+        let intake = Intake::new(routers, tolerance.liars(cell_roster), prefixes, seed);
+        let (rising, outbox, now, started, polled, next_second, next_round) = Default::default();
+        Self { intake, cell_roster, tolerance, rising, outbox, now, started, polled, next_second, next_round }
+    }
+
+    /// `router` is a place in the list given to `new`. A delivery without samples says that it is heard.
+    pub fn on_delivery(&mut self, router: usize, delivery: &Delivery) {
+        let (from, to) = (millis(delivery.from), millis(delivery.to));
+        self.now = self.now.max(to);
+        self.started.get_or_insert(self.now);
+        let sender = &mut self.intake.routers[router];
+        sender.is_slow = delivery.is_slow;
+        if let Some(sample) = delivery.samples.first() {
+            let gain = if sender.weight == 0.0 { 1.0 } else { 1.0 / 16.0 };
+            sender.weight += gain * (sample.weight as f32 - sender.weight);
+            if self.intake.weight == 0.0 {
+                self.intake.weight = sender.weight;
+            }
+        }
+        if delivery.is_slow {
+            sender.on_heard(self.now, self.now);
+            return self.intake.on_flows(self.now, router as u32, to.saturating_sub(from), delivery.samples);
+        }
+        sender.on_heard(from, to);
+        for sample in delivery.samples {
+            self.intake.on_sample(router as u32, from, to, sample);
+        }
+    }
+
+    /// Call it after each batch of deliveries, and at least every 10 ms.
+    pub fn poll(&mut self, now: Mono) {
+        self.now = self.now.max(millis(now));
+        let now = self.now;
+        if now < self.next_round {
+            return;
+        }
+        self.intake.play_flows(now);
+        if now >= self.next_second && self.started.is_some() {
+            self.next_second = now + 1000;
+            self.intake.on_second(now);
+        }
+        if now >= self.polled + 20 {
+            self.intake.fold(now, now - self.polled);
+            self.polled = now;
+        }
+        for key in self.intake.woken.drain(..) {
+            self.rising.entry(key).or_default();
+        }
+        // A round costs some 30 ns a key, so it comes less often when there are thousands.
+        self.next_round = now + SOONEST_MS.max(self.rising.len() as u64 / 500);
+        let mut rising = std::mem::take(&mut self.rising);
+        rising.retain(|&key, state| {
+            let is_kept = self.intake.place(key).is_some_and(|place| self.attend(place, state));
+            if !is_kept {
+                self.outbox.remove(key);
+            }
+            is_kept
+        });
+        self.rising = rising;
+    }
+
+    /// Weighs the key if that is due. False once it is calm.
+    fn attend(&mut self, place: usize, state: &mut Rising) -> bool {
+        let (now, watch) = (self.now, &self.intake.watches[place]);
+        let is_open = now < watch.open_until;
+        if watch.fresh[0] > 0 {
+            state.risen = now;
+        }
+        // A window is weighed when it has grown by an eighth, which bounds the work for each sample. A liar
+        // can swell it, so new samples wait no longer than a part of its length either.
+        let is_due = |&window: &usize| {
+            let ((at, samples), fresh) = (state.weighed[window], watch.fresh[window]);
+            let patience = u64::from(WINDOWS_MS[window]) / if window == 0 { 32 } else { 8 };
+            let pause = if watch.is_flooded { u64::from(WINDOWS_MS[window]) / 4 } else { 0 };
+            fresh > 0 && now >= at + pause && (fresh > samples / 8 || now >= at + patience)
+        };
+        let is_stale = (state.has_claim || is_open) && now >= state.weighed[WINDOWS - 1].0 + REFRESH_MS;
+        let Some(windows) =
+            (if is_stale { Some(WINDOWS) } else { (0..WINDOWS).rfind(is_due).map(|last| last + 1) })
+        else {
+            let is_calm = !state.has_claim && !is_open && now >= state.risen + u64::from(LONGEST_MS) / 4;
+            if is_calm {
+                self.intake.watches[place].calm();
+            }
+            return !is_calm;
+        };
+        // The parts of a carpet are not named while it lasts.
+        let is_flooded =
+            |block| self.intake.place(block).is_some_and(|place| self.intake.watches[place].is_flooded);
+        let is_covered = !is_open && watch.key.blocks(watch.owner.length).any(is_flooded);
+        let parts = if is_covered { Vec::new() } else { self.assess(place, windows) };
+
+        let watch = &mut self.intake.watches[place];
+        for window in 0..windows {
+            let older = watch.log.partition_point(|entry| entry.age(now) > WINDOWS_MS[window]);
+            (state.weighed[window], watch.fresh[window]) = ((now, (watch.log.len() - older) as u32), 0);
+        }
+        let shown = strength(&parts);
+        let is_news = shown > state.strength;
+        if is_news || windows == WINDOWS {
+            // A claim that wavers at a threshold is not news each time.
+            let is_wavering = shown.0 > 0 || shown.0 == state.strength.0 && !parts.is_empty();
+            state.strength = if is_wavering { state.strength.max(shown) } else { shown };
+            self.claim(place, state, parts, is_news);
+        }
+        true
+    }
+
+    fn assess(&self, place: usize, windows: usize) -> Vec<Part> {
+        let intake = &self.intake;
+        let assessor = Assessor {
+            now: self.now,
+            routers: &intake.routers,
+            cell_roster: self.cell_roster,
+            tolerance: self.tolerance,
+            prefixes: &intake.prefixes,
+            cares: &intake.cares,
+            weight: intake.weight,
+            doubt: 1.0 / intake.counters.watched_s(),
+            is_active: &|guard, vantage| intake.is_active(self.now, guard, vantage),
+        };
+        assessor.parts(&intake.watches[place], windows)
+    }
+
+    fn claim(&mut self, place: usize, state: &mut Rising, parts: Vec<Part>, is_news: bool) {
+        let (now, watch) = (self.now, &mut self.intake.watches[place]);
+        let (key, was_attacked, is_open) = (watch.key, watch.is_attacked(now), now < watch.open_until);
+        let confirmed =
+            parts.iter().filter_map(|part| part.finding.as_ref()).filter(|finding| finding.is_confirmed);
+        let latest = confirmed.map(|finding| now.saturating_sub(finding.latest_ms.into())).max();
+        // An attack that has ended may still be thought open. Its return must be repeated like any news.
+        let is_answered = is_open && (watch.is_flooded || !is_news) && now >= state.unanswered_until;
+        if is_open && latest.is_some() && !watch.is_flooded {
+            state.unanswered_until = now + REFRESH_MS;
+        }
+        (watch.is_flooded, watch.flooded) = (latest.is_some(), watch.flooded.max(latest));
+        let calm_ms =
+            now.saturating_sub(watch.flooded.max(self.started).unwrap_or(now)).try_into().unwrap_or(u32::MAX);
+        if watch.is_flooded && !was_attacked {
+            self.on_attacked(place);
+        }
+        state.has_claim = !parts.is_empty();
+        if state.has_claim || is_open {
+            self.outbox.put(now, key, Claim { key: key.net(), calm_ms, parts }, is_news, is_answered);
+        } else {
+            self.outbox.remove(key);
+        }
+    }
+
+    /// Stops its learning, and takes its samples out of the blocks around it.
+    fn on_attacked(&mut self, place: usize) {
+        let intake = &mut self.intake;
+        let watch = &mut intake.watches[place];
+        watch.learned = self.now;
+        let key = watch.key;
+        for block in key.blocks(watch.owner.length) {
+            if let Some(place) =
+                intake.place(block).filter(|&place| !intake.watches[place].is_attacked(self.now))
+            {
+                intake.watches[place].forget(key, &mut intake.routers);
+            }
+        }
+    }
+
+    /// Whether a claim should go now, and not at the next tick.
+    pub fn has_news(&self) -> bool {
+        self.outbox.has_news()
+    }
+
+    /// Encodes the claims most worth sending, and returns their length, which is 0 if none is due.
+    pub fn write_page(&mut self, now: Mono, page: &mut [u8]) -> usize {
+        let now = self.now.max(millis(now));
+        self.outbox.write(now, || routers::unheard(&self.intake.routers, now), page)
+    }
+
+    /// A judge says that an attack on `victim` is open. From then on its calm is claimed too.
+    pub fn on_confirmed(&mut self, now: Mono, victim: IpNet) {
+        self.now = self.now.max(millis(now));
+        let owner = self.intake.prefixes.owner_of(Key::of(victim)).unwrap_or_default();
+        let key = Key::of(key_of(victim, owner.length.saturating_sub(128 - victim.max_prefix_len())));
+        let Some(place) = self.intake.place(key).or_else(|| self.intake.watch(self.now, key, owner)) else {
+            return;
+        };
+        let watch = &mut self.intake.watches[place];
+        let was_attacked = watch.is_attacked(self.now);
+        watch.open_until = self.now + OPEN_MS;
+        if !was_attacked {
+            self.on_attacked(place);
+        }
+        if self.now >= self.rising.entry(key).or_default().unanswered_until {
+            self.outbox.on_answered(key);
+        }
+    }
+
+    /// The normals. They hold no flood, so they can be saved at any time.
+    pub fn save(&self) -> Vec<u8> {
+        saved::save(&self.intake)
+    }
+
+    /// Takes up what `save` gave, before the first delivery. The roster may have changed since.
+    pub fn restore(&mut self, now: Mono, saved: &[u8]) -> Result<(), Unreadable> {
+        self.now = self.now.max(millis(now));
+        saved::restore(&mut self.intake, self.now, saved)
+    }
+}
+
+#[inline]
+fn millis(time: Mono) -> Millis {
+    time.0.as_secs() * 1000 + u64::from(time.0.subsec_millis())
+}

@@ -1,0 +1,286 @@
+//! One picked key: its recent samples, and each router's normal for it.
+//!
+//! Samples are learned only as they leave the longest window. By then a flood has been confirmed, so none of
+//! it is ever part of a normal.
+
+use std::collections::VecDeque;
+
+use floodwatch_model::claim::{CLASSES, Class, LONGEST_MS, WINDOWS_MS};
+
+use crate::key::Key;
+use crate::prefixes::Match;
+use crate::routers::{MEMORY_MS, Millis, Router};
+
+/// How often old samples are folded into the normals.
+pub const FOLD_MS: u64 = 3200;
+/// Beyond this many routers in a class, those that seldom see it share one normal.
+const OWN_NORMALS: usize = 16;
+/// In samples a second. It bounds what a liar can add to the shared normal.
+const SELDOM: f32 = 0.3;
+
+/// A sample, as a key keeps it.
+#[derive(Clone, Copy, Debug)]
+pub struct Entry {
+    /// When it was delivered. Only differences count, so it may wrap.
+    pub at: u32,
+    /// It passed at most this long before that.
+    pub span_ms: u16,
+    pub router: u32,
+    pub weight: f32,
+    pub class: Class,
+    pub length: u16,
+    pub source_port: u16,
+    pub source: u16,
+    /// A digest of the destination port.
+    pub port: u8,
+    /// The bits of its destination that follow the key.
+    pub host: u16,
+}
+
+impl Entry {
+    pub fn age(&self, now: Millis) -> u32 {
+        (now as u32).wrapping_sub(self.at)
+    }
+}
+
+/// A leaky bucket of samples. It drains at twice the normal, so it fills before any window shows three times that.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Gauge {
+    level: f32,
+    at: u32,
+}
+
+impl Gauge {
+    /// Whether the rise is worth weighing. `normal` is in samples a second.
+    #[inline]
+    pub fn add(&mut self, at: u32, amount: f32, normal: f32) -> bool {
+        let drained = at.wrapping_sub(self.at) as f32 * 1e-3 * (2.0 * normal + 0.05);
+        let mark = (1.5 + normal * (LONGEST_MS as f32 / 1e3)).min(8.0);
+        (self.level, self.at) = (((self.level - drained).max(0.0) + amount).min(4.0 * mark), at);
+        self.level >= mark
+    }
+}
+
+/// One router's normal for one class.
+#[derive(Clone, Copy, Debug)]
+pub struct Normal {
+    pub router: u32,
+    pub class: Class,
+    pub pps: f32,
+    /// The f largest could be a liar's, so they drain only their own gauges.
+    is_largest: bool,
+    gauge: Gauge,
+}
+
+impl Normal {
+    pub fn new(router: u32, class: Class, pps: f32) -> Self {
+        Self { router, class, pps, is_largest: true, gauge: Gauge::default() }
+    }
+}
+
+/// What all routers share of one class. Rates are in samples a second.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Shared {
+    /// The normal from before the key was picked.
+    pub prior: f32,
+    /// The normal of the routers that have none of their own.
+    pub pool: f32,
+    drain: f32,
+    gauge: Gauge,
+}
+
+/// What a fold needs to know of the tracker.
+pub struct Learning<'a> {
+    pub routers: &'a mut [Router],
+    /// The router that has been heard longest, whose gain the shared normals take.
+    pub eldest: usize,
+    pub liars: usize,
+    pub most_normals: u32,
+    /// The weight of a router's samples of a class, as this key keeps them.
+    pub weight: &'a dyn Fn(&Router, Class) -> f32,
+    /// A guard is weighed without the pool, so its members keep their own normals.
+    pub is_guard: &'a dyn Fn(&Router) -> bool,
+}
+
+pub struct Watch {
+    pub key: Key,
+    pub owner: Match,
+    /// Oldest first.
+    pub log: VecDeque<Entry>,
+    /// Sorted by router and class.
+    pub normals: Vec<Normal>,
+    pub shared: [Shared; CLASSES],
+    /// All classes, against a ceiling that the operator has set.
+    pub volume: Gauge,
+    /// A bit for each class whose gauge has filled since it was last found calm.
+    pub risen: u32,
+    /// How many samples of those have come since each window was weighed.
+    pub fresh: [u32; WINDOWS_MS.len()],
+    pub picked: Millis,
+    /// Samples up to here have been learned, or must never be.
+    pub learned: Millis,
+    pub next_fold: Millis,
+    /// Until when a judge says that it is under attack, and when this tracker last found so itself.
+    pub open_until: Millis,
+    pub flooded: Option<Millis>,
+    pub is_flooded: bool,
+}
+
+impl Watch {
+    pub fn new(key: Key, owner: Match, now: Millis) -> Self {
+        let (log, normals, shared, volume, fresh) = Default::default();
+        Self {
+            key,
+            owner,
+            log,
+            normals,
+            shared,
+            volume,
+            risen: 0,
+            fresh,
+            picked: now,
+            learned: now,
+            next_fold: now + u64::from(LONGEST_MS) + FOLD_MS / 2,
+            open_until: 0,
+            flooded: None,
+            is_flooded: false,
+        }
+    }
+
+    pub fn is_attacked(&self, now: Millis) -> bool {
+        self.is_flooded || now < self.open_until
+    }
+
+    /// Whether the sample's class has risen.
+    #[inline]
+    pub fn push(&mut self, mut entry: Entry) -> bool {
+        // Line cards deliver out of order. A later time with a longer span claims no more than was known.
+        if let Some(later) =
+            self.log.back().map(|last| last.at.wrapping_sub(entry.at) as i32).filter(|&by| by > 0)
+        {
+            entry.at = entry.at.wrapping_add(later as u32);
+            entry.span_ms = entry.span_ms.saturating_add(later.try_into().unwrap_or(u16::MAX));
+        }
+        self.log.push_back(entry);
+        if entry.class == Class::Download {
+            return false;
+        }
+        let own =
+            self.normals.binary_search_by_key(&(entry.router, entry.class), |own| (own.router, own.class));
+        let shared = &mut self.shared[entry.class as usize];
+        match own.ok().map(|place| &mut self.normals[place]).filter(|own| own.is_largest) {
+            Some(own) => own.gauge.add(entry.at, 1.0, own.pps / entry.weight),
+            None => shared.gauge.add(entry.at, 1.0, shared.drain + shared.prior),
+        }
+    }
+
+    #[inline]
+    pub fn rise(&mut self, class: Class) {
+        self.risen |= 1 << class as u32;
+        self.fresh = self.fresh.map(|fresh| fresh.saturating_add(1));
+    }
+
+    pub fn calm(&mut self) {
+        (self.risen, self.fresh) = Default::default();
+    }
+
+    pub fn has_normal(&self) -> bool {
+        !self.normals.is_empty() || self.shared.iter().any(|shared| shared.pool > 0.0)
+    }
+
+    /// Forgets the samples of a narrower victim, so that they neither make a carpet nor become normal.
+    pub fn forget(&mut self, narrower: Key, routers: &mut [Router]) {
+        let hosts = self.key.host_bits(narrower.first())..=self.key.host_bits(narrower.last());
+        self.log.retain(|entry| {
+            let is_its = hosts.contains(&entry.host);
+            routers[entry.router as usize].entries -= u32::from(is_its);
+            !is_its
+        });
+    }
+
+    /// Moves the samples that have left the longest window into the normals, unless they came under attack.
+    pub fn fold(&mut self, now: Millis, learning: &mut Learning) {
+        self.next_fold = now + FOLD_MS;
+        let until = now.saturating_sub(LONGEST_MS.into());
+        let old = self.log.partition_point(|entry| entry.age(now) > LONGEST_MS);
+        let mut old: Vec<_> = self.log.drain(..old).collect();
+        self.log.shrink_to(2 * self.log.len());
+        old.iter().for_each(|entry| learning.routers[entry.router as usize].entries -= 1);
+        let span = until.saturating_sub(self.learned);
+        if span == 0 {
+            return;
+        }
+        old.retain(|entry| u64::from(entry.age(now)) <= now - self.learned);
+        old.sort_unstable_by_key(|entry| (entry.router, entry.class));
+        self.learned = until;
+
+        let per_s = 1e3 / span as f32;
+        let gain = learning.routers[learning.eldest].gain(now, span);
+        for shared in &mut self.shared {
+            (shared.prior, shared.pool) = (shared.prior * (1.0 - gain), shared.pool * (1.0 - gain));
+        }
+        // Each normal, with the samples that it has just had.
+        let mut normals: Vec<(Normal, usize)> = Vec::with_capacity(self.normals.len());
+        let mut held = std::mem::take(&mut self.normals).into_iter().peekable();
+        let mut runs = old.chunk_by(|a, b| (a.router, a.class) == (b.router, b.class)).peekable();
+        loop {
+            let heads = [
+                held.peek().map(|own| (own.router, own.class)),
+                runs.peek().map(|run| (run[0].router, run[0].class)),
+            ];
+            let Some((router, class)) = heads.into_iter().flatten().min() else { break };
+            let own = held.next_if(|own| (own.router, own.class) == (router, class));
+            let run =
+                runs.next_if(|run| (run[0].router, run[0].class) == (router, class)).unwrap_or_default();
+            let from = &mut learning.routers[router as usize];
+            from.normals -= u32::from(own.is_some());
+            let mut own = own.unwrap_or(Normal::new(router, class, 0.0));
+            own.pps +=
+                from.gain(now, span) * (run.iter().map(|entry| entry.weight).sum::<f32>() * per_s - own.pps);
+            normals.push((own, run.len()));
+        }
+        self.keep(normals, learning);
+    }
+
+    /// Keeps the normals that matter, pools the small ones, and sets the gauges' drains.
+    pub fn keep(&mut self, normals: Vec<(Normal, usize)>, learning: &mut Learning) {
+        let rate =
+            |own: &Normal| own.pps / (learning.weight)(&learning.routers[own.router as usize], own.class);
+        let mut normals: Vec<_> = normals.into_iter().map(|(own, fresh)| (own, fresh, rate(&own))).collect();
+        normals.sort_unstable_by(|a, b| a.0.class.cmp(&b.0.class).then(b.2.total_cmp(&a.2)));
+        self.shared.iter_mut().for_each(|shared| shared.drain = shared.pool);
+        for class in normals.chunk_by(|a, b| a.0.class == b.0.class) {
+            for (rank, &(own, fresh, rate)) in class.iter().enumerate() {
+                let (shared, router) =
+                    (&mut self.shared[own.class as usize], &mut learning.routers[own.router as usize]);
+                let is_small = rate < SELDOM && fresh <= 2;
+                let is_spare =
+                    rank >= OWN_NORMALS && !(learning.is_guard)(router) || rate < 250.0 / MEMORY_MS as f32;
+                if is_small && (is_spare || router.normals >= learning.most_normals) {
+                    (shared.pool, shared.drain) = (shared.pool + rate, shared.drain + rate);
+                } else if router.normals < 2 * learning.most_normals {
+                    let is_largest = rank < learning.liars && rate >= SELDOM;
+                    shared.drain += if is_largest { 0.0 } else { rate };
+                    router.normals += 1;
+                    self.normals.push(Normal { is_largest, ..own });
+                }
+            }
+        }
+        self.normals.sort_unstable_by_key(|own| (own.router, own.class));
+    }
+
+    /// Gives back the routers' memory.
+    pub fn release(self, routers: &mut [Router]) {
+        self.log.iter().for_each(|entry| routers[entry.router as usize].entries -= 1);
+        self.normals.iter().for_each(|own| routers[own.router as usize].normals -= 1);
+    }
+
+    /// A class's whole normal, in samples a second, but for the largest routers'.
+    pub fn drain(&self, class: Class) -> f32 {
+        self.shared[class as usize].drain
+    }
+
+    pub fn has_largest(&self) -> bool {
+        self.normals.iter().any(|own| own.is_largest)
+    }
+}
