@@ -120,6 +120,9 @@ impl Sampler {
             part.believed = dropped * share(std::mem::replace(&mut self.drops_grew, now));
             counted += part.believed;
         }
+        if is_pool_fresh && numbered as f32 <= part.made && self.shortfall.is_plain(&part) {
+            counted = counted.max(due * share(self.heard));
+        }
         counted = counted.max(self.shortfall.add(part, now - self.heard, is_pool_fresh));
         (self.settled, self.heard) = (self.newest, now);
         self.weight = Weight { rate, factor: if counted > count { counted / count } else { 1.0 } };

@@ -39,6 +39,8 @@ pub struct Shortfall {
     behind: f32,
     /// Whether the pool has been seen to count what is dropped. It is then the quicker witness.
     pub is_by_pool: bool,
+    /// Windows in a row in which no other sampler shared the pool.
+    alone: u8,
     /// Samples chosen a second in the last window.
     pub per_second: f32,
 }
@@ -46,6 +48,13 @@ pub struct Shortfall {
 impl Shortfall {
     pub fn new(now: Micros) -> Self {
         Self { from: now, ..Self::default() }
+    }
+
+    /// Whether one datagram's share of an up-to-date pool shows drops by itself.
+    #[inline]
+    pub fn is_plain(&self, part: &Tally) -> bool {
+        let (chosen, excess) = (part.made + part.declared, part.due - part.made - part.declared - 2.0);
+        self.alone >= 2 && excess > 0.0 && excess * excess > 16.0 * chosen
     }
 
     /// Takes one datagram's part, and gives the fewest samples that it stands for.
@@ -88,6 +97,7 @@ impl Shortfall {
         let Tally { made, declared, believed, due } = self.window;
         self.is_by_pool |= due > 2.0 * made;
         let due = self.excess_due().unwrap_or(made + if self.is_by_pool { 0.0 } else { declared });
+        self.alone = if others > 0.0 { 0 } else { self.alone.saturating_add(1) };
         self.factors.rotate_left(1);
         self.factors[0] = if due > 1.25 * (made + believed) { due / made } else { 0.0 };
         (self.pace, self.behind, self.per_second) = (made / length, 0.0, (made + declared) / length);

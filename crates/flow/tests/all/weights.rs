@@ -45,8 +45,8 @@ fn one_count_of_drops_that_all_ports_repeat_is_counted_once() {
 #[test]
 fn drops_show_in_the_pool_or_a_slow_count_however_seldom_the_router_owns_up() {
     for (pool_ms, drops_ms, seen_ms, over_ms) in [
-        (Some(1), None, 5500, 12_050),
-        (Some(1), Some(1000), 5500, 12_050),
+        (Some(1), None, 5030, 12_050),
+        (Some(1), Some(1000), 5030, 12_050),
         (Some(1000), None, 8100, 12_300),
         (Some(1000), Some(1000), 8100, 12_300),
         (None, Some(1000), 8100, 12_300),
@@ -54,6 +54,9 @@ fn drops_show_in_the_pool_or_a_slow_count_however_seldom_the_router_owns_up() {
         println!("{pool_ms:?} {drops_ms:?}");
         assert_flood(&play(Agent { pool_ms, drops_ms, ..limited() }.run(0..16_000)), seen_ms, over_ms);
     }
+    let slow =
+        Agent { rate: |_| 10_000, limit: 100.0, flood: (5000..9000, 9.6e6), drops_ms: None, ..limited() };
+    play(slow.run(0..9000)).assert_steady(5200..8900, 10e6);
 }
 
 #[test]
