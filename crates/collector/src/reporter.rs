@@ -310,7 +310,7 @@ impl Reporter {
 
     fn is_new(&self, order: &Relearn) -> bool {
         self.relearned.is_none_or(|last| {
-            order.at.0.abs_diff(last.at.0) > SAME_ORDER_MS || order.is_forced > last.is_forced
+            order.at.0.abs_diff(last.at.0) > SAME_ORDER_MS || (order.is_forced && !last.is_forced)
         })
     }
 

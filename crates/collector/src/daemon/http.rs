@@ -82,6 +82,9 @@ async fn metrics(State(shared): State<Arc<Shared>>) -> String {
     text
 }
 
+/// Labels, and a value.
+type Series = (Vec<(&'static str, String)>, u64);
+
 struct Metrics(Arc<Shared>);
 
 impl Collector for Metrics {
@@ -96,7 +99,7 @@ impl Collector for Metrics {
             uplinks.iter().map(|uplink| (vec![("judge", uplink.judge.to_string())], count(uplink))).collect()
         };
         let (counter, gauge) = (MetricType::Counter, MetricType::Gauge);
-        let families: [(_, _, _, Vec<(Vec<(&str, String)>, u64)>); _] = [
+        let families: [(_, _, _, Vec<Series>); _] = [
             ("routers", "Routers in each state", gauge, by("state", &states)),
             ("datagrams", "Datagrams from routers on the roster", counter, vec![(vec![], survey.datagrams)]),
             ("samples", "Samples and flow records read", counter, vec![(vec![], survey.samples)]),
