@@ -53,7 +53,9 @@ struct Stream {
     version: u64,
     /// The round of the last statuses. None if they vouched for less than the feed's, or there were none.
     round: Option<u64>,
+    /// When the last statuses were made, or the stream began.
     statuses_sent: Mono,
+    is_first: bool,
     /// While it is behind, verdicts and statuses share the link: this counts the bytes still owed to verdicts.
     owed_bytes: usize,
 }
@@ -76,6 +78,7 @@ impl Subscriber {
             version: answer.version,
             round: None,
             statuses_sent: answer.made,
+            is_first: true,
             owed_bytes: 0,
         };
         Ok(Self { first: Some(answer), stream })
@@ -126,7 +129,9 @@ impl Stream {
             return step;
         }
         let is_in_step = self.cursor.is_none() || self.cursor == end;
-        let is_due = waited >= HEARTBEAT || (is_in_step && self.round != Some(feed.round));
+        let is_due = std::mem::take(&mut self.is_first)
+            || waited >= HEARTBEAT
+            || (is_in_step && self.round != Some(feed.round));
         if !is_due {
             return Step::Wait;
         }

@@ -14,8 +14,8 @@ use crate::{Client, Error};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 
-pub async fn relearn(client: &Client, cell: &CellName) -> Result<()> {
-    let path = format!("/v1/admin/cells/{cell}/relearn");
+pub async fn relearn(client: &Client, cell: &CellName, force: bool) -> Result<()> {
+    let path = format!("/v1/admin/cells/{cell}/relearn?force={force}");
     let (server, _) = in_turn(client, async |server| Ok(post(client, server, &path).await?)).await?;
     Ok(writeln!(io::stdout(), "{server} is telling the vantages of {cell} to relearn")?)
 }

@@ -65,6 +65,9 @@ Example:
     Relearn {
         /// The cell's name, as cluster.toml gives it
         cell: CellName,
+        /// Even while the cell's links show a flood: this ends a false alarm, and hides a true one
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         cluster: ClusterArgs,
     },
@@ -95,7 +98,9 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
             Command::History(args) => history::run(args).await?,
             Command::Attacks(args) => attacks::run(args).await?,
             Command::Vantages(args) => vantages::run(args).await?,
-            Command::Relearn { cell, cluster } => admin::relearn(&cluster.client()?, &cell).await?,
+            Command::Relearn { cell, force, cluster } => {
+                admin::relearn(&cluster.client()?, &cell, force).await?
+            }
             Command::Apply(args) => apply::run(args).await?,
             Command::Backup { file, cluster } => admin::backup(&cluster.client()?, &file).await?,
         }

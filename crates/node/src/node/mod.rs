@@ -31,8 +31,14 @@ use crate::views::Views;
 const TICKS_PER_HEARTBEAT: u64 = 2;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("there is no cell named {0}")]
-pub struct UnknownCell(pub CellName);
+pub enum RelearnError {
+    #[error("there is no cell named {0}")]
+    UnknownCell(CellName),
+    #[error(
+        "the links of region {0} show a flood, which they would learn as normal: use force only if it is none"
+    )]
+    AlarmOpen(RegionName),
+}
 
 /// What a server has at its start.
 #[derive(Clone, Debug, Default)]

@@ -9,7 +9,7 @@ use floodwatch_model::time::{Now, TICK, UnixMs};
 use floodwatch_model::view::{CellView, VantageState};
 use floodwatch_record::RegionState;
 
-use super::{Node, UnknownCell};
+use super::{Node, RelearnError};
 use crate::action::Action;
 use crate::clock::Time;
 use crate::message::{Body, Item, PAGE_BYTES, Page, paginate};
@@ -65,10 +65,15 @@ impl Node {
         now: Now,
         cell: &CellName,
         force: bool,
-    ) -> Result<Vec<ServerName>, UnknownCell> {
+    ) -> Result<Vec<ServerName>, RelearnError> {
+        let time = self.time(now);
         let found = self.topology.cells().iter().find(|c| c.name == *cell);
-        let judges = found.ok_or_else(|| UnknownCell(cell.clone()))?.judges.clone();
-        let (order, time) = (Item::Relearn(cell.clone(), force), self.time(now));
+        let found = found.ok_or_else(|| RelearnError::UnknownCell(cell.clone()))?;
+        if !force && self.regions[&found.region].are_links_flooded(self.state.region(&found.region), time) {
+            return Err(RelearnError::AlarmOpen(found.region.clone()));
+        }
+        let judges = found.judges.clone();
+        let order = Item::Relearn(cell.clone(), force);
         if judges.contains(&self.me) {
             self.take(time, &self.me.clone(), time.best, &order);
         }

@@ -30,13 +30,14 @@ use crate::status::{Lease, Reason};
 /// How long a region still reads clear after a flood is seen, while the alarm is being recorded.
 /// Without it every onset would blink unknown for the length of a commit.
 const RECORDING_GRACE: Duration = Duration::from_millis(500);
-/// The least time between a verdict and one that begins nothing.
+/// The least time between a verdict and one that begins nothing, unless so many ends and changes wait.
 const REST: Duration = Duration::from_millis(500);
+const FULL_VERDICT: usize = 50;
 const SWEEP_EVERY: Duration = Duration::from_millis(250);
 /// How long a member's word stands. It is repeated each tick.
 const WORD_LIFE: Duration = Duration::from_millis(250);
-/// About as many ends as fit a verdict.
-const MAX_WORD: usize = 128;
+/// More ends than fit a verdict, and no more than fit a message.
+const MAX_WORD: usize = 200;
 /// How long the links' flood must go unexplained beside victims' attacks, before it is an attack of its own.
 const UNEXPLAINED_FOR: Duration = Duration::from_secs(1);
 /// A victim's attack explains the links' flood if they began this close together.
@@ -214,6 +215,11 @@ impl Region {
         self.owed_since.is_some()
     }
 
+    /// Whether its links show a flood, or the ledger holds their attack open.
+    pub(crate) fn are_links_flooded(&self, state: &RegionState, time: Time) -> bool {
+        state.key_of(None).is_some() || self.links.flood(time).is_some()
+    }
+
     /// For how long floods have been owed with no verdict recorded.
     pub(crate) fn stalled_for(&self, now: Mono) -> Duration {
         self.owed_since.map_or(Duration::ZERO, |since| now.since(since))
@@ -241,7 +247,8 @@ impl Region {
 
     /// The verdict that should follow the head of `state`, if any.
     pub(crate) fn next_verdict(&self, state: &RegionState, time: Time, jury: &Jury) -> Option<Record> {
-        let is_rested = self.recorded.is_none_or(|recorded| time.mono.since(recorded) >= REST);
+        let is_rested = self.watch.backlog() >= FULL_VERDICT
+            || self.recorded.is_none_or(|recorded| time.mono.since(recorded) >= REST);
         let mut draft = Draft::new(&self.name, state, &self.links, &self.watch, time);
         if state.migrated_alarm().is_some() {
             return Some(draft.into_migration());

@@ -170,6 +170,11 @@ impl Watch {
         self.quiet.keys().copied()
     }
 
+    /// How many ends and changes wait.
+    pub(super) fn backlog(&self) -> usize {
+        self.quiet.len() + self.changed.len()
+    }
+
     pub(super) fn changed(&self) -> impl Iterator<Item = Key> {
         self.changed.iter().copied()
     }

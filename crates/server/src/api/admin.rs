@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::body::Body;
-use axum::extract::rejection::PathRejection;
-use axum::extract::{Path, State};
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use floodwatch_model::names::{CellName, ServerName};
-use serde::Serialize;
-use utoipa::ToSchema;
+use floodwatch_node::RelearnError;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
 
 use super::Api;
 use super::error::{Answer, Refusal};
@@ -22,24 +23,38 @@ pub struct Relearning {
     judges: Vec<ServerName>,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Insistence {
+    /// Even while the links show a flood. That ends a false alarm, and hides a true one.
+    #[serde(default)]
+    force: bool,
+}
+
 /// Take a cell's present traffic as normal
 ///
-/// For a lasting, legitimate change, such as a rerouted link. During a flood it teaches the cell the flood.
-#[utoipa::path(post, path = "/v1/admin/cells/{cell}/relearn", params(("cell" = String, Path)),
+/// For a lasting, legitimate change, such as a rerouted link.
+#[utoipa::path(post, path = "/v1/admin/cells/{cell}/relearn", params(("cell" = String, Path), Insistence),
     security(("admin" = [])), responses(
         (status = 202, description = "The order was sent to the cell's judges", body = Relearning),
         (status = 404, description = "No such cell", body = Refusal),
+        (status = 409, description = "The region's links show a flood", body = Refusal),
         (status = 503, description = "No judge is in reach", body = Refusal),
     ))]
 pub async fn relearn(
     State(api): State<Arc<Api>>,
     cell: Result<Path<CellName>, PathRejection>,
+    query: Result<Query<Insistence>, QueryRejection>,
 ) -> Answer<impl IntoResponse> {
-    let Path(cell) = cell?;
+    let (Path(cell), Query(Insistence { force })) = (cell?, query?);
     let sent = api
-        .call(move |node, now| node.relearn(now, &cell, false).map(|judges| Relearning { cell, judges }))
+        .call(move |node, now| node.relearn(now, &cell, force).map(|judges| Relearning { cell, judges }))
         .await?;
-    let sent = sent.map_err(|error| Refusal::new(StatusCode::NOT_FOUND, error))?;
+    let sent = sent.map_err(|error| match error {
+        RelearnError::UnknownCell(_) => Refusal::new(StatusCode::NOT_FOUND, error).with_code("no-cell"),
+        RelearnError::AlarmOpen(_) => Refusal::new(StatusCode::CONFLICT, error).with_code("alarm-open"),
+    })?;
     if sent.judges.is_empty() {
         return Err(Refusal::unavailable("this server reaches none of the cell's judges: ask another"));
     }

@@ -1,0 +1,297 @@
+//! Four servers, of which `s3` is no member. `s0` and `s3` judge.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use floodwatch_log::{LedgerId, MemoryStore};
+use floodwatch_model::names::{ServerName, VantageId};
+use floodwatch_model::status::RegionStatus;
+use floodwatch_model::time::{Mono, Now, TICK, UnixMs};
+use floodwatch_model::topology::{Cell, Seat, Server, Topology};
+use floodwatch_model::verdict::{Ruling, Verdict};
+use floodwatch_node::{Action, Feed, Message, Node, Start, Ticket};
+use floodwatch_record::Entry;
+
+use crate::judge::{CELLS, Judge, east, flood, net, region_of};
+
+pub const START: UnixMs = UnixMs(1_800_000_000_000);
+pub const LEDGER: LedgerId = LedgerId([7; 16]);
+const STEP: Duration = Duration::from_millis(10);
+
+pub fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+pub struct Host {
+    pub name: ServerName,
+    pub node: Node,
+    pub store: MemoryStore,
+    pub kept: Bytes,
+    pub judge: Judge,
+    pub published: Vec<(UnixMs, Arc<Feed>)>,
+    pub answer: Option<(Ticket, Arc<Feed>)>,
+    pub relearned: Vec<String>,
+    pub clock_error_ms: i64,
+    /// Of the stamps that its judges hear.
+    pub stamp_error_ms: i64,
+    pub is_cut_off: bool,
+    /// A paused machine's clocks stand still.
+    pub is_paused: bool,
+    lost: Duration,
+}
+
+pub struct Cluster {
+    pub topology: Arc<Topology>,
+    pub hosts: Vec<Host>,
+    /// Each way.
+    pub delay: Duration,
+    /// One that loses everything, from the first server to the second.
+    pub cut_link: Option<(usize, usize)>,
+    /// No write finishes any more.
+    pub are_disks_stuck: bool,
+    /// Every message so far, while this is some.
+    pub tap: Option<Vec<Message>>,
+    wire: VecDeque<(Duration, usize, usize, Message)>,
+    elapsed: Duration,
+}
+
+pub fn topology(members: u8, cells: &[&str]) -> Arc<Topology> {
+    let server =
+        |k: u8| Server { name: format!("s{k}").parse().unwrap(), domain: k.to_string(), member: k < members };
+    let cell = |(name, id): (&&str, u32)| Cell {
+        name: name.parse().unwrap(),
+        region: region_of(name),
+        roster: vec![Seat::new(VantageId(id))],
+        judges: ["s0", "s3"].map(|judge| judge.parse().unwrap()).into(),
+    };
+    let (servers, cells) = ((0..4).map(server).collect(), cells.iter().zip(0..).map(cell).collect());
+    Arc::new(Topology::new("test".parse().unwrap(), 1, 0.25, servers, cells).unwrap())
+}
+
+impl Cluster {
+    /// `s0` finds every cell calm, and has for long enough that all read clear.
+    pub fn calm() -> Self {
+        Self::on(topology(3, &CELLS), &MemoryStore::default()).calmed()
+    }
+
+    /// Every server starts with a copy of `store`.
+    pub fn on(topology: Arc<Topology>, store: &MemoryStore) -> Self {
+        let host = |(server, nonce): (&Server, u64)| {
+            let start = Start { stored: store.stored(), token: Some(LEDGER), nonce, ..Start::default() };
+            Host {
+                name: server.name.clone(),
+                node: Node::new(
+                    topology.clone(),
+                    server.name.clone(),
+                    start,
+                    Now { wall: START, mono: Mono::default() },
+                ),
+                store: store.clone(),
+                kept: Bytes::new(),
+                judge: Judge::default(),
+                published: Vec::new(),
+                answer: None,
+                relearned: Vec::new(),
+                clock_error_ms: 0,
+                stamp_error_ms: 0,
+                is_cut_off: false,
+                is_paused: false,
+                lost: ms(0),
+            }
+        };
+        let hosts = topology.servers().iter().zip(1..).map(host).collect();
+        let (delay, cut_link, are_disks_stuck, tap, wire, elapsed) = Default::default();
+        Self { hosts, topology, delay, cut_link, are_disks_stuck, tap, wire, elapsed }
+    }
+
+    pub fn calmed(mut self) -> Self {
+        CELLS.iter().for_each(|cell| self.find(0, cell, Some(Ruling::Clear)));
+        self.run(2000);
+        self
+    }
+
+    /// Its judges go on seeing what they saw, but forget what is open.
+    pub fn restart(&mut self, host: usize) {
+        let (now, nonce) = (self.now(host), self.elapsed.as_millis() as u64 * 4 + host as u64);
+        let Host { name, node, store, kept, judge, answer, .. } = &mut self.hosts[host];
+        let start = Start { stored: store.stored(), kept: kept.clone(), token: None, nonce };
+        *node = Node::new(self.topology.clone(), name.clone(), start, now);
+        (judge.open, *answer) = Default::default();
+    }
+
+    pub fn time(&self) -> UnixMs {
+        START + self.elapsed
+    }
+
+    pub fn now(&self, host: usize) -> Now {
+        let Host { clock_error_ms, lost, .. } = self.hosts[host];
+        let wall = UnixMs((self.time() - lost).0.saturating_add_signed(clock_error_ms));
+        Now { wall, mono: Mono(self.elapsed - lost) }
+    }
+
+    fn stamp(&self, host: usize) -> UnixMs {
+        UnixMs(self.time().0.saturating_add_signed(self.hosts[host].stamp_error_ms))
+    }
+
+    /// From now on, in each tick.
+    pub fn find(&mut self, host: usize, cell: &'static str, ruling: Option<Ruling>) {
+        let stamp = self.stamp(host);
+        let links = &mut self.hosts[host].judge.links;
+        links.remove(cell);
+        links.extend(ruling.map(|ruling| (cell, (ruling, stamp))));
+        self.judge(host, 1);
+        self.settle();
+    }
+
+    pub fn flood(&mut self, host: usize, victim: &str, pps: u64) {
+        let flood = flood(net(victim), pps, self.stamp(host));
+        self.hosts[host].judge.floods.insert(net(victim), flood);
+        self.judge(host, 0);
+        self.settle();
+    }
+
+    pub fn stop(&mut self, host: usize, victim: &str) {
+        self.hosts[host].judge.floods.remove(&net(victim));
+    }
+
+    /// Floods it for that long, and waits for as long as an end takes.
+    pub fn pulse(&mut self, host: usize, victim: &str, millis: u64) {
+        self.flood(host, victim, 100_000);
+        self.run(millis);
+        self.stop(host, victim);
+        self.run(2700);
+    }
+
+    pub fn cut_off(&mut self, hosts: &[usize]) {
+        self.hosts.iter_mut().enumerate().for_each(|(k, host)| host.is_cut_off = hosts.contains(&k));
+    }
+
+    fn judge(&mut self, host: usize, tick: u64) {
+        let (now, stamp) = (self.now(host), self.stamp(host));
+        let Host { node, judge, .. } = &mut self.hosts[host];
+        judge.findings(stamp).into_iter().for_each(|finding| node.on_finding(now, finding));
+        if !judge.links.is_empty() || !judge.floods.is_empty() {
+            node.on_victims(now, judge.news(stamp, tick));
+        }
+    }
+
+    pub fn run(&mut self, millis: u64) {
+        for _ in 0..millis / STEP.as_millis() as u64 {
+            self.elapsed += STEP;
+            let (tick, rest) =
+                (self.elapsed.as_millis() / TICK.as_millis(), self.elapsed.as_millis() % TICK.as_millis());
+            for k in 0..self.hosts.len() {
+                if self.hosts[k].is_paused {
+                    self.hosts[k].lost += STEP;
+                } else if rest == 0 {
+                    self.judge(k, tick as u64);
+                }
+            }
+            self.settle();
+        }
+    }
+
+    pub fn settle(&mut self) {
+        (0..self.hosts.len()).for_each(|k| self.drain(k));
+        while let Some((_, from, to, message)) = self.wire.pop_front_if(|(due, ..)| *due <= self.elapsed) {
+            let is_cut =
+                self.hosts[from].is_cut_off || self.hosts[to].is_cut_off || self.cut_link == Some((from, to));
+            if !is_cut && !self.hosts[to].is_paused {
+                let (now, sender) = (self.now(to), self.hosts[from].name.clone());
+                self.hosts[to].node.on_message(now, &sender, message);
+                self.drain(to);
+            }
+        }
+    }
+
+    fn drain(&mut self, k: usize) {
+        let (now, time, stamp) = (self.now(k), self.time(), self.stamp(k));
+        let host = &mut self.hosts[k];
+        while !host.is_paused
+            && let Some(action) = host.node.poll(now)
+        {
+            match action {
+                Action::Send { to, message } => {
+                    self.tap.iter_mut().for_each(|tap| tap.push(message.clone()));
+                    self.wire.push_back((
+                        self.elapsed + self.delay,
+                        k,
+                        to.as_str()[1..].parse().unwrap(),
+                        message,
+                    ));
+                }
+                Action::Write(_) if self.are_disks_stuck => {}
+                Action::Write(write) => {
+                    host.store.write(&write);
+                    host.node.on_synced();
+                }
+                Action::Load { to, range } => host.node.on_loaded(&to, range.clone(), host.store.load(range)),
+                Action::Keep(bytes) => host.kept = bytes,
+                Action::Publish(feed) => host.published.push((time, feed)),
+                Action::Answer { up_to, feed } => host.answer = Some((up_to, feed)),
+                Action::Relearn { cell, .. } => host.relearned.push(cell.to_string()),
+                Action::Recorded(_, recorded) => host.judge.on_recorded(stamp, recorded),
+                Action::Alarm(region, alarm) if region == east() => host.judge.alarm = Some(alarm),
+                Action::Alarm(..) | Action::Revision(_) => {}
+            }
+        }
+    }
+
+    /// Runs until the read is answered.
+    pub fn read(&mut self, host: usize) -> Arc<Feed> {
+        let now = self.now(host);
+        let ticket = self.hosts[host].node.read(now);
+        self.settle();
+        loop {
+            match &self.hosts[host].answer {
+                Some((up_to, feed)) if *up_to >= ticket => return feed.clone(),
+                _ => self.run(10),
+            }
+        }
+    }
+
+    pub fn feed(&self, host: usize) -> Arc<Feed> {
+        self.hosts[host].published.last().unwrap().1.clone()
+    }
+
+    /// As subscribers last heard it.
+    pub fn east_on(&self, host: usize) -> RegionStatus {
+        self.feed(host).statuses().regions[0].clone()
+    }
+
+    /// Of `east`, after its first verdict, from the disk that holds the most.
+    pub fn history(&self) -> Vec<Verdict> {
+        let store = self.hosts.iter().map(|host| &host.store).max_by_key(|store| store.slots.len()).unwrap();
+        let entries = store.slots.values().flat_map(|slot| slot.entries());
+        let records = entries.filter_map(|bytes| Entry::decode(bytes).unwrap().into_verdict());
+        records.filter(|record| record.region == east()).skip(1).map(|record| record.to_verdict()).collect()
+    }
+
+    /// Each verdict in a word for each attack: `+` began, `~` changed, `-` ended, and `links` for no victim.
+    pub fn story(&self) -> Vec<String> {
+        let word = |sign, victim: Option<ipnet::IpNet>| {
+            format!("{sign}{}", victim.map_or("links".into(), |v| v.to_string()))
+        };
+        let tell = |verdict: &Verdict| {
+            let began = verdict.began.iter().map(|attack| word('+', attack.victim));
+            let changed = verdict.changed.iter().map(|attack| word('~', attack.victim));
+            let ended = verdict.ended.iter().map(|attack| word('-', attack.victim));
+            let clear = (verdict.status == Ruling::Clear).then(|| "clear".to_owned());
+            began.chain(changed).chain(ended).chain(clear).collect::<Vec<_>>().join(" ")
+        };
+        self.history().iter().map(tell).collect()
+    }
+}
+
+/// The story that `words` tell, in which `A` to `C` stand for hosts, and `NET` for the /24 of `A` and `B`.
+pub fn story(verdicts: &[&str]) -> Vec<String> {
+    let spell = |words: &&str| words.replace("NET", NET).replace('A', A).replace('B', B).replace('C', C);
+    verdicts.iter().map(spell).collect()
+}
+
+pub const A: &str = "192.0.2.1/32";
+pub const B: &str = "192.0.2.2/32";
+pub const C: &str = "2001:db8:7::9/128";
+pub const NET: &str = "192.0.2.0/24";

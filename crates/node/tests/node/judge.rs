@@ -1,0 +1,95 @@
+//! Stands in for one server's judges. Region `east` has the cells `e1` and `e2`, and `west` has `w1`.
+
+use std::collections::BTreeMap;
+
+use floodwatch_model::attack::{Basis, Calm, Entrance, Flood, Rate, Recorded, Vector, VictimNews};
+use floodwatch_model::finding::Finding;
+use floodwatch_model::link::Alarm;
+use floodwatch_model::names::{RegionName, VantageId};
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, UnixMs};
+use floodwatch_model::verdict::{Evidence, FloodKind, Ruling};
+use ipnet::IpNet;
+
+pub const CELLS: [&str; 3] = ["e1", "e2", "w1"];
+
+pub fn east() -> RegionName {
+    "east".parse().unwrap()
+}
+
+pub fn region_of(cell: &str) -> RegionName {
+    if cell.starts_with('e') { east() } else { "west".parse().unwrap() }
+}
+
+pub fn net(text: &str) -> IpNet {
+    text.parse().unwrap()
+}
+
+pub fn flood(victim: IpNet, pps: u64, now: UnixMs) -> Flood {
+    let rate = Rate { pps, bps: 512 * pps };
+    let entrance = |vantage| Entrance { vantage: VantageId(vantage), pps: pps / 2, bps: rate.bps / 2 };
+    Flood {
+        victim: Some(victim),
+        customer: Some("acme".into()),
+        vectors: vec![Vector::Syn],
+        source_ports: Vec::new(),
+        basis: Basis::Guard,
+        routers: 2,
+        entrances: vec![entrance(7), entrance(8)],
+        rate,
+        is_slow: false,
+        since: now,
+        seen: now,
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Judge {
+    /// The ruling on each cell that it hears, and since when.
+    pub links: BTreeMap<&'static str, (Ruling, UnixMs)>,
+    /// What it sees in `east`.
+    pub floods: BTreeMap<IpNet, Flood>,
+    /// The open attacks, and when it last saw each one's flood.
+    pub open: BTreeMap<IpNet, UnixMs>,
+    pub alarm: Option<Alarm>,
+    /// Whether it hears too little to find any victim calm.
+    pub is_deaf: bool,
+}
+
+impl Judge {
+    pub fn on_recorded(&mut self, now: UnixMs, recorded: Recorded) {
+        match recorded {
+            Recorded::Open(flood) => _ = self.open.entry(flood.victim.unwrap()).or_insert(now),
+            Recorded::Ended { victim, .. } => _ = self.open.remove(&victim),
+        }
+    }
+
+    pub fn findings(&self, now: UnixMs) -> Vec<Finding> {
+        let finding = |(&cell, &(ruling, since)): (&&str, &(Ruling, UnixMs))| {
+            let (kind, witnesses) =
+                if ruling == Ruling::Attack { (Some(FloodKind::Udp), 90) } else { (None, 0) };
+            let evidence = Evidence { kind, witnesses, heard: 98, roster: 100, ..Evidence::default() };
+            let (region, cell, since) = (region_of(cell), cell.parse().unwrap(), since.min(now));
+            Finding { region, cell, ruling, since, seen: now, valid_until: now + LEASE, evidence }
+        };
+        self.links.iter().map(finding).collect()
+    }
+
+    /// Unrecorded floods in each tick, and the rest twice a second.
+    pub fn news(&mut self, now: UnixMs, tick: u64) -> VictimNews {
+        let mut news =
+            VictimNews { region: east(), floods: Vec::new(), calms: Vec::new(), unconfirmed: None };
+        for (victim, flood) in &self.floods {
+            let is_open = self.open.get_mut(victim).map(|seen| *seen = now).is_some();
+            if !is_open || tick.is_multiple_of(10) {
+                news.floods.push(Flood { seen: now, since: flood.since.min(now), ..flood.clone() });
+            }
+        }
+        for (&victim, since) in &mut self.open {
+            *since = now.min(*since);
+            if !self.is_deaf && now >= *since + CALM_BEFORE_CLEAR {
+                news.calms.push(Calm { victim, since: *since, seen: now });
+            }
+        }
+        news
+    }
+}

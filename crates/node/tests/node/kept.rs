@@ -1,0 +1,112 @@
+//! Floods that could not be recorded when they were seen.
+
+use floodwatch_model::status::Status;
+use floodwatch_model::verdict::Ruling::{Attack, Clear};
+
+use crate::cluster::{A, B, Cluster, NET, ms, story};
+
+/// `s0` judges alone, and knows that it has no quorum.
+fn in_outage() -> Cluster {
+    let mut cluster = Cluster::calm();
+    cluster.cut_off(&[1, 2]);
+    cluster.run(1000);
+    cluster
+}
+
+#[test]
+fn every_flood_of_an_outage_is_recorded_under_its_own_date_and_never_open() {
+    for restarts in [false, true] {
+        let mut cluster = in_outage();
+        let mut onsets = Vec::new();
+        for victim in [A, B, A] {
+            onsets.push(cluster.time());
+            cluster.pulse(0, victim, 500);
+        }
+        (0..4).filter(|_| restarts).for_each(|host| cluster.restart(host));
+        cluster.cut_off(&[]);
+        cluster.run(3000);
+        let history = cluster.history();
+        assert!(history.iter().all(|verdict| verdict.status == Clear && verdict.evidence.targets.is_empty()));
+        let dates = history.iter().flat_map(|verdict| verdict.began.iter().zip(&verdict.ended));
+        let mut dates: Vec<_> = dates.map(|(began, ended)| (began.began_ms, ended.ended_ms)).collect();
+        dates.sort_unstable();
+        assert_eq!(dates, onsets.iter().map(|&onset| (onset, onset + ms(500))).collect::<Vec<_>>());
+        assert!(cluster.hosts.iter().all(|host| host.kept.is_empty()));
+        assert_eq!(cluster.east_on(1).status, Status::Clear);
+    }
+}
+
+#[test]
+fn one_that_still_goes_on_is_opened_and_dated_by_its_onset() {
+    let mut cluster = in_outage();
+    cluster.pulse(0, A, 500);
+    let onset = cluster.time();
+    cluster.flood(0, A, 100_000);
+    cluster.run(5000);
+    cluster.cut_off(&[]);
+    cluster.run(2000);
+    assert_eq!(cluster.story(), story(&["+A +A -A"]));
+    assert_eq!((cluster.history()[0].began[0].began_ms, cluster.history()[0].status), (onset, Attack));
+    cluster.stop(0, A);
+    cluster.run(2500);
+    assert_eq!(cluster.story(), story(&["+A +A -A", "-A clear"]));
+}
+
+#[test]
+fn floods_of_whole_links_are_kept_too_unless_a_victim_explains_them() {
+    let mut cluster = in_outage();
+    for victim in [None, Some(A)] {
+        victim.inspect(|victim| cluster.flood(0, victim, 100_000));
+        cluster.find(0, "e1", Some(Attack));
+        cluster.run(2000);
+        cluster.stop(0, A);
+        cluster.find(0, "e1", Some(Clear));
+        cluster.run(5000);
+    }
+    cluster.cut_off(&[]);
+    cluster.run(3000);
+    assert_eq!(cluster.story(), story(&["+A +links -A -links clear"]));
+}
+
+#[test]
+fn what_only_a_cut_off_judge_saw_is_recorded_though_the_history_has_passed_it() {
+    let mut cluster = Cluster::calm();
+    cluster.cut_off(&[3]);
+    let onset = cluster.time();
+    cluster.pulse(3, A, 300);
+    cluster.run(5000);
+    cluster.pulse(0, A, 300);
+    cluster.cut_off(&[]);
+    cluster.run(1000);
+    assert_eq!(cluster.story(), story(&["+A", "-A clear", "+A -A clear"]));
+    assert_eq!(cluster.history()[2].began[0].began_ms, onset);
+}
+
+#[test]
+fn a_healed_judge_begins_nothing_that_was_recorded_under_any_name() {
+    for (healed, its_name, our_name) in [(2, A, A), (3, A, A), (3, NET, A), (3, A, NET)] {
+        let mut cluster = Cluster::calm();
+        cluster.cut_off(&[healed]);
+        cluster.flood(healed, its_name, 100_000);
+        cluster.find(healed, "e1", Some(Attack));
+        cluster.flood(0, our_name, 100_000);
+        cluster.run(1000);
+        cluster.stop(0, our_name);
+        cluster.hosts[healed].judge = Default::default();
+        cluster.run(4000);
+        cluster.cut_off(&[]);
+        cluster.run(3000);
+        assert_eq!(cluster.story(), [format!("+{our_name}"), format!("-{our_name} clear")]);
+    }
+}
+
+#[test]
+fn a_working_cluster_keeps_nothing_on_disk() {
+    let mut cluster = Cluster::calm();
+    cluster.delay = ms(40);
+    for k in 0..100 {
+        cluster.flood(3, &format!("10.0.0.{k}/32"), 100_000);
+        cluster.run(30);
+        assert!(cluster.hosts.iter().all(|host| host.kept.is_empty()));
+    }
+}

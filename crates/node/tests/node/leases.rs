@@ -1,0 +1,112 @@
+//! What statuses say, and for how long.
+
+use floodwatch_model::status::Status::{Attack, Clear, Unknown};
+use floodwatch_model::time::LEASE;
+use floodwatch_model::view::VantageState;
+
+use crate::cluster::{A, Cluster, ms};
+use crate::judge::CELLS;
+
+#[test]
+fn a_calm_region_starts_with_a_recorded_clear() {
+    let status = Cluster::calm().read(3).statuses().regions[0].clone();
+    assert_eq!((status.status, status.seq, status.alarm_open), (Clear, Some(1), Some(false)));
+}
+
+#[test]
+fn subscribers_hold_an_unexpired_status_all_through_a_flood() {
+    for delay in [0, 40] {
+        let mut cluster = Cluster::calm();
+        cluster.delay = ms(delay);
+        cluster.hosts.iter_mut().for_each(|host| drop(host.published.drain(..host.published.len() - 1)));
+        cluster.pulse(0, A, 1000);
+        cluster.run(1000);
+        for host in &cluster.hosts {
+            let mut statuses = Vec::new();
+            for [(sent, feed), (next, _)] in host.published.array_windows() {
+                let status = &feed.statuses().regions[0];
+                assert!(next.since(*sent) <= ms(220));
+                assert!(status.valid_until_ms.is_some_and(|until| *next < until && until <= *sent + LEASE));
+                statuses.push(status.status);
+            }
+            statuses.dedup();
+            assert_eq!(statuses, [Clear, Attack, Clear]);
+        }
+    }
+}
+
+#[test]
+fn a_victims_flood_alone_supports_an_alarm() {
+    let mut cluster = Cluster::calm();
+    CELLS.iter().for_each(|cell| cluster.find(0, cell, None));
+    cluster.flood(0, A, 100_000);
+    cluster.run(3000);
+    assert_eq!(cluster.east_on(1).status, Attack);
+    cluster.stop(0, A);
+    cluster.run(1000);
+    assert_eq!((cluster.east_on(1).status, cluster.east_on(1).alarm_open), (Unknown, Some(true)));
+}
+
+#[test]
+fn a_server_without_a_majority_stops_vouching_though_its_own_judges_find_calm() {
+    let mut cluster = Cluster::calm();
+    let cut = cluster.time();
+    cluster.cut_off(&[0]);
+    cluster.run(1000);
+    let statuses = cluster.hosts[0].published.iter().map(|(_, feed)| &feed.statuses().regions[0]);
+    assert!(statuses.filter_map(|status| status.valid_until_ms).all(|until| until <= cut + LEASE));
+    let status = cluster.east_on(0);
+    assert_eq!((status.status, status.seq, status.alarm_open), (Unknown, None, None));
+}
+
+#[test]
+fn a_flood_that_cannot_be_recorded_ends_the_clear() {
+    let mut cluster = Cluster::calm();
+    cluster.are_disks_stuck = true;
+    let onset = cluster.time();
+    cluster.flood(3, A, 100_000);
+    cluster.run(3000);
+    for host in &cluster.hosts {
+        let later = host.published.iter().filter(|(sent, _)| *sent > onset);
+        let mut leases = later.filter_map(|(_, feed)| feed.statuses().regions[0].valid_until_ms);
+        assert!(leases.all(|until| until <= onset + ms(500)));
+    }
+}
+
+#[test]
+fn a_read_without_a_majority_answers_unknown_in_time_and_keeps_an_open_alarm() {
+    let mut cluster = Cluster::calm();
+    cluster.flood(0, A, 100_000);
+    cluster.cut_off(&[0]);
+    let asked = cluster.time();
+    let feed = cluster.read(0);
+    assert!(cluster.time().since(asked) <= ms(750) && !feed.is_confirmed());
+    let status = &feed.statuses().regions[0];
+    assert_eq!(
+        (status.status, status.seq, status.epoch, status.alarm_open),
+        (Unknown, None, None, Some(true))
+    );
+}
+
+#[test]
+fn a_read_is_never_behind_a_verdict_that_the_server_missed() {
+    let mut cluster = Cluster::calm();
+    cluster.cut_off(&[2]);
+    cluster.flood(0, A, 100_000);
+    cluster.cut_off(&[]);
+    assert_eq!(cluster.read(2).statuses().regions[0].seq, Some(2));
+}
+
+#[test]
+fn every_server_shows_the_vantages_as_the_judge_that_hears_most_does() {
+    let mut cluster = Cluster::calm();
+    let cell = cluster.topology.cells()[0].clone();
+    for (host, state) in [(0, VantageState::Witness), (3, VantageState::Silent)] {
+        let now = cluster.now(host);
+        cluster.hosts[host].node.on_states(now, &cell.name, &[state]);
+    }
+    for (wait, state) in [(100, VantageState::Witness), (3000, VantageState::Silent)] {
+        cluster.run(wait);
+        assert!((0..4).all(|k| cluster.hosts[k].node.vantage_states(cluster.now(k), &cell) == [state]));
+    }
+}

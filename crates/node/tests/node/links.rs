@@ -1,0 +1,120 @@
+//! Floods that whole links show, and the attack with no victim.
+
+use floodwatch_model::link::Alarm;
+use floodwatch_model::verdict::FloodKind;
+use floodwatch_model::verdict::Ruling::{Attack, Clear};
+use floodwatch_node::RelearnError;
+
+use crate::cluster::{A, Cluster, story};
+use crate::judge::east;
+
+#[test]
+fn a_flood_with_no_victim_is_an_attack_until_every_cell_has_been_calm_for_two_seconds() {
+    let mut cluster = Cluster::calm();
+    cluster.find(3, "e2", Some(Attack));
+    assert!((0..4).all(|host| cluster.feed(host).head(&east()) == 2));
+    cluster.run(5000);
+    let evidence = &cluster.history()[0].evidence;
+    assert_eq!((evidence.kind, evidence.witnesses, evidence.roster), (Some(FloodKind::Udp), 90, 100));
+    assert_eq!(cluster.hosts[0].judge.alarm, Some(Alarm::Class));
+    cluster.find(3, "e2", None);
+    cluster.run(1950);
+    assert_eq!(cluster.story(), story(&["+links"]));
+    cluster.run(250);
+    assert_eq!(cluster.story(), story(&["+links", "-links clear"]));
+    assert_eq!(cluster.hosts[0].judge.alarm, Some(Alarm::Closed));
+}
+
+#[test]
+fn a_silent_cell_keeps_it_open() {
+    let mut cluster = Cluster::calm();
+    cluster.find(0, "e2", None);
+    cluster.find(0, "e1", Some(Attack));
+    cluster.find(0, "e1", Some(Clear));
+    cluster.run(8000);
+    assert_eq!(cluster.story(), story(&["+links"]));
+    assert_eq!((cluster.east_on(2).valid_until_ms, cluster.east_on(2).alarm_open), (None, Some(true)));
+}
+
+#[test]
+fn a_pulse_whose_news_was_skipped_still_puts_off_the_end() {
+    let mut cluster = Cluster::calm();
+    cluster.find(0, "e1", Some(Attack));
+    cluster.find(0, "e1", Some(Clear));
+    cluster.run(1500);
+    cluster.cut_off(&[3]);
+    cluster.find(3, "e1", Some(Attack));
+    cluster.run(100);
+    cluster.find(3, "e1", Some(Clear));
+    cluster.run(100);
+    cluster.cut_off(&[]);
+    cluster.run(1850);
+    assert_eq!(cluster.story(), story(&["+links"]));
+    cluster.run(600);
+    assert_eq!(cluster.story(), story(&["+links", "-links clear"]));
+}
+
+#[test]
+fn a_victims_attack_that_explains_the_links_stands_alone() {
+    let mut cluster = Cluster::calm();
+    cluster.flood(0, A, 100_000);
+    cluster.find(0, "e1", Some(Attack));
+    cluster.run(4000);
+    cluster.stop(0, A);
+    cluster.run(1000);
+    cluster.find(0, "e1", Some(Clear));
+    cluster.run(5000);
+    assert_eq!(cluster.story(), story(&["+A", "-A clear"]));
+}
+
+#[test]
+fn an_alarm_with_no_victim_gets_its_first_at_once_and_then_gives_way() {
+    let mut cluster = Cluster::calm();
+    cluster.find(0, "e1", Some(Attack));
+    cluster.flood(0, A, 100_000);
+    assert_eq!(cluster.feed(2).head(&east()), 3);
+    cluster.run(5000);
+    assert_eq!(cluster.story(), story(&["+links", "+A", "-links"]));
+}
+
+#[test]
+fn a_small_old_attack_hides_no_flood_of_whole_links() {
+    let mut cluster = Cluster::calm();
+    cluster.flood(0, A, 100_000);
+    cluster.run(10_000);
+    cluster.find(0, "e1", Some(Attack));
+    cluster.run(5000);
+    assert_eq!(cluster.story(), story(&["+A", "+links"]));
+}
+
+#[test]
+fn the_region_never_clears_while_its_links_stay_flooded() {
+    let mut cluster = Cluster::calm();
+    cluster.flood(0, A, 100_000);
+    cluster.find(0, "e1", Some(Attack));
+    cluster.run(1000);
+    cluster.stop(0, A);
+    cluster.run(6000);
+    assert_eq!(cluster.story(), story(&["+A", "+links -A"]));
+}
+
+#[test]
+fn a_flood_counts_in_a_cell_that_is_not_configured_yet() {
+    let mut cluster = Cluster::calm();
+    cluster.find(3, "e9", Some(Attack));
+    cluster.run(5000);
+    assert_eq!(cluster.story(), story(&["+links"]));
+}
+
+#[test]
+fn relearning_reaches_the_cells_judges_but_needs_force_under_an_alarm() {
+    let mut cluster = Cluster::calm();
+    cluster.find(0, "e1", Some(Attack));
+    let now = cluster.now(1);
+    let mut relearn = |cell: &str, force| cluster.hosts[1].node.relearn(now, &cell.parse().unwrap(), force);
+    assert!(matches!(relearn("w9", false), Err(RelearnError::UnknownCell(_))));
+    assert!(matches!(relearn("e1", false), Err(RelearnError::AlarmOpen(_))));
+    assert_eq!((relearn("w1", false).unwrap().len(), relearn("e1", true).unwrap().len()), (2, 2));
+    cluster.settle();
+    assert_eq!(cluster.hosts.iter().map(|host| host.relearned.len()).collect::<Vec<_>>(), [2, 0, 0, 2]);
+}

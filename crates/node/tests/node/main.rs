@@ -1,0 +1,11 @@
+//! Nodes joined in memory, in virtual time.
+
+mod attacks;
+mod cluster;
+mod judge;
+mod kept;
+mod leases;
+mod links;
+mod messages;
+mod streams;
+mod time;

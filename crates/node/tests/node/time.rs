@@ -1,0 +1,183 @@
+//! Wrong clocks and paused machines.
+
+use floodwatch_log::MemoryStore;
+use floodwatch_model::status::Status::{Attack, Clear, Unknown};
+use floodwatch_model::time::{LEASE, TICK};
+use floodwatch_model::verdict::Ruling;
+
+use crate::cluster::{A, B, Cluster, ms, story, topology};
+use crate::judge::CELLS;
+
+const YEAR_MS: i64 = 365 * 86_400_000;
+
+/// Whether the server has published a status that a reader who trusts its `now_ms` would
+/// take for live, though it had run out.
+fn has_vouched_for_stale_data(cluster: &Cluster, host: usize) -> bool {
+    cluster.hosts[host].published.iter().any(|(sent, feed)| {
+        let statuses = feed.statuses();
+        statuses.regions[0].valid_until_ms.is_some_and(|until| until <= *sent && until > statuses.now_ms)
+    })
+}
+
+fn set_site(cluster: &mut Cluster, host: usize, error_ms: i64) {
+    (cluster.hosts[host].clock_error_ms, cluster.hosts[host].stamp_error_ms) = (error_ms, error_ms);
+}
+
+#[test]
+fn one_wrong_clock_of_three_changes_neither_the_time_nor_a_lease() {
+    for clock_error_ms in [0, 800, 5000, -800, -5000, 3_600_000] {
+        let mut cluster = Cluster::calm();
+        cluster.hosts[1].clock_error_ms = clock_error_ms;
+        cluster.run(3000);
+        for host in 0..4 {
+            let feed = cluster.read(host);
+            let (statuses, now) = (feed.statuses(), cluster.time());
+            assert_eq!(statuses.now_ms, now);
+            assert!(
+                statuses.regions[0].valid_until_ms.is_some_and(|until| now < until && until <= now + LEASE)
+            );
+        }
+        cluster.find(0, "e2", None);
+        cluster.run(1000);
+        let [east, west] = &cluster.read(1).statuses().regions.clone()[..] else { panic!("two regions") };
+        assert_eq!((east.status, west.status), (Unknown, Clear));
+        assert_eq!(east.reason.as_deref(), Some("no judge of cell e2 heard"));
+    }
+}
+
+#[test]
+fn late_reports_do_not_read_clear_on_a_slow_clock_beside_a_dead_server() {
+    for is_slow_from_the_start in [false, true] {
+        let mut cluster = Cluster::calm();
+        cluster.cut_off(&[2, 3]);
+        set_site(&mut cluster, 0, -5000);
+        if is_slow_from_the_start {
+            cluster.cut_off(&[]);
+            cluster.restart(0);
+            cluster.run(1000);
+            cluster.cut_off(&[2, 3]);
+        }
+        cluster.run(20_000);
+        for host in 0..2 {
+            assert!(!has_vouched_for_stale_data(&cluster, host));
+            assert_eq!(cluster.read(host).statuses().regions[0].status, Unknown);
+        }
+    }
+}
+
+#[test]
+fn a_flood_is_recorded_while_the_clocks_disagree() {
+    let mut cluster = Cluster::calm();
+    cluster.hosts[1].clock_error_ms = YEAR_MS;
+    cluster.restart(1);
+    cluster.run(1000);
+    cluster.cut_off(&[2, 3]);
+    cluster.run(6000);
+    assert_eq!(cluster.east_on(0).reason.as_deref(), Some("the clocks of the ledger's members disagree"));
+    cluster.flood(0, A, 100_000);
+    cluster.run(100);
+    assert_eq!(cluster.story(), story(&["+A"]));
+    assert!(cluster.history()[0].epoch <= cluster.time().epoch());
+}
+
+#[test]
+fn between_two_clocks_the_one_that_ran_steadily_wins() {
+    for clock_error_ms in [5000, -5000] {
+        let mut cluster = Cluster::on(topology(2, &CELLS), &MemoryStore::default()).calmed();
+        cluster.hosts[1].clock_error_ms = clock_error_ms;
+        for _ in 0..200 {
+            cluster.run(50);
+            assert!((0..4).all(|host| cluster.east_on(host).status == Clear));
+        }
+        assert_eq!(cluster.read(1).statuses().now_ms, cluster.time());
+    }
+}
+
+#[test]
+fn a_machine_that_was_paused_answers_no_read_from_its_old_time() {
+    for paused in [0, 1, 3] {
+        let mut cluster = Cluster::calm();
+        cluster.hosts[paused].is_paused = true;
+        CELLS.iter().for_each(|cell| cluster.find(0, cell, None));
+        cluster.run(6000);
+        cluster.hosts[paused].is_paused = false;
+        for _ in 0..40 {
+            assert_eq!(cluster.read(paused).statuses().regions[0].status, Unknown);
+            cluster.run(10);
+        }
+        CELLS.iter().for_each(|cell| cluster.find(0, cell, Some(Ruling::Clear)));
+        cluster.run(1000);
+        let feed = cluster.read(paused);
+        assert_eq!((feed.statuses().regions[0].status, feed.statuses().now_ms), (Clear, cluster.time()));
+    }
+}
+
+#[test]
+fn a_site_that_is_far_ahead_for_a_moment_dates_nothing_and_holds_nothing_open() {
+    for site in [0, 3] {
+        let mut cluster = Cluster::calm();
+        CELLS.iter().for_each(|cell| cluster.find(3, cell, Some(Ruling::Clear)));
+        [0, 3].iter().for_each(|&host| cluster.flood(host, A, 100_000));
+        cluster.run(500);
+        set_site(&mut cluster, site, YEAR_MS);
+        cluster.flood(site, B, 100_000);
+        cluster.find(site, "e1", Some(Ruling::Attack));
+        cluster.run(500);
+        set_site(&mut cluster, site, 0);
+        cluster.find(site, "e1", Some(Ruling::Clear));
+        cluster.hosts.iter_mut().for_each(|host| host.judge.floods.clear());
+        cluster.run(3000);
+        assert_eq!(cluster.east_on(1).status, Clear);
+
+        cluster.cut_off(&[1, 2]);
+        cluster.run(1000);
+        cluster.pulse(0, A, 500);
+        cluster.cut_off(&[]);
+        cluster.run(2000);
+        assert_eq!(cluster.story().last(), story(&["+A -A clear"]).last());
+        assert!(cluster.history().iter().all(|verdict| verdict.epoch.start() <= cluster.time() + TICK));
+    }
+}
+
+#[test]
+fn putting_fast_clocks_right_records_no_flood_again_and_hides_no_new_one() {
+    for error_ms in [5000, 3_600_000] {
+        let mut cluster = Cluster::calm();
+        (0..4).for_each(|host| set_site(&mut cluster, host, error_ms));
+        cluster.run(2000);
+        cluster.cut_off(&[3]);
+        cluster.flood(3, A, 100_000);
+        cluster.flood(0, A, 100_000);
+        cluster.run(500);
+        cluster.hosts.iter_mut().for_each(|host| host.judge.floods.clear());
+        cluster.run(2500);
+        (0..4).for_each(|host| set_site(&mut cluster, host, 0));
+        cluster.cut_off(&[]);
+        cluster.run(2000);
+        assert_eq!(cluster.story(), story(&["+A", "-A clear"]));
+
+        cluster.flood(0, A, 100_000);
+        cluster.run(100);
+        assert_eq!(cluster.east_on(1).status, Attack);
+        cluster.stop(0, A);
+        cluster.run(12_000);
+        assert_eq!(cluster.story(), story(&["+A", "-A clear", "+A", "-A clear"]));
+        assert_eq!(cluster.east_on(1).status, Clear);
+    }
+}
+
+#[test]
+fn delay_is_not_taken_for_a_wrong_clock() {
+    let mut cluster = Cluster::calm();
+    for delay in [250, 3000, 0] {
+        cluster.delay = ms(delay);
+        cluster.run(8000);
+        for host in 0..4 {
+            let (now, true_time) = (cluster.now(host), cluster.time());
+            let time = cluster.hosts[host].node.time(now);
+            assert!(time.earliest <= true_time && true_time <= time.latest && time.best == true_time);
+            assert!(!has_vouched_for_stale_data(&cluster, host));
+        }
+    }
+    assert_eq!(cluster.east_on(3).status, Clear);
+}
