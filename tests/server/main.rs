@@ -6,9 +6,7 @@ mod http;
 mod loss;
 mod names;
 mod output;
-mod repair;
 mod reports;
-mod revisions;
 mod security;
 mod stream;
 #[path = "../support/mod.rs"]

@@ -49,7 +49,7 @@ pub fn write(folder: &Folder, cluster: &ClusterName) -> Result<()> {
     let path = folder.path().join(format1::FILE);
     if !path.try_exists()? {
         let draft = folder.path_of("draft");
-        fs::write(&draft, [])?;
+        folder.file("draft")?.clear()?;
         keep_earlier_releases_out(Database::create(&draft)?)?;
         fs::rename(draft, path)?;
     }

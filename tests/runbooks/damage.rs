@@ -1,0 +1,112 @@
+//! Damaged files, and files that this release must not touch.
+
+use std::fs;
+
+use floodwatch_model::status::Status;
+
+use crate::site::{Site, TRIO};
+use crate::support::wait_for;
+
+fn edit(site: &Site, k: usize, name: &str, edit: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(site.data(k).join(name)).unwrap();
+    edit(&mut bytes);
+    fs::write(site.data(k).join(name), bytes).unwrap();
+}
+
+/// Stopped, with old verdicts that the journal no longer replays.
+fn settled() -> (Site, Vec<floodwatch_model::verdict::Verdict>) {
+    let (mut site, past) = Site::with_history();
+    wait_for("the upkeep", || TRIO.iter().all(|&k| site.data(k).join("log/index").exists()));
+    let past = site.alarm_after(&past);
+    site.kill(&TRIO);
+    (site, past)
+}
+
+/// In the first verdict that begins or ends an attack, or the second.
+fn flip(site: &Site, k: usize, verdict: usize) {
+    edit(site, k, "log/slots", |bytes| {
+        let at = (0..bytes.len()).filter(|&at| bytes[at..].starts_with(b"\x02r0")).nth(verdict).unwrap();
+        bytes[at + 5] ^= 1;
+    });
+}
+
+#[test]
+fn a_flipped_bit_and_then_a_disk_swap_stop_nothing() {
+    let (mut site, past) = settled();
+    flip(&site, 0, 0);
+    assert!(site.ledger(0, "show", 1).contains("damaged pieces: 1"));
+    site.wipe(&[2]);
+    site.start(&TRIO);
+    site.alarm_after(&past);
+    site.wait_until_logged(0, "found damage");
+    for counter in ["disk_damage_found_total", "disk_damage_repaired_total"] {
+        wait_for(counter, || site.metric(0, counter) == Some(1.0));
+    }
+    site.kill(&TRIO);
+    TRIO.iter().for_each(|&k| _ = site.ledger(k, "show", 0));
+}
+
+#[test]
+fn flipped_bits_on_every_server_are_repaired_from_each_other() {
+    let (mut site, past) = settled();
+    [(0, 0), (1, 0), (2, 1)].into_iter().for_each(|(k, verdict)| flip(&site, k, verdict));
+    site.start(&TRIO);
+    site.alarm_after(&past);
+}
+
+#[test]
+fn damage_under_a_running_server_is_repaired() {
+    let (mut site, past) = settled();
+    site.start(&TRIO);
+    site.wait_until_reading(Status::Clear);
+    flip(&site, 1, 1);
+    wait_for("the scrub", || site.metric(1, "disk_damage_repaired_total") == Some(1.0));
+    site.alarm_after(&past);
+}
+
+#[test]
+fn when_no_member_can_read_its_files_none_starts_again_at_seq_1() {
+    let (mut site, past) = settled();
+    for k in TRIO {
+        Site::copy(site.data(k), site.path(&format!("whole{k}")));
+        for file in fs::read_dir(site.data(k).join("log")).unwrap() {
+            fs::File::options().write(true).open(file.unwrap().path()).unwrap().set_len(9).unwrap();
+        }
+        edit(&site, k, "ledger.redb", |bytes| bytes.truncate(5000));
+    }
+    site.start(&TRIO);
+    TRIO.iter().for_each(|&k| site.wait_for_reason(k, "no member holds a ledger"));
+
+    site.kill(&TRIO);
+    TRIO.iter().for_each(|&k| Site::copy(site.path(&format!("whole{k}")), site.data(k)));
+    edit(&site, 0, "ledger.redb", |bytes| (bytes[64], bytes[192]) = (4, 4));
+    assert!(site.run("server --config server-s0.toml", 2).contains("a later version"));
+    edit(&site, 0, "ledger.redb", |bytes| (bytes[64], bytes[192]) = (3, 3));
+    site.start(&TRIO);
+    site.alarm_after(&past);
+}
+
+#[test]
+fn no_command_touches_a_running_servers_files_when_its_lock_file_is_removed() {
+    let (site, past) = Site::with_history();
+    fs::remove_file(site.data(0).join("ledger.lock")).unwrap();
+    for command in ["show", "backup b", "recover --accept-risk"] {
+        assert!(site.ledger(0, command, 2).contains("in use"));
+    }
+    site.alarm_after(&past);
+}
+
+#[test]
+#[ignore = "needs root"]
+fn show_and_backup_work_on_a_read_only_disk() {
+    let (mut site, past) = Site::with_history();
+    site.kill(&TRIO);
+    nix::sched::unshare(nix::sched::CloneFlags::CLONE_NEWNS).unwrap();
+    let data = site.data(0).display().to_string();
+    for arguments in ["--make-rprivate /".into(), format!("--bind {data} {data}"), format!("-o remount,ro,bind {data}")] {
+        crate::support::run("mount", &arguments);
+    }
+    assert!(site.ledger(0, "show", 0).contains(&format!("verdicts on this disk: {}", past.len())));
+    assert!(site.ledger(0, "backup b", 0).contains(&format!("wrote {} verdicts", past.len())));
+    crate::support::run("umount", &data);
+}

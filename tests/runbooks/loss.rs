@@ -1,0 +1,132 @@
+//! Lost disks, backups, and histories that must not be spliced in.
+
+use std::fs;
+use std::os::unix::fs::{MetadataExt, chown};
+
+use floodwatch_model::status::Status;
+use floodwatch_model::verdict::Verdict;
+
+use crate::site::{Site, TRIO};
+
+#[test]
+fn lost_disks_need_no_command_one_at_a_time() {
+    let (mut site, past) = Site::with_history();
+    for k in TRIO {
+        site.wipe(&[k]);
+        site.start(&[k]);
+        assert_eq!(site.history(k), past);
+    }
+    site.alarm_after(&past);
+}
+
+#[test]
+fn a_lost_majority_waits_for_an_operator_and_takes_what_another_server_holds() {
+    let (mut site, past) = Site::with_history();
+    site.kill(&[0]);
+    let past = site.alarm_after(&past);
+    site.run("backup --config admin.toml later", 0);
+    site.wipe(&[1, 2]);
+    site.start(&TRIO);
+    TRIO.iter().for_each(|&k| site.wait_for_reason(k, "lost their disks"));
+
+    site.kill(&TRIO);
+    assert!(site.ledger(1, "recover --accept-risk", 2).contains("the one member with the longest history"));
+    site.ledger(0, "restore later", 0);
+    assert!(site.ledger(0, "recover", 1).contains("EVEN IF IT WAS SHOWN"));
+    site.ledger(0, "recover --accept-risk", 0);
+    site.start(&TRIO);
+    site.alarm_after(&past);
+}
+
+#[test]
+fn a_server_that_outlived_a_recovery_serves_nothing_of_the_history_that_was_given_up() {
+    let (mut site, past) = Site::with_history();
+    site.kill(&[0]);
+    site.alarm_after(&past);
+    site.kill(&[1, 2]);
+    Site::copy(site.data(2), site.path("outlived"));
+    site.wipe(&[1, 2]);
+    site.ledger(0, "recover --accept-risk", 0);
+    site.start(&TRIO);
+    let past = site.alarm_after(&past);
+
+    site.kill(&[2]);
+    Site::copy(site.path("outlived"), site.data(2));
+    site.start(&[2]);
+    site.wait_for_reason(2, "not the one held by s0, s1");
+    assert!(site.get(2, "/readyz").is_none() && site.get(2, "/v1/regions/r0/verdicts").is_none());
+    site.kill(&[2]);
+    site.ledger(2, "backup abandoned", 0);
+    let past = site.alarm_after(&past);
+    site.kill(&[0]);
+    assert!(site.ledger(0, "restore abandoned", 2).contains("another ledger"));
+
+    site.wipe(&[2]);
+    site.start(&[0, 2]);
+    site.alarm_after(&past);
+}
+
+#[test]
+fn the_backup_and_the_folder_of_another_deployment_with_the_same_name_are_refused() {
+    let ((mut site, past), (mut other, theirs)) = (Site::with_history(), Site::with_history());
+    other.alarm_after(&theirs);
+    other.run(&format!("backup --config admin.toml {}", site.path("foreign").display()), 0);
+    other.kill(&TRIO);
+    site.kill(&[2]);
+    assert!(site.ledger(2, "restore foreign", 2).contains("another ledger"));
+    Site::copy(other.data(2), site.data(2));
+    site.start(&[2]);
+    site.wait_for_reason(2, "not the one held by s0, s1");
+    assert_eq!(site.status(2).unwrap().status, Status::Unknown);
+    assert_eq!(site.history(0), past);
+}
+
+#[test]
+fn a_backup_is_exported_and_brings_back_a_cluster_that_lost_everything() {
+    let (mut site, past) = Site::with_history();
+    site.revise(|file| file.tolerated_liars = 0.2);
+    site.apply(0);
+    site.run("backup --config admin.toml online", 0);
+    site.kill(&TRIO);
+    assert!(site.ledger(0, "backup b", 0).contains(&format!("{} verdicts", past.len())));
+    assert!(site.ledger(0, "backup b", 2).contains("exists"));
+    let whole = fs::read(site.path("online")).unwrap();
+    assert_eq!(fs::read(site.path("b")).unwrap(), whole);
+
+    let exported = site.run("ledger export b", 0);
+    assert_eq!(exported.lines().map(|line| serde_json::from_str(line).unwrap()).collect::<Vec<Verdict>>(), past);
+    let csv = site.run("ledger export b --csv --region r0", 0);
+    assert!(csv.starts_with("region,seq,") && csv.lines().count() == past.len() + 1, "{csv}");
+    fs::write(site.path("cut"), &whole[..whole.len() / 2]).unwrap();
+    assert!(site.ledger(0, "restore cut", 2).contains("not a whole backup"));
+
+    site.wipe(&TRIO);
+    site.start(&TRIO);
+    TRIO.iter().for_each(|&k| site.wait_for_reason(k, "no member holds a ledger"));
+    site.kill(&TRIO);
+    assert!(site.ledger(0, "restore b", 0).contains("Founded a new ledger"));
+    site.start(&TRIO);
+    site.alarm_after(&past);
+}
+
+#[test]
+fn with_no_disk_and_no_backup_left_an_operator_can_start_from_nothing() {
+    let (mut site, _) = Site::with_history();
+    site.wipe(&TRIO);
+    site.ledger(1, "recover --from-nothing --accept-risk", 0);
+    for name in ["ledger.redb", "log", "log/slots", "log/journal-a"] {
+        assert_eq!(fs::metadata(site.data(1).join(name)).unwrap().mode() & 0o077, 0, "others can read {name}");
+    }
+    site.start(&TRIO);
+    site.alarm_after(&[]);
+}
+
+#[test]
+#[ignore = "needs root"]
+fn root_may_not_leave_its_files_in_the_folder_of_the_service() {
+    let site = Site::write("http");
+    fs::create_dir(site.path("data")).unwrap();
+    chown(site.path("data"), Some(4711), None).unwrap();
+    assert!(site.ledger(0, "recover --from-nothing --accept-risk", 2).contains("sudo -u '#4711'"));
+    assert!(!site.data(0).exists());
+}

@@ -1,0 +1,11 @@
+//! `docs/runbooks.md`, step by step, on real servers.
+
+mod damage;
+mod loss;
+mod members;
+mod revisions;
+mod site;
+#[path = "../support/mod.rs"]
+mod support;
+mod upgrade;
+mod vantages;

@@ -1,0 +1,146 @@
+//! Changing the members, and doing without one.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use floodwatch_model::status::Status;
+
+use crate::site::{Site, TRIO, server};
+use crate::support::wait_for;
+
+#[test]
+fn three_members_become_five_and_three_others_under_an_open_alarm() {
+    let mut site = Site::write("https");
+    site.start(&TRIO);
+    let past = site.alarm_after(&[]);
+    site.vantages.order(|orders| orders.flooded = true);
+    site.wait_until_reading(Status::Attack);
+
+    site.revise(|file| file.servers.extend([3, 4].map(|k| server(k, "https"))));
+    site.start(&[3, 4]);
+    assert!(site.run("apply . --config admin.toml --dry-run", 0).contains("adds ledger members: s3, s4"));
+    assert!(site.apply(0).contains("members are s0, s1, s2, s3, s4"));
+    site.wait_until_reading(Status::Attack);
+    // Only five members can do without two.
+    site.kill(&[0, 1]);
+    let past = site.alarm_after(&past);
+
+    site.start(&[0, 1]);
+    site.revise(|file| _ = file.servers.drain(..2));
+    site.wait_until_reading(Status::Clear);
+    assert!(site.apply(0).contains("members are s2, s3, s4"));
+    site.wait_until_logged(0, "no longer lists s0");
+    site.kill(&[0, 1, 4]);
+    site.alarm_after(&past);
+    wait_for("the links to those that left to go", || site.metric(3, r#"link_up{peer="s0"}"#).is_none());
+}
+
+#[test]
+fn a_dead_member_is_replaced_under_another_name_and_then_at_another_address() {
+    let (mut site, past) = Site::with_history();
+    site.wipe(&[2]);
+    site.revise(|file| file.servers[2] = server(3, "http"));
+    site.start(&[3]);
+    assert!(site.apply(0).contains("members are s0, s1, s3"));
+    site.wipe(&[1]);
+    let past = site.alarm_after(&past);
+
+    site.revise(|file| file.servers[1] = server(1, "http"));
+    site.start(&[1]);
+    assert!(site.apply(0).contains("changes the addresses of server s1"));
+    site.wait_until_reading(Status::Clear);
+    site.kill(&[3]);
+    site.alarm_after(&past);
+}
+
+#[test]
+fn a_member_at_a_new_address_ends_the_wait_of_one_that_restarted_without_it() {
+    let (mut site, past) = Site::with_history();
+    site.wipe(&[2]);
+    site.start(&[1]);
+    site.wait_for_reason(1, "waiting for ledger members s2");
+    site.revise(|file| file.servers[2] = server(2, "http"));
+    site.start(&[2]);
+    site.alarm_after(&past);
+}
+
+/// With the commands of 0.3.0, this lost the alarm, and used its seq again.
+#[test]
+fn shrinking_to_a_member_that_missed_an_alarm_loses_nothing() {
+    let (mut site, past) = Site::with_history();
+    site.kill(&[0]);
+    let past = site.alarm_after(&past);
+    site.revise(|file| file.servers[1..].iter_mut().for_each(|server| server.member = false));
+    assert!(site.apply(2).contains("nothing was changed, for want of s0"));
+
+    // Nor does a file make s0 a ledger of one.
+    site.kill(&[1, 2]);
+    site.start(&[0]);
+    site.wait_for_reason(0, "waiting for ledger members s1, s2");
+    site.start(&[1, 2]);
+    site.wait_until_reading(Status::Clear);
+    assert!(site.apply(0).contains("members are s0\n"));
+    site.kill(&[1, 2]);
+    site.start(&[0]);
+    site.alarm_after(&past);
+}
+
+#[test]
+fn growing_to_nine_servers_leaves_every_cell_a_judge() {
+    let (mut site, past) = Site::with_history();
+    let others: Vec<_> = (3..9).collect();
+    site.edit(|file| {
+        file.servers.extend(others.iter().map(|&k| floodwatch_config::ServerEntry { member: false, ..server(k, "http") }));
+        file.cells[0].judges = ["s6", "s7", "s8"].map(|name| name.parse().unwrap()).into();
+        file.revision += 1;
+    });
+    assert!(site.apply(2).contains("cell c0 would keep none of the judges"));
+    site.revise(|file| file.cells[0].judges.clear());
+    site.start(&others);
+    site.apply(0);
+    site.alarm_after(&past);
+}
+
+#[test]
+fn after_a_minute_without_one_member_another_restarts_with_no_command() {
+    let (mut site, past) = Site::with_history();
+    site.kill(&[2]);
+    sleep(Duration::from_secs(70));
+    site.start(&[1]);
+    let restarted = Instant::now();
+    site.vantages.order(|orders| orders.flooded = true);
+    site.wait_until_reading(Status::Attack);
+    println!("alarms resumed after {:?}", restarted.elapsed());
+    let past = site.alarm_after(&past);
+
+    site.start(&[2]);
+    let past = site.alarm_after(&past);
+    site.kill(&[0]);
+    site.alarm_after(&past);
+}
+
+#[test]
+fn within_that_minute_it_starts_only_when_told_to_and_only_once() {
+    let (mut site, past) = Site::with_history();
+    site.kill(&[2]);
+    site.start(&[0]);
+    site.wait_for_reason(0, "waiting for ledger members s2");
+    assert!(site.ledger(0, "start-without s2 --accept-risk", 2).contains("in use"));
+
+    site.kill(&[0]);
+    assert!(site.ledger(0, "start-without s1 s2 --accept-risk", 2).contains("no majority"));
+    assert!(site.ledger(0, "start-without s7 --accept-risk", 2).contains("only other members"));
+    assert!(site.ledger(0, "start-without s2", 1).contains("may be lost"));
+    site.ledger(0, "start-without s2 --accept-risk", 0);
+    Site::copy(site.data(0), site.path("waived"));
+    site.start(&[0]);
+    site.alarm_after(&past);
+
+    site.start(&[0]);
+    site.wait_for_reason(0, "waiting for ledger members s2");
+    // An old copy of the disk does not bring the waiver back.
+    site.kill(&[0]);
+    Site::copy(site.path("waived"), site.data(0));
+    site.start(&[0]);
+    site.wait_for_reason(0, "waiting for ledger members s2");
+}

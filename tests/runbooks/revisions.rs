@@ -1,0 +1,84 @@
+//! Changes of configuration: mistakes are refused, and revisions reach a running cluster.
+
+use std::fs;
+
+use floodwatch_config::{ClusterFile, KeyEntry};
+use floodwatch_model::names::VantageId;
+use floodwatch_model::status::Status;
+
+use crate::site::{Site, TRIO};
+use crate::support::wait_for;
+
+const CALM: &str = r#"cell_vantages{region="r0",cell="c0",state="calm"}"#;
+
+fn set_keys(file: &mut ClusterFile, vantages: std::ops::RangeInclusive<u32>, generations: &[u16]) {
+    file.keys.retain(|key| !vantages.contains(&key.vantage.0));
+    file.keys.extend(vantages.map(|id| KeyEntry { vantage: VantageId(id), generations: generations.into(), retired: false }));
+}
+
+#[test]
+fn a_revision_reaches_a_server_that_was_down_and_outlasts_a_restart_on_the_old_file() {
+    let (mut site, past) = Site::with_history();
+    let old = fs::read(site.path("cluster.toml")).unwrap();
+    site.kill(&[2]);
+    site.revise(|file| set_keys(file, 20..=20, &[]));
+    assert!(site.apply(0).contains("removes the keys of vantages: 20"));
+    assert!(site.apply(0).starts_with("revision 2 is in force"), "it can be repeated");
+
+    fs::write(site.path("cluster.toml"), old).unwrap();
+    assert!(site.apply(2).contains("revision 2 is in force, and this is another file"));
+    for restarted in [&[2][..], &TRIO] {
+        site.start(restarted);
+        for k in TRIO {
+            wait_for("all but the revoked vantage", || site.metric(k, CALM) == Some(19.0));
+            assert_eq!(site.metric(k, "config_revision"), Some(2.0));
+        }
+        site.wait_until_reading(Status::Clear);
+    }
+    site.wipe(&[1]);
+    site.start(&[1]);
+    wait_for("a wiped server to fetch it", || site.metric(1, "config_revision") == Some(2.0));
+    site.alarm_after(&past);
+}
+
+#[test]
+fn keys_are_rotated_by_apply_or_by_restarting_one_server_at_a_time() {
+    let (mut site, past) = Site::with_history();
+    site.revise(|file| set_keys(file, 1..=20, &[0, 1]));
+    site.apply(0);
+    site.vantages.order(|orders| orders.generation = 1);
+    site.revise(|file| set_keys(file, 1..=20, &[1]));
+    for k in TRIO {
+        site.start(&[k]);
+        site.wait_until_reading(Status::Clear);
+    }
+    let past = site.alarm_after(&past);
+
+    // Whoever kept the old keys claims a flood.
+    site.vantages.order(|orders| (orders.generation, orders.flooded) = (0, true));
+    let refused = r#"reports_dropped_total{reason="unknown_key",by="server"}"#;
+    wait_for("the old keys to be refused", || site.metric(0, refused) > Some(400.0));
+    assert_eq!(site.history(0), past);
+}
+
+#[test]
+fn an_edit_without_a_new_revision_is_refused_by_apply_and_by_both_ends_of_a_link() {
+    let (mut site, _) = Site::with_history();
+    site.edit(|file| file.tolerated_liars = 0.2);
+    assert!(site.apply(2).contains("set revision = 2"));
+    site.start(&[2]);
+    TRIO.iter().for_each(|&k| site.wait_until_logged(k, "differs from this server's, but both say revision 1"));
+    wait_for("the metric", || site.metric(0, r#"link_conflict{peer="s2"}"#) == Some(1.0));
+    assert_eq!(site.status(2).unwrap().status, Status::Unknown);
+
+    site.edit(|file| file.revision = 2);
+    site.start(&[2]);
+    site.wait_until_reading(Status::Clear);
+    assert!(site.run("apply . --config reader.toml", 2).contains("admin token"));
+}
+
+#[test]
+fn a_server_that_is_started_twice_says_so() {
+    let (site, _) = Site::with_history();
+    assert!(site.run("server --config server-s0.toml", 2).contains("is in use"));
+}

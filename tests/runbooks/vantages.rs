@@ -1,0 +1,53 @@
+//! Stands in for vantages 1 to 20. Like real ones, they go on sending to the judges that they started with.
+
+use std::net::UdpSocket;
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::{Duration, SystemTime};
+
+use floodwatch_model::keys::SenderKey;
+use floodwatch_model::link::{Axis, LinkReport};
+use floodwatch_model::names::VantageId;
+use floodwatch_model::time::TICK;
+use floodwatch_model::wire::{self, Header, Kind};
+use floodwatch_setup::Deployment;
+
+#[derive(Clone, Copy, Default)]
+pub struct Orders {
+    pub flooded: bool,
+    /// Of the keys in use.
+    pub generation: u16,
+}
+
+/// They stop when this is dropped.
+pub struct Vantages(Arc<Mutex<Orders>>);
+
+impl Vantages {
+    pub fn start(deployment: &Deployment) -> Self {
+        let address = |judge| deployment.cluster().server(judge).unwrap().reports.listen();
+        let judges: Vec<_> = deployment.topology().cells()[0].judges.iter().map(address).collect();
+        let (own, secret) = (Arc::<Mutex<Orders>>::default(), deployment.fleet_secret().clone());
+        let (orders, socket) = (Arc::downgrade(&own), UdpSocket::bind("127.0.0.1:0").unwrap());
+        thread::spawn(move || {
+            for sequence in 0.. {
+                let Some(orders) = orders.upgrade().map(|orders| *orders.lock().unwrap()) else { return };
+                let (anomalous, scores) = if orders.flooded { (Axis::Syn.bit(), 0xf0) } else { (0, 0) };
+                let (kind, cell, stamp) = (Kind::Links, Default::default(), SystemTime::now().into());
+                let header = Header { kind, cell, stamp, sequence, is_urgent: false, asks_for_note: false };
+                for vantage in (1..=20).map(VantageId) {
+                    let key: SenderKey = secret.key(vantage, orders.generation).into();
+                    let report = |_| (Duration::ZERO, LinkReport::Voting { anomalous, scores });
+                    let mut buffer = [0; wire::MAX_LEN];
+                    let page = header.seal(&key, &mut buffer, |body| wire::links::write(body, &[vantage], report));
+                    judges.iter().for_each(|judge| _ = socket.send_to(page, judge));
+                }
+                thread::sleep(TICK);
+            }
+        });
+        Self(own)
+    }
+
+    pub fn order(&self, change: impl FnOnce(&mut Orders)) {
+        change(&mut self.0.lock().unwrap());
+    }
+}
