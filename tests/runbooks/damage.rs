@@ -103,7 +103,9 @@ fn show_and_backup_work_on_a_read_only_disk() {
     site.kill(&TRIO);
     nix::sched::unshare(nix::sched::CloneFlags::CLONE_NEWNS).unwrap();
     let data = site.data(0).display().to_string();
-    for arguments in ["--make-rprivate /".into(), format!("--bind {data} {data}"), format!("-o remount,ro,bind {data}")] {
+    for arguments in
+        ["--make-rprivate /".into(), format!("--bind {data} {data}"), format!("-o remount,ro,bind {data}")]
+    {
         crate::support::run("mount", &arguments);
     }
     assert!(site.ledger(0, "show", 0).contains(&format!("verdicts on this disk: {}", past.len())));

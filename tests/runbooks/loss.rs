@@ -94,7 +94,10 @@ fn a_backup_is_exported_and_brings_back_a_cluster_that_lost_everything() {
     assert_eq!(fs::read(site.path("b")).unwrap(), whole);
 
     let exported = site.run("ledger export b", 0);
-    assert_eq!(exported.lines().map(|line| serde_json::from_str(line).unwrap()).collect::<Vec<Verdict>>(), past);
+    assert_eq!(
+        exported.lines().map(|line| serde_json::from_str(line).unwrap()).collect::<Vec<Verdict>>(),
+        past
+    );
     let csv = site.run("ledger export b --csv --region r0", 0);
     assert!(csv.starts_with("region,seq,") && csv.lines().count() == past.len() + 1, "{csv}");
     fs::write(site.path("cut"), &whole[..whole.len() / 2]).unwrap();
@@ -115,7 +118,11 @@ fn with_no_disk_and_no_backup_left_an_operator_can_start_from_nothing() {
     site.wipe(&TRIO);
     site.ledger(1, "recover --from-nothing --accept-risk", 0);
     for name in ["ledger.redb", "log", "log/slots", "log/journal-a"] {
-        assert_eq!(fs::metadata(site.data(1).join(name)).unwrap().mode() & 0o077, 0, "others can read {name}");
+        assert_eq!(
+            fs::metadata(site.data(1).join(name)).unwrap().mode() & 0o077,
+            0,
+            "others can read {name}"
+        );
     }
     site.start(&TRIO);
     site.alarm_after(&[]);

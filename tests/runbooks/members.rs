@@ -90,7 +90,9 @@ fn growing_to_nine_servers_leaves_every_cell_a_judge() {
     let (mut site, past) = Site::with_history();
     let others: Vec<_> = (3..9).collect();
     site.edit(|file| {
-        file.servers.extend(others.iter().map(|&k| floodwatch_config::ServerEntry { member: false, ..server(k, "http") }));
+        file.servers.extend(
+            others.iter().map(|&k| floodwatch_config::ServerEntry { member: false, ..server(k, "http") }),
+        );
         file.cells[0].judges = ["s6", "s7", "s8"].map(|name| name.parse().unwrap()).into();
         file.revision += 1;
     });

@@ -13,7 +13,11 @@ const CALM: &str = r#"cell_vantages{region="r0",cell="c0",state="calm"}"#;
 
 fn set_keys(file: &mut ClusterFile, vantages: std::ops::RangeInclusive<u32>, generations: &[u16]) {
     file.keys.retain(|key| !vantages.contains(&key.vantage.0));
-    file.keys.extend(vantages.map(|id| KeyEntry { vantage: VantageId(id), generations: generations.into(), retired: false }));
+    file.keys.extend(vantages.map(|id| KeyEntry {
+        vantage: VantageId(id),
+        generations: generations.into(),
+        retired: false,
+    }));
 }
 
 #[test]
@@ -67,7 +71,8 @@ fn an_edit_without_a_new_revision_is_refused_by_apply_and_by_both_ends_of_a_link
     site.edit(|file| file.tolerated_liars = 0.2);
     assert!(site.apply(2).contains("set revision = 2"));
     site.start(&[2]);
-    TRIO.iter().for_each(|&k| site.wait_until_logged(k, "differs from this server's, but both say revision 1"));
+    TRIO.iter()
+        .for_each(|&k| site.wait_until_logged(k, "differs from this server's, but both say revision 1"));
     wait_for("the metric", || site.metric(0, r#"link_conflict{peer="s2"}"#) == Some(1.0));
     assert_eq!(site.status(2).unwrap().status, Status::Unknown);
 

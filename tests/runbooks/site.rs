@@ -28,7 +28,9 @@ pub struct Site {
 /// A member with addresses of its own. With https, the links between servers have TLS too.
 pub fn server(k: usize, scheme: &str) -> ServerEntry {
     let [reports, peer, api] = std::array::from_fn(|_| private_address());
-    let text = format!("name = 's{k}'\nmember = true\nreports = '{reports}'\npeer = '{peer}'\napi = '{scheme}://{api}'");
+    let text = format!(
+        "name = 's{k}'\nmember = true\nreports = '{reports}'\npeer = '{peer}'\napi = '{scheme}://{api}'"
+    );
     parse_toml(&text).unwrap()
 }
 
@@ -36,11 +38,16 @@ impl Site {
     /// Three members, written but not started.
     pub fn write(scheme: &str) -> Self {
         let cell = parse_toml("name = 'c0'\nregion = 'r0'\nvantages = '1-20'").unwrap();
-        let cluster = ClusterFile::new("floodwatch".parse().unwrap(), TRIO.map(|k| server(k, scheme)).into(), vec![cell]);
+        let cluster = ClusterFile::new(
+            "floodwatch".parse().unwrap(),
+            TRIO.map(|k| server(k, scheme)).into(),
+            vec![cell],
+        );
         let dir = tempfile::tempdir().unwrap();
         let deployment = Deployment::create(dir.path(), cluster).unwrap();
         deployment.write_all().unwrap();
-        let (admin, mut http) = (deployment.admin_file(), Client::builder().no_proxy().timeout(Duration::from_secs(60)));
+        let (admin, mut http) =
+            (deployment.admin_file(), Client::builder().no_proxy().timeout(Duration::from_secs(60)));
         if let Some(ca) = admin.ca {
             http = http.add_root_certificate(reqwest::Certificate::from_pem(ca.as_bytes()).unwrap());
         }
@@ -71,7 +78,9 @@ impl Site {
         for &k in servers {
             let api = cluster.server(&format!("s{k}").parse().unwrap()).unwrap().api.to_string();
             let log = File::create(self.path(&format!("s{k}.log"))).unwrap();
-            let process = Process::start(floodwatch(&self.dir, &format!("server --config server-s{k}.toml")).stderr(log));
+            let process = Process::start(
+                floodwatch(&self.dir, &format!("server --config server-s{k}.toml")).stderr(log),
+            );
             self.running.insert(k, (process, api));
         }
     }
@@ -128,13 +137,17 @@ impl Site {
     #[track_caller]
     pub fn wait_until_reading(&self, wanted: Status) {
         for &k in self.running.keys() {
-            wait_for(&format!("{wanted:?} on s{k}"), || self.status(k).is_some_and(|now| now.status == wanted));
+            wait_for(&format!("{wanted:?} on s{k}"), || {
+                self.status(k).is_some_and(|now| now.status == wanted)
+            });
         }
     }
 
     #[track_caller]
     pub fn wait_for_reason(&self, k: usize, text: &str) {
-        wait_for(text, || self.status(k).and_then(|status| status.reason).is_some_and(|why| why.contains(text)));
+        wait_for(text, || {
+            self.status(k).and_then(|status| status.reason).is_some_and(|why| why.contains(text))
+        });
     }
 
     #[track_caller]
@@ -173,7 +186,9 @@ impl Site {
         }
         let mut histories: Vec<_> = self.running.keys().map(|&k| self.history(k)).collect();
         histories.dedup();
-        assert!(histories.len() == 1 && histories[0].starts_with(past) && histories[0].len() >= past.len() + 2);
+        assert!(
+            histories.len() == 1 && histories[0].starts_with(past) && histories[0].len() >= past.len() + 2
+        );
         histories.remove(0)
     }
 
@@ -187,6 +202,9 @@ impl Site {
 impl Drop for Site {
     fn drop(&mut self) {
         self.running.clear();
-        (0..9).map(|k| (k, self.log(k))).filter(|(_, log)| !log.is_empty()).for_each(|(k, log)| eprintln!("--- s{k}\n{log}"));
+        (0..9)
+            .map(|k| (k, self.log(k)))
+            .filter(|(_, log)| !log.is_empty())
+            .for_each(|(k, log)| eprintln!("--- s{k}\n{log}"));
     }
 }

@@ -46,7 +46,10 @@ fn an_upgrade_waits_for_every_member_keeps_every_verdict_and_changes_no_old_file
     site.start(&[0]);
     site.alarm_after(&past);
     for k in TRIO {
-        assert!(fs::read(site.data(k).join("ledger.redb")).unwrap() == fs::read(fixture(&format!("s{k}.redb"))).unwrap());
+        assert!(
+            fs::read(site.data(k).join("ledger.redb")).unwrap()
+                == fs::read(fixture(&format!("s{k}.redb"))).unwrap()
+        );
     }
 }
 

@@ -38,7 +38,8 @@ impl Vantages {
                     let key: SenderKey = secret.key(vantage, orders.generation).into();
                     let report = |_| (Duration::ZERO, LinkReport::Voting { anomalous, scores });
                     let mut buffer = [0; wire::MAX_LEN];
-                    let page = header.seal(&key, &mut buffer, |body| wire::links::write(body, &[vantage], report));
+                    let page =
+                        header.seal(&key, &mut buffer, |body| wire::links::write(body, &[vantage], report));
                     judges.iter().for_each(|judge| _ = socket.send_to(page, judge));
                 }
                 thread::sleep(TICK);

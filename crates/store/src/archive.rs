@@ -17,8 +17,8 @@ use crate::table::Table;
 
 pub const FILES: [&str; 2] = ["slots", "places"];
 const CRC: usize = 4;
-/// The most slots in one read.
-pub const PAGE_SLOTS: u64 = 2048;
+/// Says how many places to read for a page. One of smaller slots is cut short.
+const SMALL_SLOT: usize = 64;
 
 pub struct Archive {
     slots: Blocks,
@@ -68,7 +68,8 @@ impl Archive {
 
     /// About a page from one end of `numbers`, in ascending order. A slot that cannot be read is none.
     pub fn page(&self, numbers: Range<u64>, how: Reading) -> Vec<Option<Slot>> {
-        let count = numbers.end.saturating_sub(numbers.start).min(PAGE_SLOTS);
+        let room = if let Reading::Only(bytes) = how { bytes.clamp(1, PAGE_BYTES) } else { PAGE_BYTES };
+        let count = numbers.end.saturating_sub(numbers.start).min(room.div_ceil(SMALL_SLOT) as u64);
         let mut first = if how == Reading::Backwards { numbers.end - count } else { numbers.start };
         if how == Reading::FromDisk {
             self.places.uncache(first, count as usize);
@@ -77,7 +78,7 @@ impl Archive {
             self.places.rows(first, count as usize).into_iter().map(|row| row.whole()).collect();
         let mut bytes = 0;
         let has_room = |place: &&Option<[u64; 2]>| {
-            let had_room = bytes < PAGE_BYTES as u64;
+            let had_room = bytes < room as u64;
             bytes += place.map_or(0, |[_, len]| len);
             had_room
         };
@@ -115,6 +116,8 @@ impl Archive {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Reading {
     Forwards,
+    /// Forwards, and no more than the slot that passes this many bytes.
+    Only(usize),
     Backwards,
     /// Forwards, and not from the kernel's cache.
     FromDisk,

@@ -3,7 +3,7 @@
 
 use std::ops::RangeInclusive;
 
-use floodwatch_log::{Gap, Link, Slot};
+use floodwatch_log::{Gap, Link, PAGE_BYTES, Slot};
 
 use crate::Store;
 use crate::archive::Reading;
@@ -43,10 +43,15 @@ impl Store {
 
     /// About a page of the slots after `after`. It is empty only at the head.
     pub fn slots(&self, after: u64) -> Result<Vec<Slot>> {
+        self.few_slots(after, PAGE_BYTES)
+    }
+
+    /// As [`Self::slots`], for a caller that may hold them for long. The last slot may pass the limit.
+    pub fn few_slots(&self, after: u64, bytes: usize) -> Result<Vec<Slot>> {
         if after >= self.head().number {
             return Ok(Vec::new());
         }
-        let page = self.read(after + 1..=u64::MAX, Reading::Forwards);
+        let page = self.read(after + 1..=u64::MAX, Reading::Only(bytes));
         if page.is_empty() { Err(StoreError::Incomplete) } else { Ok(page) }
     }
 

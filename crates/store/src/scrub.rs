@@ -2,7 +2,7 @@
 
 use floodwatch_model::names::RegionName;
 
-use crate::archive::{PAGE_SLOTS, Reading};
+use crate::archive::Reading;
 use crate::error::Result;
 use crate::index::{MARK, Mark};
 use crate::label::LABEL;
@@ -10,7 +10,7 @@ use crate::store::{CHECKPOINT, KEPT, LEDGER};
 use crate::table::{Row, Table};
 use crate::{Store, revisions};
 
-const PAGE_ROWS: u64 = 4 * PAGE_SLOTS;
+const PAGE_ROWS: u64 = 8192;
 
 /// One pass over what was indexed or written when it began.
 pub struct Scrub {

@@ -22,6 +22,8 @@ use super::access::LAST_EVENT_ID;
 use super::error::{Answer, Refusal};
 
 /// A chunk of events ends with the one that takes it past this.
+/// Read from the disk at a time. Each of thousands of slow replays may hold as much.
+const REPLAY_BYTES: usize = 8 << 10;
 const CHUNK_BYTES: usize = 16 << 10;
 
 #[derive(Deserialize, IntoParams)]
@@ -83,7 +85,7 @@ impl Follower {
             match step {
                 _ if !chunk.is_empty() => return Some(chunk),
                 Step::Load { after } => {
-                    let page = self.api.stored(move |store| store.slots(after)).await;
+                    let page = self.api.stored(move |store| store.few_slots(after, REPLAY_BYTES)).await;
                     self.subscriber.on_page(page.unwrap_or_default());
                 }
                 Step::Close => return None,

@@ -24,6 +24,8 @@ fn verdicts_and_attacks_are_found_at_once_and_after_a_restart() {
     let check = |store: &Store| {
         REGIONS.iter().for_each(|name| assert_eq!(history(store, name).unwrap(), expected(name, 301)));
         assert_eq!(store.verdicts(&region("r1"), 7, 2).unwrap(), expected("r1", 9)[7..]);
+        let few = store.few_slots(7, 1000).unwrap();
+        assert!((4..12).contains(&few.len()) && store.slots(7).unwrap().starts_with(&few));
         assert!(store.verdicts(&region("r9"), 0, 9).unwrap().is_empty());
         assert!(store.verdicts(&region("r0"), u64::MAX, 9).unwrap().is_empty());
 
