@@ -6,12 +6,32 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use floodwatch_config::{ClientFile, ServerConfig, VantageFile};
+use floodwatch_config::{ClientFile, CollectorFile, ServerConfig, VantageFile};
 use floodwatch_setup::Deployment;
 use tempfile::TempDir;
 
-const FOURTH_MEMBER: &str = "[[server]]\nname = 's3'\nmember = true\nreports = '127.0.0.1:7430'\n\
-    api = 'http://127.0.0.1:7431'\npeer = '127.0.0.1:7432'\n[[cell]]";
+const ROSTER: &str = "vantage,region,cell,name,exporter,agent,collectors
+1,eu,ams,edge1,198.51.100.1,,192.0.2.8:6343 192.0.2.9:6343
+2,eu,ams,edge2,198.51.100.2,10.0.0.2,192.0.2.8:6343 192.0.2.9:6343
+3,eu,fra,edge3,198.51.100.2,10.0.0.3,192.0.2.9:6343
+4,us,nyc,edge4,,,
+";
+const PREFIXES: &str = "prefix,customer,vantages,ceiling_bps\n203.0.113.0/24,acme,2-3,4G\n2001:db8::/32,,,\n";
+const WITH_COLLECTORS: &str = "init site --roster roster.csv --prefixes prefixes.csv";
+
+fn with_lists() -> TempDir {
+    let dir = TempDir::new().unwrap();
+    fs::write(dir.path().join("roster.csv"), ROSTER).unwrap();
+    fs::write(dir.path().join("prefixes.csv"), PREFIXES).unwrap();
+    dir
+}
+
+fn files_in(folder: &Path) -> Vec<String> {
+    let mut names: Vec<_> =
+        fs::read_dir(folder).unwrap().map(|file| file.unwrap().file_name().into_string().unwrap()).collect();
+    names.sort();
+    names
+}
 
 /// Standard output, or standard error after exit code 2.
 fn run(dir: &Path, arguments: &str) -> Result<String, String> {
@@ -51,12 +71,18 @@ fn real_hosts_get_tls_two_tokens_and_private_files() {
 
 #[test]
 fn check_names_the_key_and_the_fix() {
+    let member = |k| {
+        format!(
+            "[[server]]\nname = 's{k}'\nmember = true\nreports = '[::1]:{k}0'\napi = 'http://[::1]:{k}1'\npeer = '[::1]:{k}2'\n"
+        )
+    };
+    let more_members = [3, 4, 5].map(member).concat() + "[[cell]]";
     for (file, from, to, message) in [
         ("cluster.toml", "tolerated_liars", "tolerated_lies", "line 4"),
         ("cluster.toml", "= 0.25", "= 0.5", "tolerated_liars is 0.5: set it between"),
         ("cluster.toml", "= 0.25", "= nan", "tolerated_liars is NaN"),
         ("cluster.toml", "version = 1", "version = 2", "upgrade Floodwatch"),
-        ("cluster.toml", "[[cell]]", FOURTH_MEMBER, "4 servers have member = true"),
+        ("cluster.toml", "[[cell]]", &more_members, "6 servers have member = true"),
         ("cluster.toml", "1-6", "1-7", "vantage 7 is listed twice"),
         ("cluster.toml", "1-6", "1,000", "\"000\" is not a vantage's number"),
         ("cluster.toml", "1-6", "20-4000000000", "the limit is"),
@@ -115,9 +141,11 @@ fn an_update_issues_only_what_changed_and_keeps_local_settings() {
     edit(&server, |text| text.replace("data/s0", "elsewhere"));
     edit(&cluster, |text| text.replace("1-12", "1-14") + "[[key]]\nvantage = 3\ngenerations = [0, 1]\n");
     assert!(run(dir.path(), "check . --against old.toml").unwrap_err().contains("set it to 2"));
-    edit(&cluster, |text| text.replace("revision = 1", "revision = 2"));
-    run(dir.path(), "check . --against old.toml").unwrap();
+    edit(&cluster, |text| text + "# Rotated on Monday.\n");
     assert!(run(dir.path(), "init . --update").unwrap().contains("new or changed: 3, 13-14\n"));
+    assert!(run(dir.path(), "check . --against old.toml").unwrap().contains("this adds vantages: 13-14"));
+    assert!(fs::read_to_string(&cluster).unwrap().ends_with("# Rotated on Monday.\n"));
+    assert!(run(dir.path(), "init . --update").unwrap().contains("Wrote revision 2 "));
     assert_eq!(VantageFile::load(&dir.path().join("vantages/3.toml")).unwrap().key.generation, 1);
     assert_eq!(ServerConfig::load(&server).unwrap().data_dir, dir.path().join("elsewhere"));
 }
@@ -128,7 +156,137 @@ fn a_version_1_deployment_opens_with_the_same_keys_and_judges() {
     let deployment = Deployment::open(&dir).unwrap();
     let cell = &deployment.topology().cells()[0];
     let issued = VantageFile::load(&dir.join("vantages/1.toml")).unwrap();
-    assert_eq!(deployment.vantage_file(cell, &cell.roster[0]), Some(issued));
+    let file = deployment.vantage_file(cell, &cell.roster[0]).unwrap();
+    assert_eq!((file.key, file.judges), (issued.key, issued.judges));
     assert_eq!(deployment.reader_file(), ClientFile::load(&dir.join("reader.toml")).unwrap());
     assert_eq!(&ServerConfig::load(&dir.join("server-s0.toml")).unwrap().topology, deployment.topology());
+}
+
+#[test]
+fn a_roster_with_collectors_gives_each_its_file_and_needs_a_choice_of_liars() {
+    let (dir, hosts) = (with_lists(), "--hosts a.test,b.test,c.test,d.test,e.test,f.test,g.test");
+    let site = dir.path().join("site");
+    assert!(run(dir.path(), WITH_COLLECTORS).unwrap_err().contains("--max-liars 1") && !site.exists());
+    run(dir.path(), &format!("{WITH_COLLECTORS} {hosts} --max-liars 1")).unwrap();
+    assert_eq!(files_in(&site.join("collectors")), ["192.0.2.8-6343.toml", "192.0.2.9-6343.toml"]);
+    assert_eq!(files_in(&site.join("vantages")), ["4.toml"]);
+    let [first, second] =
+        [8, 9].map(|k| CollectorFile::load(&site.join(format!("collectors/192.0.2.{k}-6343.toml"))).unwrap());
+    assert!(first.key != second.key && first.state != second.state);
+    let [ams, fra] = &second.cells[..] else { panic!("{second:?}") };
+    assert_eq!((ams.roster, ams.routers.len(), fra.routers[0].name.as_deref()), (2, 2, Some("edge3")));
+    assert_eq!(ams.judges, fra.judges, "a guard joins them");
+    let topology = ServerConfig::load(&site.join("server-s0.toml")).unwrap().topology;
+    assert_eq!((&second.prefixes, second.tolerance.most), (topology.prefixes(), Some(1)));
+    assert_eq!(second.prefixes.prefixes[0].limits.ceiling_bps, Some(4_000_000_000));
+    assert!(second.tunnel_ends.contains(&"10.0.0.2/31".parse().unwrap()));
+}
+
+#[test]
+fn a_list_that_contradicts_the_roster_is_refused_and_changes_nothing() {
+    for (file, from, to, message) in [
+        ("prefixes.csv", "2-3", "3-4", "a guard of 203.0.113.0/24 has routers in both eu and us"),
+        ("prefixes.csv", "2-3", "2 7", "names vantage 7, which is in no cell"),
+        (
+            "roster.csv",
+            "10.0.0.3",
+            "",
+            "vantages 3 and 2 reach the collector at 192.0.2.9:6343 from one exporter",
+        ),
+        ("roster.csv", "edge2", "\"edge2", "line 3: a quote is not closed"),
+    ] {
+        let dir = with_lists();
+        run(dir.path(), &format!("{WITH_COLLECTORS} --max-liars 1")).unwrap();
+        let before = fs::read(dir.path().join("site/cluster.toml")).unwrap();
+        edit(&dir.path().join(file), |text| text.replace(from, to));
+        let error = run(dir.path(), &format!("{WITH_COLLECTORS} --update")).unwrap_err();
+        assert!(error.contains(message), "{error}");
+        assert_eq!(fs::read(dir.path().join("site/cluster.toml")).unwrap(), before);
+    }
+}
+
+#[test]
+fn an_update_says_all_that_it_removes() {
+    let dir = with_lists();
+    run(dir.path(), &format!("{WITH_COLLECTORS} --max-liars 1")).unwrap();
+    fs::write(dir.path().join("site/collectors/192.0.2.8-6343.state"), "learned").unwrap();
+    edit(&dir.path().join("roster.csv"), |text| {
+        text.replace("192.0.2.8:6343 ", "").replace("4,us,nyc,edge4,,,", "")
+    });
+    fs::write(dir.path().join("prefixes.csv"), "prefix,customer\n203.0.113.0/24,acme\n").unwrap();
+    let said = run(dir.path(), &format!("{WITH_COLLECTORS} --update")).unwrap();
+    assert_eq!(
+        Vec::from_iter(said.lines().filter_map(|line| line.strip_prefix("This update removes "))),
+        [
+            "regions: us",
+            "cells: nyc",
+            "vantages: 4",
+            "collectors: 192.0.2.8:6343",
+            "a collector of vantages: 1-2",
+            "prefixes: 2001:db8::/32",
+            "a guard of: 203.0.113.0/24",
+            "a floor or ceiling of: 203.0.113.0/24",
+        ]
+    );
+    assert_eq!(
+        files_in(&dir.path().join("site/collectors")),
+        ["192.0.2.8-6343.state", "192.0.2.9-6343.toml"]
+    );
+    assert!(files_in(&dir.path().join("site/vantages")).is_empty());
+}
+
+#[test]
+fn check_says_what_the_liars_cost_and_whom_it_trusts_alone() {
+    let dir = deployment("--vantages 100");
+    let prefixes =
+        "prefix,vantages,exempt\n10.1.0.0/16,1-2,\n10.2.0.0/16,2,\n10.3.0.0/16,3-6,\n10.4.0.0/16,9,yes\n";
+    fs::write(dir.path().join("prefixes.csv"), prefixes).unwrap();
+    assert!(
+        run(dir.path(), "init . --update --prefixes prefixes.csv")
+            .unwrap()
+            .contains("through 26 routers or more")
+    );
+    let said = run(dir.path(), "check .").unwrap();
+    assert!(
+        said.ends_with("word: 2.\n  vantages 2: 10.1.0.0/16, 10.2.0.0/16\n  vantages 1: 10.1.0.0/16\n"),
+        "{said}"
+    );
+    run(dir.path(), "init . --update --max-liars 0").unwrap();
+    assert!(run(dir.path(), "check .").unwrap().contains("vantages 1-100: any protected address"));
+}
+
+#[test]
+fn new_servers_leave_each_cell_a_judge_and_get_no_founding_token() {
+    let dir = deployment("--regions 64 --vantages 640");
+    let server = |k| {
+        format!(
+            "[[server]]\nname = 's{k}'\nreports = '[::1]:{k}0'\napi = 'http://[::1]:{k}1'\npeer = '[::1]:{k}2'\n"
+        )
+    };
+    edit(&dir.path().join("cluster.toml"), |text| text + &String::from_iter((3..9).map(server)));
+    let load = |k| ServerConfig::load(&dir.path().join(format!("server-s{k}.toml"))).unwrap();
+    load(0).spend_founding_token().unwrap();
+    assert!(run(dir.path(), "init . --update").unwrap().contains("this update pins cells"));
+    let config = load(0);
+    assert!(config.topology.cells().iter().all(|cell| cell.judges.iter().any(|judge| judge.as_str() < "s3")));
+    assert_eq!([0, 1, 3].map(|k| load(k).file.founding_token.is_some()), [false, true, false]);
+}
+
+#[test]
+fn check_refuses_an_api_certificate_that_readers_would() {
+    let dir = deployment("--hosts a.test,b.test,c.test");
+    let identity =
+        |k| ServerConfig::load(&dir.path().join(format!("server-s{k}.toml"))).unwrap().api_tls.unwrap();
+    let (own, other) = (identity(0), identity(1));
+    edit(&dir.path().join("server-s0.toml"), |text| {
+        text + "[api_certificate]\nchain = 'c.pem'\nkey = 'k.pem'\n"
+    });
+    let check = |chain: &str, key: &str| {
+        fs::write(dir.path().join("c.pem"), chain).unwrap();
+        fs::write(dir.path().join("k.pem"), key).unwrap();
+        run(dir.path(), "check .")
+    };
+    check(&own.chain, own.key.expose()).unwrap();
+    assert!(check(&own.chain, other.key.expose()).unwrap_err().contains("the key is not that of"));
+    assert!(check(&other.chain, other.key.expose()).unwrap_err().contains("not for a.test"));
 }

@@ -3,7 +3,7 @@
 use serde_json::Value;
 
 use crate::fake_cluster::{Mode, TOKEN};
-use crate::harness::{A, Bench, finish};
+use crate::harness::{A, B, Bench, finish};
 use crate::support::FLOODWATCH;
 
 #[test]
@@ -12,7 +12,11 @@ fn status_exits_by_the_worst_region() {
     assert_eq!(bench.run("status").code, 0);
     bench.cluster.attack("r1", &[A]);
     let table = bench.run("status");
-    assert!(table.code == 1 && table.out.contains("syn on 203.0.113.0/24, 1.2 Mpps"), "{}", table.out);
+    assert!(
+        table.code == 1 && table.out.contains("syn on 203.0.113.0/24 (acme [2J), 1.2 Mpps"),
+        "{}",
+        table.out
+    );
     assert_eq!(bench.run("status r0").code, 0);
 
     bench.cluster.world().drowning = true;
@@ -22,6 +26,39 @@ fn status_exits_by_the_worst_region() {
     assert_eq!(
         (unknown.code, &region["status"], &region["alarm_open"]),
         (1, &"unknown".into(), &true.into())
+    );
+}
+
+#[test]
+fn attacks_vantages_and_history_name_victims_and_routers() {
+    let bench = Bench::new();
+    bench.cluster.attack("r1", &[A]);
+    bench.cluster.attack("r1", &[B]);
+    let words = |command| {
+        bench
+            .run(command)
+            .out
+            .lines()
+            .map(|line| Vec::from_iter(line.split_whitespace()).join(" "))
+            .collect::<Vec<_>>()
+    };
+    let [_, row] = &words("attacks")[..] else { panic!("one attack is open") };
+    assert!(
+        row.starts_with("r1-3-1 198.51.100.0/24 acme [2J syn 1.2 Mpps, 500.0 Mbit/s")
+            && row.ends_with(" 2, edge1"),
+        "{row}"
+    );
+    assert_eq!(serde_json::from_str::<Value>(&bench.run("attacks --json").out).unwrap()["cursor"], "0.4");
+    assert_eq!(words("vantages"), ["VANTAGE NAME CELL STATE", "1 edge1 ams silent", "2 - ams silent"]);
+    let history = Vec::from_iter(
+        words("history r1 --last 1").iter().map(|line| line.split_once(' ').unwrap().1.to_owned()),
+    );
+    assert_eq!(
+        history,
+        [
+            "r1 #3 ATTACK r1-3-1 began: syn on 198.51.100.0/24 (acme [2J), 1.2 Mpps, 500.0 Mbit/s, 2 routers",
+            "r1 #3 r1-2-1 ended: 203.0.113.0/24, peak 1.2 Mpps, 500.0 Mbit/s",
+        ]
     );
 }
 

@@ -1,6 +1,6 @@
 //! Servers that speak the HTTP API from a ledger that the test writes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
@@ -12,11 +12,12 @@ use axum::response::sse::{Event, Sse};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router, body::Body};
+use floodwatch_model::attack::{Attack, AttackPage, Unconfirmed};
 use floodwatch_model::status::{RegionStatus, Status, Statuses, VerdictPage};
 use floodwatch_model::time::{Epoch, LEASE, UnixMs};
-use floodwatch_model::verdict::{Evidence, FloodKind, Ruling, Verdict};
+use floodwatch_model::verdict::{Began, Evidence, FloodKind, Ruling, Verdict};
 use futures_util::{StreamExt, stream};
-use serde_json::json;
+use serde_json::{from_value, json};
 use tokio::runtime::Runtime;
 use tokio::time::sleep;
 
@@ -32,6 +33,8 @@ pub enum Mode {
     Stalled,
     /// Has no quorum: everything is unknown.
     CutOff,
+    /// Has a quorum, but says that everything is unknown.
+    Unsure,
 }
 
 #[derive(Default)]
@@ -44,6 +47,11 @@ pub struct World {
     pub answers_break: [bool; 3],
     pub relearned: Vec<String>,
     pub last_epoch: u64,
+    pub identity: u32,
+    /// Listed in every region.
+    pub unconfirmed: Vec<Unconfirmed>,
+    /// If set, each answer and stream takes this long for a kilobyte.
+    pub pace: Option<Duration>,
 }
 
 type Server = (usize, Arc<Mutex<World>>);
@@ -77,6 +85,7 @@ impl FakeCluster {
         self.world.lock().unwrap()
     }
 
+    /// Afterwards exactly these victims are under attack in the region.
     pub fn attack(&self, region: &str, targets: &[&str]) {
         let targets = targets.iter().map(|target| target.parse().unwrap()).collect();
         let evidence =
@@ -97,14 +106,56 @@ impl World {
             .rfind(|verdict| verdict.region.as_str() == region)
             .map_or(1, |last| last.seq + 1);
         self.last_epoch = UnixMs::from(SystemTime::now()).epoch().0.max(self.last_epoch + 1);
-        let (region, epoch) = (region.parse().unwrap(), Epoch(self.last_epoch));
-        self.ledger.push(Verdict { region, seq, epoch, status, evidence });
+        let (epoch, open) = (Epoch(self.last_epoch), self.open());
+        let open: Vec<_> = open.iter().filter(|attack| attack.region.as_str() == region).collect();
+        let new = evidence
+            .targets
+            .iter()
+            .filter(|&&victim| open.iter().all(|attack| attack.victim != Some(victim)));
+        let began = new.zip(1..).map(|(victim, place)| {
+            json!({
+                "id": format!("{region}-{seq}-{place}"), "victim": victim, "customer": "acme\u{1b}[2J", "vectors": ["syn"],
+                "source_ports": [], "basis": "cell", "routers": 2, "entrances": [2, 1], "began_ms": epoch.start(),
+                "pps": evidence.pps, "bps": 500_000_000, "slow": false,
+            })
+        });
+        let over = open
+            .iter()
+            .filter(|attack| !attack.victim.is_some_and(|victim| evidence.targets.contains(&victim)));
+        let ended = over.map(|Attack { id, victim, pps, bps, .. }| {
+            json!({"id": id, "victim": victim, "ended_ms": epoch.start(), "peak_pps": pps, "peak_bps": bps})
+        });
+        let (began, ended) = (from_value(began.collect()).unwrap(), from_value(ended.collect()).unwrap());
+        self.ledger.push(Verdict {
+            began,
+            ended,
+            ..Verdict::plain(region.parse().unwrap(), seq, epoch, status, evidence)
+        });
+    }
+
+    /// Newest first.
+    pub fn open(&self) -> Vec<Attack> {
+        let ended: HashSet<_> =
+            self.ledger.iter().flat_map(|verdict| &verdict.ended).map(|end| &end.id).collect();
+        let began =
+            self.ledger.iter().flat_map(|verdict| &verdict.began).filter(|began| !ended.contains(&began.id));
+        let attack = |began: &Began| {
+            let mut attack = json!(began);
+            (attack["region"], attack["entrance_rates"]) = (json!(began.id.region), json!([]));
+            (attack["peak_pps"], attack["peak_bps"]) = (json!(began.pps), json!(began.bps));
+            from_value(attack).unwrap()
+        };
+        began.rev().map(attack).collect()
+    }
+
+    fn cursor(&self, position: usize) -> String {
+        format!("{}.{position}", self.identity)
     }
 
     fn statuses(&self, server: usize) -> Statuses {
         let now_ms = UnixMs::from(SystemTime::now());
         let confirmed = self.modes[server] != Mode::CutOff;
-        let known = confirmed && !self.drowning;
+        let known = confirmed && !self.drowning && self.modes[server] != Mode::Unsure;
         let heads: BTreeMap<_, _> = self.ledger.iter().map(|verdict| (&verdict.region, verdict)).collect();
         let regions = heads.into_values().map(|head| RegionStatus {
             region: head.region.clone(),
@@ -118,8 +169,9 @@ impl World {
             epoch: confirmed.then_some(head.epoch),
             alarm_open: confirmed.then_some(head.status == Ruling::Attack),
             valid_until_ms: known.then_some(now_ms + LEASE),
+            unconfirmed: self.unconfirmed.clone(),
         });
-        Statuses { regions: regions.collect(), now_ms }
+        Statuses { regions: regions.collect(), now_ms, ledger: Some(self.identity.to_string()) }
     }
 }
 
@@ -127,9 +179,15 @@ fn api(server: Server) -> Router {
     let statuses = async |State((index, world)): State<Server>| Json(world.lock().unwrap().statuses(index));
     let relearn =
         async |State((_, world)): State<Server>, Path(cell)| world.lock().unwrap().relearned.push(cell);
+    let vantage = |number, name: Option<&str>| json!({"vantage": number, "name": name, "region": "r1", "cell": "ams", "state": "silent"});
     Router::new()
         .route("/v1/regions", get(statuses))
         .route("/v1/regions/{region}/verdicts", get(history))
+        .route("/v1/attacks", get(open_attacks))
+        .route(
+            "/v1/vantages",
+            get(async move || Json(json!({"vantages": [vantage(1, Some("edge1")), vantage(2, None)]}))),
+        )
         .route("/v1/stream", get(events))
         .route("/v1/admin/cells/{cell}/relearn", post(relearn))
         .route("/v1/admin/backup", post(backup))
@@ -145,8 +203,33 @@ async fn gate(State((index, world)): State<Server>, request: Request, next: Next
     match mode {
         Mode::Down => StatusCode::SERVICE_UNAVAILABLE.into_response(),
         Mode::Stalled => std::future::pending().await,
-        Mode::Up | Mode::CutOff => next.run(request).await,
+        Mode::Up | Mode::CutOff | Mode::Unsure => next.run(request).await.map(|body| paced(body, world)),
     }
+}
+
+fn paced(body: Body, world: Arc<Mutex<World>>) -> Body {
+    let pieces = body.into_data_stream().flat_map(|chunk| match chunk {
+        Ok(bytes) => {
+            stream::iter(bytes.chunks(1000).map(|piece| Ok(bytes.slice_ref(piece))).collect::<Vec<_>>())
+        }
+        Err(error) => stream::iter(vec![Err(error)]),
+    });
+    Body::from_stream(pieces.then(move |piece| {
+        let pace =
+            world.lock().unwrap().pace.zip(piece.as_ref().ok()).map(|(pace, p)| pace * p.len() as u32 / 1000);
+        async move {
+            if let Some(pace) = pace {
+                sleep(pace).await;
+            }
+            piece
+        }
+    }))
+}
+
+async fn open_attacks(State((index, world)): State<Server>) -> Result<Json<AttackPage>, StatusCode> {
+    let world = world.lock().unwrap();
+    let page = AttackPage { attacks: world.open(), cursor: world.cursor(world.ledger.len()), next: None };
+    if world.modes[index] == Mode::CutOff { Err(StatusCode::SERVICE_UNAVAILABLE) } else { Ok(Json(page)) }
 }
 
 /// Pages are short, as they may be.
@@ -163,23 +246,26 @@ async fn history(
 
 /// The cursor is a position in the ledger.
 async fn events(State((index, world)): State<Server>, headers: HeaderMap) -> Response {
-    let end = world.lock().unwrap().ledger.len();
-    let start = headers.get("last-event-id").map_or(end, |id| id.to_str().unwrap().parse().unwrap());
-    if start > end {
+    let (identity, end) = world.lock().map(|world| (world.identity, world.ledger.len())).unwrap();
+    let position = |id: &str| id.strip_prefix(&format!("{identity}."))?.parse().ok();
+    let start = headers.get("last-event-id").map_or(Some(end), |id| position(id.to_str().unwrap()));
+    let Some(start) = start.filter(|&start| start <= end) else {
         return StatusCode::CONFLICT.into_response();
-    }
+    };
     let batches = stream::unfold((world, start), move |(shared, mut sent)| async move {
         sleep(Duration::from_millis(10)).await;
         let mut batch = Vec::new();
         let world = shared.lock().unwrap();
-        let mode = Some(world.modes[index]).filter(|&mode| mode != Mode::Down)?;
-        for verdict in world.ledger.get(sent..)?.iter().filter(|_| mode == Mode::Up) {
+        let mode =
+            Some(world.modes[index]).filter(|&mode| mode != Mode::Down && world.identity == identity)?;
+        for verdict in world.ledger.get(sent..)?.iter().filter(|_| [Mode::Up, Mode::Unsure].contains(&mode)) {
             sent += 1;
-            batch.push(Event::default().event("verdict").id(sent.to_string()).json_data(verdict));
+            batch.push(Event::default().event("verdict").id(world.cursor(sent)).json_data(verdict));
         }
         if mode != Mode::Stalled {
-            batch
-                .push(Event::default().event("status").id(sent.to_string()).json_data(world.statuses(index)));
+            batch.push(
+                Event::default().event("status").id(world.cursor(sent)).json_data(world.statuses(index)),
+            );
         }
         drop(world);
         Some((stream::iter(batch), (shared, sent)))

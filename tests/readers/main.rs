@@ -1,6 +1,7 @@
 //! The reading commands and the controller, run as processes against servers that a test scripts.
 
 mod alertmanager;
+mod attack_feed;
 mod bgp;
 mod commands;
 mod controller;

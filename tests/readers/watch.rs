@@ -1,9 +1,12 @@
 //! `watch`, while servers fail.
 
+use std::time::Duration;
+
 use axum::Router;
 use axum::http::{HeaderMap, StatusCode};
 use axum::routing::get;
 use floodwatch_client::{Client, Follower};
+use floodwatch_model::attack::Unconfirmed;
 use serde_json::Value;
 
 use crate::fake_cluster::Mode;
@@ -32,9 +35,9 @@ fn moves_on_from_dead_stalled_and_cut_off_servers_and_misses_nothing() {
     let _watch = bench.spawn("watch", &mut bench.command(FLOODWATCH, "watch --json"));
     until_r0_reads(&bench, "clear", 1);
     let mut seq = 1;
-    for (round, fault) in [Mode::Down, Mode::Stalled, Mode::CutOff].into_iter().enumerate() {
+    for (round, fault) in [Mode::Down, Mode::Stalled, Mode::CutOff, Mode::Unsure].into_iter().enumerate() {
         let mut modes = [fault; 3];
-        modes[2 - round] = Mode::Up;
+        modes[2 - round % 3] = Mode::Up;
         bench.cluster.world().modes = modes;
         bench.cluster.attack("r0", &[A]);
         bench.cluster.clear("r0");
@@ -46,6 +49,36 @@ fn moves_on_from_dead_stalled_and_cut_off_servers_and_misses_nothing() {
     bench.until("the last verdict is printed", || seqs("verdict").last() == Some(&seq));
     assert_eq!(seqs("verdict"), Vec::from_iter(1..=seq));
     assert!(seqs("status").is_sorted() && seqs("restored").is_empty());
+}
+
+#[test]
+fn finds_the_one_server_that_does_not_say_unknown() {
+    let bench = Bench::new();
+    bench.cluster.world().modes = [Mode::Unsure, Mode::Unsure, Mode::Up];
+    let _watch = bench.spawn("watch", &mut bench.command(FLOODWATCH, "watch --json"));
+    until_r0_reads(&bench, "clear", 1);
+}
+
+#[test]
+fn prints_an_unconfirmed_flood_though_the_status_stays() {
+    let bench = Bench::new();
+    let _watch = bench.spawn("watch", &mut bench.command(FLOODWATCH, "watch"));
+    bench.until("r0 is clear", || bench.read("watch.out").contains("r0 reads clear\n"));
+    bench.cluster.world().unconfirmed =
+        vec![Unconfirmed { victim: A.parse().unwrap(), vantages: 1, bps: 2000 }];
+    let line = "r0 reads clear? UNCONFIRMED flood on 203.0.113.0/24, 2.0 kbit/s at 1 router\n";
+    bench.until("it is printed", || bench.read("watch.out").contains(line));
+}
+
+#[test]
+fn an_event_that_takes_seconds_on_a_slow_link_still_arrives() {
+    let bench = Bench::new();
+    let _watch = bench.spawn("watch", &mut bench.command(FLOODWATCH, "watch --json"));
+    until_r0_reads(&bench, "clear", 1);
+    bench.cluster.world().pace = Some(Duration::from_millis(250));
+    let victims = Vec::from_iter((0..100).map(|k| format!("10.0.{k}.0/24")));
+    bench.cluster.attack("r0", &Vec::from_iter(victims.iter().map(String::as_str)));
+    bench.until("it is printed", || lines_of_r0(&bench, "verdict").len() == 2);
 }
 
 #[test]

@@ -81,3 +81,45 @@ fn authority_params(name: &str) -> CertificateParams {
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     params
 }
+
+#[cfg(test)]
+mod tests {
+    use floodwatch_daemon::certificate::{certificates, provider};
+    use rustls::RootCertStore;
+    use rustls::client::WebPkiServerVerifier;
+    use rustls::client::danger::ServerCertVerifier;
+    use rustls::pki_types::UnixTime;
+
+    use super::*;
+    use crate::layout::{entries, on_hosts, parse_host};
+
+    fn server(host: &str) -> ServerEntry {
+        entries(on_hosts(&[parse_host(host).unwrap()], 7400).unwrap(), 1).unwrap().remove(0)
+    }
+
+    #[test]
+    fn a_stolen_key_can_sign_no_other_name_that_a_browser_takes() {
+        let authority = Authority::new(&"test".parse().unwrap()).unwrap();
+        let hosts = ["a.test", "192.0.2.1", "2001:db8::1", "bank.test", "192.0.2.2"];
+        for own in &hosts[..3] {
+            let mut roots = RootCertStore::empty();
+            roots.add_parsable_certificates(
+                certificates(authority.for_browsers(&[server(own)]).unwrap().as_bytes()).unwrap(),
+            );
+            let browser =
+                WebPkiServerVerifier::builder_with_provider(roots.into(), provider()).build().unwrap();
+            for host in hosts {
+                let chain =
+                    certificates(authority.issue(&server(host)).unwrap().identity.chain.as_bytes()).unwrap();
+                let taken = browser.verify_server_cert(
+                    &chain[0],
+                    &[],
+                    &host.try_into().unwrap(),
+                    &[],
+                    UnixTime::now(),
+                );
+                assert_eq!(taken.is_ok(), host == *own, "{host} under {own}: {taken:?}");
+            }
+        }
+    }
+}
