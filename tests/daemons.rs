@@ -128,12 +128,10 @@ fn sighup_loads_a_renewed_certificate_and_keeps_the_old_over_a_broken_one() {
     let [dir, renewal] = [(); 2].map(|()| write("https", api));
     let [old, new] = [&dir, &renewal].map(|dir| {
         let ca = reqwest::Certificate::from_pem(&fs::read(dir.path().join("ca.pem")).unwrap()).unwrap();
-        let client = reqwest::blocking::Client::builder()
-            .no_proxy()
-            .pool_max_idle_per_host(0)
-            .add_root_certificate(ca);
-        let client = client.build().unwrap();
-        move || client.get(format!("https://{api}/healthz")).send().is_ok()
+        // A new client each time, so that no session is resumed.
+        let client =
+            move || reqwest::blocking::Client::builder().no_proxy().add_root_certificate(ca.clone()).build();
+        move || client().unwrap().get(format!("https://{api}/healthz")).send().is_ok()
     });
     let server = Server::start(dir, api, None);
     assert!(old() && !new());

@@ -7,6 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use floodwatch_config::{ClientFile, CollectorFile, ServerConfig, VantageFile};
+use floodwatch_model::topology::Cell;
 use floodwatch_setup::Deployment;
 use tempfile::TempDir;
 
@@ -256,7 +257,7 @@ fn check_says_what_the_liars_cost_and_whom_it_trusts_alone() {
 }
 
 #[test]
-fn new_servers_leave_each_cell_a_judge_and_get_no_founding_token() {
+fn new_servers_get_no_founding_token_and_take_over_one_judge_at_a_time() {
     let dir = deployment("--regions 64 --vantages 640");
     let server = |k| {
         format!(
@@ -266,9 +267,12 @@ fn new_servers_leave_each_cell_a_judge_and_get_no_founding_token() {
     edit(&dir.path().join("cluster.toml"), |text| text + &String::from_iter((3..9).map(server)));
     let load = |k| ServerConfig::load(&dir.path().join(format!("server-s{k}.toml"))).unwrap();
     load(0).spend_founding_token().unwrap();
-    assert!(run(dir.path(), "init . --update").unwrap().contains("this update pins cells"));
-    let config = load(0);
-    assert!(config.topology.cells().iter().all(|cell| cell.judges.iter().any(|judge| judge.as_str() < "s3")));
+    let fewest_kept = |options: &str| {
+        run(dir.path(), &format!("init . --update{options}")).unwrap();
+        let kept = |cell: &Cell| cell.judges.iter().filter(|judge| judge.as_str() < "s3").count();
+        load(0).topology.cells().iter().map(kept).min().unwrap()
+    };
+    assert_eq!(["", " --rebalance", "", " --rebalance", " --rebalance"].map(fewest_kept), [3, 2, 2, 1, 0]);
     assert_eq!([0, 1, 3].map(|k| load(k).file.founding_token.is_some()), [false, true, false]);
 }
 

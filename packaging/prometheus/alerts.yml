@@ -1,5 +1,5 @@
-# Alert rules for servers scraped under job="floodwatch". They watch the watcher: a scrape is far too
-# slow to act on a flood, which is the controller's job.
+# Alert rules for servers scraped under job="floodwatch", and collectors under job="floodwatch-collector". They
+# watch the watcher: a scrape is far too slow to act on a flood, which is the controller's job.
 #
 # If a scrape target has a `region` label of its own, Prometheus renames Floodwatch's to `exported_region`.
 # Each `label_replace` puts it back.
@@ -129,3 +129,32 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is at its limit of connections on the {{ $labels.port }} port"
+      - alert: FloodwatchDiskDamaged
+        expr: increase(floodwatch_disk_damage_found_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found damage in its ledger: check its disk, and see docs/runbooks.md#damage"
+      - alert: FloodwatchHistoryIncomplete
+        expr: floodwatch_disk_slots_missing > 0 and delta(floodwatch_disk_slots_missing[15m]) >= 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks history that no peer is supplying: see docs/runbooks.md#damage"
+      - alert: FloodwatchCollectorDown
+        expr: up{job="floodwatch-collector"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Collector {{ $labels.instance }} cannot be scraped: if it is down, its routers rely on their other one"
+      - alert: FloodwatchCollectorUnheard
+        expr: floodwatch_collector_judge_up == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Collector {{ $labels.instance }} gets no answer from the judge at {{ $labels.judge }}: its log says what to check"
+      - alert: FloodwatchCollectorRefusesDatagrams
+        expr: rate(floodwatch_collector_datagrams_refused_total[5m]) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Collector {{ $labels.instance }} refuses datagrams ({{ $labels.reason }}): its log names the exporters"

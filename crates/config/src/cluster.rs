@@ -39,6 +39,9 @@ pub struct ClusterFile {
     pub servers: Vec<ServerEntry>,
     #[serde(rename = "cell")]
     pub cells: Vec<CellEntry>,
+    /// The judges that `init --update` has kept for cells that are not pinned, where placement would move them.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub kept_judges: BTreeMap<CellName, Vec<ServerName>>,
     #[serde(rename = "key", default, skip_serializing_if = "Vec::is_empty")]
     pub keys: Vec<KeyEntry>,
     #[serde(rename = "collector", default, skip_serializing_if = "Vec::is_empty")]
@@ -182,6 +185,7 @@ impl ClusterFile {
             tunnel_ends: Vec::new(),
             servers,
             cells,
+            kept_judges: BTreeMap::new(),
             keys: Vec::new(),
             collectors: Vec::new(),
             routers: Vec::new(),
@@ -273,6 +277,13 @@ impl ClusterFile {
         Ok(())
     }
 
+    fn judges_of(&self, entry: &CellEntry) -> Vec<ServerName> {
+        let kept = self.kept_judges.get(&entry.name).filter(|_| entry.judges.is_empty());
+        kept.filter(|kept| kept.iter().all(|judge| self.server(judge).is_ok()))
+            .unwrap_or(&entry.judges)
+            .clone()
+    }
+
     fn seated_cells(&self) -> Result<Vec<Cell>> {
         let count: u64 = self.cells.iter().map(|cell| cell.vantages.count()).sum();
         ensure!(count <= MAX_VANTAGES as u64, "the cells list {count} vantages: the limit is {MAX_VANTAGES}");
@@ -306,7 +317,7 @@ impl ClusterFile {
                 name: entry.name.clone(),
                 region: entry.region.clone(),
                 roster: entry.vantages.iter().map(&mut seat).collect(),
-                judges: entry.judges.clone(),
+                judges: self.judges_of(entry),
             })
             .collect();
         if let Some(vantage) = routers.keys().next() {

@@ -6,7 +6,7 @@ use std::fmt::Display;
 use floodwatch_config::VantageIds;
 use floodwatch_model::groups::{Limits, Prefix};
 use floodwatch_model::names::{VantageId, list};
-use floodwatch_model::topology::{Seat, Topology};
+use floodwatch_model::topology::{Cell, Seat, Topology};
 
 /// A line names this many things, and counts the rest.
 const NAMED: usize = 12;
@@ -55,6 +55,13 @@ pub fn changes(old: &Topology, new: &Topology) -> Vec<String> {
     let has_moved = |&v: &VantageId| old.seat(v).zip(new.seat(v)).is_some_and(|(a, b)| a.0.name != b.0.name);
     let moved = ranges(seats(new).map(|seat| seat.vantage).filter(has_moved));
     lines.extend((!moved.is_empty()).then(|| format!("moves to another cell: vantages {}", some_of(&moved))));
+    let judges: BTreeMap<_, _> = old.cells().iter().map(|cell| (&cell.name, &cell.judges)).collect();
+    let is_rejudged =
+        |cell: &&Cell| judges.get(&cell.name).is_some_and(|had| !cell.judges.iter().all(|j| had.contains(j)));
+    let rejudged: Vec<_> = new.cells().iter().filter(is_rejudged).map(|cell| &cell.name).collect();
+    lines.extend(
+        (!rejudged.is_empty()).then(|| format!("changes the judges of cells: {}", some_of(&rejudged))),
+    );
     if old.prefixes().is_empty() && !new.prefixes().is_empty() {
         lines.push("removes the protection of every address outside the new prefix list".into());
     }

@@ -1,6 +1,6 @@
 //! A deployment's folder: `cluster.toml` and `secrets.toml`, and the files that are issued from them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -9,13 +9,14 @@ use floodwatch_config::{
     read_text, read_toml, replace, replace_durably, write_toml,
 };
 use floodwatch_model::keys::FleetSecret;
-use floodwatch_model::names::{CellName, ServerName};
+use floodwatch_model::names::ServerName;
 use floodwatch_model::topology::Topology;
 use floodwatch_model::wire::budget::Budget;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use crate::authority::Authority;
+use crate::judges;
 
 pub(crate) const CLUSTER: &str = "cluster.toml";
 /// The revision from which the files were last issued, against which an edit of `cluster.toml` is read.
@@ -49,8 +50,6 @@ pub struct Revised {
     pub deployment: Deployment,
     /// The revision that was last issued.
     pub before: Topology,
-    /// Cells that were pinned, so that each keeps a judge.
-    pub pinned: Vec<CellName>,
 }
 
 impl Deployment {
@@ -101,7 +100,7 @@ impl Deployment {
 
     /// Makes the next revision from `cluster.toml`, as its operator may have edited it, and `change`. If that
     /// is not valid, nothing is written.
-    pub fn revise(dir: &Path, change: impl FnOnce(&mut ClusterFile)) -> Result<Revised> {
+    pub fn revise(dir: &Path, rebalance: bool, change: impl FnOnce(&mut ClusterFile)) -> Result<Revised> {
         let (path, record) = (dir.join(CLUSTER), dir.join(ISSUED));
         let in_file = || format!("in {}", path.display());
         let edited: ClusterFile = read_toml(&path)?;
@@ -111,7 +110,7 @@ impl Deployment {
         let issued = if record.exists() { read_toml(&record)? } else { edited.clone() };
         let before = issued.topology().with_context(in_file)?;
         ensure!(cluster.name == issued.name, "name was \"{}\", and cannot change: put it back", issued.name);
-        let pinned = keep_a_judge(&before, &mut cluster).with_context(in_file)?;
+        judges::keep(&before, &mut cluster, rebalance).with_context(in_file)?;
         if cluster != issued {
             cluster.revision = cluster.revision.max(issued.revision + 1);
         }
@@ -123,7 +122,7 @@ impl Deployment {
             replace_durably(&path, with_revision(read_text(&path)?, cluster.revision)?.as_bytes())?;
         }
         replace_durably(&record, text.as_bytes())?;
-        Ok(Revised { deployment, before, pinned })
+        Ok(Revised { deployment, before })
     }
 
     /// Issues every file.
@@ -213,37 +212,6 @@ impl Deployment {
         }
         write_toml(&self.reader_path(), &self.reader_file())?;
         write_toml(&self.admin_path(), &self.admin_file())
-    }
-}
-
-/// A running collector sends to the judges in the file that it has. So that one of them still listens, a
-/// cell that placement would move off all of them is pinned, with one in place of its last new judge.
-fn keep_a_judge(before: &Topology, cluster: &mut ClusterFile) -> Result<Vec<CellName>> {
-    let old: BTreeMap<_, _> = before.cells().iter().map(|cell| (&cell.name, &cell.judges)).collect();
-    let mut pinned = Vec::new();
-    // Pins shift the loads, and so may move other cells. Each round pins at least one more.
-    loop {
-        let (placed, so_far) = (cluster.topology()?, pinned.len());
-        // Cells that a guard joins follow a pin on any one of them.
-        let mut tied: BTreeSet<_> = (cluster.cells.iter().zip(placed.joined()))
-            .filter_map(|(entry, group)| (!entry.judges.is_empty()).then_some(group))
-            .collect();
-        for ((entry, cell), group) in cluster.cells.iter_mut().zip(placed.cells()).zip(placed.joined()) {
-            let had = old.get(&cell.name).map_or(&[][..], |judges| judges);
-            let survivor =
-                had.iter().find(|&judge| placed.servers().iter().any(|server| server.name == *judge));
-            if let Some(survivor) = survivor
-                && !had.iter().any(|judge| cell.judges.contains(judge))
-                && tied.insert(group)
-            {
-                entry.judges =
-                    [&cell.judges[..cell.judges.len() - 1], std::slice::from_ref(survivor)].concat();
-                pinned.push(cell.name.clone());
-            }
-        }
-        if pinned.len() == so_far {
-            return Ok(pinned);
-        }
     }
 }
 

@@ -26,6 +26,9 @@ pub struct Args {
     /// Make the next revision from the folder's cluster.toml and these options, with the same secrets
     #[arg(long, conflicts_with_all = ["name", "hosts", "servers", "regions", "vantages", "base_port"])]
     update: bool,
+    /// Move one judge of each cell to where the load is better shared. Its collectors then need their new files
+    #[arg(long, requires = "update")]
+    rebalance: bool,
     /// The cluster's name
     #[arg(long, default_value = "floodwatch")]
     name: ClusterName,
@@ -75,12 +78,15 @@ pub fn run(args: &Args) -> Result<()> {
     // Printed last, so that a closed pipe cannot leave the folder half written.
     let mut said = Vec::new();
     let deployment = if args.update {
-        let Revised { deployment, before, pinned } = Deployment::revise(&args.dir, change)?;
+        let Revised { deployment, before } = Deployment::revise(&args.dir, args.rebalance, change)?;
         for line in changes(&before, deployment.topology()) {
             writeln!(said, "This update {line}")?;
         }
-        if !pinned.is_empty() {
-            writeln!(said, "So that each keeps a judge, this update pins cells: {}", some_of(&pinned))?;
+        if !deployment.cluster().kept_judges.is_empty() {
+            writeln!(
+                said,
+                "Cells keep judges that placement would move: --rebalance moves one of each cell's."
+            )?;
         }
         deployment
     } else {

@@ -10,6 +10,7 @@ mod check;
 pub mod cli;
 mod deployment;
 mod init;
+mod judges;
 pub mod layout;
 mod prefixes;
 mod roster;
