@@ -7,15 +7,22 @@ use std::process::Command;
 use std::time::Duration;
 
 use floodwatch_config::{ClusterFile, ServerFile, parse_toml, read_toml, write_toml};
+use floodwatch_log::LedgerId;
+use floodwatch_model::attack::Basis;
 use floodwatch_model::status::{RegionStatus, Status, Statuses};
-use floodwatch_model::verdict::Verdict;
+use floodwatch_model::time::Epoch;
+use floodwatch_model::verdict::{Ruling, Verdict};
+use floodwatch_record::{Begin, Change, End, Entry, Key, Profile, Record};
 use floodwatch_setup::Deployment;
+use floodwatch_store::{Folder, Founding, Store, Upkeep};
 use reqwest::blocking::{Client, RequestBuilder};
 use tempfile::TempDir;
 
 use crate::support::{FLOODWATCH, Process, private_address, wait_for};
 
 pub const SERVERS: std::ops::Range<usize> = 0..3;
+/// The identity of a ledger that was preloaded.
+pub const PRELOADED: LedgerId = LedgerId([1; 16]);
 
 pub struct Cluster {
     pub deployment: Deployment,
@@ -36,6 +43,33 @@ fn layout(scheme: &str) -> ClusterFile {
         .map(|(k, vantages)| format!("[[cell]]\nname = 'c{k}'\nregion = 'r{k}'\nvantages = '{vantages}'\n"));
     parse_toml(&format!("name = 'test'\nrevision = 1\n{}{}", servers.collect::<String>(), cells.concat()))
         .unwrap()
+}
+
+fn made_up(seq: u64) -> Record {
+    let (victim, profile, at) =
+        (Some("192.0.2.1/32".parse().unwrap()), Profile::default(), Epoch(seq).start());
+    let mut record = Record::migrated(&Verdict::plain(
+        "r0".parse().unwrap(),
+        seq,
+        Epoch(seq),
+        Ruling::Clear,
+        Default::default(),
+    ));
+    if seq % 2 == 1 {
+        record.status = Ruling::Attack;
+        record.began.push(Begin {
+            victim,
+            customer: None,
+            basis: Basis::Cell,
+            is_slow: false,
+            began: at,
+            profile,
+        });
+    } else {
+        let last = Change { key: Key { seq: seq - 1, place: 1 }, victim, profile };
+        record.ended.push(End { last, ended: at, calm_until: at });
+    }
+    record
 }
 
 impl Cluster {
@@ -101,20 +135,16 @@ impl Cluster {
         write_toml(&self.path("cluster.toml"), &file).unwrap();
     }
 
-    /// Gives every stopped server this many verdicts in r0, ending with a clear.
+    /// Gives every stopped server this many verdicts in r0, an even number: attacks that begin and end in turn.
     pub fn preload(&self, count: u64) {
-        use floodwatch_model::time::Epoch;
-        use floodwatch_model::verdict::Ruling;
-        let verdict = |seq| Verdict {
-            region: "r0".parse().unwrap(),
-            seq,
-            epoch: Epoch(seq),
-            status: if seq % 2 == count % 2 { Ruling::Clear } else { Ruling::Attack },
-            evidence: Default::default(),
-        };
+        let topology = self.deployment.topology();
         for k in SERVERS {
-            let dir = self.path(&format!("data/s{k}"));
-            floodwatch_ledger::preload(&dir, self.deployment.topology(), (1..=count).map(verdict)).unwrap();
+            let folder = Folder::writable(&self.path(&format!("data/s{k}"))).unwrap();
+            let (store, _) = Store::open(folder, topology.cluster()).unwrap();
+            let mut founding = Founding::anew(&store).unwrap();
+            (1..=count).for_each(|seq| founding.push(&Entry::Verdict(made_up(seq))).unwrap());
+            founding.finish_as(PRELOADED, topology.members().cloned()).unwrap();
+            Upkeep::finish(&store).unwrap();
         }
     }
 

@@ -1,70 +1,147 @@
-//! Stands in for the vantages of r0: ready-made reports each tick, to every judge.
+//! Stands in for the vantages of r0: the reporter that ships, on made-up samples.
 
-use std::net::{SocketAddr, UdpSocket};
+use std::collections::HashSet;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::sync::{Arc, Mutex};
 use std::thread;
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
-use floodwatch_model::keys::FleetSecret;
+use floodwatch_collector::{Reporter, Setup};
+use floodwatch_model::keys::SenderKey;
+use floodwatch_model::link::LinkReport;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::note::Note;
-use floodwatch_model::report::{Axes, Report};
-use floodwatch_model::time::TICK;
+use floodwatch_model::sample::{Delivery, Sample};
+use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::wire::note::Note;
+use floodwatch_model::wire::{self, CellTag, Envelope, Header, Kind};
+use floodwatch_victims::Prefixes;
 
 use crate::cluster::Cluster;
 
-#[derive(Clone, Copy, Default)]
-pub struct Orders {
-    pub flooded: bool,
-    /// Of the keys in use.
-    pub generation: u16,
+pub const VICTIM: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 77);
+const VANTAGES: u32 = 20;
+const STEP: Duration = Duration::from_millis(10);
+const SAMPLING: u32 = 1000;
+
+#[derive(Default)]
+struct Shared {
+    is_flooded: bool,
+    /// The judges whose notes have carried an order to relearn.
+    told_to_relearn_by: HashSet<SocketAddr>,
 }
 
 /// Stops when dropped.
-pub struct Fleet {
-    orders: Arc<Mutex<Orders>>,
-    socket: UdpSocket,
-    secret: FleetSecret,
-}
+pub struct Fleet(Arc<Mutex<Shared>>);
 
 pub fn judges(cluster: &Cluster) -> Vec<SocketAddr> {
     cluster.deployment.cluster().servers.iter().map(|server| server.reports.listen()).collect()
 }
 
-pub fn calm_now() -> Report {
-    Report { end: SystemTime::now().into(), ..Report::default() }
+pub fn key(cluster: &Cluster, vantage: u32) -> SenderKey {
+    cluster.deployment.fleet_secret().key(VantageId(vantage), 0).into()
+}
+
+pub fn header_now(sequence: u32) -> Header {
+    let (cell, stamp) = (CellTag::default(), SystemTime::now().into());
+    Header { kind: Kind::Links, cell, stamp, sequence, is_urgent: false, asks_for_note: true }
+}
+
+/// A page in which one vantage is calm.
+pub fn calm_page(header: Header, key: &SenderKey, vantage: u32) -> Vec<u8> {
+    let calm = |_| (Duration::ZERO, LinkReport::Voting { anomalous: 0, scores: 0 });
+    header
+        .seal(key, &mut [0; wire::MAX_LEN], |body| wire::links::write(body, &[VantageId(vantage)], calm))
+        .to_vec()
+}
+
+/// A second has a thousand samples of downloads to many hosts, and in a flood four thousand SYNs.
+fn traffic(span: Duration, is_flooded: bool, random: &mut u32) -> Vec<Sample> {
+    let count = span.as_millis().min(1000) as usize;
+    let sample = |k| {
+        *random = random.wrapping_mul(747_796_405).wrapping_add(2_891_336_453);
+        let to = |address: Ipv4Addr| Sample::destination_of(IpAddr::V4(address));
+        let download = Sample {
+            destination: to(Ipv4Addr::from_bits(10 << 24 | *random >> 12)),
+            source: random.rotate_left(13),
+            weight: SAMPLING,
+            length: 1400,
+            source_port: 443,
+            destination_port: (*random >> 8) as u16,
+            protocol: Sample::TCP,
+            flags: Sample::ACK,
+        };
+        let source_port = download.destination_port;
+        let syn = Sample {
+            destination: to(VICTIM),
+            length: 64,
+            source_port,
+            destination_port: 80,
+            flags: Sample::SYN,
+            ..download
+        };
+        if is_flooded && k % 5 > 0 { syn } else { download }
+    };
+    (0..if is_flooded { 5 * count } else { count }).map(sample).collect()
 }
 
 impl Fleet {
+    /// The packets a second of its flood.
+    pub const FLOOD_PPS: u64 = 4000 * (SAMPLING * VANTAGES) as u64;
+
     pub fn start(cluster: &Cluster) -> Self {
-        let (socket, judges) = (UdpSocket::bind("127.0.0.1:0").unwrap(), judges(cluster));
-        socket.set_read_timeout(Some(TICK)).unwrap();
-        let fleet =
-            Self { orders: Arc::default(), socket, secret: cluster.deployment.fleet_secret().clone() };
-        let (orders, secret) = (Arc::downgrade(&fleet.orders), fleet.secret.clone());
-        let socket = fleet.socket.try_clone().unwrap();
+        let topology = cluster.deployment.topology();
+        let prefixes = Arc::new(Prefixes::new(topology.prefixes()));
+        let vantage = |number| {
+            let setup = Setup {
+                key: key(cluster, number),
+                cell: CellTag::default(),
+                routers: vec![VantageId(number)],
+                roster: VANTAGES as usize,
+                tolerance: topology.tolerance(),
+                prefixes: prefixes.clone(),
+                budget: topology.budget(),
+                seed: number.into(),
+            };
+            let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+            socket.set_nonblocking(true).unwrap();
+            (Reporter::new(setup), socket, key(cluster, number))
+        };
+        let (mut vantages, judges): (Vec<_>, _) = ((1..=VANTAGES).map(vantage).collect(), judges(cluster));
+        let fleet = Self(Arc::default());
+        let (shared, started) = (Arc::downgrade(&fleet.0), Instant::now());
         thread::spawn(move || {
-            while let Some(orders) = orders.upgrade().map(|orders| *orders.lock().unwrap()) {
-                let anomalous = if orders.flooded { Axes::ALL } else { Axes::NONE };
-                for key in (1..=20).map(|id| secret.key(VantageId(id), orders.generation)) {
-                    let datagram = Report { anomalous, ..calm_now() }.seal(&key);
-                    judges.iter().for_each(|judge| _ = socket.send_to(&datagram, judge));
+            let (mut from, mut random, mut buffer) = (Mono::default(), 1, [0; wire::MAX_LEN]);
+            while let Some(shared) = shared.upgrade() {
+                let to = Mono(Duration::from_millis(started.elapsed().as_millis() as u64));
+                let (now, mut shared) =
+                    (Now { wall: SystemTime::now().into(), mono: to }, shared.lock().unwrap());
+                for (reporter, socket, key) in &mut vantages {
+                    let samples = &traffic(to.since(from), shared.is_flooded, &mut random);
+                    reporter.on_delivery(0, &Delivery { from, to, samples, is_slow: false });
+                    while let Ok((len, judge)) = socket.recv_from(&mut buffer) {
+                        let note = Note::read(Envelope::parse(&buffer[..len]).unwrap().open(key).unwrap());
+                        shared.told_to_relearn_by.extend(note.unwrap().relearn.map(|_| judge));
+                        _ = reporter.on_note(now, &buffer[..len]);
+                    }
+                    reporter.poll(
+                        now,
+                        |_| Ok(to),
+                        |page| judges.iter().for_each(|judge| _ = socket.send_to(page, judge)),
+                    );
                 }
-                thread::sleep(TICK);
+                drop(shared);
+                from = to;
+                thread::sleep(STEP);
             }
         });
         fleet
     }
 
-    pub fn order(&self, change: impl FnOnce(&mut Orders)) {
-        change(&mut self.orders.lock().unwrap());
+    pub fn flood(&self, is_flooded: bool) {
+        self.0.lock().unwrap().is_flooded = is_flooded;
     }
 
-    /// The next authentic note and the judge that sent it, unless a tick passes without one.
-    pub fn note(&self) -> Option<(SocketAddr, Note)> {
-        let mut buffer = [0; 128];
-        let (length, from) = self.socket.recv_from(&mut buffer).ok()?;
-        let key = self.secret.key(Note::addressee(&buffer[..length]).unwrap(), 0);
-        Some((from, Note::open(&buffer[..length], &key).unwrap()))
+    pub fn told_to_relearn_by(&self) -> HashSet<SocketAddr> {
+        self.0.lock().unwrap().told_to_relearn_by.clone()
     }
 }

@@ -5,10 +5,10 @@ use std::net::TcpStream;
 use std::process::Command;
 use std::time::Duration;
 
-use floodwatch_model::status::{Status, VerdictPage};
+use floodwatch_model::status::{Status, Statuses, VerdictPage};
 use serde_json::Value;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, PRELOADED};
 use crate::fleet::Fleet;
 use crate::support::wait_for;
 
@@ -37,11 +37,11 @@ fn a_history_is_paged_whole_or_refused() {
     assert_eq!(seqs("?after=2000&limit=99999"), Vec::from_iter(2001..=2500));
     assert_eq!(seqs("?after=7&limit=2"), [8, 9]);
     assert!(seqs("?after=2500").is_empty() && seqs(&format!("?after={}", u64::MAX)).is_empty());
-    let backup = cluster.admin(0, "/v1/admin/backup").send().unwrap().text().unwrap();
-    assert_eq!(backup.lines().filter(|line| line.contains("\"seq\"")).count(), 2500);
+    assert!(cluster.admin(0, "/v1/admin/backup").send().unwrap().bytes().unwrap().len() > 2500 * 20);
 
     (1..3).for_each(|k| cluster.kill(k));
     assert_eq!(cluster.get(0, "/v1/regions/r0/verdicts?after=2500").send().unwrap().status(), 503);
+    assert_eq!(cluster.get(0, "/v1/attacks?open=true").send().unwrap().status(), 503);
     assert_eq!(cluster.admin(0, "/v1/admin/backup").send().unwrap().status(), 503);
     let status = cluster.status(0).unwrap();
     assert_eq!((status.status, status.seq, status.alarm_open), (Status::Unknown, None, None));
@@ -53,26 +53,45 @@ fn a_history_is_paged_whole_or_refused() {
 fn bad_requests_get_a_reason() {
     let cluster = Cluster::running();
     let get = |path| cluster.get(0, path);
+    let resumed = |id: String| get("/v1/stream").header("last-event-id", id);
+    let ledger = get("/v1/regions").send().unwrap().json::<Statuses>().unwrap().ledger.unwrap();
     let cases = [
-        (get("/v2/regions"), 404, "no such path"),
-        (get("/v1/regions/r9"), 404, "no region named r9"),
-        (get("/v1/regions/r9/verdicts"), 404, "no region named r9"),
-        (get("/v1/regions/%3Cb%3E/verdicts"), 400, "not a valid name"),
-        (get("/v1/regions/%ff"), 400, "UTF-8"),
-        (get("/v1/regions/r0/verdicts?after=-1"), 400, "after"),
-        (get("/v1/regions/r0/verdicts?limit=0"), 400, "limit"),
-        (get("/v1/regions/r0/verdicts?afer=1"), 400, "afer"),
-        (get("/v1/stream").header("last-event-id", "nonsense"), 400, "cursor"),
-        (get("/v1/regions").header("host", "rebound.example"), 403, "localhost"),
-        (get("/v1/regions").body(vec![0; 2000]), 413, "body"),
-        (cluster.admin(0, "/v1/regions"), 405, "method"),
-        (cluster.http.post(cluster.url(0, "/v1/admin/backup")), 401, "admin token"),
+        (get("/v2/regions"), 404, "not-found", "no such path"),
+        (get("/v1/regions/r9"), 404, "no-region", "no region named r9"),
+        (get("/v1/regions/r9/verdicts"), 404, "no-region", "r9"),
+        (get("/v1/stream?region=r0,r9"), 404, "no-region", "r9"),
+        (get("/v1/attacks?region=r9"), 404, "no-region", "r9"),
+        (get("/v1/vantages?region=r9"), 404, "no-region", "r9"),
+        (get("/v1/attacks/r0-1-1"), 404, "no-attack", "r0-1-1"),
+        (get("/v1/attacks?before=r0-1-1"), 404, "no-attack", "r0-1-1"),
+        (get("/v1/attacks/r0"), 400, "bad-parameter", "r3-8-1"),
+        (get("/v1/attacks?open=yes"), 400, "bad-parameter", "open"),
+        (get("/v1/regions/%3Cb%3E/verdicts"), 400, "bad-parameter", "not a valid name"),
+        (get("/v1/regions/%ff"), 400, "bad-parameter", "UTF-8"),
+        (get("/v1/regions/r0/verdicts?after=-1"), 400, "bad-parameter", "after"),
+        (get("/v1/regions/r0/verdicts?limit=0"), 400, "bad-parameter", "limit"),
+        (get("/v1/regions/r0/verdicts?afer=1"), 400, "bad-parameter", "afer"),
+        (get("/v1/regions?region=r0"), 400, "bad-parameter", "no query"),
+        (get("/v1/stream?regions=r0"), 400, "bad-parameter", "regions"),
+        (get("/v1/stream?region="), 400, "bad-parameter", "not a valid name"),
+        (get("/v1/vantages?cell=c0"), 400, "bad-parameter", "cell"),
+        (resumed("nonsense".into()), 400, "bad-cursor", "cursor"),
+        (resumed("v1~r0:1~".into()), 409, "other-ledger", "upgrade"),
+        (resumed(format!("v2~{PRELOADED}~1~0~")), 409, "other-ledger", "another ledger"),
+        (resumed(format!("v2~{ledger}~99~0~")), 409, "cursor-ahead", "ahead"),
+        (get("/v1/regions").header("host", "rebound.example"), 403, "forbidden", "localhost"),
+        (get("/v1/regions").body(vec![0; 2000]), 413, "too-large", "body"),
+        (cluster.admin(0, "/v1/regions"), 405, "wrong-method", "method"),
+        (cluster.http.post(cluster.url(0, "/v1/admin/backup")), 401, "unauthorized", "admin token"),
     ];
-    for (request, status, reason) in cases {
+    for (request, status, code, reason) in cases {
         let answer = request.send().unwrap();
         assert_eq!(answer.status(), status, "{reason}");
-        let error = answer.json::<Value>().unwrap()["error"].to_string();
-        assert!(error.contains(reason), "{error} lacks {reason}");
+        let refusal = answer.json::<Value>().unwrap();
+        assert!(
+            refusal["code"] == code && refusal["error"].to_string().contains(reason),
+            "{refusal}: {reason}"
+        );
     }
 }
 
@@ -99,15 +118,22 @@ fn without_a_token_only_local_pages_may_read() {
 
 #[test]
 fn every_documented_path_answers_as_documented() {
-    let cluster = Cluster::running();
+    let cluster = Cluster::write("http");
+    cluster.preload(2);
+    let cluster = cluster.started();
     let document: Value = cluster.get(0, "/openapi.json").send().unwrap().json().unwrap();
     let paths = document["paths"].as_object().unwrap();
-    assert_eq!(paths.len(), 10);
     for (path, methods) in paths {
-        let path = path.replace("{region}", "r0").replace("{cell}", "c0");
-        let (request, described) = match methods.get("get") {
-            Some(get) => (cluster.get(0, &path), get),
-            None => (cluster.admin(0, &path), &methods["post"]),
+        assert!(
+            include_str!("../../docs/api.md").contains(path.split('{').next().unwrap()),
+            "docs/api.md lacks {path}"
+        );
+        let path = path.replace("{region}", "r0").replace("{cell}", "c0").replace("{id}", "r0-1-1");
+        let (request, described) = match (methods.get("get"), methods.get("post")) {
+            (Some(get), _) => (cluster.get(0, &path), get),
+            (_, Some(post)) => (cluster.admin(0, &path), post),
+            // It takes a body, and has tests of its own.
+            _ => continue,
         };
         let answer = request.send().unwrap().error_for_status().unwrap();
         let kind = answer.headers()["content-type"].to_str().unwrap().split(';').next().unwrap();

@@ -33,7 +33,7 @@ fn verdicts_cross_links_that_lose_every_large_packet_and_many_small_ones() {
         peers.for_each(|peer| cluster.wait_until_logged(k, &format!("lost the link to s{peer}")));
     }
     for (flooded, status) in [(true, Status::Attack), (false, Status::Clear)] {
-        fleet.order(|orders| orders.flooded = flooded);
+        fleet.flood(flooded);
         cluster.wait_until_reading(status);
     }
     assert_eq!(strained_links(&cluster), 6.0);

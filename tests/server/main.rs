@@ -1,5 +1,6 @@
 //! Real servers on loopback, tried through their ports as vantages, readers and operators use them.
 
+mod attacks;
 mod cluster;
 mod fleet;
 mod http;

@@ -2,16 +2,14 @@
 
 use std::collections::HashSet;
 use std::fs;
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::net::{SocketAddr, UdpSocket};
 
-use floodwatch_config::Address;
-use floodwatch_model::names::VantageId;
 use floodwatch_model::time::TICK;
 use floodwatch_setup::Deployment;
 use nix::sched::{CloneFlags, unshare};
 
 use crate::cluster::{Cluster, SERVERS};
-use crate::fleet::calm_now;
+use crate::fleet::{calm_page, header_now, key};
 use crate::support::{enter_private_network, ip, run, wait_for};
 
 /// From here on, this thread and whatever it starts know only these hosts.
@@ -47,32 +45,24 @@ fn a_name_of_either_family_needs_no_setting_and_notes_come_from_its_address() {
     cluster.deployment.write_servers_and_clients().unwrap();
     let cluster = cluster.started();
 
-    let key = cluster.deployment.fleet_secret().key(VantageId(1), 0);
-    let judges = cluster.deployment.cluster().servers.iter().map(|server| server.reports.resolve().unwrap());
+    let (key, mut sequence) = (key(&cluster, 1), 0);
+    let ports = cluster.deployment.cluster().servers.iter().map(|server| server.reports.port);
+    let judges =
+        addresses.iter().zip(ports).map(|(address, port)| SocketAddr::new(address.parse().unwrap(), port));
     let judges: HashSet<_> = judges.collect();
     // To answer these, the routes would choose loopback as the source.
     let sockets = ["127.0.0.1:0", "[::1]:0"].map(|address| UdpSocket::bind(address).unwrap());
     sockets.iter().for_each(|socket| socket.set_read_timeout(Some(TICK / 2)).unwrap());
     let mut told_by = HashSet::new();
     wait_for("a note from each judge", || {
-        assert_eq!(cluster.admin(0, "/v1/admin/cells/c0/relearn").send().unwrap().status(), 202);
+        sequence += 1;
         for judge in &judges {
-            sockets[usize::from(judge.is_ipv6())].send_to(&calm_now().seal(&key), judge).unwrap();
+            sockets[usize::from(judge.is_ipv6())]
+                .send_to(&calm_page(header_now(sequence), &key, 1), judge)
+                .unwrap();
         }
         told_by.extend(sockets.iter().filter_map(|socket| Some(socket.recv_from(&mut [0; 128]).ok()?.1)));
         told_by.len() == judges.len()
     });
     assert_eq!(told_by, judges);
-}
-
-#[test]
-#[ignore = "needs root and iproute2"]
-fn a_name_of_both_families_is_reached_by_ipv4_unless_only_ipv6_has_a_route() {
-    enter_private_network();
-    use_hosts("192.0.2.10 both.test\n2001:db8::10 both.test\n");
-    let found = || "both.test:7400".parse::<Address>().unwrap().resolve().as_ref().map(SocketAddr::ip).ok();
-    for address in ["2001:db8::10", "192.0.2.10"] {
-        ip(&format!("address add {address} dev lo"));
-        assert_eq!(found(), address.parse::<IpAddr>().ok());
-    }
 }

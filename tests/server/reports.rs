@@ -1,37 +1,35 @@
 //! The report port, and the way from it to a durable verdict.
 
-use std::collections::HashSet;
 use std::net::UdpSocket;
 
 use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::note::Relearn;
-use floodwatch_model::report::{LEN, Report};
 use floodwatch_model::status::Status;
 use floodwatch_model::time::LEASE;
 use floodwatch_model::view::RegionView;
+use floodwatch_model::wire::{Header, MAX_LEN};
+use serde_json::Value;
 
 use crate::cluster::{Cluster, SERVERS};
-use crate::fleet::{Fleet, calm_now, judges};
+use crate::fleet::{Fleet, calm_page, header_now, judges, key};
 use crate::support::{enter_private_network, wait_for};
 
 #[test]
 fn bad_datagrams_are_counted_by_reason() {
     let cluster = Cluster::running();
-    let key = |id| cluster.deployment.fleet_secret().key(VantageId(id), 0);
-    let now = calm_now();
-    let stamped = |end, id| Report { end, ..Report::default() }.seal(&key(id)).to_vec();
-    let good = stamped(now.end, 1);
+    let page = |header, vantage| calm_page(header, &key(&cluster, vantage), vantage);
+    let now = header_now(1);
+    let good = page(now, 1);
     let cases = [
         (vec![], "length", "kernel"),
-        (vec![7; LEN], "magic", "kernel"),
+        (vec![7; good.len()], "magic", "kernel"),
         ([&b"FWR\xff"[..], &good[4..]].concat(), "version", "kernel"),
-        (good.repeat(2), "length", "server"),
-        (stamped(now.end, 999), "unknown_key", "server"),
-        (now.seal(&FleetSecret([0; 32]).key(VantageId(1), 0)).to_vec(), "forged", "server"),
+        ([&good[..], &[0; MAX_LEN]].concat(), "length", "server"),
+        (page(now, 999), "unknown_key", "server"),
+        (calm_page(now, &FleetSecret([0; 32]).key(VantageId(1), 0).into(), 1), "forged", "server"),
         (good.clone(), "duplicate", "server"),
-        (stamped(now.end - LEASE / 10, 1), "replayed", "server"),
-        (stamped(now.end + LEASE * 3600, 2), "future", "server"),
+        (page(Header { stamp: now.stamp - LEASE * 3600, ..now }, 3), "late", "server"),
+        (page(Header { stamp: now.stamp + LEASE * 3600, ..now }, 2), "future", "server"),
     ];
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
     for datagram in [&good].into_iter().chain(cases.iter().map(|case| &case.0)) {
@@ -48,12 +46,14 @@ fn an_alarm_outlives_every_server_and_silence_reads_unknown() {
     let mut cluster = Cluster::running();
     let fleet = Fleet::start(&cluster);
     cluster.wait_until_reading(Status::Clear);
-    fleet.order(|orders| orders.flooded = true);
+    fleet.flood(true);
     cluster.wait_until_reading(Status::Attack);
     wait_for("the view", || {
         let view: RegionView = cluster.get(1, "/v1/regions/r0").send().unwrap().json().unwrap();
         view.cells.first().is_some_and(|cell| cell.witnesses == 20)
     });
+    let refusal: Value = cluster.admin(0, "/v1/admin/cells/c0/relearn").send().unwrap().json().unwrap();
+    assert_eq!(refusal["code"], "alarm-open");
     drop(fleet);
     SERVERS.for_each(|k| cluster.kill(k));
     let cluster = cluster.started();
@@ -86,10 +86,6 @@ fn relearn_is_told_by_every_judge(cluster: Cluster) {
     cluster.wait_until_reading(Status::Clear);
     assert_eq!(cluster.admin(0, "/v1/admin/cells/c9/relearn").send().unwrap().status(), 404);
     assert_eq!(cluster.admin(0, "/v1/admin/cells/c0/relearn").send().unwrap().status(), 202);
-    let mut told_by = HashSet::new();
-    wait_for("a note from each judge", || {
-        told_by.extend(fleet.note().filter(|(_, note)| note.relearn == Relearn::Now).map(|(judge, _)| judge));
-        told_by.len() == SERVERS.len()
-    });
-    assert_eq!(told_by, judges(&cluster).into_iter().collect());
+    wait_for("a note from each judge", || fleet.told_to_relearn_by().len() == SERVERS.len());
+    assert_eq!(fleet.told_to_relearn_by(), judges(&cluster).into_iter().collect());
 }

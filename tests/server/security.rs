@@ -29,9 +29,16 @@ fn each_token_opens_only_its_own_doors() {
     for path in ["/", "/healthz", "/readyz", "/openapi.json"] {
         assert_eq!(statuses(Method::GET, path), [200; 4], "{path}");
     }
-    for path in
-        ["/v1/regions", "/v1/regions/r0", "/v1/regions/r0/verdicts", "/v1/stream", "/v1/cluster", "/metrics"]
-    {
+    for path in [
+        "/v1/regions",
+        "/v1/regions/r0",
+        "/v1/regions/r0/verdicts",
+        "/v1/stream",
+        "/v1/attacks",
+        "/v1/vantages",
+        "/v1/cluster",
+        "/metrics",
+    ] {
         assert_eq!(statuses(Method::GET, path), [401, 401, 200, 200], "{path}");
     }
     assert_eq!(statuses(Method::POST, "/v1/admin/cells/c0/relearn"), [401, 401, 403, 202]);

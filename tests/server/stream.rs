@@ -4,14 +4,13 @@ use std::io::{BufRead, BufReader, Lines};
 
 use floodwatch_model::status::{Status, Statuses};
 use floodwatch_model::verdict::{Ruling, Verdict};
-use floodwatch_node::Cursor;
 use reqwest::blocking::Response;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, PRELOADED};
 use crate::fleet::Fleet;
 use crate::support::wait_for;
 
-struct Subscriber {
+pub struct Subscriber {
     lines: Lines<BufReader<Response>>,
     id: String,
 }
@@ -23,8 +22,12 @@ enum Event {
 }
 
 impl Subscriber {
-    fn new(cluster: &Cluster, server: usize, id: &str) -> Self {
-        let answer = cluster.get(server, "/v1/stream").header("last-event-id", id).send().unwrap();
+    pub fn new(cluster: &Cluster, server: usize, id: &str) -> Self {
+        Self::at(cluster, server, "/v1/stream", id)
+    }
+
+    fn at(cluster: &Cluster, server: usize, path: &str, id: &str) -> Self {
+        let answer = cluster.get(server, path).header("last-event-id", id).send().unwrap();
         Self { lines: BufReader::new(answer.error_for_status().unwrap()).lines(), id: id.into() }
     }
 
@@ -45,7 +48,7 @@ impl Subscriber {
         }
     }
 
-    fn next_verdict(&mut self) -> Verdict {
+    pub fn next_verdict(&mut self) -> Verdict {
         loop {
             if let Event::Verdict(verdict) = self.next() {
                 return verdict;
@@ -53,16 +56,21 @@ impl Subscriber {
         }
     }
 
-    /// No status may come between them.
-    fn expect_missed(&mut self, seqs: std::ops::RangeInclusive<u64>) {
-        for seq in seqs {
-            let event = self.next();
-            assert!(
-                matches!(&event, Event::Verdict(verdict) if verdict.seq == seq),
-                "wanted {seq}: {event:?}"
-            );
+    /// A status that comes between them must not vouch for r0.
+    fn expect_missed(&mut self, mut seqs: std::ops::RangeInclusive<u64>) {
+        while !seqs.is_empty() {
+            match self.next() {
+                Event::Verdict(verdict) => assert_eq!(Some(verdict.seq), seqs.next()),
+                Event::Statuses(early) => {
+                    assert_eq!((early.regions[0].status, early.regions[0].seq), (Status::Unknown, None))
+                }
+            }
         }
     }
+}
+
+fn first_cursor() -> String {
+    format!("v2~{PRELOADED}~1~0~")
 }
 
 #[test]
@@ -75,16 +83,15 @@ fn stalled_subscribers_cost_little_and_lose_nothing() {
     cluster.wait_until_reading(Status::Clear);
     let before = cluster.resident_kib(0);
     // Each is owed over 10 MB.
-    let mut stalled: Vec<_> =
-        (0..50).map(|_| Subscriber::new(&cluster, 0, &Cursor::default().to_string())).collect();
+    let mut stalled: Vec<_> = (0..50).map(|_| Subscriber::new(&cluster, 0, &first_cursor())).collect();
     let mut live = Subscriber::new(&cluster, 0, "");
     assert!(matches!(live.next(), Event::Statuses(first) if first.regions[0].seq == Some(HISTORY)));
 
-    fleet.order(|orders| orders.flooded = true);
+    fleet.flood(true);
     let alarm = live.next_verdict();
     assert_eq!((alarm.seq, alarm.status), (HISTORY + 1, Ruling::Attack));
     stalled[0].expect_missed(1..=HISTORY + 1);
-    assert!(matches!(stalled[0].next(), Event::Statuses(after) if after.regions[0].alarm_open == Some(true)));
+    while !matches!(stalled[0].next(), Event::Statuses(after) if after.regions[0].status == Status::Attack) {}
     let grown = cluster.resident_kib(0).saturating_sub(before);
     assert!(grown < 40 << 10, "grew by {grown} KiB");
 
@@ -96,8 +103,14 @@ fn stalled_subscribers_cost_little_and_lose_nothing() {
 }
 
 #[test]
-fn a_cursor_from_another_ledger_is_refused() {
-    let cluster = Cluster::running();
-    let ahead = Cursor::from_iter([("r0".parse().unwrap(), 5)]).to_string();
-    assert_eq!(cluster.get(0, "/v1/stream").header("last-event-id", ahead).send().unwrap().status(), 409);
+fn a_stream_of_one_region_skips_the_others() {
+    let cluster = Cluster::write("http");
+    cluster.preload(2000);
+    let cluster = cluster.started();
+    let mut stream = Subscriber::at(&cluster, 0, "/v1/stream?region=r1", &first_cursor());
+    for _ in 0..3 {
+        let event = stream.next();
+        assert!(matches!(&event, Event::Statuses(only) if only.regions.len() == 1), "{event:?}");
+    }
+    assert_ne!(stream.id, first_cursor());
 }

@@ -7,7 +7,6 @@ use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
-use axum::response::Response;
 use floodwatch_model::attack::{Attack, AttackId, AttackPage};
 use floodwatch_model::names::RegionName;
 use floodwatch_node::OpenAttacks;
@@ -53,7 +52,7 @@ pub struct Selection {
 pub async fn list(
     State(api): State<Arc<Api>>,
     query: Result<Query<Selection>, QueryRejection>,
-) -> Answer<Response> {
+) -> Answer<Json<AttackPage>> {
     let Query(Selection { open: only_open, region, before, limit }) = query?;
     let open = api.open_attacks(region.clone()).await?;
     let before = match &before {
@@ -77,7 +76,7 @@ pub async fn list(
         let known = attacks.into_iter().filter(|stored| open.knows(&stored.id));
         attacks = known.map(|stored| as_of(&open, stored)).collect::<Answer<_>>()?;
     }
-    api.lists.answer(&AttackPage { attacks, cursor: open.cursor().to_string(), next })
+    Ok(Json(AttackPage { attacks, cursor: open.cursor().to_string(), next }))
 }
 
 /// One attack

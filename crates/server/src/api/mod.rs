@@ -5,7 +5,6 @@ mod admin;
 mod apply;
 mod attacks;
 mod error;
-mod lists;
 mod metered;
 mod openapi;
 mod page;
@@ -35,7 +34,6 @@ use tokio::time::{sleep, timeout};
 
 use self::access::Tokens;
 use self::error::{Answer, Refusal};
-use self::lists::Lists;
 use crate::disk::Archive;
 use crate::driver::NodeHandle;
 use crate::gate::Gate;
@@ -56,7 +54,6 @@ struct Api {
     archive: Archive,
     metrics: Arc<Metrics>,
     tokens: Tokens,
-    lists: Lists,
     revisions: Arc<Revisions>,
     peers: Peers,
 }
@@ -76,15 +73,7 @@ pub fn start(
     let _inside = runtime.enter();
     let gate = Gate::bind(config.listen.api, serve::connection_limit()?, metrics.api_gate.clone())
         .with_context(|| format!("cannot serve the API on {}", config.listen.api))?;
-    let api = Api {
-        node,
-        archive,
-        metrics,
-        tokens: Tokens::new(config),
-        lists: Lists::default(),
-        revisions,
-        peers,
-    };
+    let api = Api { node, archive, metrics, tokens: Tokens::new(config), revisions, peers };
     runtime.spawn(serve::serve(gate, tls, router(Arc::new(api))));
     Ok(runtime)
 }

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::header;
-use axum::response::{IntoResponse, Response};
+use axum::response::IntoResponse;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{Statuses, VerdictPage};
 use floodwatch_model::verdict::Verdict;
@@ -67,7 +67,7 @@ pub async fn verdicts(
     State(api): State<Arc<Api>>,
     region: Region,
     range: Result<Query<Range>, QueryRejection>,
-) -> Answer<Response> {
+) -> Answer<Json<VerdictPage>> {
     let (Path(region), Query(range)) = (region?, range?);
     let (after, limit) = (range.after.unwrap_or(0), range.limit.map_or(MAX_PAGE, |n| n.get().min(MAX_PAGE)));
     let feed = api.confirmed_read().await?;
@@ -81,5 +81,5 @@ pub async fn verdicts(
             Some(stored).filter(|page| !page.is_empty()).ok_or_else(is_behind)?
         }
     };
-    api.lists.answer(&VerdictPage { verdicts })
+    Ok(Json(VerdictPage { verdicts }))
 }

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
+use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use axum::response::Response;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{VantagePage, VantageStatus};
 use serde::Deserialize;
@@ -33,7 +33,7 @@ pub struct Selection {
 pub async fn list(
     State(api): State<Arc<Api>>,
     query: Result<Query<Selection>, QueryRejection>,
-) -> Answer<Response> {
+) -> Answer<Json<VantagePage>> {
     let Query(Selection { region }) = query?;
     let only = region.clone();
     let (topology, states) = api
@@ -57,5 +57,5 @@ pub async fn list(
             state,
         })
     });
-    api.lists.answer(&VantagePage { vantages: vantages.collect() })
+    Ok(Json(VantagePage { vantages: vantages.collect() }))
 }
