@@ -295,13 +295,14 @@ fn a_power_cut_is_refused_without_the_right_to_mount() {
     assert!(!folder.path("run").exists());
 }
 
+/// Empty disks found no new ledger, so they give no history. Old ones give a short one.
 #[test]
 fn losing_every_disk_at_once_is_caught() {
-    for action in ["wipe", "rollback"] {
+    for (action, promise) in [("wipe", "progress"), ("rollback", "durable")] {
         let tables = flood("r0", 0.0, 0.5) + &fault(action, "'all'", 3.5, 0.1);
         let folder = Folder::with_scenario(&format!("duration_s = 4\n{SMALL_FLEET}{tables}"));
         let summary = folder.start("drill scenario.toml --json").summary();
-        assert!(summary["broken"]["durable"].is_object(), "{action}: {summary:#}");
+        assert!(summary["broken"][promise].to_string().contains("history"), "{action}: {summary:#}");
     }
 }
 

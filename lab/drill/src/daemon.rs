@@ -194,12 +194,13 @@ fn empty_folder(folder: &Path) -> Result<()> {
     }
 }
 
-/// Replaces `to`. A server's folder holds only files.
+/// Replaces `to`.
 fn copy_folder(from: &Path, to: &Path) -> Result<()> {
     empty_folder(to)?;
     for entry in fs::read_dir(from)? {
         let entry = entry?;
-        fs::copy(entry.path(), to.join(entry.file_name()))?;
+        let (from, to) = (entry.path(), to.join(entry.file_name()));
+        if entry.file_type()?.is_dir() { copy_folder(&from, &to)? } else { _ = fs::copy(from, to)? }
     }
     Ok(())
 }
