@@ -1,4 +1,4 @@
-//! Nanoseconds a record for each format, through whole routers: `cargo run --release --example speed [ROUTERS]`.
+//! Nanoseconds a record for each format, through whole routers: `cargo run --release --example speed [ROUTERS [KIND]]`.
 //!
 //! Datagrams are in the processor's cache, as they are after a receive. Routers take turns in a random order,
 //! so with many their state is not. The last column is netflow_parser, on one router, for parsing alone.
@@ -123,7 +123,7 @@ fn main() {
         .nth(1)
         .map_or(DATAGRAMS_A_ROUND, |count| count.parse().expect("a number of routers"));
     let tunnels = Arc::new(TunnelEnds::new(["10.0.0.0/8".parse().expect("a prefix")]));
-    println!("{count} routers of {} bytes; the median round", size_of::<Router>());
+    println!("{count} routers of {} bytes; the first decile of rounds", size_of::<Router>());
     for kind in [
         Kind::Sflow,
         Kind::IpfixSections,
@@ -132,6 +132,9 @@ fn main() {
         Kind::Netflow9Cached,
         Kind::Netflow5,
     ] {
+        if std::env::args().nth(2).is_some_and(|only| only != format!("{kind:?}")) {
+            continue;
+        }
         let (mut rng, mut scratch) = (SmallRng::seed_from_u64(1), Scratch::default());
         let mut routers: Vec<_> = (0..count).map(|_| Router::new(tunnels.clone())).collect();
         let (mut order, mut library): (Vec<_>, _) =
@@ -154,7 +157,7 @@ fn main() {
             theirs.push(start.elapsed().as_nanos() as f64 / VARIANTS as f64 / records);
         }
         let [ours, theirs] = [ours, theirs]
-            .map(|mut times| *times.select_nth_unstable_by(ROUNDS as usize / 2, f64::total_cmp).1);
+            .map(|mut times| *times.select_nth_unstable_by(ROUNDS as usize / 10, f64::total_cmp).1);
         let theirs = if matches!(kind, Kind::Sflow) { String::new() } else { format!("{theirs:8.0}") };
         println!("{:16}{ours:6.1}{theirs}", format!("{kind:?}"));
     }

@@ -54,7 +54,7 @@ impl Refused {
 
 /// One router's totals since the start.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-#[repr(C)] // Keeps the two that every datagram touches first.
+
 pub struct Counters {
     pub datagrams: u64,
     /// Samples and flow records that were read.
@@ -95,7 +95,7 @@ impl Counters {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Format {
     Sflow,

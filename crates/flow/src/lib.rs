@@ -9,6 +9,7 @@ mod entrances;
 pub mod headers;
 mod health;
 pub mod netflow;
+mod prefetch;
 mod quality;
 mod router;
 mod scratch;

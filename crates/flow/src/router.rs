@@ -12,6 +12,7 @@ use floodwatch_model::time::Mono;
 use crate::batch::Batch;
 use crate::headers::TunnelEnds;
 use crate::health::{Counters, Description, Format, Refused};
+use crate::prefetch::prefetch;
 use crate::quality::Quality;
 use crate::scratch::Scratch;
 use crate::timing::{Micros, Pace, micros, mono};
@@ -26,7 +27,7 @@ pub fn agent_of(datagram: &[u8]) -> Option<IpAddr> {
 }
 
 /// Turns one router's datagrams into deliveries, at once.
-#[repr(C)] // What every datagram touches lies together.
+
 pub struct Router {
     tunnels: Arc<TunnelEnds>,
     /// The latest time that it was handed, so that it never sees time run backwards.
@@ -75,6 +76,7 @@ impl Router {
         bytes: &[u8],
         scratch: &mut Scratch,
     ) -> (Option<Range<Micros>>, Result<(), Refused>) {
+        prefetch(self);
         self.now = self.now.max(now);
         scratch.samples.clear();
         scratch.flows.clear();
@@ -159,7 +161,7 @@ impl Router {
 
     /// Takes back what [`Self::save`] gave, before the first datagram. An error changes nothing.
     pub fn restore(&mut self, saved: &[u8]) -> Result<(), Refused> {
-        let decoder = netflow::Decoder::restore(self.now, saved)?;
+        let decoder = netflow::Decoder::restore(saved)?;
         self.netflow.get_or_insert_default().decoder = decoder;
         Ok(())
     }

@@ -23,7 +23,7 @@ pub struct Datagrams {
 impl Datagrams {
     /// The sender and the payload of the datagram that this frame completes.
     pub fn on_frame<'a>(&mut self, frame: &Frame<'a>) -> Option<(IpAddr, Cow<'a, [u8]>)> {
-        let bytes = ip_packet(frame.link, frame.bytes).unwrap_or_default();
+        let bytes = ip_packet(frame.link, frame.bytes);
         let packet = LaxIpSlice::from_slice(bytes).ok().map(|(packet, _)| packet);
         let Some(packet) = packet.filter(|packet| packet.payload().ip_number == IpNumber::UDP) else {
             self.others += 1;

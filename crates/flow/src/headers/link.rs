@@ -22,36 +22,35 @@ pub enum Link {
     Unknown,
 }
 
-pub enum Found<'a> {
+enum Found<'a> {
     Ip(Packet<'a>),
     /// A frame of the link's own, such as ARP.
     Control,
-    Nothing,
 }
 
-/// `cut` bytes at the frame's end were not kept.
+/// The frame from its IP header on. `cut` bytes at its end were not kept.
+///
+/// It is empty if there is none, and `None` if the frame is the link's own. A plain slice comes back in
+/// registers, where a whole packet would make the common case go through memory.
 #[inline(always)]
-pub fn find_ip(link: Link, frame: &[u8], cut: usize) -> Found<'_> {
+pub fn find_ip(link: Link, frame: &[u8], cut: usize) -> Option<&[u8]> {
     if link == Link::Ethernet {
         let tags = if u16_at(frame, 12) == Some(0x8100) { 4 } else { 0 };
-        if let Some(IPV4 | IPV6) = u16_at(frame, 12 + tags)
-            && let Some(packet) = Packet::read(&frame[ETHERNET_BYTES + tags..])
-        {
-            return Found::Ip(packet);
+        if let Some([0x08, 0x00, 0x45, ..] | [0x86, 0xdd, 0x60..=0x6f, ..]) = frame.get(12 + tags..) {
+            return frame.get(ETHERNET_BYTES + tags..);
         }
     }
     find_deeper(link, frame, cut)
 }
 
 #[inline(never)]
-fn find_deeper(link: Link, frame: &[u8], cut: usize) -> Found<'_> {
+fn find_deeper(link: Link, frame: &[u8], cut: usize) -> Option<&[u8]> {
     match walk(link, frame, cut, 0) {
-        Some(Found::Ip(packet)) => Found::Ip(packet),
+        Some(Found::Ip(packet)) => Some(packet.bytes),
         // Some agents call a bare IP packet Ethernet.
-        other => match Packet::read(frame).filter(|packet| packet.is_certain(cut)) {
-            Some(packet) => Found::Ip(packet),
-            None => other.unwrap_or(Found::Nothing),
-        },
+        _ if Packet::read(frame).is_some_and(|packet| packet.is_certain(cut)) => Some(frame),
+        Some(Found::Control) => None,
+        None => Some(&[]),
     }
 }
 
@@ -108,7 +107,7 @@ fn behind_labels(bytes: &[u8], cut: usize, nesting: u8) -> Option<Packet<'_>> {
         let frame = bytes.get(skip..).filter(|_| nesting < MAX_NESTING)?;
         match walk(Link::Ethernet, frame, cut, nesting + 1)? {
             Found::Ip(packet) => Some(packet),
-            Found::Control | Found::Nothing => None,
+            Found::Control => None,
         }
     };
     let after_control_word = || as_frame(4).filter(|_| bytes[0] >> 4 == 0);

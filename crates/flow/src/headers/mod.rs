@@ -8,9 +8,10 @@ mod tunnel;
 
 use floodwatch_model::sample::Sample;
 
+use self::ip::Packet;
 pub(crate) use self::ip::{TCP_FLAGS, fold, has_ports, mapped};
 pub use self::link::Link;
-use self::link::{Found, find_ip};
+use self::link::find_ip;
 pub use self::tunnel::TunnelEnds;
 
 /// The largest jumbo frame. An IP header that claims more than this and its frame is lying.
@@ -33,29 +34,25 @@ pub struct Reading {
 #[inline(always)]
 pub fn read(link: Link, bytes: &[u8], length: u32, stripped: u32, tunnels: &TunnelEnds) -> Reading {
     let cut = (length.saturating_sub(stripped) as usize).saturating_sub(bytes.len());
-    let mut reading = match find_ip(link, bytes, cut) {
-        Found::Ip(packet) => {
-            // Some agents give the length of what they kept.
-            let length = if length < packet.length && packet.length <= MAX_IP_BYTES {
-                (bytes.len() - packet.bytes.len()) as u32 + packet.length + stripped.min(4)
-            } else {
-                length
-            };
-            let (sample, is_whole) = tunnels.open(packet, cut).sample();
-            Reading { sample, length, is_whole, is_readable: sample.destination != 0 }
-        }
-        Found::Control => Reading { length, is_readable: true, ..Reading::default() },
-        Found::Nothing => Reading { length, ..Reading::default() },
+    let found = find_ip(link, bytes, cut);
+    let reading = |sample, length: u32, is_whole, is_readable| {
+        let sample = Sample { weight: 1, length: length.min(u16::MAX.into()) as u16, ..sample };
+        Reading { sample, length, is_whole, is_readable }
     };
-    reading.sample.weight = 1;
-    reading.sample.length = reading.length.min(u16::MAX.into()) as u16;
-    reading
+    let Some(packet) = found.and_then(Packet::read) else {
+        return reading(Sample::default(), length, false, found.is_none());
+    };
+    // Some agents give the length of what they kept.
+    let length = if length < packet.length && packet.length <= MAX_IP_BYTES {
+        (bytes.len() - packet.bytes.len()) as u32 + packet.length + stripped.min(4)
+    } else {
+        length
+    };
+    let (sample, is_whole) = tunnels.open(packet, cut).sample();
+    reading(sample, length, is_whole, sample.destination != 0)
 }
 
-/// The frame from its outermost IP header on.
-pub fn ip_packet(link: Link, bytes: &[u8]) -> Option<&[u8]> {
-    match find_ip(link, bytes, 0) {
-        Found::Ip(packet) => Some(packet.bytes),
-        Found::Control | Found::Nothing => None,
-    }
+/// The frame from its outermost IP header on, or nothing.
+pub fn ip_packet(link: Link, bytes: &[u8]) -> &[u8] {
+    find_ip(link, bytes, 0).unwrap_or_default()
 }

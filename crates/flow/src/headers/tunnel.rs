@@ -6,7 +6,7 @@ use floodwatch_model::sample::Sample;
 use ipnet::IpNet;
 
 use super::ip::{Packet, u16_at};
-use super::link::{Found, Link, find_ip};
+use super::link::{Link, find_ip};
 
 const MAX_DEPTH: usize = 3;
 
@@ -67,7 +67,12 @@ impl TunnelEnds {
     /// The innermost packet that own tunnels carry. One whose inside was cut off has no destination.
     #[inline(always)]
     pub(super) fn open<'a>(&self, packet: Packet<'a>, cut: usize) -> Packet<'a> {
-        if self.carries(&packet) { self.open_all(packet, cut) } else { packet }
+        if !self.carries(&packet) {
+            return packet;
+        }
+        self.innermost(packet.bytes, cut)
+            .and_then(Packet::read)
+            .unwrap_or(Packet { destination: 0, ..packet })
     }
 
     #[inline(always)]
@@ -76,15 +81,15 @@ impl TunnelEnds {
     }
 
     #[inline(never)]
-    fn open_all<'a>(&self, mut packet: Packet<'a>, cut: usize) -> Packet<'a> {
-        for _ in 0..MAX_DEPTH {
-            match inside(&packet).map(|(link, bytes)| find_ip(link, bytes, cut)) {
-                Some(Found::Ip(inner)) if self.carries(&inner) => packet = inner,
-                Some(Found::Ip(inner)) => return inner,
-                _ => break,
+    fn innermost<'a>(&self, mut bytes: &'a [u8], cut: usize) -> Option<&'a [u8]> {
+        for _ in 0..=MAX_DEPTH {
+            let packet = Packet::read(bytes)?;
+            if !self.carries(&packet) {
+                return Some(bytes);
             }
+            bytes = inside(&packet).and_then(|(link, bytes)| find_ip(link, bytes, cut))?;
         }
-        Packet { destination: 0, ..packet }
+        None
     }
 }
 

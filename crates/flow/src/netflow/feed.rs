@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use floodwatch_model::sample::Sample;
+use smallvec::SmallVec;
 
 use super::decoder::{Decoder, MAX_DOMAINS};
 use super::flow::Flow;
@@ -16,6 +17,7 @@ use crate::batch::Batch;
 use crate::entrances::Entrances;
 use crate::headers::TunnelEnds;
 use crate::health::{Counters, Description, Format, Refused};
+use crate::prefetch::prefetch;
 use crate::scratch::Scratch;
 use crate::timing::{MAX_GAP, MILLISECOND, Micros, Pace, SECOND, seconds};
 
@@ -29,7 +31,7 @@ const SAME_TIME: Micros = 20 * MILLISECOND;
 #[derive(Default)]
 pub struct Feed {
     pub decoder: Decoder,
-    streams: Vec<Stream>,
+    streams: SmallVec<[Stream; 1]>,
     entrances: Entrances,
     cache: Option<Cache>,
 }
@@ -64,6 +66,7 @@ impl Feed {
         counters: &mut Counters,
         batch: &mut Batch,
     ) -> Result<(), Refused> {
+        prefetch(self);
         let message = Message::open(bytes)?;
         let stream = stream_of(&mut self.streams, now, message.domain)?;
         if stream.is_copy(&message) {
@@ -167,7 +170,11 @@ impl Window {
 }
 
 #[inline]
-fn stream_of(streams: &mut Vec<Stream>, now: Micros, domain: Domain) -> Result<&mut Stream, Refused> {
+fn stream_of(
+    streams: &mut SmallVec<[Stream; 1]>,
+    now: Micros,
+    domain: Domain,
+) -> Result<&mut Stream, Refused> {
     if let Some(index) = streams.iter().position(|stream| stream.domain == domain) {
         return Ok(&mut streams[index]);
     }
@@ -177,7 +184,9 @@ fn stream_of(streams: &mut Vec<Stream>, now: Micros, domain: Domain) -> Result<&
     if streams.len() == MAX_DOMAINS {
         return Err(Refused::TooManyStreams);
     }
-    Ok(streams.push_mut(Stream::new(now, domain)))
+    let index = streams.len();
+    streams.push(Stream::new(now, domain));
+    Ok(&mut streams[index])
 }
 
 /// Adds a cached flow to the slow deliveries.

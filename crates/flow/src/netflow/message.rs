@@ -7,7 +7,7 @@ use crate::health::{Format, Refused};
 pub const V5_RECORD_BYTES: usize = 48;
 
 /// One exporting process, such as a line card. Its templates and numbers are its own.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Domain {
     pub format: Format,
     pub id: u32,

@@ -9,6 +9,7 @@ mod message;
 mod rates;
 mod stream;
 mod template;
+mod templates;
 
 pub use self::decoder::Decoder;
 pub(crate) use self::feed::Feed;

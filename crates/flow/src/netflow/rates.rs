@@ -23,11 +23,18 @@ enum Scope {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Rates {
     known: HashMap<(Option<Domain>, Scope), u32>,
+    /// Counts the announcements.
+    #[serde(skip)]
+    revision: u64,
     /// Whether a record's rate can depend on its interface.
-    pub by_interface: bool,
+    by_interface: bool,
     /// Whether an options template has promised a rate.
     pub is_promised: bool,
 }
+
+/// A rate, and the revision, sampler and interface for which it was looked up.
+#[derive(Default)]
+pub struct Found(Option<([u64; 3], Option<u32>)>);
 
 impl Rates {
     pub fn on_options(&mut self, domain: Domain, fields: Fields, values: &Values) {
@@ -42,6 +49,7 @@ impl Rates {
         } else {
             Scope::Everything
         };
+        self.revision += 1;
         // Those in use are announced again.
         if self.known.len() >= MAX_RATES && !self.known.contains_key(&(Some(domain), scope)) {
             self.known.clear();
@@ -51,7 +59,19 @@ impl Rates {
         }
     }
 
-    pub fn find(&self, domain: Domain, template: u16, sampler: u64, input: u64) -> Option<u32> {
+    /// `found` spares the search while a template's records fall under the same rate.
+    #[inline(always)]
+    pub fn find(&self, template: (Domain, u16), values: &Values, found: &mut Found) -> Option<u32> {
+        let asked =
+            [self.revision, values[Field::Sampler], values[Field::Input] * u64::from(self.by_interface)];
+        match found.0 {
+            Some((known, rate)) if known == asked => rate,
+            _ => found.0.insert((asked, self.search(template, asked[1], asked[2]))).1,
+        }
+    }
+
+    #[inline(never)]
+    fn search(&self, (domain, template): (Domain, u16), sampler: u64, input: u64) -> Option<u32> {
         let (own, sampler_scope) = (Some(domain), Scope::Sampler(sampler));
         let narrowest_first = [
             (own, sampler_scope),

@@ -2,6 +2,8 @@
 
 use std::sync::LazyLock;
 
+use smallvec::SmallVec;
+
 use super::fields::{Field, Fields, TimeUnit, Values};
 use super::message::take_u16;
 use crate::health::Format;
@@ -31,16 +33,16 @@ pub struct Template {
     pub time_unit: Option<TimeUnit>,
     /// Of a record whose varying fields are all empty. Never zero.
     pub min_length: usize,
-    runs: Box<[Run]>,
+    runs: SmallVec<[Run; 1]>,
 }
 
 /// Fields of fixed length, and perhaps one of varying length behind them.
 #[derive(Default)]
 struct Run {
     length: usize,
-    numbers: Vec<Number>,
+    numbers: SmallVec<[Number; 16]>,
     /// Each with its offset and length.
-    others: Vec<(Field, usize, usize)>,
+    others: SmallVec<[(Field, u16, u16); 2]>,
     then: Option<Field>,
 }
 
@@ -48,7 +50,7 @@ struct Number {
     field: Field,
     /// Of the eight bytes at the offset, the bits that are not its own.
     spare_bits: u8,
-    offset: u32,
+    offset: u16,
 }
 
 impl Template {
@@ -87,10 +89,10 @@ impl Template {
             // Each number is loaded as eight bytes, which may reach past the record.
             let (bytes, fixed) = (*rest, rest.split_off(..run.length)?);
             for number in &run.numbers {
-                values.set(number.field, eight_at(bytes, number.offset as usize) >> number.spare_bits);
+                values.set(number.field, eight_at(bytes, number.offset.into()) >> number.spare_bits);
             }
             for &(field, offset, length) in &run.others {
-                put(values, field, fixed.get(offset..offset + length)?);
+                put(values, field, fixed.get(offset.into()..)?.get(..length.into())?);
             }
             if let Some(field) = run.then {
                 let length = match *rest.split_off_first()? {
@@ -161,9 +163,9 @@ impl Builder {
         };
         let offset = self.run.length;
         if field.is_number() {
-            self.run.numbers.push(Number { field, spare_bits: 64 - 8 * length as u8, offset: offset as u32 });
+            self.run.numbers.push(Number { field, spare_bits: 64 - 8 * length as u8, offset: offset as u16 });
         } else if field != Field::Unused {
-            self.run.others.push((field, offset, length));
+            self.run.others.push((field, offset as u16, length as u16));
         }
         self.run.length += length;
     }
