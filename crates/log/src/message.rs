@@ -78,9 +78,11 @@ pub enum Body {
         roll: Option<(u64, u64)>,
         welcome: Welcome,
     },
-    /// Asks for the slots after this one, or else a checkpoint.
+    /// Asks for the slots after this one, or else a checkpoint. Nothing shows that a checkpoint continues our
+    /// history, so only a voter at work sends one, unless the asker `is_stranded`: it cannot start without.
     Fetch {
         after: u64,
+        is_stranded: bool,
     },
     Slots(Vec<Slot>),
     Checkpoint(Checkpoint),

@@ -18,8 +18,9 @@ const SILENT_TICKS: u32 = 1200;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Peer {
-    /// Its latest synced tip in its present life.
+    /// Its latest synced ballots in its present life, unless their slot is decided here.
     pub tip: Option<Tip>,
+    /// Its head if that is ahead of ours, and otherwise the default.
     pub head: Link,
     /// With its ledger, if it has one. It is dropped when it is no longer fresh.
     pub beat: Option<(Option<LedgerId>, Beat)>,
@@ -49,7 +50,17 @@ impl Peers {
 
     pub fn on_beat(&mut self, name: &ServerName, ledger: Option<LedgerId>, beat: Beat) {
         let peer = self.entry(name);
-        (peer.beat, peer.quiet_ticks) = (Some((ledger, beat)), 0);
+        // Only a heartbeat lowers its head, as a lost disk does.
+        (peer.beat, peer.quiet_ticks, peer.head) = (Some((ledger, beat)), 0, Link::default());
+    }
+
+    pub fn drop_decided(&mut self, head: u64) {
+        for peer in self.0.values_mut() {
+            peer.tip.take_if(|tip| tip.head.number < head);
+            if peer.head.number <= head {
+                peer.head = Link::default();
+            }
+        }
     }
 
     pub fn on_tick(&mut self, ledger: Option<LedgerId>, members: Option<&Members>) {

@@ -1,20 +1,20 @@
 //! The shipped ledger, driven as the server drives it.
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
-use floodwatch_ledger::{Action, Ledger, MemoryStore, Message, Roles};
+use floodwatch_log::{Action, Ledger, LedgerId, MemoryStore, Message, Proposal, Setup};
 use floodwatch_model::names::ServerName;
-use floodwatch_model::time::Epoch;
-use floodwatch_model::verdict::{Evidence, Ruling, Verdict};
+use floodwatch_model::time::Mono;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, interval_at};
+use tokio::time::{Instant, sleep_until};
 
-use crate::world::{Contender, MEMBERS, Record, World, ms};
+use crate::world::{Contender, MEMBERS, Record, World, in_ms, ms};
 
 enum Input {
     Propose(Record),
-    Message(usize, Message),
+    Message(usize, Box<Message>),
     Synced,
 }
 
@@ -37,30 +37,41 @@ impl Ours {
 impl Contender for Ours {
     type Disk = MemoryStore;
 
-    async fn start(&mut self, me: usize, disk: MemoryStore, _: bool) {
-        let roles = Roles { me: name(me), members: MEMBERS.map(name).into(), learners: Vec::new() };
-        let mut ledger = Ledger::new(roles, disk.stored(), self.world.random().to_bits());
+    async fn start(&mut self, me: usize, disk: MemoryStore, first_boot: bool) {
+        let (members, token) = (MEMBERS.map(name).to_vec(), first_boot.then_some(LedgerId([1; 16])));
+        let nonce = self.world.random().to_bits();
+        let setup = Setup { me: name(me), servers: members.clone(), members, token, nonce };
+        let mut ledger = Ledger::new(setup, disk.stored(), Mono::default());
         let (sender, mut inbox) = unbounded_channel();
         self.inboxes.lock().unwrap()[me] = Some(sender.clone());
         self.disks[me] = Arc::new(Mutex::new(disk));
         let (world, inboxes, disk) = (self.world.clone(), self.inboxes.clone(), self.disks[me].clone());
         let shell = Shell { me, world, inboxes, disk, sender };
-        let mut ticks = interval_at(Instant::now() + ms(50.0 * self.world.random()), ms(50.0));
+        let started = Instant::now();
+        let now = move || Mono(Duration::from_secs_f64(in_ms(started.elapsed()) / 1_000.0));
         self.tasks[me].spawn(async move {
             // As in the server, a wish is made again whenever the head moves.
             let mut wish = None;
             loop {
+                let timer = started + ms(ledger.next_timer().0.as_secs_f64() * 1_000.0 + 0.01);
                 tokio::select! {
                     biased;
                     Some(input) = inbox.recv() => match input {
                         Input::Propose(record) => wish = Some(record),
-                        Input::Message(from, message) => ledger.on_message(&name(from), message),
+                        Input::Message(from, message) => ledger.on_message(now(), &name(from), *message),
                         Input::Synced => ledger.on_synced(),
                     },
-                    _ = ticks.tick() => ledger.on_tick(),
+                    _ = sleep_until(timer) => {}
                 }
-                wish.into_iter().for_each(|record| ledger.propose(verdict(record)));
-                std::iter::from_fn(|| ledger.poll()).for_each(|action| shell.act(action));
+                loop {
+                    // The founding slot comes first, so a record's number is its slot's less one.
+                    if let Some(Record { mark, .. }) = wish.filter(|wish| wish.seq == ledger.head().number) {
+                        let entries = vec![mark.to_le_bytes().to_vec().into()];
+                        ledger.propose(Proposal { after: ledger.head(), rank: 0, entries });
+                    }
+                    let Some(action) = ledger.poll(now()) else { break };
+                    shell.act(&mut ledger, action);
+                }
             }
         });
     }
@@ -96,11 +107,11 @@ struct Shell {
 }
 
 impl Shell {
-    fn act(&self, action: Action) {
+    fn act(&self, ledger: &mut Ledger, action: Action) {
         match action {
             Action::Send { to, message } => self.send(&to, message),
-            Action::SendHistory { to, region, after, limit } => {
-                self.send(&to, Message::history(self.disk.lock().unwrap().page(&region, after, limit)));
+            Action::Load { to, range } => {
+                ledger.on_loaded(&to, range.clone(), self.disk.lock().unwrap().load(range))
             }
             Action::Write(batch) => {
                 let (me, world, disk, sender) =
@@ -111,12 +122,14 @@ impl Shell {
                     _ = sender.send(Input::Synced);
                 });
             }
-            Action::Chosen(chosen) => {
-                for verdict in chosen.iter() {
-                    self.world.learn(self.me, Record { seq: verdict.seq, mark: verdict.evidence.pps });
+            Action::Chosen(slot) => {
+                for entry in slot.entries() {
+                    let mark = u64::from_le_bytes(entry[..].try_into().expect("an entry is a mark"));
+                    self.world.learn(self.me, Record { seq: slot.number() - 1, mark });
                 }
             }
-            Action::ReadDone(_) => {}
+            Action::TakeCheckpoint(link) => ledger.on_checkpoint(link, Default::default()),
+            Action::Restore(_) | Action::ReadDone(_) => {}
         }
     }
 
@@ -125,7 +138,7 @@ impl Shell {
         let (me, inboxes, arrives) = (self.me, self.inboxes.clone(), self.world.carry(self.me, to));
         tokio::spawn(async move {
             if arrives.await {
-                deliver(&inboxes, to, Input::Message(me, message));
+                deliver(&inboxes, to, Input::Message(me, message.into()));
             }
         });
     }
@@ -139,10 +152,4 @@ fn deliver(inboxes: &Inboxes, member: usize, input: Input) {
 
 fn name(member: usize) -> ServerName {
     ["s0", "s1", "s2"][member].parse().expect("it is a valid name")
-}
-
-fn verdict(Record { seq, mark }: Record) -> Verdict {
-    let region = "r0".parse().expect("it is a valid name");
-    let evidence = Evidence { pps: mark, ..Evidence::default() };
-    Verdict { region, seq, epoch: Epoch(seq), status: Ruling::Attack, evidence }
 }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use clap::{Args, Parser};
 use floodwatch_log::Bug;
+use floodwatch_modelcheck::busy::{Load, entry_time};
 use floodwatch_modelcheck::latency::{Trouble, commit_time};
 use floodwatch_modelcheck::promises::Breach;
 use floodwatch_modelcheck::server::Shape;
@@ -37,6 +38,16 @@ enum Command {
         #[arg(long, default_value_t = 20_000)]
         seeds: u64,
     },
+    /// Print how long a new entry takes in an idle log, and in one that is always busy
+    Busy {
+        #[arg(long, default_value_t = 65.0)]
+        rtt_ms: f64,
+        /// Of what each member proposes in every slot
+        #[arg(long, default_value_t = 300)]
+        bytes: usize,
+        #[arg(long, default_value_t = 2000)]
+        seeds: u64,
+    },
 }
 
 #[derive(Args)]
@@ -44,9 +55,11 @@ struct Search {
     /// There are two learners besides, which may become members
     #[arg(long, default_value_t = 5)]
     members: usize,
-    #[arg(long)]
+    #[arg(long, default_value_t = 1)]
     seeds: u64,
-    /// Play only the last of them, and print its steps
+    #[arg(long, default_value_t = 0)]
+    first: u64,
+    /// Play only the first seed, and print its steps
     #[arg(long)]
     trace: bool,
     /// Break one rule on purpose, such as NoPurge
@@ -65,6 +78,10 @@ fn main() -> ExitCode {
         Command::Wander(args) => random(&args, search::wander, "slots"),
         Command::Dig(args) => random(&args, search::dig, "situations"),
         Command::DigChanges(args) => random(&args, search::dig_changes, "situations"),
+        Command::Busy { rtt_ms, bytes, seeds } => {
+            busy(Duration::from_secs_f64(rtt_ms / 1000.0), bytes, seeds);
+            true
+        }
         Command::Latency { rtt_ms, seeds } => {
             latency(Duration::from_secs_f64(rtt_ms / 1000.0), seeds);
             true
@@ -98,14 +115,14 @@ fn random(args: &Search, run: fn(Shape, u64) -> Result<usize, Breach>, found: &s
     let (shape, seeds) =
         (Shape { bug: args.plant, is_traced: args.trace, ..Shape::new(args.members, 2) }, args.seeds);
     if args.trace {
-        return run(shape, seeds - 1).inspect_err(|breach| println!("{breach:?}")).is_ok();
+        return run(shape, args.first).inspect_err(|breach| println!("{breach:?}")).is_ok();
     }
-    let outcomes: Vec<_> = (0..seeds).into_par_iter().map(|seed| run(shape, seed)).collect();
+    let outcomes: Vec<_> = (0..seeds).into_par_iter().map(|nth| run(shape, args.first + nth)).collect();
     let mut broken = BTreeMap::<_, Vec<_>>::new();
     for (seed, breach) in
         outcomes.iter().enumerate().filter_map(|(seed, outcome)| Some((seed, outcome.err()?)))
     {
-        broken.entry(format!("{breach:?}")).or_default().push(seed);
+        broken.entry(format!("{breach:?}")).or_default().push(args.first + seed as u64);
     }
     println!("{seeds} runs; the sound ones reached {} {found}", outcomes.iter().flatten().sum::<usize>());
     for (breach, seeds) in &broken {
@@ -127,6 +144,25 @@ fn latency(rtt: Duration, seeds: u64) {
                 "{members:<8} {:<14} {p50:>5.2}  {p99:>5.2}  {p999:>5.2}  {max:>5.2}",
                 format!("{trouble:?}")
             );
+        }
+    }
+}
+
+fn busy(rtt: Duration, bytes: usize, seeds: u64) {
+    println!("members  one is gone  loss   idle: p50    p99    max   busy: p50    p99    max  (ms)");
+    for members in [3, 5] {
+        for (is_one_gone, loss) in [(false, 0.0), (true, 0.0), (false, 0.1), (true, 0.1)] {
+            print!("{members:<8} {is_one_gone:<12} {loss:<4}");
+            for is_busy in [false, true] {
+                let load = Load { members, rtt, loss, is_one_gone, bytes, is_busy };
+                let mut times: Vec<_> =
+                    (0..seeds).into_par_iter().map(|seed| entry_time(load, seed)).collect();
+                times.sort();
+                let [p50, p99, max] = [0.5, 0.99, 1.0]
+                    .map(|q| times[((times.len() - 1) as f64 * q) as usize].as_secs_f64() * 1e3);
+                print!("{p50:>12.1} {p99:>6.1} {max:>6.1}");
+            }
+            println!();
         }
     }
 }

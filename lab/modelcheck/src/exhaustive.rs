@@ -81,20 +81,18 @@ impl Space {
     fn new(bounds: Bounds, bug: Option<Bug>) -> Self {
         let shape = Shape { bug, is_timeless: true, ..Shape::new(bounds.members, bounds.learners) };
         let mut cluster = Cluster::new(shape, Pace::default(), Pace::default(), 0);
-        let everyone = |cluster: &mut Cluster, input: Input| {
-            (0..shape.servers()).for_each(|k| cluster.apply(k, input.clone()));
-            cluster.run_for(Duration::from_secs(1));
-        };
-        if bounds.first_boot {
-            cluster.servers.iter_mut().for_each(|server| server.disk = shape.founded_disk());
-        } else {
-            everyone(&mut cluster, Input::Restart { disk: Some(shape.founded_disk()), nonce: 0 });
-            everyone(&mut cluster, Input::Tick);
+        for k in 0..shape.servers() {
+            cluster.servers[k].disk = shape.founded_disk();
+            if !bounds.first_boot {
+                cluster.apply(k, Input::Restart { disk: None, nonce: 0 });
+            }
         }
+        cluster.run_for(Duration::from_secs(1));
         let old_disks = cluster.servers.iter().map(|server| server.disk.clone()).collect();
         if let Some(change) = bounds.after {
             cluster.apply(0, Input::Force(change));
             cluster.run_for(Duration::from_secs(1));
+            assert_eq!(cluster.promises.seq(), 1, "the change was chosen, and nothing after it");
         }
         Self {
             bounds,

@@ -1,10 +1,11 @@
-//! Checks the ledger that ships, alone: no judges, no clocks, and proposals that disagree on purpose.
+//! Checks the log that ships, alone: no judges, and proposals that disagree on purpose.
 //!
-//! [`exhaustive`] visits every state of three members within stated bounds. [`search`] plays
-//! random runs of larger clusters. [`latency`] counts the round trips of a commit. All three drive
+//! [`exhaustive`] visits every state of a small cluster within stated bounds. [`search`] plays random runs
+//! of larger ones. [`latency`] and [`busy`] count the round trips of a commit. All drive
 //! the same [`server::Server`], and hold it to the same [`promises::Promises`].
 
 pub mod bounds;
+pub mod busy;
 pub mod cluster;
 pub mod exhaustive;
 mod intern;

@@ -2,7 +2,7 @@
 
 use floodwatch_log::{Members, ReadId, Slot};
 
-use crate::server::{Effects, Server, Shape, name};
+use crate::server::{Effects, Server, Shape, index, name};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Breach {
@@ -63,11 +63,22 @@ impl Promises {
 
     /// The same, by any other measure of harm.
     pub fn may_join(&self, victim: usize, servers: &[&Server], is_hurt: impl Fn(usize) -> bool) -> bool {
+        let mut memberships =
+            self.memberships(servers).filter(|members| members.voters.contains(&name(victim)));
+        memberships.all(|members| bears(members, |k| k == victim || is_hurt(k)))
+    }
+
+    /// Harm that was within bounds can pass them when the voters change after it.
+    pub fn is_overwhelmed(&self, servers: &[&Server]) -> bool {
         let pending = servers.iter().flat_map(|server| server.pending_members());
-        self.shown.iter().filter_map(Slot::members).chain(pending).all(|members| {
-            let is_harmed = |k: &usize| members.voters.contains(&name(*k)) && (*k == victim || is_hurt(*k));
-            !is_harmed(&victim) || (0..servers.len()).filter(is_harmed).count() <= members.voters.len() / 2
-        })
+        !pending.chain([self.members()]).all(|members| bears(members, |k| servers[k].harmed))
+    }
+
+    fn memberships<'a>(&'a self, servers: &'a [&Server]) -> impl Iterator<Item = &'a Members> {
+        self.shown
+            .iter()
+            .filter_map(Slot::members)
+            .chain(servers.iter().flat_map(|server| server.pending_members()))
     }
 
     pub fn observe(&mut self, server: usize, effects: &Effects) {
@@ -105,4 +116,8 @@ impl Promises {
             None => self.breach = self.breach.or(Some(Breach::Gap)),
         }
     }
+}
+
+fn bears(members: &Members, is_hurt: impl Fn(usize) -> bool) -> bool {
+    members.voters.iter().map(index).filter(|&k| is_hurt(k)).count() <= members.voters.len() / 2
 }

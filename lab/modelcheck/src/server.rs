@@ -97,7 +97,10 @@ pub enum Input {
     Tick,
     /// Proposals with different marks differ, and the greater mark outbids.
     Propose(u32),
+    /// The more entries, the higher their rank.
     ProposeEntries(Vec<Bytes>),
+    /// Proposes this too, in every slot from now on.
+    KeepProposing(Bytes),
     /// Proposes an entry that makes every server want these members, one bit each.
     Want(u8),
     Force(Change),
@@ -230,7 +233,11 @@ impl Server {
             Input::Wake => {}
             Input::Tick => self.ledger.force_timers(),
             Input::Propose(mark) => self.propose(mark, vec![Bytes::from(format!("mark {mark}"))]),
-            Input::ProposeEntries(entries) => self.propose(0, entries),
+            Input::ProposeEntries(entries) => self.propose_entries(entries),
+            Input::KeepProposing(entry) => {
+                self.standing_entries.push(entry);
+                self.propose_entries(self.standing_entries.clone());
+            }
             Input::Want(members) => self.propose(u32::MAX, vec![vec![WANTED, members].into()]),
             Input::Force(change) => {
                 let next = self.ledger.members().and_then(|members| change.of(members));
@@ -259,6 +266,10 @@ impl Server {
 
     fn propose(&mut self, rank: u32, entries: Vec<Bytes>) {
         self.ledger.propose(Proposal { after: self.ledger.head(), rank, entries });
+    }
+
+    fn propose_entries(&mut self, entries: Vec<Bytes>) {
+        self.propose(entries.len() as u32, entries);
     }
 
     fn damage(&mut self, number: u64) {
@@ -296,7 +307,7 @@ impl Server {
                 }
                 effects.shown.push(slot);
                 if !self.standing_entries.is_empty() {
-                    self.propose(0, self.standing_entries.clone());
+                    self.propose_entries(self.standing_entries.clone());
                 }
             }
             Action::TakeCheckpoint(link) => self.ledger.on_checkpoint(link, vec![self.wanted].into()),

@@ -5,7 +5,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::rc::Rc;
 use std::time::Duration;
 
-use floodwatch_log::{Gap, Link, MemoryStore, Meta, Slot};
+use floodwatch_log::{Gap, Link, MemoryStore, Meta, Slot, Standing};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
@@ -312,6 +312,9 @@ impl Storm {
     /// whatever state the others have left them in.
     pub fn go_on_with_a_majority(&mut self) -> Result<(), Breach> {
         let cluster = &mut self.cluster;
+        if self.shape.is_traced {
+            println!("{:.4?} a copy of the cluster tries a bare majority, until time goes back", cluster.now);
+        }
         cluster.disks.fill(calm());
         // What is still on its way may send a member back into recovery.
         cluster.run_for(bad().jitter * 3);
@@ -368,8 +371,11 @@ impl Storm {
             s.disk.slots.values().all(|slot| shown.get(slot.number() as usize - 1) == Some(slot))
                 && (self.may_have_holes || s.disk.slots.len() == shown.len())
         };
+        let is_refusing = cluster.servers.iter().any(|s| s.standing() == Standing::LostMajority)
+            && cluster.promises.is_overwhelmed(&cluster.servers.iter().collect::<Vec<_>>());
         match cluster.promises.breach {
             Some(breach) => Err(breach),
+            None if !healed && is_refusing => Ok(shown.len()),
             None if !healed => Err(Breach::Stuck),
             None if !cluster.servers.iter().all(is_whole) => Err(Breach::Lost),
             None => Ok(cluster.promises.shown.len()),

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use floodwatch_log::Bug;
 use floodwatch_modelcheck::bounds::{Bounds, Event};
+use floodwatch_modelcheck::busy::{Load, entry_time};
 use floodwatch_modelcheck::latency::{Trouble, commit_time};
 use floodwatch_modelcheck::promises::Breach;
 use floodwatch_modelcheck::server::Shape;
@@ -19,7 +20,7 @@ fn every_state_within_the_small_bounds_is_safe() {
 
 #[test]
 fn the_exhaustive_check_finds_a_planted_bug_unaided() {
-    let events = &[Event::Attack(0), Event::Wipe(1), Event::Read(2)];
+    let events = &[Event::Propose(0), Event::Wipe(1), Event::Read(2)];
     let bounds = Bounds { learners: 1, link_capacity: 1, ..Bounds::new("a learner, a wipe, a read", events) };
     let found = exhaustive::check(&bounds, Some(Bug::NoPurge), 2).breach;
     assert_eq!(found.map(|(breach, _)| breach), Some(Breach::StaleRead));
@@ -27,18 +28,18 @@ fn the_exhaustive_check_finds_a_planted_bug_unaided() {
 
 #[test]
 fn random_runs_are_safe_and_heal() {
-    for members in [1, 2, 3, 5] {
-        let shape = Shape { members, learners: 1, bug: None };
+    for members in [1, 2, 3, 4, 5] {
+        let shape = Shape::new(members, 2);
         let run = |seed| {
             search::wander(shape, seed).unwrap_or_else(|breach| panic!("{breach:?}: {shape:?}, seed {seed}"))
         };
-        assert!((0..300).map(run).sum::<usize>() > 3000, "too few verdicts for the runs to mean much");
+        assert!((0..200).map(run).sum::<usize>() > 1000, "too few slots for the runs to mean much");
     }
 }
 
 #[test]
 fn the_random_search_finds_a_planted_bug_unaided() {
-    let shape = Shape { members: 5, learners: 1, bug: Some(Bug::StartersVouch) };
+    let shape = Shape { bug: Some(Bug::NoClockCheck), ..Shape::new(3, 1) };
     assert!(
         (0..20_000)
             .any(|seed| matches!(search::wander(shape, seed), Err(Breach::Changed | Breach::StaleRead)))
@@ -74,11 +75,10 @@ fn members_that_only_some_can_hear_keep_no_duel_going() {
     }
 }
 
-/// In these runs votes cross in flight until round 4.
 #[test]
 fn votes_that_cross_in_flight_make_nobody_wait_for_a_tick() {
     let rtt = Duration::from_millis(20);
-    for seed in [1700, 4956, 31554, 35041, 36576, 47024, 60625, 79239, 82162, 92219] {
+    for seed in 0..3000 {
         assert!(commit_time(5, rtt, Trouble::GoesAmidJitter, seed) < 8 * rtt, "seed {seed}");
     }
 }
@@ -87,4 +87,26 @@ fn votes_that_cross_in_flight_make_nobody_wait_for_a_tick() {
 fn two_deaths_in_mid_commit_cost_one_tick_at_most() {
     let times = (0..3000).map(|seed| commit_time(5, Duration::from_millis(2), Trouble::MinorityGoes, seed));
     assert!(times.max().unwrap() < Duration::from_millis(65));
+}
+
+#[test]
+fn a_tenth_lost_costs_resends_and_no_round_trip() {
+    let rtt = Duration::from_millis(65);
+    for members in [3, 5] {
+        let mut times: Vec<_> =
+            (0..500).map(|seed| commit_time(members, rtt, Trouble::GoneAmidLoss, seed)).collect();
+        times.sort();
+        assert!(times[490] < rtt.mul_f64(2.4), "{members} members: {:?}", times[490]);
+    }
+}
+
+#[test]
+fn a_log_that_is_always_busy_costs_about_one_round_trip_more() {
+    let rtt = Duration::from_millis(65);
+    for (members, bytes, loss) in [(3, 300, 0.0), (5, 300, 0.1), (3, 16_000, 0.1)] {
+        let load = Load { members, rtt, loss, is_one_gone: true, bytes, is_busy: true };
+        let mut times: Vec<_> = (0..100).map(|seed| entry_time(load, seed)).collect();
+        times.sort();
+        assert!(times[95] < rtt.mul_f64(3.75), "{load:?}: {:?}", times[95]);
+    }
 }

@@ -6,22 +6,21 @@
 use std::time::Duration;
 
 use floodwatch_log::{Bug, MemoryStore, Standing};
-use floodwatch_model::verdict::Ruling;
 use floodwatch_modelcheck::cluster::{Cluster, Pace};
 use floodwatch_modelcheck::promises::Breach;
-use floodwatch_modelcheck::server::{Input, Shape};
+use floodwatch_modelcheck::server::{Change, Input, Shape};
 
 /// Long enough for any number of instant steps, and too short for a tick.
 const INSTANT: Duration = Duration::from_nanos(1);
 
 /// A ready cluster in which nothing moves unless the script says so.
-/// The number counts restarts.
-struct Script(Cluster, u64);
+/// The numbers count restarts, and the first members.
+struct Script(Cluster, u64, usize);
 
 impl Script {
     fn play(members: usize, bug: Option<Bug>, script: fn(&mut Self)) -> Option<Breach> {
-        let mut this =
-            Self(Cluster::new(Shape { members, learners: 1, bug }, Pace::default(), Pace::default(), 0), 0);
+        let shape = Shape { bug, ..Shape::new(members, 1) };
+        let mut this = Self(Cluster::ready(shape, Pace::default(), Pace::default(), 0), 0, members);
         this.0.run_for(Duration::from_secs(1));
         this.settle();
         script(&mut this);
@@ -33,8 +32,13 @@ impl Script {
         self.0.open_only(Pace::default(), |_, _| false);
     }
 
-    fn propose(&mut self, member: usize, mark: u64) {
-        self.0.apply(member, Input::Propose { status: Ruling::Attack, mark });
+    fn propose(&mut self, member: usize, mark: u32) {
+        self.0.apply(member, Input::Propose(mark));
+        self.settle();
+    }
+
+    fn force(&mut self, member: usize, change: Change) {
+        self.0.apply(member, Input::Force(change));
         self.settle();
     }
 
@@ -51,7 +55,10 @@ impl Script {
     fn meet(&mut self, group: &[usize]) {
         self.0.open_only(Pace::default(), |from, to| group.contains(&from) && group.contains(&to));
         self.0.apply(group[0], Input::Read);
-        group.iter().for_each(|&server| self.0.apply(server, Input::Tick));
+        for _ in 0..3 {
+            group.iter().for_each(|&server| self.0.apply(server, Input::Tick));
+            self.0.run_for(INSTANT);
+        }
         self.settle();
     }
 
@@ -62,7 +69,7 @@ impl Script {
         });
         self.1 += 1;
         self.0.apply(member, Input::Restart { disk, nonce: self.1 });
-        self.0.run_until(INSTANT, |cluster| cluster.servers[member].standing() == Standing::CatchingUp);
+        self.0.run_until(INSTANT, |cluster| cluster.servers[member].ledger.has_merged());
         self.0.open_only(Pace::default(), |_, _| false);
         self.settle();
     }
@@ -76,7 +83,13 @@ impl Script {
     }
 
     fn wipe(&mut self, member: usize, helpers: &[usize]) {
-        self.restart(member, Some(MemoryStore::default()), helpers);
+        let disk = Shape::new(self.2, 1).founded_disk();
+        self.restart(member, Some(disk), helpers);
+    }
+
+    /// Time passes with every link cut, until no heartbeat is fresh.
+    fn wait(&mut self) {
+        self.0.run_for(Duration::from_secs(3));
     }
 }
 
@@ -173,5 +186,140 @@ fn a_verdict_shown_before_its_sync_is_lost_with_the_power() {
         script.0.disks.fill(Pace::default());
         (0..3).for_each(|member| script.restart(member, None, &[]));
         script.meet(&[0, 1, 2]);
+    });
+}
+
+/// Members 0 and 1 fence 2, and all know of it.
+fn fence(script: &mut Script) {
+    script.wait();
+    script.force(0, Change::Fence(2));
+    script.meet(&[0, 1]);
+    script.tell(&[(0, 2)]);
+    assert_eq!(script.0.promises.members().voters.len(), 2);
+}
+
+/// Members 0 and 2 commit a slot that 1 knows nothing of. Then 0 comes back on `disk`, beside 1 alone.
+fn commit_and_lose(script: &mut Script, disk: MemoryStore) {
+    script.propose(0, 1);
+    script.meet(&[0, 2]);
+    script.restart(0, Some(disk), &[1]);
+    script.meet(&[1, 0]);
+}
+
+#[test]
+fn a_fenced_member_has_no_say_in_its_readmission() {
+    only_the_bug_breaks(3, Bug::AnyMajorityReadmits, Breach::StaleRead, |script| {
+        fence(script);
+        let disk = script.0.servers[0].disk.clone();
+        script.force(0, Change::Add(2));
+        script.meet(&[0, 2]);
+        commit_and_lose(script, disk);
+    });
+}
+
+#[test]
+fn a_vote_for_a_readmission_already_ends_the_pairs_shortcut() {
+    only_the_bug_breaks(3, Bug::IgnoresVotedChange, Breach::Changed, |script| {
+        fence(script);
+        let disk = script.0.servers[0].disk.clone();
+        // Member 1 votes for the readmission, and never hears that it was chosen.
+        script.force(0, Change::Add(2));
+        script.tell(&[(0, 1), (1, 0)]);
+        script.meet(&[0, 2]);
+        script.propose(0, 1);
+        script.meet(&[0, 2]);
+        script.restart(0, Some(disk), &[1]);
+        script.meet(&[1, 0]);
+        script.propose(0, 9);
+        script.meet(&[1, 0]);
+    });
+}
+
+#[test]
+fn a_disk_from_when_the_fence_stood_is_not_believed() {
+    only_the_bug_breaks(3, Bug::TrustsOwnMembers, Breach::StaleRead, |script| {
+        fence(script);
+        let disk = script.0.servers[0].disk.clone();
+        script.force(0, Change::Add(2));
+        script.meet(&[0, 1, 2]);
+        commit_and_lose(script, disk);
+    });
+}
+
+/// Members 0 and 1 commit, and 0 and 2 fence 1. Only by voting for the fence does 2 come to hold the first slot.
+#[test]
+fn a_fence_leaves_every_earlier_slot_with_both_of_the_pair() {
+    let breach = Script::play(3, None, |script| {
+        script.propose(0, 1);
+        script.meet(&[0, 1]);
+        script.wait();
+        script.force(0, Change::Fence(1));
+        script.meet(&[0, 2]);
+        script.wipe(0, &[2]);
+        script.meet(&[0, 2]);
+        assert_eq!(script.0.servers[0].standing(), Standing::Ready);
+        assert!(script.0.servers[0].disk.slots.values().eq(&script.0.promises.shown));
+        assert_eq!(script.0.promises.seq(), 2);
+    });
+    assert_eq!(breach, None);
+}
+
+#[test]
+fn a_start_among_four_heeds_a_voted_change_too() {
+    only_the_bug_breaks(4, Bug::IgnoresVotedChange, Breach::Changed, |script| {
+        // Members 0, 1 and 3 vote to add 4, and only 0, 3 and 4 learn of it.
+        script.force(0, Change::Add(4));
+        script.tell(&[(0, 1), (0, 3), (1, 0), (3, 0), (0, 1), (0, 3), (1, 0), (3, 0)]);
+        script.meet(&[0, 3, 4]);
+        script.ask(4, &[0, 2, 3]);
+        script.propose(0, 1);
+        script.meet(&[0, 3, 4]);
+        script.wipe(0, &[1, 2]);
+        script.meet(&[0, 1, 2]);
+        script.propose(0, 9);
+        script.meet(&[0, 1, 2]);
+    });
+}
+
+/// Member 1's machine is restored to before it helped 0 to commit.
+fn commit_and_restore(script: &mut Script) {
+    let machine = script.0.snapshot(1);
+    script.propose(0, 1);
+    script.meet(&[0, 1]);
+    script.wait();
+    script.0.restore(1, &machine);
+}
+
+#[test]
+fn a_restored_machine_has_forgotten_its_vote() {
+    only_the_bug_breaks(3, Bug::NoClockCheck, Breach::Changed, |script| {
+        commit_and_restore(script);
+        script.propose(2, 9);
+        script.tell(&[(2, 1), (1, 2)]);
+    });
+}
+
+/// Of five, 0, 1 and 4 commit. Restored, 1 promises a rival, which lets 2 and 3 vote, and 4 follow them.
+fn promise_before_hearing(script: &mut Script) {
+    let machine = script.0.snapshot(1);
+    script.propose(0, 1);
+    script.tell(&[(0, 1), (0, 4), (1, 0), (4, 0), (0, 1), (0, 4), (1, 0), (4, 0)]);
+    script.wait();
+    script.0.restore(1, &machine);
+    script.propose(1, 9);
+    script.tell(&[(1, 2), (1, 3), (2, 3), (3, 2), (3, 4), (2, 3), (4, 3)]);
+}
+
+#[test]
+fn a_restored_machine_speaks_before_it_hears() {
+    only_the_bug_breaks(5, Bug::BelievesLateMessages, Breach::Changed, promise_before_hearing);
+}
+
+#[test]
+fn a_restored_machine_speaks_to_those_who_never_heard_it() {
+    only_the_bug_breaks(5, Bug::FirstHandClocks, Breach::Changed, |script| {
+        script.restart(2, None, &[0, 3, 4]);
+        script.restart(3, None, &[0, 2, 4]);
+        promise_before_hearing(script);
     });
 }

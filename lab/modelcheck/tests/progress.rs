@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use floodwatch_log::Standing;
-use floodwatch_model::verdict::Ruling;
 use floodwatch_modelcheck::cluster::{Cluster, Pace};
 use floodwatch_modelcheck::server::{Input, Shape};
 
@@ -13,7 +12,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 
 /// Ready, and with every link cut.
 fn ready(members: usize) -> Cluster {
-    let mut cluster = Cluster::new(Shape::members(members), Pace::default(), Pace::default(), 0);
+    let mut cluster = Cluster::ready(Shape::new(members, 0), Pace::default(), Pace::default(), 0);
     cluster.run_for(Duration::from_secs(1));
     cluster.open_only(Pace::default(), |_, _| false);
     cluster
@@ -31,25 +30,22 @@ fn heal_without(cluster: &mut Cluster, dead: usize) {
 }
 
 #[test]
-fn one_members_attack_is_enough_though_it_alone_heard_a_vote_for_a_clear() {
-    let clear = |mark| Input::Propose { status: Ruling::Clear, mark };
+fn a_ballot_whose_body_died_with_its_author_holds_nobody_up() {
     let mut cluster = ready(3);
-    step(&mut cluster, 1, clear(8), &[]);
-    step(&mut cluster, 0, clear(4), &[]);
-    // Member 0 votes on 2's promise. Only 1 hears of it, and has promised a higher clear.
-    step(&mut cluster, 2, clear(4), &[(2, 0), (0, 1)]);
-    step(&mut cluster, 2, Input::Withdraw, &[]);
-    step(&mut cluster, 1, Input::Propose { status: Ruling::Attack, mark: 1 }, &[]);
+    // Its pieces go into cut links, and only its last repeat of the promise arrives.
+    step(&mut cluster, 0, Input::ProposeEntries(vec![vec![9; 100_000].into(); 2]), &[]);
+    step(&mut cluster, 0, Input::Tick, &[(0, 1), (0, 2)]);
     heal_without(&mut cluster, 0);
-    assert!(cluster.run_until(PATIENCE, |cluster| cluster.servers[1].seq() > 0));
+    cluster.apply(1, Input::Propose(0));
+    assert!(cluster.run_until(INSTANT, |cluster| cluster.servers[2].seq() > 0));
 }
 
 #[test]
-fn a_start_outlives_the_only_member_that_told_it_of_a_verdict() {
+fn a_start_outlives_the_only_member_that_told_it_of_a_slot() {
     let mut cluster = ready(5);
     // Members 1, 2 and 3 vote, and only 1 hears all three votes.
     let star = [(1, 2), (2, 1), (1, 3), (3, 1)];
-    step(&mut cluster, 1, Input::Propose { status: Ruling::Attack, mark: 1 }, &[(1, 2), (1, 3)]);
+    step(&mut cluster, 1, Input::Propose(1), &[(1, 2), (1, 3)]);
     cluster.disks[1] = Pace::new(INSTANT * 10, Duration::ZERO);
     (2..4).for_each(|member| step(&mut cluster, member, Input::Tick, &star));
     cluster.run_for(INSTANT * 10);
@@ -57,7 +53,7 @@ fn a_start_outlives_the_only_member_that_told_it_of_a_verdict() {
     cluster.run_for(INSTANT * 10);
     assert_eq!(cluster.servers.iter().map(|server| server.seq()).collect::<Vec<_>>(), [0, 1, 0, 0, 0]);
 
-    // Member 0 restarts and has all four welcomes of its second round, but 1 dies before it sends the verdict.
+    // Member 0 restarts and has all four welcomes of its second round, but 1 dies before it sends the slot.
     cluster.disks[1] = Pace::default();
     let hop = INSTANT * 1000;
     cluster.open_only(Pace::new(hop, Duration::ZERO), |from, to| from == 0 || to == 0);

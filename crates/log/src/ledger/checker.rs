@@ -27,6 +27,11 @@ impl Ledger {
         self.setup.nonce
     }
 
+    /// It needs only its own disk to finish its recovery.
+    pub fn has_merged(&self) -> bool {
+        matches!(self.phase, Phase::Merged | Phase::Saving | Phase::Running)
+    }
+
     pub fn has_recovered(&self) -> bool {
         self.phase == Phase::Running
     }

@@ -104,8 +104,8 @@ struct OpenSlot {
     /// The body of our own ballot, which learners get from us alone.
     authored: Option<Hash>,
     ticks_to_hold: u32,
-    /// The bodies whose pieces each peer was sent.
-    sent: BTreeSet<(ServerName, Hash)>,
+    /// How often each peer was sent the pieces of each body.
+    sent: BTreeMap<(ServerName, Hash), u32>,
     #[cfg(feature = "planted")]
     forced: Option<Members>,
 }

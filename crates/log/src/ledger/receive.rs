@@ -29,8 +29,7 @@ impl Ledger {
         if ledger.is_none() || ledger != self.ledger {
             if let Body::Beat(beat) = body {
                 self.peers.on_beat(from, ledger, beat);
-                let peer = self.peers.entry(from);
-                (peer.head, peer.has_diverged) = (Link::default(), false);
+                self.peers.entry(from).has_diverged = false;
             }
             return;
         }
@@ -124,7 +123,7 @@ impl Ledger {
                     recovery.on_welcome(from, welcome, roll);
                 }
             }
-            Body::Fetch { after } => self.on_fetch(from, after),
+            Body::Fetch { after, is_stranded } => self.on_fetch(from, after, is_stranded),
             Body::Slots(slots) => self.on_slots(from, slots),
             Body::Checkpoint(checkpoint) if checkpoint.link.number > self.head().number => {
                 // If only our checkpoint was damaged, the history is still on the disk.
@@ -158,8 +157,9 @@ impl Ledger {
         if let Some(body) = body.filter(|body| self.is_near(body.number())) {
             self.bodies.insert(body);
         }
+        let is_open = tip.promised.is_some() && tip.head.number >= self.head().number;
         let known = &mut self.peers.entry(from).tip;
-        if *known < Some(tip) {
+        if is_open && *known < Some(tip) {
             *known = Some(tip);
             self.on_news();
         }
@@ -171,8 +171,10 @@ impl Ledger {
             self.on_contradiction(from, head.number);
             return false;
         }
-        if *from != self.setup.me {
+        if *from != self.setup.me && head.number > self.head().number.max(self.peers.entry(from).head.number)
+        {
             self.peers.entry(from).head = head;
+            self.on_news();
         }
         true
     }
@@ -200,7 +202,7 @@ impl Ledger {
         }
     }
 
-    fn on_fetch(&mut self, from: &ServerName, after: u64) {
+    fn on_fetch(&mut self, from: &ServerName, after: u64, is_stranded: bool) {
         if after >= self.head().number {
             // Our disk may hold it, beyond a slot that is damaged here.
             if after < self.meta.tip.head.number {
@@ -208,7 +210,8 @@ impl Ledger {
             }
         } else if let Some(slots) = self.chain.page_after(after) {
             self.send(from, Body::Slots(slots));
-        } else if self.peers.entry(from).checkpoint_ticks == 0
+        } else if (self.is_voting() || is_stranded)
+            && self.peers.entry(from).checkpoint_ticks == 0
             && let Some(checkpoint) = self.chain.checkpoint().cloned()
         {
             self.peers.entry(from).checkpoint_ticks = CHECKPOINT_TICKS;
@@ -263,6 +266,7 @@ impl Ledger {
         }
         self.open = OpenSlot::default();
         self.bodies.drop_decided(head.number);
+        self.peers.drop_decided(head.number);
         self.actions.push_back(action);
         self.settled = false;
     }

@@ -12,6 +12,10 @@ use crate::slot::{Hash, Slot};
 
 /// A disk that takes 5 s over a write is of no use to a commit.
 const STALLED_TICKS: u32 = 100;
+/// Asking for a lost piece takes a round trip. So where that is longer than a resend, a body of up to 48 KB is
+/// sent this often unasked. With a tenth lost, one piece in a thousand is then missing.
+const COPIES: u32 = 3;
+const MAX_REPEATED_PIECES: u16 = 64;
 
 impl Ledger {
     pub(super) fn send(&mut self, to: &ServerName, body: Body) {
@@ -34,7 +38,7 @@ impl Ledger {
             if voting || self.synced.tip.head.number == members.founded {
                 return Some(1);
             }
-            (self.synced.joined && members.voters.contains(&self.setup.me)).then(|| members.overlap() as u8)
+            self.synced.joined.then(|| members.overlap() as u8)
         });
         let is_stalled = self.writing.as_ref().is_some_and(|(_, ticks)| *ticks > STALLED_TICKS);
         Beat {
@@ -53,7 +57,7 @@ impl Ledger {
     }
 
     /// Learners count the votes themselves, so they learn as early as the voters do.
-    pub(super) fn announce(&mut self) {
+    pub(super) fn announce(&mut self, is_resend: bool) {
         let tip = self.synced.tip;
         for server in self.others() {
             let peer = self.peers.get(&server).and_then(|peer| peer.tip);
@@ -66,19 +70,24 @@ impl Ledger {
                 if Piece::count(&body) == 1 && inline.is_none() {
                     inline = Some(body);
                 } else {
-                    self.send_body(&server, &body);
+                    self.send_body(&server, &body, is_resend);
                 }
             }
             self.send(&server, Body::Tip { tip, body: inline });
         }
     }
 
-    /// A body crosses each link once. Voters pass it on to each other, so that its author's death costs them no
-    /// round trip. Lost pieces are for the receiver to ask for.
-    fn send_body(&mut self, to: &ServerName, body: &Slot) {
+    /// A body crosses each link once, and lost pieces are for the receiver to ask for. Voters pass it on to each
+    /// other, so that its author's death costs them no round trip.
+    fn send_body(&mut self, to: &ServerName, body: &Slot, is_resend: bool) {
         let hash = body.link().hash;
-        let is_ours_to_send = self.is_voter(to) || self.open.authored == Some(hash);
-        if is_ours_to_send && body.prev() == self.head() && self.open.sent.insert((to.clone(), hash)) {
+        if body.prev() != self.head() || !(self.is_voter(to) || self.open.authored == Some(hash)) {
+            return;
+        }
+        let copies = if is_resend && Piece::count(body) <= MAX_REPEATED_PIECES { COPIES } else { 1 };
+        let sent = self.open.sent.entry((to.clone(), hash)).or_default();
+        if *sent < copies {
+            *sent += 1;
             (0..)
                 .map_while(|index| Piece::of(body, index))
                 .for_each(|piece| self.send(to, Body::Piece(piece)));
@@ -91,7 +100,7 @@ impl Ledger {
         let is_repeated = self.phase == Phase::Running && (is_open || self.repeats > 0);
         if is_repeated {
             self.repeats = self.repeats.saturating_sub(1);
-            self.announce();
+            self.announce(true);
         }
         // A read has a majority's answers to wait for, so it is repeated half as often.
         if self.resends.is_multiple_of(2) {

@@ -1,5 +1,6 @@
 //! Acting on what has been taken in. It runs once for a burst of inputs, so that they share a write.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use floodwatch_model::names::ServerName;
@@ -50,7 +51,7 @@ impl Ledger {
         let Some(members) = self.members() else { return Vec::new() };
         let fenced = members.fenced.iter().filter(|_| self.planted.has(Bug::AnyMajorityReadmits));
         let tips = members.voters.iter().chain(fenced).filter_map(|voter| self.peers.get(voter)?.tip);
-        tips.filter(|tip| tip.head == self.meta.tip.head && tip.promised.is_some()).collect()
+        tips.filter(|tip| tip.head == self.meta.tip.head).collect()
     }
 
     fn may_vote(&self) -> bool {
@@ -158,16 +159,21 @@ impl Ledger {
     }
 
     fn fetch(&mut self) {
+        if self.planted.has(Bug::TrustsOwnMembers) && self.is_recovering() && self.head().number > 0 {
+            return;
+        }
         let head = self.head().number;
         let mut ahead: Vec<_> = self.peers.iter().filter(|(_, peer)| peer.head.number > head).collect();
         // The very next slot comes sooner in pieces, and most likely is on its way.
         if !self.catch_up.is_stuck(head) && !self.is_recovering() {
             ahead.retain(|(_, peer)| peer.head.number > head + 1);
         }
-        ahead.sort_by_key(|(_, peer)| (peer.beat.is_none(), u64::MAX - peer.head.number));
+        ahead.sort_by_key(|(_, peer)| {
+            Reverse((peer.beat.as_ref().map(|(_, beat)| beat.voting), peer.head.number))
+        });
         let ahead: Vec<&ServerName> = ahead.into_iter().map(|(name, _)| name).collect();
         if let Some(source) = self.catch_up.take_source(head, &ahead) {
-            self.send(&source, Body::Fetch { after: head });
+            self.send(&source, Body::Fetch { after: head, is_stranded: self.is_stranded() });
         }
         if !self.missing().is_empty() || !self.backfill.is_idle() {
             let sources: Vec<_> = self.peers.beats(self.ledger).map(|(name, _)| name).collect();
@@ -176,6 +182,15 @@ impl Ledger {
                 self.send(&source, Body::Fill { first, last });
             }
         }
+    }
+
+    fn is_stranded(&self) -> bool {
+        let Phase::Starting(recovery) = &self.phase else { return false };
+        let head = self.head().number;
+        let is_alone = !self.peers.beats(self.ledger).any(|(_, beat)| beat.voting);
+        (head == 0 && is_alone)
+            || head < self.meta.tip.head.number
+            || recovery.welcomes().any(|welcome| welcome.tip.head.number > head)
     }
 
     /// A write takes one page of old history at most, since votes wait behind it.
@@ -211,7 +226,7 @@ impl Ledger {
         if is_news && self.phase == Phase::Running && (was_voter || self.may_vote()) {
             self.repeats = REPEATS;
             self.on_news();
-            self.announce();
+            self.announce(false);
         }
     }
 }

@@ -150,8 +150,13 @@ impl Ledger {
 
     pub fn standing(&self) -> Standing {
         let is_voter = self.is_voter(&self.setup.me);
+        let voters = || self.members().into_iter().flat_map(|members| &members.voters);
+        let foreign = self.select(voters(), |peer| peer.is_foreign(self.ledger));
         let quorum = match &self.phase {
             Phase::Diverged(slot) => return Standing::Diverged(*slot),
+            _ if self.members().is_some_and(|m| foreign.len() >= m.overlap()) => {
+                return Standing::Foreign(foreign);
+            }
             Phase::Running if is_voter => return Standing::Ready,
             _ if !is_voter && self.reads.any_done() => return Standing::Ready,
             _ if self.ledger.is_none() => return self.standing_when_empty(),
@@ -161,8 +166,6 @@ impl Ledger {
             }
             _ => Quorum::Reached,
         };
-        let voters = || self.members().into_iter().flat_map(|members| &members.voters);
-        let foreign = self.select(voters(), |peer| peer.is_foreign(self.ledger));
         let not_empty = voters().count() - self.select(voters(), Peer::is_empty).len();
         match quorum {
             _ if !foreign.is_empty() => Standing::Foreign(foreign),

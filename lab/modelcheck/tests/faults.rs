@@ -1,0 +1,414 @@
+//! Faults that once lost history or stopped alarms, and what an operator does about them. Time is virtual.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use floodwatch_log::{Gap, Hash, LedgerId, Link, MemoryStore, Slot, Standing, Write};
+use floodwatch_modelcheck::cluster::{Cluster, Pace, Traffic};
+use floodwatch_modelcheck::server::{Input, Server, Shape, TOKEN, name};
+
+const MS: Duration = Duration::from_millis(1);
+const SECOND: Duration = Duration::from_secs(1);
+
+fn lan() -> Pace {
+    Pace::new(MS / 5, MS / 10)
+}
+
+fn wan() -> Pace {
+    Pace::new(MS * 31, MS * 3)
+}
+
+fn ready(shape: Shape) -> Cluster {
+    Cluster::ready(shape, lan(), Pace::new(MS, MS), 1)
+}
+
+fn with_checkpoints(members: usize, learners: usize) -> Shape {
+    Shape { slots_per_checkpoint: Some(4), ..Shape::new(members, learners) }
+}
+
+/// Whether an entry that `member` proposes is chosen there in time.
+fn commits(cluster: &mut Cluster, member: usize, within: Duration) -> bool {
+    let entry = Bytes::from(format!("at {:?}", cluster.now));
+    cluster.apply(member, Input::KeepProposing(entry.clone()));
+    let is_chosen = cluster.run_until(within, |c| {
+        let known = c.servers[member].ledger.head().number as usize;
+        c.promises.shown.iter().take(known).any(|slot| slot.entries().contains(&entry))
+    });
+    cluster.servers[member].standing_entries.clear();
+    assert_eq!(cluster.promises.breach, None);
+    is_chosen
+}
+
+fn commit(cluster: &mut Cluster, member: usize, slots: u32) {
+    for mark in 0..slots {
+        let before = cluster.servers[member].seq();
+        cluster.apply(member, Input::Propose(mark));
+        assert!(cluster.run_until(SECOND, |c| c.servers[member].seq() > before));
+    }
+    cluster.run_for(SECOND / 2);
+}
+
+fn restart(cluster: &mut Cluster, server: usize, disk: Option<MemoryStore>) {
+    cluster.apply(server, Input::Restart { disk, nonce: cluster.now.as_nanos() as u64 });
+}
+
+fn wipe(cluster: &mut Cluster, server: usize) {
+    restart(cluster, server, Some(MemoryStore::default()));
+}
+
+fn cut_off(cluster: &mut Cluster, servers: &[usize]) {
+    cluster.open_only(lan(), |from, to| !servers.contains(&from) && !servers.contains(&to));
+}
+
+fn assert_whole(cluster: &mut Cluster) {
+    assert!(cluster.run_until(10 * SECOND, Cluster::is_at_rest));
+    assert_eq!(cluster.promises.breach, None);
+    for server in &cluster.servers {
+        assert!(server.disk.slots.values().eq(&cluster.promises.shown), "{}", server.summary());
+    }
+}
+
+fn standings(cluster: &Cluster) -> Vec<Standing> {
+    cluster.servers.iter().map(Server::standing).collect()
+}
+
+#[test]
+fn shrinking_to_a_member_that_missed_a_slot_loses_nothing() {
+    let mut cluster = ready(Shape::new(3, 0));
+    cut_off(&mut cluster, &[0]);
+    commit(&mut cluster, 1, 3);
+    cluster.apply(1, Input::Want(0b001));
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.servers[1].voters(), [0, 1, 2], "no step may leave the ledger without a quorum");
+    cut_off(&mut cluster, &[]);
+    assert!(cluster.run_until(SECOND, |c| c.servers[0].voters() == [0]));
+    commit(&mut cluster, 0, 1);
+    assert_whole(&mut cluster);
+}
+
+/// The longest wait for a slot, while the members move to `wanted` under a log that is never idle.
+fn longest_pause(cluster: &mut Cluster, proposer: usize, wanted: &[usize]) -> Duration {
+    let entry = vec![1, wanted.iter().fold(0, |bits, k| bits | 1 << k)];
+    cluster.apply(proposer, Input::KeepProposing(entry.into()));
+    let (deadline, mut longest) = (cluster.now + 10 * SECOND, Duration::ZERO);
+    let mut slots_after = 0;
+    while slots_after < 3 {
+        let (began, before) = (cluster.now, cluster.promises.seq());
+        assert!(cluster.run_until(SECOND, |c| c.promises.seq() > before) && cluster.now < deadline);
+        longest = longest.max(cluster.now - began);
+        slots_after += usize::from(cluster.servers[proposer].voters() == wanted);
+    }
+    cluster.servers[proposer].standing_entries.clear();
+    longest
+}
+
+#[test]
+fn members_grow_to_five_and_back_with_no_pause() {
+    let mut cluster = Cluster::ready(Shape::new(3, 2), wan(), lan(), 1);
+    for wanted in [&[0, 1, 2, 3, 4][..], &[0, 3, 4]] {
+        assert!(longest_pause(&mut cluster, 0, wanted) < MS * 140);
+    }
+    assert_whole(&mut cluster);
+}
+
+#[test]
+fn a_dead_member_is_replaced_under_another_name_with_no_pause() {
+    let mut cluster = Cluster::ready(with_checkpoints(3, 1), wan(), lan(), 1);
+    commit(&mut cluster, 0, 20);
+    cluster.cut_links(2, 1.0);
+    wipe(&mut cluster, 3);
+    assert!(longest_pause(&mut cluster, 0, &[0, 1, 3]) < MS * 140);
+    cluster.cut_links(1, 1.0);
+    assert!(commits(&mut cluster, 3, SECOND));
+}
+
+#[test]
+fn a_wanted_member_that_never_comes_costs_no_voter() {
+    let mut cluster = ready(Shape::new(3, 1));
+    cut_off(&mut cluster, &[3]);
+    cluster.apply(0, Input::Want(0b1011));
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.servers[0].voters(), [0, 1, 2]);
+}
+
+/// What `floodwatch ledger recover` writes.
+fn refound(cluster: &mut Cluster, server: usize, members: usize) {
+    let mut disk = cluster.servers[server].disk.clone();
+    let head = disk.meta.as_ref().unwrap().head();
+    let write = Write::found(LedgerId([9; 16]), (0..members).map(name), (head, Bytes::new()), &[]);
+    disk.write(&write);
+    cluster.promises.shown.truncate(head.number as usize);
+    cluster.promises.shown.extend(write.slots);
+    restart(cluster, server, Some(disk));
+}
+
+#[test]
+fn a_server_that_outlived_a_recovery_never_turns_ready() {
+    let mut cluster = ready(Shape::new(3, 1));
+    cut_off(&mut cluster, &[0]);
+    commit(&mut cluster, 1, 3);
+    cut_off(&mut cluster, &[3]);
+    (1..3).for_each(|member| wipe(&mut cluster, member));
+    refound(&mut cluster, 0, 3);
+    assert!(commits(&mut cluster, 0, 2 * SECOND));
+    cut_off(&mut cluster, &[]);
+    cluster.apply(3, Input::Read);
+    commit(&mut cluster, 0, 5);
+    assert!(cluster.promises.is_reading(3));
+    assert_eq!(cluster.servers[3].standing(), Standing::Foreign((0..3).map(name).collect()));
+    wipe(&mut cluster, 3);
+    assert_whole(&mut cluster);
+}
+
+#[test]
+fn another_deployments_disk_is_refused_and_disturbs_nobody() {
+    let mut cluster = ready(Shape::new(3, 0));
+    commit(&mut cluster, 0, 2);
+    let mut disk = MemoryStore::default();
+    let base = Link { number: 50, hash: Hash([1; 32]) };
+    disk.write(&Write::found(LedgerId([9; 16]), (0..3).map(name), (base, Bytes::new()), &[]));
+    let mut judge = cluster.promises.clone();
+    restart(&mut cluster, 2, Some(disk));
+    std::mem::swap(&mut cluster.promises, &mut judge);
+    commit(&mut cluster, 0, 2);
+    assert_eq!(cluster.servers[2].standing(), Standing::Foreign((0..2).map(name).collect()));
+    assert_eq!((cluster.promises.seq(), cluster.promises.breach), (4, None));
+}
+
+/// It breaks the promises, so only the learner's refusal is judged.
+#[test]
+fn a_learner_that_outlived_a_rollback_of_every_member_reads_nothing() {
+    for (lost, later) in [(3, 0), (3, 2), (3, 3), (3, 5), (3, 40), (40, 2)] {
+        let mut cluster = ready(with_checkpoints(3, 1));
+        let disks: Vec<_> = cluster.servers.iter().map(|server| server.disk.clone()).collect();
+        commit(&mut cluster, 0, lost);
+        cut_off(&mut cluster, &[3]);
+        (0..3).for_each(|member| restart(&mut cluster, member, Some(disks[member].clone())));
+        cluster.run_for(SECOND);
+        for mark in 0..later {
+            cluster.apply(1, Input::Propose(100 + mark));
+            cluster.run_for(MS * 20);
+        }
+        cut_off(&mut cluster, &[]);
+        cluster.run_for(2 * SECOND);
+        cluster.apply(3, Input::Read);
+        cluster.run_for(2 * SECOND);
+        // If the members have chosen nothing since, they take the learner's slots back.
+        let is_mended = cluster.servers[0].ledger.head() == cluster.servers[3].ledger.head() && later == 0;
+        assert!(cluster.promises.is_reading(3) != is_mended, "{lost} lost, {later} later");
+        assert_eq!(standings(&cluster)[..3], [const { Standing::Ready }; 3], "{lost} lost, {later} later");
+    }
+}
+
+#[test]
+fn a_restored_machine_recovers_and_the_cluster_goes_on() {
+    let mut cluster = ready(Shape::new(3, 0));
+    let machine = cluster.snapshot(1);
+    for _ in 0..2 {
+        cut_off(&mut cluster, &[2]);
+        commit(&mut cluster, 0, 1);
+        cut_off(&mut cluster, &[0]);
+        cluster.restore(1, &machine);
+        assert!(!commits(&mut cluster, 2, 2 * SECOND));
+        assert_eq!(cluster.servers[1].standing(), Standing::Waiting(vec![name(0)]));
+        cut_off(&mut cluster, &[]);
+        assert!(commits(&mut cluster, 1, SECOND));
+        assert_whole(&mut cluster);
+    }
+}
+
+#[test]
+fn no_delay_is_taken_for_a_restored_machine() {
+    let mut cluster = ready(Shape::new(3, 0));
+    cut_off(&mut cluster, &[2]);
+    let nonces = |c: &Cluster| c.servers.iter().map(|server| server.ledger.nonce()).collect::<Vec<_>>();
+    let before = nonces(&cluster);
+    for (least, jitter) in [(3000, 0), (1, 0), (1, 900), (400, 10), (1, 1)] {
+        cluster.open_only(Pace::new(MS * least, MS * jitter), |from, to| from < 2 && to < 2);
+        assert!(commits(&mut cluster, 0, 30 * SECOND), "{least} ms and up to {jitter} more");
+    }
+    assert_eq!(nonces(&cluster), before);
+}
+
+#[test]
+fn empty_disks_never_found_a_ledger_again() {
+    let mut cluster = ready(Shape::new(3, 0));
+    commit(&mut cluster, 0, 2);
+    (0..3).for_each(|member| wipe(&mut cluster, member));
+    cluster.run_for(5 * SECOND);
+    assert_eq!(standings(&cluster), [const { Standing::Unfounded }; 3]);
+}
+
+#[test]
+fn a_token_that_was_left_over_founds_nothing_beside_a_survivor() {
+    for survivor in [2, 3] {
+        let mut cluster = ready(Shape::new(3, 1));
+        commit(&mut cluster, 0, 2);
+        cluster.servers[0].token = Some(TOKEN);
+        restart(&mut cluster, survivor, None);
+        (0..3).filter(|member| *member != survivor).for_each(|member| wipe(&mut cluster, member));
+        cluster.run_for(5 * SECOND);
+        assert_eq!(
+            standings(&cluster)[..3],
+            [const { Standing::LostMajority }; 3],
+            "server {survivor} survived"
+        );
+    }
+}
+
+#[test]
+fn damaged_slots_on_two_servers_and_a_new_disk_in_the_third_are_mended() {
+    let mut cluster = ready(with_checkpoints(3, 0));
+    commit(&mut cluster, 0, 30);
+    cut_off(&mut cluster, &[0, 1, 2]);
+    cluster.apply(0, Input::Damage(7));
+    cluster.apply(1, Input::Damage(19));
+    wipe(&mut cluster, 2);
+    cut_off(&mut cluster, &[]);
+    assert!(commits(&mut cluster, 0, MS * 20));
+    assert_whole(&mut cluster);
+}
+
+#[test]
+fn damage_to_what_every_member_needs_for_a_start_is_mended() {
+    let harms: [fn(&mut MemoryStore, u64); 3] = [
+        |disk, k| _ = disk.slots.remove(&(4 + 3 * k)),
+        |disk, k| _ = disk.checkpoint.take_if(|_| k > 0),
+        |disk, k| _ = disk.meta.take_if(|_| k == 0),
+    ];
+    for harm in harms {
+        let mut cluster = ready(Shape::new(3, 0));
+        commit(&mut cluster, 0, 12);
+        for member in 0..3 {
+            harm(&mut cluster.servers[member].disk, member as u64);
+            restart(&mut cluster, member, None);
+        }
+        assert!(commits(&mut cluster, 0, 5 * SECOND), "{:?}", standings(&cluster));
+        assert_whole(&mut cluster);
+    }
+}
+
+#[test]
+fn a_slot_that_was_altered_is_neither_replayed_nor_copied() {
+    let mut cluster = ready(with_checkpoints(3, 0));
+    commit(&mut cluster, 0, 21);
+    let last = cluster.promises.shown.len() as u64;
+    for number in [3, last] {
+        let forged =
+            Slot::after(cluster.servers[0].disk.slots[&number].prev(), None, &[Bytes::from("other")]);
+        cluster.servers[0].disk.slots.insert(number, forged);
+    }
+    restart(&mut cluster, 0, None);
+    cluster.run_for(SECOND);
+    wipe(&mut cluster, 2);
+    assert!(cluster.run_until(10 * SECOND, Cluster::is_at_rest));
+    assert!(cluster.servers[2].disk.slots.values().eq(&cluster.promises.shown));
+    assert_eq!(cluster.promises.breach, None);
+}
+
+#[test]
+fn a_restart_beside_a_member_dead_for_70_s_needs_no_command() {
+    for (members, dead) in [(3, &[2][..]), (5, &[3, 4])] {
+        let mut cluster = ready(Shape::new(members, 0));
+        cut_off(&mut cluster, dead);
+        cluster.run_for(55 * SECOND);
+        assert_eq!(cluster.promises.members().voters.len(), members, "a reboot fences nobody");
+        cluster.run_for(15 * SECOND);
+        restart(&mut cluster, 0, None);
+        assert!(commits(&mut cluster, 1, SECOND));
+        wipe(&mut cluster, 1);
+        assert!(commits(&mut cluster, 0, SECOND));
+        (0..members - dead.len()).for_each(|member| restart(&mut cluster, member, None));
+        assert!(commits(&mut cluster, 0, SECOND));
+
+        dead.iter().for_each(|&member| wipe(&mut cluster, member));
+        cut_off(&mut cluster, &[]);
+        assert!(cluster.run_until(SECOND, |c| c.promises.members().voters.len() == members));
+        assert_whole(&mut cluster);
+    }
+}
+
+#[test]
+fn a_member_that_one_other_still_hears_is_not_fenced() {
+    let mut cluster = ready(Shape::new(3, 0));
+    cluster.open_only(lan(), |from, to| from == 1 || to == 1);
+    cluster.run_for(150 * SECOND);
+    assert_eq!(cluster.promises.seq(), 0);
+}
+
+#[test]
+fn a_start_without_a_dead_member_needs_the_operators_word_once() {
+    let mut cluster = ready(Shape::new(3, 0));
+    cut_off(&mut cluster, &[2]);
+    restart(&mut cluster, 0, None);
+    assert!(!commits(&mut cluster, 1, 100 * SECOND));
+    cluster.servers[0].disk.meta.as_mut().unwrap().excuse([name(2)]);
+    restart(&mut cluster, 0, None);
+    assert!(commits(&mut cluster, 1, SECOND));
+    restart(&mut cluster, 0, None);
+    assert!(!commits(&mut cluster, 1, SECOND));
+}
+
+#[test]
+fn a_wiped_member_votes_within_a_second_however_long_the_history() {
+    let mut cluster = Cluster::new(Shape::new(3, 0), wan(), Pace::new(MS, MS), 1);
+    let base = Link { number: 100_000_000, hash: Hash([1; 32]) };
+    let state = Bytes::from(vec![0; 4 << 20]);
+    let mut disk = MemoryStore::default();
+    disk.write(&Write::found(TOKEN, (0..3).map(name), (base, state), &[Gap { first: 1, last: base }]));
+    restart(&mut cluster, 0, Some(disk));
+    assert!(cluster.run_until(5 * SECOND, |c| c.servers.iter().all(Server::is_ready)));
+    cluster.run_for(SECOND);
+    wipe(&mut cluster, 2);
+    assert!(cluster.run_until(SECOND, |c| c.servers[2].ledger.is_voting()));
+    assert_eq!(cluster.servers[2].ledger.missing().last().map(|gap| gap.first), Some(1));
+}
+
+#[test]
+fn history_is_filled_in_many_pages_at_a_time() {
+    let mut cluster = ready(Shape::new(3, 0));
+    cluster.apply(0, Input::KeepProposing(vec![9; 20_000].into()));
+    assert!(cluster.run_until(60 * SECOND, |c| c.promises.seq() >= 2000));
+    cluster.servers[0].standing_entries.clear();
+    cluster.run_for(SECOND);
+    cluster.open_only(wan(), |_, _| true);
+    wipe(&mut cluster, 2);
+    // These 40 MB would take 14 s at one page a round trip.
+    assert!(cluster.run_until(2 * SECOND, Cluster::is_at_rest));
+    assert_whole(&mut cluster);
+}
+
+#[test]
+fn a_full_disk_holds_bounded_memory_and_is_filled_in_afterwards() {
+    let mut cluster = ready(Shape::new(3, 0));
+    cluster.disks[2] = Pace::new(30 * SECOND, Duration::ZERO);
+    cluster.apply(0, Input::KeepProposing(vec![9; 100_000].into()));
+    assert!(cluster.run_until(20 * SECOND, |c| c.servers[2].seq() >= 600));
+    cluster.servers[0].standing_entries.clear();
+    cluster.disks[2] = lan();
+    // All that waited for the disk is in its next write.
+    assert!(
+        cluster.run_until(31 * SECOND, |c| c.servers[2]
+            .writing
+            .iter()
+            .any(|write| write.meta.head().number > 600))
+    );
+    let held: usize = cluster.servers[2].writing[0].slots.iter().map(|slot| slot.bytes().len()).sum();
+    assert!(held < 20 << 20, "{held} bytes of 60 MB");
+    assert_whole(&mut cluster);
+}
+
+#[test]
+fn every_message_of_a_commit_fits_a_datagram() {
+    for bytes in [10, 700, 800, 100_000] {
+        let mut cluster = ready(Shape::new(5, 1));
+        cluster.traffic = Some(Traffic::default());
+        cluster.open_only(Pace { loss: 0.1, ..wan() }, |_, _| true);
+        (0..5).for_each(|member| {
+            cluster.apply(member, Input::ProposeEntries(vec![vec![2 + member as u8; bytes].into()]))
+        });
+        cluster.apply(5, Input::Read);
+        assert!(cluster.run_until(SECOND, |c| c.promises.seq() == 1 && !c.promises.reads_open()));
+        assert!(cluster.traffic.unwrap().largest <= 1100, "{:?}", cluster.traffic);
+    }
+}
