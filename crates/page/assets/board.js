@@ -167,7 +167,9 @@ export class Board {
  * @param {RegionStatus[]} current
  */
 function whyUnknown(seq, current) {
-  const [best] = current.toSorted((a, b) => (b.seq ?? 0) - (a.seq ?? 0) || Number(!a.reason) - Number(!b.reason));
+  /** @param {RegionStatus} said */
+  const rank = (said) => 2 * Number((said.seq ?? 0) === seq) + Number(said.reason !== null);
+  const [best] = current.toSorted((a, b) => rank(b) - rank(a) || (b.seq ?? 0) - (a.seq ?? 0));
   if (!best) return "no server is answering";
   return best.reason ?? ((best.seq ?? 0) < seq ? "waiting for the latest verdict's status" : "the lease ran out");
 }

@@ -44,7 +44,7 @@ test("shows a flood, outlives its own server, and goes unknown without the rest"
   await reads(page, "r0", "clear");
   await reads(page, "r1", "attack");
   await tile(page, "r1").click();
-  await page.locator("#region-facts", { hasText: /SYN.*203\.0\.113\.0\/24/ }).waitFor();
+  await page.locator("#attacks", { hasText: /203\.0\.113\..*SYN/ }).waitFor();
   await page.locator("#history .attack").first().waitFor();
   await page.locator("#charts", { hasText: /Witnesses in.*alarms at/ }).waitFor();
 

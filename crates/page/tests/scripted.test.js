@@ -17,6 +17,7 @@ after(() => browser.close());
 async function open(t, { token, host = "127.0.0.1", browserTime = SERVER_TIME } = {}) {
   const streams = [];
   let serverTime = SERVER_TIME;
+  const world = { attacks: [], vantages: [], historyFails: false };
   const servers = [0, 1].map((index) =>
     createServer(async (request, response) => {
       response.setHeader("Access-Control-Allow-Origin", "*").setHeader("Access-Control-Allow-Headers", "Authorization");
@@ -28,8 +29,9 @@ async function open(t, { token, host = "127.0.0.1", browserTime = SERVER_TIME } 
       if (request.method === "OPTIONS") return response.end();
       if (token && request.headers.authorization !== `Bearer ${token}`) return response.writeHead(401).end();
       if (request.url === "/v1/stream") return (streams[index] = response).flushHeaders();
+      if (request.url.includes("/verdicts") && world.historyFails) return response.writeHead(503).end();
       const views = servers.map((_, k) => ({ name: `s${k}`, api: base(k), member: true, reachable: true, ready: true }));
-      const answer = { cluster: "test", server: `s${index}`, servers: views, now_ms: serverTime, verdicts: [], cells: [] };
+      const answer = { cluster: "test", server: `s${index}`, servers: views, now_ms: serverTime, regions: [], verdicts: [], cells: [], ...world };
       response.end(JSON.stringify(answer));
     }).listen(0, "127.0.0.1"),
   );
@@ -47,16 +49,17 @@ async function open(t, { token, host = "127.0.0.1", browserTime = SERVER_TIME } 
 
   let marker = 0;
   /** Returns once the page has taken the status in, which a marker region sent along with it shows. */
-  async function say(index, status, seq, { lease = 1000, verdict, ...more } = {}) {
-    const region = { region: "eu", status, seq, reason: null, alarm_open: status === "attack", valid_until_ms: serverTime + lease, ...more };
+  async function say(index, status, seq, { lease = 1000, verdict, ledger = "first", ...more } = {}) {
+    const region = { region: "eu", status, seq, epoch: seq, reason: null, alarm_open: status === "attack", valid_until_ms: serverTime + lease, ...more };
     const mark = { ...region, region: `marker${++marker}` };
     const before = verdict ? `event: verdict\ndata: ${JSON.stringify(verdict)}\n\n` : "";
-    streams[index].write(`${before}event: status\ndata: ${JSON.stringify({ regions: [region, mark], now_ms: serverTime })}\n\n`);
+    streams[index].write(`${before}event: status\ndata: ${JSON.stringify({ regions: [region, mark], now_ms: serverTime, ledger })}\n\n`);
     do await draw(page);
     while (!(await tile(page, mark.region).count()));
   }
-  async function connected() {
-    while (!streams[0] || !streams[1]) {
+  const connected = () => until(() => streams[0] && streams[1]);
+  async function until(holds) {
+    while (!(await holds())) {
       await Promise.all([page.clock.runFor(20), sleep(30)]);
       serverTime += 20;
     }
@@ -67,7 +70,7 @@ async function open(t, { token, host = "127.0.0.1", browserTime = SERVER_TIME } 
     await (await profile.newPage()).goto(base(0));
     await connected();
   }
-  return { page, say, connected, openAnotherTab, changeToken: (next) => (token = next) };
+  return { page, world, say, until, connected, openAnotherTab, changeToken: (next) => (token = next) };
 }
 
 const limit = { timeout: 120_000 };
@@ -157,4 +160,41 @@ test("a refused token does not cover the wall while a stream flows", limit, asyn
   await Promise.all([page.waitForResponse((response) => response.status() === 401), page.clock.runFor(1000)]);
   await say(1, "clear", 2);
   assert.equal(await page.isVisible("#token"), false);
+});
+
+test("shows each open attack, and no bare clear beside an unconfirmed flood", limit, async (t) => {
+  const { page, world, say, until, connected } = await open(t);
+  await connected();
+  await say(0, "clear", 1, { unconfirmed: [{ victim: "198.51.100.9/32", vantages: 1, bps: 5e9 }] });
+  assert.match(await tile(page, "eu").innerText(), /^eu\s+⚠ UNCONFIRMED\s+flood on 198\.51\.100\.9$/);
+  assert.doesNotMatch(await page.innerText("#summary"), /clear/);
+
+  const flood = { id: "eu-2-1", victim: "203.0.113.7/32", customer: "<b>acme", vectors: ["dns", "ntp"], began_ms: SERVER_TIME - 90_000 };
+  const began = { ...flood, pps: 2e6, bps: 1e9, routers: 2, entrances: [7, 8] };
+  Object.assign(world, { attacks: [{ ...began, region: "eu", bps: 3e9, peak_bps: 4e9 }], vantages: [{ vantage: 7, name: "edge7.ams" }] });
+  await say(0, "attack", 2, { verdict: { region: "eu", seq: 2, status: "attack", began: [began] } });
+  assert.match(await tile(page, "eu").innerText(), /1 attack.*\s+DNS \+ NTP on 203\.0\.113\.7/);
+  const row = "203.0.113.7|<b>acme|DNS + NTP|3 Gbit/s, 2 Mpps|4 Gbit/s|1 min|eu|edge7.ams, #8";
+  await until(async () => (await page.locator("#attacks td").allInnerTexts()).join("|") === row);
+});
+
+test("shows a recovered ledger's new attack without a reload, and keeps the keyboard's place", limit, async (t) => {
+  const { page, say, connected } = await open(t);
+  await connected();
+  await say(0, "clear", 9);
+  await tile(page, "eu").focus();
+  await say(0, "attack", 3, { ledger: "second" });
+  assert.equal(await readsNow(page, "eu"), "attack");
+  assert.equal(await page.evaluate(() => document.activeElement.dataset.region), "eu");
+  assert.ok(await page.isVisible("#restored"));
+});
+
+test("does not call a history empty that it cannot fetch", limit, async (t) => {
+  const { page, world, say, until, connected } = await open(t);
+  await connected();
+  world.historyFails = true;
+  await say(0, "clear", 9);
+  await tile(page, "eu").click();
+  await until(async () => (await page.innerText("#history")).includes("cannot be fetched"));
+  assert.doesNotMatch(await page.innerText("#history"), /None yet/);
 });
