@@ -240,7 +240,10 @@ impl Board {
         if let Some(doubt) = region.said.keys().find_map(|&server| self.judge(now, region, server)?.err()) {
             return doubt;
         }
-        match self.current(now, region).max_by_key(|said| (said.seq == region.seq(), said.reason.is_some(), said.seq)) {
+        match self
+            .current(now, region)
+            .max_by_key(|said| (said.seq == region.seq(), said.reason.is_some(), said.seq))
+        {
             None => "no server is answering",
             Some(RegionStatus { reason: Some(reason), .. }) => reason,
             Some(said) if said.seq < region.seq() => "waiting for the latest verdict's status",

@@ -38,7 +38,7 @@ pub fn regions(board: &Board, mut statuses: Vec<RegionStatus>, open: &[Attack], 
         let own: Vec<_> = open.iter().filter(|attack| attack.region == status.region).collect();
         let largest = own.iter().min_by_key(|attack| Reverse(attack.bps)).map(|attack| {
             let flood = words::flood(&attack.vectors, attack.victim, attack.customer.as_deref());
-            format!("{flood}, {}{}", size(attack.pps, attack.bps), and_more(own.len() - 1))
+            format!("{flood}, {}{}", size_now(attack), and_more(own.len() - 1))
         });
         let recorded =
             || board.verdict(&status.region).map(|verdict| summary(&verdict.evidence, TARGETS_IN_A_ROW));
@@ -58,7 +58,7 @@ pub fn attacks<'a>(attacks: impl IntoIterator<Item = &'a Attack>, names: &Names,
             words::victim(attack.victim),
             attack.customer.as_deref().unwrap_or("-").into(),
             words::mix(&attack.vectors),
-            if attack.ended_ms.is_some() { "ended".into() } else { size(attack.pps, attack.bps) },
+            size_now(attack),
             size(attack.peak_pps, attack.peak_bps),
             format!("{:.0}", timestamp(attack.began_ms)),
             words::age(attack.ended_ms.unwrap_or(now).since(attack.began_ms)),
@@ -67,6 +67,14 @@ pub fn attacks<'a>(attacks: impl IntoIterator<Item = &'a Attack>, names: &Names,
     };
     let heading = ["ID", "VICTIM", "CUSTOMER", "VECTORS", "NOW", "PEAK", "BEGAN", "FOR", "ENTRANCES"];
     columns(heading, attacks.into_iter().map(row))
+}
+
+fn size_now(attack: &Attack) -> String {
+    match attack {
+        Attack { ended_ms: Some(_), .. } => "ended".into(),
+        Attack { pps: 0, .. } => "not seen now".into(),
+        Attack { pps, bps, .. } => size(*pps, *bps),
+    }
 }
 
 pub fn name(names: &Names, vantage: VantageId) -> String {

@@ -83,7 +83,7 @@ export class Attacks {
       el("b", { title: attack.id }, words.victim(attack)),
       attack.customer,
       words.vectors(attack),
-      this.isFresh ? `${words.rate(attack.bps, "bit/s")}, ${words.rate(attack.pps, "pps")}` : "?",
+      !this.isFresh ? "?" : !attack.pps ? "not seen" : `${words.rate(attack.bps, "bit/s")}, ${words.rate(attack.pps, "pps")}`,
       words.rate(attack.peak_bps, "bit/s"),
       words.age(now().mono + this.offset - attack.began_ms),
       el("a", { href: `#${attack.region}` }, attack.region),

@@ -46,8 +46,9 @@ export function showCluster(view, followed) {
  */
 function tile(reading, open, isFresh, selected) {
   const { region, status, reason, alarmOpen, unconfirmed } = reading;
-  const largest = alarmOpen && open[0];
-  const size = isFresh ? ` · ${words.rate(open.reduce((sum, { bps }) => sum + bps, 0), "bit/s")}` : "";
+  const largest = status === "attack" && open[0];
+  const bps = open.reduce((sum, { bps }) => sum + bps, 0);
+  const size = isFresh && bps ? ` · ${words.rate(bps, "bit/s")}` : "";
   const doubts = words.someOf(unconfirmed.map(words.victim), 1);
   const look = words.look(reading);
   return el(
@@ -56,7 +57,7 @@ function tile(reading, open, isFresh, selected) {
     el("span", { class: region.length > 12 ? "name long" : "name" }, region),
     el("span", { class: "state" }, words.state(reading)),
     status === "unknown" && alarmOpen && el("span", { class: "badge attack" }, "▲ alarm open"),
-    reason && el("span", { class: "note" }, reason),
+    reason && el("span", { class: "note reason" }, reason),
     largest && el("span", { class: "note" }, `${words.count(open.length, "attack")}${size}`),
     largest && el("span", { class: "note" }, `${words.vectors(largest)} on ${words.victim(largest)}`),
     doubts && el("span", { class: "note doubt" }, look === "unconfirmed" ? `flood on ${doubts}` : `⚠ unconfirmed: ${doubts}`),
