@@ -70,8 +70,10 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
     let (config, desk) =
         (revisions.config(), desk::desk(disk.store().clone(), revisions.clone(), upgrade.clone()));
     metrics.revision.set(config.topology.revision() as i64);
-    let peers = Peers::start(revisions.watch(), desk, &metrics, inputs.clone())?;
-    let ingest = Ingest::start(&config, cluster_clock.over(clock.clone()), metrics.ingest.clone(), inputs)?;
+    // Reports come first: the peers can do without their UDP port, if a configuration gives both one number.
+    let ingest =
+        Ingest::start(&config, cluster_clock.over(clock.clone()), metrics.ingest.clone(), inputs.clone())?;
+    let peers = Peers::start(revisions.watch(), desk, &metrics, inputs)?;
     priority::wake_promptly();
     let handle = NodeHandle { requests: requests.clone(), feeds };
     let api = api::start(revisions.clone(), peers.clone(), handle, disk.archive(), metrics.clone())?;
