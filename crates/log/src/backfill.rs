@@ -1,11 +1,12 @@
 //! Fills the gaps in our history from peers: those left by a jump to a checkpoint, by damage, or by a full disk.
 //!
 //! A gap is filled from its end backwards, because the hash of its last slot vouches for all before it.
-//! Several pages are asked for at once, and wait here until the one above them has come. Their number
-//! grows while they come as fast as ever, and shrinks when they start to queue, so that a copy fills a link
-//! without holding up the votes on it.
+//! Several pages are asked for at once, and wait here until the one above them has come. As in TCP Vegas, the
+//! bytes asked for grow while pages come as fast as ever, and shrink when they start to queue. So a copy fills
+//! a link of any speed without holding up the votes on it.
 
 use std::collections::BTreeMap;
+use std::mem;
 use std::time::Duration;
 
 use floodwatch_model::names::ServerName;
@@ -13,45 +14,64 @@ use floodwatch_model::time::Mono;
 
 use crate::durable::PAGE_BYTES;
 use crate::gaps::{Gap, Gaps};
-use crate::slot::Slot;
+use crate::slot::{Link, Slot};
 
-const MAX_WINDOW: usize = 32;
-/// How much later than the quickest one a page may come, before we ask for fewer at once.
+/// The bytes that may be asked for or held at once.
+const MIN_WINDOW: usize = 32 << 10;
+const MAX_WINDOW: usize = 8 << 20;
+/// A little under a full page, so that few requests are cut short.
+const MAX_REQUEST: usize = PAGE_BYTES * 3 / 4;
+const MAX_PAGES: usize = MAX_WINDOW / MAX_REQUEST;
+/// How much later than its sender's quickest one a page may come, before we ask for less.
 const MAX_QUEUE: Duration = Duration::from_millis(20);
 /// The least time to wait for a page, and the rest for a gap that no peer could fill.
 const PATIENCE: Duration = Duration::from_secs(1);
-const FIRST_SPAN: u64 = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum State {
     Asked(ServerName, Mono),
-    Refused(Mono),
+    Unasked(Mono),
     Held(Vec<Slot>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Page {
     first: u64,
+    /// Which source was asked first.
+    turn: usize,
     /// Each peer that lacked it, or did not answer, counts once.
     failures: usize,
     state: State,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Backfill {
     /// By the number of their last slot.
     pages: BTreeMap<u64, Page>,
-    /// Besides the page at the end of the gap.
     window: usize,
-    /// How many slots to ask for at once.
-    span: Option<u64>,
-    quickest: Option<Duration>,
+    /// The mean of the last page.
+    slot_bytes: usize,
+    quickest: BTreeMap<ServerName, Duration>,
     latest: Duration,
     turn: usize,
 }
 
+impl Default for Backfill {
+    fn default() -> Self {
+        let (pages, quickest) = Default::default();
+        Self { pages, window: MIN_WINDOW, slot_bytes: MIN_WINDOW, quickest, latest: Duration::ZERO, turn: 0 }
+    }
+}
+
 /// Our history below a gap is not the one that the chain continues. It has the number where they differ.
 pub struct Contradiction(pub u64);
+
+/// Asks a peer for the slots from `first` to `last`.
+pub struct Request {
+    pub source: ServerName,
+    pub first: u64,
+    pub last: u64,
+}
 
 impl Backfill {
     pub fn is_idle(&self) -> bool {
@@ -69,88 +89,96 @@ impl Backfill {
             }
             return;
         }
-        self.latest = now.since(*asked);
         let bytes: usize = slots.iter().map(|slot| slot.bytes().len()).sum();
-        // A short page comes sooner, and says nothing about the queue.
-        if bytes >= PAGE_BYTES / 4 {
-            let quickest = *self.quickest.insert(self.latest.min(self.quickest.unwrap_or(Duration::MAX)));
-            let is_queued = self.latest > quickest + MAX_QUEUE;
-            self.window =
-                if is_queued { self.window.saturating_sub(1) } else { MAX_WINDOW.min(self.window + 1) };
+        self.slot_bytes = bytes / slots.len();
+        if source == from {
+            self.latest = now.since(*asked);
+            let quickest = self.quickest.entry(from.clone()).or_insert(self.latest);
+            *quickest = self.latest.min(*quickest);
+            let is_queued = self.latest > *quickest + MAX_QUEUE;
+            let window =
+                if is_queued { self.window.saturating_sub(bytes / 2) } else { self.window + bytes / 2 };
+            self.window = window.clamp(MIN_WINDOW, MAX_WINDOW);
         }
-        self.span = Some((slots.len() * (PAGE_BYTES * 3 / 4) / bytes).max(1) as u64);
         (page.first, page.state) = (slots[0].number(), State::Held(slots));
     }
 
-    /// A page that the chain vouches for. Its gap shrinks, so it must go in the next write.
-    pub fn take_page(&mut self, gaps: &mut Gaps, now: Mono) -> Result<Vec<Slot>, Contradiction> {
-        for Gap { last, .. } in gaps.as_slice().to_vec() {
-            if let Some(spare) = gaps.spare(last) {
-                gaps.shrink(last, spare.prev());
-                return Ok(vec![spare]);
-            }
-            let Some(page) = self.pages.get_mut(&last.number) else { continue };
-            let State::Held(slots) = &mut page.state else { continue };
-            if slots.last().map(Slot::link) != Some(last) {
-                page.fail(now);
-                continue;
-            }
+    /// About a page of slots that the chain vouches for. Their gaps shrink, so they must go in the next write.
+    pub fn take_slots(&mut self, gaps: &mut Gaps, now: Mono) -> Result<Vec<Slot>, Contradiction> {
+        let (mut taken, mut bytes) = (Vec::new(), 0);
+        while bytes < MAX_REQUEST {
+            let ends = gaps.as_slice().iter().map(|gap| gap.last);
+            let Some(slots) = ends.rev().find_map(|last| {
+                gaps.spare(last).map(|spare| vec![spare]).or_else(|| self.take_page(last, now))
+            }) else {
+                break;
+            };
             if let Some(slot) = slots.iter().find(|slot| gaps.contradicts(slot.prev())) {
                 return Err(Contradiction(slot.prev().number));
             }
-            let slots = std::mem::take(slots);
-            self.pages.remove(&last.number);
-            gaps.shrink(last, slots[0].prev());
-            return Ok(slots);
+            gaps.shrink(slots[slots.len() - 1].link(), slots[0].prev());
+            bytes += slots.iter().map(|slot| slot.bytes().len()).sum::<usize>();
+            taken.extend(slots);
         }
-        Ok(Vec::new())
+        Ok(taken)
     }
 
-    /// Whom to ask for which slots now. The latest gap comes first, since readers want it most.
+    fn take_page(&mut self, last: Link, now: Mono) -> Option<Vec<Slot>> {
+        let page = self.pages.get_mut(&last.number)?;
+        let State::Held(slots) = &mut page.state else { return None };
+        if slots.last().map(Slot::link) != Some(last) {
+            page.fail(now);
+            return None;
+        }
+        let slots = mem::take(slots);
+        self.pages.remove(&last.number);
+        Some(slots)
+    }
+
+    /// `sources` come with how many slots each lacks. The latest gap comes first, since readers want it most.
     pub fn take_requests(
         &mut self,
         gaps: &[Gap],
-        sources: &[&ServerName],
+        mut sources: Vec<(u64, &ServerName)>,
         now: Mono,
-    ) -> Vec<(ServerName, u64, u64)> {
+    ) -> Vec<Request> {
         if gaps.is_empty() {
             *self = Self::default();
         }
-        if sources.is_empty() {
-            return Vec::new();
-        }
-        let patience = PATIENCE.max(4 * self.latest);
-        let (mut requests, mut before) = (Vec::new(), std::mem::take(&mut self.pages));
-        let mut room = self.window + 1;
+        sources.sort();
+        let Some(&(least, _)) = sources.first() else { return Vec::new() };
+        let fullest = sources.partition_point(|(missing, _)| *missing == least);
+        let request_bytes = MAX_REQUEST.min(self.window / 4).max(self.slot_bytes);
+        let (span, mut room) =
+            ((request_bytes / self.slot_bytes) as u64, self.window.div_ceil(request_bytes));
+        let (mut requests, mut before) = (Vec::new(), mem::take(&mut self.pages));
         for gap in gaps.iter().rev() {
             let mut last = gap.last.number;
-            while last >= gap.first {
-                let floor = before.range(..last).next_back().map_or(0, |(other, _)| other + 1);
-                let Some(mut page) = before.remove(&last).or_else(|| {
-                    let first = (last + 1).saturating_sub(self.span.unwrap_or(FIRST_SPAN)).max(floor);
-                    (room > 0).then(|| Page {
-                        first: first.max(gap.first),
-                        failures: 0,
-                        state: State::Refused(now),
-                    })
-                }) else {
-                    break;
-                };
-                if matches!(page.state, State::Asked(_, asked) if now.since(asked) > patience) {
+            while last >= gap.first && (room > 0 || before.contains_key(&last)) {
+                let below = before.range(..last).next_back().map_or(0, |(other, _)| *other);
+                let mut page = before.remove(&last).unwrap_or_else(|| {
+                    self.turn = (self.turn + 1) % fullest;
+                    let first = gap.first.max(below.max(last.saturating_sub(span)) + 1);
+                    Page { first, turn: self.turn, failures: 0, state: State::Unasked(now) }
+                });
+                if matches!(page.state, State::Asked(_, at) if now.since(at) > PATIENCE.max(4 * self.latest))
+                {
                     page.fail(now);
-                    self.window /= 2;
+                    self.window = MIN_WINDOW.max(self.window / 2);
                 }
-                let is_resting = page.failures >= sources.len()
-                    && matches!(page.state, State::Refused(at) if now.since(at) < PATIENCE);
-                if matches!(page.state, State::Refused(_)) && !is_resting {
-                    self.turn = self.turn.wrapping_add(usize::from(page.failures == 0));
-                    let source = sources[self.turn.wrapping_add(page.failures) % sources.len()];
+                if matches!(&page.state, State::Asked(asked, _) if sources.iter().all(|(_, source)| *source != asked))
+                {
+                    page.state = State::Unasked(now);
+                }
+                let is_stuck = page.failures >= sources.len();
+                if matches!(page.state, State::Unasked(at) if !is_stuck || now.since(at) >= PATIENCE) {
+                    let source = sources[(page.turn + page.failures) % sources.len()].1.clone();
                     page.state = State::Asked(source.clone(), now);
-                    requests.push((source.clone(), page.first, last));
+                    requests.push(Request { source, first: page.first, last });
                 }
-                // A page that nobody has keeps no other gap waiting, and what lies below it cannot be checked.
-                let (is_stuck, next) = (page.failures >= sources.len(), page.first - 1);
+                let next = page.first - 1;
                 self.pages.insert(last, page);
+                // A page that nobody has keeps no other gap waiting, and what lies below it cannot be checked.
                 if is_stuck {
                     before.retain(|other, _| !(gap.first..last).contains(other));
                     break;
@@ -158,15 +186,15 @@ impl Backfill {
                 (room, last) = (room.saturating_sub(1), next);
             }
         }
-        // Pages below a hole that there was no room to ask for.
+        // Pages below a stretch that there was no room to ask for.
         before.retain(|last, _| gaps.iter().any(|gap| (gap.first..=gap.last.number).contains(last)));
-        self.pages.extend(before.into_iter().rev().take(MAX_WINDOW));
+        self.pages.extend(before.into_iter().rev().take(MAX_PAGES));
         requests
     }
 }
 
 impl Page {
     fn fail(&mut self, now: Mono) {
-        (self.failures, self.state) = (self.failures + 1, State::Refused(now));
+        (self.failures, self.state) = (self.failures + 1, State::Unasked(now));
     }
 }

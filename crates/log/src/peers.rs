@@ -13,6 +13,8 @@ use crate::slot::Link;
 
 /// A heartbeat is believed for 2 s.
 const FRESH_TICKS: u32 = 40;
+/// A copy turns to another source after 300 ms.
+const LIVELY_TICKS: u32 = 6;
 /// A minute. While a member is fenced it cannot stand in for another that fails, so a reboot should not do it.
 const SILENT_TICKS: u32 = 1200;
 
@@ -84,6 +86,12 @@ impl Peers {
     /// The fresh heartbeats of those who share our history.
     pub fn beats(&self, ledger: Option<LedgerId>) -> impl Iterator<Item = (&ServerName, &Beat)> {
         self.iter().filter_map(move |(name, peer)| Some((name, peer.beat_in(ledger)?)))
+    }
+
+    /// Those worth asking for history, with how many slots each lacks.
+    pub fn sources(&self, ledger: Option<LedgerId>) -> Vec<(u64, &ServerName)> {
+        let lively = self.iter().filter(|(_, peer)| peer.quiet_ticks < LIVELY_TICKS);
+        lively.filter_map(|(name, peer)| Some((peer.beat_in(ledger)?.missing, name))).collect()
     }
 
     /// The ledger that a server with an empty disk should take up. A lone survivor's is not taken: either most

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use floodwatch_log::Message;
 use floodwatch_model::time::TICK;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -18,10 +19,18 @@ pub struct Pace {
     /// The chances that a message is lost, and that it is sent twice. Disks ignore them.
     pub loss: f64,
     pub repeat: f64,
+    /// If it is set, messages queue behind each other.
+    pub bytes_per_second: Option<f64>,
 }
 
 impl Pace {
-    pub const CUT: Self = Self { least: Duration::ZERO, jitter: Duration::ZERO, loss: 1.0, repeat: 0.0 };
+    pub const CUT: Self = Self {
+        least: Duration::ZERO,
+        jitter: Duration::ZERO,
+        loss: 1.0,
+        repeat: 0.0,
+        bytes_per_second: None,
+    };
 
     pub fn new(least: Duration, jitter: Duration) -> Self {
         Self { least, jitter, ..Self::default() }
@@ -57,6 +66,8 @@ pub struct Cluster {
     /// By time, then by order of scheduling.
     events: BTreeMap<(Duration, u64), (usize, Input)>,
     scheduled: u64,
+    /// When each limited link will have sent what it was given.
+    busy_until: BTreeMap<(usize, usize), Duration>,
 }
 
 impl Cluster {
@@ -73,6 +84,7 @@ impl Cluster {
             now: Duration::ZERO,
             events: BTreeMap::new(),
             scheduled: 0,
+            busy_until: BTreeMap::new(),
         };
         for server in 0..count {
             // Each one's ticks fall at moments of its own.
@@ -187,7 +199,7 @@ impl Cluster {
         }
         for (to, message) in effects.sent {
             if let Some(traffic) = &mut self.traffic {
-                let bytes = postcard::to_stdvec(&message).expect("a vector has room").len();
+                let bytes = size(&message);
                 *traffic = Traffic {
                     messages: traffic.messages + 1,
                     bytes: traffic.bytes + bytes,
@@ -200,10 +212,20 @@ impl Cluster {
             } else {
                 1 + usize::from(self.rng.random_bool(link.repeat))
             };
+            let queue = link.bytes_per_second.map_or(Duration::ZERO, |rate| {
+                let busy_until = self.busy_until.entry((server, to)).or_default();
+                *busy_until =
+                    self.now.max(*busy_until) + Duration::from_secs_f64(size(&message) as f64 / rate);
+                *busy_until - self.now
+            });
             for message in std::iter::repeat_n(message, copies) {
-                let delay = link.draw(&mut self.rng);
+                let delay = queue + link.draw(&mut self.rng);
                 self.schedule(delay, to, Input::Message { from: server, message });
             }
         }
     }
+}
+
+fn size(message: &Message) -> usize {
+    postcard::to_stdvec(message).expect("a vector has room").len()
 }

@@ -365,17 +365,31 @@ fn a_wiped_member_votes_within_a_second_however_long_the_history() {
 }
 
 #[test]
-fn history_is_filled_in_many_pages_at_a_time() {
-    let mut cluster = ready(Shape::new(3, 0));
-    cluster.apply(0, Input::KeepProposing(vec![9; 20_000].into()));
-    assert!(cluster.run_until(60 * SECOND, |c| c.promises.seq() >= 2000));
-    cluster.servers[0].standing_entries.clear();
-    cluster.run_for(SECOND);
-    cluster.open_only(wan(), |_, _| true);
-    wipe(&mut cluster, 2);
-    // These 40 MB would take 14 s at one page a round trip.
-    assert!(cluster.run_until(2 * SECOND, Cluster::is_at_rest));
-    assert_whole(&mut cluster);
+fn a_copy_of_the_history_fills_a_link_and_holds_up_no_commit() {
+    for (mbit, rtt, slots) in [(10.0, MS * 20, 3000), (100.0, MS * 65, 30_000), (1000.0, MS, 30_000)] {
+        let mut cluster = ready(Shape::new(3, 0));
+        cluster.apply(0, Input::KeepProposing(vec![9; 700].into()));
+        assert!(cluster.run_until(1000 * SECOND, |c| c.promises.seq() >= slots));
+        cluster.servers[0].standing_entries.clear();
+        cluster.run_for(SECOND);
+        let link = Pace { bytes_per_second: Some(mbit * 125_000.0), ..Pace::new(rtt / 2, Duration::ZERO) };
+        cluster.open_only(link, |_, _| true);
+        wipe(&mut cluster, 2);
+        assert!(cluster.run_until(5 * SECOND, |c| c.servers[2].is_ready()));
+        // Now every commit needs the member that is copying, and the link that it copies over.
+        cluster.cut_links(1, 1.0);
+        let (began, mut slowest) = (cluster.now, Duration::ZERO);
+        while !cluster.servers[2].ledger.missing().is_empty() {
+            let (proposed, before) = (cluster.now, cluster.servers[0].seq());
+            cluster.apply(0, Input::Propose(0));
+            assert!(cluster.run_until(SECOND, |c| c.servers[0].seq() > before));
+            slowest = slowest.max(cluster.now - proposed);
+        }
+        let least = Duration::from_secs_f64(slots as f64 * 740.0 / (mbit * 125_000.0));
+        println!("{mbit} Mbit/s: {:?} against {least:?}, slowest commit {slowest:?}", cluster.now - began);
+        assert!(cluster.now - began < least.mul_f64(1.3) + SECOND, "{mbit} Mbit/s");
+        assert!(slowest < rtt + MS * 70, "{mbit} Mbit/s: {slowest:?}");
+    }
 }
 
 #[test]

@@ -283,7 +283,8 @@ impl Ledger {
         let is_resend_due = self.next_resend.take_if(|at| *at <= self.now).is_some();
         let is_tick_due = self.next_tick <= self.now;
         if is_tick_due {
-            self.next_tick = self.now + TICK;
+            // A late poll does not slow the ticks, and a pause is not made up for.
+            self.next_tick = (self.next_tick + TICK).max(self.now + TICK / 2);
             self.on_tick();
         }
         if (is_resend_due || self.next_resend.is_none()) && self.resend() && self.resends < MAX_RESENDS {

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use floodwatch_model::names::ServerName;
 
 use super::{Action, Ledger, Phase};
-use crate::backfill::Contradiction;
+use crate::backfill::{Contradiction, Request};
 use crate::ballot::{Ballot, Tip, Vote};
 use crate::durable::Write;
 use crate::members::Members;
@@ -176,8 +176,9 @@ impl Ledger {
             self.send(&source, Body::Fetch { after: head, is_stranded: self.is_stranded() });
         }
         if !self.missing().is_empty() || !self.backfill.is_idle() {
-            let sources: Vec<_> = self.peers.beats(self.ledger).map(|(name, _)| name).collect();
-            for (source, first, last) in self.backfill.take_requests(self.meta.missing(), &sources, self.now)
+            let sources = self.peers.sources(self.ledger);
+            for Request { source, first, last } in
+                self.backfill.take_requests(self.meta.missing(), sources, self.now)
             {
                 self.send(&source, Body::Fill { first, last });
             }
@@ -199,7 +200,7 @@ impl Ledger {
             return;
         }
         let (checkpoint, mut slots) = self.chain.take_unwritten();
-        match self.backfill.take_page(&mut self.meta.gaps, self.now) {
+        match self.backfill.take_slots(&mut self.meta.gaps, self.now) {
             Ok(page) => slots.extend(page),
             Err(Contradiction(number)) => return self.phase = Phase::Diverged(number),
         }
