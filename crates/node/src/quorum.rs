@@ -14,6 +14,9 @@ const QUORUM_LEASE: Duration = Duration::from_millis(900);
 /// Leaves time to send "unknown" within the second that an answer may take.
 const READ_TIMEOUT: Duration = Duration::from_millis(700);
 
+/// Heartbeats end every 100 ms, whatever the round trip, so this much without one is trouble.
+const IN_TOUCH_FOR: Duration = Duration::from_millis(250);
+
 /// Stands for one read. Tickets rise, and are answered in order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(u64);
@@ -31,6 +34,7 @@ pub(crate) struct Quorum {
     reads: VecDeque<Read>,
     last_ticket: Ticket,
     lease_ends: Mono,
+    last_done: Mono,
 }
 
 impl Quorum {
@@ -45,10 +49,10 @@ impl Quorum {
     }
 
     /// Returns the last ticket that can now be answered.
-    pub(crate) fn on_done(&mut self, id: ReadId) -> Option<Ticket> {
+    pub(crate) fn on_done(&mut self, id: ReadId, now: Mono) -> Option<Ticket> {
         let mut answered = None;
         while let Some(read) = self.reads.pop_front_if(|read| read.id <= id) {
-            self.lease_ends = read.began + QUORUM_LEASE;
+            (self.lease_ends, self.last_done) = (read.began + QUORUM_LEASE, now);
             answered = read.ticket.or(answered);
         }
         answered
@@ -68,6 +72,11 @@ impl Quorum {
     pub(crate) fn void(&mut self) -> Option<Ticket> {
         self.lease_ends = Mono::default();
         self.reads.drain(..).filter_map(|read| read.ticket).next_back()
+    }
+
+    /// Whether a majority has answered just now.
+    pub(crate) fn is_in_touch(&self, now: Mono) -> bool {
+        now < self.lease_ends && now.since(self.last_done) < IN_TOUCH_FOR
     }
 
     /// What is left of the lease.

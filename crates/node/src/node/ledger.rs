@@ -126,7 +126,7 @@ impl Node {
     pub(super) fn propose(&mut self, now: Now) {
         self.review(now);
         let time = self.time(now);
-        let can_propose = self.log.is_voting() && self.is_ready(now) && time.is_heard();
+        let can_propose = self.log.is_voting() && self.quorum.is_in_touch(now.mono) && time.is_heard();
         let Some(members) = self.log.members().filter(|_| can_propose) else { return self.log.withdraw() };
         let others = members.voters.iter().filter(|&voter| *voter != self.me).collect();
         let jury = Jury { others, needed: members.majority() - 1 };

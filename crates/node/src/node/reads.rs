@@ -77,10 +77,10 @@ impl Node {
     }
 
     pub(super) fn on_read_done(&mut self, now: Now, id: ReadId) {
-        if !self.is_ready(now) {
+        if !self.quorum.is_in_touch(now.mono) {
             (self.proposal_due, self.is_feed_due) = (Some(now.mono), true);
         }
-        let up_to = self.quorum.on_done(id);
+        let up_to = self.quorum.on_done(id, now.mono);
         self.answer(now, up_to);
     }
 

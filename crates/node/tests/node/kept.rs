@@ -5,11 +5,11 @@ use floodwatch_model::verdict::Ruling::{Attack, Clear};
 
 use crate::cluster::{A, B, Cluster, NET, ms, story};
 
-/// `s0` judges alone, and knows that it has no quorum.
+/// `s0` judges alone, and has only just lost its quorum.
 fn in_outage() -> Cluster {
     let mut cluster = Cluster::calm();
     cluster.cut_off(&[1, 2]);
-    cluster.run(1000);
+    cluster.run(250);
     cluster
 }
 
