@@ -27,7 +27,6 @@ pub fn agent_of(datagram: &[u8]) -> Option<IpAddr> {
 }
 
 /// Turns one router's datagrams into deliveries, at once.
-
 pub struct Router {
     tunnels: Arc<TunnelEnds>,
     /// The latest time that it was handed, so that it never sees time run backwards.

@@ -24,8 +24,7 @@ const MAX_RECORDS: u32 = 2048;
 pub struct Decoder {
     templates: Templates,
     rates: Rates,
-    /// No flow's counts go back further. Some routers repeat a long flow's first start in each of its records.
-    active_timeout_s: Option<u16>,
+    pub(super) active_timeout_s: Option<u16>,
     clocks: SmallVec<[(Domain, Clock); 1]>,
 }
 
@@ -109,7 +108,7 @@ impl Decoder {
             return Err(Refused::Malformed);
         }
         let (clock, mut values) = (&mut self.clocks[reading.clock].1, Values::default());
-        let longest_ms = self.active_timeout_s.map_or(u32::MAX, |timeout| 1000 * u32::from(timeout));
+
         let time = |own, other| if fields.has(own) { own } else { other };
         let times = [time(Field::Start, Field::End), time(Field::End, Field::Start)];
         while set.len() >= min_length && (set.len() > 8 || !is_padding(set)) {
@@ -137,7 +136,7 @@ impl Decoder {
             }
             if let Some(unit) = time_unit {
                 let [start, end] = clock.ages_ms(now, export, unit, [values[times[0]], values[times[1]]]);
-                flow.ages_ms = Some([start.max(end).min(end.saturating_add(longest_ms)), end]);
+                flow.ages_ms = Some([start.max(end), end]);
             }
             each(flow);
         }

@@ -73,6 +73,7 @@ impl Feed {
             return Err(Refused::Duplicate);
         }
         let (mut cached, mut at_once, mut rate) = (Window::default(), 0, 0);
+        let timeout_ms = self.decoder.active_timeout_s.map(|timeout| 1000 * u32::from(timeout));
         let records = self.decoder.decode(
             now,
             &message,
@@ -88,6 +89,7 @@ impl Feed {
                 if !self.entrances.counts(now, flow.is_egress.into(), flow.input, flow.is_egress, memory) {
                     counters.seen_twice += 1;
                 } else if is_cached {
+                    let flow = since_record_before(flow, timeout_ms);
                     cached.add(&flow, weight);
                     spread(now, &flow, weight, scratch);
                 } else {
@@ -187,6 +189,20 @@ fn stream_of(
     let index = streams.len();
     streams.push(Stream::new(now, domain));
     Ok(&mut streams[index])
+}
+
+/// Some routers repeat a long flow's first start in each of its records, and some its running totals too.
+#[inline(always)]
+fn since_record_before(mut flow: Flow, timeout_ms: Option<u32>) -> Flow {
+    let longest =
+        timeout_ms.unwrap_or(if flow.is_total { (MAX_TIMEOUT / MILLISECOND) as u32 } else { u32::MAX });
+    if let Some([start, end]) = flow.ages_ms.filter(|[start, end]| start - end > longest) {
+        flow.ages_ms = Some([end + longest, end]);
+        if flow.is_total {
+            flow.packets = flow.packets.saturating_mul(longest.into()) / u64::from(start - end);
+        }
+    }
+    flow
 }
 
 /// Adds a cached flow to the slow deliveries.

@@ -18,6 +18,8 @@ pub enum Field {
     /// Counts that some exporters give in place of those two.
     OtherPackets,
     OtherOctets,
+    /// Since the flow began, where the others are since its record before.
+    TotalPackets,
     /// Of one packet: with its link's header, and without.
     FrameLength,
     IpLength,
@@ -71,7 +73,8 @@ impl Field {
             22 | 150 | 152 | 154 | 156 | 158 => Self::Start,
             21 | 151 | 153 | 155 | 157 | 159 => Self::End,
             23 | 85 | 231 | 352 => Self::OtherOctets,
-            24 | 86 | 298 => Self::OtherPackets,
+            24 | 298 => Self::OtherPackets,
+            86 => Self::TotalPackets,
             27 => Self::Source6,
             28 => Self::Destination6,
             34 | 50 => Self::Rate,
@@ -129,7 +132,7 @@ impl TimeUnit {
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Fields(u32);
+pub struct Fields(u64);
 
 impl Fields {
     pub fn insert(&mut self, field: Field) {

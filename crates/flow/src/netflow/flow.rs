@@ -13,7 +13,8 @@ const DROPPED: u64 = 2;
 const MORE_FRAGMENTS: u64 = 0x20;
 
 /// The fields of which a record needs one to count any traffic. Firewalls' and NATs' events have none.
-pub const TRAFFIC_FIELDS: [Field; 8] = [
+pub const TRAFFIC_FIELDS: [Field; 9] = [
+    Field::TotalPackets,
     Field::Packets,
     Field::Octets,
     Field::OtherPackets,
@@ -31,6 +32,8 @@ pub struct Flow {
     /// As sampled.
     pub packets: u64,
     pub bytes: u64,
+    /// Whether they include those of the flow's earlier records.
+    pub is_total: bool,
     /// `None` until the router has announced it.
     pub rate: Option<u32>,
     /// Whether it is one packet's first bytes.
@@ -76,8 +79,8 @@ impl Flow {
         let octets =
             either(either(values[Field::Octets], values[Field::OtherOctets]), values[Field::IpLength]);
         let bytes = either(octets, values[Field::FrameLength]);
-        let packets = if fields.has_any([Field::Packets, Field::OtherPackets]) {
-            either(values[Field::Packets], values[Field::OtherPackets])
+        let packets = if fields.has_any([Field::Packets, Field::OtherPackets, Field::TotalPackets]) {
+            either(either(values[Field::Packets], values[Field::OtherPackets]), values[Field::TotalPackets])
         } else if fields.has_any([Field::FrameLength, Field::IpLength]) {
             1
         } else {
@@ -111,7 +114,8 @@ impl Flow {
             protocol,
             flags: tcp_flags | (Sample::FRAGMENT * u8::from(is_fragment)),
         };
-        Self { sample, packets, bytes, is_readable: destination != 0, ..Self::default() }
+        let is_total = fields.has(Field::TotalPackets) && !fields.has(Field::Packets);
+        Self { sample, packets, bytes, is_total, is_readable: destination != 0, ..Self::default() }
     }
 }
 

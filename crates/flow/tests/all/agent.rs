@@ -22,6 +22,9 @@ pub enum Flush {
     EverySamples(usize),
 }
 
+/// Turns what is true of a sample, at some time, into what is sent.
+pub type Telling = fn(u64, Head) -> Vec<Head>;
+
 #[derive(Clone)]
 pub struct Agent {
     pub seed: u64,
@@ -45,8 +48,7 @@ pub struct Agent {
     pub shares_drops: bool,
     pub uptime_grain_ms: u64,
     pub flush: Flush,
-    /// Turns what is true of a sample into what is sent.
-    pub tell: fn(u64, Head) -> Vec<Head>,
+    pub tell: Telling,
 }
 
 impl Default for Agent {

@@ -169,6 +169,26 @@ fn a_long_flow_that_repeats_its_first_start_is_spread_over_the_active_timeout() 
 }
 
 #[test]
+fn running_totals_count_once() {
+    let mut exporter = Exporter::new(Ipfix);
+    let options = exporter.options(400, &[vec![number(1, 4, 77), number(34, 4, 1), number(36, 2, 10)]]);
+    let export = |ms| {
+        let totals = [
+            number(86, 8, ms),
+            number(85, 8, 500 * ms),
+            number(152, 8, UNIX_MS),
+            number(153, 8, UNIX_MS + ms),
+        ];
+        let record = [&flow(9, 0, &[])[..5], &totals].concat();
+        (
+            ms * 1000,
+            exporter.message(ms, 2, &[&options, &exporter.template(300, &record), &data(300, &[record])]),
+        )
+    };
+    play((10_000..200_000).step_by(10_000).map(export).collect()).assert_steady(1000..189_000, 1000.0);
+}
+
+#[test]
 fn a_cache_that_falls_silent_says_no_samples() {
     let mut arrivals = cached(Netflow5, UPTIME, 2000, 0..9000, |from| from);
     arrivals.retain(|arrival| arrival.0 < 10_000_000);

@@ -5,7 +5,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::agent::{Agent, CALM_PPS, renumbered};
+use crate::agent::{Agent, CALM_PPS, Telling, renumbered};
 use crate::build::{Head, datagram, ethernet, raw_header};
 use crate::trace::{Trace, play};
 
@@ -163,7 +163,7 @@ fn two_processes_under_one_agent_both_count() {
 
 #[test]
 fn a_rate_that_the_pool_refutes_gives_way_to_it() {
-    let tellings: [fn(u64, Head) -> Vec<Head>; 4] = [
+    let tellings: [Telling; 4] = [
         |_, head| vec![Head { rate: if head.sampler == 6 { 0 } else { head.rate }, ..head }],
         |_, head| vec![Head { rate: if head.sampler == 6 { 16_000_000 } else { head.rate }, ..head }],
         |ms, head| vec![Head { rate: if ms > 2000 { 4_000_000 } else { head.rate }, ..head }],
@@ -185,7 +185,7 @@ fn a_rate_that_the_pool_refutes_gives_way_to_it() {
 
 #[test]
 fn a_rate_that_nothing_bears_out_abstains() {
-    let tellings: [fn(u64, Head) -> Vec<Head>; 2] = [
+    let tellings: [Telling; 2] = [
         |_, head| vec![Head { rate: if head.sampler == 6 { 0 } else { head.rate }, ..head }],
         |_, head| vec![Head { rate: if head.sampler == 6 { 16_000_000 } else { head.rate }, ..head }],
     ];
@@ -208,7 +208,7 @@ fn a_sparse_rate_that_the_pool_bears_out_is_believed() {
 #[test]
 fn threads_that_share_a_pool_are_not_taken_to_drop() {
     // Each of the threads, on its own sub-agent, gives the pool of all of them.
-    let tellings: [(u32, fn(u64, Head) -> Vec<Head>); 2] = [
+    let tellings: [(u32, Telling); 2] = [
         (2, |ms, head| vec![Head { pool: ms as u32 * 800, ..head }]),
         (11, |ms, head| vec![Head { pool: ms as u32 * 4400, ..head }]),
     ];
@@ -222,7 +222,7 @@ fn threads_that_share_a_pool_are_not_taken_to_drop() {
 #[test]
 fn a_packet_that_is_sampled_on_its_way_in_and_out_counts_once() {
     const LAG: u32 = 1_000_001;
-    let tellings: [fn(u64, Head) -> Vec<Head>; 4] = [
+    let tellings: [Telling; 4] = [
         |_, head| vec![head, Head { sampler: head.output, ..head }],
         |_, head| vec![Head { input: LAG, ..head }, Head { sampler: head.output, input: LAG, ..head }],
         // Members of a LAG take the samples on the way out too.
@@ -242,7 +242,7 @@ fn a_packet_that_is_sampled_on_its_way_in_and_out_counts_once() {
 
 #[test]
 fn samples_that_only_look_like_repeats_all_count() {
-    let tellings: [fn(u64, Head) -> Vec<Head>; 3] = [
+    let tellings: [Telling; 3] = [
         |_, head| vec![Head { sampler: head.output, ..head }],
         |_, head| vec![Head { sampler: 0, ..head }],
         |_, head| {
@@ -259,7 +259,11 @@ fn samples_that_only_look_like_repeats_all_count() {
 fn a_router_whose_headers_are_mostly_unreadable_abstains_and_still_counts_them() {
     let router = |ether_type: [u8; 2]| {
         let sample = Head::PLAIN.sample(&[&raw_header(1, 200, &ethernet(&[&ether_type, &[0x77; 100]]))]);
-        play((0..3000).map(|ms| (u64::from(ms) * 1000, datagram(0, ms, ms, &[sample.clone()]))).collect())
+        play(
+            (0..3000)
+                .map(|ms| (u64::from(ms) * 1000, datagram(0, ms, ms, std::slice::from_ref(&sample))))
+                .collect(),
+        )
     };
     let (macsec, arp) = (router([0x88, 0xe5]), router([0x08, 0x06]));
     macsec.assert_status(200..3000, Err(Unreadable));
