@@ -130,9 +130,8 @@ impl Decoder {
             flow.rate =
                 if fields.has_any(RATE_FIELDS) { rates::stated(fields, &values) } else { message.rate };
             if flow.rate.is_none() {
-                let is_unsampled = may_be_unsampled && values[Field::Sampler] == 0 && !flow.is_section;
-                flow.rate =
-                    self.rates.find((message.domain, id), &values, found).or(is_unsampled.then_some(1));
+                flow.rate = self.rates.find((message.domain, id), &values, found);
+                flow.seems_unsampled = may_be_unsampled && values[Field::Sampler] == 0;
             }
             if let Some(unit) = time_unit {
                 let [start, end] = clock.ages_ms(now, export, unit, [values[times[0]], values[times[1]]]);

@@ -84,7 +84,10 @@ impl Feed {
                 batch.unreadable += u32::from(!flow.is_readable);
                 let is_cached = stream.is_cached(now, &flow);
                 at_once += usize::from(!is_cached);
-                let Some(weight) = flow.rate else { return batch.unrated += 1 };
+                // Caches often count every packet. Whatever supports clear needs its rate said.
+                let Some(weight) = flow.rate.or((is_cached && flow.seems_unsampled).then_some(1)) else {
+                    return batch.unrated += 1;
+                };
                 let memory = if is_cached { 2 * MAX_TIMEOUT } else { MAX_GAP };
                 if !self.entrances.counts(now, flow.is_egress.into(), flow.input, flow.is_egress, memory) {
                     counters.seen_twice += 1;

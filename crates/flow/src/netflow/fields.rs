@@ -23,6 +23,8 @@ pub enum Field {
     /// Of one packet: with its link's header, and without.
     FrameLength,
     IpLength,
+    /// How much of a padded section is the packet's.
+    SectionLength,
     Start,
     End,
     Input,
@@ -83,6 +85,7 @@ impl Field {
             61 => Self::Direction,
             88 => Self::FragmentOffset,
             89 => Self::Forwarding,
+            103 | 410 => Self::SectionLength,
             104 | 315 => Self::FrameSection,
             145 => Self::Template,
             190 | 224 => Self::IpLength,

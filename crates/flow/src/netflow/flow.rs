@@ -36,6 +36,8 @@ pub struct Flow {
     pub is_total: bool,
     /// `None` until the router has announced it.
     pub rate: Option<u32>,
+    /// Whether, lacking a rate, the router has long given no sign that it samples at all.
+    pub seems_unsampled: bool,
     /// Whether it is one packet's first bytes.
     pub is_section: bool,
     pub is_readable: bool,
@@ -68,8 +70,9 @@ impl Flow {
     fn of_section(fields: Fields, values: &Values, tunnels: &TunnelEnds) -> Self {
         let link = if fields.has(Field::FrameSection) { Link::Ethernet } else { Link::Ip };
         let stated = either(values[Field::FrameLength], values[Field::Octets]);
-        let length = either(stated, values.section.len() as u64).min(u32::MAX.into()) as u32;
-        let reading = headers::read(link, values.section, length, 0, tunnels);
+        let kept = values.section.len().min(either(values[Field::SectionLength], u64::MAX) as usize);
+        let length = either(stated, kept as u64).min(u32::MAX.into()) as u32;
+        let reading = headers::read(link, &values.section[..kept], length, 0, tunnels);
         let (sample, bytes) = (reading.sample, reading.length.into());
         Self { sample, packets: 1, bytes, is_readable: reading.is_readable, ..Self::default() }
     }

@@ -24,15 +24,15 @@ fn single(ms: u64) -> Vec<Element> {
 fn at_once(format: Format, record: fn(u64) -> Vec<Element>, rate_ms: u64, agent: &Agent) -> Vec<Arrival> {
     let mut exporter = Exporter::new(format);
     let rate = vec![number(1, 4, 77), number(34, 4, 1000)];
-    let templates = [exporter.template(300, &record(0)), exporter.options_template(400, &rate)].concat();
-    let mut arrivals = vec![(0, exporter.message(0, 0, &[&templates]))];
+    let template = exporter.template(300, &record(0));
+    let mut arrivals = Vec::new();
     let mut rate = Some(rate);
     for (micros, _) in agent.run(0..9000) {
         let ms = micros / 1000;
         if let Some(rate) = rate.take_if(|_| ms >= rate_ms) {
-            arrivals.push((micros, exporter.message(ms, 1, &[&data(400, &[rate])])));
+            arrivals.push((micros, exporter.message(ms, 1, &[&exporter.options(400, &[rate])])));
         }
-        arrivals.push((micros, exporter.message(ms, 7, &[&data(300, &vec![record(ms); 7])])));
+        arrivals.push((micros, exporter.message(ms, 7, &[&template, &data(300, &vec![record(ms); 7])])));
     }
     arrivals
 }

@@ -75,6 +75,12 @@ fn a_packet_section_is_read_as_a_sample_wherever_it_lies_and_however_long() {
 }
 
 #[test]
+fn a_sections_padding_is_not_part_of_its_packet() {
+    let frame = ethernet(&[&[8, 0], &syn("192.0.2.1", VICTIM)]);
+    assert_eq!(one(&[number(410, 2, 54), (315, 1390, [&frame[..], &[0; 1336]].concat())]).bytes, 54);
+}
+
+#[test]
 fn a_flow_shows_fragments_discards_ipv6_and_own_tunnels() {
     let flags = |first: &[Element]| one(&[first, &flow(9, 1, &[])].concat()).sample.flags;
     assert_eq!(flags(&[number(7, 2, 0), number(11, 2, 0)]), Sample::FRAGMENT);
@@ -149,22 +155,25 @@ fn line_cards_keep_their_templates_apart_and_may_share_a_rate() {
 }
 
 #[test]
-fn an_exporter_is_taken_not_to_sample_only_after_a_round_with_no_sign_of_it() {
-    let mut exporter = Exporter::new(Netflow9);
-    let promise = exporter.options_template(400, &[number(1, 4, 77), number(34, 4, 0)]);
-    let mut rate = |first: &[u8], record: Vec<Element>, second, is_repeated: bool| {
-        let (mut decoder, template) = (Decoder::default(), exporter.template(300, &record));
-        decode_at(&mut decoder, 0, &exporter.message(0, 0, &[first, &template])).1.unwrap();
+fn a_cache_is_taken_not_to_sample_only_after_a_round_with_no_sign_of_it() {
+    let promise = Exporter::new(Netflow9).options_template(400, &[number(1, 4, 77), number(34, 4, 0)]);
+    let counts = |first: &[u8], record: Vec<Element>, ms: u64, is_repeated: bool| {
+        let mut exporter = Exporter::new(Netflow9);
+        let template = exporter.template(300, &record);
         let sets = [&template[..template.len() * usize::from(is_repeated)], &data(300, &[record])];
-        decode_at(&mut decoder, second, &exporter.message(0, 1, &sets)).0[0].rate
+        let arrivals = vec![
+            (0, exporter.message(0, 0, &[first, &template])),
+            (ms * 1000, exporter.message(ms, 1, &sets)),
+        ];
+        play(arrivals).router.counters().unrated == 0
     };
-    assert_eq!(rate(&[], flow(9, 1, &[]), 0, true), None);
-    assert_eq!(rate(&[], flow(9, 1, &[]), 5, false), None);
-    assert_eq!(rate(&[], flow(9, 1, &[]), 5, true), Some(1));
-    assert_eq!(rate(&[], flow(9, 1, &[]), 20, false), Some(1));
-    assert_eq!(rate(&promise, flow(9, 1, &[]), 600, true), None);
-    assert_eq!(rate(&[], flow(9, 1, &[number(48, 1, 5)]), 600, true), None);
-    assert_eq!(rate(&[], vec![varying(315, &[0; 60])], 600, true), None);
+    assert!(counts(&[], flow(9, 2, &[]), 5000, true));
+    assert!(counts(&[], flow(9, 2, &[]), 20_000, false));
+    assert!(!counts(&[], flow(9, 2, &[]), 0, true));
+    assert!(!counts(&[], flow(9, 2, &[]), 5000, false));
+    assert!(!counts(&promise, flow(9, 2, &[]), 60_000, true));
+    assert!(!counts(&[], flow(9, 2, &[number(48, 1, 5)]), 60_000, true));
+    assert!(!counts(&[], vec![varying(315, &[0; 60])], 60_000, true));
 }
 
 #[test]
