@@ -100,7 +100,7 @@ impl Feed {
             let samples = read as f32 + missed;
             let weight =
                 scratch.samples.last().map_or(rate, |last| last.weight as f32 * read as f32 / samples);
-            batch.span = stream.pace.place(sent, read, samples, weight);
+            batch.span = stream.pace.place(now, sent, read, samples, weight);
         }
         decoded
     }

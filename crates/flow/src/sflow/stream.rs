@@ -41,8 +41,9 @@ impl Streams {
     #[inline]
     pub fn of(&mut self, now: Micros, datagram: &Datagram) -> Result<&mut Stream, Refused> {
         let distance = |(index, stream): (usize, &Stream)| {
-            let fits = stream.is_named_in(datagram) && stream.uptime.fits(now, datagram.uptime_ms);
-            Some((stream.numbers.distance(datagram.sequence).filter(|_| fits)?, index))
+            let by_number =
+                stream.numbers.distance(datagram.sequence).filter(|_| stream.is_named_in(datagram))?;
+            Some((by_number.saturating_add(stream.uptime.distance(now, datagram.uptime_ms)?), index))
         };
         match self.all.iter().enumerate().filter_map(distance).min() {
             Some((_, index)) => Ok(&mut self.all[index]),

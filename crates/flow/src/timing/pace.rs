@@ -29,6 +29,8 @@ const MAX_SILENCE: Micros = 3 * SECOND;
 const BRIDGED: Micros = 750 * MILLISECOND;
 /// How long a sender that cannot hold a lease abstains, so that its status is steady.
 const HOLD_DOWN: Micros = 30 * SECOND;
+/// So many lapses in a row are a habit, where one or two are a fault.
+const HABIT: u8 = 3;
 /// A dead sender's traffic is remembered this long, so that a quiet neighbour cannot vouch in its place.
 const DEAD_MEMORY_S: f32 = 60.0;
 
@@ -48,8 +50,10 @@ pub struct Pace {
     lumpy_rate: Option<f32>,
     /// Since when every lump has held more than usual.
     raised_since: Option<Micros>,
-    /// Lumps in a row whose gap no lease would bridge.
-    slow_lumps: u8,
+    /// When its latest datagram arrived.
+    arrived: Micros,
+    /// Lapses of the lease in a row, and when the last one ended.
+    lapses: (u8, Micros),
     held_down: Option<(Micros, Abstention)>,
 }
 
@@ -84,11 +88,21 @@ impl Pace {
         now.saturating_sub(self.last)
     }
 
-    /// The span of a datagram that was sent `at`, and holds `count` samples. With those that were lost or
+    /// The span of a datagram that was sent `at`, arrived `now`, and holds `count` samples. With those that were lost or
     /// dropped they are `samples`, each of `weight` packets. `None` if nobody can say when they passed.
     #[inline]
-    pub fn place(&mut self, at: Micros, count: usize, samples: f32, weight: f32) -> Option<Range<Micros>> {
+    pub fn place(
+        &mut self,
+        now: Micros,
+        at: Micros,
+        count: usize,
+        samples: f32,
+        weight: f32,
+    ) -> Option<Range<Micros>> {
         let at = at.max(self.last);
+        if now > std::mem::replace(&mut self.arrived, now) + BRIDGED / 2 && samples < 2.0 * count as f32 {
+            self.after_pause(now);
+        }
         if !self.lump.takes(at, self.last) {
             self.next_lump(at);
         }
@@ -99,6 +113,17 @@ impl Pace {
         self.lump.samples += samples;
         self.lump.datagrams = self.lump.datagrams.saturating_add(1);
         (!self.lump.gap.is_empty()).then(|| self.span(last..at, before))
+    }
+
+    /// Nothing was lost in the pause, so the sender or its path held the samples back.
+    fn after_pause(&mut self, now: Micros) {
+        if self.gap(now) > BRIDGED.max(self.patience_if_quiet()) {
+            let (lapses, ended) = self.lapses;
+            self.lapses = (if now < ended + MAX_SILENCE { lapses.saturating_add(1) } else { 1 }, now);
+            if self.lapses.0 >= HABIT {
+                self.held_down = Some((now + HOLD_DOWN, Abstention::Slow));
+            }
+        }
     }
 
     #[inline]
@@ -157,11 +182,6 @@ impl Pace {
         let expected = expected.unwrap_or(samples);
         self.raised_since = (samples > most(expected)).then(|| self.raised_since.unwrap_or(gap.end));
         self.lumpy_rate = (datagrams > 1).then(|| samples / length);
-        let is_slow = datagrams > 1 && gap.end - gap.start > BRIDGED.max(self.patience_if_quiet());
-        self.slow_lumps = if is_slow { self.slow_lumps.saturating_add(1) } else { 0 };
-        if self.slow_lumps >= 2 {
-            self.held_down = Some((self.last + HOLD_DOWN, Abstention::Slow));
-        }
         // A burst is not learned, or its own tail would pass for usual. A flood that has ended is soon forgotten.
         let is_burst = self.raised_since.is_some_and(|since| since + TICK > gap.start);
         let fading = if expected > 4.0 * most(samples) { 0.25 } else { 1.0 };
@@ -192,7 +212,12 @@ impl Pace {
 
     /// How long it holds a sample even in a flood. A sender that does not lump sends each datagram when it is full.
     pub fn delay(&self) -> Micros {
-        if self.lumpy_rate.is_some() { self.lump.gap.end - self.lump.gap.start } else { 0 }
+        let own = if self.lumpy_rate.is_some() { self.lump.gap.end - self.lump.gap.start } else { 0 };
+        if self.lapses.0 >= HABIT && self.arrived < self.lapses.1 + MAX_SILENCE {
+            own.max(SECOND)
+        } else {
+            own
+        }
     }
 
     /// With this many samples due, a datagram that is not full yet is not chance.

@@ -156,8 +156,34 @@ fn a_quiet_router_reads_steadily() {
 
 #[test]
 fn one_lump_a_second_cannot_hold_a_lease_and_says_so_steadily() {
-    play(lumpy(Flush::EveryMs(1000)).run(0..60_000)).assert_status(4100..59_000, Err(Slow));
+    play(lumpy(Flush::EveryMs(1000)).run(0..60_000)).assert_status(5100..59_000, Err(Slow));
     play(lumpy(Flush::EveryMs(700)).run(0..60_000)).assert_status(1500..59_000, Ok(()));
+}
+
+#[test]
+fn lumps_that_form_behind_a_good_clock_are_placed_by_it_and_are_as_slow() {
+    let mut arrivals = Agent { flood: (20_400..25_400, 1.2e6), ..Agent::default() }.run(0..40_000);
+    arrivals.iter_mut().for_each(|arrival| {
+        arrival.0 = (arrival.0 + 1).next_multiple_of(1_000_000) + arrival.0 % 1_000_000 / 50
+    });
+    let trace = play(arrivals);
+    trace.assert_status(5100..39_000, Err(Slow));
+    trace.assert_steady(6000..20_300, CALM_PPS);
+    trace.assert_steady(20_500..25_300, 1.6e6);
+}
+
+#[test]
+fn heavy_loss_or_a_stall_or_two_is_not_held_against_a_router() {
+    let mut lossy = Agent::default().run(0..15_000);
+    let mut place = 0;
+    lossy.retain(|arrival| (place += 1, !(5_000_000..10_000_000).contains(&arrival.0) || place % 55 == 0).1);
+    play(lossy).assert_status(10_100..15_000, Ok(()));
+    let mut stalls = stalled(Agent::default().run(0..15_000), 1000, 1000);
+    stalls
+        .iter_mut()
+        .filter(|arrival| arrival.0 > 6_100_000)
+        .for_each(|arrival| arrival.0 = arrival.0.max(7_100_000));
+    play(stalls).assert_status(7200..15_000, Ok(()));
 }
 
 #[test]
