@@ -8,7 +8,7 @@ reset or stretch it.
 
 ## Options
 
-`cargo run --release -p floodwatch-reporting-trials -- confirmation` plays the 938 honest vantages of a cell of 1,250: log-normal
+At commit d095cb7, `cargo run --release -p floodwatch-reporting-trials -- confirmation` plays the 938 honest vantages of a cell of 1,250: log-normal
 rates, Poisson samples, a SYN flood, clocks off by up to 2 ms, 200 onsets. It is a one-axis model of each rule, so that slots can
 have any length. Times are milliseconds to the 373rd witness, median / worst. The last columns are the most honest witnesses that
 a 50 ms burst of 20x made; above 60 it is an alarm. `InARow(k, z)` is k slots in a row, each z deviations above the boundary.

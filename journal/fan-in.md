@@ -3,7 +3,7 @@
 **The problem.** Three live judges for each cell would make 600,000 datagrams a second out of 10,000 vantages, and the kernel's receive
 path is nearly the whole cost of judging. The arithmetic is about 0.1 µs a report.
 
-`cargo run --release -p floodwatch-reporting-trials -- fan-in` plays the real fleet in virtual time: 10,000 vantages, of which the liars' quarter is
+At commit d095cb7, `cargo run --release -p floodwatch-reporting-trials -- fan-in` plays the real fleet in virtual time: 10,000 vantages, of which the liars' quarter is
 silent. It passes every datagram through a loopback socket, and counts the thread's CPU time for receiving, opening and judging
 calm traffic. A relay packs up to 14 sealed reports into a datagram for every judge, and holds them for up to 1 or 5 ms. It is one run
 on a 32-core EPYC VM at a load of about 60, with no wake-ups counted, so read the ratios only.

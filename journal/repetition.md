@@ -3,7 +3,7 @@
 **The problem.** When telemetry shares a link with the flood, 95% of it may be lost. A clear needs 87% of the honest vantages heard
 within the lease, and an alarm needs 40% within the deadline. Sending more helps, unless the loss is a server's own overload, which it feeds.
 
-`cargo run --release -p floodwatch-reporting-trials -- repetition` plays the real code for one cell of 1,250 with silent liars. Loss
+At commit d095cb7, `cargo run --release -p floodwatch-reporting-trials -- repetition` plays the real code for one cell of 1,250 with silent liars. Loss
 begins abruptly and lasts 9 s, with a flood in the last second. Readers get a status every 250 ms. `ToAll(k)` is k copies of every report to
 every judge. One run for each row.
 

@@ -8,7 +8,7 @@ use crate::verdict::FloodKind;
 /// The length of a score vector.
 pub const AXES: usize = 8;
 /// The score of traffic at its limit. Normal traffic scores 0.
-pub const SCORE_AT_LIMIT: u8 = 8;
+pub const SCORE_AT_LIMIT: u8 = 11;
 /// The score of an axis on which the vantage is a witness.
 pub const FULL_SCORE: u8 = 15;
 

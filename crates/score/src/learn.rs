@@ -21,7 +21,7 @@ const OUTAGE: f32 = 0.5;
 /// But an outage that lasts is the new normal, so it is followed this much slower.
 const OUTAGE_SPEED: f32 = SPEED / 10.0;
 /// A first normal is taken to be this many standard errors above what was seen.
-const DOUBT: f32 = 2.0;
+const DOUBT: f32 = 1.0;
 
 /// The sum of some deliveries.
 #[derive(Clone, Copy, Debug, Default)]

@@ -1,17 +1,16 @@
 //! From a link's counts to its report.
 
-use floodwatch_model::link::{
-    AXES, Abstention, Alarm, Axis, FULL_SCORE, LinkReport, SCORE_AT_LIMIT, pack_scores,
-};
+use floodwatch_model::link::{Abstention, Alarm, Axis, FULL_SCORE, LinkReport, pack_scores};
 use floodwatch_model::time::Mono;
 use wide::f32x8;
 
+use crate::average::Average;
 use crate::baseline::{Baseline, CELL_FLOOR_PPS, Limits, all_of};
 use crate::confirm::{Confirmation, Evidence, LONGEST_HOLD};
 use crate::counts::Counts;
 use crate::learn::{Learner, Sum};
 
-/// A score is the lowest of three blocks of at least this many seconds. A burst touches at most two.
+/// Scores and lessons are made of blocks of at least this many seconds. A burst touches at most two.
 const BLOCK_S: f32 = 0.1;
 /// A link has vanished when it carries under this part of its normal packets, ...
 const VANISHED: f32 = 0.01;
@@ -40,8 +39,7 @@ pub struct Link {
     /// The end of the last block in which the link had not vanished.
     alive: Mono,
     confirmation: Confirmation,
-    /// The last two blocks' scores, newest first.
-    before: [[u8; AXES]; 2],
+    average: Average,
     /// What it has scored since it began to, until that is enough.
     watched: Sum,
     learner: Learner,
@@ -78,9 +76,10 @@ impl Link {
             let per_packet = self.weight.recip();
             let (seen, limit) = (packets * per_packet, self.limits.over(seconds, all) * per_packet);
             self.confirmation.add(&Evidence { from, to, seconds, seen, limit });
-            // The scores end with the flood, and not a block later.
-            if was_confirmed != 0 && self.confirmation.confirmed == 0 {
-                (self.before, self.scores) = Default::default();
+            // A plain flood's scores end with it, and not half a second later.
+            if was_confirmed != 0 && self.confirmation.confirmed == 0 && self.average.is_off_scale() {
+                (self.average, self.block, self.scores) = Default::default();
+                return false;
             }
         }
         self.block.add(&Sum { packets, samples: counts.samples, seconds });
@@ -91,7 +90,7 @@ impl Link {
     }
 
     fn begin_to_watch(&mut self) {
-        (self.confirmation, self.block, self.before, self.scores) = Default::default();
+        (self.confirmation, self.block, self.average, self.scores) = Default::default();
         (self.watched, self.has_watched) = Default::default();
     }
 
@@ -105,12 +104,7 @@ impl Link {
         }
         let normal = self.limits.normal_pps * block.seconds;
         let room = self.limits.over(block.seconds, all_of(block.packets)) - normal;
-        let scores = (block.packets - normal) / room * f32::from(SCORE_AT_LIMIT);
-        let scores = scores.to_array().map(|score| score as u8);
-        let [last, earlier] = self.before;
-        self.before = [scores, last];
-        self.scores =
-            pack_scores(std::array::from_fn(|axis| scores[axis].min(last[axis]).min(earlier[axis])));
+        self.scores = self.average.add((block.packets - normal) / room);
         if !self.is_warm || all_of(block.packets) >= VANISHED * all_of(normal) {
             self.alive = self.newest;
         }

@@ -1,10 +1,10 @@
 //! The counts that a cell's rules rest on. `docs/links.md` argues each.
 
 use floodwatch_model::groups::Tolerance;
-use floodwatch_model::link::SCORE_AT_LIMIT;
 
-/// Nearer one half the threshold of the distance grows without bound, and that test abstains.
-const MOST_OUTSIDE: f32 = 0.45;
+/// The length that the geometric median must pass. Tripled packets score 11, and the rest is room for
+/// noise and for liars' pull: this is 2.6 times.
+const DISTANCE: f32 = 9.0;
 
 /// What one roster tolerates and needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,14 +46,9 @@ impl Bounds {
     }
 
     /// The distance that the geometric median of `heard` reports must pass; None if they are too few.
-    ///
-    /// If all but a share `a` of the points lie within `r` of normal, the median lies within
-    /// `r (1 - a) / sqrt(1 - 2a)` of it (Minsker 2015, lemma 2.1). Here `r` is the score at a limit,
-    /// and `a` is one witness too few, of those heard.
+    /// Liars own the median once they are half of those heard.
     pub fn distance_threshold(&self, heard: usize) -> Option<f32> {
-        let outside = (self.witnesses_needed - 1) as f32 / heard as f32;
-        (outside <= MOST_OUTSIDE)
-            .then(|| f32::from(SCORE_AT_LIMIT) * (1.0 - outside) / (1.0 - 2.0 * outside).sqrt())
+        (heard > 2 * (self.witnesses_needed - self.margin - 1)).then_some(DISTANCE)
     }
 }
 

@@ -9,7 +9,7 @@ pub(super) struct Count {
     pub calm: usize,
     /// Witnesses on any axis.
     pub anomalous: usize,
-    /// Voters whose scores lie beyond a limit.
+    /// Voters whose scores lie far from normal.
     pub outlying: usize,
     pub witnesses: [usize; AXES],
 }

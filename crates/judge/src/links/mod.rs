@@ -3,7 +3,7 @@
 //! Why liars cannot move it, with f liars and a margin of e:
 //! - The witness test needs more than f + e reports on one class of packets, so more than e honest
 //!   ones. Liars cannot take an honest report away, so that many honest witnesses always pass it.
-//! - The distance test passes only if as many reports lie beyond a limit, and they move the geometric
+//! - The distance test passes only if as many reports lie far from normal, and they move the geometric
 //!   median. It alone judges traffic with the normal mix, since a failover triples some links too.
 //! - A clear quorum is larger than f and no larger than the honest part of the roster.
 
@@ -193,7 +193,7 @@ impl Judge {
     fn find(&mut self, ground: Ground, now: Now) -> Finding {
         let Bounds { witnesses_needed, clear_quorum, .. } = self.bounds;
         let is_volume = self.count.witnesses[Axis::Packets as usize] >= witnesses_needed;
-        let (ruling, kind, [seen, oldest]) = match ground {
+        let (ruling, kind, [newest, seen, oldest]) = match ground {
             Ground::Quorum => (Ruling::Clear, None, self.stamps(now, clear_quorum, |it| it.anomalous == 0)),
             Ground::Witnesses(class) => {
                 let stamps = self.stamps(now, witnesses_needed, |it| it.anomalous & class.bit() != 0);
@@ -208,25 +208,29 @@ impl Judge {
             self.last_attack = Some((now.mono, Alarm::of(kind)));
         }
         let run = self.run.filter(|run| run.ruling == ruling);
+        // Liars' reports may be a lease old, and would date an attack before its flood.
+        let first = if ruling == Ruling::Attack { newest } else { seen };
+        let since = run.map_or(first, |run| run.since.min(first));
         Finding {
             region: self.region.clone(),
             cell: self.cell.clone(),
             ruling,
-            since: run.map_or(seen, |run| run.since.min(seen)),
-            seen,
+            since,
+            seen: seen.max(since),
             valid_until: oldest + LEASE,
             evidence: Evidence { kind, ..self.head_count(now, run.is_none()) },
         }
     }
 
-    /// The stamps of the (f + 1)-th and the `needed`-th newest of the reports that support a ruling.
-    fn stamps(&mut self, now: Now, needed: usize, supports: impl Fn(&Word) -> bool) -> [UnixMs; 2] {
+    /// The stamps of the first, the (f + 1)-th and the `needed`-th newest of the reports that support a ruling.
+    fn stamps(&mut self, now: Now, needed: usize, supports: impl Fn(&Word) -> bool) -> [UnixMs; 3] {
         let horizon = now.wall + MAX_CLOCK_SKEW;
         self.scratch.clear();
         self.scratch
             .extend(self.words.iter().filter(|it| supports(it)).map(|it| (horizon.0 - it.at.0) as u32));
         let oldest = *self.scratch.select_nth_unstable(needed - 1).1;
         let seen = *self.scratch[..needed].select_nth_unstable(self.bounds.liars).1;
-        [seen, oldest].map(|age| UnixMs(horizon.0 - u64::from(age)))
+        let newest = self.scratch[..=self.bounds.liars].iter().fold(seen, |newest, &age| newest.min(age));
+        [newest, seen, oldest].map(|age| UnixMs(horizon.0 - u64::from(age)))
     }
 }

@@ -1,10 +1,13 @@
 //! What a judge keeps about one vantage: the newest report from each of its two senders.
 
-use floodwatch_model::link::{LinkReport, SCORE_AT_LIMIT, unpack_scores};
+use floodwatch_model::link::{LinkReport, unpack_scores};
 use floodwatch_model::time::{LEASE, TICK_MS, UnixMs};
 use floodwatch_model::view::VantageState;
 
 use super::MAX_CLOCK_SKEW;
+
+/// The length of score vector beyond which a vantage supports the distance test: 2.5 times its packets.
+const OUTLYING: u32 = 8;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Word {
@@ -30,9 +33,8 @@ impl Word {
         unpack_scores(self.scores).iter().map(|&score| u32::from(score).pow(2)).sum()
     }
 
-    /// Whether its scores lie further from normal than one axis at its limit.
     pub fn is_outlying(&self) -> bool {
-        self.scores != 0 && self.squared_length() > u32::from(SCORE_AT_LIMIT).pow(2)
+        self.scores != 0 && self.squared_length() > OUTLYING.pow(2)
     }
 }
 

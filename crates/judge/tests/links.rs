@@ -1,0 +1,235 @@
+//! The judge of whole links, told reports by hand.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use floodwatch_judge::links::{Bounds, Judge, geometric_median, length};
+use floodwatch_model::finding::Finding;
+use floodwatch_model::groups::Tolerance;
+use floodwatch_model::link::{AXES, Abstention, Alarm, Axis, FULL_SCORE, LinkReport, pack_scores};
+use floodwatch_model::names::VantageId;
+use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
+use floodwatch_model::topology::{Cell, Seat};
+use floodwatch_model::verdict::{FloodKind, Ruling};
+use floodwatch_model::view::VantageState;
+use proptest::prelude::*;
+
+const QUARTER: Tolerance = Tolerance { share: 0.25, most: None };
+const START: Now = Now { wall: UnixMs(1_000_000), mono: Mono(Duration::ZERO) };
+const CALM: LinkReport = LinkReport::Voting { anomalous: 0, scores: 0 };
+const COLD: LinkReport = LinkReport::Abstaining(Abstention::Learning);
+
+fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+fn witness(axis: Axis) -> LinkReport {
+    LinkReport::Voting { anomalous: axis.bit(), scores: u32::from(FULL_SCORE) << (4 * axis as u32) }
+}
+
+struct Court {
+    judge: Judge,
+    now: Now,
+}
+
+impl Court {
+    fn of(roster: u32, tolerance: Tolerance) -> Self {
+        let roster = (0..roster).map(|number| Seat::new(VantageId(number))).collect();
+        let cell = Cell { name: "c".parse().unwrap(), region: "r".parse().unwrap(), roster, judges: vec![] };
+        Self { judge: Judge::new(&cell, tolerance), now: START }
+    }
+
+    /// With f = 25, it needs 33 witnesses, or 65 calm.
+    fn of_100() -> Self {
+        Self::of(100, QUARTER)
+    }
+
+    fn hear(&mut self, seats: Range<usize>, report: LinkReport) -> &mut Self {
+        self.hear_copy(0, seats, self.now.wall, report)
+    }
+
+    fn hear_copy(&mut self, copy: usize, seats: Range<usize>, end: UnixMs, report: LinkReport) -> &mut Self {
+        seats.for_each(|seat| self.judge.on_report(self.now, copy, seat, end, report));
+        self
+    }
+
+    fn after(&mut self, span: Duration) -> Option<Finding> {
+        self.now = self.now + span;
+        self.judge.poll(self.now)
+    }
+
+    fn ruling(&mut self) -> Option<Ruling> {
+        self.after(TICK).map(|finding| finding.ruling)
+    }
+}
+
+#[test]
+fn a_clear_needs_its_quorum_and_lapses_with_the_oldest_report_in_it() {
+    let mut court = Court::of_100();
+    assert_eq!(court.hear(0..64, CALM).hear(64..100, COLD).ruling(), None);
+    let finding = court.hear(64..65, CALM).after(TICK).unwrap();
+    assert_eq!((finding.ruling, finding.valid_until), (Ruling::Clear, START.wall + LEASE));
+    assert_eq!(court.after(LEASE - 2 * TICK), None);
+}
+
+#[test]
+fn the_last_witness_raises_the_alarm_at_once() {
+    let mut court = Court::of_100();
+    court.hear(0..100, CALM).ruling();
+    assert_eq!(court.hear(0..32, witness(Axis::Syn)).hear(32..40, witness(Axis::Rst)).after(ms(1)), None);
+    let finding = court.hear(40..41, witness(Axis::Syn)).after(ms(1)).unwrap();
+    assert_eq!((finding.ruling, finding.evidence.kind), (Ruling::Attack, Some(FloodKind::Syn)));
+    assert_eq!(court.judge.alarm(court.now), Alarm::Class);
+    assert_eq!(court.after(ms(1)), None);
+}
+
+#[test]
+fn the_normal_mix_must_move_most_of_the_cell() {
+    let mut court = Court::of_100();
+    assert_eq!(court.hear(0..100, CALM).hear(0..49, witness(Axis::Packets)).ruling(), None);
+    let finding = court.hear(49..51, witness(Axis::Packets)).after(ms(1)).unwrap();
+    assert_eq!((finding.ruling, finding.evidence.kind), (Ruling::Attack, Some(FloodKind::Volume)));
+    assert_eq!(court.judge.alarm(court.now), Alarm::Volume);
+}
+
+#[test]
+fn classes_that_are_each_under_their_limit_add_up() {
+    let mixed = LinkReport::Voting { anomalous: 0, scores: pack_scores([5, 6, 0, 0, 6, 0, 0, 0]) };
+    let finding = Court::of_100().hear(0..25, CALM).hear(25..100, mixed).after(TICK).unwrap();
+    assert_eq!((finding.ruling, finding.evidence.kind), (Ruling::Attack, None));
+}
+
+#[test]
+fn tolerating_one_liar_does_not_make_a_few_links_the_cell() {
+    let mut court = Court::of(100, Tolerance { most: Some(1), ..QUARTER });
+    assert_eq!(court.hear(0..32, witness(Axis::Syn)).hear(32..97, CALM).ruling(), Some(Ruling::Clear));
+}
+
+#[test]
+fn the_louder_fresh_copy_counts_once() {
+    let mut court = Court::of_100();
+    court.hear_copy(1, 0..33, START.wall, witness(Axis::Syn));
+    for _ in 0..19 {
+        assert_eq!(court.hear(0..100, CALM).ruling(), Some(Ruling::Attack));
+    }
+    assert_eq!(court.ruling(), Some(Ruling::Clear));
+    let now = court.now.wall;
+    assert_eq!(court.hear_copy(1, 0..100, now, COLD).ruling(), Some(Ruling::Clear));
+    let syn = witness(Axis::Syn);
+    assert_eq!(Court::of_100().hear(0..32, syn).hear_copy(1, 0..32, START.wall, syn).ruling(), None);
+}
+
+#[test]
+fn old_late_and_early_reports_change_nothing() {
+    let mut court = Court::of_100();
+    court.hear(0..100, witness(Axis::Syn));
+    for end in [START.wall - ms(1), START.wall + ms(101), UnixMs(u64::MAX), UnixMs(0)] {
+        assert_eq!(court.clone_hearing(end).ruling(), Some(Ruling::Attack));
+    }
+    let mut court = Court::of_100();
+    assert_eq!(court.hear_copy(0, 0..100, START.wall - LEASE, CALM).ruling(), None);
+    assert!(court.judge.states(court.now).all(|state| state == VantageState::Late));
+}
+
+impl Court {
+    fn clone_hearing(&self, end: UnixMs) -> Self {
+        let mut other = Self { judge: self.judge.clone(), now: self.now };
+        other.hear_copy(0, 0..100, end, CALM);
+        other
+    }
+}
+
+#[test]
+fn old_lies_do_not_date_an_attack_before_its_flood() {
+    let mut court = Court::of_100();
+    court.hear_copy(0, 0..25, START.wall - ms(900), witness(Axis::Syn)).hear(25..33, witness(Axis::Syn));
+    assert_eq!(court.after(TICK).unwrap().since, START.wall);
+}
+
+#[test]
+fn a_fast_clock_earns_no_longer_lease() {
+    let finding = Court::of_100().hear_copy(0, 0..100, START.wall + ms(100), CALM).after(TICK).unwrap();
+    assert_eq!(finding.valid_until, START.wall + LEASE);
+}
+
+#[test]
+fn a_judge_recovers_when_its_clock_steps_back() {
+    let mut court = Court::of_100();
+    court.now.wall = START.wall + ms(5000);
+    court.hear(0..100, CALM).now = START;
+    assert_eq!(court.ruling(), None);
+    assert_eq!(court.hear(0..100, CALM).ruling(), Some(Ruling::Clear));
+}
+
+#[test]
+fn maintenance_lowers_the_quorum_and_silences_its_vantages() {
+    let mut court = Court::of_100();
+    court.hear(0..40, witness(Axis::Syn)).hear(40..80, CALM).hear(80..81, COLD);
+    court.judge.set_maintenance(|vantage| vantage.0 < 40);
+    assert_eq!(court.ruling(), Some(Ruling::Clear));
+    let states: Vec<_> = court.judge.states(court.now).collect();
+    use VantageState::*;
+    assert_eq!([0, 40, 80, 81].map(|seat| states[seat]), [Maintenance, Calm, Abstaining, Silent]);
+}
+
+#[test]
+fn those_who_keep_contradicting_their_cell_are_suspects() {
+    let mut court = Court::of_100();
+    for _ in 0..120 {
+        court.hear(0..10, witness(Axis::Syn)).hear(10..90, CALM).ruling();
+    }
+    let view = court.judge.view(court.now);
+    assert_eq!(view.suspects, (0..10).map(VantageId).collect::<Vec<_>>());
+    assert_eq!((view.calm, view.anomalous, view.silent, view.unconfirmed.is_some()), (80, 10, 10, true));
+}
+
+fn any_lie() -> impl Strategy<Value = Option<(LinkReport, i64)>> {
+    let report = any::<(u8, u32)>().prop_map(|(anomalous, scores)| LinkReport::Voting { anomalous, scores });
+    let loudest = LinkReport::Voting { anomalous: u8::MAX, scores: u32::MAX };
+    prop::option::of((prop_oneof![report, Just(loudest), Just(CALM), Just(COLD)], -1200..200i64))
+}
+
+/// The first f seats tell `lies` in turn.
+fn with_liars(roster: usize, lies: &[Option<(LinkReport, i64)>]) -> (Court, Bounds) {
+    let (mut court, bounds) = (Court::of(roster as u32, QUARTER), Bounds::new(roster, QUARTER));
+    for (seat, lie) in (0..bounds.liars).zip(lies.iter().cycle()) {
+        if let Some((report, lead_ms)) = *lie {
+            court.hear_copy(0, seat..seat + 1, UnixMs(START.wall.0.saturating_add_signed(lead_ms)), report);
+        }
+    }
+    (court, bounds)
+}
+
+proptest! {
+    #[test]
+    fn liars_raise_no_alarm_however_many_honest_are_silent(
+        roster in 1..300usize, lies in prop::collection::vec(any_lie(), 1..4), heard in 0.0..=1.0f64,
+    ) {
+        let (mut court, Bounds { liars, margin, .. }) = with_liars(roster, &lies);
+        let heard = liars + ((roster - liars) as f64 * heard) as usize;
+        let doubled = LinkReport::Voting { anomalous: 0, scores: pack_scores([6, 2, 2, 0, 2, 0, 0, 3]) };
+        court.hear(liars..heard, doubled).hear(liars..heard.min(liars + margin), witness(Axis::Syn));
+        prop_assert_ne!(court.ruling(), Some(Ruling::Attack));
+    }
+
+    #[test]
+    fn liars_neither_hide_a_flood_nor_deny_a_clear(roster in 1..300usize, lies in prop::collection::vec(any_lie(), 1..4)) {
+        let (mut court, Bounds { liars, witnesses_needed, .. }) = with_liars(roster, &lies);
+        let clear = court.hear(liars..roster, CALM).after(TICK).unwrap();
+        prop_assert_eq!((clear.ruling, clear.seen, clear.valid_until), (Ruling::Clear, START.wall, START.wall + LEASE));
+        prop_assert_eq!(court.hear(liars..liars + witnesses_needed, witness(Axis::Syn)).ruling(), Some(Ruling::Attack));
+        prop_assert_eq!(court.hear(liars..roster, witness(Axis::Packets)).ruling(), Some(Ruling::Attack));
+    }
+
+    #[test]
+    fn no_point_is_nearer_to_all_than_the_median(mut scores in prop::collection::vec(any::<u32>(), 1..40), other: u32) {
+        let point = |packed| floodwatch_model::link::unpack_scores(packed).map(f32::from);
+        let median = geometric_median(&mut scores);
+        let cost = |from: [f32; AXES]| -> f32 {
+            scores.iter().map(|&to| length(std::array::from_fn(|axis| from[axis] - point(to)[axis]))).sum()
+        };
+        for rival in scores.iter().chain([&other]) {
+            prop_assert!(cost(median) <= cost(point(*rival)) * 1.01 + 0.1);
+        }
+    }
+}

@@ -1,0 +1,334 @@
+//! One link, played in virtual time.
+
+use std::time::Duration;
+
+use floodwatch_model::link::{Abstention, Alarm, Axis, LinkReport, SCORE_AT_LIMIT, unpack_scores};
+use floodwatch_model::sample::Sample;
+use floodwatch_model::time::Mono;
+use floodwatch_score::{Baseline, Counts, Link, format1};
+use proptest::prelude::*;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::Poisson;
+
+const PPS: f64 = 200_000.0;
+const SYN_SHARE: f64 = 0.03;
+const ROSTER: usize = 100;
+const LEARNING: LinkReport = LinkReport::Abstaining(Abstention::Learning);
+
+/// Packets of the normal mix and SYNs on top, as multiples of normal.
+type Load = (f64, f64);
+const CALM: Load = (1.0, 0.0);
+const SYN_FLOOD: Load = (1.0, 4.0);
+const MIMIC: Load = (5.0, 0.0);
+
+fn at(ms: u64) -> Mono {
+    Mono(Duration::from_millis(ms))
+}
+
+struct Bench {
+    link: Link,
+    ms: u64,
+    sampling: f64,
+    span_ms: u64,
+    /// What the judges say after each span.
+    word: Option<Alarm>,
+    rng: SmallRng,
+}
+
+impl Bench {
+    fn cold(sampling: f64, span_ms: u64) -> Self {
+        let (link, rng) = (Link::new(None, ROSTER), SmallRng::seed_from_u64(1));
+        Self { link, ms: 10_000, sampling, span_ms, word: Some(Alarm::Closed), rng }
+    }
+
+    fn warm(sampling: f64, span_ms: u64) -> Self {
+        let mut bench = Self::cold(sampling, span_ms);
+        bench.play(8000, CALM);
+        assert!(bench.is_calm());
+        bench
+    }
+
+    fn counts(&mut self, ms: f64, (normal, syn): Load) -> Counts {
+        let mut draw = |share: f64| match PPS * share * ms / 1000.0 / self.sampling {
+            0.0 => 0.0,
+            mean => self.rng.sample(Poisson::new(mean).unwrap()) as f32,
+        };
+        let (syn, others) = (draw(normal * SYN_SHARE + syn), draw(normal * (1.0 - SYN_SHARE)));
+        let mut counts = Counts { samples: syn + others, ..Counts::default() };
+        counts.packets[Axis::Packets as usize] = (syn + others) * self.sampling as f32;
+        counts.packets[Axis::Syn as usize] = syn * self.sampling as f32;
+        counts
+    }
+
+    /// For each span, whether the link was then a witness.
+    fn play(&mut self, ms: u64, load: Load) -> Vec<bool> {
+        let spans = ms / self.span_ms;
+        let span = |_| {
+            let counts = self.counts(self.span_ms as f64, load);
+            self.link.on_counts(at(self.ms), at(self.ms + self.span_ms), &counts);
+            self.ms += self.span_ms;
+            self.word.into_iter().for_each(|alarm| self.link.set_alarm(at(self.ms), alarm));
+            self.is_witness()
+        };
+        (0..spans).map(span).collect()
+    }
+
+    fn report(&self) -> LinkReport {
+        self.link.report(at(self.ms))
+    }
+
+    fn is_witness(&self) -> bool {
+        matches!(self.report(), LinkReport::Voting { anomalous: 1.., .. })
+    }
+
+    fn is_calm(&self) -> bool {
+        matches!(self.report(), LinkReport::Voting { anomalous: 0, .. })
+    }
+
+    fn restart(&mut self, saved: Option<Baseline>) {
+        self.link = Link::new(saved, ROSTER);
+    }
+
+    fn normal_pps(&self) -> f64 {
+        self.link.baseline().unwrap().pps(Axis::Packets).into()
+    }
+}
+
+#[test]
+fn a_flood_is_confirmed_one_span_after_a_burst_would_have_ended() {
+    for (span_ms, expected_ms) in [(1, 52), (10, 70), (25, 100), (1000, 3000)] {
+        for flood in [SYN_FLOOD, MIMIC] {
+            let mut bench = Bench::warm(1.0, span_ms);
+            let spans = bench.play(4000, flood).iter().position(|&is_witness| is_witness).unwrap();
+            assert_eq!((spans as u64 + 1) * span_ms, expected_ms);
+            assert!(!bench.play(span_ms, CALM)[0]);
+        }
+    }
+}
+
+#[test]
+fn no_burst_makes_a_witness_whatever_its_size_and_phase() {
+    for span_ms in [1, 7, 10, 30, 200] {
+        let mut bench = Bench::warm(1.0, span_ms);
+        for (phase, burst) in (0..span_ms).flat_map(|ms| [(100.0, 0.0), (1.0, 100.0)].map(|it| (ms, it))) {
+            let (start, end) = (bench.ms + phase, bench.ms + phase + 50);
+            while bench.ms < end + 600 {
+                let inside = (bench.ms + span_ms).min(end).saturating_sub(bench.ms.max(start));
+                let part = inside as f64 / span_ms as f64;
+                assert!(!bench.play(span_ms, (1.0 + part * burst.0, part * burst.1))[0]);
+                let LinkReport::Voting { scores, .. } = bench.report() else { panic!("it abstains") };
+                assert!(unpack_scores(scores).iter().all(|&score| score < SCORE_AT_LIMIT / 2));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_doubled_link_is_calm_at_any_sampling_rate() {
+    for sampling in [1.0, 100.0, 1000.0, 30_000.0] {
+        let witnessed = Bench::warm(sampling, 10).play(600_000, (2.0, 0.0));
+        let share = witnessed.iter().filter(|&&it| it).count() as f64 / witnessed.len() as f64;
+        assert!(share < 0.01, "{share} at 1 in {sampling}");
+    }
+}
+
+#[test]
+fn a_quiet_router_and_one_lump_a_second_are_steady() {
+    for (sampling, span_ms) in [(40_000.0, 10), (40_000.0, 1000), (1000.0, 1000)] {
+        let mut bench = Bench::warm(sampling, span_ms);
+        for _ in 0..600_000 / span_ms {
+            bench.play(span_ms, CALM);
+            assert!(bench.is_calm());
+        }
+        assert!(bench.play(60_000, SYN_FLOOD)[(4000 / span_ms) as usize..].iter().all(|&it| it));
+        bench.play(2000, CALM);
+        assert!(bench.is_calm());
+    }
+}
+
+#[test]
+fn line_cards_that_deliver_apart_add_up() {
+    let mut bench = Bench::cold(100.0, 0);
+    let mut play = |load: Load| {
+        for _ in 0..20 {
+            for (offset_ms, share) in [(1000, 0.1), (1010, 0.7), (1400, 0.2)] {
+                let (counts, to) = (bench.counts(1000.0 * share, load), bench.ms + offset_ms);
+                bench.link.on_counts(at(to - 1000), at(to), &counts);
+                bench.link.set_alarm(at(to), Alarm::Closed);
+                assert!(load != CALM || !bench.is_witness());
+            }
+            bench.ms += 1000;
+        }
+        (bench.is_witness(), (bench.normal_pps() / PPS - 1.0).abs() < 0.3)
+    };
+    assert_eq!([play(CALM), play(SYN_FLOOD)], [(false, true), (true, true)]);
+}
+
+#[test]
+fn spans_out_of_order_make_no_witness() {
+    let mut bench = Bench::warm(1.0, 10);
+    for span in (0..2000).map(|k| k / 100 * 100 + (k + 99) % 100) {
+        let (counts, from) = (bench.counts(10.0, CALM), bench.ms + 10 * span);
+        assert!(!bench.link.on_counts(at(from), at(from + 10), &counts));
+    }
+}
+
+#[test]
+fn a_rise_too_small_for_its_cell_is_left_to_the_test_for_victims() {
+    let saved = Bench::warm(1.0, 10).link.baseline();
+    let witnesses = [1, 2].map(|roster| {
+        let mut bench = Bench { link: Link::new(saved, roster), ..Bench::cold(1.0, 10) };
+        bench.play(1000, (1.0, 1.5)).contains(&true)
+    });
+    assert_eq!(witnesses, [false, true]);
+}
+
+#[test]
+fn the_daily_curve_is_followed_and_a_ramp_is_not() {
+    let mut bench = Bench::warm(100.0, 100);
+    for minute in 0..6 * 60 {
+        assert!(!bench.play(60_000, (1.0 + f64::from(minute) / 90.0, 0.0)).contains(&true));
+    }
+    assert!((bench.normal_pps() / PPS - 5.0).abs() < 0.2);
+    (0..600).for_each(|second| _ = bench.play(1000, (5.0 + f64::from(second) / 30.0, 0.0)));
+    assert!(bench.is_witness());
+}
+
+#[test]
+fn a_link_that_returns_from_an_outage_is_calm() {
+    let mut bench = Bench::warm(100.0, 100);
+    bench.play(2 * 3_600_000, (0.05, 0.0));
+    assert!(!bench.play(5000, CALM).contains(&true));
+}
+
+#[test]
+fn a_busy_link_that_has_vanished_abstains() {
+    let mut bench = Bench::warm(1.0, 10);
+    bench.play(2000, (0.001, 0.0));
+    assert_eq!(bench.report(), LinkReport::Abstaining(Abstention::Vanished));
+    bench.play(200, CALM);
+    assert!(bench.is_calm());
+}
+
+#[test]
+fn nothing_is_learned_while_an_alarm_is_open_even_on_an_order() {
+    for (flood, alarm) in [(SYN_FLOOD, Alarm::Class), (MIMIC, Alarm::Volume)] {
+        let mut bench = Bench::warm(100.0, 100);
+        // One order comes just before the judges know, and one after.
+        bench.link.relearn();
+        bench.play(900, flood);
+        bench.word = Some(alarm);
+        bench.play(1000, flood);
+        bench.link.relearn();
+        bench.word = None;
+        assert!(bench.play(6 * 3_600_000, flood).iter().all(|&it| it));
+    }
+}
+
+#[test]
+fn an_order_to_relearn_works_in_calm_and_by_force() {
+    let mut bench = Bench::warm(100.0, 100);
+    assert!(bench.play(10_000, MIMIC).contains(&true));
+    bench.link.relearn();
+    bench.play(4000, MIMIC);
+    assert!(bench.is_calm());
+
+    bench.word = Some(Alarm::Volume);
+    assert!(bench.play(10_000, (25.0, 0.0)).contains(&true));
+    bench.link.force_relearn();
+    bench.play(300, (25.0, 0.0));
+    assert!(bench.is_calm());
+}
+
+#[test]
+fn a_restart_in_mid_flood_never_votes_calm() {
+    let cases = [(SYN_FLOOD, Alarm::Class), (MIMIC, Alarm::Volume)];
+    for ((flood, alarm), has_baseline) in cases.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let mut bench = Bench::warm(1000.0, 10);
+        bench.restart(bench.link.baseline().filter(|_| has_baseline));
+        // At first no judge is heard.
+        for word in [None, Some(alarm)] {
+            bench.word = word;
+            for _ in 0..2000 {
+                bench.play(10, flood);
+                assert!(!bench.is_calm());
+            }
+        }
+        assert_eq!(bench.is_witness(), has_baseline || alarm == Alarm::Class);
+        bench.play(8000, CALM);
+        assert!(bench.is_calm(), "{alarm:?}");
+    }
+}
+
+#[test]
+fn a_gap_in_mid_flood_erases_nothing() {
+    for gap_ms in [10, 1000, 60_000] {
+        let mut bench = Bench::warm(1.0, 10);
+        bench.word = Some(Alarm::Volume);
+        bench.play(1000, MIMIC);
+        bench.ms += gap_ms;
+        for _ in 0..1000 {
+            bench.play(10, MIMIC);
+            assert!(!bench.is_calm());
+        }
+        assert!(bench.is_witness());
+    }
+}
+
+#[test]
+fn a_link_with_no_baseline_waits_for_a_judges_word() {
+    let mut bench = Bench { word: None, ..Bench::cold(1.0, 10) };
+    bench.play(10_000, CALM);
+    assert_eq!((bench.report(), bench.link.baseline()), (LEARNING, None));
+    bench.word = Some(Alarm::Closed);
+    bench.play(400, CALM);
+    assert!(bench.is_calm());
+}
+
+#[test]
+fn a_baseline_of_format_1_opens_and_sees_a_flood() {
+    // The magic and a hash come first, and then the vantage's number.
+    let body = &include_bytes!("fixtures/v1.baseline")[36..];
+    let (_, saved): (u32, Option<format1::Baseline>) = postcard::from_bytes(body).unwrap();
+    let baseline = saved.unwrap().migrate();
+    assert_eq!([Axis::Packets, Axis::Syn].map(|axis| baseline.pps(axis).round()), [200_000.0, 4000.0]);
+    let mut bench = Bench::cold(1.0, 10);
+    bench.restart(Some(baseline));
+    assert!(!bench.play(1000, CALM).contains(&true) && bench.is_calm());
+    assert!(bench.play(100, SYN_FLOOD).contains(&true));
+}
+
+#[test]
+fn services_are_in_no_hostile_class() {
+    let class = |protocol, flags, source_port, destination_port, length| {
+        let packet = Sample { protocol, flags, source_port, destination_port, length, ..Sample::default() };
+        let counts = Counts::of(&[Sample { weight: 7, ..packet }]);
+        assert_eq!(counts.on(Axis::Packets), 7.0);
+        Axis::ALL.into_iter().rfind(|&axis| counts.on(axis) > 0.0).unwrap()
+    };
+    let udp = |from, to, length| class(Sample::UDP, 0, from, to, length);
+    assert_eq!([udp(443, 50_000, 1292), udp(50_000, 443, 80), udp(53, 50_000, 500)], [Axis::Packets; 3]);
+    assert_eq!([udp(53, 50_000, 1400), udp(123, 50_000, 482)], [Axis::Reflected; 2]);
+    let tcp = |flags| class(Sample::TCP, flags, 50_000, 443, 60);
+    let flags = [Sample::SYN, Sample::SYN | Sample::ACK, Sample::RST | Sample::ACK, Sample::ACK];
+    assert_eq!(flags.map(tcp), [Axis::Syn, Axis::SynAck, Axis::Rst, Axis::Packets]);
+}
+
+proptest! {
+    /// A router may say anything, but must not leave its vantage with a baseline that cannot be loaded.
+    #[test]
+    fn any_deliveries_leave_a_sound_baseline(
+        spans in prop::collection::vec((0..4000u64, 0..3000u64, any::<u32>(), any::<u8>(), 0..40usize), 0..200),
+    ) {
+        let (mut link, mut ms) = (Link::new(None, ROSTER), 10_000);
+        for (step_ms, span_ms, weight, flags, count) in spans {
+            ms = ms + step_ms - 20;
+            let samples = vec![Sample { weight, flags, protocol: Sample::TCP, ..Sample::default() }; count];
+            link.on_counts(at(ms - span_ms), at(ms), &Counts::of(&samples));
+            link.set_alarm(at(ms), Alarm::Closed);
+            link.report(at(ms));
+        }
+        prop_assert_eq!(Link::new(link.baseline(), ROSTER).baseline(), link.baseline());
+    }
+}
