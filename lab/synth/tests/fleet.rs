@@ -175,11 +175,14 @@ fn the_later_table_sets_the_strategy() {
 fn liars_claim_what_their_strategy_says() {
     let claims = |strategy| {
         let sent = lies(strategy);
-        let any = |ms: Range<i64>, wanted| during(&sent, ms).any(|it| is_witness(it) == wanted);
-        [300..1900, 2100..3900].map(|ms| match (any(ms.clone(), true), any(ms, false)) {
-            (true, true) => "both",
-            (true, false) => "flood",
-            (false, _) => "calm",
+        let share = |ms: Range<i64>| {
+            during(&sent, ms.clone()).filter(|it| is_witness(it)).count() as f64
+                / during(&sent, ms).count() as f64
+        };
+        [300..1900, 2100..3900].map(|ms| match share(ms) {
+            0.0 => "calm",
+            0.95.. => "flood",
+            _ => "both",
         })
     };
     assert_eq!(["raise", "suppress"].map(claims), [["flood"; 2], ["calm"; 2]]);

@@ -101,5 +101,5 @@ fn load_all(path: &Path) -> usize {
 
 #[test]
 fn the_shipped_scenarios_load() {
-    assert!(load_all(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios").as_ref()) >= 4);
+    assert!(load_all(concat!(env!("CARGO_MANIFEST_DIR"), "/../scenarios").as_ref()) >= 4);
 }
