@@ -3,6 +3,7 @@
 mod damage;
 mod loss;
 mod members;
+mod names;
 mod revisions;
 mod site;
 #[path = "../support/mod.rs"]

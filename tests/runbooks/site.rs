@@ -9,6 +9,8 @@ use floodwatch_config::{ClusterFile, ServerEntry, parse_toml, read_toml, write_t
 use floodwatch_model::status::{RegionStatus, Status, Statuses, VerdictPage};
 use floodwatch_model::verdict::Verdict;
 use floodwatch_setup::Deployment;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use reqwest::blocking::{Client, Response};
 use tempfile::TempDir;
 
@@ -87,6 +89,10 @@ impl Site {
 
     pub fn kill(&mut self, servers: &[usize]) {
         self.running.retain(|k, _| !servers.contains(k));
+    }
+
+    pub fn signal(&self, servers: &[usize], signal: Signal) {
+        servers.iter().for_each(|k| kill(Pid::from_raw(self.running[k].0.0.id() as i32), signal).unwrap());
     }
 
     pub fn wipe(&mut self, servers: &[usize]) {

@@ -82,9 +82,13 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
 
     let (judges, revision) = (ingest.clone(), metrics.revision.clone());
     let take = async move |config: Arc<ServerConfig>| {
-        let (topology, judges) = (Arc::new(config.topology.clone()), judges.clone());
-        revision.set(topology.revision() as i64);
-        _ = spawn_blocking(move || judges.reconfigure(&config)).await;
+        revision.set(config.topology.revision() as i64);
+        let judges = judges.clone();
+        let reconfigure = move || {
+            judges.reconfigure(&config);
+            Arc::new(config.topology.clone())
+        };
+        let topology = spawn_blocking(reconfigure).await.expect("a panic aborts");
         _ = requests.send(Request::Call(Box::new(|node, now| node.set_topology(now, topology)))).await;
     };
     let following = revisions.clone().follow(peers.clone(), take);

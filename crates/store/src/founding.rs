@@ -152,6 +152,11 @@ impl Founding {
         self.store.0.archive.sync()?;
         let write = Write::found(ledger, voters, (self.base, self.state.checkpoint().into()), &self.missing);
         self.store.write(&write)?;
+        let mut mark = self.store.0.index.mark.lock();
+        if mark.link.number > self.base.number {
+            // It holds verdicts that were given up.
+            *mark = Default::default();
+        }
         Ok(Stored { meta: Some(write.meta), checkpoint: write.checkpoint, tail: Vec::new() })
     }
 }

@@ -7,7 +7,7 @@
 use floodwatch_log::Write;
 use serde::{Deserialize, Serialize};
 
-use crate::error::Result;
+use crate::error::{Result, StoreError};
 use crate::folder::{Blocks, Folder, PAGE, encode};
 use crate::frame;
 
@@ -53,7 +53,8 @@ impl Journal {
             file.uncache(0, len as u64);
             let bytes = file.read(0, len);
             for framed in frame::whole(&bytes) {
-                let Ok(record) = postcard::from_bytes::<Found>(framed) else { continue };
+                // Its checksum is right, so this is no damage.
+                let record: Found = postcard::from_bytes(framed).map_err(|_| StoreError::LaterFormat)?;
                 *end = (*end).max((record.number, framed.as_ptr_range().end.addr() - bytes.as_ptr().addr()));
                 records.push(record);
             }

@@ -42,7 +42,7 @@ pub fn check(folder: &Folder, cluster: &ClusterName) -> Result<()> {
 }
 
 pub fn write(folder: &Folder, cluster: &ClusterName) -> Result<()> {
-    if !folder.is_writable() || folder.load::<u32>(LABEL).is_some() {
+    if !folder.is_writable() {
         return Ok(());
     }
     // Releases up to 0.3.0 look only at this file. Without it they would start a ledger of their own here.
@@ -53,8 +53,11 @@ pub fn write(folder: &Folder, cluster: &ClusterName) -> Result<()> {
         keep_earlier_releases_out(Database::create(&draft)?)?;
         fs::rename(draft, path)?;
     }
-    folder.save(LABEL, &(FORMAT, cluster))?;
-    folder.sync_folders()
+    if folder.load::<u32>(LABEL).is_none() {
+        folder.save(LABEL, &(FORMAT, cluster))?;
+        folder.sync_folders()?;
+    }
+    Ok(())
 }
 
 fn keep_earlier_releases_out(database: Database) -> Result<()> {

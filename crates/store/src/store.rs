@@ -24,6 +24,8 @@ use crate::label;
 pub(crate) const CHECKPOINT: &str = "checkpoint";
 pub(crate) const LEDGER: &str = "ledger";
 pub(crate) const KEPT: &str = "kept";
+/// Stands for the identity of a disk that has had a ledger, and can no longer say which.
+const UNREADABLE: LedgerId = LedgerId([0; 16]);
 
 /// One thread writes to it, while any others read.
 #[derive(Clone)]
@@ -76,7 +78,7 @@ impl Store {
             index: Index::open(&folder)?,
             held: Mutex::default(),
             journal: journal.into(),
-            ledger: folder.load(LEDGER).into(),
+            ledger: folder.load(LEDGER).or(folder.path_of(LEDGER).exists().then_some(UNREADABLE)).into(),
             unsettled: unsettled.into(),
             settled: settled.into(),
             has_failed: false.into(),

@@ -21,9 +21,9 @@ use super::Api;
 use super::access::LAST_EVENT_ID;
 use super::error::{Answer, Refusal};
 
-/// A chunk of events ends with the one that takes it past this.
 /// Read from the disk at a time. Each of thousands of slow replays may hold as much.
 const REPLAY_BYTES: usize = 8 << 10;
+/// A chunk of events ends with the one that takes it past this.
 const CHUNK_BYTES: usize = 16 << 10;
 
 #[derive(Deserialize, IntoParams)]

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -13,6 +14,7 @@ use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tracing::warn;
 
@@ -42,8 +44,9 @@ impl Local {
         })
     }
 
-    pub fn reconfigure(&self, config: &ServerConfig) {
-        self.hello.send_replace(Hello::new(config));
+    pub async fn reconfigure(&self, config: Arc<ServerConfig>) {
+        // It hashes the whole topology, which no vote should wait for.
+        self.hello.send_replace(spawn_blocking(move || Hello::new(&config)).await.expect("a panic aborts"));
     }
 
     pub fn hello(&self) -> Hello {

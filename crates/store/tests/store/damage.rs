@@ -4,12 +4,12 @@ use std::fs;
 use std::path::Path;
 
 use floodwatch_log::{Meta, Write};
-use floodwatch_store::{Store, StoreError};
+use floodwatch_store::{Founding, Store, StoreError};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tempfile::{TempDir, tempdir};
 
-use crate::server::{REGIONS, Server, copy_of, expected, files, history, keep_up, open};
+use crate::server::{REGIONS, Server, copy_of, expected, files, history, keep_up, me, open};
 
 const VERDICTS: u64 = 200;
 
@@ -118,4 +118,11 @@ fn a_disk_that_has_lost_its_journal_still_knows_that_it_is_not_new() {
     let (store, stored) = open(dir.path());
     assert_eq!((stored.meta, store.ledger(), store.damage().found()), (None, ledger, 1));
     assert!(ledger.is_some() && store.load(1..=9).is_empty());
+
+    drop(store);
+    edit(dir.path(), "log/ledger", Vec::clear);
+    let (store, stored) = open(dir.path());
+    assert!(store.ledger().is_some());
+    Founding::on_what_is_left(&store, &stored).unwrap().finish([me()]).unwrap();
+    assert!(history(&store, "r0").unwrap() == expected("r0", VERDICTS));
 }
