@@ -26,8 +26,8 @@ fn three_members_become_five_and_three_others_under_an_open_alarm() {
     let past = site.alarm_after(&past);
 
     site.start(&[0, 1]);
-    site.revise(|file| _ = file.servers.drain(..2));
     site.wait_until_reading(Status::Clear);
+    site.revise(|file| _ = file.servers.drain(..2));
     assert!(site.apply(0).contains("members are s2, s3, s4"));
     site.wait_until_logged(0, "no longer lists s0");
     site.kill(&[0, 1, 4]);

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
+use floodwatch_model::claim::{Claim, Writer};
 use floodwatch_model::keys::SenderKey;
 use floodwatch_model::link::{Axis, LinkReport};
 use floodwatch_model::names::VantageId;
@@ -17,10 +18,18 @@ pub struct Orders {
     pub flooded: bool,
     /// Of the keys in use.
     pub generation: u16,
+    /// Whether they say that the victim of the alarm in `fixtures/ledgers-v1` is calm.
+    pub old_victim_is_calm: bool,
 }
 
 /// They stop when this is dropped.
 pub struct Vantages(Arc<Mutex<Orders>>);
+
+fn claim_calm(body: &mut [u8]) -> usize {
+    let mut page = Writer::new(body, &[]).unwrap();
+    page.push(&Claim { key: "10.3.1.0/24".parse().unwrap(), calm_ms: 60_000, parts: Vec::new() });
+    page.written()
+}
 
 impl Vantages {
     pub fn start(deployment: &Deployment) -> Self {
@@ -41,6 +50,11 @@ impl Vantages {
                     let page =
                         header.seal(&key, &mut buffer, |body| wire::links::write(body, &[vantage], report));
                     judges.iter().for_each(|judge| _ = socket.send_to(page, judge));
+                    if orders.old_victim_is_calm {
+                        let page =
+                            Header { kind: Kind::Claims, ..header }.seal(&key, &mut buffer, claim_calm);
+                        judges.iter().for_each(|judge| _ = socket.send_to(page, judge));
+                    }
                 }
                 thread::sleep(TICK);
             }
