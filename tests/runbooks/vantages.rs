@@ -38,7 +38,7 @@ impl Vantages {
         let (own, secret) = (Arc::<Mutex<Orders>>::default(), deployment.fleet_secret().clone());
         let (orders, socket) = (Arc::downgrade(&own), UdpSocket::bind("127.0.0.1:0").unwrap());
         thread::spawn(move || {
-            for sequence in 0.. {
+            for sequence in (0..).step_by(2) {
                 let Some(orders) = orders.upgrade().map(|orders| *orders.lock().unwrap()) else { return };
                 let (anomalous, scores) = if orders.flooded { (Axis::Syn.bit(), 0xf0) } else { (0, 0) };
                 let (kind, cell, stamp) = (Kind::Links, Default::default(), SystemTime::now().into());
@@ -51,8 +51,11 @@ impl Vantages {
                         header.seal(&key, &mut buffer, |body| wire::links::write(body, &[vantage], report));
                     judges.iter().for_each(|judge| _ = socket.send_to(page, judge));
                     if orders.old_victim_is_calm {
-                        let page =
-                            Header { kind: Kind::Claims, ..header }.seal(&key, &mut buffer, claim_calm);
+                        let page = Header { kind: Kind::Claims, sequence: sequence + 1, ..header }.seal(
+                            &key,
+                            &mut buffer,
+                            claim_calm,
+                        );
                         judges.iter().for_each(|judge| _ = socket.send_to(page, judge));
                     }
                 }
