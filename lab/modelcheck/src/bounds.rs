@@ -42,8 +42,8 @@ pub struct Bounds {
     pub members: usize,
     /// Members whose syncs are steps of their own, so that a crash can undo them. Others sync at once.
     pub slow_disks: &'static [usize],
-    /// A member to which every message comes at once. It makes room for three recoveries together.
-    pub prompt: Option<usize>,
+    /// Members to which every message comes at once. They make room for more members, or more recoveries.
+    pub prompt: &'static [usize],
     pub learners: usize,
     pub slots: u64,
     /// Messages about later rounds are lost. No algorithm can keep a hostile network from opening more.
@@ -61,7 +61,7 @@ impl Bounds {
             after: None,
             members: 3,
             slow_disks: &[],
-            prompt: None,
+            prompt: &[],
             learners: 0,
             slots: 1,
             rounds: 2,
@@ -125,11 +125,8 @@ pub const LARGE: &[Bounds] = &[
         link_capacity: 1,
         ..Bounds::new("two wipes in turn, a read", &[Propose(0), Wipe(0), Wipe(1), Read(2)])
     },
-    Bounds { first_boot: true, ..Bounds::new("first boot", &[Propose(0)]) },
-    Bounds {
-        prompt: Some(1),
-        ..Bounds::new("total restart, two rivals", &[Propose(0), Propose(2), CrashAll])
-    },
+    Bounds { first_boot: true, prompt: &[1], ..Bounds::new("first boot", &[Propose(0)]) },
+    Bounds { prompt: &[1], ..Bounds::new("total restart, two rivals", &[Propose(0), Propose(2), CrashAll]) },
     Bounds {
         slots: 2,
         link_capacity: 1,
@@ -167,12 +164,19 @@ pub const LARGE: &[Bounds] = &[
     Bounds {
         members: 4,
         link_capacity: 1,
+        prompt: &[1],
         ..Bounds::new("four members, two rivals", &[Propose(0), Propose(3)])
     },
     Bounds {
         members: 4,
         link_capacity: 1,
+        prompt: &[2],
         ..Bounds::new("four members, a removal, a wipe", &[Force(0, Remove(3)), Wipe(1)])
     },
-    Bounds { members: 5, link_capacity: 1, ..Bounds::new("five members, a fence", &[Force(0, Fence(4))]) },
+    Bounds {
+        members: 5,
+        link_capacity: 1,
+        prompt: &[1, 2, 4],
+        ..Bounds::new("five members, a fence, a rival", &[Force(0, Fence(4)), Propose(3)])
+    },
 ];

@@ -174,7 +174,7 @@ impl Space {
     }
 
     fn tidy(&self, state: &mut State) {
-        while let Some(at) = state.pending.iter().position(|letter| Some(letter.0) == self.bounds.prompt) {
+        while let Some(at) = state.pending.iter().position(|letter| self.bounds.prompt.contains(&letter.0)) {
             let letter = state.pending.remove(at);
             self.apply(state, letter);
         }
