@@ -46,6 +46,8 @@ fn main() -> ExitCode {
         let backtrace =
             Some(Backtrace::capture()).filter(|trace| trace.status() == BacktraceStatus::Captured);
         log::finish(&format!("{panic}\n{}", backtrace.map(|trace| trace.to_string()).unwrap_or_default()));
+        // In every build, so that no daemon lives on with a thread missing.
+        process::abort();
     }));
     let (code, last_words) = match run(command) {
         Ok(code) => (code, String::new()),

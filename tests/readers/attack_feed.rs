@@ -54,6 +54,7 @@ fn starts_with_what_is_open_and_never_shows_what_ended_during_an_outage() {
     let cluster = FakeCluster::start();
     cluster.attack("r0", &[A]);
     cluster.attack("r0", &[A, B]);
+    cluster.world().replays_slowly = true;
     let mut reader = Reader::new(cluster);
     reader.until_open(&[A, B]);
     reader.cluster.attack("r0", &[B]);
@@ -104,6 +105,7 @@ fn starts_over_after_a_recovery_or_a_rollback() {
 fn a_link_too_slow_for_the_stream_still_brings_the_last_region() {
     let mut reader = Reader::new(FakeCluster::start());
     reader.until_open(&[]);
+    reader.cluster.world().replays_slowly = true;
     // A replay of these would take five minutes.
     reader.cluster.world().pace = Some(Duration::from_secs(1));
     reader.cluster.world().modes = [Mode::Down; 3];

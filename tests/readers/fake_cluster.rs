@@ -48,6 +48,8 @@ pub struct World {
     pub relearned: Vec<String>,
     pub last_epoch: u64,
     pub identity: u32,
+    /// Whether streams send statuses after each verdict, in which regions with more to come are unconfirmed.
+    pub replays_slowly: bool,
     /// Listed in every region.
     pub unconfirmed: Vec<Unconfirmed>,
     /// If set, each answer and stream takes this long for a kilobyte.
@@ -258,14 +260,25 @@ async fn events(State((index, world)): State<Server>, headers: HeaderMap) -> Res
         let world = shared.lock().unwrap();
         let mode =
             Some(world.modes[index]).filter(|&mode| mode != Mode::Down && world.identity == identity)?;
-        for verdict in world.ledger.get(sent..)?.iter().filter(|_| [Mode::Up, Mode::Unsure].contains(&mode)) {
+        for verdict in world
+            .ledger
+            .get(sent..)?
+            .iter()
+            .take(if world.replays_slowly { 1 } else { usize::MAX })
+            .filter(|_| [Mode::Up, Mode::Unsure].contains(&mode))
+        {
             sent += 1;
             batch.push(Event::default().event("verdict").id(world.cursor(sent)).json_data(verdict));
         }
+        let mut statuses = world.statuses(index);
+        let is_behind =
+            |status: &&mut RegionStatus| world.ledger[sent..].iter().any(|v| v.region == status.region);
+        for status in statuses.regions.iter_mut().filter(is_behind) {
+            (status.status, status.seq, status.alarm_open, status.valid_until_ms) =
+                (Status::Unknown, None, None, None);
+        }
         if mode != Mode::Stalled {
-            batch.push(
-                Event::default().event("status").id(world.cursor(sent)).json_data(world.statuses(index)),
-            );
+            batch.push(Event::default().event("status").id(world.cursor(sent)).json_data(statuses));
         }
         drop(world);
         Some((stream::iter(batch), (shared, sent)))

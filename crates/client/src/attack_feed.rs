@@ -1,14 +1,15 @@
 //! The open attacks, kept current: a snapshot, and then the stream from that snapshot's cursor.
 //!
 //! Both streams start at the cursor, and neither has a gap, so a verdict is new exactly if its `seq` is its
-//! region's highest yet. What a stream replays is held back until it has caught up, so that a flood which is
-//! long over never shows as open. A replay that takes longer than a snapshot would is given up for one.
+//! region's highest yet. What a stream replays is held back until it has caught up with that region, so that a
+//! flood which is long over never shows as open. A replay that takes longer than a snapshot would is given up for one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use floodwatch_model::attack::{Attack, AttackId};
 use floodwatch_model::names::RegionName;
+use floodwatch_model::time::{LEASE, Mono};
 use floodwatch_model::verdict::{Began, Verdict};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -19,7 +20,7 @@ use crate::subscription::Told;
 use crate::{Arrival, Board, Client, Error, Event, Seen, Subscription};
 
 /// The most verdicts that one stream's replay may hold back.
-const MAX_HELD: usize = 2_000;
+const MAX_HELD: usize = 1_000;
 /// How long a replay may take, beyond twice what the last snapshot took.
 const REPLAY_PATIENCE: Duration = Duration::from_secs(1);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
@@ -48,8 +49,7 @@ pub struct AttackFeed {
     open: Option<OpenAttacks>,
     /// Each region's last verdict since the snapshot.
     applied: BTreeMap<RegionName, u64>,
-    /// For each stream: None while it is live, and otherwise what it has replayed.
-    replays: [Option<Vec<Verdict>>; 2],
+    streams: [Stream; 2],
     /// Since when a replay has held news back.
     behind_since: Option<Instant>,
     patience: Duration,
@@ -58,13 +58,22 @@ pub struct AttackFeed {
     told: Told,
 }
 
+#[derive(Default)]
+struct Stream {
+    /// The regions that its last statuses confirmed. A server confirms none that has verdicts still to come.
+    live: BTreeSet<RegionName>,
+    heard: Mono,
+    /// Its news of the other regions.
+    held: Vec<Verdict>,
+}
+
 impl AttackFeed {
     /// Needs a Tokio runtime.
     pub fn new(client: &Client) -> Self {
-        let (open, applied, replays, behind_since, patience, snapshot, told) = Default::default();
+        let (open, applied, streams, behind_since, patience, snapshot, told) = Default::default();
         let (subscription, client) = (Subscription::new(client), client.clone());
         let mut feed =
-            Self { client, subscription, open, applied, replays, behind_since, patience, snapshot, told };
+            Self { client, subscription, open, applied, streams, behind_since, patience, snapshot, told };
         feed.fetch_snapshot(Duration::ZERO);
         feed
     }
@@ -118,7 +127,7 @@ impl AttackFeed {
             Ok((attacks, cursor)) => {
                 self.open = Some(attacks.into_iter().map(|attack| (attack.id.clone(), attack)).collect());
                 self.applied.clear();
-                self.replays = [Some(Vec::new()), Some(Vec::new())];
+                self.streams = Default::default();
                 (self.behind_since, self.patience) = (None, REPLAY_PATIENCE + 2 * took);
                 self.subscription.resume(Some(&cursor));
                 Some(AttackUpdate::Replaced)
@@ -130,7 +139,7 @@ impl AttackFeed {
         }
     }
 
-    fn on_arrival(&mut self, Arrival { lane, event, .. }: Arrival) -> Option<AttackUpdate> {
+    fn on_arrival(&mut self, Arrival { lane, at, event, .. }: Arrival) -> Option<AttackUpdate> {
         let is_fetching = !self.snapshot.is_empty();
         match event {
             Event::Restored(gone) => {
@@ -148,38 +157,45 @@ impl AttackFeed {
             Event::Statuses(_) if is_fetching => Some(AttackUpdate::Statuses),
             _ if is_fetching => None,
             Event::Connected(_) => {
-                self.replays[lane].get_or_insert_default();
+                self.streams[lane].live.clear();
                 None
             }
-            Event::Statuses(statuses) if statuses.regions.iter().any(is_confirmed) => {
-                let replayed = self.replays[lane].take().unwrap_or_default();
-                let news = replayed.iter().filter(|verdict| self.apply(verdict)).count();
-                self.behind_since = None;
+            Event::Statuses(statuses) => {
+                let live: BTreeSet<_> =
+                    statuses.regions.into_iter().filter(is_confirmed).map(|s| s.region).collect();
+                let due: Vec<_> =
+                    self.streams[lane].held.extract_if(.., |v| live.contains(&v.region)).collect();
+                (self.streams[lane].live, self.streams[lane].heard) = (live, at.mono);
+                let news = due.iter().filter(|verdict| self.apply(verdict)).count();
+                self.review_replays();
                 Some(if news > 0 { AttackUpdate::Replaced } else { AttackUpdate::Statuses })
             }
-            // A server that has lost its quorum will catch up, and that is a replay too.
-            Event::Statuses(_) => {
-                self.replays[lane].get_or_insert_default();
-                self.give_up_a_long_replay(lane);
-                Some(AttackUpdate::Statuses)
-            }
-            Event::Verdict(verdict) => match &mut self.replays[lane] {
-                None => self.apply(&verdict).then_some(AttackUpdate::Verdict(verdict)),
-                Some(replay) => {
-                    if self.applied.get(&verdict.region) < Some(&verdict.seq) {
-                        replay.push(verdict);
-                        self.behind_since.get_or_insert_with(Instant::now);
-                    }
-                    self.give_up_a_long_replay(lane);
-                    None
+            Event::Verdict(verdict) => {
+                let stream = &mut self.streams[lane];
+                // After a silence, such as a pause of this process, it may have waited in a buffer.
+                if at.mono.since(stream.heard) >= LEASE {
+                    stream.live.clear();
                 }
-            },
+                let update = if stream.live.contains(&verdict.region) {
+                    self.apply(&verdict).then_some(AttackUpdate::Verdict(verdict))
+                } else {
+                    stream.held.push(verdict);
+                    None
+                };
+                self.review_replays();
+                update
+            }
         }
     }
 
-    fn give_up_a_long_replay(&mut self, lane: usize) {
-        let is_full = self.replays[lane].as_ref().is_some_and(|replay| replay.len() > MAX_HELD);
-        if is_full || self.behind_since.is_some_and(|since| since.elapsed() > self.patience) {
+    /// Drops what the other stream has brought meanwhile, and gives up a replay that is too long.
+    fn review_replays(&mut self) {
+        for Stream { held, .. } in &mut self.streams {
+            held.retain(|verdict| self.applied.get(&verdict.region) < Some(&verdict.seq));
+        }
+        let held = self.streams[0].held.len().max(self.streams[1].held.len());
+        self.behind_since = (held > 0).then(|| self.behind_since.unwrap_or_else(Instant::now));
+        if held > MAX_HELD || self.behind_since.is_some_and(|since| since.elapsed() > self.patience) {
             self.fetch_snapshot(Duration::ZERO);
         }
     }

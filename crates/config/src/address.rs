@@ -1,8 +1,8 @@
 //! Where a server is reached.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::fmt;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::str::FromStr;
-use std::{fmt, io};
 
 use serde::{Deserialize, Serialize};
 use url::{Host, Url};
@@ -18,13 +18,6 @@ pub struct Address {
 impl Address {
     pub fn of_url(url: &Url) -> Option<Self> {
         Some(Self { host: url.host()?.to_owned(), port: url.port_or_known_default()? })
-    }
-
-    /// Looks the name up, which blocks. Of the addresses that have a route, IPv4 comes first, since a server
-    /// may listen on no other.
-    pub fn resolve(&self) -> io::Result<SocketAddr> {
-        let found = self.to_string().to_socket_addrs()?.min_by_key(|&at| (!has_route(at), at.is_ipv6()));
-        found.ok_or_else(|| io::Error::other(format!("{self} has no address")))
     }
 
     /// What a server that is reached here binds, unless told otherwise. A host's own name often
@@ -50,12 +43,6 @@ impl Address {
             Host::Domain(name) => name == "localhost",
         }
     }
-}
-
-/// Connecting a UDP socket asks the routes, and sends nothing.
-fn has_route(to: SocketAddr) -> bool {
-    let any = if to.is_ipv4() { IpAddr::from(Ipv4Addr::UNSPECIFIED) } else { Ipv6Addr::UNSPECIFIED.into() };
-    UdpSocket::bind((any, 0)).and_then(|socket| socket.connect(to)).is_ok()
 }
 
 impl From<SocketAddr> for Address {

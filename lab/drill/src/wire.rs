@@ -3,7 +3,7 @@
 //! With `UDP_SEGMENT`, one system call sends a run of datagrams of one length. They still arrive one
 //! by one, so the receiver does the same work as if separate machines had sent them.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 
 use anyhow::{Context, Result};
 use nix::errno::Errno;
@@ -19,7 +19,10 @@ pub const LEN: usize = 102;
 /// Each server's address for reports.
 pub fn report_addresses(stage: &Stage) -> Result<Vec<SocketAddr>> {
     let addresses = stage.deployment.cluster().servers.iter().map(|server| &server.reports);
-    addresses.map(|address| address.resolve().with_context(|| format!("cannot look up {address}"))).collect()
+    let first = |address: String| address.to_socket_addrs().ok()?.min_by_key(SocketAddr::is_ipv6);
+    addresses
+        .map(|address| first(address.to_string()).with_context(|| format!("cannot look up {address}")))
+        .collect()
 }
 
 /// One source port.
