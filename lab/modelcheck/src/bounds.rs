@@ -177,6 +177,9 @@ pub const LARGE: &[Bounds] = &[
         members: 5,
         link_capacity: 1,
         prompt: &[1, 2, 4],
-        ..Bounds::new("five members, a fence, a rival", &[Force(0, Fence(4)), Propose(3)])
+        ..Bounds::new(
+            "five members, a fence, a rival, two wipes",
+            &[Force(0, Fence(4)), Propose(3), Wipe(0), Wipe(3)],
+        )
     },
 ];

@@ -92,7 +92,10 @@ impl Space {
         if let Some(change) = bounds.after {
             cluster.apply(0, Input::Force(change));
             cluster.run_for(Duration::from_secs(1));
-            assert_eq!(cluster.promises.seq(), 1, "the change was chosen, and nothing after it");
+            assert!(
+                cluster.promises.seq() == 1 || bug.is_some(),
+                "the change is chosen, and nothing after it"
+            );
         }
         Self {
             bounds,
