@@ -273,6 +273,7 @@ fn new_servers_get_no_founding_token_and_take_over_one_judge_at_a_time() {
         load(0).topology.cells().iter().map(kept).min().unwrap()
     };
     assert_eq!(["", " --rebalance", "", " --rebalance", " --rebalance"].map(fewest_kept), [3, 2, 2, 1, 0]);
+    assert!(load(0).cluster.kept_judges.is_empty());
     assert_eq!([0, 1, 3].map(|k| load(k).file.founding_token.is_some()), [false, true, false]);
 }
 

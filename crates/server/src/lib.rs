@@ -10,7 +10,6 @@
 
 mod api;
 mod backlog;
-mod bind;
 pub mod cli;
 mod cluster_clock;
 mod deaf;

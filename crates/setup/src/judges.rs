@@ -51,5 +51,5 @@ fn next_judges(
         judges.extend(ideal.iter().filter(|new| !judges.contains(new)).min_by_key(shares_fate).cloned());
     }
     let is_ideal = judges.iter().all(|judge| ideal.contains(judge));
-    if is_ideal && judges != had { ideal.to_vec() } else { judges }
+    if is_ideal && (rebalance || judges != had) { ideal.to_vec() } else { judges }
 }

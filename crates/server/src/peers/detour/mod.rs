@@ -27,9 +27,9 @@ use self::lanes::Lanes;
 pub use self::seal::Key;
 use self::seal::{Foreign, MAX_DATAGRAM_BYTES, Opener, Sealer};
 use self::strain::Strain;
-use crate::bind;
 use crate::driver::Input;
 use crate::metrics::LinkMetrics;
+use floodwatch_daemon::bind;
 
 /// A full queue drops a burst together, so datagrams leave a beat apart.
 const BEAT: Duration = Duration::from_millis(1);

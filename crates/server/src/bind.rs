@@ -1,3 +1,0 @@
-//! Sockets to listen on.
-
-pub use floodwatch_daemon::bind::*;
