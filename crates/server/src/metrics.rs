@@ -110,7 +110,7 @@ impl Metrics {
             link_up: add(r, "link_up", "1 if the link to the peer is up"),
             link_conflict: add(r, "link_conflict", "1 if the peer's configuration conflicts with this one"),
             link_dropped: add(r, "link_messages_dropped", "Messages lost to a link that was down or full"),
-            link_strained: add(r, "link_strained", "1 while TCP to the peer loses packets, so UDP helps"),
+            link_strained: add(r, "link_strained", "1 while full datagrams do not reach the peer"),
             link_detoured: add(r, "link_messages_detoured", "Messages that came from the peer by UDP"),
             region_status: add(r, "region_status", "1 for the region's status, 0 for the others"),
             region_alarm_open: add(r, "region_alarm_open", "1 if the newest known verdict is an attack"),

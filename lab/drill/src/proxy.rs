@@ -1,4 +1,4 @@
-//! A TCP link with a length, that can be cut.
+//! A link with a length, that can be cut.
 //!
 //! A real partition sends no reset. Connections stay open and hear nothing, and what was written
 //! meanwhile arrives late if they survive. A cut here does the same, since a reset would tell the
@@ -32,8 +32,7 @@ pub struct Link {
     pub plan: Arc<OnceLock<Plan>>,
 }
 
-/// A server whose TCP resends also sends datagrams to the port that it dialled. They must neither get
-/// round a cut nor reach another program, so the link holds that UDP port too, and never reads it.
+/// A server also sends datagrams to the port that it dialled.
 async fn bind_both() -> io::Result<(TcpListener, UdpSocket)> {
     loop {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
@@ -47,11 +46,11 @@ async fn bind_both() -> io::Result<(TcpListener, UdpSocket)> {
 impl Link {
     /// Serves for as long as the runtime lasts, at the address that it returns.
     pub async fn open(self) -> io::Result<SocketAddr> {
-        let (listener, sink) = bind_both().await?;
+        let (listener, socket) = bind_both().await?;
         let address = listener.local_addr()?;
         let link = Arc::new(self);
+        tokio::spawn(link.clone().relay(socket.into()));
         tokio::spawn(async move {
-            let _sink = sink;
             loop {
                 match listener.accept().await {
                     Ok((near, _)) => drop(tokio::spawn(link.clone().carry(near))),
@@ -60,6 +59,23 @@ impl Link {
             }
         });
         Ok(address)
+    }
+
+    /// Datagrams go one way only, and a cut loses them.
+    async fn relay(self: Arc<Self>, socket: Arc<UdpSocket>) {
+        let mut buffer = [0; 2048];
+        while let Ok(len) = socket.recv(&mut buffer).await {
+            let (link, socket, datagram) = (self.clone(), socket.clone(), buffer[..len].to_vec());
+            let deliver = async move {
+                if !link.delay.is_zero() {
+                    tokio::time::sleep(link.delay).await;
+                }
+                if link.cut_until().is_none() {
+                    _ = socket.send_to(&datagram, link.to).await;
+                }
+            };
+            tokio::spawn(deliver);
+        }
     }
 
     fn cut_until(&self) -> Option<UnixUs> {

@@ -4,7 +4,7 @@ use floodwatch_config::{Address, ServerConfig};
 use floodwatch_model::names::{ClusterName, ServerName};
 use serde::{Deserialize, Serialize};
 
-use super::detour::Key;
+use super::datagrams::Key;
 
 /// Rises when the framing or the encoding of messages changes.
 const PROTOCOL: u32 = 2;
@@ -29,7 +29,7 @@ pub struct Hello {
     secret: [u8; 32],
     /// Only from the server that dialled.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub detour: Option<Key>,
+    pub datagrams: Option<Key>,
     /// The connection is for one errand, and is no link.
     #[serde(default)]
     pub errand: bool,
@@ -72,13 +72,13 @@ impl Hello {
             servers: peers.keys().chain([name]).cloned().collect(),
             topology: topology.digest(),
             secret: blake3::derive_key("floodwatch fleet secret fingerprint v1", &fleet_secret.0),
-            detour: None,
+            datagrams: None,
             errand: false,
         }
     }
 
-    pub fn with_detour(self, key: Key) -> Self {
-        Self { detour: Some(key), ..self }
+    pub fn with_datagrams(self, key: Key) -> Self {
+        Self { datagrams: Some(key), ..self }
     }
 
     pub fn for_errand(self) -> Self {

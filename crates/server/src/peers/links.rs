@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tracing::{info, warn};
 
-use super::detour::Detour;
+use super::datagrams::Datagrams;
 use super::hello::{Conflict, Hello};
 use super::knock::REDIAL;
 use super::local::Local;
@@ -50,7 +50,7 @@ struct Link {
 struct Dialler {
     peer: ServerName,
     address: Address,
-    detour: Arc<Detour>,
+    datagrams: Arc<Datagrams>,
     /// Tells it that its peer is back.
     redial: Notify,
     metrics: LinkMetrics,
@@ -84,7 +84,7 @@ impl Links {
         }
         self.align(&mut table);
         if let Some(Link { dialler, .. }) = table.links.get(&theirs.server) {
-            theirs.detour.clone().into_iter().for_each(|key| dialler.detour.trust(key));
+            theirs.datagrams.clone().into_iter().for_each(|key| dialler.datagrams.trust(key));
             dialler.redial.notify_waiters();
         }
     }
@@ -109,14 +109,15 @@ impl Links {
             }
             let metrics = self.metrics.link(&peer);
             metrics.up.set(0);
-            let detour = old.map_or_else(|| Detour::new(metrics.clone()).into(), |old| old.detour.clone());
+            let datagrams = old.map_or_else(
+                || Datagrams::new(self.socket.clone(), metrics.clone()).into(),
+                |old| old.datagrams.clone(),
+            );
             let dialler =
-                Arc::new(Dialler { peer: peer.clone(), address, detour, redial: Notify::new(), metrics });
+                Arc::new(Dialler { peer: peer.clone(), address, datagrams, redial: Notify::new(), metrics });
             let ((sender, queue), mut tasks) = (mpsc::channel(QUEUE), JoinSet::new());
             tasks.spawn(dialler.clone().keep_dialling(self.local.clone(), queue));
-            if let Some(socket) = &self.socket {
-                tasks.spawn(dialler.detour.clone().keep_sending(socket.clone(), count));
-            }
+            tasks.spawn(dialler.datagrams.clone().keep_sending(count));
             links.insert(peer, Link { queue: sender, dialler, _tasks: tasks });
         }
     }
@@ -133,40 +134,39 @@ impl Links {
     pub fn send(&self, to: &ServerName, message: Message) {
         let table = self.table.lock();
         let Some(link) = table.links.get(to) else { return };
-        link.dialler.detour.offer(&message);
-        if link.queue.try_send(message).is_err() {
+        if !link.dialler.datagrams.offer(&message) && link.queue.try_send(message).is_err() {
             link.dialler.metrics.dropped.inc();
         }
     }
 
     /// The peer that sealed a datagram, and the message that it completes.
-    pub fn open(&self, datagram: &[u8]) -> Option<(ServerName, Option<Message>)> {
-        let open =
-            |Link { dialler, .. }: &Link| Some((dialler.peer.clone(), dialler.detour.open(datagram).ok()?));
+    pub fn open(&self, datagram: &[u8]) -> Option<(ServerName, Option<Vec<u8>>)> {
+        let open = |Link { dialler, .. }: &Link| {
+            Some((dialler.peer.clone(), dialler.datagrams.open(datagram).ok()?))
+        };
         self.table.lock().links.values().find_map(open)
     }
 }
 
 impl Dialler {
     async fn keep_dialling(self: Arc<Self>, local: Arc<Local>, mut queue: mpsc::Receiver<Message>) {
-        let Self { peer, address, detour, redial, metrics } = &*self;
+        let Self { peer, address, datagrams, redial, metrics } = &*self;
         loop {
-            let dialled = local.dial(peer, address, local.hello().with_detour(detour.key())).await;
+            let dialled = local.dial(peer, address, local.hello().with_datagrams(datagrams.key())).await;
             metrics.conflict.set(dialled.as_ref().is_err_and(|error| error.is::<Conflict>()).into());
             match dialled {
-                Ok((wire, (at, socket))) => {
+                Ok((wire, at)) => {
                     info!("linked to {peer}");
-                    detour.on_linked(at, socket);
+                    datagrams.set_address(Some(at));
                     metrics.up.set(1);
                     if let Err(error) = wire.send_all(&mut queue).await {
                         warn!("lost the link to {peer}: {error:#}");
                     }
                     metrics.up.set(0);
-                    detour.on_unlinked();
                 }
                 Err(error) => {
                     if is_refusal(&error) {
-                        detour.on_refused();
+                        datagrams.set_address(None);
                     }
                     local.complain(format!("no link to {peer} at {address}: {error:#}"));
                 }

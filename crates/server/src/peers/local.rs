@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -53,13 +52,13 @@ impl Local {
         self.hello.borrow().clone()
     }
 
-    /// With the address that answered, and the connection's socket.
+    /// With the address that answered.
     pub async fn dial(
         &self,
         peer: &ServerName,
         address: &Address,
         ours: Hello,
-    ) -> Result<(Wire, (SocketAddr, OwnedFd))> {
+    ) -> Result<(Wire, SocketAddr)> {
         let known = dns::lookup(address).await?;
         self.doorman.expect(peer, known.iter().map(SocketAddr::ip).collect());
         // Each address has its turn, however many before it are silent.
@@ -67,7 +66,7 @@ impl Local {
         let tcp = tcp.ok().context("it does not answer")??;
         tcp.set_nodelay(true)?;
         SockRef::from(&tcp).set_tcp_user_timeout(Some(STUCK))?;
-        let socket = (tcp.peer_addr()?, tcp.as_fd().try_clone_to_owned()?);
+        let answered = tcp.peer_addr()?;
         let stream = match &self.tls {
             Some(tls) => promptly(tls.connect(peer, tcp)).await?,
             None => Box::new(tcp),
@@ -77,7 +76,7 @@ impl Local {
         if theirs.server != *peer {
             return Err(Conflict::WrongServer { wanted: peer.clone(), found: theirs.server }.into());
         }
-        Ok((wire, socket))
+        Ok((wire, answered))
     }
 
     pub async fn answer(&self, tcp: TcpStream, from: IpAddr) -> Result<(Wire, Hello)> {

@@ -1,9 +1,9 @@
 //! Links between servers. Each server dials every other, and sends only on what it dialled.
 //!
-//! A link may lose messages while it is down or full. The node repeats whatever matters. On a lossy path a
-//! message also takes a detour, so it may come twice, or be overtaken.
+//! The connection brings the keys, and carries what is large. Most messages go as datagrams, so any may be lost,
+//! come twice or be overtaken. The node repeats whatever matters.
 
-mod detour;
+mod datagrams;
 mod doorman;
 mod errand;
 mod hello;
@@ -54,7 +54,7 @@ impl Peers {
         let config = configs.borrow_and_update().clone();
         let gate = Gate::bind(config.listen.peer, MAX_CONNECTIONS, metrics.peer_gate.clone())
             .with_context(|| format!("cannot listen for peers on {}", config.listen.peer))?;
-        let (local, socket) = (Arc::new(Local::new(&config)?), detour::bind(config.listen.peer));
+        let (local, socket) = (Arc::new(Local::new(&config)?), datagrams::bind(config.listen.peer));
         let links = Links::new(local.clone(), socket.clone(), metrics.clone(), config);
         let turns = Semaphore::new(TURNS).into();
         let peers = Self(Arc::new(Shared { local, links, desk: Box::new(desk), turns, inputs }));
@@ -62,7 +62,13 @@ impl Peers {
         if let Some(socket) = socket {
             let (own, foreign) = (peers.clone(), metrics.foreign_datagrams.clone());
             let open = move |datagram: &[u8]| own.0.links.open(datagram);
-            tokio::spawn(detour::receive(socket, open, peers.0.inputs.clone(), foreign));
+            tokio::spawn(datagrams::receive(
+                socket,
+                open,
+                peers.0.inputs.clone(),
+                peers.0.turns.clone(),
+                foreign,
+            ));
         }
         let own = peers.clone();
         tokio::spawn(async move {

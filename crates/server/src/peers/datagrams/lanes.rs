@@ -1,4 +1,4 @@
-//! What is sent next to one peer. Each kind of datagram has a bounded lane, and the lanes take turns, so
+//! The pieces that wait on a strained link. Each kind of datagram has a bounded lane, and the lanes take turns, so
 //! none can starve another. What does not fit is dropped: the node repeats whatever matters.
 
 use std::collections::VecDeque;
@@ -7,7 +7,7 @@ use bytes::Bytes;
 use floodwatch_node::Message;
 use rand::seq::SliceRandom;
 
-use super::seal::{Key, PIECE_BYTES, Sealer};
+use super::seal::{PIECE_BYTES, Sealer};
 
 /// A lane this long takes no further message. Whatever waited longer would be stale.
 const LANE_DATAGRAMS: usize = 128;
@@ -21,42 +21,33 @@ enum Lane {
     Copies,
 }
 
+#[derive(Default)]
 pub struct Lanes {
-    sealer: Sealer,
     lanes: [VecDeque<Bytes>; 3],
     turn: usize,
 }
 
 impl Lanes {
-    pub fn new(sealer: Sealer) -> Self {
-        Self { sealer, lanes: Default::default(), turn: 0 }
-    }
-
-    pub fn key(&self) -> Key {
-        self.sealer.key()
-    }
-
     pub fn backlog(&self) -> usize {
         self.lanes.iter().map(VecDeque::len).sum()
     }
 
     /// News is split into messages that stand alone, so that a lost datagram costs only its own. They are
     /// shuffled, so that a lane that overflows each tick does not always drop the same cells.
-    pub fn push(&mut self, message: &Message) {
+    pub fn push(&mut self, sealer: &mut Sealer, message: &Message) {
         let (lane, copies) = if message.may_wait() { (Lane::News, 1) } else { (Lane::Urgent, COPIES) };
-        if message.may_repeat() && self.has_room(lane) {
+        if self.has_room(lane) {
             let mut parts = message.split(PIECE_BYTES);
             parts.shuffle(&mut rand::rng());
-            parts.iter().for_each(|part| self.add(lane, copies, part));
+            parts.iter().for_each(|part| self.add(sealer, lane, copies, part));
         }
     }
 
-    fn add(&mut self, lane: Lane, copies: usize, message: &Message) {
+    fn add(&mut self, sealer: &mut Sealer, lane: Lane, copies: usize, message: &Message) {
         if !self.has_room(lane) {
             return;
         }
-        let datagrams =
-            self.sealer.seal(&postcard::to_stdvec(message).expect("every message can be encoded"));
+        let datagrams = sealer.seal(&postcard::to_stdvec(message).expect("every message can be encoded"));
         for _ in 1..copies {
             if self.has_room(Lane::Copies) {
                 self.lanes[Lane::Copies as usize].extend(datagrams.iter().cloned());

@@ -1,4 +1,4 @@
-//! Messages as small encrypted datagrams.
+//! Messages as encrypted datagrams.
 //!
 //! ```text
 //! key id (4) | message number (6) | piece (1) | pieces (1) | ChaCha20-Poly1305 of the piece | tag (16)
@@ -16,7 +16,9 @@ use serde::{Deserialize, Serialize};
 
 /// A full queue that counts bytes has room for a small packet far more often than for a large one.
 pub const PIECE_BYTES: usize = 160;
-pub const MAX_DATAGRAM_BYTES: usize = NONCE_LEN + PIECE_BYTES + 16;
+pub const MAX_DATAGRAM_BYTES: usize = 1232;
+/// The most that fits in one datagram on any path that carries IPv6.
+pub const FULL_BYTES: usize = MAX_DATAGRAM_BYTES - NONCE_LEN - 16;
 /// Only long pages of history are larger, and they can wait for TCP.
 const MAX_PIECES: usize = 128;
 /// How many messages are remembered. Anything older is refused, as it may be a replay.
@@ -56,9 +58,18 @@ impl Sealer {
         self.key.clone()
     }
 
-    /// Gives no datagram for a message that is too large.
+    /// For a message of 1 to `FULL_BYTES`.
+    pub fn seal_whole(&mut self, message: &[u8]) -> Bytes {
+        self.seal_in(FULL_BYTES, message).remove(0)
+    }
+
+    /// In small pieces. Gives no datagram for a message that is too large.
     pub fn seal(&mut self, message: &[u8]) -> Vec<Bytes> {
-        let pieces = message.len().div_ceil(PIECE_BYTES);
+        self.seal_in(PIECE_BYTES, message)
+    }
+
+    fn seal_in(&mut self, piece_bytes: usize, message: &[u8]) -> Vec<Bytes> {
+        let pieces = message.len().div_ceil(piece_bytes);
         if pieces > MAX_PIECES {
             return Vec::new();
         }
@@ -73,7 +84,7 @@ impl Sealer {
             self.cipher.seal_in_place_append_tag(nonce, Aad::empty(), &mut body).expect("a piece is small");
             [&header[..], &body].concat().into()
         };
-        message.chunks(PIECE_BYTES).enumerate().map(seal).collect()
+        message.chunks(piece_bytes).enumerate().map(seal).collect()
     }
 }
 
@@ -174,7 +185,7 @@ mod tests {
             use rand::prelude::*;
             let (mut sealer, mut opener) = pair();
             let sealed = sealer.seal(&message);
-            prop_assert!(sealed.iter().all(|datagram| datagram.len() <= MAX_DATAGRAM_BYTES));
+            prop_assert!(sealed.iter().all(|datagram| datagram.len() <= NONCE_LEN + PIECE_BYTES + 16));
             let mut copies: Vec<_> = sealed.iter().chain(&sealed).collect();
             copies.shuffle(&mut SmallRng::seed_from_u64(seed));
             let opened: Vec<_> = copies.iter().filter_map(|copy| opener.open(copy).unwrap()).collect();
