@@ -16,6 +16,7 @@ use proptest::prelude::*;
 
 const QUARTER: Tolerance = Tolerance { share: 0.25, most: None };
 const START: Now = Now { wall: UnixMs(1_000_000), mono: Mono(Duration::ZERO) };
+const VICTIM_WAIT: Duration = Duration::from_millis(60);
 const CALM: LinkReport = LinkReport::Voting { anomalous: 0, scores: 0 };
 const COLD: LinkReport = LinkReport::Abstaining(Abstention::Learning);
 
@@ -55,7 +56,10 @@ impl Court {
 
     fn after(&mut self, span: Duration) -> Option<Finding> {
         self.now = self.now + span;
-        self.judge.poll(self.now)
+        // A new flood's finding is held back for a little more than a tick.
+        self.judge.poll(self.now).or_else(|| {
+            (self.judge.next_poll() == self.now.mono + VICTIM_WAIT).then(|| self.after(VICTIM_WAIT))?
+        })
     }
 
     fn ruling(&mut self) -> Option<Ruling> {
@@ -73,14 +77,14 @@ fn a_clear_needs_its_quorum_and_lapses_with_the_oldest_report_in_it() {
 }
 
 #[test]
-fn the_last_witness_raises_the_alarm_at_once() {
+fn the_last_witness_raises_the_alarm_after_the_wait_for_a_victim() {
     let mut court = Court::of_100();
     court.hear(0..100, CALM).ruling();
     assert_eq!(court.hear(0..32, witness(Axis::Syn)).hear(32..40, witness(Axis::Rst)).after(ms(1)), None);
     let finding = court.hear(40..41, witness(Axis::Syn)).after(ms(1)).unwrap();
     assert_eq!((finding.ruling, finding.evidence.kind), (Ruling::Attack, Some(FloodKind::Syn)));
-    assert_eq!(court.judge.alarm(court.now), Alarm::Class);
-    assert_eq!(court.after(ms(1)), None);
+    assert_eq!((court.judge.alarm(court.now), court.now), (Alarm::Class, START + TICK + ms(2) + VICTIM_WAIT));
+    assert_eq!((finding.since, court.ruling()), (START.wall + TICK + ms(1), Some(Ruling::Attack)));
 }
 
 #[test]
@@ -109,7 +113,7 @@ fn tolerating_one_liar_does_not_make_a_few_links_the_cell() {
 fn the_louder_fresh_copy_counts_once() {
     let mut court = Court::of_100();
     court.hear_copy(1, 0..33, START.wall, witness(Axis::Syn));
-    for _ in 0..19 {
+    for _ in 0..18 {
         assert_eq!(court.hear(0..100, CALM).ruling(), Some(Ruling::Attack));
     }
     assert_eq!(court.ruling(), Some(Ruling::Clear));

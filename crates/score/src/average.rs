@@ -7,7 +7,7 @@ use floodwatch_model::link::{FULL_SCORE, SCORE_AT_LIMIT, pack_scores};
 use wide::{CmpGt, f32x8};
 
 /// A block's weight in the average.
-const GAIN: f32 = 0.15;
+const GAIN: f32 = 0.2;
 /// No block counts for more than this above the lowest of it and the two before. A burst touches at
 /// most two, so bursts alone lift no score further, however large and frequent.
 const ABOVE_NEIGHBOURS: f32 = 8.0;

@@ -31,6 +31,9 @@ use self::view::Gauges;
 
 /// How far ahead of a judge's clock a report may be stamped.
 pub const MAX_CLOCK_SKEW: Duration = Duration::from_millis(100);
+/// A new flood is held back this long. Most have a victim, and a verdict that names it is the better
+/// one, while a first verdict with none would use up the tick. It leaves 20 ms of the deadline.
+const VICTIM_WAIT: Duration = Duration::from_millis(60);
 
 /// An unbroken series of findings with one ruling.
 #[derive(Clone, Copy, Debug)]
@@ -66,6 +69,8 @@ pub struct Judge {
     next_tick: Mono,
     run: Option<Run>,
     last_attack: Option<(Mono, Alarm)>,
+    /// The first finding of a new flood, and when it is due.
+    held: Option<(Mono, Finding)>,
     gauges: Gauges,
     scratch: Vec<u32>,
 }
@@ -87,6 +92,7 @@ impl Judge {
             next_tick: Mono::default(),
             run: None,
             last_attack: None,
+            held: None,
             gauges: Gauges::new(roster),
             scratch: Vec::with_capacity(roster),
         }
@@ -110,8 +116,21 @@ impl Judge {
     }
 
     /// Call after each batch of reports, and at [`Self::next_poll`]. Gives a finding in each tick in
-    /// which a rule holds, and at once when an alarm begins. Between those it costs next to nothing.
+    /// which a rule holds, and the first of a flood as soon as it is due. Between those it costs next to nothing.
     pub fn poll(&mut self, now: Now) -> Option<Finding> {
+        if let Some((due, _)) = self.held {
+            return self.held.take_if(|_| due <= now.mono).map(|(_, finding)| finding);
+        }
+        let is_new = self.alarm(now) == Alarm::Closed;
+        let finding = self.judge(now)?;
+        if is_new && finding.ruling == Ruling::Attack {
+            self.held = Some((now.mono + VICTIM_WAIT, finding));
+            return None;
+        }
+        Some(finding)
+    }
+
+    fn judge(&mut self, now: Now) -> Option<Finding> {
         let is_tick = now.mono >= self.next_tick;
         if !is_tick && !self.may_alarm() {
             return None;
@@ -134,7 +153,7 @@ impl Judge {
 
     /// When `poll` has work even if no report comes.
     pub fn next_poll(&self) -> Mono {
-        self.next_tick
+        self.held.as_ref().map_or(self.next_tick, |&(due, _)| due)
     }
 
     /// What this judge has found lately. Vantages are told the higher of this and what the ledger holds.

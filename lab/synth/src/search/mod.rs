@@ -104,12 +104,14 @@ impl Coalition {
     fn reaction(&self, time: UnixMs, story: Story, seats: &[usize]) -> Reaction {
         let mut judge = self.judge.clone();
         tell(&mut judge, time, story, seats);
-        // A judge repeats an unchanged finding only once a tick.
-        let next_tick = true_clocks(time) + TICK;
-        Reaction {
-            finding: judge.poll(true_clocks(time)).or_else(|| judge.poll(next_tick)),
-            view: judge.view(next_tick),
-        }
+        // A judge repeats an unchanged finding only once a tick, and holds a new flood back.
+        let mut now = true_clocks(time);
+        let finding = (0..3).find_map(|_| {
+            let finding = judge.poll(now);
+            now = now + judge.next_poll().since(now.mono);
+            finding
+        });
+        Reaction { finding, view: judge.view(now) }
     }
 }
 
