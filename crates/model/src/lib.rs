@@ -2,19 +2,14 @@
 
 pub mod attack;
 pub mod claim;
-pub mod counters;
-mod datagram;
 pub mod finding;
 pub mod groups;
 pub mod keys;
 pub mod link;
 pub mod names;
-pub mod note;
 mod placement;
-pub mod report;
 pub mod sample;
 pub mod status;
-pub mod target;
 pub mod time;
 pub mod topology;
 pub mod verdict;

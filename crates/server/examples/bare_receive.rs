@@ -10,10 +10,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use floodwatch_model::report::LEN;
 use nix::sys::socket::{MsgFlags, MultiHeaders, recvmmsg};
 use nix::time::ClockId;
 
+const LEN: usize = 102;
 const PER_SECOND: u32 = 200_000;
 const SENDERS: u32 = 4;
 const BATCH: usize = 256;

@@ -4,9 +4,9 @@ use std::time::Instant;
 
 use floodwatch_config::ServerConfig;
 use floodwatch_model::names::ServerName;
-use floodwatch_model::report::DropReason;
 use floodwatch_model::status::{Status, Statuses};
 use floodwatch_model::view::CellView;
+use floodwatch_model::wire::DropReason;
 use parking_lot::Mutex;
 use prometheus_client::encoding::prometheus_text;
 use prometheus_client::metrics::counter::Counter;

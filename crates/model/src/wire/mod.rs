@@ -3,11 +3,12 @@
 pub mod budget;
 pub mod links;
 pub mod note;
+mod reason;
 
 use serde::{Deserialize, Serialize};
 use siphasher::sip128::SipHasher24;
 
-pub use crate::datagram::DropReason;
+pub use self::reason::DropReason;
 use crate::keys::{CollectorId, Sender, SenderKey};
 use crate::names::{CellName, VantageId};
 use crate::time::UnixMs;
