@@ -70,7 +70,12 @@ async function open(t, { token, host = "127.0.0.1", browserTime = SERVER_TIME } 
     await (await profile.newPage()).goto(base(0));
     await connected();
   }
-  return { page, world, say, until, connected, openAnotherTab, changeToken: (next) => (token = next) };
+  /** On the servers too, or their next status would be late, and the page would leave them. */
+  async function pass(ms) {
+    serverTime += ms;
+    await page.clock.runFor(ms);
+  }
+  return { page, world, pass, say, until, connected, openAnotherTab, changeToken: (next) => (token = next) };
 }
 
 const limit = { timeout: 120_000 };
@@ -153,12 +158,13 @@ test("asks for the token, and shows a server's words as text", limit, async (t) 
 });
 
 test("a refused token does not cover the wall while a stream flows", limit, async (t) => {
-  const { page, say, connected, changeToken } = await open(t);
+  const { page, say, pass, connected, changeToken } = await open(t);
   await connected();
   await say(1, "clear", 2);
   changeToken("the-next-token");
-  await Promise.all([page.waitForResponse((response) => response.status() === 401), page.clock.runFor(1000)]);
+  await Promise.all([page.waitForResponse((response) => response.status() === 401), pass(1000)]);
   await say(1, "clear", 2);
+  assert.equal(await readsNow(page, "eu"), "clear");
   assert.equal(await page.isVisible("#token"), false);
 });
 
