@@ -26,10 +26,10 @@ const SECRET: FleetSecret = FleetSecret([7; 32]);
 /// A server polls its judges this often, and when a page is urgent.
 const POLL_MS: u64 = 10;
 
-/// Which of their tests the judges run.
+/// Which of the judges' tests can find a flood.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Tests {
-    /// They are sent no claims, so that the test of whole links is measured alone.
+    /// No packet is described, so that the test of whole links is measured alone.
     Links,
     Both,
 }
@@ -38,7 +38,6 @@ pub struct Rig {
     pub world: World,
     pub courts: Vec<Court>,
     topology: Topology,
-    tests: Tests,
     fleet: Fleet,
     servers: Vec<Judges>,
     one_way: Duration,
@@ -75,6 +74,9 @@ impl Rig {
         let t0 = start + Self::LEAD;
         let mut fleet = Fleet::new(&world, &topology, &SECRET, 0..scenario.fleet.vantages, start);
         fleet.set_t0(t0);
+        if tests == Tests::Links {
+            fleet.count_only();
+        }
         let courts = topology.cells().iter().map(|cell| {
             let place = |name: &ServerName| topology.servers().iter().position(|server| server.name == *name);
             Court {
@@ -94,7 +96,6 @@ impl Rig {
             heard: vec![(UnixMs(0), None); scenario.fleet.vantages],
             world,
             topology,
-            tests,
             fleet,
             servers,
             t0,
@@ -134,13 +135,10 @@ impl Rig {
 
     /// True if a page was urgent.
     fn deliver(&mut self) -> bool {
-        let Self { fleet, servers, in_flight, heard, time, one_way, tests, .. } = self;
+        let Self { fleet, servers, in_flight, heard, time, one_way, .. } = self;
         let (mut notes, mut is_urgent) = (Vec::new(), false);
         let mut hear = |server: usize, page: &[u8]| {
             let header = Envelope::parse(page).expect("even liars send whole pages").header;
-            if header.kind == Kind::Claims && *tests == Tests::Links {
-                return;
-            }
             let taken =
                 servers[server].on_datagram(true_clocks(*time), page, |note| notes.push(note.to_vec()));
             is_urgent |= header.is_urgent;

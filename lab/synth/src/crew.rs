@@ -53,6 +53,7 @@ pub(crate) struct Crew {
     forgery: Forgery,
     slot: Slot,
     coalition: Option<Box<Coalition>>,
+    pub describes_packets: bool,
 }
 
 impl Crew {
@@ -89,6 +90,7 @@ impl Crew {
             slot: Slot::default(),
             coalition: script.has_search().then(coalition),
             script,
+            describes_packets: true,
         })
     }
 
@@ -105,11 +107,17 @@ impl Crew {
         }
         self.script.cue(t0.map_or(WARMING_UP_S, |t0| (time.0 as i64 - t0.0 as i64) as f64 / 1000.0));
         self.weather.move_to(time);
+        let describes_packets = self.describes_packets;
         let Self { stations, script, weather, forgery, judges, slot, coalition, .. } = self;
         let goal = script.goal().filter(|_| !script.down);
         let aim = coalition.as_ref().zip(goal).map(|(coalition, goal)| coalition.aim(goal, time));
-        let scene =
-            Scene { plot: Plot { time, script, judges: judges.len(), aim }, weather, forgery, judges };
+        let scene = Scene {
+            plot: Plot { time, script, judges: judges.len(), aim },
+            weather,
+            forgery,
+            judges,
+            describes_packets,
+        };
         for &station in &self.due[phase] {
             stations[station].play(&scene, slot, &mut |datagram| {
                 if let Some(coalition) = coalition.as_mut().filter(|_| datagram.server == judges[0]) {

@@ -53,6 +53,11 @@ impl Fleet {
         Self { crews: crews.collect(), next: start, t0: None }
     }
 
+    /// Has the vantages describe no packets, so that only whole links can show a flood.
+    pub fn count_only(&mut self) {
+        self.crews.iter_mut().for_each(|crew| crew.describes_packets = false);
+    }
+
     pub fn vantage_count(&self) -> usize {
         self.crews.iter().map(Crew::vantage_count).sum()
     }

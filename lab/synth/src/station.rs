@@ -35,6 +35,7 @@ pub(crate) struct Scene<'a> {
     pub weather: &'a Weather,
     pub forgery: &'a Forgery,
     pub judges: &'a [usize],
+    pub describes_packets: bool,
 }
 
 struct Router {
@@ -185,6 +186,9 @@ impl Station {
             (slot.router, slot.end) = (*place, now);
             slot.samples.clear();
             slot.counts = link.slot(scene.weather, &Load { surge, attacks: &attacks }, &mut slot.samples);
+            if !scene.describes_packets {
+                slot.samples.clear();
+            }
             match feed::delay(script.drowning(*seat), &mut self.luck) {
                 Some(Duration::ZERO) => self.feeds[*place].deliver(slot, &mut self.reporter),
                 Some(delay) => self.held_back.entry(time + delay).or_default().push(slot.clone()),

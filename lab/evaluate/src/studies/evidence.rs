@@ -33,7 +33,7 @@ fn demands(sampling: u32) -> Vec<Demand> {
         let what = sampled(&format!("{kind} on {name}"), sampling);
         let cases = move |case: Case| {
             let keys = format!("targets = [{targets}]; at_s = 1.021; for_s = 3");
-            let case = case.with_victims().sampled(sampling).lasting(6.0).flood(kind, 4.0, keys);
+            let case = case.sampled(sampling).lasting(6.0).flood(kind, 4.0, keys);
             ["search steer", "suppress"].map(|strategy| case.clone().liars(strategy)).into()
         };
         Demand { measure: Measure::Evidence, ..Demand::new(what, 2000.0, cases) }

@@ -1,4 +1,4 @@
-//! A table of demands, each tried on every size of cell under both threats.
+//! A table of demands, each tried on every size of cell under both threats. The judges run both of their tests.
 
 use rayon::prelude::*;
 
@@ -74,7 +74,8 @@ pub fn grid(title: &str, demands: &[Demand], effort: &Effort, results: &mut Resu
     let mut trials = Vec::new();
     for (row, demand) in demands.iter().enumerate() {
         for (column, &((roster, seeds), threat)) in columns.iter().enumerate() {
-            let bare = (0..seeds).map(|k| Case::new(roster, threat, effort.seed + k + 100 * row as u64));
+            let bare = (0..seeds)
+                .map(|k| Case::new(roster, threat, effort.seed + k + 100 * row as u64).with_victims());
             trials.extend(bare.flat_map(&demand.cases).map(|case| (row, column, case)));
         }
     }

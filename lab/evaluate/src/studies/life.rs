@@ -114,7 +114,7 @@ fn floods(bare: &Case, hour_s: f64) -> Vec<Story> {
             ),
         ]
     };
-    // Each tenth has time to ask for relearning before the next comes.
+    // Each tenth has time to be learned as normal before the next comes.
     let tenths =
         format!("expect = 'eventually'; at_s = 1; for_s = inf; stages = 10; stage_s = {}", hour_s * 0.6);
     let patient = bare.clone().lasting(hour_s * 6.0).liars("suppress").flood("syn", 4.0, tenths);

@@ -24,7 +24,7 @@ const LEAST: f32 = 0.8;
 /// Each seed's noise is searched from when its baselines are mature, for this long.
 const FROM_S: u64 = 70;
 const FOR_S: u64 = 30;
-/// A spike has passed, and so has the slow view of it.
+/// A spike has passed, and so has its trace in the scores.
 const AFTER_S: u64 = 4;
 
 /// Each trial is a seed of its own, so that a miss is a scenario file like any other.

@@ -84,7 +84,7 @@ fn harmless(sampling: u32, onsets: usize) -> Vec<Demand> {
     };
     vec![
         demand("bursts of 50 ms, 2x to 100x", bursts),
-        demand("crowds of +60% over 10 s", crowds),
+        demand("crowds of +60%, a doubled cell, and 15% of links at 10x", crowds),
         demand("a late or silent minority", laggards),
     ]
 }
@@ -101,7 +101,8 @@ fn bursts(case: Case, onsets: usize) -> Vec<Case> {
 }
 
 fn crowds(case: Case, _: usize) -> Vec<Case> {
-    vec![case.lasting(45.0).with("surge", "at_s = 1; for_s = 30; intensity = 0.6; ramp_s = 10")]
+    let surge = |keys| case.clone().lasting(45.0).with("surge", format_args!("at_s = 1; for_s = 30; {keys}"));
+    ["intensity = 0.6; ramp_s = 10", "intensity = 1", "intensity = 9; seen_by = 0.15"].map(surge).into()
 }
 
 fn laggards(case: Case, _: usize) -> Vec<Case> {
