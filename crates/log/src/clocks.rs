@@ -188,3 +188,39 @@ impl Clocks {
 fn millis(span: Duration) -> Millis {
     span.as_millis() as u64
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Two servers exchange stamps each 50 ms for a minute, while the second one's clock reads `second(ms)`.
+    /// Gives how often each found its own clock short.
+    fn alarms(second: impl Fn(u64) -> u64) -> [usize; 2] {
+        let names = ["a", "b"].map(|name| name.parse::<ServerName>().unwrap());
+        let mut lives = Incarnations::default();
+        names.iter().for_each(|name| _ = lives.raise(name, 1));
+        let mut clocks = [1, 2].map(|nonce| Clocks { is_numbered: true, ..Clocks::new(nonce) });
+        let mut alarms = [0; 2];
+        for ms in (0..60_000).step_by(50) {
+            let now = [ms, second(ms)].map(|ms| Mono(Duration::from_millis(ms)));
+            for (from, to) in [(0, 1), (1, 0)] {
+                let stamp = clocks[from].stamp(&names[to], &lives, now[from]);
+                alarms[to] += usize::from(clocks[to].check_ours(&names[from], &stamp, now[to]).is_some());
+                clocks[to].check_sender(&names[from], &stamp, now[to]);
+            }
+        }
+        alarms
+    }
+
+    /// By default chrony slews by up to a twelfth.
+    #[test]
+    fn a_clock_that_is_being_slewed_has_not_stood_still() {
+        assert_eq!(alarms(|ms| ms + ms / 12), [0, 0]);
+        assert_eq!(alarms(|ms| ms - ms / 12), [0, 0]);
+    }
+
+    #[test]
+    fn a_clock_that_lost_time_notices_once_and_its_peer_never() {
+        assert_eq!(alarms(|ms| if ms < 10_000 { ms } else { ms - 300 }), [0, 1]);
+    }
+}

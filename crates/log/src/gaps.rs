@@ -90,3 +90,44 @@ impl Gaps {
         self.spares.retain(|spare| is_missing(spare.number()));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn gap(first: u64, last: u64) -> Gap {
+        Gap { first, last: Link { number: last, ..Link::default() } }
+    }
+
+    #[test]
+    fn gaps_that_touch_are_joined() {
+        let mut gaps = Gaps::default();
+        [gap(20, 29), gap(1, 4), gap(10, 12), gap(5, 6), gap(12, 21), gap(9, 8)]
+            .into_iter()
+            .for_each(|g| gaps.add(g));
+        assert_eq!(gaps.as_slice(), [gap(1, 6), gap(10, 29)]);
+        gaps.fill_up_to(15);
+        assert_eq!(gaps.as_slice(), [gap(16, 29)]);
+    }
+
+    #[test]
+    fn no_damage_is_forgotten_however_scattered() {
+        let (mut gaps, damaged) = (Gaps::default(), (1..2000).map(|nth| nth * 7));
+        damaged.clone().for_each(|number| gaps.add(gap(number, number)));
+        assert_eq!(gaps.as_slice().len(), MAX_GAPS);
+        for number in damaged {
+            assert!(gaps.as_slice().iter().any(|gap| (gap.first..=gap.last.number).contains(&number)));
+        }
+    }
+
+    #[test]
+    fn a_slot_that_was_voted_for_outlives_a_jump_until_its_gap_is_filled() {
+        let voted = Slot::after(Link::default(), None, &[]);
+        let (mut gaps, checkpoint) = (Gaps::default(), gap(9, 9).last);
+        gaps.jump(Link::default(), checkpoint, Some(voted.clone()));
+        gaps.shrink(checkpoint, voted.link());
+        assert_eq!(gaps.spare(voted.link()), Some(voted.clone()));
+        gaps.shrink(voted.link(), voted.prev());
+        assert_eq!(gaps, Gaps::default());
+    }
+}

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use clap::{Args, Parser};
 use floodwatch_log::Bug;
-use floodwatch_modelcheck::busy::{Load, entry_time};
-use floodwatch_modelcheck::latency::{Trouble, commit_time};
+use floodwatch_modelcheck::busy::{Load, entry_times};
+use floodwatch_modelcheck::latency::{Trouble, commit_times};
 use floodwatch_modelcheck::promises::Breach;
 use floodwatch_modelcheck::server::Shape;
 use floodwatch_modelcheck::{bounds, exhaustive, search};
@@ -135,9 +135,7 @@ fn latency(rtt: Duration, seeds: u64) {
     println!("members  trouble          p50    p99  p99.9    max  (round trips)");
     for members in [3, 5] {
         for trouble in Trouble::ALL {
-            let mut times: Vec<_> =
-                (0..seeds).into_par_iter().map(|seed| commit_time(members, rtt, trouble, seed)).collect();
-            times.sort();
+            let times = commit_times(members, rtt, trouble, seeds);
             let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0]
                 .map(|q| times[((times.len() - 1) as f64 * q) as usize].div_duration_f64(rtt));
             println!(
@@ -155,9 +153,7 @@ fn busy(rtt: Duration, bytes: usize, seeds: u64) {
             print!("{members:<8} {is_one_gone:<12} {loss:<4}");
             for is_busy in [false, true] {
                 let load = Load { members, rtt, loss, is_one_gone, bytes, is_busy };
-                let mut times: Vec<_> =
-                    (0..seeds).into_par_iter().map(|seed| entry_time(load, seed)).collect();
-                times.sort();
+                let times = entry_times(load, seeds);
                 let [p50, p99, max] = [0.5, 0.99, 1.0]
                     .map(|q| times[((times.len() - 1) as f64 * q) as usize].as_secs_f64() * 1e3);
                 print!("{p50:>12.1} {p99:>6.1} {max:>6.1}");

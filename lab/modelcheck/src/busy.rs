@@ -6,6 +6,7 @@ use bytes::Bytes;
 use rand::Rng;
 
 use crate::cluster::{Cluster, Pace};
+use crate::latency::trials;
 use crate::server::{Input, Shape};
 
 const SYNC: Duration = Duration::from_micros(500);
@@ -26,11 +27,16 @@ pub struct Load {
 
 /// From when one member has news until the last server that can hear has it in a slot. The others have it within
 /// half a round trip, since they relay it.
-pub fn entry_time(load: Load, seed: u64) -> Duration {
+/// The times are sorted.
+pub fn entry_times(load: Load, seeds: u64) -> Vec<Duration> {
+    let link = Pace::new(load.rtt.mul_f64(0.475), load.rtt / 20);
+    let boot = |seed| Cluster::ready(Shape::new(load.members, 1), link, Pace::new(SYNC, SYNC), seed);
+    trials(boot, seeds, |cluster, seed| entry_time(cluster, load, seed))
+}
+
+fn entry_time(mut cluster: Cluster, load: Load, seed: u64) -> Duration {
     let Load { members, rtt, loss, is_one_gone, bytes, is_busy } = load;
-    let (shape, link) = (Shape::new(members, 1), Pace::new(rtt.mul_f64(0.475), rtt / 20));
-    let mut cluster = Cluster::ready(shape, link, Pace::new(SYNC, SYNC), seed);
-    let alive = usize::from(is_one_gone)..shape.servers();
+    let (alive, link) = (usize::from(is_one_gone)..cluster.servers.len(), cluster.links[0][1]);
     cluster.open_only(Pace { loss, ..link }, |from, to| alive.contains(&from) && alive.contains(&to));
     for member in alive.start..members {
         let own = Bytes::from(vec![cluster.rng.random_range(2..=255); bytes + member]);

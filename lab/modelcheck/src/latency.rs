@@ -1,13 +1,17 @@
-//! How long a commit takes when every member proposes a different attack at about the same instant.
+//! How long a commit takes when every member proposes something different at about the same instant.
 
 use std::time::Duration;
 
-use rand::Rng;
+use floodwatch_model::time::TICK;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rayon::prelude::*;
 
 use crate::cluster::{Cluster, Pace};
 use crate::server::{Input, Shape};
 
 const SYNC: Duration = Duration::from_micros(500);
+const TRIALS_PER_BOOT: u64 = 50;
 const PATIENCE: Duration = Duration::from_secs(30);
 
 /// What happens to one member, drawn at random.
@@ -46,15 +50,43 @@ impl Trouble {
     ];
 }
 
-/// From the first proposal by an untroubled member until the last server that can hear has the verdict.
+/// From the first proposal by an untroubled member until the last server that can hear has the slot.
 /// Proposals are spread over one round trip. Links vary by a tenth, and a sync takes 0.5 to 1 ms.
-pub fn commit_time(members: usize, rtt: Duration, trouble: Trouble, seed: u64) -> Duration {
-    let shape = Shape::new(members, 1);
+/// The times are sorted.
+pub fn commit_times(members: usize, rtt: Duration, trouble: Trouble, seeds: u64) -> Vec<Duration> {
     let link = match trouble {
         Trouble::GoesAmidJitter => Pace::new(rtt.mul_f64(0.1), rtt.mul_f64(0.8)),
         _ => Pace::new(rtt.mul_f64(0.475), rtt / 20),
     };
-    let mut cluster = Cluster::ready(shape, link, Pace::new(SYNC, SYNC), seed);
+    let boot = |seed| Cluster::ready(Shape::new(members, 1), link, Pace::new(SYNC, SYNC), seed);
+    trials(boot, seeds, |cluster, seed| commit_time(cluster, rtt, trouble, seed))
+}
+
+/// A first boot takes longer than a trial, so each serves many. The results are sorted.
+pub(crate) fn trials(
+    boot: impl Fn(u64) -> Cluster + Sync,
+    seeds: u64,
+    trial: impl Fn(Cluster, u64) -> Duration + Sync,
+) -> Vec<Duration> {
+    let run = |first: u64| {
+        let booted = boot(first);
+        let run_one = |seed| {
+            let mut cluster = booted.clone();
+            cluster.rng = SmallRng::seed_from_u64(seed);
+            let phase = TICK.mul_f64(cluster.rng.random());
+            cluster.run_for(phase);
+            trial(cluster, seed)
+        };
+        (first..seeds.min(first + TRIALS_PER_BOOT)).map(run_one).collect::<Vec<_>>()
+    };
+    let boots = (0..seeds.div_ceil(TRIALS_PER_BOOT)).into_par_iter();
+    let mut times: Vec<_> = boots.flat_map_iter(|nth| run(nth * TRIALS_PER_BOOT)).collect();
+    times.sort();
+    times
+}
+
+fn commit_time(mut cluster: Cluster, rtt: Duration, trouble: Trouble, seed: u64) -> Duration {
+    let (members, link) = (cluster.promises.members().voters.len(), cluster.links[0][1]);
     if trouble == Trouble::GoneAmidLoss {
         cluster.open_only(Pace { loss: 0.1, ..link }, |_, _| true);
     }
@@ -88,7 +120,7 @@ pub fn commit_time(members: usize, rtt: Duration, trouble: Trouble, seed: u64) -
         Trouble::SlowDisk => cluster.disks[victim] = Pace::new(Duration::from_millis(500), Duration::ZERO),
     }
     let is_cut = |k| victims.contains(&k) && !matches!(trouble, Trouble::None | Trouble::SlowDisk);
-    let all_have_it = |c: &Cluster| (0..shape.servers()).all(|k| is_cut(k) || c.servers[k].seq() > 0);
+    let all_have_it = |c: &Cluster| (0..c.servers.len()).all(|k| is_cut(k) || c.servers[k].seq() > 0);
     assert!(cluster.run_until(PATIENCE, all_have_it), "no commit with seed {seed}");
     assert_eq!(cluster.promises.breach, None);
     cluster.now.saturating_sub(first)

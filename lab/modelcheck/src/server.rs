@@ -85,6 +85,7 @@ impl Change {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[expect(clippy::large_enum_variant, reason = "the common input, a message, is over half as large")]
 pub enum Input {
     Message {
         from: usize,

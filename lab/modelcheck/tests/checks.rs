@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use floodwatch_log::Bug;
 use floodwatch_modelcheck::bounds::{Bounds, Event};
-use floodwatch_modelcheck::busy::{Load, entry_time};
-use floodwatch_modelcheck::latency::{Trouble, commit_time};
+use floodwatch_modelcheck::busy::{Load, entry_times};
+use floodwatch_modelcheck::latency::{Trouble, commit_times};
 use floodwatch_modelcheck::promises::Breach;
 use floodwatch_modelcheck::server::Shape;
 use floodwatch_modelcheck::{bounds, exhaustive, search};
@@ -46,13 +46,17 @@ fn the_random_search_finds_a_planted_bug_unaided() {
     );
 }
 
+fn slowest(members: usize, rtt: Duration, trouble: Trouble, seeds: u64) -> Duration {
+    commit_times(members, rtt, trouble, seeds).pop().unwrap()
+}
+
 #[test]
 fn rival_proposals_commit_in_about_two_round_trips_with_a_member_out() {
     let rtt = Duration::from_millis(65);
     for (members, worst) in [(3, 2.15), (5, 2.7)] {
         for trouble in [Trouble::None, Trouble::Gone, Trouble::SlowDisk] {
-            let slowest = (0..1000).map(|seed| commit_time(members, rtt, trouble, seed)).max().unwrap();
-            assert!(slowest < rtt.mul_f64(worst), "{members} members, {trouble:?}: {slowest:?}");
+            let time = slowest(members, rtt, trouble, 1000);
+            assert!(time < rtt.mul_f64(worst), "{members} members, {trouble:?}: {time:?}");
         }
     }
 }
@@ -60,9 +64,8 @@ fn rival_proposals_commit_in_about_two_round_trips_with_a_member_out() {
 #[test]
 fn a_death_in_mid_commit_makes_nobody_wait_for_a_tick() {
     for members in [3, 5] {
-        let times =
-            (0..1000).map(|seed| commit_time(members, Duration::from_millis(2), Trouble::GoesMidway, seed));
-        assert!(times.max().unwrap() < Duration::from_millis(15));
+        let time = slowest(members, Duration::from_millis(2), Trouble::GoesMidway, 1000);
+        assert!(time < Duration::from_millis(15));
     }
 }
 
@@ -70,32 +73,28 @@ fn a_death_in_mid_commit_makes_nobody_wait_for_a_tick() {
 fn members_that_only_some_can_hear_keep_no_duel_going() {
     let rtt = Duration::from_millis(65);
     for (trouble, worst) in [(Trouble::HalfCut, 5.2), (Trouble::HalfCutMidway, 10.0)] {
-        let slowest = (0..3000).map(|seed| commit_time(5, rtt, trouble, seed)).max().unwrap();
-        assert!(slowest < rtt.mul_f64(worst), "{trouble:?}: {slowest:?}");
+        let time = slowest(5, rtt, trouble, 3000);
+        assert!(time < rtt.mul_f64(worst), "{trouble:?}: {time:?}");
     }
 }
 
 #[test]
 fn votes_that_cross_in_flight_make_nobody_wait_for_a_tick() {
     let rtt = Duration::from_millis(20);
-    for seed in 0..3000 {
-        assert!(commit_time(5, rtt, Trouble::GoesAmidJitter, seed) < 8 * rtt, "seed {seed}");
-    }
+    assert!(slowest(5, rtt, Trouble::GoesAmidJitter, 3000) < 8 * rtt);
 }
 
 #[test]
 fn two_deaths_in_mid_commit_cost_one_tick_at_most() {
-    let times = (0..3000).map(|seed| commit_time(5, Duration::from_millis(2), Trouble::MinorityGoes, seed));
-    assert!(times.max().unwrap() < Duration::from_millis(65));
+    let time = slowest(5, Duration::from_millis(2), Trouble::MinorityGoes, 3000);
+    assert!(time < Duration::from_millis(65));
 }
 
 #[test]
 fn a_tenth_lost_costs_resends_and_no_round_trip() {
     let rtt = Duration::from_millis(65);
     for members in [3, 5] {
-        let mut times: Vec<_> =
-            (0..500).map(|seed| commit_time(members, rtt, Trouble::GoneAmidLoss, seed)).collect();
-        times.sort();
+        let times = commit_times(members, rtt, Trouble::GoneAmidLoss, 500);
         assert!(times[490] < rtt.mul_f64(2.4), "{members} members: {:?}", times[490]);
     }
 }
@@ -105,8 +104,7 @@ fn a_log_that_is_always_busy_costs_about_one_round_trip_more() {
     let rtt = Duration::from_millis(65);
     for (members, bytes, loss) in [(3, 300, 0.0), (5, 300, 0.1), (3, 16_000, 0.1)] {
         let load = Load { members, rtt, loss, is_one_gone: true, bytes, is_busy: true };
-        let mut times: Vec<_> = (0..100).map(|seed| entry_time(load, seed)).collect();
-        times.sort();
+        let times = entry_times(load, 100);
         assert!(times[95] < rtt.mul_f64(3.75), "{load:?}: {:?}", times[95]);
     }
 }
