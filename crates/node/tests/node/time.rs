@@ -113,6 +113,17 @@ fn a_machine_that_was_paused_answers_no_read_from_its_old_time() {
 }
 
 #[test]
+fn the_first_peer_that_it_hears_ends_its_leases() {
+    let mut cluster = Cluster::calm();
+    cluster.hosts[1].is_paused = true;
+    cluster.run(6000);
+    cluster.cut_off(&[0, 3]);
+    cluster.hosts[1].is_paused = false;
+    cluster.run(50);
+    assert_eq!(cluster.east_on(1).status, Unknown);
+}
+
+#[test]
 fn a_site_that_is_far_ahead_for_a_moment_dates_nothing_and_holds_nothing_open() {
     for site in [0, 3] {
         let mut cluster = Cluster::calm();
