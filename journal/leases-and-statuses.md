@@ -1,6 +1,7 @@
 # From findings to verdicts, leases and statuses
 
-The code is `crates/node`. Seeds are those of the simulator as it was when the bug was found.
+The code is `crates/node`. This is as of 0.3.0: [attack-records](attack-records.md), [one-time](one-time.md) and
+[one-cursor](one-cursor.md) say what has replaced its alarms, its time and its cursor. Seeds are those of the simulator as it was when the bug was found.
 
 ## What is owed is a function, not a queue
 

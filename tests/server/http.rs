@@ -157,7 +157,11 @@ fn the_docs_and_the_alert_rules_name_real_metrics() {
     let (docs, rules) =
         (include_str!("../../docs/api.md"), include_str!("../../packaging/prometheus/alerts.yml"));
     for name in words(rules).filter(|word| word.starts_with("floodwatch_")) {
-        assert!(text.contains(name), "the rules use {name}, which is not served");
+        let is_served = match name.strip_prefix("floodwatch_collector_") {
+            Some(name) => words(include_str!("../../docs/collector.md")).any(|word| word == name),
+            None => text.contains(name),
+        };
+        assert!(is_served, "the rules use {name}, which is not served");
     }
     for name in text.lines().filter_map(|line| line.strip_prefix("# TYPE floodwatch_")?.split(' ').next()) {
         assert!(words(docs).any(|word| word == name), "docs/api.md lacks {name}");
