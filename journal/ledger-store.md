@@ -1,6 +1,6 @@
 # The ledger's store
 
-The code is `crates/ledger/src/store`. Figures are for 10 million verdicts with real-sized evidence in 8 regions
+This is the store of 0.1.0 to 0.3.0, which [format 2](ledger-format-2.md) replaced. Figures are for 10 million verdicts with real-sized evidence in 8 regions
 (`crates/repair/examples/preload.rs`), on real servers, on a 32-core EPYC VM with a load average of 35 to 60.
 
 ## Check everything, or start at once

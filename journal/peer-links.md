@@ -20,7 +20,7 @@ Only the dial during a cut was built both ways; the other reasons are arguments,
 
 Each end sends its greeting before it judges the other's, so both logs name the conflict. The rule is symmetric:
 
-- The cluster's name and the ordered list of members must agree, whatever the revisions. Two lists could make two majorities.
+- The cluster's name must agree. Up to 0.3.0 so did the list of members, since two lists could make two majorities; now [the log decides them](apply.md).
 - At one revision, the topology and a fingerprint of the fleet secret must agree. That catches an edit that was
   copied to only some servers.
 - At different revisions anything else may differ, but the newer must still list the older's server. That shuts out a

@@ -35,6 +35,17 @@ fn three_members_become_five_and_three_others_under_an_open_alarm() {
     wait_for("the links to those that left to go", || site.metric(3, r#"link_up{peer="s0"}"#).is_none());
 }
 
+/// Those that leave must vote for the first steps, though the revision no longer lists them.
+#[test]
+fn two_live_members_of_three_give_way_in_one_revision() {
+    let (mut site, past) = Site::with_history();
+    site.revise(|file| _ = file.servers.splice(1.., [3, 4].map(|k| server(k, "http"))));
+    site.start(&[3, 4]);
+    assert!(site.apply(0).contains("members are s0, s3, s4"));
+    site.kill(&[1, 2, 3]);
+    site.alarm_after(&past);
+}
+
 #[test]
 fn a_dead_member_is_replaced_under_another_name_and_then_at_another_address() {
     let (mut site, past) = Site::with_history();
@@ -77,6 +88,7 @@ fn shrinking_to_a_member_that_missed_an_alarm_loses_nothing() {
     site.kill(&[1, 2]);
     site.start(&[0]);
     site.wait_for_reason(0, "waiting for ledger members s1, s2");
+    site.wait_until_logged(0, "run `floodwatch apply`");
     site.start(&[1, 2]);
     site.wait_until_reading(Status::Clear);
     assert!(site.apply(0).contains("members are s0\n"));

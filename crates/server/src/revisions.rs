@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use floodwatch_config::{Address, ClusterFile, ServerConfig, parse_toml};
 use floodwatch_log::Members;
-use floodwatch_model::names::ServerName;
+use floodwatch_model::names::{ServerName, list};
 use floodwatch_record::Revision;
 use floodwatch_store::{RevisionFile, Store, digest_of};
 use futures_util::future::select_ok;
@@ -50,17 +50,17 @@ pub struct Revisions {
 
 impl Revisions {
     pub fn open(from_files: ServerConfig, store: Store) -> Result<Self> {
-        let applied = store.revision_in_force().map(|revision| configure(&from_files, &revision)).transpose();
-        let config = match applied.context("in the revision that was last applied")? {
-            Some(applied) if applied.cluster.revision >= from_files.cluster.revision => {
-                if applied.cluster != from_files.cluster {
-                    let (number, path) = (applied.cluster.revision, from_files.file.cluster.display());
-                    info!("revision {number} was applied, and is in force in place of {path}");
-                }
-                applied
-            }
-            _ => from_files,
+        let in_force = || {
+            let Some(revision) = store.revision_in_force() else { return Ok(None) };
+            let is_current = decode(&revision)?.0.revision >= from_files.cluster.revision;
+            is_current.then(|| configure(&from_files, &revision)).transpose()
         };
+        let applied = in_force().context("in the revision that was last applied")?;
+        if let Some(applied) = applied.as_ref().filter(|applied| applied.cluster != from_files.cluster) {
+            let (number, path) = (applied.cluster.revision, from_files.file.cluster.display());
+            info!("revision {number} was applied, and is in force in place of {path}");
+        }
+        let config = applied.unwrap_or(from_files);
         Ok(Self { store, config: watch::Sender::new(config.into()), logged: Default::default() })
     }
 
@@ -113,6 +113,14 @@ impl Revisions {
         let (mut logged, mut taken, mut has_warned) = (self.logged(), None, false);
         loop {
             let (revision, members) = logged.borrow_and_update().clone();
+            let own = self.config();
+            let is_unlogged = revision.as_ref().is_none_or(|last| last.number < own.cluster.revision);
+            if is_unlogged && !members.is_empty() && members != own.topology.members().cloned().collect() {
+                warn!(
+                    "cluster.toml names other members than the ledger's, {}: run `floodwatch apply`",
+                    list(&members)
+                );
+            }
             if let Some(revision) = revision.filter(|revision| taken != Some(revision.digest)) {
                 let Some(bytes) = self.fetch(&peers, &revision).await else {
                     if !std::mem::replace(&mut has_warned, true) {

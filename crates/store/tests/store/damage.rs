@@ -93,7 +93,8 @@ fn the_scrub_finds_damage_that_nobody_asks_for() {
     let original = whole();
     let peer = copy_of(original.path());
     let (peer, _) = open(peer.path());
-    let harms: [(_, fn(&mut Vec<u8>)); 3] = [
+    type Harm = fn(&mut Vec<u8>);
+    let harms: [(_, Harm); 3] = [
         ("a flip", |bytes| bytes[40] ^= 1),
         ("zeros", |bytes| bytes[..1024].fill(0)),
         ("a cut", |bytes| bytes.truncate(bytes.len() / 2)),

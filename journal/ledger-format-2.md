@@ -1,0 +1,71 @@
+# A store that starts at once and survives damage
+
+The code is `crates/store`. It replaces [the first store](ledger-store.md). Figures are from a 32-core EPYC VM with ext4, at a load average of 25 to 45
+unless said otherwise.
+
+**Problem.** Format 1 was one redb file, checked whole at each start. Outside trials showed three faults, all from that one choice.
+The start grew with the history (11 to 36 s for 100 million verdicts, projected). One bad page condemned the whole file, so two flipped bits on two servers
+stopped alarms. And a file that no member could read was set aside by all, which started the ledger again at `seq` 1.
+
+## The options
+
+| | start | one damaged page | built? |
+|---|---|---|---|
+| redb, checked at the start | Grows with the history | The whole file is refused | It was format 1 |
+| redb with quick repair, and a scrub | Flat, but each commit syncs twice | An inner page hides all below it, and a read does not check it | No: argued |
+| Append-only files for the history, redb for the indexes | Flat | The same, for the indexes | No: argued |
+| **Append-only files, and tables of fixed rows** | Flat | Costs that piece | Yes |
+
+I would rather have used a library. What decided it is that every key here is a dense number: a slot, a `seq`, the nth attack. A row's place is then a
+multiplication, and the whole "database" is `table.rs`. With no tree there is nothing to balance, lock or lose.
+
+## The sync on the alarm's path
+
+500 writes of 4 KB each way, interleaved, on an idle machine:
+
+| | p50 | p99 |
+|---|---|---|
+| append, `fdatasync` | 450 µs | 891 µs |
+| into space from `fallocate` | 351 | 750 |
+| into a file written beforehand, in one piece | 239 | 465 |
+| **the same, written beforehand page by page** | **208** | **409** |
+| `O_DIRECT` and `O_DSYNC`, which is the disk's own time | 196 | 354 |
+
+The first two make the file system commit its own journal. I had not expected the third and fourth to differ; the likely cause, not confirmed, is that the
+kernel caches a large write in large folios. Direct I/O would gain 12 µs, and needs aligned buffers and a file system that has it.
+
+So the history cannot be the journal, since it grows. A write goes to a journal of two fixed files, with one sync, and its slots go to the archive with none.
+A test counts the syncs.
+
+## Smaller decisions
+
+- **Everything that no peer can give back is written twice** in the same sync: promises, the checkpoint, the identity. A damaged newest record looks just like a torn write. Without
+  the second copy, a flipped bit on each of two servers would be two rolled-back disks, which is one more than three members tolerate.
+- **The archive takes slots in any order.** Filling in after a wipe and repairing damage are then one mechanism, and a repair never reuses a bad sector.
+- **The index only says where to look,** and each answer is checked against its slot. A damaged row is repaired by indexing everything again, while the other rows serve. That is crude, at
+  about a million verdicts a second, but it needs no second code path.
+- **The index is built from the first slot up,** since attacks are numbered in order, while history is filled in from the last slot down, since hashes vouch backwards. So a wiped
+  server serves no history until it has all. Other servers do. Attacks are listed in the order of their recording, which can differ from that of their `began_ms`.
+- **The failed-sync mark is gone.** A start syncs the journal, drops it from the kernel's cache, and reads it from the disk. That was too slow for a whole ledger, and is 4 MB here.
+- **The lock is on the folder,** where it cannot be removed. Commands that only read open every file behind an overlay in memory, so they replay a crash with the server's own code.
+- **A full disk repeats the whole write,** not each system call, so making a file is covered too.
+- **A fresh folder still gets a `ledger.redb`,** which says format 2. Without it 0.3.0, started there by mistake, would begin a ledger of its own.
+
+## Results
+
+[The runbooks](../docs/runbooks.md#what-a-data-folder-holds) have the table: 0.03 s from a start to the first history request with 1,000 verdicts and with 22 million, which is
+as many as the room for the trial held. 100 million were not measured. A test shows the reason to expect the same: a start reads no more bytes of a long history than of a short one.
+What does add to a start is the checkpoint and up to 2 MB of slots after it, which these histories lacked.
+
+FULLDISK
+
+## What I got wrong
+
+- I first let a journal record that would not decode count as damage. Then the log's types changed under my fixture, and the store opened it as an empty disk. A record whose checksum is
+  right is another format, and is now refused.
+- A disk whose journal and identity were both unreadable passed for a new one. Beside an intact file of format 1, on every member, it would have been upgraded a second time. I found that by
+  reading, not by a test. The mere presence of the identity's file now counts.
+
+## Not done
+
+There is no retention. If no server and no backup has some slot, the index stops there for good on a server that had not passed it: alarms go on, and that server answers 503 for later history.
