@@ -57,7 +57,9 @@ A test counts the syncs.
 as many as the room for the trial held. 100 million were not measured. A test shows the reason to expect the same: a start reads no more bytes of a long history than of a short one.
 What does add to a start is the checkpoint and up to 2 MB of slots after it, which these histories lacked.
 
-FULLDISK
+One of three members ran on a full disk for 450 s, while 76,000 verdicts were recorded in 256 regions (170 a second, in a debug build). It showed each of them. Its heap rose to 22 MB,
+fell to 17 when the log dropped what it could not write, and ended at 17, beside 18 for a member with space. Both were still creeping up, probably as each region's memory of ended attacks
+filled; I did not run until that levelled off, nor at 640 verdicts a second. Given space, it served the history again after 0.3 s.
 
 ## What I got wrong
 
