@@ -6,6 +6,7 @@ pub mod finding;
 pub mod groups;
 pub mod keys;
 pub mod link;
+pub mod mitigation;
 pub mod names;
 mod placement;
 pub mod sample;

@@ -1,0 +1,210 @@
+//! Operators' orders, and what controllers report that they have done.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+use utoipa::ToSchema;
+
+use crate::attack::AttackId;
+use crate::names::RegionName;
+use crate::time::UnixMs;
+
+/// A controller reports every second, so one that is silent for this long is down.
+pub const DOWN_AFTER: Duration = Duration::from_secs(5);
+
+/// A way to mitigate. Stored by its place in this list, so new ones go last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Action {
+    Divert,
+    Blackhole,
+    Flowspec,
+}
+
+impl fmt::Display for Action {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Divert => "divert",
+            Self::Blackhole => "blackhole",
+            Self::Flowspec => "flowspec",
+        })
+    }
+}
+
+/// Stored by its place in this list, so new ones go last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum OrderKind {
+    /// Divert `prefix`, attacked or not.
+    Divert,
+    Blackhole,
+    /// Withdraw what is in force inside `prefix`. Later attacks are mitigated as usual.
+    Release,
+    /// Carry out what a policy proposes for `attack`.
+    Confirm,
+    /// A person is looking at `attack`. Controllers ignore it.
+    Acknowledge,
+    /// Withdraw everything, and let no policy act.
+    Pause,
+    Resume,
+}
+
+/// The body of `POST /v1/admin/orders`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewOrder {
+    pub kind: OrderKind,
+    #[schema(value_type = Option<String>)]
+    pub prefix: Option<IpNet>,
+    pub attack: Option<AttackId>,
+    /// How long it stands. By default a diversion or blackhole until it is released, and a release or pause an hour.
+    pub for_s: Option<u32>,
+    /// Who gives it.
+    pub by: Option<String>,
+    pub note: Option<String>,
+    /// Any text that is new for each order. A request that is sent again with the same key gives no second order.
+    pub key: Option<String>,
+}
+
+/// An order that the ledger holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Order {
+    /// Counts 1, 2, 3, ...
+    pub id: u64,
+    pub kind: OrderKind,
+    /// For an order about an attack, its victim.
+    #[schema(value_type = Option<String>)]
+    pub prefix: Option<IpNet>,
+    pub attack: Option<AttackId>,
+    #[schema(value_type = String)]
+    pub by: SmolStr,
+    pub note: Option<String>,
+    pub given_ms: UnixMs,
+    pub expires_ms: Option<UnixMs>,
+    /// The later order that ended it.
+    pub ended_by: Option<u64>,
+    /// A release is about the open attacks that began up to these verdicts.
+    #[schema(value_type = BTreeMap<String, u64>)]
+    pub up_to: BTreeMap<RegionName, u64>,
+}
+
+/// The answer to `GET /v1/orders`, oldest first.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OrderPage {
+    pub orders: Vec<Order>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum DiversionState {
+    /// The output has acknowledged it.
+    Announced,
+    /// Still in force, though its attacks have ended.
+    Held,
+    /// The output has not acknowledged its withdrawal yet.
+    Withdrawing,
+    /// The output has not acknowledged it yet.
+    Sending,
+    /// It waits for room in the output's budget.
+    Queued,
+    /// It waits for a person to confirm it.
+    Proposed,
+    /// The rules or an order forbid it.
+    Refused,
+    Withdrawn,
+}
+
+/// One route or Flowspec rule at one output.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Diversion {
+    #[schema(value_type = String)]
+    pub prefix: IpNet,
+    pub action: Action,
+    /// What a Flowspec rule matches and does, in words.
+    pub rule: Option<String>,
+    pub state: DiversionState,
+    /// Why it waits, or was withdrawn.
+    pub reason: Option<String>,
+    #[schema(value_type = String)]
+    pub controller: SmolStr,
+    /// Null for what has reached no output.
+    #[schema(value_type = Option<String>)]
+    pub output: Option<SmolStr>,
+    /// The newest 32 of the attacks that it has been for.
+    pub attacks: Vec<AttackId>,
+    #[schema(value_type = Option<String>)]
+    pub customer: Option<SmolStr>,
+    /// Who ordered or confirmed it. Null if a policy acted by itself.
+    #[schema(value_type = Option<String>)]
+    pub by: Option<SmolStr>,
+    /// When it was first sent.
+    pub since_ms: Option<UnixMs>,
+    pub withdrawn_ms: Option<UnixMs>,
+}
+
+impl DiversionState {
+    pub fn is_in_force(self) -> bool {
+        matches!(self, Self::Announced | Self::Held | Self::Withdrawing)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OutputStatus {
+    #[schema(value_type = String)]
+    pub name: SmolStr,
+    #[schema(value_type = String)]
+    pub kind: SmolStr,
+    pub routes: usize,
+    pub max_routes: usize,
+    pub rules: usize,
+    pub max_rules: usize,
+    /// Routes and rules that wait for room in those budgets.
+    pub queued: usize,
+    /// Why a delivery is failing.
+    pub error: Option<String>,
+}
+
+/// The body of `PUT /v1/controllers/NAME`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ControllerReport {
+    /// Why it cannot do its whole job.
+    pub trouble: Option<String>,
+    pub outputs: Vec<OutputStatus>,
+    /// Changes whenever `diversions` does.
+    pub revision: u64,
+    /// Null if this server has been sent that revision.
+    #[schema(value_type = Option<Vec<Diversion>>)]
+    pub diversions: Option<Vec<Arc<Diversion>>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ControllerStatus {
+    #[schema(value_type = String)]
+    pub name: SmolStr,
+    /// Whether it has reported in the last 5 s. The routes of one that is down stay as they were.
+    pub up: bool,
+    pub heard_ms: UnixMs,
+    pub trouble: Option<String>,
+    pub outputs: Vec<OutputStatus>,
+}
+
+/// The answer to `GET /v1/diversions`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DiversionPage {
+    /// In force: `announced`, `held` or `withdrawing`.
+    #[schema(value_type = Vec<Diversion>)]
+    pub diversions: Vec<Arc<Diversion>>,
+    /// Not in force: `sending`, `queued`, `proposed` or `refused`.
+    #[schema(value_type = Vec<Diversion>)]
+    pub waiting: Vec<Arc<Diversion>>,
+    /// `withdrawn`. Empty unless it was asked for.
+    #[schema(value_type = Vec<Diversion>)]
+    pub past: Vec<Arc<Diversion>>,
+    pub orders: Vec<Order>,
+    pub controllers: Vec<ControllerStatus>,
+}
