@@ -56,9 +56,11 @@ impl Court {
 
     fn after(&mut self, span: Duration) -> Option<Finding> {
         self.now = self.now + span;
-        // A new flood's finding is held back for a little more than a tick.
+        let was_closed = self.judge.alarm(self.now) == Alarm::Closed;
+        // A new flood's finding is held back.
         self.judge.poll(self.now).or_else(|| {
-            (self.judge.next_poll() == self.now.mono + VICTIM_WAIT).then(|| self.after(VICTIM_WAIT))?
+            let is_held = was_closed && self.judge.alarm(self.now) != Alarm::Closed;
+            is_held.then(|| self.after(self.judge.next_poll().since(self.now.mono)))?
         })
     }
 

@@ -34,6 +34,8 @@ pub const MAX_CLOCK_SKEW: Duration = Duration::from_millis(100);
 /// A new flood is held back this long. Most have a victim, and a verdict that names it is the better
 /// one, while a first verdict with none would use up the tick. It leaves 20 ms of the deadline.
 const VICTIM_WAIT: Duration = Duration::from_millis(60);
+/// A flood that may have the normal mix often has no victim, and its test is the slower one.
+const VOLUME_WAIT: Duration = Duration::from_millis(20);
 
 /// An unbroken series of findings with one ruling.
 #[derive(Clone, Copy, Debug)]
@@ -124,7 +126,8 @@ impl Judge {
         let is_new = self.alarm(now) == Alarm::Closed;
         let finding = self.judge(now)?;
         if is_new && finding.ruling == Ruling::Attack {
-            self.held = Some((now.mono + VICTIM_WAIT, finding));
+            let wait = if self.alarm(now) == Alarm::Class { VICTIM_WAIT } else { VOLUME_WAIT };
+            self.held = Some((now.mono + wait, finding));
             return None;
         }
         Some(finding)

@@ -1,0 +1,71 @@
+# One rule for whole links
+
+**The problem.** The scorer of 0.3 had 18 files, most of the detector's 152 constants, and slots of 10 ms that real sFlow does not have. It alarmed on 13 of 28
+harmless events in an independent sFlow generator: crowds, downloads, streams and failovers. `relearn` in mid-attack, or a restart with no
+baseline, closed a live alarm. Once floods are found by victim, this test needs to name nothing, and need not be sensitive. It has to catch
+floods with no victim, never be wrong, and supply the quorum for a clear.
+
+## The rule
+
+A class is over its limit at three times its normal plus a share of all packets. A CUSUM of the samples above the limit confirms it.
+
+- **No slots.** A Poisson log-likelihood ratio is linear in counts and time, so a bucket of samples works for any span. The old rule took the best six slots out of a
+  window. Now a second bucket must fill from traffic that passed 50 ms after the first was full. It confirms at the same seventh slot, and takes three lumps.
+- **No model of crowds.** Letting each class triple replaces the compensation for crowds, the corroboration of one axis by another, and the axes of bits,
+  sources and destinations. Those were the axes that downloads and streams moved.
+- **Volume goes by the median alone.** Witnesses need only e + 1 honest links beside the liars, and a failover supplies those.
+- **A quarter is always set aside.** With one tolerated liar, 16 of 250 links would have raised an alarm, and 27 silent ones denied a clear (worked out, not played).
+
+## What each mechanism earns
+
+Each was switched off alone, with victims left out. *Counters* is `evaluate --quick targets harsher`, whose demands were set for the far more
+sensitive old scorer, so many are missed even with everything on. *sFlow* is five dumps of the independent generator through the real decoder: 178 harmless events, of which 84 are
+harder than its own (up to 2.5 times the packets, bursts of 30x, services at a fifth of all packets), and 90 floods from 0.3 to 5 times. False alarms there are without / with a quarter
+of the routers claiming a flood. Floods are with a quarter hiding them.
+
+| change | counters: false | missed | late | sFlow: false | caught | also |
+|---|---|---|---|---|---|---|
+| none | 0 | 33 | 88 | 1 / 1 | 86 | the false one is 2.5 times a cell's packets |
+| no wait between the buckets | 1,658 | 16 | 18 | 29 / 32 | 86 | |
+| no share of all packets | 30 | 38 | 14 | 30 / 42 | 90 | |
+| half the share | 0 | 30 | 27 | 4 / 6 | 90 | |
+| no witness test | 0 | 136 | 81 | 1 / 1 | 86 | |
+| no geometric median | 0 | 203 | 81 | 0 / 0 | 47 | |
+| witnesses judge volume too | 0 | 32 | 89 | 1 / 13 | 86 | |
+| no scores below a witness | 0 | 129 | 83 | 0 / 0 | 68 | |
+| scores not capped by their neighbours | 24 | 33 | 82 | 9 / 9 | 87 | |
+| scores not reset after a plain flood | 0 | 32 | 85 | 1 / 1 | 86 | findings outlast a flood by 0.1 s more at worst |
+| no doubt in a first normal | 0 | 33 | 84 | 2 / 4 | 86 | |
+| twice the doubt | 0 | 44 | 86 | 0 / 0 | 85 | |
+| no hold at 85% | 0 | 37 | 92 | 1 / 1 | 86 | medians 14% and 9% slower on two dumps |
+| buckets of 4, not 6 | 0 | 32 | 84 | 1 / 1 | 86 | |
+| buckets of 12 | 0 | 34 | 91 | 1 / 1 | 86 | a median 60% slower on one dump |
+| no least drain | 0 | 33 | 88 | 1 / 1 | 86 | it matters only at a few samples a second, which neither plays |
+| no floor for the cell | 0 | 3 | 93 | 1 / 1 | 86 | in a cell of four links of 0.2 Gbit/s, 2 / 2 false of 47, against 0 / 1 |
+
+The scores' gain then went from 0.15 to 0.2, which was 22% faster on the sparsest dump. The floor looks costly here, but what it misses is small enough to have a victim.
+On the generator's own harmless workload, four seeds of 47 events raised nothing, with or without liars.
+
+Gone, and not tried again: the slow view's ranks, the levels, the habit of spiking, the plateau and its budget, the remnant, the scaled hold, and all evidence of kind and target.
+Most served floods near a threshold that is now far above them.
+
+## Never learning a flood
+
+A vantage cannot know that it is looking at a flood, least of all with no normal. So it learns only on a judge's word, which has three values.
+
+- **A plain yes or no fails twice.** A carrier's region nearly always has an attack open, so a cold vantage would never start. And if all are cold, none can vote the alarm closed.
+- So the word covers only attacks on whole links, and says whether the flood is a class. A cold vantage then leaves the classes out of its normal, and can vote at once.
+  For the normal mix it waits until its packets halve.
+- An order to relearn uses the lesson before last, since the judges' word can be a second behind an onset. `--force` is the one way out of an alarm that is really false.
+
+## Wrong guesses
+
+- **I scored the lowest of three blocks, and set the median's threshold at the limit.** That missed every flood of exactly 3x: each link is a coin toss there, and the median needs two thirds of the honest.
+  Scores are now averages, and the threshold is 2.6 times. Lowering the witnesses' own limit was not tried: a doubled link's sampled witnesses would join the liars.
+- **I kept Minsker's bound as the threshold.** With a third lying it came to 3.1 times. Asking for q + e + 1 long vectors gives the same guarantee directly, so the threshold is one constant.
+- **Short UDP had the same share as SYNs.** A time service with a fifth of a cell's packets then alarmed beside liars. It has 30%.
+- **An attack was dated by its (f + 1)-th newest witness.** That stops liars from making it later, but not earlier. With 95% lost their old reports dated 8 of 10 floods before the onset.
+  Stamps cannot pass the judge's clock, so the newest witness is safe both ways.
+- **A restarted link voted calm at once,** before it could have confirmed anything. It now watches for 32 samples first.
+- **Being first is not a gain.** This test beat the one for victims by a tick at a single router, and its verdict named nobody. It now waits 60 ms, so alone it takes 135 ms and not 73.
+  At first the normal mix waited as long, which cost sampled look-alikes their deadline. They wait 20 ms.
