@@ -179,6 +179,15 @@ fn maintenance_lowers_the_quorum_and_silences_its_vantages() {
 }
 
 #[test]
+fn the_view_says_why_most_abstain() {
+    let mut court = Court::of_100();
+    court.hear(0..10, COLD).hear(10..40, LinkReport::Abstaining(Abstention::Slow));
+    court.hear_copy(1, 10..15, START.wall, CALM).ruling();
+    let abstaining = court.judge.view(court.now).abstaining.unwrap();
+    assert_eq!((abstaining.why, abstaining.count, abstaining.vantage), (Abstention::Slow, 25, VantageId(15)));
+}
+
+#[test]
 fn those_who_keep_contradicting_their_cell_are_suspects() {
     let mut court = Court::of_100();
     for _ in 0..120 {

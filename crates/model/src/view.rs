@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::link::Abstention;
 use crate::names::{CellName, ClusterName, RegionName, ServerName, VantageId};
 use crate::verdict::{Deviations, Evidence};
 
@@ -31,7 +32,10 @@ pub struct CellView {
     pub calm: u32,
     pub anomalous: u32,
     pub late: u32,
+    /// Those that abstain or are in maintenance count as silent.
     pub silent: u32,
+    /// The commonest reason for which vantages abstain.
+    pub abstaining: Option<Abstaining>,
     pub witnesses: u32,
     pub witnesses_needed: u32,
     pub clear_quorum: u32,
@@ -44,6 +48,15 @@ pub struct CellView {
     pub suspect_count: u32,
     /// The first `MAX_SUSPECTS` of them.
     pub suspects: Vec<VantageId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+pub struct Abstaining {
+    pub why: Abstention,
+    /// How many give that reason.
+    pub count: u32,
+    /// The first of them.
+    pub vantage: VantageId,
 }
 
 /// The answer to `GET /v1/regions/NAME`: for each cell, the view of the judge that hears the most.

@@ -1,6 +1,6 @@
 //! What a judge keeps about one vantage: the newest report from each of its two senders.
 
-use floodwatch_model::link::{LinkReport, unpack_scores};
+use floodwatch_model::link::{Abstention, LinkReport, unpack_scores};
 use floodwatch_model::time::{LEASE, TICK_MS, UnixMs};
 use floodwatch_model::view::VantageState;
 
@@ -17,7 +17,7 @@ pub(super) struct Word {
     pub anomalous: u8,
     /// How far the stamp was ahead of `at`, in milliseconds.
     lead_ms: u8,
-    is_voting: bool,
+    abstention: Option<Abstention>,
 }
 
 impl Word {
@@ -26,7 +26,7 @@ impl Word {
     }
 
     fn votes(&self, now: UnixMs) -> bool {
-        self.is_voting && self.is_fresh(now)
+        self.abstention.is_none() && self.is_fresh(now)
     }
 
     fn squared_length(&self) -> u32 {
@@ -48,9 +48,9 @@ impl Seat {
     #[inline]
     pub fn take(&mut self, now: UnixMs, copy: usize, end: UnixMs, report: LinkReport) -> bool {
         let (word, horizon) = (&mut self.0[copy & 1], now + MAX_CLOCK_SKEW);
-        let (is_voting, anomalous, scores) = match report {
-            LinkReport::Voting { anomalous, scores } => (true, anomalous, scores),
-            LinkReport::Abstaining(_) => (false, 0, 0),
+        let (abstention, anomalous, scores) = match report {
+            LinkReport::Voting { anomalous, scores } => (None, anomalous, scores),
+            LinkReport::Abstaining(why) => (Some(why), 0, 0),
         };
         let before = if word.is_fresh(now) { word.anomalous } else { 0 };
         let is_news = anomalous & !before != 0;
@@ -62,7 +62,7 @@ impl Seat {
             return false;
         }
         let at = end.min(now);
-        *word = Word { at, scores, anomalous, lead_ms: (end.0 - at.0) as u8, is_voting };
+        *word = Word { at, scores, anomalous, lead_ms: (end.0 - at.0) as u8, abstention };
         is_news
     }
 
@@ -85,12 +85,18 @@ impl Seat {
         }
     }
 
+    /// Why it has no word, if its senders say so.
+    pub fn abstention(&self, now: UnixMs) -> Option<Abstention> {
+        let why = self.0.iter().filter(|word| word.is_fresh(now)).find_map(|word| word.abstention);
+        why.filter(|_| self.word(now).is_none())
+    }
+
     /// `is_late` says whether a report of it has lately come late.
     pub fn state(&self, now: UnixMs, is_late: bool) -> VantageState {
         match self.word(now) {
             Some(word) if word.anomalous == 0 => VantageState::Calm,
             Some(_) => VantageState::Witness,
-            None if self.0.iter().any(|word| word.is_fresh(now)) => VantageState::Abstaining,
+            None if self.abstention(now).is_some() => VantageState::Abstaining,
             None if is_late => VantageState::Late,
             None => VantageState::Silent,
         }

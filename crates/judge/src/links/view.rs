@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use floodwatch_model::time::{LEASE, Mono, Now};
 use floodwatch_model::verdict::{Evidence, Ruling};
-use floodwatch_model::view::{CellView, MAX_SUSPECTS, VantageState};
+use floodwatch_model::view::{Abstaining, CellView, MAX_SUSPECTS, VantageState};
 
 use super::Judge;
 
@@ -66,6 +66,7 @@ impl Judge {
             anomalous: count.anomalous as u32,
             late: late as u32,
             silent: (bounds.roster - count.heard() - late) as u32,
+            abstaining: self.abstaining(now),
             witnesses: evidence.witnesses,
             witnesses_needed: bounds.witnesses_needed as u32,
             clear_quorum: bounds.clear_quorum as u32,
@@ -75,6 +76,18 @@ impl Judge {
             suspect_count: suspects.clone().count() as u32,
             suspects: suspects.take(MAX_SUSPECTS).collect(),
         }
+    }
+
+    fn abstaining(&self, now: Now) -> Option<Abstaining> {
+        let mut reasons = Vec::<Abstaining>::new();
+        for seat in (0..self.seats.len()).filter(|&seat| self.is_serving[seat]) {
+            let Some(why) = self.seats[seat].abstention(now.wall) else { continue };
+            match reasons.iter_mut().find(|reason| reason.why == why) {
+                Some(reason) => reason.count += 1,
+                None => reasons.push(Abstaining { why, count: 1, vantage: self.vantages[seat] }),
+            }
+        }
+        reasons.into_iter().max_by_key(|reason| reason.count)
     }
 
     pub(super) fn head_count(&mut self, now: Now, is_news: bool) -> Evidence {
