@@ -26,7 +26,7 @@ pub struct Assessor<'a> {
     pub prefixes: &'a Prefixes,
     pub cares: &'a [Care],
     pub weight: f32,
-    pub doubt: f32,
+    pub doubt: f32, pub is_warm: bool,
     /// Whether a router has lately carried traffic for a guard's prefixes.
     pub is_active: &'a dyn Fn(u32, VantageId) -> bool,
 }
@@ -108,7 +108,7 @@ impl Assessor<'_> {
             liars: self.tolerance.liars(team.roster),
             is_pooled: team.guard.is_none(),
             weight: self.weight,
-            doubt: self.doubt,
+            doubt: self.doubt, is_warm: self.is_warm,
         }
     }
 

@@ -19,26 +19,33 @@ pub struct Care {
     samples: f32,
     /// A usual length, for when no sample is at hand.
     length: u16,
+    /// A rise of fewer samples than this is not weighed: no shape of the class could pass.
+    pub least_rise: f32,
+    /// Nor is one under this share of the floor.
+    pub least_floor: f32,
 }
 
 impl Care {
-    pub fn of(class: Class, fineness: f32) -> Self {
+    /// `fineness` is the lowest customer's floor, and `part` this tracker's share of its cell.
+    pub fn of(class: Class, fineness: f32, part: f32) -> Self {
         let (rare, common, bulk) =
             ([(0.0, 1.0), (4096.0, 4.0)], [(0.0, 1.0), (8192.0, 8.0)], [(8192.0, 8.0), (32768.0, 32.0)]);
-        let (thinning, seconds, samples, length) = match class {
-            Amplified | Tail => (rare, 0.25, 1.0, 1000),
-            Syn | SynAck | Rst | OddFlags | Icmp => (rare, 0.5, 1.7, 64),
-            Udp | Head | Gre => (rare, 0.5, 1.7, 1000),
-            Service | Other => (rare, 1.0, 3.5, 500),
-            Request => (common, 2.0, 2.5, 1000),
-            Ack => (common, 1.0, 4.0, 64),
-            Bulk | Download | Quic => (bulk, 8.0, 4.0, 1500),
+        let (thinning, seconds, samples, length, least_rise) = match class {
+            Amplified | Tail => (rare, 0.25, 1.0, 1000, 2.5),
+            Syn | SynAck | Rst | OddFlags | Icmp => (rare, 0.5, 1.7, 64, 6.0),
+            Udp | Head | Gre => (rare, 0.5, 1.7, 1000, 4.5),
+            Service | Other => (rare, 1.0, 3.5, 500, 12.0),
+            Request => (common, 2.0, 2.5, 1000, 7.0),
+            Ack => (common, 1.0, 4.0, 64, 32.0),
+            Quic => (bulk, 8.0, 4.0, 1500, 24.0),
+            Bulk | Download => (bulk, 8.0, 4.0, 1500, 256.0),
         };
         Self {
             thinning: thinning.map(|(up_to, factor)| (up_to * fineness, factor)),
             seconds: seconds * fineness,
-            samples,
-            length,
+            samples, length,
+            least_rise: least_rise * part.max(0.25),
+            least_floor: fineness * part.max(1.0 / 16.0) * if class == Quic { 8.0 } else { 0.4 },
         }
     }
 
@@ -53,13 +60,23 @@ impl Care {
     /// How much of the count that picks a key one sample is.
     #[inline]
     pub fn share(&self, weight: f32, length: u16) -> f32 {
-        let seconds = weight * (f32::from(length) * (8.0 / FLOOR.bps)).max(1.0 / FLOOR.pps);
-        (seconds / self.seconds).min(1.0 / self.samples)
+        (floor_seconds(weight, length) / self.seconds).min(1.0 / self.samples)
     }
 
     pub fn usual_share(&self, weight: f32) -> f32 {
         self.share(weight, self.length)
     }
+}
+
+#[inline]
+pub fn is_certain(class: Class) -> bool {
+    matches!(class, Syn | SynAck | Rst | OddFlags | Amplified | Tail)
+}
+
+/// For how long a host at the default floor takes to receive what a sample stands for.
+#[inline]
+pub fn floor_seconds(weight: f32, length: u16) -> f32 {
+    weight * (f32::from(length) * (8.0 / FLOOR.bps)).max(1.0 / FLOOR.pps)
 }
 
 /// A xorshift generator, for thinning.

@@ -4,12 +4,12 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use floodwatch_model::claim::{CLASSES, Class};
+use floodwatch_model::claim::{CLASSES, Class, LONGEST_MS};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Sample;
 use rustc_hash::{FxHashMap, FxHashMapSeed, FxSeededState};
 
-use crate::classes::{Care, Dice};
+use crate::classes::{Care, Dice, is_certain};
 use crate::counters::{Counters, LEAST_SHARE};
 use crate::key::Key;
 use crate::prefixes::{Match, Prefixes};
@@ -38,7 +38,7 @@ pub struct Intake {
     pub counters: Counters,
     pub watches: Vec<Watch>,
     places: FxHashMapSeed<Key, u32>,
-    /// The keys whose gauges have newly filled.
+    /// The keys with samples of a rise that have not been weighed.
     pub woken: Vec<Key>,
     /// When each router last sampled each guard's prefixes.
     active: FxHashMap<(u32, VantageId), Millis>,
@@ -48,6 +48,8 @@ pub struct Intake {
     pub weight: f32,
     eldest: usize,
     liars: usize,
+    /// This tracker's share of its cell.
+    part: f32,
     share: u32,
     dice: Dice,
     /// Where the next fold starts.
@@ -55,10 +57,10 @@ pub struct Intake {
 }
 
 impl Intake {
-    pub fn new(routers: &[VantageId], liars: usize, prefixes: Arc<Prefixes>, seed: u64) -> Self {
+    pub fn new(routers: &[VantageId], roster: usize, liars: usize, prefixes: Arc<Prefixes>, seed: u64) -> Self {
         Self {
             routers: routers.iter().map(|&vantage| Router::new(vantage)).collect(),
-            cares: Class::ALL.map(|class| Care::of(class, prefixes.fineness())),
+            cares: Class::ALL.map(|class| Care::of(class, prefixes.fineness(), routers.len() as f32 / roster as f32)),
             prefixes,
             counters: Counters::new(routers.len(), seed),
             watches: Vec::new(),
@@ -70,7 +72,7 @@ impl Intake {
             eldest: 0,
             liars,
             share: (ENTRIES_EACH + ENTRIES_SHARED / routers.len().max(1)) as u32,
-            dice: Dice::new(seed),
+            dice: Dice::new(seed), part: routers.len() as f32 / roster as f32,
             turn: 0,
         }
     }
@@ -78,6 +80,15 @@ impl Intake {
     #[inline]
     pub fn place(&self, key: Key) -> Option<usize> {
         self.places.get(&key).map(|&place| place as usize)
+    }
+
+    pub fn is_warm(&self) -> bool {
+        self.routers.get(self.eldest).is_some_and(Router::is_warm)
+    }
+
+    /// How far a normal may be short, in samples a second: as if it had missed two in all the time that it covers.
+    pub fn doubt(&self) -> f32 {
+        2.0 / (self.counters.watched_s() - LONGEST_MS as f32 / 1e3).max(2.0)
     }
 
     pub fn is_active(&self, now: Millis, guard: u32, vantage: VantageId) -> bool {
@@ -123,7 +134,7 @@ impl Intake {
         }
         for block in host.blocks(owner.length) {
             // A carpet must stand without the narrower victims, unless they are parts of it.
-            if !is_attacked || self.place(block).is_some_and(|place| self.watches[place].is_attacked(now)) {
+            if !is_attacked || self.place(block).is_some_and(|place| self.watches[place].is_attacked) {
                 is_attacked |= self.on_entry(
                     now,
                     block,
@@ -157,35 +168,37 @@ impl Intake {
         if over > 0 {
             let factor = (1u64 << (1 + 4 * over / self.share).min(24)) as f32;
             if self.dice.roll() * factor >= 1.0 {
-                return watch.is_attacked(now);
+                return watch.is_attacked;
             }
             entry.weight *= factor;
         }
         router.entries += 1;
-        let mut has_risen = watch.push(entry);
+        let mut has_risen = watch.push(entry, &self.cares[entry.class as usize]);
+        // Without a normal, all traffic is a rise. Only certain shapes can be weighed then.
+        has_risen &= router.is_warm() || is_certain(entry.class) || now < watch.open_until;
         if watch.owner.has_ceiling {
             let limits = &self.prefixes.owner(watch.owner).limits;
             let of =
                 |ceiling: Option<u64>, amount: f32| ceiling.map_or(0.0, |ceiling| amount / ceiling as f32);
             let bits = entry.weight * 8.0 * f32::from(entry.length);
-            // The gauge's mark is then an eighth of a second at the ceiling, and it drains at half the ceiling.
+            
             let seconds = of(limits.ceiling_pps, entry.weight).max(of(limits.ceiling_bps, bits));
-            has_risen |= key.is_host() && watch.volume.add(entry.at, 64.0 * seconds, 16.0);
+            has_risen |= key.is_host() && watch.volume.add(entry.at, seconds, self.part / 2.0, self.part / 16.0);
         }
         if has_risen {
-            if watch.fresh == [0; _] {
+            if watch.fresh[0] == 0 {
                 self.woken.push(key);
             }
             watch.rise(entry.class);
         }
-        watch.is_attacked(now)
+        watch.is_attacked
     }
 
     #[cold]
     fn pick(&mut self, now: Millis, key: Key, owner: Option<Match>) -> Option<usize> {
         let owner = owner.or_else(|| self.prefixes.find(key.first())).filter(|owner| !owner.is_exempt)?;
         // The hosts of a large carpet would fill the table.
-        let is_attacked = |block| self.place(block).is_some_and(|place| self.watches[place].is_flooded);
+        let is_attacked = |block| self.place(block).is_some_and(|place| self.watches[place].is_attacked);
         if self.watches.len() >= WATCHES_SHARED / 2 && key.blocks(owner.length).any(is_attacked) {
             return None;
         }
@@ -282,11 +295,10 @@ impl Intake {
             let Some(watch) = self.watches.get(self.turn).filter(|watch| now >= watch.next_fold) else {
                 continue;
             };
-            let is_attacked = |key| self.place(key).is_some_and(|place| self.watches[place].is_flooded);
-            let is_frozen = watch.is_attacked(now) || watch.key.blocks(watch.owner.length).any(is_attacked);
+            let is_attacked = |key| self.place(key).is_some_and(|place| self.watches[place].is_attacked);
+            let is_frozen = watch.is_attacked || watch.key.blocks(watch.owner.length).any(is_attacked);
             let is_busy = |class: Class| 8.0 * watch.drain(class) * self.usual_share(watch.key, class) >= 0.5;
-            let is_idle =
-                now >= watch.picked + IDLE_MS && !watch.has_largest() && !Class::ALL.into_iter().any(is_busy);
+            let is_idle = now >= watch.open_until.max(watch.picked + IDLE_MS) && !watch.has_largest() && !Class::ALL.into_iter().any(is_busy);
             if is_frozen {
                 self.watches[self.turn].learned = now;
             } else if is_idle {

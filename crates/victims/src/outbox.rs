@@ -40,7 +40,7 @@ impl Item {
             _ if self.is_answered => (2, REFRESH_EVERY_MS),
             (true, true) => (1, NEWS_EVERY_MS),
             (true, false) => (1, UNANSWERED_EVERY_MS),
-            (false, true) if has_tables => (1, NEWS_EVERY_MS),
+            (false, true) if has_tables => (1, NEWS_EVERY_MS.max((now + NEWS_MS - self.news_until) / 3)),
             (false, _) => (2, REFRESH_EVERY_MS),
         };
         (rank, self.sent.map_or(0, |sent| sent + pause))

@@ -45,6 +45,8 @@ pub struct View<'a> {
     pub weight: f32,
     /// What the prior is short of, in samples a second, because little time has been watched.
     pub doubt: f32,
+/// Whether the shared normals say anything.
+pub is_warm: bool,
 }
 
 impl View<'_> {
@@ -155,7 +157,7 @@ impl View<'_> {
                 }
             }
             // A class's normal is not split by length or port, so all of it counts against the shape.
-            for own in strand.normals {
+            for own in strand.normals.iter().filter(|_| strand.router.is_warm()) {
                 match is_of[own.class as usize] {
                     true => normal += own.pps * seconds,
                     false => explained -= own.pps * seconds * explains[own.class as usize],
@@ -186,8 +188,8 @@ impl View<'_> {
         shorten(&mut rows, |row| &mut row.hosts, HOSTS, self.liars);
         shorten(&mut rows, |row| &mut row.sources, SOURCES, self.liars);
 
-        let (mut normal, mut explained) = (if demand.is_certain { 0.0 } else { self.doubt * seconds }, 0.0);
-        for class in Class::ALL.into_iter().filter(|_| shape != Shape::Volume) {
+        let (mut normal, mut explained) = (self.doubt * seconds, 0.0);
+        for class in Class::ALL.into_iter().filter(|_| self.is_warm && shape != Shape::Volume) {
             let scale = self.thinned(class, self.weight) / self.thinned(classes[0], self.weight);
             match is_of[class as usize] {
                 true => normal += self.shared(class),

@@ -1,6 +1,6 @@
 //! Decides when each key is weighed.
 
-use std::collections::BTreeMap;
+
 use std::sync::Arc;
 
 use floodwatch_judge::victims::carpet::key_of;
@@ -10,6 +10,7 @@ use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Delivery;
 use floodwatch_model::time::Mono;
 use ipnet::IpNet;
+use rustc_hash::FxHashMap;
 
 use crate::assess::{Assessor, strength};
 use crate::intake::Intake;
@@ -26,6 +27,8 @@ const OPEN_MS: u64 = 30_000;
 const REFRESH_MS: u64 = 400;
 /// How often a key can be weighed. It is the most that waiting adds to an abrupt flood's delay.
 const SOONEST_MS: u64 = 2;
+/// How often the keys with no new samples are looked at.
+const ROUND_MS: u64 = 50;
 
 /// A key that has risen, or is under attack.
 #[derive(Default)]
@@ -46,15 +49,15 @@ pub struct Tracker {
     intake: Intake,
     cell_roster: usize,
     tolerance: Tolerance,
-    /// Blocks come before what they contain, so that a carpet is named before its parts.
-    rising: BTreeMap<Key, Rising>,
+    rising: FxHashMap<Key, Rising>,
     outbox: Outbox,
     now: Millis,
     /// When the first delivery began.
     started: Option<Millis>,
     polled: Millis,
     next_second: Millis,
-    next_round: Millis,
+    next_look: Millis,
+ next_round: Millis,
 }
 
 impl Tracker {
@@ -66,9 +69,9 @@ impl Tracker {
         prefixes: Arc<Prefixes>,
         seed: u64,
     ) -> Self {
-        let intake = Intake::new(routers, tolerance.liars(cell_roster), prefixes, seed);
-        let (rising, outbox, now, started, polled, next_second, next_round) = Default::default();
-        Self { intake, cell_roster, tolerance, rising, outbox, now, started, polled, next_second, next_round }
+        let intake = Intake::new(routers, cell_roster, tolerance.liars(cell_roster), prefixes, seed);
+        let (rising, outbox, now, started, polled, next_second, next_look, next_round) = Default::default();
+        Self { intake, cell_roster, tolerance, rising, outbox, now, started, polled, next_second, next_look, next_round }
     }
 
     /// `router` is a place in the list given to `new`. A delivery without samples says that it is heard.
@@ -99,7 +102,7 @@ impl Tracker {
     pub fn poll(&mut self, now: Mono) {
         self.now = self.now.max(millis(now));
         let now = self.now;
-        if now < self.next_round {
+        if now < self.next_look {
             return;
         }
         self.intake.play_flows(now);
@@ -107,24 +110,29 @@ impl Tracker {
             self.next_second = now + 1000;
             self.intake.on_second(now);
         }
-        if now >= self.polled + 20 {
+        if std::env::var_os("ST").is_some() && now % 10000 < 2 { let i=&self.intake; eprintln!("{now} w {} hosts {} rising {} entries {} normals {} {:?}", i.watches.len(), i.watches.iter().filter(|w|w.key.is_host()).count(), self.rising.len(), i.routers.iter().map(|r|r.entries).sum::<u32>(), i.routers.iter().map(|r|r.normals).sum::<u32>(), (0..17).map(|c| i.watches.iter().filter(|w| w.risen>>c&1==1).count()).collect::<Vec<_>>()); } // DEBUG
+if now >= self.polled + 20 {
             self.intake.fold(now, now - self.polled);
             self.polled = now;
         }
-        for key in self.intake.woken.drain(..) {
-            self.rising.entry(key).or_default();
+        self.next_look = now + SOONEST_MS;
+        let (mut keys, mut rising) = (std::mem::take(&mut self.intake.woken), std::mem::take(&mut self.rising));
+        if now >= self.next_round {
+            self.next_round = now + ROUND_MS;
+            keys.extend(rising.keys());
         }
-        // A round costs some 30 ns a key, so it comes less often when there are thousands.
-        self.next_round = now + SOONEST_MS.max(self.rising.len() as u64 / 500);
-        let mut rising = std::mem::take(&mut self.rising);
-        rising.retain(|&key, state| {
-            let is_kept = self.intake.place(key).is_some_and(|place| self.attend(place, state));
-            if !is_kept {
+        // A carpet is named before its parts.
+        keys.sort_unstable_by_key(|&key| (key.length(), key));
+        keys.dedup();
+        keys.retain(|&key| {
+            let place = self.intake.place(key).filter(|&place| self.attend(place, rising.entry(key).or_default()));
+            if place.is_none() {
+                rising.remove(&key);
                 self.outbox.remove(key);
             }
-            is_kept
+            place.is_some_and(|place| self.intake.watches[place].fresh[0] > 0)
         });
-        self.rising = rising;
+        (self.intake.woken, self.rising) = (keys, rising);
     }
 
     /// Weighs the key if that is due. False once it is calm.
@@ -139,7 +147,7 @@ impl Tracker {
         let is_due = |&window: &usize| {
             let ((at, samples), fresh) = (state.weighed[window], watch.fresh[window]);
             let patience = u64::from(WINDOWS_MS[window]) / if window == 0 { 32 } else { 8 };
-            let pause = if watch.is_flooded { u64::from(WINDOWS_MS[window]) / 4 } else { 0 };
+            let pause = if watch.is_attacked { u64::from(WINDOWS_MS[window]) / 4 } else { 0 };
             fresh > 0 && now >= at + pause && (fresh > samples / 8 || now >= at + patience)
         };
         let is_stale = (state.has_claim || is_open) && now >= state.weighed[WINDOWS - 1].0 + REFRESH_MS;
@@ -154,7 +162,7 @@ impl Tracker {
         };
         // The parts of a carpet are not named while it lasts.
         let is_flooded =
-            |block| self.intake.place(block).is_some_and(|place| self.intake.watches[place].is_flooded);
+            |block| self.intake.place(block).is_some_and(|place| self.intake.watches[place].is_attacked);
         let is_covered = !is_open && watch.key.blocks(watch.owner.length).any(is_flooded);
         let parts = if is_covered { Vec::new() } else { self.assess(place, windows) };
 
@@ -184,7 +192,7 @@ impl Tracker {
             prefixes: &intake.prefixes,
             cares: &intake.cares,
             weight: intake.weight,
-            doubt: 1.0 / intake.counters.watched_s(),
+            doubt: intake.doubt(), is_warm: intake.is_warm(),
             is_active: &|guard, vantage| intake.is_active(self.now, guard, vantage),
         };
         assessor.parts(&intake.watches[place], windows)
@@ -192,19 +200,24 @@ impl Tracker {
 
     fn claim(&mut self, place: usize, state: &mut Rising, parts: Vec<Part>, is_news: bool) {
         let (now, watch) = (self.now, &mut self.intake.watches[place]);
-        let (key, was_attacked, is_open) = (watch.key, watch.is_attacked(now), now < watch.open_until);
+        let (key, was_attacked, is_open) = (watch.key, watch.is_attacked, now < watch.open_until);
         let confirmed =
             parts.iter().filter_map(|part| part.finding.as_ref()).filter(|finding| finding.is_confirmed);
         let latest = confirmed.map(|finding| now.saturating_sub(finding.latest_ms.into())).max();
         // An attack that has ended may still be thought open. Its return must be repeated like any news.
-        let is_answered = is_open && (watch.is_flooded || !is_news) && now >= state.unanswered_until;
-        if is_open && latest.is_some() && !watch.is_flooded {
+        
+        if is_open && is_news && !was_attacked {
             state.unanswered_until = now + REFRESH_MS;
         }
-        (watch.is_flooded, watch.flooded) = (latest.is_some(), watch.flooded.max(latest));
+        let is_answered = is_open && now >= state.unanswered_until;
+        watch.is_attacked = latest.is_some() || is_open && !parts.is_empty();
+        watch.flooded = watch.flooded.max(latest);
+        if watch.is_attacked || was_attacked {
+            watch.learned = now;
+        }
         let calm_ms =
             now.saturating_sub(watch.flooded.max(self.started).unwrap_or(now)).try_into().unwrap_or(u32::MAX);
-        if watch.is_flooded && !was_attacked {
+        if watch.is_attacked && !was_attacked {
             self.on_attacked(place);
         }
         state.has_claim = !parts.is_empty();
@@ -223,7 +236,7 @@ impl Tracker {
         let key = watch.key;
         for block in key.blocks(watch.owner.length) {
             if let Some(place) =
-                intake.place(block).filter(|&place| !intake.watches[place].is_attacked(self.now))
+                intake.place(block).filter(|&place| !intake.watches[place].is_attacked)
             {
                 intake.watches[place].forget(key, &mut intake.routers);
             }
@@ -250,12 +263,12 @@ impl Tracker {
             return;
         };
         let watch = &mut self.intake.watches[place];
-        let was_attacked = watch.is_attacked(self.now);
         watch.open_until = self.now + OPEN_MS;
-        if !was_attacked {
+        let state = self.rising.entry(key).or_default();
+        if state.has_claim && !std::mem::replace(&mut watch.is_attacked, true) {
             self.on_attacked(place);
         }
-        if self.now >= self.rising.entry(key).or_default().unanswered_until {
+        if self.now >= self.rising[&key].unanswered_until {
             self.outbox.on_answered(key);
         }
     }

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 
 use floodwatch_model::claim::{CLASSES, Class, LONGEST_MS, WINDOWS_MS};
 
+use crate::classes::{Care, floor_seconds};
 use crate::key::Key;
 use crate::prefixes::Match;
 use crate::routers::{MEMORY_MS, Millis, Router};
@@ -53,10 +54,16 @@ pub struct Gauge {
 impl Gauge {
     /// Whether the rise is worth weighing. `normal` is in samples a second.
     #[inline]
-    pub fn add(&mut self, at: u32, amount: f32, normal: f32) -> bool {
-        let drained = at.wrapping_sub(self.at) as f32 * 1e-3 * (2.0 * normal + 0.05);
-        let mark = (1.5 + normal * (LONGEST_MS as f32 / 1e3)).min(8.0);
-        (self.level, self.at) = (((self.level - drained).max(0.0) + amount).min(4.0 * mark), at);
+    fn add_sample(&mut self, at: u32, normal: f32, least: f32) -> bool {
+        let mark = (1.5 + normal * (LONGEST_MS as f32 / 1e3)).min(10.0).max(least);
+        self.add(at, 1.0, 2.0 * normal + least / 32.0, mark)
+    }
+
+    /// Whether it is up to the mark. It drains by `drain` a second.
+    #[inline]
+    pub fn add(&mut self, at: u32, amount: f32, drain: f32, mark: f32) -> bool {
+        let drained = at.wrapping_sub(self.at) as f32 * 1e-3 * drain;
+        (self.level, self.at) = (((self.level - drained).max(0.0) + amount).min(1.5 * mark + amount), at);
         self.level >= mark
     }
 }
@@ -87,6 +94,8 @@ pub struct Shared {
     pub pool: f32,
     drain: f32,
     gauge: Gauge,
+    /// In seconds at the floor.
+    volume: Gauge,
 }
 
 /// What a fold needs to know of the tracker.
@@ -123,7 +132,8 @@ pub struct Watch {
     /// Until when a judge says that it is under attack, and when this tracker last found so itself.
     pub open_until: Millis,
     pub flooded: Option<Millis>,
-    pub is_flooded: bool,
+    /// Whether it shows a flood that this tracker or a judge has confirmed.
+pub is_attacked: bool,
 }
 
 impl Watch {
@@ -143,17 +153,15 @@ impl Watch {
             next_fold: now + u64::from(LONGEST_MS) + FOLD_MS / 2,
             open_until: 0,
             flooded: None,
-            is_flooded: false,
+            is_attacked: false,
         }
     }
 
-    pub fn is_attacked(&self, now: Millis) -> bool {
-        self.is_flooded || now < self.open_until
-    }
+    
 
     /// Whether the sample's class has risen.
     #[inline]
-    pub fn push(&mut self, mut entry: Entry) -> bool {
+    pub fn push(&mut self, mut entry: Entry, care: &Care) -> bool {
         // Line cards deliver out of order. A later time with a longer span claims no more than was known.
         if let Some(later) =
             self.log.back().map(|last| last.at.wrapping_sub(entry.at) as i32).filter(|&by| by > 0)
@@ -162,15 +170,17 @@ impl Watch {
             entry.span_ms = entry.span_ms.saturating_add(later.try_into().unwrap_or(u16::MAX));
         }
         self.log.push_back(entry);
-        if entry.class == Class::Download {
+        let (volume, seconds) = (&mut self.shared[entry.class as usize].volume, floor_seconds(entry.weight, entry.length));
+        let is_ignored = entry.class == Class::Download || entry.class == Class::Quic && !self.key.is_host();
+        if is_ignored || !volume.add(entry.at, seconds, care.least_floor, care.least_floor / 8.0) {
             return false;
         }
         let own =
             self.normals.binary_search_by_key(&(entry.router, entry.class), |own| (own.router, own.class));
         let shared = &mut self.shared[entry.class as usize];
         match own.ok().map(|place| &mut self.normals[place]).filter(|own| own.is_largest) {
-            Some(own) => own.gauge.add(entry.at, 1.0, own.pps / entry.weight),
-            None => shared.gauge.add(entry.at, 1.0, shared.drain + shared.prior),
+            Some(own) => own.gauge.add_sample(entry.at, own.pps / entry.weight, care.least_rise / 2.0),
+            None => shared.gauge.add_sample(entry.at, shared.drain + shared.prior, care.least_rise),
         }
     }
 

@@ -46,6 +46,16 @@ impl Trace {
         }
     }
 
+    /// As a flood slides out of the windows, they show it older and thinner than it was.
+    pub fn renew(&mut self, sighting: &Sighting) {
+        let next = Self::seen(self.victim, sighting);
+        match (self.seen, next.seen) {
+            (Some(seen), Some(again)) if self.stamp.is_some() && again < seen + Duration::from_secs(1) && next.hold > self.hold => {}
+            _ => *self = Self { seen: self.seen.max(next.seen), stamp: self.stamp.max(next.stamp), ..next },
+        }
+        self.heard.clear();
+    }
+
     pub fn recorded(victim: IpNet, flood: &Flood) -> Self {
         Self {
             victim,
