@@ -1,14 +1,16 @@
 //! Weighs one key for each of its groups, and words the claim.
 
-use floodwatch_judge::victims::rule::{BURST_MS, Case, combine};
+use std::cell::Cell;
+
+use floodwatch_judge::victims::rule::{BURST_MS, Case, combine, unexplained};
 use floodwatch_judge::victims::tiers::Demand;
 use floodwatch_judge::victims::trim::excess;
 use floodwatch_model::attack::MAX_ENTRANCES;
-use floodwatch_model::claim::{Finding, Group, Part, Size, Table, WINDOWS_MS};
+use floodwatch_model::claim::{CLASSES, Class, Finding, Group, Part, Size, Table, WINDOWS_MS};
 use floodwatch_model::groups::Tolerance;
 use floodwatch_model::names::VantageId;
 
-use crate::classes::Care;
+use crate::classes::{Care, floor_seconds};
 use crate::prefixes::Prefixes;
 use crate::routers::{Millis, Router};
 use crate::tables::{Strand, View};
@@ -26,9 +28,12 @@ pub struct Assessor<'a> {
     pub prefixes: &'a Prefixes,
     pub cares: &'a [Care],
     pub weight: f32,
-    pub doubt: f32, pub is_warm: bool,
+    pub doubt: f32,
+    pub is_warm: bool,
     /// Whether a router has lately carried traffic for a guard's prefixes.
     pub is_active: &'a dyn Fn(u32, VantageId) -> bool,
+    /// Set if a flood lacks only time: how much more.
+    pub unripe_ms: Cell<Option<u16>>,
 }
 
 /// A group, as far as this tracker has it.
@@ -41,8 +46,44 @@ struct Team<'a> {
 }
 
 impl Assessor<'_> {
+    /// For each window, the risen classes whose plain totals could be a flood. Liars can only add to those.
+    fn candidates(&self, watch: &Watch, windows: usize) -> [u32; WINDOWS_MS.len()] {
+        let (mut log, mut totals) = (watch.log.iter().rev().peekable(), [(0.0, 0.0); CLASSES]);
+        std::array::from_fn(|window| {
+            let seconds = WINDOWS_MS[window] as f32 / 1e3;
+            while let Some(entry) =
+                log.next_if(|entry| window < windows && entry.age(self.now) <= WINDOWS_MS[window])
+            {
+                let total = &mut totals[entry.class as usize];
+                *total = (total.0 + 1.0, total.1 + floor_seconds(entry.weight, entry.length));
+            }
+            let could_be = |&class: &Class| {
+                let (mut samples, mut volume) = totals[class as usize];
+                if matches!(class, Class::Amplified | Class::Head) {
+                    (samples, volume) =
+                        (samples + totals[Class::Tail as usize].0, volume + totals[Class::Tail as usize].1);
+                }
+                let (care, normal) =
+                    (&self.cares[class as usize], watch.drain(class) * f32::from(self.is_warm(watch)));
+                samples >= care.least_rise + 2.0 * (normal + self.doubt) * seconds
+                    && volume >= care.least_floor / 2.0
+            };
+            let risen = Class::ALL.into_iter().filter(|&class| watch.risen >> class as u32 & 1 == 1);
+            risen.filter(could_be).fold(0, |bits, class| bits | 1 << class as u32)
+        })
+    }
+
+    fn is_warm(&self, watch: &Watch) -> bool {
+        self.is_warm && watch.is_warm()
+    }
+
     /// What the first `windows` show.
     pub fn parts(&self, watch: &Watch, windows: usize) -> Vec<Part> {
+        let candidates = self.candidates(watch, windows);
+        let is_limited = watch.key.is_host() && watch.owner.has_ceiling;
+        if !is_limited && candidates[..windows].iter().all(|&classes| classes == 0) {
+            return Vec::new();
+        }
         let recent =
             watch.log.iter().rev().take_while(|entry| entry.age(self.now) <= WINDOWS_MS[windows - 1]);
         let mut entries: Vec<Entry> = recent.copied().collect();
@@ -76,7 +117,7 @@ impl Assessor<'_> {
                 here: self.routers.len(),
             });
         }
-        teams.iter().filter_map(|team| self.part(watch, team, &strands, windows)).collect()
+        teams.iter().filter_map(|team| self.part(watch, team, &strands, &candidates[..windows])).collect()
     }
 
     fn strands<'a>(&'a self, watch: &'a Watch, entries: &'a [Entry]) -> Vec<Strand<'a>> {
@@ -108,51 +149,72 @@ impl Assessor<'_> {
             liars: self.tolerance.liars(team.roster),
             is_pooled: team.guard.is_none(),
             weight: self.weight,
-            doubt: self.doubt, is_warm: self.is_warm,
+            doubt: self.doubt,
+            is_warm: self.is_warm(watch),
         }
     }
 
     /// None if the team shows nothing.
-    fn part(&self, watch: &Watch, team: &Team, strands: &[Strand], windows: usize) -> Option<Part> {
+    fn part(&self, watch: &Watch, team: &Team, strands: &[Strand], candidates: &[u32]) -> Option<Part> {
         let limits = &self.prefixes.owner(watch.owner).limits;
         let case =
             Case { key: watch.key.net(), limits, liars: self.tolerance.liars(team.roster), selection: 0.0 };
         let is_limited = watch.key.is_host() && watch.owner.has_ceiling;
-        let is_spread = team.here < team.roster;
-        let (mut finding, mut tables, mut settled, mut sized) =
-            (None::<Finding>, Vec::new(), Vec::new(), None);
-        let mut first_ms = 0;
-        for window in 0..windows {
+        // Tables are of use only if all the senders' rows together can outnumber the liars.
+        let is_spread = team.here < team.roster && team.roster.div_ceil(team.here) * ROWS > case.liars;
+        let (mut finding, mut tables, mut settled, mut first_ms) =
+            (None::<Finding>, Vec::new(), Vec::new(), [None; WINDOWS_MS.len()]);
+        for (window, &risen) in candidates.iter().enumerate().filter(|&(_, &risen)| risen != 0 || is_limited)
+        {
             let view = self.view(watch, team, strands, window);
-            for shape in view.shapes(is_limited) {
-                let least = if is_spread { 2.0 } else { Demand::of(shape).samples };
+            for shape in view
+                .shapes(risen, is_limited)
+                .into_iter()
+                .filter(|shape| !settled.contains(shape))
+                .collect::<Vec<_>>()
+            {
+                let (least, unexplained) =
+                    if is_spread { (2.0, f32::MIN) } else { (3.0, Demand::of(shape).samples - 0.5) };
                 // A cold tracker must not call an open attack calm, so it weighs that with no normal.
-                let table = (!settled.contains(&shape))
-                    .then(|| view.table(shape, least, self.now < watch.open_until));
-                let Some(table) = table.flatten() else { continue };
-                if let Some(found) = case.weigh(&table) {
+                let Some(mut table) = view.table(shape, least, unexplained, self.now < watch.open_until)
+                else {
+                    continue;
+                };
+                if !is_spread && !case.could_stand(&table) {
+                    continue;
+                }
+                view.complete(&mut table);
+                let found = case.weigh(&table);
+                if let Some(found) = found.clone() {
                     // A longer window can only add an earlier start, which no longer matters.
                     let is_ongoing = u32::from(found.latest_ms) <= WINDOWS_MS[window] / 2;
                     settled
                         .extend((found.is_confirmed && is_ongoing && found.hold_ms <= 2000).then_some(shape));
-                    first_ms = first_ms.max(stretched(found.first_ms, window));
+                    first_ms[window] = first_ms[window].max(Some(stretched(found.first_ms, window)));
                     combine(&mut finding, found);
                 }
+                if window == 0 && found.is_none_or(|found| !found.is_confirmed) {
+                    self.unripe_ms
+                        .set([self.unripe_ms.get(), case.unripe_ms(&table)].into_iter().flatten().min());
+                }
                 if is_spread && case.is_promising(&table, team.here as f32 / team.roster as f32 / 2.0) {
-                    first_ms =
-                        table.rows.iter().map(|row| stretched(row.first_ms, window)).fold(first_ms, u16::max);
+                    first_ms[window] = table
+                        .rows
+                        .iter()
+                        .map(|row| stretched(row.first_ms, window))
+                        .max()
+                        .max(first_ms[window]);
                     tables.push(abridge(table, case.liars));
                 }
-            }
-            if sized.is_none() && (view.is_sized() || window + 1 == windows) {
-                sized = Some(view);
             }
         }
         if finding.is_none() && tables.is_empty() {
             return None;
         }
-        let view = sized?;
-        let mut entrances = view.sizes(first_ms);
+        let mut views = (0..candidates.len()).map(|window| self.view(watch, team, strands, window));
+        let view = views.find(|view| view.is_sized() || view.window + 1 == candidates.len())?;
+        let mut entrances =
+            view.sizes(first_ms[..=view.window].iter().rev().find_map(|&first| first).unwrap_or(u16::MAX));
         let routers = entrances.len() as u32;
         let is_slow = view.strands.iter().all(|strand| strand.entries.is_empty() || strand.router.is_slow);
         // A member that carries the prefix and sees no flood may be hiding it. A standby is not.
@@ -190,7 +252,7 @@ fn abridge(mut table: Table, liars: usize) -> Table {
     let most_explained = Demand::of(table.shape).most_explained();
     let short =
         -excess(rest.iter().map(|row| row.samples as f32 / 3.0 - row.normal), 0, liars, 1.0 / 3.0).min(0.0);
-    let unexplained = rest.iter().map(|row| row.samples as f32 - row.normal - row.explained);
+    let unexplained = rest.iter().map(unexplained);
     let explained = -excess(unexplained, liars, liars, most_explained).min(0.0);
     table.explained += explained - short;
     table.normal += short;

@@ -28,22 +28,26 @@ pub struct Care {
 impl Care {
     /// `fineness` is the lowest customer's floor, and `part` this tracker's share of its cell.
     pub fn of(class: Class, fineness: f32, part: f32) -> Self {
-        let (rare, common, bulk) =
-            ([(0.0, 1.0), (4096.0, 4.0)], [(0.0, 1.0), (8192.0, 8.0)], [(8192.0, 8.0), (32768.0, 32.0)]);
+        let (rare, common, bulk) = (
+            [(0.0, 1.0), (4096.0, 4.0)],
+            [(2048.0, 4.0), (16384.0, 16.0)],
+            [(16384.0, 16.0), (65536.0, 64.0)],
+        );
         let (thinning, seconds, samples, length, least_rise) = match class {
             Amplified | Tail => (rare, 0.25, 1.0, 1000, 2.5),
-            Syn | SynAck | Rst | OddFlags | Icmp => (rare, 0.5, 1.7, 64, 6.0),
+            Syn | SynAck | Rst | OddFlags | Icmp => (rare, 0.5, 2.5, 64, 6.0),
             Udp | Head | Gre => (rare, 0.5, 1.7, 1000, 4.5),
-            Service | Other => (rare, 1.0, 3.5, 500, 12.0),
-            Request => (common, 2.0, 2.5, 1000, 7.0),
-            Ack => (common, 1.0, 4.0, 64, 32.0),
-            Quic => (bulk, 8.0, 4.0, 1500, 24.0),
-            Bulk | Download => (bulk, 8.0, 4.0, 1500, 256.0),
+            Service | Other => (rare, 2.0, 6.0, 500, 12.0),
+            Request => (common, 4.0, 3.5, 1000, 7.0),
+            Ack => (common, 2.0, 8.0, 64, 32.0),
+            Quic => (bulk, 16.0, 4.0, 1500, 24.0),
+            Bulk | Download => (bulk, 16.0, 4.0, 1500, 256.0),
         };
         Self {
             thinning: thinning.map(|(up_to, factor)| (up_to * fineness, factor)),
             seconds: seconds * fineness,
-            samples, length,
+            samples,
+            length,
             least_rise: least_rise * part.max(0.25),
             least_floor: fineness * part.max(1.0 / 16.0) * if class == Quic { 8.0 } else { 0.4 },
         }
@@ -53,18 +57,20 @@ impl Care {
     #[inline]
     pub fn thinned(&self, weight: f32, is_host: bool) -> f32 {
         let (up_to, factor) = self.thinning[usize::from(!is_host)];
-        let weight = weight.max(FINEST);
-        (weight * factor).min(up_to).max(weight)
+        let weight = most(weight, FINEST);
+        most(least(weight * factor, up_to), weight)
     }
 
     /// How much of the count that picks a key one sample is.
     #[inline]
-    pub fn share(&self, weight: f32, length: u16) -> f32 {
-        (floor_seconds(weight, length) / self.seconds).min(1.0 / self.samples)
+    pub fn share(&self, weight: f32, length: u16, is_host: bool) -> f32 {
+        // A carpet needs more of both.
+        let (times, more) = if is_host { (1.0, 0.0) } else { (4.0, 2.0) };
+        least(floor_seconds(weight, length) / (self.seconds * times), 1.0 / (self.samples + more))
     }
 
-    pub fn usual_share(&self, weight: f32) -> f32 {
-        self.share(weight, self.length)
+    pub fn usual_share(&self, weight: f32, is_host: bool) -> f32 {
+        self.share(weight, self.length, is_host)
     }
 }
 
@@ -76,7 +82,18 @@ pub fn is_certain(class: Class) -> bool {
 /// For how long a host at the default floor takes to receive what a sample stands for.
 #[inline]
 pub fn floor_seconds(weight: f32, length: u16) -> f32 {
-    weight * (f32::from(length) * (8.0 / FLOOR.bps)).max(1.0 / FLOOR.pps)
+    weight * most(f32::from(length) * (8.0 / FLOOR.bps), 1.0 / FLOOR.pps)
+}
+
+/// One instruction each, where `f32::min` and `max` take several to look for a NaN.
+#[inline]
+fn least(one: f32, other: f32) -> f32 {
+    if one < other { one } else { other }
+}
+
+#[inline]
+fn most(one: f32, other: f32) -> f32 {
+    if one > other { one } else { other }
 }
 
 /// A xorshift generator, for thinning.

@@ -5,19 +5,16 @@
 
 use floodwatch_model::claim::Class;
 
-use crate::key::Key;
-
 /// The count that picks a key.
 const PICK: u16 = 256;
-/// A sample that is a smaller share of the count is counted at random, which spares most of the cache misses.
-pub const LEAST_SHARE: f32 = 1.0 / 8.0;
+pub const LEAST_SHARE: f32 = 1.0 / 32.0;
 /// The recent count loses an eighth each second.
 const RECENT_S: f32 = 8.0;
 /// The lasting count loses a 32nd at every eighth second.
 const LASTING_S: f32 = 256.0;
 /// With this many counters for each sample a second, a quiet key's is seldom another's too.
-const ROOM: usize = 256;
-const MOST: usize = 1 << 20;
+const ROOM: usize = 64;
+const MOST: usize = 1 << 18;
 
 #[derive(Clone, Copy, Default)]
 struct Counter {
@@ -27,27 +24,26 @@ struct Counter {
 
 pub struct Counters {
     all: Vec<Counter>,
-    seed: u64,
     /// In this second.
     added: usize,
     seconds: u32,
 }
 
 impl Counters {
-    pub fn new(routers: usize, seed: u64) -> Self {
-        let len = (routers * ROOM).next_power_of_two().min(MOST);
-        Self { all: vec![Counter::default(); len], seed, added: 0, seconds: 0 }
+    pub fn new(routers: usize) -> Self {
+        let len = (4 * routers * ROOM).next_power_of_two().min(MOST);
+        Self { all: vec![Counter::default(); len], added: 0, seconds: 0 }
     }
 
     #[inline]
-    fn place(&self, key: Key, class: Class) -> usize {
-        (key.digest(self.seed) as usize).wrapping_add(class as usize) & (self.all.len() - 1)
+    fn place(&self, key: u64, class: Class) -> usize {
+        (key as usize).wrapping_add(class as usize) & (self.all.len() - 1)
     }
 
     /// Whether the key is now above the count.
     #[inline]
-    pub fn add(&mut self, key: Key, class: Class, share: f32) -> bool {
-        self.added += 1;
+    pub fn add(&mut self, key: u64, class: Class, share: f32) -> bool {
+        self.added += usize::from(share > 0.0);
         if self.added * ROOM > self.all.len() && self.all.len() < MOST {
             self.all.extend_from_within(..);
         }
@@ -61,11 +57,16 @@ impl Counters {
     /// The normal of a key that has not been followed, in samples a second that are each `share` of the count.
     ///
     /// At any higher rate than the bound here it would have been picked before, so a liar can raise it no further.
-    pub fn prior(&self, key: Key, class: Class, share: f32) -> f32 {
+    pub fn prior(&self, key: u64, class: Class, share: f32) -> f32 {
         let counter = self.all[self.place(key, class)];
         let counts = f32::from(counter.lasting.saturating_sub(counter.recent)) / f32::from(PICK);
         let rate = counts / self.watched_s() / share;
         rate.min(1.0 / RECENT_S / share)
+    }
+
+    /// For how long a key that is picked now is known to have stayed under the count.
+    pub fn unseen_ms(&self) -> u64 {
+        u64::from(self.seconds.saturating_sub(RECENT_S as u32)) * 1000
     }
 
     /// How much time the lasting counts stand for.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use floodwatch_model::claim::{CLASSES, Class, LONGEST_MS};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Sample;
-use rustc_hash::{FxHashMap, FxHashMapSeed, FxSeededState};
+use rustc_hash::FxHashMap;
 
 use crate::classes::{Care, Dice, is_certain};
 use crate::counters::{Counters, LEAST_SHARE};
@@ -31,13 +31,32 @@ const ACTIVE_MS: u64 = 60_000;
 /// Flow caches are swept about once a second, so their records come in lumps.
 const LEAST_FLOW_MS: u64 = 2000;
 
+/// How many samples are counted together.
+const BATCH: usize = 128;
+
+/// One sample on its way to one key.
+struct Step {
+    key: Key,
+    digest: u64,
+    owner: Option<Match>,
+    entry: Entry,
+    share: f32,
+    is_picked: bool,
+    place: Option<u32>,
+}
+
 pub struct Intake {
     pub routers: Vec<Router>,
     pub prefixes: Arc<Prefixes>,
     pub cares: [Care; CLASSES],
     pub counters: Counters,
     pub watches: Vec<Watch>,
-    places: FxHashMapSeed<Key, u32>,
+    /// By each key's digest, which is secret and long enough never to be another's.
+    places: FxHashMap<u64, u32>,
+    seed: u64,
+    /// Each sample's host, and its weight for blocks unless it is thinned out of those.
+    batch: Vec<(Key, Entry, f32)>,
+    steps: Vec<Step>,
     /// The keys with samples of a rise that have not been weighed.
     pub woken: Vec<Key>,
     /// When each router last sampled each guard's prefixes.
@@ -47,6 +66,8 @@ pub struct Intake {
     /// The median router's sampling weight, and the router that has been heard longest.
     pub weight: f32,
     eldest: usize,
+    /// How far a normal may be short, in samples a second: as if it had missed two in all the time that it covers.
+    pub doubt: f32,
     liars: usize,
     /// This tracker's share of its cell.
     part: f32,
@@ -57,73 +78,135 @@ pub struct Intake {
 }
 
 impl Intake {
-    pub fn new(routers: &[VantageId], roster: usize, liars: usize, prefixes: Arc<Prefixes>, seed: u64) -> Self {
+    pub fn new(
+        routers: &[VantageId],
+        roster: usize,
+        liars: usize,
+        prefixes: Arc<Prefixes>,
+        seed: u64,
+    ) -> Self {
         Self {
             routers: routers.iter().map(|&vantage| Router::new(vantage)).collect(),
-            cares: Class::ALL.map(|class| Care::of(class, prefixes.fineness(), routers.len() as f32 / roster as f32)),
+            cares: Class::ALL
+                .map(|class| Care::of(class, prefixes.fineness(), routers.len() as f32 / roster as f32)),
             prefixes,
-            counters: Counters::new(routers.len(), seed),
+            counters: Counters::new(routers.len()),
             watches: Vec::new(),
-            places: FxHashMapSeed::with_hasher(FxSeededState::with_seed(seed as usize)),
+            places: FxHashMap::default(),
+            seed,
+            batch: Vec::new(),
+            steps: Vec::new(),
             woken: Vec::new(),
             active: FxHashMap::default(),
             flows: BTreeMap::new(),
             weight: 0.0,
             eldest: 0,
+            doubt: 1.0,
             liars,
             share: (ENTRIES_EACH + ENTRIES_SHARED / routers.len().max(1)) as u32,
-            dice: Dice::new(seed), part: routers.len() as f32 / roster as f32,
+            dice: Dice::new(seed),
+            part: routers.len() as f32 / roster as f32,
             turn: 0,
         }
     }
 
     #[inline]
     pub fn place(&self, key: Key) -> Option<usize> {
-        self.places.get(&key).map(|&place| place as usize)
+        self.places.get(&key.digest(self.seed)).map(|&place| place as usize)
+    }
+
+    /// Whether a block around the key is under attack.
+    pub fn is_covered(&self, place: usize) -> bool {
+        let (watch, is_attacked) =
+            (&self.watches[place], |key| self.place(key).is_some_and(|at| self.watches[at].is_attacked));
+        watch.key.blocks(watch.owner.length).any(is_attacked)
     }
 
     pub fn is_warm(&self) -> bool {
         self.routers.get(self.eldest).is_some_and(Router::is_warm)
     }
 
-    /// How far a normal may be short, in samples a second: as if it had missed two in all the time that it covers.
-    pub fn doubt(&self) -> f32 {
-        2.0 / (self.counters.watched_s() - LONGEST_MS as f32 / 1e3).max(2.0)
-    }
-
     pub fn is_active(&self, now: Millis, guard: u32, vantage: VantageId) -> bool {
         self.active.get(&(guard, vantage)).is_some_and(|&at| now < at + ACTIVE_MS)
     }
 
+    /// Thins the samples, and sets the rest aside for [`Self::flush`].
     #[inline]
-    pub fn on_sample(&mut self, router: u32, from: Millis, to: Millis, sample: &Sample) {
-        let class = Class::of(sample);
-        let (care, weight) = (&self.cares[class as usize], sample.weight as f32);
-        let (for_host, for_blocks, roll) =
-            (care.thinned(weight, true), care.thinned(weight, false), self.dice.roll());
-        if roll * for_host >= weight || sample.destination == 0 {
-            return;
+    pub fn on_samples(&mut self, router: u32, from: Millis, to: Millis, samples: &[Sample]) {
+        let span_ms = to.saturating_sub(from).try_into().unwrap_or(u16::MAX);
+        for sample in samples {
+            let (class, weight, roll) = (Class::of(sample), sample.weight as f32, self.dice.roll());
+            let care = &self.cares[class as usize];
+            let (for_host, for_blocks) = (care.thinned(weight, true), care.thinned(weight, false));
+            if roll * for_host >= weight || sample.destination == 0 {
+                continue;
+            }
+            let entry = Entry {
+                at: to as u32,
+                span_ms,
+                router,
+                weight: for_host,
+                class,
+                length: sample.length,
+                source_port: sample.source_port,
+                source: (sample.source.wrapping_mul(0x9e37_79b1) >> 16) as u16,
+                port: (sample.destination_port ^ sample.destination_port >> 8) as u8,
+                host: 0,
+            };
+            let for_blocks = if roll * for_blocks < weight { for_blocks } else { 0.0 };
+            self.batch.push((Key::host(sample.destination), entry, for_blocks));
         }
-        let entry = Entry {
-            at: to as u32,
-            span_ms: to.saturating_sub(from).try_into().unwrap_or(u16::MAX),
-            router,
-            weight: for_host,
-            class,
-            length: sample.length,
-            source_port: sample.source_port,
-            source: (sample.source.wrapping_mul(0x9e37_79b1) >> 16) as u16,
-            port: (sample.destination_port ^ sample.destination_port >> 8) as u8,
-            host: 0,
-        };
-        let host = Key::host(sample.destination);
-        let is_attacked = self.on_entry(to, host, None, entry);
-        if roll * for_blocks < weight {
-            self.on_blocks(to, host, Entry { weight: for_blocks, ..entry }, is_attacked);
+        if self.batch.len() >= BATCH {
+            self.flush(to);
         }
     }
 
-    fn on_blocks(&mut self, now: Millis, host: Key, entry: Entry, mut is_attacked: bool) {
+    /// Counts the samples that were set aside, and gives them to their keys.
+    ///
+    /// The time goes in cache misses. So each step is first done for all samples with no branch that waits on
+    /// memory, and the misses overlap.
+    pub fn flush(&mut self, now: Millis) {
+        let (mut batch, mut steps) = (std::mem::take(&mut self.batch), std::mem::take(&mut self.steps));
+        for &(host, entry, for_blocks) in &batch {
+            steps.push(self.step(host, None, entry));
+            if for_blocks > 0.0 {
+                self.on_blocks(now, host, Entry { weight: for_blocks, ..entry }, &mut steps);
+            }
+        }
+        for step in steps.iter_mut() {
+            step.is_picked = self.counters.add(step.digest, step.entry.class, step.share);
+        }
+        let mut warmed = 0;
+        for step in &mut steps {
+            step.place = self.places.get(&step.digest).copied();
+        }
+        for step in &steps {
+            warmed ^= step.place.map_or(0, |place| self.watches[place as usize].touch(step.entry.class));
+        }
+        std::hint::black_box(warmed);
+        let mut is_attacked = false;
+        for step in &steps {
+            // A carpet must stand without the narrower victims, unless they are parts of it.
+            is_attacked &= !step.key.is_host();
+            if step.place.is_some() || step.is_picked {
+                is_attacked |= self.on_entry(now, step, is_attacked);
+            }
+        }
+        batch.clear();
+        steps.clear();
+        (self.batch, self.steps) = (batch, steps);
+    }
+
+    #[inline]
+    fn step(&mut self, key: Key, owner: Option<Match>, entry: Entry) -> Step {
+        let share = self.cares[entry.class as usize].share(entry.weight, entry.length, key.is_host());
+        // The counters are too coarse for a smaller share, so it is rounded at random.
+        let is_counted = self.dice.roll() * LEAST_SHARE < share;
+        let share = if share > LEAST_SHARE { share } else { LEAST_SHARE * f32::from(is_counted) };
+        Step { key, digest: key.digest(self.seed), owner, entry, share, is_picked: false, place: None }
+    }
+
+    fn on_blocks(&mut self, now: Millis, host: Key, entry: Entry, steps: &mut Vec<Step>) {
         let Some(owner) = self.prefixes.find(host.first()).filter(|owner| !owner.is_exempt) else { return };
         if owner.is_guarded && self.dice.roll() < 1.0 / 8.0 {
             let vantage = self.routers[entry.router as usize].vantage;
@@ -133,28 +216,24 @@ impl Intake {
             }
         }
         for block in host.blocks(owner.length) {
-            // A carpet must stand without the narrower victims, unless they are parts of it.
-            if !is_attacked || self.place(block).is_some_and(|place| self.watches[place].is_attacked) {
-                is_attacked |= self.on_entry(
-                    now,
-                    block,
-                    Some(owner),
-                    Entry { host: block.host_bits(host.first()), ..entry },
-                );
-            }
+            steps.push(self.step(block, Some(owner), Entry { host: block.host_bits(host.first()), ..entry }));
         }
     }
 
-    /// Whether the key is under attack.
+    /// Whether the key is under attack. `is_within` says that a narrower key is.
     #[inline]
-    fn on_entry(&mut self, now: Millis, key: Key, owner: Option<Match>, mut entry: Entry) -> bool {
-        let share = self.cares[entry.class as usize].share(entry.weight, entry.length);
-        let is_counted = share >= LEAST_SHARE || self.dice.roll() * LEAST_SHARE < share;
-        let is_picked = is_counted && self.counters.add(key, entry.class, share.max(LEAST_SHARE));
-        let Some(place) = self.place(key).or_else(|| is_picked.then(|| self.pick(now, key, owner)).flatten())
-        else {
+    fn on_entry(&mut self, now: Millis, step: &Step, is_within: bool) -> bool {
+        let Step { key, is_picked, mut entry, .. } = *step;
+        // An earlier step may have picked it, or moved it.
+        let held = step.place.map(|place| place as usize);
+        let held = held
+            .filter(|&place| self.watches.get(place).is_some_and(|it| it.key == key))
+            .or_else(|| self.place(key));
+        let picked = || (is_picked && !is_within).then(|| self.pick(now, key, step.owner)).flatten();
+        let Some(place) = held.or_else(picked) else { return false };
+        if is_within && !self.watches[place].is_attacked {
             return false;
-        };
+        }
         let (watch, router) = (&mut self.watches[place], &mut self.routers[entry.router as usize]);
         if is_picked {
             watch.picked = now;
@@ -173,17 +252,18 @@ impl Intake {
             entry.weight *= factor;
         }
         router.entries += 1;
-        let mut has_risen = watch.push(entry, &self.cares[entry.class as usize]);
+        let mut has_risen = watch.push(entry, &self.cares[entry.class as usize], self.doubt);
         // Without a normal, all traffic is a rise. Only certain shapes can be weighed then.
-        has_risen &= router.is_warm() || is_certain(entry.class) || now < watch.open_until;
+        has_risen &= router.is_warm() && watch.is_warm() || is_certain(entry.class) || now < watch.open_until;
         if watch.owner.has_ceiling {
             let limits = &self.prefixes.owner(watch.owner).limits;
             let of =
                 |ceiling: Option<u64>, amount: f32| ceiling.map_or(0.0, |ceiling| amount / ceiling as f32);
             let bits = entry.weight * 8.0 * f32::from(entry.length);
-            
+
             let seconds = of(limits.ceiling_pps, entry.weight).max(of(limits.ceiling_bps, bits));
-            has_risen |= key.is_host() && watch.volume.add(entry.at, seconds, self.part / 2.0, self.part / 16.0);
+            has_risen |=
+                key.is_host() && watch.volume.add(entry.at, seconds, self.part / 2.0, self.part / 16.0);
         }
         if has_risen {
             if watch.fresh[0] == 0 {
@@ -211,18 +291,18 @@ impl Intake {
             let weakest = self.weakest(now)?;
             self.remove(weakest);
         }
-        let mut watch = Watch::new(key, owner, now);
+        let mut watch = Watch::new(key, owner, now, self.counters.unseen_ms());
         for (class, shared) in Class::ALL.into_iter().zip(&mut watch.shared) {
-            shared.prior = self.counters.prior(key, class, self.usual_share(key, class));
+            shared.prior = self.counters.prior(key.digest(self.seed), class, self.usual_share(key, class));
         }
-        self.places.insert(key, self.watches.len() as u32);
+        self.places.insert(key.digest(self.seed), self.watches.len() as u32);
         self.watches.push(watch);
         Some(self.watches.len() - 1)
     }
 
     fn usual_share(&self, key: Key, class: Class) -> f32 {
         let care = &self.cares[class as usize];
-        care.usual_share(care.thinned(self.weight, key.is_host()))
+        care.usual_share(care.thinned(self.weight, key.is_host()), key.is_host())
     }
 
     /// Of a few keys at random, the one that the fewest routers see. A liar's decoys go first.
@@ -245,9 +325,9 @@ impl Intake {
 
     fn remove(&mut self, place: usize) {
         let watch = self.watches.swap_remove(place);
-        self.places.remove(&watch.key);
+        self.places.remove(&watch.key.digest(self.seed));
         if let Some(moved) = self.watches.get(place) {
-            self.places.insert(moved.key, place as u32);
+            self.places.insert(moved.key.digest(self.seed), place as u32);
         }
         watch.release(&mut self.routers);
     }
@@ -259,7 +339,7 @@ impl Intake {
             at -= at % 16;
             // Beyond its share, a router's flows count at once.
             if from.flows >= 4 * self.share {
-                self.on_sample(router, now.saturating_sub(span), now, sample);
+                self.on_samples(router, now.saturating_sub(span), now, &[*sample]);
                 continue;
             }
             from.flows += 1;
@@ -271,13 +351,14 @@ impl Intake {
         while let Some(due) = self.flows.first_entry().filter(|first| *first.key() <= now) {
             for (router, sample) in due.remove() {
                 self.routers[router as usize].flows -= 1;
-                self.on_sample(router, now, now, &sample);
+                self.on_samples(router, now, now, &[sample]);
             }
         }
     }
 
     pub fn on_second(&mut self, now: Millis) {
         self.counters.on_second();
+        self.doubt = 2.0 / (self.counters.watched_s() - LONGEST_MS as f32 / 1e3).max(2.0);
         let mut weights: Vec<_> =
             self.routers.iter().map(|router| router.weight).filter(|&weight| weight > 0.0).collect();
         weights.sort_unstable_by(f32::total_cmp);
@@ -295,10 +376,11 @@ impl Intake {
             let Some(watch) = self.watches.get(self.turn).filter(|watch| now >= watch.next_fold) else {
                 continue;
             };
-            let is_attacked = |key| self.place(key).is_some_and(|place| self.watches[place].is_attacked);
-            let is_frozen = watch.is_attacked || watch.key.blocks(watch.owner.length).any(is_attacked);
+            let is_frozen = watch.is_attacked || self.is_covered(self.turn);
             let is_busy = |class: Class| 8.0 * watch.drain(class) * self.usual_share(watch.key, class) >= 0.5;
-            let is_idle = now >= watch.open_until.max(watch.picked + IDLE_MS) && !watch.has_largest() && !Class::ALL.into_iter().any(is_busy);
+            let is_idle = now >= watch.open_until.max(watch.picked + IDLE_MS)
+                && !watch.has_largest()
+                && !Class::ALL.into_iter().any(is_busy);
             if is_frozen {
                 self.watches[self.turn].learned = now;
             } else if is_idle {

@@ -38,7 +38,7 @@ impl Key {
     }
 
     pub fn of(net: IpNet) -> Self {
-        Self::new(Sample::destination_of(net.addr()), net.prefix_len() + 128 - net.max_prefix_len())
+        Self::new(Sample::destination_of(net.addr()), 128 - net.max_prefix_len() + net.prefix_len())
     }
 
     pub fn net(self) -> IpNet {
@@ -61,22 +61,28 @@ impl Key {
         self.length
     }
 
+    fn is_v4(self) -> bool {
+        self.high == 0 && self.low >> 32 == 0xffff
+    }
+
     pub fn is_host(self) -> bool {
         self.length == 128
     }
 
-    /// The 16 bits of `address` that follow this prefix.
+    /// The 16 bits of `address` that follow this prefix, or in one IPv6 network a digest of the rest.
     #[inline]
     pub fn host_bits(self, address: u128) -> u16 {
+        if self.length >= 64 && !self.is_v4() {
+            return ((address as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u16;
+        }
         (address.checked_shl(self.length.into()).unwrap_or(0) >> 112) as u16
     }
 
     /// The blocks around it, narrowest first. None is wider than `listed`, its longest listed prefix.
     #[inline]
     pub fn blocks(self, listed: u8) -> impl Iterator<Item = Self> {
-        let is_v4 = self.high == 0 && self.low >> 32 == 0xffff;
         let (family, offset) =
-            if is_v4 { (Ipv4Net::default().into(), MAPPED) } else { (Ipv6Net::default().into(), 0) };
+            if self.is_v4() { (Ipv4Net::default().into(), MAPPED) } else { (Ipv6Net::default().into(), 0) };
         let mut narrower = self.length;
         block_lengths(family).iter().filter_map(move |length| {
             let length = (length + offset).max(listed);

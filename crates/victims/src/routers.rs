@@ -74,13 +74,12 @@ impl Router {
     }
 
     /// How much of its normals the `span` before the longest window replaces. A young normal is a plain mean.
-    pub fn gain(&self, now: Millis, span: u64) -> f32 {
+    pub fn gain(&self, now: Millis, span: u64, exposure_ms: u64) -> f32 {
         if self.stretch.is_none_or(|stretch| now > stretch.1 + self.patience() + span) {
             return 0.0;
         }
         span as f32
-            / self.heard_ms.saturating_sub(LONGEST_MS.into()).clamp(span.min(MEMORY_MS), MEMORY_MS).max(span)
-                as f32
+            / self.heard_ms.saturating_sub(LONGEST_MS.into()).min(exposure_ms).min(MEMORY_MS).max(span) as f32
     }
 }
 

@@ -85,7 +85,7 @@ pub fn restore(intake: &mut Intake, now: Millis, saved: &[u8]) -> Result<(), Unr
             for (class, prior, pool) in saved.shared {
                 (watch.shared[class as usize].prior, watch.shared[class as usize].pool) = (prior, pool);
             }
-            watch.keep(normals, learning);
+            watch.restore(normals, learning);
         });
     }
     Ok(())

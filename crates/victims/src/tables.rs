@@ -1,10 +1,10 @@
 //! Turns a key's samples into the tables that the rule weighs.
 
-use floodwatch_judge::victims::rule::strays;
+use floodwatch_judge::victims::rule::{self, strays};
 use floodwatch_judge::victims::tiers::Demand;
 use floodwatch_judge::victims::trim::{self, share_out, trimmed};
 use floodwatch_model::claim::Class::{self, *};
-use floodwatch_model::claim::{Row, Shape, Size, Table, WINDOWS_MS};
+use floodwatch_model::claim::{CLASSES, Row, Shape, Size, Table, WINDOWS_MS};
 use floodwatch_model::names::VantageId;
 
 use crate::classes::Care;
@@ -31,6 +31,31 @@ pub struct Strand<'a> {
     pub normals: &'a [Normal],
 }
 
+/// Picks out one shape's samples.
+struct Sieve {
+    shape: Shape,
+    class: Class,
+    is_of: [bool; CLASSES],
+    explains: [f32; CLASSES],
+    /// The commonest destination port, which a spray leaves out.
+    served: Option<u16>,
+    /// How much of the normal counts.
+    seconds: f32,
+}
+
+impl Sieve {
+    #[inline]
+    fn passes(&self, entry: &Entry) -> bool {
+        self.is_of[entry.class as usize]
+            && match self.shape {
+                Shape::OneSize(_, length) => entry.length == length,
+                Shape::Spray(length) => entry.length == length && Some(entry.port.into()) != self.served,
+                Shape::OnePort(port) => entry.source_port == port,
+                _ => true,
+            }
+    }
+}
+
 /// The routers of one group, in one window.
 pub struct View<'a> {
     pub watch: &'a Watch,
@@ -45,8 +70,8 @@ pub struct View<'a> {
     pub weight: f32,
     /// What the prior is short of, in samples a second, because little time has been watched.
     pub doubt: f32,
-/// Whether the shared normals say anything.
-pub is_warm: bool,
+    /// Whether the shared normals say anything.
+    pub is_warm: bool,
 }
 
 impl View<'_> {
@@ -64,9 +89,9 @@ impl View<'_> {
     }
 
     /// The shapes that the risen classes could have.
-    pub fn shapes(&self, is_volume_limited: bool) -> Vec<Shape> {
+    pub fn shapes(&self, risen: u32, is_volume_limited: bool) -> Vec<Shape> {
         let mut shapes = Vec::new();
-        for class in Class::ALL.into_iter().filter(|&class| self.watch.risen >> class as u32 & 1 == 1) {
+        for class in Class::ALL.into_iter().filter(|&class| risen >> class as u32 & 1 == 1) {
             let size = || self.commonest(class, |entry| entry.length);
             match class {
                 Syn | SynAck | Rst | OddFlags | Icmp | Gre | Bulk => shapes.push(Shape::Only(class)),
@@ -110,100 +135,117 @@ impl View<'_> {
         votes.chunk_by(|a, b| a.0 == b.0).filter(|votes| votes.len() > 1).map(tally).max().map(|best| best.2)
     }
 
-    /// None if it has too few samples to matter. Cold routers count only for shapes that need no normal.
-    pub fn table(&self, shape: Shape, least: f32, with_cold: bool) -> Option<Table> {
-        let (classes, demand) = (classes(shape), Demand::of(shape));
-        let served = matches!(shape, Shape::Spray(_))
-            .then(|| self.commonest(Udp, |entry| entry.port.into()))
-            .flatten();
-        let mut is_of = [false; Class::ALL.len()];
-        classes.iter().for_each(|&class| is_of[class as usize] = true);
-        let is_shaped = |entry: &Entry| {
-            is_of[entry.class as usize]
-                && match shape {
-                    Shape::OneSize(_, length) => entry.length == length,
-                    Shape::Spray(length) => entry.length == length && Some(entry.port.into()) != served,
-                    Shape::OnePort(port) => entry.source_port == port,
-                    _ => true,
-                }
-        };
-        let strands =
-            self.strands.iter().filter(|strand| with_cold || demand.is_certain || strand.router.is_warm());
-        if strands
-            .clone()
-            .flat_map(|strand| strand.entries)
-            .filter(|entry| is_shaped(entry))
-            .nth(least as usize - 1)
-            .is_none()
+    /// None if it cannot have `least` samples above the normal, or `unexplained` above what else explains them.
+    /// Cold routers count only for shapes that need no normal.
+    pub fn table(&self, shape: Shape, least: f32, unexplained: f32, with_cold: bool) -> Option<Table> {
+        let (sieve, demand) = (self.sieve(shape), Demand::of(shape));
+        let strands = self.strands.iter().filter(|strand| {
+            with_cold
+                || demand.is_certain
+                || shape == Shape::Volume
+                || self.is_warm && strand.router.is_warm()
+        });
+        let (mut normal, mut credit) = (self.doubt * sieve.seconds, 0.0);
+        for class in Class::ALL.into_iter().filter(|_| self.is_warm && shape != Shape::Volume) {
+            let scale = self.thinned(class, self.weight) / self.thinned(sieve.class, self.weight);
+            match sieve.is_of[class as usize] {
+                true => normal += self.shared(class),
+                false => credit += self.shared(class) * scale * sieve.explains[class as usize],
+            }
+        }
+        // Nearly all tables end here, on bounds that leave out what a liar could add against a flood.
+        let (mut rise, mut left) = (-3.0 * normal, credit - normal);
+        for row in
+            strands.clone().filter(|strand| !strand.entries.is_empty()).map(|strand| self.row(strand, &sieve))
         {
+            rise += (row.samples as f32 - 3.0 * row.normal).max(0.0);
+            left += rule::unexplained(&row).max(if self.liars == 0 { f32::MIN } else { 0.0 });
+        }
+        let idle = strands.clone().filter(|strand| strand.entries.is_empty()).count();
+        if rise < least || left + (idle as f32) < unexplained {
             return None;
         }
-        let explains =
-            Class::ALL.map(|class| if shape == Shape::Volume { 0.0 } else { demand.explained_by(class) });
-        // An operator's ceiling is on all traffic, not on its rise.
-        let seconds = if shape == Shape::Volume { 0.0 } else { self.seconds() };
-        let mut shaped = Vec::new();
-        let mut rows = Vec::with_capacity(self.strands.len());
-        for strand in strands {
-            shaped.clear();
-            let (mut packets, mut bits, mut explained, mut normal) = (0.0, 0.0, 0.0, 0.0);
-            for entry in strand.entries {
-                if is_shaped(entry) {
-                    shaped.push(entry);
-                    packets += entry.weight;
-                    bits += entry.weight * 8.0 * f32::from(entry.length);
-                } else {
-                    explained += entry.weight * explains[entry.class as usize];
-                }
-            }
-            // A class's normal is not split by length or port, so all of it counts against the shape.
-            for own in strand.normals.iter().filter(|_| strand.router.is_warm()) {
-                match is_of[own.class as usize] {
-                    true => normal += own.pps * seconds,
-                    false => explained -= own.pps * seconds * explains[own.class as usize],
-                }
-            }
-            let samples = shaped.len() as f32;
-            let weight = if shaped.is_empty() {
-                self.thinned(classes[0], strand.router.weight)
-            } else {
-                packets / samples
-            };
-            let above = (1.0 - normal / packets.max(1.0)).max(0.0);
-            let mut row = Row {
-                vantage: strand.router.vantage,
-                samples: shaped.len() as u32,
-                normal: normal / weight,
-                explained: explained / weight,
-                packets: packets * above,
-                bits: bits * above,
-                ..Row::default()
-            };
-            self.describe(&mut row, &shaped);
-            rows.push(row);
-        }
-        share_out(&mut rows.iter_mut().map(|row| &mut row.hosts).collect::<Vec<_>>());
-        rows.iter_mut().for_each(|row| row.spread = row.hosts.len() as u32);
-        share_out(&mut rows.iter_mut().map(|row| &mut row.sources).collect::<Vec<_>>());
-        shorten(&mut rows, |row| &mut row.hosts, HOSTS, self.liars);
-        shorten(&mut rows, |row| &mut row.sources, SOURCES, self.liars);
-
-        let (mut normal, mut explained) = (self.doubt * seconds, 0.0);
-        for class in Class::ALL.into_iter().filter(|_| self.is_warm && shape != Shape::Volume) {
-            let scale = self.thinned(class, self.weight) / self.thinned(classes[0], self.weight);
-            match is_of[class as usize] {
-                true => normal += self.shared(class),
-                false => explained -= self.shared(class) * scale * explains[class as usize],
-            }
-        }
+        let rows: Vec<_> = strands.map(|strand| self.row(strand, &sieve)).collect();
+        // The shared normal of other traffic can only cancel other traffic that is there.
+        let explained = -credit.min(trimmed(rows.iter().map(|row| row.explained.max(0.0)), self.liars));
         Some(Table { shape, window: self.window as u8, rows, normal, explained })
+    }
+
+    fn sieve(&self, shape: Shape) -> Sieve {
+        let (classes, demand) = (classes(shape), Demand::of(shape));
+        let is_volume = shape == Shape::Volume;
+        Sieve {
+            shape,
+            class: classes[0],
+            is_of: Class::ALL.map(|class| classes.contains(&class)),
+            explains: Class::ALL.map(|class| if is_volume { 0.0 } else { demand.explained_by(class) }),
+            served: matches!(shape, Shape::Spray(_))
+                .then(|| self.commonest(Udp, |entry| entry.port.into()))
+                .flatten(),
+            // An operator's ceiling is on all traffic, not on its rise.
+            seconds: if is_volume { 0.0 } else { self.seconds() },
+        }
+    }
+
+    fn row(&self, strand: &Strand, sieve: &Sieve) -> Row {
+        let (mut samples, mut packets, mut bits, mut explained, mut normal) = (0, 0.0, 0.0, 0.0, 0.0);
+        for entry in strand.entries {
+            if sieve.passes(entry) {
+                samples += 1;
+                packets += entry.weight;
+                bits += entry.weight * 8.0 * f32::from(entry.length);
+            } else {
+                explained += entry.weight * sieve.explains[entry.class as usize];
+            }
+        }
+        // A class's normal is not split by length or port, so all of it counts against the shape.
+        for own in strand.normals.iter().filter(|_| strand.router.is_warm() && self.is_warm) {
+            match sieve.is_of[own.class as usize] {
+                true => normal += own.pps * sieve.seconds,
+                false => explained -= own.pps * sieve.seconds * sieve.explains[own.class as usize],
+            }
+        }
+        let weight = if samples == 0 {
+            self.thinned(sieve.class, strand.router.weight)
+        } else {
+            packets / samples as f32
+        };
+        let above = (1.0 - normal / f32::max(packets, 1.0)).max(0.0);
+        Row {
+            vantage: strand.router.vantage,
+            samples,
+            normal: normal / weight,
+            explained: explained / weight,
+            packets: packets * above,
+            bits: bits * above,
+            ..Row::default()
+        }
+    }
+
+    /// Fills in the rest of a table whose figures are promising.
+    pub fn complete(&self, table: &mut Table) {
+        let (sieve, mut shaped, rows) = (self.sieve(table.shape), Vec::new(), &mut table.rows);
+        let mut strands = self.strands.iter();
+
+        for row in rows.iter_mut().filter(|row| row.samples > 0) {
+            let strand =
+                strands.find(|strand| strand.router.vantage == row.vantage).expect("rows follow the strands");
+            shaped.clear();
+            shaped.extend(strand.entries.iter().filter(|entry| sieve.passes(entry)));
+
+            self.describe(row, &shaped);
+        }
+        share_out(&mut rows.iter_mut().map(|row| &mut row.sources).collect::<Vec<_>>());
+        shorten(rows, |row| &mut row.sources, SOURCES, self.liars);
+        if !self.watch.key.is_host() {
+            share_out(&mut rows.iter_mut().map(|row| &mut row.hosts).collect::<Vec<_>>());
+            rows.iter_mut().for_each(|row| row.spread = row.hosts.len() as u32);
+            shorten(rows, |row| &mut row.hosts, HOSTS, self.liars);
+        }
     }
 
     /// Fills in when the samples came, from where, and to whom.
     fn describe(&self, row: &mut Row, shaped: &[&Entry]) {
-        if shaped.is_empty() {
-            return;
-        }
         let strays = strays(row.samples as f32, row.normal) as usize;
         let (early, mut late) = (shaped[shaped.len() - 1 - strays], shaped[strays]);
         if !self.watch.key.is_host() {
@@ -223,6 +265,9 @@ impl View<'_> {
         row.latest_ms = late.age(self.now) as u16;
         row.last_ms = row.latest_ms.saturating_add(late.span_ms);
         row.sources = shaped.iter().take(4 * SOURCES).map(|entry| entry.source).collect();
+        if !shaped.iter().any(|entry| matches!(entry.class, Amplified | Service)) {
+            return;
+        }
         let mut reflected = [0; 32];
         for entry in shaped.iter().filter(|entry| matches!(entry.class, Amplified | Service)) {
             Class::reflector(entry.source_port).into_iter().for_each(|place| reflected[place] += 1);
@@ -234,19 +279,23 @@ impl View<'_> {
     /// Whether it has the samples for a good size.
     pub fn is_sized(&self) -> bool {
         let each = self.strands.iter().map(|strand| strand.entries.len() as f32);
-        trimmed(each, self.liars) >= if self.window < 2 { SIZE_SAMPLES } else { SIZE_SAMPLES / 16 } as f32
+        trimmed(each, self.liars.min(self.strands.len() / 3))
+            >= if self.window < 2 { SIZE_SAMPLES } else { SIZE_SAMPLES / 16 } as f32
     }
 
     /// Each router's rise in the classes that have risen. The flood began at most `first_ms` ago.
     pub fn sizes(&self, first_ms: u16) -> Vec<(VantageId, Size)> {
         let has_risen = |class: Class| self.watch.risen >> class as u32 & 1 == 1;
         let seconds = (f32::from(first_ms) / 1e3).clamp(self.seconds() / 4.0, self.seconds());
-        let recent = |entry: &&Entry| has_risen(entry.class) && entry.age(self.now) as f32 <= seconds * 1e3;
+        // A router that exports in lumps delivers at once what passed over a second.
+        let inside =
+            |entry: &Entry| (seconds * 1e3 - entry.age(self.now) as f32) / f32::from(entry.span_ms.max(1));
         let size = |strand: &Strand| {
-            let add = |sum: (f32, f32), entry: &Entry| {
-                (sum.0 + entry.weight, sum.1 + entry.weight * 8.0 * f32::from(entry.length))
-            };
-            let (packets, bits) = strand.entries.iter().filter(recent).fold((0.0, 0.0), add);
+            let (mut packets, mut bits) = (0.0, 0.0);
+            for entry in strand.entries.iter().filter(|entry| has_risen(entry.class)) {
+                let weight = entry.weight * inside(entry).clamp(0.0, 1.0);
+                (packets, bits) = (packets + weight, bits + weight * 8.0 * f32::from(entry.length));
+            }
             let normal: f32 =
                 strand.normals.iter().filter(|own| has_risen(own.class)).map(|own| own.pps).sum();
             let pps = packets / seconds - normal;

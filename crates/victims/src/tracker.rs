@@ -1,6 +1,5 @@
 //! Decides when each key is weighed.
 
-
 use std::sync::Arc;
 
 use floodwatch_judge::victims::carpet::key_of;
@@ -30,6 +29,10 @@ const SOONEST_MS: u64 = 2;
 /// How often the keys with no new samples are looked at.
 const ROUND_MS: u64 = 50;
 
+/// Windows with fewer samples are cheap to weigh. Those with more are enough to size a flood.
+const FEW: u32 = 48;
+const MANY: u32 = 512;
+
 /// A key that has risen, or is under attack.
 #[derive(Default)]
 struct Rising {
@@ -42,6 +45,12 @@ struct Rising {
     unanswered_until: Millis,
     /// When a gauge was last full.
     risen: Millis,
+    /// The classes that have risen, and when the last of them did.
+    classes: u32,
+    since: Millis,
+    /// When a flood that lacks only time will have had it.
+    ripe: Option<Millis>,
+    claimed: Millis,
 }
 
 /// Follows the routers of one cell at one sender, and puts their victims forward.
@@ -57,7 +66,7 @@ pub struct Tracker {
     polled: Millis,
     next_second: Millis,
     next_look: Millis,
- next_round: Millis,
+    next_round: Millis,
 }
 
 impl Tracker {
@@ -71,7 +80,19 @@ impl Tracker {
     ) -> Self {
         let intake = Intake::new(routers, cell_roster, tolerance.liars(cell_roster), prefixes, seed);
         let (rising, outbox, now, started, polled, next_second, next_look, next_round) = Default::default();
-        Self { intake, cell_roster, tolerance, rising, outbox, now, started, polled, next_second, next_look, next_round }
+        Self {
+            intake,
+            cell_roster,
+            tolerance,
+            rising,
+            outbox,
+            now,
+            started,
+            polled,
+            next_second,
+            next_look,
+            next_round,
+        }
     }
 
     /// `router` is a place in the list given to `new`. A delivery without samples says that it is heard.
@@ -93,8 +114,8 @@ impl Tracker {
             return self.intake.on_flows(self.now, router as u32, to.saturating_sub(from), delivery.samples);
         }
         sender.on_heard(from, to);
-        for sample in delivery.samples {
-            self.intake.on_sample(router as u32, from, to, sample);
+        if !delivery.samples.is_empty() {
+            self.intake.on_samples(router as u32, from, to, delivery.samples);
         }
     }
 
@@ -106,17 +127,19 @@ impl Tracker {
             return;
         }
         self.intake.play_flows(now);
+        self.intake.flush(now);
         if now >= self.next_second && self.started.is_some() {
             self.next_second = now + 1000;
             self.intake.on_second(now);
         }
-        if std::env::var_os("ST").is_some() && now % 10000 < 2 { let i=&self.intake; eprintln!("{now} w {} hosts {} rising {} entries {} normals {} {:?}", i.watches.len(), i.watches.iter().filter(|w|w.key.is_host()).count(), self.rising.len(), i.routers.iter().map(|r|r.entries).sum::<u32>(), i.routers.iter().map(|r|r.normals).sum::<u32>(), (0..17).map(|c| i.watches.iter().filter(|w| w.risen>>c&1==1).count()).collect::<Vec<_>>()); } // DEBUG
-if now >= self.polled + 20 {
+
+        if now >= self.polled + 20 {
             self.intake.fold(now, now - self.polled);
             self.polled = now;
         }
         self.next_look = now + SOONEST_MS;
-        let (mut keys, mut rising) = (std::mem::take(&mut self.intake.woken), std::mem::take(&mut self.rising));
+        let (mut keys, mut rising) =
+            (std::mem::take(&mut self.intake.woken), std::mem::take(&mut self.rising));
         if now >= self.next_round {
             self.next_round = now + ROUND_MS;
             keys.extend(rising.keys());
@@ -125,7 +148,8 @@ if now >= self.polled + 20 {
         keys.sort_unstable_by_key(|&key| (key.length(), key));
         keys.dedup();
         keys.retain(|&key| {
-            let place = self.intake.place(key).filter(|&place| self.attend(place, rising.entry(key).or_default()));
+            let place =
+                self.intake.place(key).filter(|&place| self.attend(place, rising.entry(key).or_default()));
             if place.is_none() {
                 rising.remove(&key);
                 self.outbox.remove(key);
@@ -139,18 +163,30 @@ if now >= self.polled + 20 {
     fn attend(&mut self, place: usize, state: &mut Rising) -> bool {
         let (now, watch) = (self.now, &self.intake.watches[place]);
         let is_open = now < watch.open_until;
+        // The parts of a carpet are not named while it lasts, nor afterwards for what came with it.
+        if !is_open && self.intake.is_covered(place) {
+            self.intake.watches[place].clear(now, &mut self.intake.routers);
+            return false;
+        }
         if watch.fresh[0] > 0 {
             state.risen = now;
         }
-        // A window is weighed when it has grown by an eighth, which bounds the work for each sample. A liar
-        // can swell it, so new samples wait no longer than a part of its length either.
+        if state.classes != watch.risen {
+            (state.classes, state.since) = (watch.risen, now);
+        }
+        // A window is weighed when it has doubled, or sooner while that is cheap. A liar can swell it, so new
+        // samples wait no longer than a part of its length either. That bounds the work for each sample.
         let is_due = |&window: &usize| {
-            let ((at, samples), fresh) = (state.weighed[window], watch.fresh[window]);
-            let patience = u64::from(WINDOWS_MS[window]) / if window == 0 { 32 } else { 8 };
-            let pause = if watch.is_attacked { u64::from(WINDOWS_MS[window]) / 4 } else { 0 };
-            fresh > 0 && now >= at + pause && (fresh > samples / 8 || now >= at + patience)
+            let ((at, samples), fresh, length) =
+                (state.weighed[window], watch.fresh[window], WINDOWS_MS[window]);
+            let is_young = now < state.since + 2 * u64::from(length) + REFRESH_MS;
+            let is_keen = !watch.is_attacked && (is_young || state.has_claim && window == 0);
+            let growth = if is_keen && samples < FEW { samples / 8 } else { samples };
+            let is_ripe = window == 0 && state.ripe.is_some_and(|ripe| now >= ripe);
+            let patience = u64::from(length) / if is_keen { 6 } else { 1 };
+            fresh > 0 && (fresh > growth && state.ripe.is_none() || now >= at + patience || is_ripe)
         };
-        let is_stale = (state.has_claim || is_open) && now >= state.weighed[WINDOWS - 1].0 + REFRESH_MS;
+        let is_stale = (state.has_claim || is_open) && now >= state.claimed + REFRESH_MS;
         let Some(windows) =
             (if is_stale { Some(WINDOWS) } else { (0..WINDOWS).rfind(is_due).map(|last| last + 1) })
         else {
@@ -160,14 +196,18 @@ if now >= self.polled + 20 {
             }
             return !is_calm;
         };
-        // The parts of a carpet are not named while it lasts.
-        let is_flooded =
-            |block| self.intake.place(block).is_some_and(|place| self.intake.watches[place].is_attacked);
-        let is_covered = !is_open && watch.key.blocks(watch.owner.length).any(is_flooded);
-        let parts = if is_covered { Vec::new() } else { self.assess(place, windows) };
+
+        // A heavy flood is refreshed from a short window alone.
+        let enough =
+            (1..WINDOWS).find(|&window| state.weighed[window].1 >= MANY).map_or(WINDOWS, |window| window + 1);
+        let is_short = is_stale && state.strength.0 > 0 && enough < WINDOWS && !is_due(&(WINDOWS - 1));
+        let short = is_short.then(|| self.assess(place, enough)).filter(|short| strength(&short.0).0 > 0);
+        let weighed = if short.is_some() { enough } else { windows };
+        let (parts, unripe_ms) = short.unwrap_or_else(|| self.assess(place, windows));
+        state.ripe = unripe_ms.filter(|_| state.strength.0 == 0).map(|wait| now + u64::from(wait));
 
         let watch = &mut self.intake.watches[place];
-        for window in 0..windows {
+        for window in 0..weighed {
             let older = watch.log.partition_point(|entry| entry.age(now) > WINDOWS_MS[window]);
             (state.weighed[window], watch.fresh[window]) = ((now, (watch.log.len() - older) as u32), 0);
         }
@@ -182,7 +222,7 @@ if now >= self.polled + 20 {
         true
     }
 
-    fn assess(&self, place: usize, windows: usize) -> Vec<Part> {
+    fn assess(&self, place: usize, windows: usize) -> (Vec<Part>, Option<u16>) {
         let intake = &self.intake;
         let assessor = Assessor {
             now: self.now,
@@ -191,11 +231,13 @@ if now >= self.polled + 20 {
             tolerance: self.tolerance,
             prefixes: &intake.prefixes,
             cares: &intake.cares,
+            unripe_ms: None.into(),
             weight: intake.weight,
-            doubt: intake.doubt(), is_warm: intake.is_warm(),
+            doubt: intake.doubt,
+            is_warm: intake.is_warm(),
             is_active: &|guard, vantage| intake.is_active(self.now, guard, vantage),
         };
-        assessor.parts(&intake.watches[place], windows)
+        (assessor.parts(&intake.watches[place], windows), assessor.unripe_ms.get())
     }
 
     fn claim(&mut self, place: usize, state: &mut Rising, parts: Vec<Part>, is_news: bool) {
@@ -205,7 +247,7 @@ if now >= self.polled + 20 {
             parts.iter().filter_map(|part| part.finding.as_ref()).filter(|finding| finding.is_confirmed);
         let latest = confirmed.map(|finding| now.saturating_sub(finding.latest_ms.into())).max();
         // An attack that has ended may still be thought open. Its return must be repeated like any news.
-        
+
         if is_open && is_news && !was_attacked {
             state.unanswered_until = now + REFRESH_MS;
         }
@@ -220,7 +262,7 @@ if now >= self.polled + 20 {
         if watch.is_attacked && !was_attacked {
             self.on_attacked(place);
         }
-        state.has_claim = !parts.is_empty();
+        (state.has_claim, state.claimed) = (!parts.is_empty(), now);
         if state.has_claim || is_open {
             self.outbox.put(now, key, Claim { key: key.net(), calm_ms, parts }, is_news, is_answered);
         } else {
@@ -235,9 +277,7 @@ if now >= self.polled + 20 {
         watch.learned = self.now;
         let key = watch.key;
         for block in key.blocks(watch.owner.length) {
-            if let Some(place) =
-                intake.place(block).filter(|&place| !intake.watches[place].is_attacked)
-            {
+            if let Some(place) = intake.place(block).filter(|&place| !intake.watches[place].is_attacked) {
                 intake.watches[place].forget(key, &mut intake.routers);
             }
         }

@@ -15,7 +15,7 @@ use crate::routers::{MEMORY_MS, Millis, Router};
 /// How often old samples are folded into the normals.
 pub const FOLD_MS: u64 = 3200;
 /// Beyond this many routers in a class, those that seldom see it share one normal.
-const OWN_NORMALS: usize = 16;
+const OWN_NORMALS: usize = 4;
 /// In samples a second. It bounds what a liar can add to the shared normal.
 const SELDOM: f32 = 0.3;
 
@@ -87,6 +87,7 @@ impl Normal {
 
 /// What all routers share of one class. Rates are in samples a second.
 #[derive(Clone, Copy, Debug, Default)]
+#[repr(align(32))]
 pub struct Shared {
     /// The normal from before the key was picked.
     pub prior: f32,
@@ -111,33 +112,40 @@ pub struct Learning<'a> {
     pub is_guard: &'a dyn Fn(&Router) -> bool,
 }
 
+#[repr(C, align(64))] // What each sample touches lies together.
 pub struct Watch {
     pub key: Key,
-    pub owner: Match,
     /// Oldest first.
     pub log: VecDeque<Entry>,
+    latest: u32,
+    /// A bit for each class in which some normal is among the largest.
+    largest: u32,
+    pub owner: Match,
+    pub picked: Millis,
+    /// How much time its normals cover.
+    exposure_ms: u64,
+    /// Whether it shows a flood that this tracker or a judge has confirmed.
+    pub is_attacked: bool,
+    /// A bit for each class whose gauge has filled since it was last found calm.
+    pub risen: u32,
+    /// How many samples of those have come since each window was weighed.
+    pub fresh: [u32; WINDOWS_MS.len()],
+    /// Until when a judge says that it is under attack.
+    pub open_until: Millis,
     /// Sorted by router and class.
     pub normals: Vec<Normal>,
     pub shared: [Shared; CLASSES],
     /// All classes, against a ceiling that the operator has set.
     pub volume: Gauge,
-    /// A bit for each class whose gauge has filled since it was last found calm.
-    pub risen: u32,
-    /// How many samples of those have come since each window was weighed.
-    pub fresh: [u32; WINDOWS_MS.len()],
-    pub picked: Millis,
     /// Samples up to here have been learned, or must never be.
     pub learned: Millis,
     pub next_fold: Millis,
-    /// Until when a judge says that it is under attack, and when this tracker last found so itself.
-    pub open_until: Millis,
+    /// When this tracker last saw a flood that it could confirm.
     pub flooded: Option<Millis>,
-    /// Whether it shows a flood that this tracker or a judge has confirmed.
-pub is_attacked: bool,
 }
 
 impl Watch {
-    pub fn new(key: Key, owner: Match, now: Millis) -> Self {
+    pub fn new(key: Key, owner: Match, now: Millis, exposure_ms: u64) -> Self {
         let (log, normals, shared, volume, fresh) = Default::default();
         Self {
             key,
@@ -147,6 +155,9 @@ impl Watch {
             shared,
             volume,
             risen: 0,
+            latest: (now as u32).wrapping_sub(LONGEST_MS),
+            largest: 0,
+            exposure_ms,
             fresh,
             picked: now,
             learned: now,
@@ -157,30 +168,43 @@ impl Watch {
         }
     }
 
-    
+    /// A key that was picked as the tracker started may always have been busy.
+    pub fn is_warm(&self) -> bool {
+        self.exposure_ms > 0
+    }
 
-    /// Whether the sample's class has risen.
+    /// Reads the memory that a sample of `class` will need.
     #[inline]
-    pub fn push(&mut self, mut entry: Entry, care: &Care) -> bool {
+    pub fn touch(&self, class: Class) -> u32 {
+        self.latest ^ self.risen ^ self.shared[class as usize].volume.at
+    }
+
+    /// Whether the sample's class has risen. Its normal may be short by `doubt`.
+    #[inline]
+    pub fn push(&mut self, mut entry: Entry, care: &Care, doubt: f32) -> bool {
         // Line cards deliver out of order. A later time with a longer span claims no more than was known.
-        if let Some(later) =
-            self.log.back().map(|last| last.at.wrapping_sub(entry.at) as i32).filter(|&by| by > 0)
-        {
+        if let later @ 1.. = self.latest.wrapping_sub(entry.at) as i32 {
             entry.at = entry.at.wrapping_add(later as u32);
             entry.span_ms = entry.span_ms.saturating_add(later.try_into().unwrap_or(u16::MAX));
         }
         self.log.push_back(entry);
-        let (volume, seconds) = (&mut self.shared[entry.class as usize].volume, floor_seconds(entry.weight, entry.length));
+        self.latest = entry.at;
+        let (volume, seconds) =
+            (&mut self.shared[entry.class as usize].volume, floor_seconds(entry.weight, entry.length));
         let is_ignored = entry.class == Class::Download || entry.class == Class::Quic && !self.key.is_host();
         if is_ignored || !volume.add(entry.at, seconds, care.least_floor, care.least_floor / 8.0) {
             return false;
         }
-        let own =
-            self.normals.binary_search_by_key(&(entry.router, entry.class), |own| (own.router, own.class));
+        let place = |normals: &[Normal]| {
+            normals.binary_search_by_key(&(entry.router, entry.class), |own| (own.router, own.class))
+        };
+        let own = (self.largest >> entry.class as u32 & 1 == 1).then(|| place(&self.normals).ok()).flatten();
         let shared = &mut self.shared[entry.class as usize];
-        match own.ok().map(|place| &mut self.normals[place]).filter(|own| own.is_largest) {
-            Some(own) => own.gauge.add_sample(entry.at, own.pps / entry.weight, care.least_rise / 2.0),
-            None => shared.gauge.add_sample(entry.at, shared.drain + shared.prior, care.least_rise),
+        match own.map(|place| &mut self.normals[place]).filter(|own| own.is_largest) {
+            Some(own) => {
+                own.gauge.add_sample(entry.at, own.pps / entry.weight + doubt, care.least_rise / 2.0)
+            }
+            None => shared.gauge.add_sample(entry.at, shared.drain + shared.prior + doubt, care.least_rise),
         }
     }
 
@@ -198,6 +222,12 @@ impl Watch {
         !self.normals.is_empty() || self.shared.iter().any(|shared| shared.pool > 0.0)
     }
 
+    /// Takes up a saved normal, which is as good as the routers' own.
+    pub fn restore(&mut self, normals: Vec<(Normal, usize)>, learning: &mut Learning) {
+        self.exposure_ms = MEMORY_MS;
+        self.keep(normals, learning);
+    }
+
     /// Forgets the samples of a narrower victim, so that they neither make a carpet nor become normal.
     pub fn forget(&mut self, narrower: Key, routers: &mut [Router]) {
         let hosts = self.key.host_bits(narrower.first())..=self.key.host_bits(narrower.last());
@@ -208,14 +238,26 @@ impl Watch {
         });
     }
 
+    pub fn clear(&mut self, now: Millis, routers: &mut [Router]) {
+        self.log.drain(..).for_each(|entry| routers[entry.router as usize].entries -= 1);
+        (self.learned, self.is_attacked) = (now, false);
+        self.calm();
+    }
+
     /// Moves the samples that have left the longest window into the normals, unless they came under attack.
     pub fn fold(&mut self, now: Millis, learning: &mut Learning) {
-        self.next_fold = now + FOLD_MS;
+        // An old normal changes slowly.
+        self.next_fold = now + if self.exposure_ms < 4 * FOLD_MS { FOLD_MS } else { 2 * FOLD_MS };
         let until = now.saturating_sub(LONGEST_MS.into());
         let old = self.log.partition_point(|entry| entry.age(now) > LONGEST_MS);
         let mut old: Vec<_> = self.log.drain(..old).collect();
-        self.log.shrink_to(2 * self.log.len());
+        if self.log.capacity() > 8 * self.log.len() + 16 {
+            self.log.shrink_to(2 * self.log.len());
+        }
         old.iter().for_each(|entry| learning.routers[entry.router as usize].entries -= 1);
+        if self.log.is_empty() {
+            self.latest = until as u32;
+        }
         let span = until.saturating_sub(self.learned);
         if span == 0 {
             return;
@@ -225,7 +267,9 @@ impl Watch {
         self.learned = until;
 
         let per_s = 1e3 / span as f32;
-        let gain = learning.routers[learning.eldest].gain(now, span);
+        self.exposure_ms += span;
+        let exposure_ms = self.exposure_ms;
+        let gain = learning.routers[learning.eldest].gain(now, span, exposure_ms);
         for shared in &mut self.shared {
             (shared.prior, shared.pool) = (shared.prior * (1.0 - gain), shared.pool * (1.0 - gain));
         }
@@ -245,20 +289,21 @@ impl Watch {
             let from = &mut learning.routers[router as usize];
             from.normals -= u32::from(own.is_some());
             let mut own = own.unwrap_or(Normal::new(router, class, 0.0));
-            own.pps +=
-                from.gain(now, span) * (run.iter().map(|entry| entry.weight).sum::<f32>() * per_s - own.pps);
+            own.pps += from.gain(now, span, exposure_ms)
+                * (run.iter().map(|entry| entry.weight).sum::<f32>() * per_s - own.pps);
             normals.push((own, run.len()));
         }
         self.keep(normals, learning);
     }
 
     /// Keeps the normals that matter, pools the small ones, and sets the gauges' drains.
-    pub fn keep(&mut self, normals: Vec<(Normal, usize)>, learning: &mut Learning) {
+    fn keep(&mut self, normals: Vec<(Normal, usize)>, learning: &mut Learning) {
         let rate =
             |own: &Normal| own.pps / (learning.weight)(&learning.routers[own.router as usize], own.class);
         let mut normals: Vec<_> = normals.into_iter().map(|(own, fresh)| (own, fresh, rate(&own))).collect();
         normals.sort_unstable_by(|a, b| a.0.class.cmp(&b.0.class).then(b.2.total_cmp(&a.2)));
         self.shared.iter_mut().for_each(|shared| shared.drain = shared.pool);
+        self.largest = 0;
         for class in normals.chunk_by(|a, b| a.0.class == b.0.class) {
             for (rank, &(own, fresh, rate)) in class.iter().enumerate() {
                 let (shared, router) =
@@ -272,6 +317,7 @@ impl Watch {
                     let is_largest = rank < learning.liars && rate >= SELDOM;
                     shared.drain += if is_largest { 0.0 } else { rate };
                     router.normals += 1;
+                    self.largest |= u32::from(is_largest) << own.class as u32;
                     self.normals.push(Normal { is_largest, ..own });
                 }
             }
@@ -291,6 +337,6 @@ impl Watch {
     }
 
     pub fn has_largest(&self) -> bool {
-        self.normals.iter().any(|own| own.is_largest)
+        self.largest != 0
     }
 }

@@ -24,8 +24,13 @@ const LOUD_PARTS: usize = 2;
 pub fn block_lengths(net: IpNet) -> &'static [u8] {
     match net {
         IpNet::V4(_) => &[24, 20, 16],
-        IpNet::V6(_) => &[112, 64, 48, 32],
+        IpNet::V6(_) => &[64, 48, 32],
     }
+}
+
+/// The hosts of one IPv6 network are in no order, so rows name them by a digest, and it is named whole.
+fn is_hashed(key: IpNet) -> bool {
+    matches!(key, IpNet::V6(_)) && key.prefix_len() >= 64
 }
 
 /// The key under which senders speak of `victim`. `listed` is the length of its longest listed prefix.
@@ -51,10 +56,11 @@ pub(super) fn name(key: IpNet, table: &Table, loudest: usize) -> Option<IpNet> {
     let calm = count(&|_| true) * (normal / spread.max(1.0)).min(1.0) / 2.0;
     let stands = |hosts: f32| hosts >= 2.0 + calm + 2.0 * calm.sqrt();
 
-    let bits = (key.max_prefix_len() - key.prefix_len()).min(16);
+    let bits = if is_hashed(key) { 8 } else { 16 }.min(key.max_prefix_len() - key.prefix_len());
     let next = block_lengths(key).iter().rev().find(|&&length| length > key.prefix_len());
     let deepest =
         next.map_or(16, |next| next - key.prefix_len() - 1).min(bits.checked_sub(LEAST_BITS)?).min(12);
+    let deepest = if is_hashed(key) { 0 } else { deepest };
     let mut path = 0u32;
     for depth in 0..=deepest {
         let half_of = |host: u16| u32::from(host) >> (15 - depth);

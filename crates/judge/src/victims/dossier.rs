@@ -59,7 +59,8 @@ impl Dossier {
         };
         let victim = sighting.finding.victim;
         for open in self.open.iter_mut().filter(|open| victim.contains(&open.trace.victim)) {
-            open.trace.renew(sighting); open.told_calm = None;
+            open.trace.renew(sighting);
+            open.told_calm = None;
         }
         self.trace = Some((now, Trace::seen(victim, sighting)));
     }

@@ -50,7 +50,9 @@ impl Trace {
     pub fn renew(&mut self, sighting: &Sighting) {
         let next = Self::seen(self.victim, sighting);
         match (self.seen, next.seen) {
-            (Some(seen), Some(again)) if self.stamp.is_some() && again < seen + Duration::from_secs(1) && next.hold > self.hold => {}
+            (Some(seen), Some(again))
+                if self.stamp.is_some() && again < seen + Duration::from_secs(1) && next.hold > self.hold => {
+            }
             _ => *self = Self { seen: self.seen.max(next.seen), stamp: self.stamp.max(next.stamp), ..next },
         }
         self.heard.clear();

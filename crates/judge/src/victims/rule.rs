@@ -52,21 +52,38 @@ impl Case<'_> {
             && Timing::of(table, 0).is_some_and(|timing| timing.reaches(limit, table, 0))
     }
 
-    fn weigh_without(&self, loudest: usize, table: &Table) -> Option<Finding> {
+    /// Whether it is worth working out a table's times, sources and hosts.
+    pub fn could_stand(&self, table: &Table) -> bool {
+        let limit = tiers::limit(table.shape, IpNet::from(self.key.addr()), self.limits);
+        Timing { first: 0, last: 0, latest: 0 }.reaches(limit, table, 0) && self.stands(0, table).is_some()
+    }
+
+    /// How much longer the traffic must last, if that may be all that it lacks to be confirmed.
+    pub fn unripe_ms(&self, table: &Table) -> Option<u16> {
+        let timing = self.stands(self.liars, table).and_then(|_| Timing::of(table, self.liars))?;
+        timing.last.saturating_add(BURST_MS + 1).checked_sub(timing.first).filter(|&wait| wait > 0)
+    }
+
+    /// The samples that are left, if they are a rise that other traffic does not explain.
+    fn stands(&self, loudest: usize, table: &Table) -> Option<f32> {
         let demand = Demand::of(table.shape);
         let samples = trimmed(table.rows.iter().map(|row| row.samples as f32), loudest);
         if self.limits.is_exempt || samples < demand.samples {
             return None;
         }
         let unexplained =
-            table.rows.iter().map(|row| row.samples as f32 - row.normal.max(0.0) - row.explained);
-        let unexplained = excess(unexplained, loudest, self.liars, demand.most_explained());
+            excess(table.rows.iter().map(unexplained), loudest, self.liars, demand.most_explained());
         let nats = self.selection + if demand.is_certain { CERTAIN_NATS } else { NATS };
         if unexplained - table.normal - table.explained < demand.samples - 0.5
             || self.rise(loudest, table) < nats
         {
             return None;
         }
+        Some(samples)
+    }
+
+    fn weigh_without(&self, loudest: usize, table: &Table) -> Option<Finding> {
+        let (samples, demand) = (self.stands(loudest, table)?, Demand::of(table.shape));
         let timing = Timing::of(table, loudest)
             .filter(|timing| timing.first > timing.last.saturating_add(BURST_MS))?;
         let is_host = self.key.prefix_len() == self.key.max_prefix_len();
@@ -105,6 +122,11 @@ impl Case<'_> {
         };
         RISES.into_iter().map(nats).fold(f32::MIN, f32::max)
     }
+}
+
+/// Other traffic that has left a router, as in a failover, is no evidence beyond the noise of one sample.
+pub fn unexplained(row: &Row) -> f32 {
+    row.samples as f32 - row.normal.max(0.0) - row.explained.max(-1.0)
 }
 
 /// The calm that ends a flood: 2 s from 20 samples a second, and 15 s under 7. It is longer for a shape that

@@ -5,23 +5,33 @@ use floodwatch_model::claim::Size;
 /// The sum without the `liars` largest. It is never more than the honest values' sum, and never less than
 /// that sum without its own `liars` largest.
 pub fn trimmed(values: impl Iterator<Item = f32>, liars: usize) -> f32 {
+    if liars == 0 {
+        return values.sum();
+    }
     excess(values, liars, 0, 0.0)
 }
 
 /// The sum of values that may be negative, without the `loudest` largest, and with the `liars` lowest raised
 /// to `-least`. So a liar can take no more than `least` away, whatever normal it claims.
 pub fn excess(values: impl Iterator<Item = f32>, loudest: usize, liars: usize, least: f32) -> f32 {
-    let (mut above, mut below): (Vec<f32>, Vec<f32>) = values.partition(|&value| value > 0.0);
+    let mut values: Vec<f32> = values.collect();
+    let mut split = 0;
+    for at in 0..values.len() {
+        let is_above = values[at] > 0.0;
+        values.swap(split, at);
+        split += usize::from(is_above);
+    }
+    let (above, below) = values.split_at_mut(split);
     let kept = above.len().saturating_sub(loudest);
     if kept < above.len() {
         above.select_nth_unstable_by(kept, f32::total_cmp);
     }
     let raised = liars.min(below.len());
-    if raised < below.len() {
+    if 0 < raised && raised < below.len() {
         below.select_nth_unstable_by(raised, f32::total_cmp);
     }
     below[..raised].iter_mut().for_each(|value| *value = value.max(-least));
-    above[..kept].iter().chain(&below).sum()
+    above[..kept].iter().chain(&*below).sum()
 }
 
 /// The largest value that more than `liars` of them reach.
