@@ -73,7 +73,8 @@ impl<'a> Draft<'a> {
         self.finish()
     }
 
-    /// Floods that go on come before those that are over, which no one can act on.
+    /// Floods that go on come before those that are over, which no one can act on. Those go oldest first, or
+    /// the horizon of the remembered ends could pass some that still wait.
     pub(super) fn add_begins(&mut self, pending: &Pending) {
         let time = self.time;
         let owed = pending.with(Standing::Owed);
@@ -82,12 +83,13 @@ impl<'a> Draft<'a> {
                 || episode.is_unexplained
                 || !owed.clone().any(|other| other.begin.victim.is_some() && other.touches(episode))
         };
+        let (mut live, mut over): (Vec<_>, Vec<_>) =
+            owed.clone().filter(|own| is_named(own)).partition(|own| own.is_live(time));
+        live.sort_by_key(|own| Reverse(own.begin.profile.peak.bps));
+        over.sort_by_key(|own| (own.begin.began, Reverse(own.begin.profile.peak.bps)));
         // While the clocks disagree, nothing shows that a flood is over.
-        let mut ready: Vec<_> =
-            owed.clone().filter(|own| is_named(own) && (own.is_live(time) || time.is_known())).collect();
-        ready.retain(|own| own.is_live(time) || !pending.has_earlier(own));
-        ready.sort_by_key(|own| (!own.is_live(time), Reverse(own.begin.profile.peak.bps)));
-        self.add_all(ready, BEGINS_BYTES);
+        over.retain(|_| time.is_known());
+        self.add_all(live.into_iter().chain(over), BEGINS_BYTES);
     }
 
     fn add_all<'b>(&mut self, episodes: impl IntoIterator<Item = &'b Episode>, most_bytes: usize) {

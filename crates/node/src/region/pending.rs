@@ -147,10 +147,4 @@ impl Pending {
     pub(super) fn with(&self, wanted: Standing) -> impl Iterator<Item = &Episode> + Clone {
         self.0.values().flatten().filter(move |(_, standing)| *standing == wanted).map(|(own, _)| own)
     }
-
-    /// Whether a flood on this victim, from before `episode`, is owed too.
-    pub(super) fn has_earlier(&self, episode: &Episode) -> bool {
-        let floods = self.0.get(&episode.begin.victim).into_iter().flatten();
-        floods.into_iter().any(|(own, standing)| *standing == Standing::Owed && own.seen < episode.seen)
-    }
 }

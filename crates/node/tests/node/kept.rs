@@ -4,6 +4,7 @@ use floodwatch_model::status::Status;
 use floodwatch_model::verdict::Ruling::{Attack, Clear};
 
 use crate::cluster::{A, B, Cluster, NET, ms, story};
+use crate::judge::{flood, net};
 
 /// `s0` judges alone, and has only just lost its quorum.
 fn in_outage() -> Cluster {
@@ -65,7 +66,7 @@ fn floods_of_whole_links_are_kept_too_unless_a_victim_explains_them() {
     }
     cluster.cut_off(&[]);
     cluster.run(3000);
-    assert_eq!(cluster.story(), story(&["+A +links -A -links clear"]));
+    assert_eq!(cluster.story(), story(&["+links +A -links -A clear"]));
 }
 
 #[test]
@@ -109,4 +110,20 @@ fn a_working_cluster_keeps_nothing_on_disk() {
         cluster.run(30);
         assert!(cluster.hosts.iter().all(|host| host.kept.is_empty()));
     }
+}
+
+#[test]
+fn more_floods_than_the_ledger_remembers_ends_are_all_recorded() {
+    let mut cluster = in_outage();
+    for wave in 0..6 {
+        let (now, victim) = (cluster.time(), |k: u64| net(&format!("10.{wave}.{}.{}/32", k / 250, k % 250)));
+        cluster.hosts[0].judge.floods =
+            (0..1000).map(|k| (victim(k), flood(victim(k), 1000 + wave, now))).collect();
+        cluster.run(100);
+        cluster.hosts[0].judge.floods.clear();
+        cluster.run(3000);
+    }
+    cluster.cut_off(&[]);
+    cluster.run(10_000);
+    assert_eq!(cluster.history().iter().map(|verdict| verdict.ended.len()).sum::<usize>(), 6000);
 }
