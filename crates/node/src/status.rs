@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use floodwatch_model::link::Abstention;
 use floodwatch_model::names::{CellName, RegionName};
 use floodwatch_model::status::{RegionStatus, Status};
 use floodwatch_model::time::UnixMs;
@@ -19,6 +20,8 @@ pub(crate) enum Reason {
     NoJudge(CellName),
     TooFewHeard(CellName),
     TooFewCalm(CellName),
+    /// Too few are heard because some abstain. With the commonest reason, and one that gives it.
+    Abstaining(CellName, Abstention, String),
 }
 
 impl fmt::Display for Reason {
@@ -32,6 +35,18 @@ impl fmt::Display for Reason {
             Self::AlarmPending => f.write_str("a flood was seen, and its alarm is not recorded yet"),
             Self::NoJudge(cell) => write!(f, "no judge of cell {cell} heard"),
             Self::TooFewHeard(cell) => write!(f, "too few vantages heard in cell {cell}"),
+            Self::Abstaining(cell, why, router) => {
+                write!(f, "too few vantages heard in cell {cell}: some abstain, such as {router}, ")?;
+                f.write_str(match why {
+                    Abstention::NoSamples => "which sends no samples",
+                    Abstention::Learning => "whose normal is still being learned",
+                    Abstention::Unreadable => "most of whose sampled headers cannot be read",
+                    Abstention::NoRate => "whose samples have no credible sampling rate",
+                    Abstention::Sparse => "which samples too seldom to show calm",
+                    Abstention::Slow => "whose records come too late to show calm",
+                    Abstention::Vanished => "whose usual traffic is nearly all gone",
+                })
+            }
             Self::TooFewCalm(cell) => {
                 write!(f, "too few calm vantages in cell {cell}, and too few witnesses")
             }

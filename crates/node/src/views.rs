@@ -6,6 +6,7 @@ use std::time::Duration;
 use floodwatch_model::attack::Unconfirmed;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::time::Mono;
+use floodwatch_model::topology::Topology;
 use floodwatch_model::view::{CellView, VantageState};
 
 use crate::status::Reason;
@@ -114,11 +115,21 @@ impl Views {
     }
 
     /// Why `cell` has no finding.
-    pub(crate) fn explain(&self, now: Mono, cell: &CellName) -> Reason {
+    pub(crate) fn explain(&self, now: Mono, topology: &Topology, cell: &CellName) -> Reason {
         match self.view(now, cell) {
             None => Reason::NoJudge(cell.clone()),
             Some(view) if heard(view) >= view.clear_quorum && view.calm < view.clear_quorum => {
                 Reason::TooFewCalm(cell.clone())
+            }
+            // Under half of the missing votes are not the cause.
+            Some(view @ CellView { abstaining: Some(some), .. })
+                if some.count >= view.clear_quorum.saturating_sub(heard(view)) / 2 =>
+            {
+                let name = topology.seat(some.vantage).and_then(|(_, seat)| seat.name.as_ref());
+                let router = name.map_or(format!("vantage {}", some.vantage), |name| {
+                    format!("{name} (vantage {})", some.vantage)
+                });
+                Reason::Abstaining(cell.clone(), some.why, router)
             }
             Some(_) => Reason::TooFewHeard(cell.clone()),
         }

@@ -124,7 +124,7 @@ impl Node {
         let state = self.state.region(name);
         let status = match self.quorum.confirmed_for(time.mono) {
             Some(confirmed_for) => {
-                let explain = |cell: &CellName| self.views.explain(time.mono, cell);
+                let explain = |cell: &CellName| self.views.explain(time.mono, &self.topology, cell);
                 status::confirmed(name, state, &self.regions[name].lease(state, time, confirmed_for, explain))
             }
             None => match self.standing() {

@@ -1,11 +1,13 @@
 //! What statuses say, and for how long.
 
+use floodwatch_model::link::Abstention;
+use floodwatch_model::names::VantageId;
 use floodwatch_model::status::Status::{Attack, Clear, Unknown};
 use floodwatch_model::time::LEASE;
-use floodwatch_model::view::VantageState;
+use floodwatch_model::view::{Abstaining, CellView, VantageState};
 
 use crate::cluster::{A, Cluster, ms};
-use crate::judge::CELLS;
+use crate::judge::{CELLS, east};
 
 #[test]
 fn a_calm_region_starts_with_a_recorded_clear() {
@@ -109,4 +111,34 @@ fn every_server_shows_the_vantages_as_the_judge_that_hears_most_does() {
         cluster.run(wait);
         assert!((0..4).all(|k| cluster.hosts[k].node.vantage_states(cluster.now(k), &cell) == [state]));
     }
+}
+
+#[test]
+fn unknown_names_a_router_that_abstains_and_says_why() {
+    let mut cluster = Cluster::calm();
+    cluster.find(0, "e2", None);
+    cluster.run(1000);
+    let view = CellView {
+        region: east(),
+        cell: "e2".parse().unwrap(),
+        roster: 1,
+        calm: 0,
+        anomalous: 0,
+        late: 0,
+        silent: 1,
+        abstaining: Some(Abstaining { why: Abstention::NoRate, count: 1, vantage: VantageId(1) }),
+        witnesses: 0,
+        witnesses_needed: 1,
+        clear_quorum: 1,
+        distance: Default::default(),
+        distance_threshold: None,
+        unconfirmed: None,
+        suspect_count: 0,
+        suspects: Vec::new(),
+    };
+    let now = cluster.now(0);
+    cluster.hosts[0].node.on_view(now, view);
+    cluster.run(100);
+    let reason = cluster.east_on(2).reason.unwrap();
+    assert!(reason.ends_with("such as vantage 1, whose samples have no credible sampling rate"), "{reason}");
 }
