@@ -32,15 +32,15 @@ pub struct Router {
     /// The latest time that it was handed, so that it never sees time run backwards.
     now: Micros,
     quality: Quality,
-    netflow: Option<Box<netflow::Feed>>,
+    netflow: netflow::Feed,
     sflow: sflow::Feed,
     counters: Counters,
 }
 
 impl Router {
     pub fn new(tunnels: Arc<TunnelEnds>) -> Self {
-        let (quality, sflow, counters) = Default::default();
-        Self { tunnels, now: 0, quality, netflow: None, sflow, counters }
+        let (quality, netflow, sflow, counters) = Default::default();
+        Self { tunnels, now: 0, quality, netflow, sflow, counters }
     }
 
     /// Takes a datagram that arrived at `now`. An error may follow a delivery of its good samples.
@@ -75,17 +75,21 @@ impl Router {
         bytes: &[u8],
         scratch: &mut Scratch,
     ) -> (Option<Range<Micros>>, Result<(), Refused>) {
-        prefetch(self);
+        let is_netflow = netflow::Message::begins(bytes);
+        prefetch(&self.counters);
+        if is_netflow {
+            prefetch(&self.netflow)
+        } else {
+            prefetch(&self.sflow)
+        }
         self.now = self.now.max(now);
         scratch.samples.clear();
         scratch.flows.clear();
         scratch.flow_spans.clear();
         let (now, tunnels, counters, mut batch) =
             (self.now, &self.tunnels, &mut self.counters, Batch::default());
-        let result = if netflow::Message::begins(bytes) {
-            self.netflow
-                .get_or_insert_default()
-                .on_datagram(now, bytes, tunnels, scratch, counters, &mut batch)
+        let result = if is_netflow {
+            self.netflow.on_datagram(now, bytes, tunnels, scratch, counters, &mut batch)
         } else {
             self.sflow.on_datagram(now, bytes, tunnels, scratch, counters, &mut batch)
         };
@@ -105,7 +109,7 @@ impl Router {
     /// A flood that they do show is one either way.
     pub fn known_until(&self, now: Mono) -> Result<Mono, Abstention> {
         let now = self.now.max(micros(now));
-        let cache = self.describe_cache(now);
+        let cache = self.netflow.describe_cache(now);
         let major =
             MAJOR_SHARE * self.paces().map(|(_, pace)| pace.volume(now)).fold(volume(cache), f32::max);
         let mut known = Err(if cache.is_some() { Abstention::Slow } else { Abstention::NoSamples });
@@ -123,12 +127,7 @@ impl Router {
     }
 
     fn paces(&self) -> impl Iterator<Item = (Format, &Pace)> {
-        let netflow = self.netflow.iter().flat_map(|feed| feed.paces());
-        self.sflow.paces().map(|pace| (Format::Sflow, pace)).chain(netflow)
-    }
-
-    fn describe_cache(&self, now: Micros) -> Option<Description> {
-        self.netflow.as_ref()?.describe_cache(now)
+        self.sflow.paces().map(|pace| (Format::Sflow, pace)).chain(self.netflow.paces())
     }
 
     pub fn counters(&self) -> &Counters {
@@ -149,19 +148,18 @@ impl Router {
                     delay: Duration::from_micros(busiest.delay()),
                 }
             });
-        let cache = self.describe_cache(now);
+        let cache = self.netflow.describe_cache(now);
         at_once.filter(|_| volume(at_once) >= MAJOR_SHARE * volume(cache)).or(cache)
     }
 
     /// Its templates and sampling rates, which a router may take half an hour to repeat. `None` if it has none.
     pub fn save(&self) -> Option<Vec<u8>> {
-        self.netflow.as_ref()?.decoder.save()
+        self.netflow.decoder.save()
     }
 
     /// Takes back what [`Self::save`] gave, before the first datagram. An error changes nothing.
     pub fn restore(&mut self, saved: &[u8]) -> Result<(), Refused> {
-        let decoder = netflow::Decoder::restore(saved)?;
-        self.netflow.get_or_insert_default().decoder = decoder;
+        self.netflow.decoder = netflow::Decoder::restore(saved)?;
         Ok(())
     }
 }

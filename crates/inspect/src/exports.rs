@@ -57,7 +57,7 @@ impl<'a> Exports<'a> {
     fn on_sflow(&mut self, datagram: Result<Datagram, Refused>, tally: &mut Tally) {
         let count = |record| {
             let Record::Flow(flow) = record else { return };
-            let (rate, reading) = (u64::from(flow.rate), flow.reading);
+            let (rate, reading) = (u64::from(flow.origin.rate), flow.reading);
             tally.sums.unrated += u64::from(rate == 0);
             tally.add(&reading.sample, rate, rate * u64::from(reading.length), reading.is_readable);
         };

@@ -40,7 +40,7 @@ impl<'a> Packet<'a> {
     }
 
     #[inline(always)]
-    fn v4(bytes: &'a [u8]) -> Option<Self> {
+    pub fn v4(bytes: &'a [u8]) -> Option<Self> {
         let header: &[u8; 20] = bytes.first_chunk()?;
         let fragment = u16_at(header, 6)?;
         let payload = bytes.get(usize::from(header[0] & 0xf) * 4..).unwrap_or_default();
@@ -56,7 +56,7 @@ impl<'a> Packet<'a> {
     }
 
     #[inline(always)]
-    fn v6(bytes: &'a [u8]) -> Option<Self> {
+    pub fn v6(bytes: &'a [u8]) -> Option<Self> {
         let (header, mut rest) = bytes.split_first_chunk::<40>()?;
         let (mut protocol, mut is_fragment, mut is_first) = (header[6], false, true);
         while let (true, Some(&[next, size])) = (is_first, rest.first_chunk()) {

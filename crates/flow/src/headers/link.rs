@@ -4,7 +4,7 @@ use super::ip::{Packet, u16_at};
 
 const IPV4: u16 = 0x0800;
 const IPV6: u16 = 0x86dd;
-const ETHERNET_BYTES: usize = 14;
+
 /// Pseudowires inside pseudowires. Each is read in up to two ways, so this bounds the work.
 const MAX_NESTING: u8 = 2;
 
@@ -28,23 +28,9 @@ enum Found<'a> {
     Control,
 }
 
-/// The frame from its IP header on. `cut` bytes at its end were not kept.
-///
-/// It is empty if there is none, and `None` if the frame is the link's own. A plain slice comes back in
-/// registers, where a whole packet would make the common case go through memory.
-#[inline(always)]
+/// The frame from its IP header on: empty if there is none, and `None` if the frame is the link's own.
+/// `cut` bytes at its end were not kept.
 pub fn find_ip(link: Link, frame: &[u8], cut: usize) -> Option<&[u8]> {
-    if link == Link::Ethernet {
-        let tags = if u16_at(frame, 12) == Some(0x8100) { 4 } else { 0 };
-        if let Some([0x08, 0x00, 0x45, ..] | [0x86, 0xdd, 0x60..=0x6f, ..]) = frame.get(12 + tags..) {
-            return frame.get(ETHERNET_BYTES + tags..);
-        }
-    }
-    find_deeper(link, frame, cut)
-}
-
-#[inline(never)]
-fn find_deeper(link: Link, frame: &[u8], cut: usize) -> Option<&[u8]> {
     match walk(link, frame, cut, 0) {
         Some(Found::Ip(packet)) => Some(packet.bytes),
         // Some agents call a bare IP packet Ethernet.

@@ -8,7 +8,7 @@ mod tunnel;
 
 use floodwatch_model::sample::Sample;
 
-use self::ip::Packet;
+use self::ip::{Packet, u16_at};
 pub(crate) use self::ip::{TCP_FLAGS, fold, has_ports, mapped};
 pub use self::link::Link;
 use self::link::find_ip;
@@ -30,17 +30,47 @@ pub struct Reading {
     pub is_readable: bool,
 }
 
+impl Reading {
+    #[inline(always)]
+    pub(crate) fn new(sample: Sample, length: u32, is_whole: bool, is_readable: bool) -> Self {
+        let sample = Sample { weight: 1, length: length.min(u16::MAX.into()) as u16, ..sample };
+        Self { sample, length, is_whole, is_readable }
+    }
+}
+
 /// Reads the first bytes of a frame of `length`, from whose end `stripped` bytes of checksum were taken.
 #[inline(always)]
 pub fn read(link: Link, bytes: &[u8], length: u32, stripped: u32, tunnels: &TunnelEnds) -> Reading {
+    // The common frames of each family get their own copy of the steps, with all else out of line.
+    let tags = if u16_at(bytes, 12) == Some(0x8100) { 4 } else { 0 };
+    let reading =
+        match bytes.get(12 + tags..).and_then(<[u8]>::split_first_chunk).filter(|_| link == Link::Ethernet) {
+            Some(([0x08, 0x00], ip @ [0x45, ..])) => {
+                Packet::v4(ip).and_then(|packet| plain(packet, length, tunnels))
+            }
+            Some(([0x86, 0xdd], ip @ [0x60..=0x6f, ..])) => {
+                Packet::v6(ip).and_then(|packet| plain(packet, length, tunnels))
+            }
+            _ => None,
+        };
+    reading.unwrap_or_else(|| read_any(link, bytes, length, stripped, tunnels))
+}
+
+#[inline(always)]
+fn plain(packet: Packet, length: u32, tunnels: &TunnelEnds) -> Option<Reading> {
+    if length < packet.length || tunnels.carries(&packet) {
+        return None;
+    }
+    let (sample, is_whole) = packet.sample();
+    Some(Reading::new(sample, length, is_whole, sample.destination != 0))
+}
+
+#[inline(never)]
+fn read_any(link: Link, bytes: &[u8], length: u32, stripped: u32, tunnels: &TunnelEnds) -> Reading {
     let cut = (length.saturating_sub(stripped) as usize).saturating_sub(bytes.len());
     let found = find_ip(link, bytes, cut);
-    let reading = |sample, length: u32, is_whole, is_readable| {
-        let sample = Sample { weight: 1, length: length.min(u16::MAX.into()) as u16, ..sample };
-        Reading { sample, length, is_whole, is_readable }
-    };
     let Some(packet) = found.and_then(Packet::read) else {
-        return reading(Sample::default(), length, false, found.is_none());
+        return Reading::new(Sample::default(), length, false, found.is_none());
     };
     // Some agents give the length of what they kept.
     let length = if length < packet.length && packet.length <= MAX_IP_BYTES {
@@ -49,7 +79,7 @@ pub fn read(link: Link, bytes: &[u8], length: u32, stripped: u32, tunnels: &Tunn
         length
     };
     let (sample, is_whole) = tunnels.open(packet, cut).sample();
-    reading(sample, length, is_whole, sample.destination != 0)
+    Reading::new(sample, length, is_whole, sample.destination != 0)
 }
 
 /// The frame from its outermost IP header on, or nothing.

@@ -16,6 +16,15 @@ const IPV6: u8 = 41;
 const MPLS: u8 = 137;
 const ETHERNET: u8 = 143;
 
+const IS_TUNNEL: [bool; 256] = {
+    let (mut table, mut protocol) = ([false; 256], 0);
+    while protocol < table.len() {
+        table[protocol] = matches!(protocol as u8, IPV4 | IPV6 | Sample::GRE | MPLS | ETHERNET);
+        protocol += 1;
+    }
+    table
+};
+
 // UDP ports.
 const VXLAN: u16 = 4789;
 const LINUX_VXLAN: u16 = 8472;
@@ -76,7 +85,7 @@ impl TunnelEnds {
     }
 
     #[inline(always)]
-    fn carries(&self, packet: &Packet) -> bool {
+    pub(super) fn carries(&self, packet: &Packet) -> bool {
         self.joins(packet.source, packet.destination, packet.protocol, port_of(packet))
     }
 
@@ -100,8 +109,9 @@ fn port_of(packet: &Packet) -> u16 {
 
 #[inline(always)]
 fn is_tunnel(protocol: u8, port: u16) -> bool {
-    matches!(protocol, IPV4 | IPV6 | Sample::GRE | MPLS | ETHERNET)
-        | ((protocol == Sample::UDP) & matches!(port, VXLAN | LINUX_VXLAN | GENEVE | MPLS_IN_UDP))
+    // The tests that seldom hold come first, since a link's mix of TCP and UDP defeats branch prediction.
+    (matches!(port, VXLAN | LINUX_VXLAN | GENEVE | MPLS_IN_UDP) && protocol == Sample::UDP)
+        || IS_TUNNEL[usize::from(protocol)]
 }
 
 /// What a tunnel's packet carries.

@@ -17,7 +17,7 @@ use crate::batch::Batch;
 use crate::entrances::Entrances;
 use crate::headers::TunnelEnds;
 use crate::health::{Counters, Description, Format, Refused};
-use crate::prefetch::prefetch;
+
 use crate::scratch::Scratch;
 use crate::timing::{MAX_GAP, MILLISECOND, Micros, Pace, SECOND, seconds};
 
@@ -66,7 +66,6 @@ impl Feed {
         counters: &mut Counters,
         batch: &mut Batch,
     ) -> Result<(), Refused> {
-        prefetch(self);
         let message = Message::open(bytes)?;
         let stream = stream_of(&mut self.streams, now, message.domain)?;
         if stream.is_copy(&message) {

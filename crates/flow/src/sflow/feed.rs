@@ -3,9 +3,10 @@
 use floodwatch_model::sample::Sample;
 
 use super::ports::Ports;
+use super::run::{self, with_samples};
 use super::samplers::{DropTrail, Samplers};
 use super::stream::Streams;
-use super::wire::{Datagram, Record};
+use super::wire::{Datagram, Origin, PortCount, Record};
 use crate::batch::Batch;
 use crate::entrances::Entrances;
 use crate::headers::TunnelEnds;
@@ -50,48 +51,41 @@ impl Feed {
         };
         let sent = stream.uptime.sent(now, datagram.uptime_ms);
         let rate = stream.pace.weight().max(1.0);
+        let decoded = read_samples(&datagram, tunnels, scratch, batch, &mut |count| {
+            let sampled = self.samplers.packets_at(stream.id, count.port);
+            self.ports.get_or_insert_default().on_count(now, count, sampled, rate);
+        });
+        let (read, mut repeats, mut all_rated) = (scratch.samples.len(), 0, true);
         let mut trail = DropTrail { latest: stream.drops, only_grew: true };
-        scratch.takers.clear();
         scratch.samplers.clear();
-        let decoded = datagram.records(
-            tunnels,
-            #[inline(always)]
-            |record| match record {
-                Record::Flow(flow) => {
-                    batch.read += 1;
-                    batch.unreadable += u32::from(!flow.reading.is_readable);
-                    trail = DropTrail {
-                        latest: flow.drops,
-                        only_grew: trail.only_grew & (flow.drops >= trail.latest),
-                    };
-                    let taker = self.samplers.note(now, stream.id, &flow, &mut scratch.samplers);
-                    let is_egress = self.samplers.is_egress(taker, &flow);
-                    // Nothing says on which way a packet that turns round was sampled.
-                    let input = if flow.input == flow.output { 0 } else { flow.input };
-                    if self.entrances.counts(now, flow.sampler, input, is_egress, MAX_GAP) {
-                        scratch.samples.push(Sample { weight: flow.rate, ..flow.reading.sample });
-                        scratch.takers.push(taker);
-                    }
-                }
-                Record::Counters(count) => {
-                    let sampled = self.samplers.packets_at(stream.id, count.port);
-                    self.ports.get_or_insert_default().on_count(now, count, sampled, rate);
-                }
-            },
-        );
-        let (read, kept) = (batch.read as usize, scratch.samples.len());
-        if kept < read {
-            counters.seen_twice += (read - kept) as u64;
+        for run in &mut scratch.runs {
+            let Origin { sampler, input, output, rate } = run.origin;
+            trail = DropTrail {
+                latest: run.last.drops,
+                only_grew: trail.only_grew && run.first.drops >= trail.latest,
+            };
+            run.place = self.samplers.note(now, stream.id, run, &mut scratch.samplers);
+            // Nothing says on which way a packet that turns round was sampled.
+            run.is_repeat = input != output
+                && !self.entrances.counts(now, sampler, input, self.samplers.is_egress(run), MAX_GAP);
+            repeats += run.count * u32::from(run.is_repeat);
+            all_rated &= rate > 0;
         }
         // Each port notices a loss only at its own next sample, so the bound lingers. After an outage, a few
         // samples would stand for too much.
         let most_lost = 2.0 * lost.unwrap_or(0) as f32 * stream.pace.fill().max(read as f32);
         stream.missing =
             if now > stream.heard + MAX_GAP { 0.0 } else { (0.875 * stream.missing + most_lost).floor() };
-        let missed = self.samplers.weigh(now, stream, lost.map(|_| trail), scratch, counters);
+        let (missed, is_plain) = self.samplers.weigh(now, stream, lost.map(|_| trail), scratch, counters);
         stream.heard = now;
-        scratch.samples.retain(|sample| sample.weight > 0);
-        batch.unrated = (kept - scratch.samples.len()) as u32;
+        batch.read = read as u32;
+        if repeats > 0 || !all_rated || !is_plain {
+            let repeated = with_samples(&scratch.runs, &mut scratch.samples).filter(|(run, _)| run.is_repeat);
+            repeated.flat_map(|(_, samples)| samples).for_each(|sample| sample.weight = 0);
+            scratch.samples.retain(|sample| sample.weight > 0);
+            batch.unrated = batch.read - repeats - scratch.samples.len() as u32;
+            counters.seen_twice += u64::from(repeats);
+        }
 
         // Delivering nothing vouches for an idle link, which takes proof.
         let mut is_idle =
@@ -104,4 +98,28 @@ impl Feed {
         }
         decoded
     }
+}
+
+/// Puts the samples, at their stated rates, and their runs into `scratch`. Inlined, its loop runs out of registers.
+#[inline(never)]
+fn read_samples(
+    datagram: &Datagram,
+    tunnels: &TunnelEnds,
+    scratch: &mut Scratch,
+    batch: &mut Batch,
+    on_count: &mut dyn FnMut(PortCount),
+) -> Result<(), Refused> {
+    scratch.runs.clear();
+    datagram.records(
+        tunnels,
+        #[inline(always)]
+        |record| match record {
+            Record::Flow(flow) => {
+                batch.unreadable += u32::from(!flow.reading.is_readable);
+                scratch.samples.push(Sample { weight: flow.origin.rate, ..flow.reading.sample });
+                run::extend(&mut scratch.runs, flow.origin, flow.counts);
+            }
+            Record::Counters(count) => on_count(count),
+        },
+    )
 }

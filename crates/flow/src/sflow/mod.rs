@@ -2,6 +2,7 @@
 
 mod feed;
 mod ports;
+mod run;
 mod sampler;
 mod samplers;
 mod shortfall;
@@ -9,4 +10,5 @@ mod stream;
 mod wire;
 
 pub(crate) use self::feed::Feed;
-pub use self::wire::{Datagram, FlowSample, PortCount, Record};
+pub(crate) use self::run::Run;
+pub use self::wire::{Counts, Datagram, FlowSample, Origin, PortCount, Record};

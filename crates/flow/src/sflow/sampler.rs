@@ -4,25 +4,11 @@
 //! the router's limit, are added to those that came.
 
 use super::shortfall::{SLOWEST_COUNT, Shortfall, Tally};
-use super::wire::FlowSample;
+use super::wire::{Counts, Origin};
 use crate::timing::{Micros, SECOND, TICK, seconds};
 
 /// A higher rate needs the pool's word.
 const MAX_PLAIN_RATE: u32 = 1 << 17;
-
-#[derive(Clone, Copy, Default)]
-pub struct Counts {
-    pub sequence: u32,
-    pub pool: u32,
-    pub drops: u32,
-}
-
-impl Counts {
-    #[inline(always)]
-    pub fn of(flow: &FlowSample) -> Self {
-        Self { sequence: flow.sequence, pool: flow.pool, drops: flow.drops }
-    }
-}
 
 /// How a datagram's samples from one sampler are weighed.
 #[derive(Clone, Copy, Default)]
@@ -78,9 +64,9 @@ pub struct Context<'a> {
 }
 
 impl Sampler {
-    pub fn new(now: Micros, key: (u32, u32), first: &FlowSample) -> Self {
-        let settled = Counts { sequence: first.sequence.wrapping_sub(1), ..Counts::of(first) };
-        let (homes, shortfall) = ([first.input, first.output], Shortfall::new(now));
+    pub fn new(now: Micros, key: (u32, u32), origin: Origin, first: Counts) -> Self {
+        let settled = Counts { sequence: first.sequence.wrapping_sub(1), ..first };
+        let (homes, shortfall) = ([origin.input, origin.output], Shortfall::new(now));
         Self { key, homes, settled, heard: now, shortfall, ..Self::default() }
     }
 

@@ -3,9 +3,10 @@
 use foldhash::HashMap;
 use smallvec::SmallVec;
 
-use super::sampler::{Context, Counts, Sampler, growth};
+use super::run::{Run, with_samples};
+use super::sampler::{Context, Sampler, growth};
 use super::stream::Stream;
-use super::wire::FlowSample;
+use super::wire::Origin;
 use crate::health::Counters;
 use crate::scratch::Scratch;
 use crate::timing::{MAX_GAP, Micros, SECOND};
@@ -15,7 +16,7 @@ const MAX_SAMPLERS: usize = 2048;
 /// When there is no room, a sampler that has been silent this long makes way.
 const MEMORY: Micros = 10 * SECOND;
 /// Stands for a sampler that is not followed.
-pub const UNFOLLOWED: u16 = u16::MAX;
+const UNFOLLOWED: u16 = u16::MAX;
 
 #[derive(Default)]
 pub struct Samplers {
@@ -34,28 +35,26 @@ pub struct DropTrail {
 }
 
 impl Samplers {
-    /// Notes a sample of the present datagram, and gives its sampler's place.
-    #[inline(always)]
-    pub fn note(&mut self, now: Micros, stream: u32, flow: &FlowSample, seen: &mut Vec<u16>) -> u16 {
-        let key = (stream, flow.sampler);
+    /// Notes a run of the present datagram, and gives its sampler's place.
+    #[inline]
+    pub fn note(&mut self, now: Micros, stream: u32, run: &Run, seen: &mut Vec<u16>) -> u16 {
+        let (key, Origin { rate, input, output, .. }) = ((stream, run.origin.sampler), run.origin);
         if self.all.get(usize::from(self.recent)).is_none_or(|sampler| sampler.key != key) {
-            self.recent = self.find(now, key, *flow);
+            self.recent = self.find(now, key, run);
         }
         if let Some(sampler) = self.all.get_mut(usize::from(self.recent)) {
             if sampler.count == 0 {
                 seen.push(self.recent);
                 sampler.stated = 0;
             }
-            sampler.count += 1;
-            (sampler.stated, sampler.newest) = (sampler.stated.max(flow.rate), Counts::of(flow));
-            let is_on_path = |home| u32::from((home == flow.input) | (home == flow.output));
-            sampler.homes = sampler.homes.map(|home| home * is_on_path(home));
+            sampler.count += run.count;
+            (sampler.stated, sampler.newest) = (sampler.stated.max(rate), run.last);
+            sampler.homes = sampler.homes.map(|home| if home == input || home == output { home } else { 0 });
         }
         self.recent
     }
 
-    #[inline(never)]
-    fn find(&mut self, now: Micros, key: (u32, u32), flow: FlowSample) -> u16 {
+    fn find(&mut self, now: Micros, key: (u32, u32), run: &Run) -> u16 {
         if let Some(&place) = self.places.get(&key) {
             return place;
         }
@@ -63,19 +62,19 @@ impl Samplers {
             return UNFOLLOWED;
         }
         let place = self.all.len() as u16;
-        self.all.push(Sampler::new(now, key, &flow));
+        self.all.push(Sampler::new(now, key, run.origin, run.first));
         self.places.insert(key, place);
         place
     }
 
-    /// Whether the sampler took this packet on its way out.
-    #[inline(always)]
-    pub fn is_egress(&self, place: u16, flow: &FlowSample) -> bool {
-        let is_lag_member =
-            |sampler: &Sampler| sampler.homes == [flow.output, 0] || sampler.homes == [0, flow.output];
-        flow.sampler != flow.input
-            && ![0, flow.input].contains(&flow.output)
-            && (flow.sampler == flow.output || self.all.get(usize::from(place)).is_some_and(is_lag_member))
+    /// Whether the run's packets were sampled on their way out.
+    #[inline]
+    pub fn is_egress(&self, run: &Run) -> bool {
+        let Origin { sampler, input, output, .. } = run.origin;
+        let is_lag_member = |it: &Sampler| it.homes == [output, 0] || it.homes == [0, output];
+        sampler != input
+            && output != 0
+            && (sampler == output || self.all.get(usize::from(run.place)).is_some_and(is_lag_member))
     }
 
     /// The packets that a port's samples have stood for, if it takes any.
@@ -84,7 +83,8 @@ impl Samplers {
     }
 
     /// Turns the stated rates of the datagram's samples into weights, of zero where there is no credible rate.
-    /// Gives how many samples went missing with them. `trail` is `None` for a datagram that was overtaken.
+    /// Gives how many samples went missing with them, and whether every stated rate stands.
+    /// `trail` is `None` for a datagram that was overtaken.
     #[inline]
     pub fn weigh(
         &mut self,
@@ -93,7 +93,7 @@ impl Samplers {
         trail: Option<DropTrail>,
         scratch: &mut Scratch,
         counters: &mut Counters,
-    ) -> f32 {
+    ) -> (f32, bool) {
         match trail {
             Some(trail) => self.settle(now, stream, trail, &scratch.samplers, counters),
             None => scratch.samplers.iter().for_each(|&place| self.all[usize::from(place)].settle_late()),
@@ -108,15 +108,16 @@ impl Samplers {
             is_plain &= weight.rate.is_none() && weight.factor == 1.0;
         }
         if !is_plain {
-            for (sample, &place) in scratch.samples.iter_mut().zip(&scratch.takers) {
-                let Some(Sampler { weight, .. }) = self.all.get(usize::from(place)) else { continue };
-                sample.weight = (weight.rate.unwrap_or(sample.weight) as f32 * weight.factor + 0.5) as u32;
+            for (run, samples) in with_samples(&scratch.runs, &mut scratch.samples) {
+                let Some(Sampler { weight, .. }) = self.all.get(usize::from(run.place)) else { continue };
+                let weight = (weight.rate.unwrap_or(run.origin.rate) as f32 * weight.factor + 0.5) as u32;
+                samples.iter_mut().for_each(|sample| sample.weight = weight);
             }
         }
         if self.all.len() == MAX_SAMPLERS && now > self.swept + MEMORY {
             self.sweep(now);
         }
-        missed
+        (missed, is_plain)
     }
 
     #[inline]

@@ -20,23 +20,35 @@ const DECODED_IPV6: u32 = 4;
 /// The format of an output port that is really a reason for discarding the packet.
 const DISCARDED: u32 = 1;
 
-/// One sampled packet, with the running counts of the port that took it.
+/// One sampled packet.
 #[derive(Clone, Copy, Debug)]
 pub struct FlowSample {
     pub reading: Reading,
-    /// One in this many, by the agent's word.
-    pub rate: u32,
+    pub origin: Origin,
+    pub counts: Counts,
+}
+
+/// Who took a sample, and how. Samples in a row mostly share it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Origin {
     /// The port's number, with its kind in the top byte unless it is an interface.
     pub sampler: u32,
+    /// One in this many, by the agent's word.
+    pub rate: u32,
+    /// The interfaces by which the packet came and left. Zero unless that is a single, known one.
+    pub input: u32,
+    pub output: u32,
+}
+
+/// A sampler's running counts.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counts {
     /// Samples that it has made.
     pub sequence: u32,
     /// Packets that could have been sampled.
     pub pool: u32,
     /// Samples that the router had no room for.
     pub drops: u32,
-    /// The interfaces by which the packet came and left. Zero unless that is a single, known one.
-    pub input: u32,
-    pub output: u32,
 }
 
 /// A port's own count of the packets that it has received. It wraps.
@@ -153,7 +165,11 @@ fn flow_sample(mut xdr: Xdr, is_expanded: bool, tunnels: &TunnelEnds) -> Option<
     }
     reading.sample.flags |= Sample::DISCARDED * u8::from(out_format == DISCARDED);
     let [input, output] = [input * u32::from(in_format == 0), output * u32::from(out_format == 0)];
-    Some(FlowSample { reading, rate, sampler, sequence, pool, drops, input, output })
+    Some(FlowSample {
+        reading,
+        origin: Origin { sampler, rate, input, output },
+        counts: Counts { sequence, pool, drops },
+    })
 }
 
 /// Takes from the agent's own decoding what the raw header lacks.
@@ -179,8 +195,7 @@ fn filled_in(mut reading: Reading, mut xdr: Xdr, records: u32, tunnels: &TunnelE
             }
         }
     }
-    (reading.sample.weight, reading.sample.length) = (1, reading.length.min(u16::MAX.into()) as u16);
-    Some(reading)
+    Some(Reading::new(reading.sample, reading.length, reading.is_whole, reading.is_readable))
 }
 
 fn decoded_packet(format: u32, mut record: Xdr, tunnels: &TunnelEnds) -> Option<Sample> {
@@ -216,8 +231,11 @@ fn counter_sample(mut xdr: Xdr, is_expanded: bool) -> Option<Option<PortCount>> 
 
 #[inline]
 fn link(header_protocol: u32) -> Link {
+    if header_protocol == 1 {
+        return Link::Ethernet;
+    }
+    std::hint::cold_path();
     match header_protocol {
-        1 => Link::Ethernet,
         7 | 14 => Link::Ppp,
         11 | 12 => Link::Ip,
         13 => Link::Mpls,
@@ -246,7 +264,7 @@ impl Xdr<'_> {
     fn tagged(&mut self) -> Option<(u32, Self)> {
         let [format, length] = self.words()?;
         let data = self.0.get(..length as usize)?;
-        self.0 = self.0.get(data.len().next_multiple_of(4)..).unwrap_or_default();
+        self.0 = &self.0[((data.len() + 3) & !3).min(self.0.len())..];
         Some((format, Self(data)))
     }
 }

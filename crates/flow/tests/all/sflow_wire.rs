@@ -42,7 +42,8 @@ fn mixed(sub_agent: u32, sequence: u32) -> Vec<u8> {
 #[test]
 fn each_sample_has_its_own_rate_and_fate() {
     let (flows, result) = decode(&mixed(0, 1));
-    let read: Vec<_> = flows.iter().map(|flow| (flow.rate, flow.reading.sample.flags, flow.output)).collect();
+    let read: Vec<_> =
+        flows.iter().map(|flow| (flow.origin.rate, flow.reading.sample.flags, flow.origin.output)).collect();
     assert_eq!(
         (read, result),
         (vec![(10, Sample::SYN, 8), (4096, Sample::SYN | Sample::DISCARDED, 0)], Ok(()))
