@@ -111,6 +111,25 @@ fn bears_the_slips_of_agents_and_capture_tools() {
     assert_eq!(summary(&fixture("mirror-pcapng-odd-option.pcapng"), Packets).syn, 1);
 }
 
+/// Recorded from softflowd 1.1.0 and pmacct 1.7.7, sampling UDP at one in 10. The sums are tshark's, times 10.
+#[test]
+fn agrees_with_tshark_on_real_exporters() {
+    for (name, [packets, bytes]) in [
+        ("softflowd-netflow5", [2170, 1650790]),
+        ("softflowd-netflow9", [2190, 1628150]),
+        ("softflowd-ipfix", [1060, 800360]),
+        ("pmacct-netflow5", [1750, 1092410]),
+        ("pmacct-netflow9", [280, 215320]),
+        ("pmacct-ipfix", [340, 315490]),
+    ] {
+        assert_eq!(
+            totals(&fixture(&format!("{name}.pcap")), Flows),
+            [packets, bytes, 0, packets, 0],
+            "{name}"
+        );
+    }
+}
+
 #[test]
 fn counts_the_length_on_the_wire_for_each_link_type() {
     let before = |zeros: usize, after: usize| [vec![0; zeros], vec![8, 0], vec![0; after]].concat();

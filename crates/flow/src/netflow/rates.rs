@@ -65,7 +65,7 @@ impl Rates {
         let asked =
             [self.revision, values[Field::Sampler], values[Field::Input] * u64::from(self.by_interface)];
         match found.0 {
-            Some((known, rate)) if known == asked => rate,
+            Some(([revision, sampler, input], rate)) if (revision, sampler, input) == asked.into() => rate,
             _ => found.0.insert((asked, self.search(template, asked[1], asked[2]))).1,
         }
     }

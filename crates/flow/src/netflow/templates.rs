@@ -22,7 +22,9 @@ pub type Key = (Domain, u16);
 pub struct Templates {
     /// Sorted, each with its place in `known`.
     index: SmallVec<[(Key, u16); 4]>,
-    known: Vec<Known>,
+    /// A router that sends packet sections has one for them and one for options, and few records in a datagram
+    /// to share the cost of a cache miss.
+    known: SmallVec<[Known; 2]>,
     swept: Micros,
 }
 
@@ -87,7 +89,8 @@ impl Templates {
         let bytes = whole[..whole.len() - set.len()].into();
         self.index.insert(self.search(key).unwrap_or_else(|place| place), (key, self.known.len() as u16));
         let known = Known { key, template, bytes, used: now, unsampled_from, rate: Found::default() };
-        Ok(&self.known.push_mut(known).template)
+        self.known.push(known);
+        Ok(&self.known[self.known.len() - 1].template)
     }
 
     fn remove(&mut self, key: Key) -> Option<Known> {
