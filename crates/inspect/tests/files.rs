@@ -54,13 +54,13 @@ fn pcap(link: u32, frames: &[Vec<u8>]) -> Vec<u8> {
         .collect()
 }
 
-/// Two interfaces with different link types.
+/// Two interfaces with different link types, and the old and the new form of a packet.
 fn pcapng() -> Vec<u8> {
     let block = |kind, body: &[u8]| {
         [&little(&[kind, 12 + body.len() as u32]), body, &little(&[12 + body.len() as u32])].concat()
     };
-    let packet = |interface, frame: &[u8]| {
-        block(6, &[&little(&[interface, 0, 0, 56, frame.len() as u32]), &frame[..56]].concat())
+    let packet = |kind, interface, frame: &[u8]| {
+        block(kind, &[&little(&[interface, 0, 0, 56, frame.len() as u32]), &frame[..56]].concat())
     };
     let ip = udp(&[0; 972]);
     let head = [
@@ -68,7 +68,7 @@ fn pcapng() -> Vec<u8> {
         block(1, &little(&[RAW, 0])),
         block(1, &little(&[1, 0])),
     ];
-    [head.concat(), packet(0, &ip), packet(1, &[&[2; 12][..], &[8, 0], &ip].concat())].concat()
+    [head.concat(), packet(6, 0, &ip), packet(2, 1, &[&[2; 12][..], &[8, 0], &ip].concat())].concat()
 }
 
 /// IPFIX: a rate of 100, a template, and a flow of three packets, each in its own datagram.
