@@ -7,19 +7,21 @@ use std::time::Duration;
 
 use floodwatch_model::link::{AXES, Alarm, Axis};
 use floodwatch_model::time::Mono;
-use wide::f32x8;
+use wide::{CmpGt, f32x8};
 
 use crate::baseline::{Limits, all_of};
 
 /// The length of a lesson, and so how long a link with no baseline abstains.
 pub const WARM_UP: Duration = Duration::from_secs(3);
-/// A limit moves by at most this part in a second: 2.4% a minute. That is ten times a daily curve's
+/// A limit moves by at most this part in a second: 1.2% a minute. That is five times a daily curve's
 /// speed, and too slow for a ramp.
-const SPEED: f32 = 4e-4;
-/// Below this part of normal, traffic is an outage and teaches nothing, or its return would be a flood.
+const SPEED: f32 = 2e-4;
+/// Below this part of normal, traffic may be an outage, whose return must not look like a flood.
 const OUTAGE: f32 = 0.5;
-/// But an outage that lasts is the new normal, so it is followed this much slower.
-const OUTAGE_SPEED: f32 = SPEED / 10.0;
+/// From this part of the way to its limit, it may be a flood that has yet to reach the rest of the cell.
+const SUSPECT: f32 = 0.7;
+/// But either is the new normal if it lasts, so it is followed as fast as a daily curve moves.
+const WARY_SPEED: f32 = SPEED / 5.0;
 /// A first normal is taken to be this many standard errors above what was seen.
 const DOUBT: f32 = 1.0;
 
@@ -134,7 +136,8 @@ impl Learner {
 
 fn follow(limits: &Limits, lesson: &Sum) -> f32x8 {
     let (normal, seen) = (limits.normal_pps, lesson.pps());
-    let speed = if all_of(seen) < OUTAGE * all_of(normal) { OUTAGE_SPEED } else { SPEED };
+    let is_suspect = (seen - normal).cmp_gt((limits.over(1.0, all_of(seen)) - normal) * SUSPECT).any();
+    let speed = if is_suspect || all_of(seen) < OUTAGE * all_of(normal) { WARY_SPEED } else { SPEED };
     let step = limits.step(speed * lesson.seconds);
     seen.min(normal + step).max(normal - step)
 }

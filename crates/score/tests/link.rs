@@ -196,6 +196,14 @@ fn the_daily_curve_is_followed_and_a_ramp_is_not() {
 }
 
 #[test]
+fn a_flood_that_raises_no_alarm_takes_hours_to_learn() {
+    let mut bench = Bench::warm(100.0, 100);
+    assert!(bench.play(3 * 3_600_000, MIMIC)[10..].iter().all(|&it| it));
+    bench.play(3 * 3_600_000, MIMIC);
+    assert!(bench.is_calm());
+}
+
+#[test]
 fn a_link_that_returns_from_an_outage_is_calm() {
     let mut bench = Bench::warm(100.0, 100);
     bench.play(2 * 3_600_000, (0.05, 0.0));

@@ -119,7 +119,7 @@ fn floods(bare: &Case, hour_s: f64) -> Vec<Story> {
         format!("expect = 'eventually'; at_s = 1; for_s = inf; stages = 10; stage_s = {}", hour_s * 0.6);
     let patient = bare.clone().lasting(hour_s * 6.0).liars("suppress").flood("syn", 4.0, tenths);
     let patient = story("syn of 5x: a tenth of the cell every 36 minutes", patient, f64::MAX, slowest);
-    [("udp", 0.5), ("syn", 4.0), ("mimic", 2.0)].into_iter().flat_map(stories).chain([patient]).collect()
+    [("udp", 1.0), ("syn", 4.0), ("mimic", 2.5)].into_iter().flat_map(stories).chain([patient]).collect()
 }
 
 fn advice(bare: &Case) -> Vec<Story> {
