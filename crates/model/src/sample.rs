@@ -13,7 +13,7 @@ pub struct Sample {
     pub source: u32,
     /// How many packets this one stands for, those that the router dropped included.
     pub weight: u32,
-    /// The length on the wire.
+    /// The IP packet's length in a plain Ethernet frame, so the same at every router. Else that on the wire.
     pub length: u16,
     /// Zero where the packet has no ports, or they were cut off.
     pub source_port: u16,

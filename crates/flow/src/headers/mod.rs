@@ -22,7 +22,7 @@ const MAX_IP_BYTES: u32 = 9216;
 pub struct Reading {
     /// With a weight of 1.
     pub sample: Sample,
-    /// The length on the wire, which the sample's own field may be too narrow for.
+    /// The length on the wire, with whatever tags, labels and tunnels the sample's own leaves out.
     pub length: u32,
     /// Whether the ports and the TCP flags were all there, or the packet has none.
     pub is_whole: bool,
@@ -31,11 +31,29 @@ pub struct Reading {
 }
 
 impl Reading {
+    /// `ip_length` is zero if unknown.
     #[inline(always)]
-    pub(crate) fn new(sample: Sample, length: u32, is_whole: bool, is_readable: bool) -> Self {
-        let sample = Sample { weight: 1, length: length.min(u16::MAX.into()) as u16, ..sample };
-        Self { sample, length, is_whole, is_readable }
+    pub(crate) fn new(
+        sample: Sample,
+        length: u32,
+        ip_length: u32,
+        is_whole: bool,
+        is_readable: bool,
+    ) -> Self {
+        // No header may claim more than its frame, and one that is yet to be segmented claims nothing.
+        let plain = if (1..=length).contains(&ip_length) {
+            framed(ip_length.into())
+        } else {
+            length.min(u16::MAX.into()) as u16
+        };
+        Self { sample: Sample { weight: 1, length: plain, ..sample }, length, is_whole, is_readable }
     }
+}
+
+/// An IP packet's length in a plain Ethernet frame, which is the same at every router whatever its tags and labels.
+#[inline(always)]
+pub(crate) fn framed(ip_length: u64) -> u16 {
+    ip_length.saturating_add(18).clamp(64, u16::MAX.into()) as u16
 }
 
 /// Reads the first bytes of a frame of `length`, from whose end `stripped` bytes of checksum were taken.
@@ -62,7 +80,7 @@ fn plain(packet: Packet, length: u32, tunnels: &TunnelEnds) -> Option<Reading> {
         return None;
     }
     let (sample, is_whole) = packet.sample();
-    Some(Reading::new(sample, length, is_whole, sample.destination != 0))
+    Some(Reading::new(sample, length, packet.length, is_whole, sample.destination != 0))
 }
 
 #[inline(never)]
@@ -70,7 +88,7 @@ fn read_any(link: Link, bytes: &[u8], length: u32, stripped: u32, tunnels: &Tunn
     let cut = (length.saturating_sub(stripped) as usize).saturating_sub(bytes.len());
     let found = find_ip(link, bytes, cut);
     let Some(packet) = found.and_then(Packet::read) else {
-        return Reading::new(Sample::default(), length, false, found.is_none());
+        return Reading::new(Sample::default(), length, 0, false, found.is_none());
     };
     // Some agents give the length of what they kept.
     let length = if length < packet.length && packet.length <= MAX_IP_BYTES {
@@ -78,8 +96,9 @@ fn read_any(link: Link, bytes: &[u8], length: u32, stripped: u32, tunnels: &Tunn
     } else {
         length
     };
-    let (sample, is_whole) = tunnels.open(packet, cut).sample();
-    Reading::new(sample, length, is_whole, sample.destination != 0)
+    let packet = tunnels.open(packet, cut);
+    let (sample, is_whole) = packet.sample();
+    Reading::new(sample, length, packet.length, is_whole, sample.destination != 0)
 }
 
 /// The frame from its outermost IP header on, or nothing.

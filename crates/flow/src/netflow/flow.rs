@@ -3,10 +3,8 @@
 use floodwatch_model::sample::Sample;
 
 use super::fields::{Field, Fields, Values};
-use crate::headers::{self, Link, TCP_FLAGS, TunnelEnds, fold, has_ports, mapped};
+use crate::headers::{self, Link, TCP_FLAGS, TunnelEnds, fold, framed, has_ports, mapped};
 
-/// An Ethernet header and checksum, which a flow's octets leave out and a sample's length includes.
-const FRAMING_BYTES: u64 = 18;
 const LARGEST_PACKET: u64 = 1500;
 /// The top two bits of a forwarding status (RFC 7270).
 const DROPPED: u64 = 2;
@@ -111,7 +109,7 @@ impl Flow {
             destination,
             source: fold(source),
             weight: 0,
-            length: mean.saturating_add(FRAMING_BYTES * u64::from(octets > 0)).min(u16::MAX.into()) as u16,
+            length: if octets > 0 { framed(mean) } else { mean.min(u16::MAX.into()) as u16 },
             source_port,
             destination_port,
             protocol,

@@ -184,18 +184,19 @@ fn filled_in(mut reading: Reading, mut xdr: Xdr, records: u32, tunnels: &TunnelE
         }
         let [length] = record.words()?;
         if reading.length == 0 {
-            reading.length = length;
+            reading = Reading::new(reading.sample, length, 0, false, reading.is_readable);
         }
         if format != DECODED_ETHERNET && !is_tunnel {
             let decoded = decoded_packet(format, record, tunnels)?;
-            if [0, decoded.destination].contains(&reading.sample.destination) {
-                let flags = decoded.flags | reading.sample.flags;
-                (reading.sample, reading.is_readable) =
-                    (Sample { flags, ..decoded }, decoded.destination != 0);
+            if reading.sample.destination == 0 {
+                reading = Reading::new(decoded, reading.length, length, false, decoded.destination != 0);
+            } else if reading.sample.destination == decoded.destination {
+                let Sample { flags, length, weight, .. } = reading.sample;
+                reading.sample = Sample { flags: flags | decoded.flags, length, weight, ..decoded };
             }
         }
     }
-    Some(Reading::new(reading.sample, reading.length, reading.is_whole, reading.is_readable))
+    Some(reading)
 }
 
 fn decoded_packet(format: u32, mut record: Xdr, tunnels: &TunnelEnds) -> Option<Sample> {

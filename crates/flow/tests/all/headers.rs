@@ -59,6 +59,20 @@ fn finds_a_syn_behind_tags_labels_and_pseudowires() {
 }
 
 #[test]
+fn one_packet_has_one_length_however_it_is_carried() {
+    for (payload, length) in [(0, 64), (1000, 1046)] {
+        let ip = udp("192.0.2.1", VICTIM, [53, 53], &vec![7; payload]);
+        let tunnelled = own_tunnels(&ip).into_iter().map(|packet| (Link::Ip, packet));
+        for ((link, frame), checksum) in
+            encapsulations(&ip).into_iter().chain(tunnelled).zip([0, 4].into_iter().cycle())
+        {
+            let reading = headers::read(link, &frame, frame.len() as u32 + checksum, checksum, &own_ends());
+            assert_eq!(reading.sample.length, length, "{frame:02x?}");
+        }
+    }
+}
+
+#[test]
 fn a_sender_cannot_pass_its_packet_off_as_a_pseudowire() {
     // Read as Ethernet, this source address is the type of IPv4 and the start of its header.
     let decoy = udp("8.0.69.0", VICTIM, [53, 53], &[0x11; 60]);

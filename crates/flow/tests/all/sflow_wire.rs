@@ -62,7 +62,7 @@ fn a_decoded_record_fills_in_for_a_header_cut_anywhere() {
         assert_eq!(reading_of(&[&raw_syn(kept), &decoded_syn()]).sample, whole, "cut at {kept}");
         assert_eq!(reading_of(&[&decoded_syn(), &raw_syn(kept)]).sample, whole, "cut at {kept}");
     }
-    assert_eq!(reading_of(&[&decoded_syn()]).sample, Sample { length: 40, ..whole });
+    assert_eq!(reading_of(&[&decoded_syn()]).sample, whole);
 
     let ip = udp("2001:db8::1", "2001:db8:7::9", [123, 6343], &[]);
     let decoded = tagged(4, &[&words(&[48, 17]), &ip[8..40], &words(&[123, 6343, 0, 0])]);
