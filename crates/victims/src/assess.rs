@@ -147,6 +147,7 @@ impl Assessor<'_> {
             window,
             strands: strands.iter().filter(|strand| team.has(strand.router.vantage)).map(cut).collect(),
             liars: self.tolerance.liars(team.roster),
+            part: team.here as f32 / team.roster as f32,
             is_pooled: team.guard.is_none(),
             weight: self.weight,
             doubt: self.doubt,
@@ -197,7 +198,7 @@ impl Assessor<'_> {
                     self.unripe_ms
                         .set([self.unripe_ms.get(), case.unripe_ms(&table)].into_iter().flatten().min());
                 }
-                if is_spread && case.is_promising(&table, team.here as f32 / team.roster as f32 / 2.0) {
+                if is_spread && case.is_promising(&table, view.part / 2.0) {
                     first_ms[window] = table
                         .rows
                         .iter()

@@ -41,7 +41,7 @@ impl Care {
             Request => (common, 4.0, 3.5, 1000, 7.0),
             Ack => (common, 2.0, 8.0, 64, 32.0),
             Quic => (bulk, 16.0, 4.0, 1500, 24.0),
-            Bulk | Download => (bulk, 16.0, 4.0, 1500, 256.0),
+            Bulk | Download => (bulk, 16.0, 4.0, 1500, 96.0),
         };
         Self {
             thinning: thinning.map(|(up_to, factor)| (up_to * fineness, factor)),

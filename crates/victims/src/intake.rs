@@ -115,11 +115,11 @@ impl Intake {
         self.places.get(&key.digest(self.seed)).map(|&place| place as usize)
     }
 
-    /// Whether a block around the key is under attack.
-    pub fn is_covered(&self, place: usize) -> bool {
-        let (watch, is_attacked) =
-            (&self.watches[place], |key| self.place(key).is_some_and(|at| self.watches[at].is_attacked));
-        watch.key.blocks(watch.owner.length).any(is_attacked)
+    /// Whether a carpet that is being seen has the key among its parts.
+    pub fn is_covered(&self, key: Key, owner: Match) -> bool {
+        let mut carpets =
+            key.blocks(owner.length).filter_map(|block| self.watches[self.place(block)?].carpet);
+        carpets.any(|carpet| carpet.contains(key))
     }
 
     pub fn is_warm(&self) -> bool {
@@ -278,8 +278,7 @@ impl Intake {
     fn pick(&mut self, now: Millis, key: Key, owner: Option<Match>) -> Option<usize> {
         let owner = owner.or_else(|| self.prefixes.find(key.first())).filter(|owner| !owner.is_exempt)?;
         // The hosts of a large carpet would fill the table.
-        let is_attacked = |block| self.place(block).is_some_and(|place| self.watches[place].is_attacked);
-        if self.watches.len() >= WATCHES_SHARED / 2 && key.blocks(owner.length).any(is_attacked) {
+        if self.is_covered(key, owner) {
             return None;
         }
         self.watch(now, key, owner)
@@ -376,7 +375,7 @@ impl Intake {
             let Some(watch) = self.watches.get(self.turn).filter(|watch| now >= watch.next_fold) else {
                 continue;
             };
-            let is_frozen = watch.is_attacked || self.is_covered(self.turn);
+            let is_frozen = watch.is_attacked || self.is_covered(watch.key, watch.owner);
             let is_busy = |class: Class| 8.0 * watch.drain(class) * self.usual_share(watch.key, class) >= 0.5;
             let is_idle = now >= watch.open_until.max(watch.picked + IDLE_MS)
                 && !watch.has_largest()

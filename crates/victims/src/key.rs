@@ -57,6 +57,10 @@ impl Key {
         self.first() | u128::MAX.checked_shr(self.length.into()).unwrap_or(0)
     }
 
+    pub fn contains(self, other: Self) -> bool {
+        other.length >= self.length && Self::new(other.first(), self.length) == self
+    }
+
     pub fn length(self) -> u8 {
         self.length
     }

@@ -3,7 +3,8 @@
 //! The budget decides how many pages are written. News goes first, and is repeated quickly in case it is lost;
 //! the rest is refreshed in turn. Within each of those, routers take turns, so decoys crowd out no victim.
 
-use floodwatch_model::claim::{Claim, Run, Table, Writer};
+use floodwatch_judge::victims::rule::unexplained;
+use floodwatch_model::claim::{Claim, Group, Run, Table, WINDOWS_MS, Writer};
 use floodwatch_model::names::VantageId;
 use rustc_hash::FxHashMap;
 
@@ -152,19 +153,16 @@ fn aged(claim: &Claim, by: u64) -> Claim {
 
 /// Leaves something out of a claim that is longer than a page: first the weakest table.
 fn shorten(claim: &mut Claim) -> bool {
-    let unexplained = |table: &Table| {
-        let each =
-            table.rows.iter().map(|row| (row.samples as f32 - row.normal - row.explained).clamp(0.0, 16.0));
-        each.sum::<f32>() as u32
-    };
+    // All senders must keep the same windows. The two in the middle serve most floods.
+    const KEPT: [u8; WINDOWS_MS.len()] = [0, 2, 3, 1];
+    let is_hostile = |table: &Table| table.rows.iter().any(|row| unexplained(row) > 0.0);
     let tables = claim.parts.iter().enumerate().flat_map(|(place, part)| {
-        part.tables
-            .iter()
-            .enumerate()
-            .map(move |(at, table)| (unexplained(table), std::cmp::Reverse(table.window), place, at))
+        part.tables.iter().enumerate().map(move |(at, table)| {
+            (is_hostile(table), part.group != Group::Cell, KEPT[usize::from(table.window)], place, at)
+        })
     });
     if tables.clone().count() > 1
-        && let Some((_, _, place, at)) = tables.min()
+        && let Some((.., place, at)) = tables.min()
     {
         claim.parts[place].tables.remove(at);
         return true;

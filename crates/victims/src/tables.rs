@@ -19,6 +19,11 @@ const SOURCES: usize = 32;
 const HOSTS: usize = 96;
 /// Voice, games and queries are often of one length. They are longer than the least frame, and shorter than this.
 const SMALL_TALK: std::ops::Range<u16> = 72..300;
+/// Among this many of a router's samples, one that repeats a source and port explains this many.
+const PAIRS: usize = 512;
+const REPEAT: f32 = 32.0;
+/// The acknowledgements of a download at 250 Mbit/s.
+const CONNECTION_PPS: f32 = 10e3;
 /// A size is taken from the shortest window with this many samples, which makes it good to 6%.
 const SIZE_SAMPLES: usize = 256;
 
@@ -64,6 +69,8 @@ pub struct View<'a> {
     pub window: usize,
     pub strands: Vec<Strand<'a>>,
     pub liars: usize,
+    /// The share of the group that this tracker has.
+    pub part: f32,
     /// Whether the pooled normals belong to the group.
     pub is_pooled: bool,
     /// The median router's sampling weight.
@@ -109,7 +116,7 @@ impl View<'_> {
                         shapes.extend(size.map(Shape::Spray));
                         shapes.extend(self.commonest(Udp, |entry| entry.source_port).map(Shape::OnePort));
                     }
-                    shapes.push(Shape::Surge);
+                    shapes.push(if class == Other { Shape::Only(Other) } else { Shape::Surge });
                 }
                 Download => {}
             }
@@ -189,9 +196,11 @@ impl View<'_> {
 
     fn row(&self, strand: &Strand, sieve: &Sieve) -> Row {
         let (mut samples, mut packets, mut bits, mut explained, mut normal) = (0, 0.0, 0.0, 0.0, 0.0);
+        let mut chance = 0.0;
         for entry in strand.entries {
             if sieve.passes(entry) {
                 samples += 1;
+                chance += 1.0 / entry.weight;
                 packets += entry.weight;
                 bits += entry.weight * 8.0 * f32::from(entry.length);
             } else {
@@ -214,7 +223,8 @@ impl View<'_> {
         Row {
             vantage: strand.router.vantage,
             samples,
-            normal: normal / weight,
+            // A drowning router raises its weights. Its calm samples from before were taken at the old ones.
+            normal: normal * if samples == 0 { 1.0 / weight } else { chance / samples as f32 },
             explained: explained / weight,
             packets: packets * above,
             bits: bits * above,
@@ -234,13 +244,17 @@ impl View<'_> {
             shaped.extend(strand.entries.iter().filter(|entry| sieve.passes(entry)));
 
             self.describe(row, &shaped);
+            if Demand::of(table.shape).is_connected {
+                row.explained = row.explained.max(connections(row, &shaped));
+            }
         }
         share_out(&mut rows.iter_mut().map(|row| &mut row.sources).collect::<Vec<_>>());
         shorten(rows, |row| &mut row.sources, SOURCES, self.liars);
         if !self.watch.key.is_host() {
-            share_out(&mut rows.iter_mut().map(|row| &mut row.hosts).collect::<Vec<_>>());
-            rows.iter_mut().for_each(|row| row.spread = row.hosts.len() as u32);
-            shorten(rows, |row| &mut row.hosts, HOSTS, self.liars);
+            let mut distinct: Vec<_> = rows.iter().map(|row| row.hosts.clone()).collect();
+            share_out(&mut distinct.iter_mut().collect::<Vec<_>>());
+            rows.iter_mut().zip(distinct).for_each(|(row, distinct)| row.spread = distinct.len() as u32);
+            shorten(rows, |row| &mut row.hosts, (HOSTS as f32 * self.part.max(0.3)) as usize, self.liars);
         }
     }
 
@@ -249,7 +263,8 @@ impl View<'_> {
         let strays = strays(row.samples as f32, row.normal) as usize;
         let (early, mut late) = (shaped[shaped.len() - 1 - strays], shaped[strays]);
         if !self.watch.key.is_host() {
-            row.hosts = shaped.iter().map(|entry| entry.host).collect();
+            // Only the first few are sent. Steps of a large prime spread those over the window.
+            row.hosts = (0..shaped.len()).map(|at| shaped[at * 1_000_003 % shaped.len()].host).collect();
             // A carpet that has narrowed to a few hosts is over.
             let mut distinct = Vec::new();
             let wanted = (shaped.len() / 32).min(8);
@@ -280,13 +295,16 @@ impl View<'_> {
     pub fn is_sized(&self) -> bool {
         let each = self.strands.iter().map(|strand| strand.entries.len() as f32);
         trimmed(each, self.liars.min(self.strands.len() / 3))
-            >= if self.window < 2 { SIZE_SAMPLES } else { SIZE_SAMPLES / 16 } as f32
+            >= if self.window < 2 { SIZE_SAMPLES } else { SIZE_SAMPLES / 6 } as f32
     }
 
     /// Each router's rise in the classes that have risen. The flood began at most `first_ms` ago.
     pub fn sizes(&self, first_ms: u16) -> Vec<(VantageId, Size)> {
         let has_risen = |class: Class| self.watch.risen >> class as u32 & 1 == 1;
-        let seconds = (f32::from(first_ms) / 1e3).clamp(self.seconds() / 4.0, self.seconds());
+        // Few samples date the start too loosely to divide by, and a size that is too large would stay as the peak.
+        let samples: usize = self.strands.iter().map(|strand| strand.entries.len()).sum();
+        let slack = 1.0 + 3.0 / (samples as f32).sqrt();
+        let seconds = (f32::from(first_ms) / 1e3 * slack).clamp(self.seconds() / 4.0, self.seconds());
         // A router that exports in lumps delivers at once what passed over a second.
         let inside =
             |entry: &Entry| (seconds * 1e3 - entry.age(self.now) as f32) / f32::from(entry.span_ms.max(1));
@@ -309,6 +327,24 @@ impl View<'_> {
     }
 }
 
+/// How many of the samples open connections explain, judging by how often a source and port come back.
+///
+/// Floods draw a new port for each packet, or else send each pair far faster than a connection runs.
+fn connections(row: &Row, shaped: &[&Entry]) -> f32 {
+    let mut pairs: Vec<_> =
+        shaped.iter().take(PAIRS).map(|entry| (entry.source, entry.source_port)).collect();
+    pairs.sort_unstable();
+    let each = pairs.chunk_by(|a, b| a == b).map(|same| same.len() * (same.len() - 1) / 2);
+    let (taken, repeats) = (pairs.len() as f32, each.sum::<usize>() as f32);
+    if repeats == 0.0 {
+        return 0.0;
+    }
+    // By the birthday problem.
+    let open = taken * (taken - 1.0) / 2.0 / repeats;
+    let pps = row.packets * 1e3 / f32::from(row.first_ms.max(1));
+    row.samples as f32 * (REPEAT * repeats / taken).min(open * CONNECTION_PPS / pps.max(1.0))
+}
+
 /// The classes that a shape draws on.
 fn classes(shape: Shape) -> &'static [Class] {
     match shape {
@@ -316,7 +352,7 @@ fn classes(shape: Shape) -> &'static [Class] {
         Shape::Amplified => &[Amplified, Tail],
         Shape::Fragments => &[Head, Tail],
         Shape::Spray(_) | Shape::OnePort(_) => &[Udp],
-        Shape::Surge => &[Udp, Service, Other],
+        Shape::Surge => &[Udp, Service],
         Shape::Volume => &Class::ALL,
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use floodwatch_judge::victims::carpet::key_of;
-use floodwatch_model::claim::{Claim, LONGEST_MS, Part, WINDOWS_MS};
+use floodwatch_model::claim::{Claim, LONGEST_MS, Part, Row, Table, WINDOWS_MS};
 use floodwatch_model::groups::Tolerance;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Delivery;
@@ -51,6 +51,8 @@ struct Rising {
     /// When a flood that lacks only time will have had it.
     ripe: Option<Millis>,
     claimed: Millis,
+    /// The victim that a judge last named.
+    open: Option<Key>,
 }
 
 /// Follows the routers of one cell at one sender, and puts their victims forward.
@@ -164,7 +166,7 @@ impl Tracker {
         let (now, watch) = (self.now, &self.intake.watches[place]);
         let is_open = now < watch.open_until;
         // The parts of a carpet are not named while it lasts, nor afterwards for what came with it.
-        if !is_open && self.intake.is_covered(place) {
+        if !is_open && self.intake.is_covered(watch.key, watch.owner) {
             self.intake.watches[place].clear(now, &mut self.intake.routers);
             return false;
         }
@@ -245,6 +247,17 @@ impl Tracker {
         let (key, was_attacked, is_open) = (watch.key, watch.is_attacked, now < watch.open_until);
         let confirmed =
             parts.iter().filter_map(|part| part.finding.as_ref()).filter(|finding| finding.is_confirmed);
+        // Where the group is spread, only the judges can name a carpet. Here it must still look like one.
+        let is_wide = |table: &Table| {
+            let sum = |figure: fn(&Row) -> u32| table.rows.iter().map(figure).sum::<u32>();
+            sum(|row| row.spread) >= (sum(|row| row.samples) / 2).clamp(4, 32)
+        };
+        let named = state.open.filter(|_| is_open && parts.iter().flat_map(|part| &part.tables).any(is_wide));
+        watch.carpet = confirmed
+            .clone()
+            .map(|finding| Key::of(finding.victim))
+            .chain(named)
+            .min_by_key(|it| it.length());
         let latest = confirmed.map(|finding| now.saturating_sub(finding.latest_ms.into())).max();
         // An attack that has ended may still be thought open. Its return must be repeated like any news.
 
@@ -305,6 +318,7 @@ impl Tracker {
         let watch = &mut self.intake.watches[place];
         watch.open_until = self.now + OPEN_MS;
         let state = self.rising.entry(key).or_default();
+        state.open = Some(Key::of(victim));
         if state.has_claim && !std::mem::replace(&mut watch.is_attacked, true) {
             self.on_attacked(place);
         }

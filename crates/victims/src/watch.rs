@@ -142,6 +142,8 @@ pub struct Watch {
     pub next_fold: Millis,
     /// When this tracker last saw a flood that it could confirm.
     pub flooded: Option<Millis>,
+    /// The carpet in it that is being seen.
+    pub carpet: Option<Key>,
 }
 
 impl Watch {
@@ -164,6 +166,7 @@ impl Watch {
             next_fold: now + u64::from(LONGEST_MS) + FOLD_MS / 2,
             open_until: 0,
             flooded: None,
+            carpet: None,
             is_attacked: false,
         }
     }
@@ -240,7 +243,7 @@ impl Watch {
 
     pub fn clear(&mut self, now: Millis, routers: &mut [Router]) {
         self.log.drain(..).for_each(|entry| routers[entry.router as usize].entries -= 1);
-        (self.learned, self.is_attacked) = (now, false);
+        (self.learned, self.is_attacked, self.carpet) = (now, false, None);
         self.calm();
     }
 

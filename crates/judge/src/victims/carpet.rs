@@ -1,14 +1,14 @@
 //! Names the prefix that a flood is spread over, if it is spread.
 //!
 //! Diverting a prefix moves all its hosts, so the name must be as narrow as the flood, and many flooded hosts
-//! are not a carpet. All of it is judged on distinct addresses, of which a flooded host is only one.
+//! are not a carpet.
 
 use std::net::{Ipv4Addr, Ipv6Addr};
 
 use floodwatch_model::claim::Table;
 use ipnet::IpNet;
 
-use super::trim::{share_out, trimmed};
+use super::trim::trimmed;
 
 /// Fewer addresses than this are hosts.
 const LEAST_BITS: u8 = 3;
@@ -44,16 +44,15 @@ pub fn key_of(victim: IpNet, listed: u8) -> IpNet {
 }
 
 pub(super) fn name(key: IpNet, table: &Table, loudest: usize) -> Option<IpNet> {
-    let mut hosts: Vec<_> = table.rows.iter().map(|row| row.hosts.clone()).collect();
-    share_out(&mut hosts.iter_mut().collect::<Vec<_>>());
     let count = |is_in: &dyn Fn(u16) -> bool| {
-        trimmed(hosts.iter().map(|hosts| hosts.iter().filter(|&&host| is_in(host)).count() as f32), loudest)
+        let each = table.rows.iter().map(|row| row.hosts.iter().filter(|&&host| is_in(host)).count() as f32);
+        trimmed(each, loudest)
     };
     let samples = trimmed(table.rows.iter().map(|row| row.samples as f32), loudest);
     let spread = trimmed(table.rows.iter().map(|row| row.spread as f32), loudest);
     let normal = table.normal + trimmed(table.rows.iter().map(|row| row.normal.max(0.0)), loudest);
-    // Calm traffic is spread too. This many of the listed addresses may be its.
-    let calm = count(&|_| true) * (normal / spread.max(1.0)).min(1.0) / 2.0;
+    // Calm traffic is spread too. This many of the listed destinations in each half may be its.
+    let calm = count(&|_| true) * (normal / samples.max(1.0)).min(1.0) / 2.0;
     let stands = |hosts: f32| hosts >= 2.0 + calm + 2.0 * calm.sqrt();
 
     let bits = if is_hashed(key) { 8 } else { 16 }.min(key.max_prefix_len() - key.prefix_len());

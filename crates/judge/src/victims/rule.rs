@@ -46,8 +46,7 @@ impl Case<'_> {
     /// Whether the table could be `share` of a flood. It ignores what other traffic explains: if only the
     /// senders whose samples happen to look hostile spoke up, their sum would look hostile too.
     pub fn is_promising(&self, table: &Table, share: f32) -> bool {
-        let limit = tiers::limit(table.shape, self.key, self.limits);
-        let limit = Size { pps: limit.pps * share, bps: limit.bps * share };
+        let limit = times(tiers::limit(table.shape, self.key, self.limits), share);
         self.rise(0, table) >= PROMISING_NATS
             && Timing::of(table, 0).is_some_and(|timing| timing.reaches(limit, table, 0))
     }
@@ -55,7 +54,7 @@ impl Case<'_> {
     /// Whether it is worth working out a table's times, sources and hosts.
     pub fn could_stand(&self, table: &Table) -> bool {
         let limit = tiers::limit(table.shape, IpNet::from(self.key.addr()), self.limits);
-        Timing { first: 0, last: 0, latest: 0 }.reaches(limit, table, 0) && self.stands(0, table).is_some()
+        Timing::default().reaches(limit, table, 0) && self.stands(0, table).is_some()
     }
 
     /// How much longer the traffic must last, if that may be all that it lacks to be confirmed.
@@ -64,8 +63,8 @@ impl Case<'_> {
         timing.last.saturating_add(BURST_MS + 1).checked_sub(timing.first).filter(|&wait| wait > 0)
     }
 
-    /// The samples that are left, if they are a rise that other traffic does not explain.
-    fn stands(&self, loudest: usize, table: &Table) -> Option<f32> {
+    /// The samples that are left and how many of them nothing explains, if that is enough, and a rise.
+    fn stands(&self, loudest: usize, table: &Table) -> Option<(f32, f32)> {
         let demand = Demand::of(table.shape);
         let samples = trimmed(table.rows.iter().map(|row| row.samples as f32), loudest);
         if self.limits.is_exempt || samples < demand.samples {
@@ -74,28 +73,27 @@ impl Case<'_> {
         let unexplained =
             excess(table.rows.iter().map(unexplained), loudest, self.liars, demand.most_explained());
         let nats = self.selection + if demand.is_certain { CERTAIN_NATS } else { NATS };
-        if unexplained - table.normal - table.explained < demand.samples - 0.5
-            || self.rise(loudest, table) < nats
-        {
-            return None;
-        }
-        Some(samples)
+        let unexplained = unexplained - table.normal - table.explained + 0.5;
+        (unexplained >= demand.samples && self.rise(loudest, table) >= nats).then_some((samples, unexplained))
     }
 
     fn weigh_without(&self, loudest: usize, table: &Table) -> Option<Finding> {
-        let (samples, demand) = (self.stands(loudest, table)?, Demand::of(table.shape));
+        let ((samples, unexplained), demand) = (self.stands(loudest, table)?, Demand::of(table.shape));
         let timing = Timing::of(table, loudest)
             .filter(|timing| timing.first > timing.last.saturating_add(BURST_MS))?;
         let is_host = self.key.prefix_len() == self.key.max_prefix_len();
         let victim = if is_host { self.key } else { carpet::name(self.key, table, loudest)? };
         let reaches = |limit| timing.reaches(limit, table, loudest);
-        if !reaches(tiers::limit(table.shape, victim, self.limits)) {
+        // Only its rate tells a service from a flood, so that must be beyond the noise of sampling.
+        let doubt = if tiers::is_service(table.shape) { 1.0 + 4.0 / samples.sqrt() } else { 1.0 };
+        if !reaches(times(tiers::limit(table.shape, victim, self.limits), doubt)) {
             return None;
         }
+        let is_large = reaches(tiers::ceiling(victim, self.limits));
+        let needed = if is_large { demand.samples } else { demand.samples_if_small };
         // Scans and tests come from a few sources. They stay far below the ceiling.
-        if sources(table, loudest) < demand.sources
-            && !(demand.is_certain && is_host && reaches(tiers::ceiling(victim, self.limits)))
-        {
+        let needs_sources = !(demand.is_certain && is_host && is_large);
+        if unexplained < needed || needs_sources && sources(table, loudest) < demand.sources {
             return None;
         }
         let (vectors, source_ports) = vectors(table, loudest)?;
@@ -106,7 +104,7 @@ impl Case<'_> {
             source_ports,
             first_ms: timing.first,
             latest_ms: timing.latest,
-            hold_ms: hold_ms(samples * 1e3 / f32::from(timing.first - timing.last), demand.samples),
+            hold_ms: hold_ms(samples * 1e3 / f32::from(timing.first - timing.last), needed),
         })
     }
 
@@ -142,10 +140,13 @@ pub fn strays(samples: f32, normal: f32) -> f32 {
 }
 
 /// A flood's ages, as in a [`Row`], that the loudest routers cannot stretch.
+#[derive(Default)]
 struct Timing {
     first: u16,
     last: u16,
     latest: u16,
+    /// `first`, with the time that the skipped samples took.
+    lasted: u16,
 }
 
 impl Timing {
@@ -168,8 +169,12 @@ impl Timing {
             });
             found.map(|row| row.0.unsigned_abs() as u16)
         };
+        let first = rank(|row| -i32::from(row.first_ms))?;
+        let counted = samples + loudest as f32 * most as f32;
+        let lasted = (f32::from(first) * counted / (counted - skipped).max(1.0)) as u32;
         Some(Self {
-            first: rank(|row| -i32::from(row.first_ms))?,
+            first,
+            lasted: lasted.min(WINDOWS_MS[usize::from(table.window)]) as u16,
             last: rank(|row| row.last_ms.into())?,
             latest: rank(|row| row.latest_ms.into()).filter(|&latest| latest <= RECENT_MS)?,
         })
@@ -177,12 +182,15 @@ impl Timing {
 
     /// What has lasted under a second needs a higher rate, by the root of how short it is.
     fn reaches(&self, limit: Size, table: &Table, loudest: usize) -> bool {
-        let window = WINDOWS_MS[usize::from(table.window)];
-        let seconds = u32::from(self.first).clamp(BURST_MS.into(), window) as f32 / 1e3;
+        let seconds = f32::from(self.lasted.max(BURST_MS)) / 1e3;
         let seconds = seconds.max(seconds.sqrt());
         trimmed(table.rows.iter().map(|row| row.packets.max(0.0)), loudest) >= limit.pps * seconds
             || trimmed(table.rows.iter().map(|row| row.bits.max(0.0)), loudest) >= limit.bps * seconds
     }
+}
+
+fn times(size: Size, factor: f32) -> Size {
+    Size { pps: size.pps * factor, bps: size.bps * factor }
 }
 
 fn sources(table: &Table, loudest: usize) -> f32 {
@@ -193,10 +201,22 @@ fn sources(table: &Table, loudest: usize) -> f32 {
 
 /// None for later fragments that follow no amplifier's answer.
 fn vectors(table: &Table, loudest: usize) -> Option<(Vec<Vector>, Vec<u16>)> {
-    let shown = |place: usize| table.rows.iter().filter(|row| row.reflectors >> place & 1 == 1).count();
+    let among = |reflectors: u32| {
+        trimmed(
+            table.rows.iter().filter(|row| row.reflectors & reflectors != 0).map(|row| row.samples as f32),
+            loudest,
+        )
+    };
+    let least = if table.shape == Shape::Amplified {
+        among(u32::MAX) / 16.0
+    } else {
+        trimmed(table.rows.iter().map(|row| row.samples as f32), loudest) / 2.0
+    };
     // Filters are built from these ports, so a liar must not be able to add one.
-    let (source_ports, vectors): (Vec<_>, Vec<_>) =
-        (0..REFLECTORS.len()).filter(|&place| shown(place) > loudest).map(|place| REFLECTORS[place]).unzip();
+    let (source_ports, vectors): (Vec<_>, Vec<_>) = (0..REFLECTORS.len())
+        .filter(|&place| among(1 << place) > least)
+        .map(|place| REFLECTORS[place])
+        .unzip();
     match table.shape {
         Shape::Amplified if table.rows.iter().all(|row| row.reflectors == 0) => None,
         Shape::OnePort(port) => Some((vec![Vector::Reflection], vec![port])),
@@ -217,7 +237,12 @@ pub fn combine(found: &mut Option<Finding>, other: Finding) {
         }
         join(&mut found.vectors, &other.vectors);
         join(&mut found.source_ports, &other.source_ports);
-        found.first_ms = found.first_ms.max(other.first_ms);
+        // Both are then said of the same packets.
+        if found.vectors.contains(&Vector::Reflection) {
+            found.vectors.retain(|&vector| vector != Vector::Udp);
+        }
+        // A longer window has more calm traffic to mistake for the start.
+        found.first_ms = found.first_ms.min(other.first_ms);
         found.latest_ms = found.latest_ms.min(other.latest_ms);
         found.hold_ms = found.hold_ms.min(other.hold_ms);
     }

@@ -6,7 +6,7 @@
 
 use floodwatch_model::attack::Vector;
 use floodwatch_model::claim::Class::{self, *};
-use floodwatch_model::claim::{Shape, Size};
+use floodwatch_model::claim::{FULL_SEGMENT, Shape, Size};
 use floodwatch_model::groups::Limits;
 use ipnet::IpNet;
 
@@ -25,6 +25,10 @@ pub struct Demand {
     pub is_certain: bool,
     /// How many samples other traffic must leave unexplained.
     pub samples: f32,
+    /// How many if it is under the ceiling, where small services are and where there is time to wait.
+    pub samples_if_small: f32,
+    /// Whether it could be the traffic of open connections, whose ports come back again and again.
+    pub is_connected: bool,
     pub sources: f32,
     /// How many samples of the shape are explained by one of these classes that is not of the shape.
     pub kin: &'static [(Class, f32)],
@@ -32,8 +36,18 @@ pub struct Demand {
 
 impl Demand {
     pub fn of(shape: Shape) -> Self {
-        let certain = |samples, sources, kin| Self { is_certain: true, samples, sources, kin };
-        let likely = |samples, sources, kin| Self { is_certain: false, samples, sources, kin };
+        let likely = |samples, sources, kin| Self {
+            is_certain: false,
+            samples,
+            samples_if_small: samples,
+            is_connected: false,
+            sources,
+            kin,
+        };
+        let certain = |samples, sources, kin| Self { is_certain: true, ..likely(samples, sources, kin) };
+        // It takes some 200 samples to see that a few thousand connections repeat.
+        let connected =
+            |samples, kin| Self { samples_if_small: 192.0, is_connected: true, ..likely(samples, 16.0, kin) };
         match shape {
             // A connection has one handshake, and at least one request or answer.
             Shape::Only(Syn | SynAck | Rst | OddFlags) => {
@@ -42,10 +56,18 @@ impl Demand {
             // A few per cent of a resolver's answers are large. A tunnel's fragments come in pairs.
             Shape::Amplified => certain(4.0, 4.0, &[(Service, 3.0), (Head, 3.0)]),
             Shape::Fragments => likely(12.0, 12.0, &[(Udp, 3.0), (Service, 3.0), (Amplified, 3.0)]),
-            // A video cache hears one request in fifty packets, and a sender pushes once in 64 KB.
-            Shape::Only(Ack | Bulk) => likely(500.0, 16.0, &[(Request, 200.0), (Download, 4.0)]),
+            // A video cache hears one request in fifty packets.
+            Shape::Only(Ack) => {
+                Self { samples_if_small: 512.0, ..connected(512.0, &[(Request, 200.0), (Download, 4.0)]) }
+            }
+            // An uploader pushes once in 64 KB, or more often.
+            Shape::Only(Bulk) => connected(128.0, &[(Request, 64.0), (Download, 4.0)]),
             // Clients' stacks differ in their options, so their acknowledgements differ in length.
-            Shape::OneSize(Ack, _) => likely(48.0, 16.0, &[(Ack, 8.0), (Request, 16.0), (Download, 4.0)]),
+            Shape::OneSize(Ack, _) => connected(64.0, &[(Ack, 8.0), (Request, 16.0), (Download, 4.0)]),
+            // One program's requests can all be alike, but they seldom fill a segment.
+            Shape::OneSize(Request, ..FULL_SEGMENT) => {
+                connected(32.0, &[(Request, 4.0), (Bulk, 8.0), (Ack, 0.25)])
+            }
             Shape::OneSize(Request, _) => likely(10.0, 8.0, &[(Request, 4.0), (Bulk, 8.0), (Ack, 0.25)]),
             // Most of what a VPN carries can be of full size.
             Shape::OneSize(..) => likely(40.0, 16.0, &[(Udp, 8.0), (Service, 8.0), (Other, 8.0)]),
@@ -53,8 +75,10 @@ impl Demand {
             // Half of a game's players can be consoles, which all use one port.
             Shape::OnePort(_) => likely(20.0, 16.0, &[(Udp, 4.0), (Download, 1.0), (Quic, 1.0)]),
             Shape::Only(Quic) => likely(32.0, 16.0, &[(Download, 16.0)]),
+            Shape::Surge | Shape::Only(Other) => {
+                likely(32.0, 16.0, &[(Download, 1.0), (Quic, 1.0), (Request, 1.0)])
+            }
             Shape::Only(_) => likely(8.0, 8.0, &[]),
-            Shape::Surge => likely(16.0, 16.0, &[(Download, 1.0), (Quic, 1.0), (Request, 1.0)]),
             Shape::Volume => likely(16.0, 0.0, &[]),
         }
     }
@@ -71,14 +95,19 @@ impl Demand {
     }
 }
 
+/// Whether only a ceiling makes the shape an attack.
+pub fn is_service(shape: Shape) -> bool {
+    matches!(shape, Shape::Surge | Shape::Only(Quic | Other) | Shape::Volume)
+}
+
 /// The rate from which `shape` is an attack on `victim`.
 pub fn limit(shape: Shape, victim: IpNet, limits: &Limits) -> Size {
     match shape {
         Shape::Volume if victim.prefix_len() == victim.max_prefix_len() => {
             or(limits.ceiling_pps, limits.ceiling_bps, Size { pps: f32::INFINITY, bps: f32::INFINITY }, 1.0)
         }
-        Shape::Surge | Shape::Only(Quic) => ceiling(victim, limits),
         Shape::Volume => Size { pps: f32::INFINITY, bps: f32::INFINITY },
+        _ if is_service(shape) => ceiling(victim, limits),
         _ => floor(victim, limits),
     }
 }

@@ -8,7 +8,7 @@ mod shape;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-pub use self::shape::{CLASSES, Class, Shape};
+pub use self::shape::{CLASSES, Class, FULL_SEGMENT, Shape};
 use crate::attack::Vector;
 use crate::groups::Guard;
 use crate::names::VantageId;
@@ -133,7 +133,7 @@ pub struct Row {
     pub sources: Vec<u16>,
     /// For a block: how many addresses it hits that no other row counts.
     pub spread: u32,
-    /// Some of those, each as the 16 bits that follow the key.
+    /// The destinations of some of its samples, each as the 16 bits that follow the key.
     pub hosts: Vec<u16>,
 }
 

@@ -45,7 +45,7 @@ const LARGE_DNS: u16 = 1200;
 const LARGE_NTP: u16 = 300;
 /// IPv6, a VLAN tag and 40 bytes of options still fit.
 const BARE_ACK: u16 = 122;
-const FULL_SEGMENT: u16 = 1200;
+pub const FULL_SEGMENT: u16 = 1200;
 
 /// One more than each port's place in [`REFLECTORS`].
 static REFLECTOR_AT: [u8; 11_212] = {
@@ -134,7 +134,7 @@ pub enum Shape {
     Spray(u16),
     /// UDP from one port.
     OnePort(u16),
-    /// Anything but TCP, in the shape of a service. Only the ceiling limits it.
+    /// UDP in the shape of a service. Only the ceiling limits it.
     Surge,
     /// All traffic, against a ceiling that the operator has set.
     Volume,
