@@ -70,8 +70,15 @@ struct Stream {
 impl AttackFeed {
     /// Needs a Tokio runtime.
     pub fn new(client: &Client) -> Self {
+        Self::knowing(client, [])
+    }
+
+    /// For a reader that saw these verdicts before a restart, and must be told if the ledger has lost one.
+    pub fn knowing(client: &Client, seen: impl IntoIterator<Item = Seen>) -> Self {
+        let mut board = Board::default();
+        seen.into_iter().for_each(|seen| board.on_seen(seen));
         let (open, applied, streams, behind_since, patience, snapshot, told) = Default::default();
-        let (subscription, client) = (Subscription::new(client), client.clone());
+        let (subscription, client) = (Subscription::knowing(client, board), client.clone());
         let mut feed =
             Self { client, subscription, open, applied, streams, behind_since, patience, snapshot, told };
         feed.fetch_snapshot(Duration::ZERO);
@@ -219,7 +226,8 @@ impl AttackFeed {
     }
 }
 
-fn begun(began: Began) -> Attack {
+/// The attack as it is at its start.
+pub fn begun(began: Began) -> Attack {
     let Began {
         id,
         victim,

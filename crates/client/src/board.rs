@@ -133,6 +133,10 @@ impl Board {
         newer
     }
 
+    pub(crate) fn on_seen(&mut self, Seen { region, seq, epoch }: Seen) {
+        self.regions.entry(region).or_default().advance(Head { seq, epoch: Some(epoch), alarm_open: None });
+    }
+
     /// What every region reads at `now`, by name. Regions that the servers have dropped are left out.
     pub fn statuses(&self, now: Now) -> Vec<RegionStatus> {
         self.listed().map(|(name, region)| self.read(now, name, region)).collect()

@@ -14,13 +14,14 @@ mod feed;
 mod follower;
 mod http;
 mod lane;
+mod orders;
 mod restore;
 mod stream_clock;
 mod subscription;
 pub mod table;
 pub mod words;
 
-pub use attack_feed::{AttackFeed, AttackUpdate, OpenAttacks};
+pub use attack_feed::{AttackFeed, AttackUpdate, OpenAttacks, begun};
 pub use board::Board;
 pub use connector::connector;
 pub use error::Error;

@@ -17,7 +17,13 @@ use crate::time::UnixMs;
 /// A controller reports every second, so one that is silent for this long is down.
 pub const DOWN_AFTER: Duration = Duration::from_secs(5);
 
-/// A way to mitigate. Stored by its place in this list, so new ones go last.
+/// A controller's name goes into URLs and tables as it is.
+pub fn is_controller_name(name: &str) -> bool {
+    let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte));
+    is_plain && name.len() <= 64 && name.starts_with(|first: char| first.is_ascii_alphanumeric())
+}
+
+/// A way to mitigate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Action {

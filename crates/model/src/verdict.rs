@@ -130,6 +130,22 @@ pub enum FloodKind {
     Volume,
 }
 
+impl FloodKind {
+    /// The kind that sums up an attack's vectors.
+    pub fn of(victim: Option<IpNet>, vectors: &[Vector]) -> Option<Self> {
+        let is_spread =
+            victim.is_some_and(|net| net.prefix_len() <= if net.addr().is_ipv4() { 24 } else { 48 });
+        let kind = |&vector: &Vector| match vector {
+            _ if vector >= Vector::Reflection || vector == Vector::Fragment => (3, Self::Amplification),
+            Vector::Syn => (2, Self::Syn),
+            Vector::Udp if is_spread => (1, Self::Carpet),
+            Vector::Udp => (1, Self::Udp),
+            _ => (0, Self::Volume),
+        };
+        vectors.iter().map(kind).max().map(|(_, kind)| kind)
+    }
+}
+
 /// A distance in one vantage's deviations. Held in hundredths, so that records compare exactly.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,

@@ -7,7 +7,7 @@ use floodwatch_model::finding::Finding;
 use floodwatch_model::names::{CellName, RegionName};
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::view::{CellView, VantageState};
-use floodwatch_record::{Key, Revision};
+use floodwatch_record::{Given, Key, Revision};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Stamp;
@@ -64,6 +64,8 @@ pub(crate) enum Item {
     Relearn(CellName, bool),
     /// An operator's order, for the members to propose.
     Revision(Revision),
+    /// An operator's order to the controllers, for the members to propose.
+    Given(Given),
 }
 
 impl Message {

@@ -6,12 +6,14 @@ use floodwatch_model::names::ServerName;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::orders::Given;
 use crate::record::Record;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Entry {
     Verdict(Record),
     Revision(Revision),
+    Order(Given),
 }
 
 /// A configuration that is put in force. The file itself, which names keys, stays out of the log.

@@ -5,12 +5,14 @@
 
 mod entry;
 mod net_index;
+mod orders;
 mod record;
 mod region;
 mod state;
 mod targets;
 
 pub use entry::{BadBytes, Entry, Revision};
+pub use orders::{Given, Orders};
 pub use record::{Begin, Change, End, Key, Profile, Record, Summary, attack};
 pub use region::{Head, RegionState, Span};
 pub use state::State;

@@ -7,6 +7,7 @@ use floodwatch_model::names::RegionName;
 use serde::{Deserialize, Serialize};
 
 use crate::entry::{self, BadBytes, Entry, Revision};
+use crate::orders::Orders;
 use crate::region::{Core, RegionState};
 
 /// Equal logs give equal checkpoints, byte for byte.
@@ -14,6 +15,7 @@ use crate::region::{Core, RegionState};
 pub struct State {
     revision: Option<Revision>,
     regions: BTreeMap<RegionName, RegionState>,
+    orders: Orders,
 }
 
 /// A checkpoint is a list of these, so that a later release can add a kind and still read the old.
@@ -21,12 +23,14 @@ pub struct State {
 enum Part<C> {
     Region(RegionName, C),
     Revision(Revision),
+    Orders(Orders),
 }
 
 impl State {
     pub fn apply(&mut self, entry: &Entry) {
         match entry {
             Entry::Verdict(record) => self.regions.entry(record.region.clone()).or_default().apply(record),
+            Entry::Order(given) => self.orders.apply(given),
             Entry::Revision(revision) => {
                 if self.revision().is_none_or(|last| revision.number > last.number) {
                     self.revision = Some(revision.clone());
@@ -38,6 +42,10 @@ impl State {
     /// The configuration in force. None until one has been applied.
     pub fn revision(&self) -> Option<&Revision> {
         self.revision.as_ref()
+    }
+
+    pub fn orders(&self) -> &Orders {
+        &self.orders
     }
 
     /// An empty one if the region has no verdict.
@@ -53,7 +61,10 @@ impl State {
 
     pub fn checkpoint(&self) -> Vec<u8> {
         let regions = self.regions.iter().map(|(name, region)| Part::Region(name.clone(), &region.core));
-        entry::encode(&regions.chain(self.revision.clone().map(Part::Revision)).collect::<Vec<_>>())
+        let orders = (!self.orders.is_empty()).then(|| Part::Orders(self.orders.clone()));
+        entry::encode(
+            &regions.chain(self.revision.clone().map(Part::Revision)).chain(orders).collect::<Vec<_>>(),
+        )
     }
 
     /// No bytes are the state before the first entry.
@@ -64,6 +75,7 @@ impl State {
         for part in parts {
             match part {
                 Part::Region(name, core) => _ = state.regions.insert(name, core.into()),
+                Part::Orders(orders) => state.orders = orders,
                 Part::Revision(revision) => state.revision = Some(revision),
             }
         }

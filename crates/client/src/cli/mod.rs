@@ -4,7 +4,9 @@ mod admin;
 mod apply;
 mod attacks;
 mod cluster;
+mod diversions;
 mod history;
+mod orders;
 mod status;
 mod vantages;
 mod watch;
@@ -56,6 +58,8 @@ Examples:
     /// List the routers, and what their judges make of each
     #[command(after_help = "Example:\n  floodwatch vantages --config reader.toml --region r3 | grep -v calm")]
     Vantages(vantages::Args),
+    #[command(flatten)]
+    Orders(orders::Command),
     /// Tell a cell's vantages that their present traffic is normal (needs the admin token)
     #[command(after_help = "\
 Use it after a lasting, legitimate change, such as a rerouted link. A flood in progress is learned too.
@@ -98,6 +102,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
             Command::History(args) => history::run(args).await?,
             Command::Attacks(args) => attacks::run(args).await?,
             Command::Vantages(args) => vantages::run(args).await?,
+            Command::Orders(command) => orders::run(command).await?,
             Command::Relearn { cell, force, cluster } => {
                 admin::relearn(&cluster.client()?, &cell, force).await?
             }

@@ -126,6 +126,7 @@ impl Node {
     pub(super) fn propose(&mut self, now: Now) {
         self.review(now);
         let time = self.time(now);
+        let orders = self.owed_orders(time.best).into_iter().map(Entry::Order);
         let can_propose = self.log.is_voting() && self.quorum.is_in_touch(now.mono) && time.is_heard();
         let Some(members) = self.log.members().filter(|_| can_propose) else { return self.log.withdraw() };
         let others = members.voters.iter().filter(|&voter| *voter != self.me).collect();
@@ -141,7 +142,7 @@ impl Node {
         let verdicts = self.regions.iter().filter_map(verdict).map(Entry::Verdict);
         // The regions that do not fit have the next slot to themselves, since the others must wait a tick.
         let (mut entries, mut rank, mut room) = (Vec::new(), 0, MAX_BATCH);
-        for entry in revision.map(Entry::Revision).chain(verdicts) {
+        for entry in revision.map(Entry::Revision).chain(orders).chain(verdicts) {
             let bytes = Bytes::from(entry.encode());
             let Some(left) = room.checked_sub(bytes.len() + ENTRY_OVERHEAD) else { break };
             rank += entry.into_verdict().map_or(0, |record| record.began.len() as u32);

@@ -3,6 +3,7 @@
 mod keep;
 mod ledger;
 mod news;
+mod orders;
 mod reads;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -15,9 +16,10 @@ use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::time::{Mono, Now, TICK};
 use floodwatch_model::topology::{MAX_REGIONS, Topology};
-use floodwatch_record::{Revision, State};
+use floodwatch_record::{Given, Revision, State};
 
 use self::keep::Keeper;
+pub use self::orders::OrderError;
 use crate::action::Action;
 use crate::clock::{Clock, Time};
 use crate::message::{Body, Message};
@@ -63,6 +65,7 @@ pub struct Node {
     applied: Link,
     /// An operator's order, until the log holds it.
     wanted_revision: Option<Revision>,
+    wanted_orders: Vec<Given>,
     clock: Clock,
     quorum: Quorum,
     regions: BTreeMap<RegionName, Region>,
@@ -98,6 +101,7 @@ impl Node {
             state: State::default(),
             applied: Link::default(),
             wanted_revision: None,
+            wanted_orders: Vec::new(),
             clock: Clock::new(nonce),
             quorum: Quorum::default(),
             regions: BTreeMap::new(),

@@ -128,6 +128,7 @@ impl Node {
             Item::Relearn(cell, force) => {
                 self.actions.push_back(Action::Relearn { cell: cell.clone(), force: *force })
             }
+            Item::Given(given) => self.want_order(given.clone()),
             Item::Revision(revision) => {
                 if self.wanted_revision.as_ref().is_none_or(|wanted| wanted.number < revision.number) {
                     self.wanted_revision = Some(revision.clone());
@@ -179,6 +180,7 @@ impl Node {
         self.wanted_revision
             .take_if(|wanted| self.state.revision().is_some_and(|held| held.number >= wanted.number));
         repeats.extend(self.wanted_revision.clone().map(Item::Revision));
+        repeats.extend(self.owed_orders(time.best).into_iter().map(Item::Given));
         // Even with no items it carries the clocks.
         self.send_items(now, time, &self.servers(), news, Body::News);
         if !repeats.is_empty() {

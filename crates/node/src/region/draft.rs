@@ -3,11 +3,11 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use floodwatch_model::attack::{Basis, Flood, Rate, Vector};
+use floodwatch_model::attack::{Basis, Flood, Rate};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Epoch, LEASE, UnixMs};
 use floodwatch_model::verdict::{Evidence, FloodKind, Ruling};
-use floodwatch_record::{Begin, Change, End, Key, Profile, Record, RegionState, target_of};
+use floodwatch_record::{Begin, Change, End, Key, Profile, Record, RegionState};
 use ipnet::IpNet;
 
 use super::links::{self, Links};
@@ -199,7 +199,9 @@ impl<'a> Draft<'a> {
         let new = opening.clone().map(|begin| (begin.profile.peak.pps, begin.victim, &begin.profile));
         let largest = new.chain(largest).max_by_key(|&(pps, _, profile)| (!profile.vectors.is_empty(), pps));
         Evidence {
-            kind: cells.kind.or(largest.and_then(|(_, victim, profile)| kind_of(victim, &profile.vectors))),
+            kind: cells
+                .kind
+                .or(largest.and_then(|(_, victim, profile)| FloodKind::of(victim, &profile.vectors))),
             targets: self.state.targets_after(&self.ending, opening.filter_map(|begin| begin.victim)),
             pps: cells.pps.max(rate.pps),
             bps: cells.bps.max(rate.bps),
@@ -216,17 +218,4 @@ fn holds(wider: &Episode, inner: &Episode) -> bool {
         (wider, inner) => wider == inner,
     };
     is_inside && wider.touches(inner)
-}
-
-/// The coarser word that `evidence.kind` has for an attack's vectors.
-pub(super) fn kind_of(victim: Option<IpNet>, vectors: &[Vector]) -> Option<FloodKind> {
-    let is_spread = victim.is_some_and(|victim| victim == target_of(victim));
-    let kind = |&vector: &Vector| match vector {
-        _ if vector >= Vector::Reflection || vector == Vector::Fragment => (3, FloodKind::Amplification),
-        Vector::Syn => (2, FloodKind::Syn),
-        Vector::Udp if is_spread => (1, FloodKind::Carpet),
-        Vector::Udp => (1, FloodKind::Udp),
-        _ => (0, FloodKind::Volume),
-    };
-    vectors.iter().map(kind).max().map(|(_, kind)| kind)
 }

@@ -16,6 +16,7 @@ use floodwatch_model::finding::Finding;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::time::{LEASE, Mono, TICK, UnixMs};
+use floodwatch_model::verdict::FloodKind;
 use floodwatch_record::{Key, Record, RegionState};
 
 use self::draft::Draft;
@@ -311,7 +312,7 @@ impl Region {
 /// What the judges of a region's links must know of the ledger.
 pub(crate) fn links_alarm(state: &RegionState) -> Alarm {
     let open = state.key_of(None).map(|key| &state.open()[&key].profile.vectors);
-    open.map_or(Alarm::Closed, |vectors| Alarm::of(draft::kind_of(None, vectors)))
+    open.map_or(Alarm::Closed, |vectors| Alarm::of(FloodKind::of(None, vectors)))
 }
 
 /// At most how long a message from a member is on its way.

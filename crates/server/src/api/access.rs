@@ -13,7 +13,7 @@ use super::Api;
 use super::error::{Answer, Refusal};
 
 pub const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
-/// Only a revision needs a body. This leaves room for clients that send `{}` with every POST.
+/// Room for an order.
 const MAX_BODY_BYTES: u64 = 1024;
 
 /// Digests of the tokens. Comparing two `blake3::Hash` takes constant time, and hides the length too.
@@ -37,8 +37,13 @@ impl Tokens {
         };
         CorsLayer::new()
             .allow_origin(origins)
-            .allow_methods([Method::GET])
-            .allow_headers([header::AUTHORIZATION, header::CACHE_CONTROL, LAST_EVENT_ID])
+            .allow_methods([Method::GET, Method::POST])
+            .allow_headers([
+                header::AUTHORIZATION,
+                header::CACHE_CONTROL,
+                header::CONTENT_TYPE,
+                LAST_EVENT_ID,
+            ])
             .max_age(Duration::from_secs(3600))
     }
 }
@@ -75,7 +80,11 @@ pub async fn small_bodies(request: Request) -> Answer<Request> {
         Some(..=MAX_BODY_BYTES) => Ok(request),
         // Its handler reads the body, within a limit of its own, only after the token is checked.
         _ if request.uri().path() == super::apply::PATH => Ok(request),
-        _ => Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, "this request takes no body")),
+        _ if request.uri().path().starts_with(super::diversions::REPORTS) => Ok(request),
+        _ => Err(Refusal::new(
+            StatusCode::PAYLOAD_TOO_LARGE,
+            "this request takes a body of at most 1 KiB, of a stated length",
+        )),
     }
 }
 

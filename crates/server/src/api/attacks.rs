@@ -102,14 +102,14 @@ fn as_of(open: &OpenAttacks, stored: Attack) -> Answer<Attack> {
 
 impl Api {
     /// Behind no verdict that was shown before this call.
-    async fn open_attacks(&self, region: Option<RegionName>) -> Answer<OpenAttacks> {
+    pub(super) async fn open_attacks(&self, region: Option<RegionName>) -> Answer<OpenAttacks> {
         let feed = self.confirmed_read().await?;
         region.iter().try_for_each(|region| super::check_region(&feed, region))?;
         let open = self.call(move |node, _| node.open_attacks(region.as_ref())).await?;
         open.ok_or_else(|| Refusal::unavailable("this server holds no ledger yet: ask another"))
     }
 
-    async fn attack(&self, open: &OpenAttacks, id: &AttackId) -> Answer<Attack> {
+    pub(super) async fn attack(&self, open: &OpenAttacks, id: &AttackId) -> Answer<Attack> {
         if let Some(attack) = open.get(id) {
             return Ok(attack);
         }

@@ -4,9 +4,11 @@ mod access;
 mod admin;
 mod apply;
 mod attacks;
+mod diversions;
 mod error;
 mod metered;
 mod openapi;
+mod orders;
 mod page;
 mod regions;
 mod room;
@@ -24,7 +26,7 @@ use axum::extract::Request;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::{map_request, map_request_with_state, map_response};
 use axum::response::Response;
-use axum::routing::{get, post, put};
+use axum::routing::{delete, get, post, put};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::Now;
 use floodwatch_node::{Feed, Node};
@@ -33,6 +35,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::time::{sleep, timeout};
 
 use self::access::Tokens;
+use self::diversions::Controllers;
 use self::error::{Answer, Refusal};
 use crate::disk::Archive;
 use crate::driver::NodeHandle;
@@ -56,6 +59,7 @@ struct Api {
     tokens: Tokens,
     revisions: Arc<Revisions>,
     peers: Peers,
+    controllers: Controllers,
 }
 
 /// Serves for as long as the runtime that it returns lives.
@@ -73,7 +77,15 @@ pub fn start(
     let _inside = runtime.enter();
     let gate = Gate::bind(config.listen.api, serve::connection_limit()?, metrics.api_gate.clone())
         .with_context(|| format!("cannot serve the API on {}", config.listen.api))?;
-    let api = Api { node, archive, metrics, tokens: Tokens::new(config), revisions, peers };
+    let api = Api {
+        node,
+        archive,
+        metrics,
+        tokens: Tokens::new(config),
+        revisions,
+        peers,
+        controllers: Controllers::default(),
+    };
     runtime.spawn(serve::serve(gate, tls, router(Arc::new(api))));
     Ok(runtime)
 }
@@ -89,11 +101,16 @@ fn router(api: Arc<Api>) -> Router {
         .route("/v1/stream", get(stream::stream))
         .route("/v1/attacks", get(attacks::list))
         .route("/v1/vantages", get(vantages::list))
+        .route("/v1/diversions", get(diversions::list))
+        .route("/v1/orders", get(orders::list))
+        .route("/v1/controllers/{name}", put(diversions::report))
         .route("/metrics", get(state::metrics))
         .route_layer(map_request_with_state(api.clone(), access::readers));
     let administer = Router::new()
         .route("/v1/admin/cells/{cell}/relearn", post(admin::relearn))
         .route(apply::PATH, put(apply::apply))
+        .route("/v1/admin/orders", post(orders::give))
+        .route("/v1/admin/controllers/{name}", delete(diversions::forget))
         .route("/v1/admin/backup", post(admin::backup))
         .route_layer(map_request_with_state(api.clone(), access::administrators));
     Router::new()

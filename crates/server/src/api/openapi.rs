@@ -4,7 +4,7 @@ use axum::Json;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
-use super::{admin, apply, attacks, regions, state, stream, vantages};
+use super::{admin, apply, attacks, diversions, orders, regions, state, stream, vantages};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -18,6 +18,11 @@ use super::{admin, apply, attacks, regions, state, stream, vantages};
         attacks::list,
         attacks::one,
         vantages::list,
+        diversions::list,
+        diversions::report,
+        diversions::forget,
+        orders::list,
+        orders::give,
         state::cluster,
         state::metrics,
         state::healthz,

@@ -1,0 +1,127 @@
+//! `floodwatch diversions`.
+
+use std::io::{self, Write};
+
+use anyhow::{Result, ensure};
+use floodwatch_model::attack::AttackId;
+use floodwatch_model::mitigation::{
+    ControllerStatus, Diversion, DiversionPage, Order, OutputStatus, is_controller_name,
+};
+use floodwatch_model::time::UnixMs;
+use futures_util::future::join_all;
+use serde_json::Value;
+
+use super::{ClusterArgs, write_json_line};
+use crate::table::columns;
+use crate::words::{some_of, timestamp, word};
+
+#[derive(clap::Args)]
+#[group(id = "diversions")]
+pub struct Args {
+    /// All that was done and ordered for this attack
+    #[arg(long, value_name = "ID")]
+    attack: Option<AttackId>,
+    /// Also what has been withdrawn, and the orders that no longer stand
+    #[arg(long)]
+    past: bool,
+    /// First have the servers forget this retired controller (needs the admin token)
+    #[arg(long, value_name = "NAME")]
+    forget: Option<String>,
+    /// Print the API's answer
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let client = args.cluster.client()?;
+    if let Some(name) = &args.forget {
+        ensure!(is_controller_name(name), "{name:?} is no controller's name");
+        let asked = (0..client.servers().len()).map(|server| client.forget_controller(server, name));
+        join_all(asked).await.into_iter().collect::<Result<(), _>>()?;
+    }
+    let query = match args.attack {
+        Some(id) => format!("?attack={id}"),
+        None if args.past => "?past=true".into(),
+        None => String::new(),
+    };
+    let answer: Value = client.fetch(&format!("/v1/diversions{query}")).await?;
+    match args.json {
+        true => Ok(write_json_line(&mut io::stdout(), &answer)?),
+        false => Ok(write!(io::stdout(), "{}", render(&serde_json::from_value(answer)?))?),
+    }
+}
+
+pub(super) fn render(page: &DiversionPage) -> String {
+    let mut rows = page.diversions.iter().chain(&page.waiting).chain(&page.past).peekable();
+    let heading = ["PREFIX", "ACTION", "STATE", "SINCE", "CUSTOMER", "ATTACKS", "BY", "WHERE", "NOTE"];
+    let mut parts = vec![match rows.peek() {
+        Some(_) => columns(heading, rows.map(|diversion| row(diversion))),
+        None => "Nothing is diverted.\n".into(),
+    }];
+    parts.extend((!page.orders.is_empty()).then(|| orders(&page.orders)));
+    parts.push(match page.controllers.is_empty() {
+        true => "No controller has reported, so nothing acts on attacks or orders.\n".into(),
+        false => columns(
+            ["CONTROLLER", "STATE", "OUTPUT", "ROUTES", "RULES", "QUEUED", "TROUBLE"],
+            page.controllers.iter().flat_map(|controller| {
+                controller.outputs.iter().map(move |output| output_row(controller, output))
+            }),
+        ),
+    });
+    parts.join("\n")
+}
+
+pub(super) fn orders(orders: &[Order]) -> String {
+    let row = |order: &Order| {
+        let subject = order.attack.as_ref().map(ToString::to_string).or(order.prefix.map(|p| p.to_string()));
+        [
+            order.id.to_string(),
+            word(&order.kind),
+            subject.unwrap_or("everything".into()),
+            order.by.to_string(),
+            time(Some(order.given_ms)),
+            order.ended_by.map_or_else(|| time(order.expires_ms), |id| format!("order {id}")),
+            order.note.clone().unwrap_or_default(),
+        ]
+    };
+    columns(["ORDER", "KIND", "FOR", "BY", "GIVEN", "UNTIL", "NOTE"], orders.iter().map(row))
+}
+
+fn row(done: &Diversion) -> [String; 9] {
+    let withdrawn = done.withdrawn_ms.map(|at| format!("until {}", time(Some(at))));
+    let notes: Vec<_> = [done.rule.clone(), withdrawn, done.reason.clone()].into_iter().flatten().collect();
+    let attacks = some_of(done.attacks.iter().rev().map(ToString::to_string), done.attacks.len(), 2);
+    [
+        done.prefix.to_string(),
+        done.action.to_string(),
+        word(&done.state),
+        time(done.since_ms),
+        done.customer.as_deref().unwrap_or("-").into(),
+        if done.attacks.is_empty() { "-".into() } else { attacks },
+        done.by.as_deref().unwrap_or("policy").into(),
+        done.output
+            .as_ref()
+            .map_or(done.controller.to_string(), |output| format!("{}/{output}", done.controller)),
+        notes.join("; "),
+    ]
+}
+
+fn output_row(controller: &ControllerStatus, output: &OutputStatus) -> [String; 7] {
+    let share = |used, most| if most == 0 { "-".into() } else { format!("{used}/{most}") };
+    let troubles: Vec<_> = [&controller.trouble, &output.error].into_iter().flatten().cloned().collect();
+    [
+        controller.name.to_string(),
+        if controller.up { "up".into() } else { format!("DOWN since {}", time(Some(controller.heard_ms))) },
+        format!("{} ({})", output.name, output.kind),
+        share(output.routes, output.max_routes),
+        share(output.rules, output.max_rules),
+        output.queued.to_string(),
+        troubles.join("; "),
+    ]
+}
+
+fn time(at: Option<UnixMs>) -> String {
+    at.map_or("-".into(), |at| format!("{:.0}", timestamp(at)))
+}

@@ -1,0 +1,166 @@
+//! The commands that give an order to the controllers.
+
+use std::io::{self, Write};
+use std::net::IpAddr;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use floodwatch_model::attack::AttackId;
+use floodwatch_model::mitigation::{Diversion, DiversionPage, NewOrder, Order, OrderKind};
+use ipnet::IpNet;
+use tokio::time::sleep;
+
+use super::admin::in_turn;
+use super::{ClusterArgs, diversions, write_json_line};
+use crate::Client;
+
+/// Controllers read the orders four times a second, and report soon after.
+const OBEYED_WITHIN: Duration = Duration::from_millis(1_200);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Order every controller to divert a prefix (needs the admin token)
+    #[command(after_help = "\
+It exits 0 once the order is durable, and shows what the controllers have done.
+
+Examples:
+  floodwatch divert --config admin.toml 203.0.113.0/24 --for 2h --note 'ticket 4711'
+  floodwatch divert --config admin.toml 203.0.113.77 --blackhole")]
+    Divert {
+        /// A prefix or an address
+        #[arg(value_parser = prefix)]
+        prefix: IpNet,
+        /// Discard its traffic instead
+        #[arg(long)]
+        blackhole: bool,
+        /// Such as 90s, 30m, 2h or 7d [default: until it is released]
+        #[arg(long = "for", value_name = "TIME", value_parser = seconds)]
+        for_s: Option<u32>,
+        #[command(flatten)]
+        giver: Giver,
+    },
+    /// Order every controller to withdraw a prefix's routes and rules (needs the admin token)
+    #[command(after_help = "\
+A later attack on the prefix is mitigated as usual. So is one that is still open when the order expires.
+
+Examples:
+  floodwatch release --config admin.toml 203.0.113.0/24
+  floodwatch release --config admin.toml --all --for 10m")]
+    Release {
+        /// A prefix or an address
+        #[arg(value_parser = prefix, required_unless_present = "all")]
+        prefix: Option<IpNet>,
+        /// Withdraw everything, and let no policy act until `resume` or the order's end
+        #[arg(long, conflicts_with = "prefix")]
+        all: bool,
+        /// Such as 90s, 30m, 2h or 7d [default: 1h]
+        #[arg(long = "for", value_name = "TIME", value_parser = seconds)]
+        for_s: Option<u32>,
+        #[command(flatten)]
+        giver: Giver,
+    },
+    /// Let policies act again after `release --all` (needs the admin token)
+    #[command(after_help = "Example:\n  floodwatch resume --config admin.toml")]
+    Resume(Giver),
+    /// Carry out what a policy proposes for an attack (needs the admin token)
+    #[command(after_help = "Example:\n  floodwatch confirm --config admin.toml r3-8-1")]
+    Confirm {
+        /// An open attack's id
+        attack: AttackId,
+        #[command(flatten)]
+        giver: Giver,
+    },
+    /// Tell the floor that you are looking at an attack (needs the admin token)
+    #[command(
+        after_help = "Example:\n  floodwatch acknowledge --config admin.toml r3-8-1 --note 'calling acme'"
+    )]
+    Acknowledge {
+        /// An open attack's id
+        attack: AttackId,
+        #[command(flatten)]
+        giver: Giver,
+    },
+    /// List what is diverted, what waits, the orders and the controllers
+    #[command(after_help = "\
+Examples:
+  floodwatch diversions --config reader.toml
+  floodwatch diversions --config reader.toml --attack r3-8-1")]
+    Diversions(diversions::Args),
+}
+
+#[derive(clap::Args)]
+pub struct Giver {
+    /// Who gives the order
+    #[arg(long, value_name = "NAME", env = "USER")]
+    by: Option<String>,
+    /// Why, in a line
+    #[arg(long, value_name = "TEXT")]
+    note: Option<String>,
+    /// Print the API's answer, and do not wait for the controllers
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    let (kind, prefix, attack, for_s, giver) = match command {
+        Command::Diversions(args) => return diversions::run(args).await,
+        Command::Divert { prefix, blackhole, for_s, giver } => (
+            if blackhole { OrderKind::Blackhole } else { OrderKind::Divert },
+            Some(prefix),
+            None,
+            for_s,
+            giver,
+        ),
+        Command::Release { prefix, all, for_s, giver } => {
+            (if all { OrderKind::Pause } else { OrderKind::Release }, prefix, None, for_s, giver)
+        }
+        Command::Resume(giver) => (OrderKind::Resume, None, None, None, giver),
+        Command::Confirm { attack, giver } => (OrderKind::Confirm, None, Some(attack), None, giver),
+        Command::Acknowledge { attack, giver } => (OrderKind::Acknowledge, None, Some(attack), None, giver),
+    };
+    let (client, by) = (giver.cluster.client()?, giver.by.filter(|by| !by.is_empty()));
+    let key = Some(format!("{:?} {}", SystemTime::now(), std::process::id()));
+    let order = NewOrder { kind, prefix, attack, for_s, by, note: giver.note, key };
+    let (_, order) = in_turn(&client, async |server| Ok(client.give(server, &order).await?)).await?;
+    if giver.json {
+        return Ok(write_json_line(&mut io::stdout(), &order)?);
+    }
+    write!(io::stdout(), "{}", diversions::orders(std::slice::from_ref(&order)))?;
+    if kind == OrderKind::Acknowledge {
+        return Ok(());
+    }
+    let outcome = outcome(&client, &order).await;
+    Ok(write!(io::stdout(), "\n{}", outcome.unwrap_or_else(|error| format!("{error:#}\n")))?)
+}
+
+/// The rules may forbid what was ordered, and a controller may be down.
+async fn outcome(client: &Client, order: &Order) -> Result<String> {
+    let read = async || client.fetch::<DiversionPage>("/v1/diversions").await;
+    let mut page = read().await.context("the order stands, but its outcome is not known")?;
+    if page.controllers.iter().any(|controller| controller.up) {
+        sleep(OBEYED_WITHIN).await;
+        page = read().await.unwrap_or(page);
+    }
+    let touches = |done: &std::sync::Arc<Diversion>| {
+        order.prefix.is_none_or(|prefix| prefix.contains(&done.prefix) || done.prefix.contains(&prefix))
+    };
+    page.diversions.retain(touches);
+    page.waiting.retain(touches);
+    page.orders.clear();
+    Ok(diversions::render(&page))
+}
+
+fn prefix(text: &str) -> Result<IpNet> {
+    let prefix = text.parse().ok().or_else(|| text.parse::<IpAddr>().ok().map(IpNet::from));
+    prefix.context("write a prefix like 203.0.113.0/24, or an address")
+}
+
+fn seconds(text: &str) -> Result<u32> {
+    let units = [('s', 1), ('m', 60), ('h', 3_600), ('d', 86_400)];
+    let read = |(unit, seconds)| text.strip_suffix(unit)?.parse::<u32>().ok()?.checked_mul(seconds);
+    let seconds = units.into_iter().find_map(read).context("write a time like 90s, 30m, 2h or 7d")?;
+    ensure!(seconds > 0, "an order must stand for a second at least");
+    Ok(seconds)
+}

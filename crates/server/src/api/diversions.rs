@@ -1,0 +1,196 @@
+//! What the controllers have done, as they last reported it.
+//!
+//! Each controller reports to every server once a second, so none of this is stored or passed on.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::body::{Body, to_bytes};
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use floodwatch_model::attack::{Attack, AttackId};
+use floodwatch_model::mitigation::{
+    ControllerReport, ControllerStatus, DOWN_AFTER, Diversion, DiversionPage, DiversionState, Order,
+    OrderKind, is_controller_name,
+};
+use floodwatch_model::time::UnixMs;
+use parking_lot::Mutex;
+use serde::Deserialize;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+use utoipa::IntoParams;
+
+use super::Api;
+use super::error::{Answer, Refusal};
+
+pub const REPORTS: &str = "/v1/controllers/";
+const MAX_CONTROLLERS: usize = 16;
+const MAX_REPORT_BYTES: usize = 8 << 20;
+const REPORTS_AT_ONCE: usize = 3;
+const REPORT_TIMEOUT: Duration = Duration::from_secs(20);
+
+pub struct Controllers {
+    heard: Mutex<BTreeMap<String, Heard>>,
+    /// Bounds the memory that bodies take.
+    turns: Semaphore,
+}
+
+#[derive(Clone)]
+struct Heard {
+    at: Instant,
+    at_ms: UnixMs,
+    report: ControllerReport,
+}
+
+impl Default for Controllers {
+    fn default() -> Self {
+        Self { heard: Mutex::default(), turns: Semaphore::new(REPORTS_AT_ONCE) }
+    }
+}
+
+impl Heard {
+    fn is_up(&self) -> bool {
+        self.at.elapsed() < DOWN_AFTER
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Selection {
+    /// All that was done and ordered for this attack, and nothing else.
+    #[param(value_type = Option<String>)]
+    attack: Option<AttackId>,
+    /// Also what has been withdrawn, and the orders that no longer stand.
+    #[serde(default)]
+    past: bool,
+}
+
+/// What is diverted, blackholed or filtered, and which controllers are down
+#[utoipa::path(get, path = "/v1/diversions", operation_id = "diversions", params(Selection), responses(
+    (status = 200, description = "As the controllers last reported", body = DiversionPage),
+    (status = 404, description = "No such attack", body = Refusal),
+))]
+pub async fn list(
+    State(api): State<Arc<Api>>,
+    query: Result<Query<Selection>, QueryRejection>,
+) -> Answer<Json<DiversionPage>> {
+    let Query(Selection { attack: id, past }) = query?;
+    let past = past || id.is_some();
+    let attack = match &id {
+        Some(id) => Some(api.attack(&api.open_attacks(Some(id.region.clone())).await?, id).await?),
+        None => None,
+    };
+    let orders = api.call(move |node, now| match past {
+        true => node.orders().all().collect(),
+        false => node.standing_orders(now),
+    });
+    let mut page = DiversionPage { orders: orders.await?, ..DiversionPage::default() };
+    let heard = api.controllers.heard.lock().clone();
+    for (name, heard) in heard {
+        let (up, ControllerReport { trouble, outputs, diversions, .. }) = (heard.is_up(), heard.report);
+        page.controllers.push(ControllerStatus {
+            name: name.into(),
+            up,
+            heard_ms: heard.at_ms,
+            trouble,
+            outputs,
+        });
+        let is_asked = |done: &Arc<Diversion>| attack.as_ref().is_none_or(|attack| was_for(done, attack));
+        for diversion in diversions.into_iter().flatten().filter(is_asked) {
+            match diversion.state {
+                DiversionState::Withdrawn => page.past.extend(past.then_some(diversion)),
+                state if state.is_in_force() => page.diversions.push(diversion),
+                _ => page.waiting.push(diversion),
+            }
+        }
+    }
+    if let Some(attack) = &attack {
+        let ends = page.past.iter().map(|done| done.withdrawn_ms).chain([attack.ended_ms]);
+        let until = ends.collect::<Option<Vec<_>>>().and_then(|ends| ends.into_iter().max());
+        let until = until.filter(|_| page.diversions.is_empty());
+        page.orders.retain(|order| bears_on(order, attack, until));
+    }
+    Ok(Json(page))
+}
+
+/// A route that a person ordered names no attack, and counts for those that it met.
+fn was_for(done: &Diversion, attack: &Attack) -> bool {
+    let covers =
+        attack.victim.is_some_and(|victim| done.prefix.contains(&victim) || victim.contains(&done.prefix));
+    let met = done.withdrawn_ms.is_none_or(|withdrawn| withdrawn >= attack.began_ms)
+        && done.since_ms.is_some_and(|since| attack.ended_ms.is_none_or(|ended| since <= ended));
+    done.attacks.contains(&attack.id) || (covers && met)
+}
+
+/// `until` is when the attack and all that was done for it had ended.
+fn bears_on(order: &Order, attack: &Attack, until: Option<UnixMs>) -> bool {
+    if let Some(id) = &order.attack {
+        return *id == attack.id;
+    }
+    let touches = order.prefix.is_none_or(|prefix| {
+        attack.victim.is_some_and(|victim| prefix.contains(&victim) || victim.contains(&prefix))
+    });
+    // A pause that still stood explains why nothing was done.
+    let stood = order.kind == OrderKind::Pause
+        && order.ended_by.is_none()
+        && order.expires_ms > Some(attack.began_ms);
+    touches
+        && (stood || order.given_ms >= attack.began_ms)
+        && until.is_none_or(|until| order.given_ms <= until)
+}
+
+/// Take a controller's report
+#[utoipa::path(put, path = "/v1/controllers/{name}", params(("name" = String, Path)),
+    request_body = ControllerReport, responses(
+        (status = 204, description = "It was taken"),
+        (status = 400, description = "It is not a report", body = Refusal),
+        (status = 409, description = "This server lacks that revision, or has too many controllers", body = Refusal),
+    ))]
+pub async fn report(
+    State(api): State<Arc<Api>>,
+    name: Result<Path<String>, PathRejection>,
+    body: Body,
+) -> Answer<StatusCode> {
+    let Path(name) = name?;
+    if !is_controller_name(&name) {
+        return Err(Refusal::bad_parameter(
+            "a controller's name is 1 to 64 ASCII letters, digits, '.', '-' or '_'",
+        ));
+    }
+    let read = timeout(REPORT_TIMEOUT, async {
+        let _turn = api.controllers.turns.acquire().await?;
+        anyhow::Ok(serde_json::from_slice::<ControllerReport>(&to_bytes(body, MAX_REPORT_BYTES).await?)?)
+    });
+    let read = read.await.map_err(|_| Refusal::unavailable("the report took too long"))?;
+    let mut report = read.map_err(|error| Refusal::new(StatusCode::BAD_REQUEST, error))?;
+    let at_ms = api.call(|node, now| node.time(now).best).await?;
+
+    let conflict = |why| Refusal::new(StatusCode::CONFLICT, why);
+    let mut heard = api.controllers.heard.lock();
+    if report.diversions.is_none() {
+        let last = heard.get_mut(&name).filter(|last| last.report.revision == report.revision);
+        report.diversions = last.ok_or_else(|| conflict("send the diversions too"))?.report.diversions.take();
+    }
+    if heard.len() >= MAX_CONTROLLERS && !heard.contains_key(&name) {
+        let down = heard.iter().filter(|(_, heard)| !heard.is_up()).min_by_key(|(_, heard)| heard.at);
+        let down = down.ok_or_else(|| conflict("this server has as many controllers as it takes"))?.0.clone();
+        heard.remove(&down);
+    }
+    heard.insert(name, Heard { at: Instant::now(), at_ms, report });
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Have this server forget a controller that has been retired
+#[utoipa::path(delete, path = "/v1/admin/controllers/{name}", params(("name" = String, Path)),
+    security(("admin" = [])), responses((status = 204, description = "This server does not list it now")))]
+pub async fn forget(
+    State(api): State<Arc<Api>>,
+    name: Result<Path<String>, PathRejection>,
+) -> Answer<StatusCode> {
+    api.controllers.heard.lock().remove(&name?.0);
+    Ok(StatusCode::NO_CONTENT)
+}

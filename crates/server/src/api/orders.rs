@@ -1,0 +1,128 @@
+//! Operators' orders to the controllers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use axum::http::StatusCode;
+use floodwatch_model::mitigation::{NewOrder, Order, OrderKind, OrderPage};
+use floodwatch_node::OrderError;
+use floodwatch_record::Given;
+use serde::Deserialize;
+use tokio::time::{sleep, timeout};
+use utoipa::IntoParams;
+
+use super::Api;
+use super::error::{Answer, Refusal};
+
+/// How long a release or a pause stands by default, so that a forgotten one leaves nobody unprotected.
+const RESPITE_S: u32 = 3_600;
+const COMMIT_WAIT: Duration = Duration::from_secs(3);
+const COMMIT_POLL: Duration = Duration::from_millis(5);
+const MAX_NAME_CHARS: usize = 64;
+const MAX_NOTE_CHARS: usize = 200;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Selection {
+    /// The last 4,000, whether they stand or not.
+    #[serde(default)]
+    all: bool,
+}
+
+/// The orders that stand, oldest first
+#[utoipa::path(get, path = "/v1/orders", operation_id = "orders", params(Selection), responses(
+    (status = 200, description = "The orders", body = OrderPage),
+    (status = 503, description = "This server cannot vouch that the list is complete", body = Refusal),
+))]
+pub async fn list(
+    State(api): State<Arc<Api>>,
+    query: Result<Query<Selection>, QueryRejection>,
+) -> Answer<Json<OrderPage>> {
+    let Query(Selection { all }) = query?;
+    api.confirmed_read().await?;
+    let orders = api.call(move |node, now| match all {
+        true => node.orders().all().collect(),
+        false => node.standing_orders(now),
+    });
+    Ok(Json(OrderPage { orders: orders.await? }))
+}
+
+/// Give an order to every controller
+///
+/// It answers once the order is durable. After a 503 it may have been given all the same, so send it again
+/// with the same `key`.
+#[utoipa::path(post, path = "/v1/admin/orders", security(("admin" = [])), request_body = NewOrder, responses(
+    (status = 200, description = "The ledger holds it", body = Order),
+    (status = 400, description = "It is not a valid order", body = Refusal),
+    (status = 404, description = "The attack is not open", body = Refusal),
+    (status = 409, description = "Too many orders stand", body = Refusal),
+    (status = 503, description = "This server has no quorum", body = Refusal),
+))]
+pub async fn give(State(api): State<Arc<Api>>, body: Bytes) -> Answer<Json<Order>> {
+    let order: NewOrder = serde_json::from_slice(&body).map_err(invalid)?;
+    let (given, lasts) = checked(giver(&order), order).map_err(invalid)?;
+    let nonce = given.nonce;
+    api.confirmed_read().await?;
+    api.call(move |node, now| node.give(now, given, lasts)).await?.map_err(|error| match error {
+        OrderError::NotOpen(_) => Refusal::new(StatusCode::NOT_FOUND, error).with_code("no-attack"),
+        OrderError::TooMany => Refusal::new(StatusCode::CONFLICT, error),
+    })?;
+    let committed = timeout(COMMIT_WAIT, async {
+        loop {
+            match api.call(move |node, _| node.orders().with_nonce(nonce)).await? {
+                Some(order) => return Answer::Ok(order),
+                None => sleep(COMMIT_POLL).await,
+            }
+        }
+    });
+    let order = committed.await.map_err(|_| Refusal::unavailable("the ledger has not taken it yet"))??;
+    tracing::info!("{} has given order {}", order.by, order.id);
+    Ok(Json(order))
+}
+
+fn giver(order: &NewOrder) -> String {
+    order.by.clone().unwrap_or_else(|| "admin".into())
+}
+
+fn invalid(why: impl ToString) -> Refusal {
+    Refusal::new(StatusCode::BAD_REQUEST, why).with_code("bad-order")
+}
+
+/// With how long it stands.
+fn checked(by: String, order: NewOrder) -> anyhow::Result<(Given, Option<Duration>)> {
+    use OrderKind::{Acknowledge, Blackhole, Confirm, Divert, Pause, Release};
+    use anyhow::ensure;
+
+    let key =
+        order.key.as_ref().map(|key| format!("{:?} {:?} {:?} {key}", order.kind, order.prefix, order.attack));
+    let NewOrder { kind, prefix, attack, for_s, note, .. } = order;
+    let needs = |needed| if needed { "needs" } else { "takes no" };
+    let (needs_prefix, needs_attack) =
+        (matches!(kind, Divert | Blackhole | Release), matches!(kind, Confirm | Acknowledge));
+    ensure!(prefix.is_some() == needs_prefix, "this kind of order {} prefix", needs(needs_prefix));
+    ensure!(attack.is_some() == needs_attack, "this kind of order {} attack", needs(needs_attack));
+    if let Some(prefix) = prefix {
+        ensure!(prefix == prefix.trunc(), "{prefix} has host bits: did you mean {}?", prefix.trunc());
+        ensure!(prefix.prefix_len() > 0 || kind == Release, "a default route cannot be ordered");
+    }
+    ensure!(for_s.is_none() || needs_prefix || kind == Pause, "this kind of order takes no for_s");
+    ensure!(for_s != Some(0), "for_s must be at least 1");
+    let fits =
+        |text: &str, most| (1..=most).contains(&text.chars().count()) && !text.contains(char::is_control);
+    ensure!(fits(&by, MAX_NAME_CHARS), "by must be one line of 1 to {MAX_NAME_CHARS} characters");
+    let note = note.filter(|note| !note.is_empty());
+    let is_brief = note.as_ref().is_none_or(|note| fits(note, MAX_NOTE_CHARS));
+    ensure!(is_brief, "note must be one line of at most {MAX_NOTE_CHARS} characters");
+
+    let digest = key.map(|key| *blake3::hash(key.as_bytes()).as_bytes());
+    let nonce = digest.and_then(|digest| digest.first_chunk().copied()).unwrap_or_else(rand::random);
+    let lasts = for_s.or(matches!(kind, Release | Pause).then_some(RESPITE_S));
+    let (at, expires, up_to) = Default::default();
+    let given = Given { nonce, kind, prefix, attack, by: by.into(), note, at, expires, up_to };
+    Ok((given, lasts.map(|seconds| Duration::from_secs(seconds.into()))))
+}
