@@ -42,3 +42,23 @@ the first moments of a link. The probes replaced the reading of `TCP_INFO`, whic
 | Pieces of 160 bytes always | Seven datagrams for a page of news, between every pair of servers. Packets are the cost: see [the budget](collectors.md) |
 | Judging the path by gaps in the messages' numbers | Once strained, no large datagram is sent, so the path looks good again, and each return costs a few hundred ms of loss (argued) |
 | TCP and UDP both, always | Twice the system calls in calm, for nothing that the probes do not give |
+
+## Readers: no setting makes one TCP stream fit for 10% loss
+
+With datagrams between the servers, 10% loss and one server dead, a reader on a server's own host had each alarm by p50 220 ms and at most 333 ms. Readers 20 and 45 ms away, on one
+stream each, had p50 290 ms and at most 860, and the slowest of 41 had p50 480 and 1,115. So the rest of the delay was in the readers' streams, as suspected.
+
+A mock of the stream tried the cures that a server can apply alone: a status every 140 ms, half of them behind a verdict, over 45 ms with 10% lost each way; 20 connections and about 3,200 verdicts for each row. The
+figures are the delay beyond the least seen.
+
+| server's setting | BBR: p90, p99 | Cubic: p90, p99 |
+|---|---|---|
+| as shipped: least timeout 50 ms, linear timeouts, statuses of 1,500 bytes | 100, 289 ms | 135, 496 ms |
+| least timeout 8 ms | 96, 251 | 116, 563 |
+| two comment lines, 4 and 12 ms after each event, so that a loss shows at once | 91, 247 | 167, 951 |
+| a comment line every 10 ms for 80 ms | 82, 182 | 154, 1,244 |
+| least timeout 8 ms, and statuses of 500 bytes | 87, and one connection stalled for 15 s | 90, 226 |
+
+Chasing packets, our first guess, help under BBR and do harm under Cubic, Linux's default: each one that is lost is a hole that holds up the next verdict, and halves the window. We kept none of
+these. A segment that is lost k times costs k round trips whatever the timers say, and the slowest of 41 readers meets k = 3 in most runs. What does help is a second path: a reader of two
+live servers, or a learner at the readers' site, which gets its votes by datagram. `?region=` makes statuses small.
