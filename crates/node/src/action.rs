@@ -14,7 +14,7 @@ use crate::feed::Feed;
 use crate::message::Message;
 use crate::quorum::Ticket;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Action {
     /// May be dropped if the link is down or full.
     Send { to: ServerName, message: Message },

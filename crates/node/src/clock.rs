@@ -95,7 +95,7 @@ struct Peer {
     aged: i64,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Clock {
     life: u32,
     /// The wall clock less the monotonic one, at the last reading.

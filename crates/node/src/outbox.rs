@@ -15,7 +15,7 @@ use crate::message::Item;
 /// A judge repeats an unrecorded flood in each tick. Its peers need it less often.
 const RELAY_EVERY: Duration = Duration::from_millis(250);
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Outbox {
     urgent: Vec<Item>,
     routine: Vec<Item>,

@@ -20,7 +20,7 @@ const PACE_PER_REGION: Duration = Duration::from_micros(700);
 /// How many of them may come at once.
 const BURST: u32 = 4;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Publisher {
     tail: Arc<Tail>,
     version: u64,

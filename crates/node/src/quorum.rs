@@ -21,7 +21,7 @@ const IN_TOUCH_FOR: Duration = Duration::from_millis(250);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(u64);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Read {
     id: ReadId,
     began: Mono,
@@ -29,7 +29,7 @@ struct Read {
     ticket: Option<Ticket>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Quorum {
     reads: VecDeque<Read>,
     last_ticket: Ticket,

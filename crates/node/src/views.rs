@@ -19,7 +19,7 @@ pub(crate) const STATES_PER_PART: usize = 1000;
 /// The most unconfirmed floods that a status lists.
 pub(crate) const MAX_UNCONFIRMED: usize = 16;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Held<T> {
     judge: ServerName,
     expires: Mono,
@@ -28,7 +28,7 @@ struct Held<T> {
 }
 
 /// For each key, the newest gauge of the judge that hears the most.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Gauges<K, T> {
     held: BTreeMap<K, Held<T>>,
     life: Duration,
@@ -53,7 +53,7 @@ impl<K: Ord, T> Gauges<K, T> {
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Views {
     cells: Gauges<CellName, CellView>,
     states: Gauges<(CellName, u32), Vec<VantageState>>,

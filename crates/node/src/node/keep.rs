@@ -20,7 +20,7 @@ enum Kept {
     V1(Vec<(RegionName, Episode)>),
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Keeper {
     on_disk: Bytes,
     next_write: Mono,

@@ -54,6 +54,7 @@ pub struct Start {
     pub nonce: u64,
 }
 
+#[derive(Clone)]
 pub struct Node {
     topology: Arc<Topology>,
     me: ServerName,
@@ -131,6 +132,12 @@ impl Node {
             self.log.plant(bug);
         }
         self.bug = Some(bug);
+    }
+
+    /// So that a checker meets checkpoints early.
+    #[cfg(feature = "planted")]
+    pub fn checkpoint_every(&mut self, slots: u64) {
+        self.log.checkpoint_every(slots);
     }
 
     /// Takes the regions, cells and servers of a new configuration. The members follow the log alone.

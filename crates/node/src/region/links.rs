@@ -14,7 +14,7 @@ use crate::clock::Time;
 /// Findings come each tick, so a flood that has had none for this long has stopped.
 const STOPPED_AFTER: Duration = Duration::from_millis(500);
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Links {
     /// For each configured cell, its unexpired clear findings merged over judges and ticks.
     calm: BTreeMap<CellName, Option<Finding>>,

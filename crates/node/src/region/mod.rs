@@ -54,7 +54,7 @@ pub(crate) struct Jury<'a> {
     pub needed: usize,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Region {
     name: RegionName,
     links: Links,

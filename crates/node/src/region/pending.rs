@@ -108,7 +108,7 @@ impl Episode {
 }
 
 /// Each victim's floods, oldest first.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Pending(BTreeMap<Option<IpNet>, Vec<(Episode, Standing)>>);
 
 impl Pending {

@@ -18,7 +18,7 @@ const SIZE_LIFE: Duration = Duration::from_millis(1250);
 /// that an end needs by what the judges' stamps differ.
 const VETO: Duration = Duration::from_millis(1500);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Watched {
     profile: Arc<Profile>,
     /// The end of the newest evidence of the flood.
@@ -44,7 +44,7 @@ pub(super) struct Total {
     pub largest: Option<(u64, Key)>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Watch {
     attacks: BTreeMap<Key, Watched>,
     changed: BTreeSet<Key>,
