@@ -143,7 +143,7 @@ fn an_update_issues_only_what_changed_and_keeps_local_settings() {
     edit(&cluster, |text| text.replace("1-12", "1-14") + "[[key]]\nvantage = 3\ngenerations = [0, 1]\n");
     assert!(run(dir.path(), "check . --against old.toml").unwrap_err().contains("set it to 2"));
     edit(&cluster, |text| text + "# Rotated on Monday.\n");
-    assert!(run(dir.path(), "init . --update").unwrap().contains("new or changed: 3, 13-14\n"));
+    assert!(run(dir.path(), "init . --update").unwrap().contains("new: 13-14\n"));
     assert!(run(dir.path(), "check . --against old.toml").unwrap().contains("this adds vantages: 13-14"));
     assert!(fs::read_to_string(&cluster).unwrap().ends_with("# Rotated on Monday.\n"));
     assert!(run(dir.path(), "init . --update").unwrap().contains("Wrote revision 2 "));
@@ -157,7 +157,7 @@ fn a_version_1_deployment_opens_with_the_same_keys_and_judges() {
     let deployment = Deployment::open(&dir).unwrap();
     let cell = &deployment.topology().cells()[0];
     let issued = VantageFile::load(&dir.join("vantages/1.toml")).unwrap();
-    let file = deployment.vantage_file(cell, &cell.roster[0]).unwrap();
+    let file = deployment.issuer().vantage_file(cell, &cell.roster[0]).unwrap();
     assert_eq!((file.key, file.judges), (issued.key, issued.judges));
     assert_eq!(deployment.reader_file(), ClientFile::load(&dir.join("reader.toml")).unwrap());
     assert_eq!(&ServerConfig::load(&dir.join("server-s0.toml")).unwrap().topology, deployment.topology());
@@ -272,7 +272,7 @@ fn new_servers_get_no_founding_token_and_take_over_one_judge_at_a_time() {
         let kept = |cell: &Cell| cell.judges.iter().filter(|judge| judge.as_str() < "s3").count();
         load(0).topology.cells().iter().map(kept).min().unwrap()
     };
-    assert_eq!(["", " --rebalance", "", " --rebalance", " --rebalance"].map(fewest_kept), [3, 2, 2, 1, 0]);
+    assert_eq!(["", "", " --rebalance", ""].map(fewest_kept), [3, 3, 0, 0]);
     assert!(load(0).cluster.kept_judges.is_empty());
     assert_eq!([0, 1, 3].map(|k| load(k).file.founding_token.is_some()), [false, true, false]);
 }

@@ -4,7 +4,9 @@ mod damage;
 mod loss;
 mod members;
 mod names;
+mod network;
 mod revisions;
+mod routers;
 mod site;
 #[path = "../support/mod.rs"]
 mod support;

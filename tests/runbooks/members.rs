@@ -3,10 +3,11 @@
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use floodwatch_config::{ClusterFile, read_toml};
 use floodwatch_model::status::Status;
 
 use crate::site::{Site, TRIO, server};
-use crate::support::wait_for;
+use crate::support::{private_address, wait_for};
 
 #[test]
 fn three_members_become_five_and_three_others_under_an_open_alarm() {
@@ -101,15 +102,20 @@ fn shrinking_to_a_member_that_missed_an_alarm_loses_nothing() {
 fn growing_to_nine_servers_leaves_every_cell_a_judge() {
     let (mut site, past) = Site::with_history();
     let others: Vec<_> = (3..9).collect();
+    let first: ClusterFile = read_toml(&site.path("cluster.toml")).unwrap();
     site.edit(|file| {
         file.servers.extend(
             others.iter().map(|&k| floodwatch_config::ServerEntry { member: false, ..server(k, "http") }),
         );
+        file.servers[..3].iter_mut().for_each(|server| server.reports = private_address().into());
         file.cells[0].judges = ["s6", "s7", "s8"].map(|name| name.parse().unwrap()).into();
         file.revision += 1;
     });
-    assert!(site.apply(2).contains("cell c0 would keep none of the judges"));
-    site.revise(|file| file.cells[0].judges.clear());
+    assert!(site.apply(2).contains("cell c0 would have no server left"));
+    site.revise(|file| {
+        file.cells[0].judges.clear();
+        file.servers[..3].clone_from_slice(&first.servers);
+    });
     site.start(&others);
     site.apply(0);
     site.alarm_after(&past);

@@ -23,7 +23,7 @@ pub struct Site {
     pub vantages: Vantages,
     running: BTreeMap<usize, (Process, String)>,
     http: Client,
-    token: String,
+    pub token: String,
     dir: TempDir,
 }
 
@@ -129,6 +129,14 @@ impl Site {
     #[track_caller]
     pub fn apply(&self, exit: i32) -> String {
         self.run("apply . --config admin.toml", exit)
+    }
+
+    pub fn api(&self, k: usize) -> &str {
+        &self.running[&k].1
+    }
+
+    pub fn http(&self) -> Client {
+        self.http.clone()
     }
 
     pub fn get(&self, k: usize, path: &str) -> Option<Response> {

@@ -46,7 +46,12 @@ impl Watch {
     fn sums(&mut self) -> [u64; 4] {
         assert!(self.read());
         let tcp = self.count(|it| (it.protocol == Sample::TCP).into());
-        [self.count(|_| 1), self.count(|it| it.length), tcp, self.count(|it| (it.flags == Sample::SYN).into())]
+        [
+            self.count(|_| 1),
+            self.count(|it| it.length),
+            tcp,
+            self.count(|it| (it.flags == Sample::SYN).into()),
+        ]
     }
 
     fn wait_until(&mut self, watching: bool) {
@@ -65,7 +70,8 @@ fn an_overflowing_capture_counts_what_it_dropped() {
         for _ in 0..sent {
             socket.send_to(&[0; 958], socket.local_addr().unwrap()).unwrap();
         }
-        let ([packets, bytes, ..], udp) = (watch.sums(), watch.count(|it| (it.protocol == Sample::UDP).into()));
+        let ([packets, bytes, ..], udp) =
+            (watch.sums(), watch.count(|it| (it.protocol == Sample::UDP).into()));
         assert_eq!([packets, udp, bytes], [sent, sent, 1000 * sent]);
         let overflowed = sent > 100;
         assert_eq!(((watch.samples.len() as u64) < sent, watch.dropped > 0), (overflowed, overflowed));
@@ -91,7 +97,9 @@ fn a_link_that_is_down_or_gone_is_unknown_until_it_returns() {
     ip("address add 192.0.2.1/24 dev far");
     ip("neighbour add 192.0.2.2 lladdr 02:00:00:00:00:02 dev far");
     UdpSocket::bind("192.0.2.1:0").unwrap().send_to(&[], "192.0.2.2:9").unwrap();
-    wait_for("the packet", || (watch.read() && watch.count(|it| (it.protocol == Sample::UDP).into()) == 1).then_some(()));
+    wait_for("the packet", || {
+        (watch.read() && watch.count(|it| (it.protocol == Sample::UDP).into()) == 1).then_some(())
+    });
 }
 
 /// Loopback passes a sender's large segments on uncut, in the form that receive offload gives them.

@@ -66,7 +66,10 @@ impl Rig {
                 router.send_to(&datagram(sequence, traffic), self.sflow).unwrap();
             }
             sent = due;
-            std::iter::from_fn(|| self.receive()).flatten().filter(|report| report.end > from).find(&mut wanted)
+            std::iter::from_fn(|| self.receive())
+                .flatten()
+                .filter(|report| report.end > from)
+                .find(&mut wanted)
         })
     }
 
@@ -78,7 +81,8 @@ impl Rig {
         let (header, body) = (envelope.header, envelope.open(&self.key).unwrap());
         if header.asks_for_note {
             let note = Note { alarm: Some(Alarm::Closed), ..Note::default() };
-            let sealed = Header { kind: Kind::Note, ..header }.seal(&self.key, &mut answer, |it| note.write(it));
+            let sealed =
+                Header { kind: Kind::Note, ..header }.seal(&self.key, &mut answer, |it| note.write(it));
             self.judge.send_to(sealed, vantage).unwrap();
         }
         if header.kind == Kind::Links {

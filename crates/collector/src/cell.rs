@@ -62,6 +62,15 @@ impl Cell {
         _ = exporter.router.on_datagram(arrived, bytes, scratch, deliver);
     }
 
+    /// Takes a router's decoder and link from a cell of the revision before.
+    pub(crate) fn take_router(&mut self, place: usize, old: &mut Self, from: usize, ends: &Arc<TunnelEnds>) {
+        self.reporter.take_router(place, &mut old.reporter, from);
+        let (own, other) = (&mut self.exporters[place], &mut old.exporters[from]);
+        std::mem::swap(&mut own.router, &mut other.router);
+        own.router.set_tunnel_ends(ends.clone());
+        (own.over_share, self.captured) = (other.over_share, old.captured);
+    }
+
     /// As [`Reporter::poll`].
     pub fn poll(&mut self, now: Now, send: impl FnMut(&[u8])) {
         let Self { reporter, exporters, captured } = self;

@@ -4,10 +4,10 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Result, bail};
-use floodwatch_config::{CollectorFile, VantageFile};
+use anyhow::Result;
+use floodwatch_config::CollectorFile;
 
-use crate::daemon::{self, Plan, Source};
+use crate::daemon::{self, Local, Role, Source};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -58,33 +58,16 @@ pub struct Vantage {
 }
 
 pub fn run(command: Command) -> Result<ExitCode> {
-    daemon::run(match command {
-        Command::Collector(options) => {
-            let mut file = CollectorFile::load(&options.config)?;
-            file.listen = options.listen.unwrap_or(file.listen);
-            file.state = options.state.unwrap_or(file.state);
-            file.into()
+    match command {
+        Command::Collector(Collector { config, listen, state }) => {
+            let state = state.map_or_else(|| CollectorFile::load(&config).map(|file| file.state), Ok)?;
+            daemon::run(&config, Local { role: Role::Collector { listen }, state })?;
         }
-        Command::Vantage(options) => options.plan()?,
-    })?;
-    Ok(ExitCode::SUCCESS)
-}
-
-impl Vantage {
-    fn plan(self) -> Result<Plan> {
-        let mut file = VantageFile::load(&self.config)?;
-        let state = self.state.unwrap_or_else(|| self.config.with_extension("baseline"));
-        if let Some(interface) = self.interface {
-            return Ok(Plan::lone(file, Source::Interface(interface), state));
+        Command::Vantage(Vantage { config, sflow, exporter, agent, interface, state }) => {
+            let source = interface.map_or(Source::Port(sflow), Source::Interface);
+            let state = state.unwrap_or_else(|| config.with_extension("baseline"));
+            daemon::run(&config, Local { role: Role::Vantage { source, exporter, agent }, state })?;
         }
-        file.agent = self.agent.or(file.agent);
-        file.exporter = match self.exporter.or(file.exporter) {
-            None if self.sflow.ip().is_loopback() => Some(self.sflow.ip()),
-            None => {
-                bail!("--sflow {} is open to the network: name the router with --exporter IP", self.sflow)
-            }
-            exporter => exporter,
-        };
-        Ok(Plan::lone(file, Source::Port(self.sflow), state))
     }
+    Ok(ExitCode::SUCCESS)
 }

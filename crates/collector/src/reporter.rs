@@ -3,6 +3,8 @@
 //! Every page of link reports leaves at a fixed rhythm, whatever it says. What the budget has left is for
 //! claims and news. No loss, flood or note changes either, so overload cannot feed itself.
 
+mod revise;
+
 use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::keys::CollectorKey;
 use floodwatch_model::names::CellName;
@@ -13,7 +13,7 @@ use floodwatch_model::wire::budget::Budget;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, RouterEntry, Version, folder_of, prefixes, read_toml};
+use crate::{Address, RouterEntry, Version, folder_of, parse_toml, prefixes, read_text};
 
 /// All of it comes from `cluster.toml`, so a new issue can always overwrite the old one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -21,6 +21,9 @@ use crate::{Address, RouterEntry, Version, folder_of, prefixes, read_toml};
 pub struct CollectorFile {
     #[serde(default)]
     pub version: Version,
+    /// Of `cluster.toml`. The collector fetches any later one.
+    #[serde(default)]
+    pub revision: u64,
     /// Where routers' datagrams arrive.
     pub listen: SocketAddr,
     /// Written relative to the file's own folder; `load` resolves it.
@@ -74,18 +77,22 @@ impl TryFrom<u8> for Dscp {
 
 impl CollectorFile {
     pub fn load(path: &Path) -> Result<Self> {
-        let mut file: Self = read_toml(path)?;
+        let mut file = Self::parse(&read_text(path)?).with_context(|| format!("in {}", path.display()))?;
+        file.state = folder_of(path).join(&file.state);
+        Ok(file)
+    }
+
+    pub fn parse(text: &str) -> Result<Self> {
+        let file: Self = parse_toml(text)?;
         for CollectorCell { name, roster, judges, routers } in &file.cells {
             ensure!(
                 (1..=JUDGES_PER_CELL).contains(&judges.len())
                     && (1..=*roster).contains(&routers.len())
                     && routers.is_sorted_by(|a, b| a.vantage < b.vantage)
                     && routers.iter().all(|router| router.exporter.is_some()),
-                "cell {name} in {} is not as it was issued: run `floodwatch init --update`, and copy the file again",
-                path.display()
+                "cell {name} is not as it was issued: run `floodwatch init --update`, and copy the file again"
             );
         }
-        file.state = folder_of(path).join(&file.state);
         Ok(file)
     }
 }

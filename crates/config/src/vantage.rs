@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::keys::VantageKey;
 use floodwatch_model::topology::JUDGES_PER_CELL;
@@ -12,7 +12,7 @@ use floodwatch_model::wire::budget::Budget;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Version, prefixes, read_toml};
+use crate::{Address, Version, parse_toml, prefixes, read_text};
 
 /// Nothing here is local to the vantage's host, so a new issue can always overwrite the old one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,6 +20,9 @@ use crate::{Address, Version, prefixes, read_toml};
 pub struct VantageFile {
     #[serde(default)]
     pub version: Version,
+    /// Of `cluster.toml`. The vantage fetches any later one.
+    #[serde(default)]
+    pub revision: u64,
     /// In the order of the cell's `judges`.
     pub judges: Vec<Address>,
     /// The size of its cell. Files issued before 0.4 lack this and `tolerance`.
@@ -39,12 +42,13 @@ pub struct VantageFile {
 
 impl VantageFile {
     pub fn load(path: &Path) -> Result<Self> {
-        let file: Self = read_toml(path)?;
-        ensure!(
-            (1..=JUDGES_PER_CELL).contains(&file.judges.len()),
-            "judges in {} must list 1 to {JUDGES_PER_CELL} addresses",
-            path.display()
-        );
+        Self::parse(&read_text(path)?).with_context(|| format!("in {}", path.display()))
+    }
+
+    pub fn parse(text: &str) -> Result<Self> {
+        let file: Self = parse_toml(text)?;
+        let is_valid = (1..=JUDGES_PER_CELL).contains(&file.judges.len());
+        ensure!(is_valid, "judges must list 1 to {JUDGES_PER_CELL} addresses");
         Ok(file)
     }
 }

@@ -4,4 +4,5 @@ pub mod bind;
 pub mod certificate;
 pub mod dns;
 pub mod log;
+pub mod parts;
 pub mod signals;

@@ -43,6 +43,10 @@ impl Router {
         Self { tunnels, now: 0, quality, netflow, sflow, counters }
     }
 
+    pub fn set_tunnel_ends(&mut self, tunnels: Arc<TunnelEnds>) {
+        self.tunnels = tunnels;
+    }
+
     /// Takes a datagram that arrived at `now`. An error may follow a delivery of its good samples.
     ///
     /// A delivery without samples says that the link was idle. A sender's first 25 ms are not delivered,

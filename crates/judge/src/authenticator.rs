@@ -65,6 +65,8 @@ impl Authenticator {
         let holder = self.holders.get(&(sender, generation, header.cell)).ok_or(DropReason::UnknownKey)?;
         let body = envelope.open(&holder.key)?;
         // A note that is sent back to a judge has a right tag.
-        (header.kind != Kind::Note).then_some(Verified { holder, header, body }).ok_or(DropReason::Malformed)
+        matches!(header.kind, Kind::Links | Kind::Claims)
+            .then_some(Verified { holder, header, body })
+            .ok_or(DropReason::Malformed)
     }
 }

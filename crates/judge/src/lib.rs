@@ -4,15 +4,15 @@
 //! [`RegionJudge`]. That holds two tests: [`victims`] for floods on one address or prefix, and [`links`] for
 //! floods that move a cell's whole links, and for the quorum that a clear needs.
 
-mod authenticator;
 mod assignment;
+mod authenticator;
 mod judges;
 pub mod links;
 mod region;
 mod replays;
 pub mod victims;
 
-pub use authenticator::{Authenticator, Verified};
 pub use assignment::Assignment;
+pub use authenticator::{Authenticator, Verified};
 pub use judges::Judges;
 pub use region::{Output, RegionJudge};

@@ -7,7 +7,7 @@ use std::time::Duration;
 use floodwatch_model::attack::{Flood, Recorded, VictimNews};
 use floodwatch_model::finding::Finding;
 use floodwatch_model::link::Alarm;
-use floodwatch_model::names::CellName;
+use floodwatch_model::names::{CellName, VantageId};
 use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
 use floodwatch_model::view::{CellView, VantageState};
 use floodwatch_model::wire::budget::Budget;
@@ -167,6 +167,11 @@ impl RegionJudge {
     /// What the ledger holds about attacks on whole links. No cold vantage learns until this has been said.
     pub fn set_alarm(&mut self, alarm: Alarm) {
         self.alarm = Some(alarm);
+    }
+
+    /// As [`links::Judge::set_joining`].
+    pub fn set_joining(&mut self, until: impl Fn(VantageId) -> Option<Mono>) {
+        self.links.iter_mut().for_each(|judge| judge.set_joining(&until));
     }
 
     /// Passes an operator's order on to the cell's senders, if the cell is judged here.

@@ -22,6 +22,13 @@ impl FleetSecret {
         CollectorKey { collector, generation, secret }
     }
 
+    pub fn sender_key(&self, sender: Sender, generation: u16) -> SenderKey {
+        match sender {
+            Sender::Vantage(vantage) => self.key(vantage, generation).into(),
+            Sender::Collector(collector) => self.collector_key(collector, generation).into(),
+        }
+    }
+
     fn derive(&self, context: &str, number: u32, generation: u16) -> [u8; 16] {
         let mut secret = [0; 16];
         blake3::Hasher::new_derive_key(context)
@@ -53,6 +60,13 @@ pub struct SenderKey {
     pub sender: Sender,
     pub generation: u16,
     pub(crate) secret: [u8; 16],
+}
+
+impl SenderKey {
+    /// An unrelated key for another purpose.
+    pub fn derive(&self, context: &str) -> [u8; 32] {
+        blake3::derive_key(context, &self.secret)
+    }
 }
 
 impl From<VantageKey> for SenderKey {

@@ -23,7 +23,11 @@ fn header() -> Header {
 }
 
 fn sealed() -> Vec<u8> {
-    header().seal(&key(), &mut [0; wire::MAX_LEN], |body| links::write(body, &[VantageId(9)], |_| (Duration::ZERO, CALM))).to_vec()
+    header()
+        .seal(&key(), &mut [0; wire::MAX_LEN], |body| {
+            links::write(body, &[VantageId(9)], |_| (Duration::ZERO, CALM))
+        })
+        .to_vec()
 }
 
 const CALM: LinkReport = LinkReport::Voting { anomalous: 0, scores: 0 };
@@ -36,7 +40,10 @@ fn open(datagram: &[u8], key: &SenderKey) -> Result<Vec<u8>, DropReason> {
 fn a_page_opens_only_whole_and_under_its_own_key() {
     let datagram = sealed();
     let envelope = Envelope::parse(&datagram).unwrap();
-    assert_eq!((envelope.sender, envelope.generation, envelope.header), (Sender::Collector(CollectorId(7)), 2, header()));
+    assert_eq!(
+        (envelope.sender, envelope.generation, envelope.header),
+        (Sender::Collector(CollectorId(7)), 2, header())
+    );
     assert_eq!(open(&datagram, &key()), Ok(vec![9, 0, 0, 0, 1, 0]));
     for other in [SECRET.collector_key(CollectorId(7), 3).into(), SECRET.key(VantageId(7), 2).into()] {
         assert_eq!(open(&datagram, &other), Err(DropReason::Forged));

@@ -54,6 +54,11 @@ impl Link {
         link
     }
 
+    /// Its cell has grown or shrunk.
+    pub fn set_roster(&mut self, roster: usize) {
+        self.limits.floor_pps = CELL_FLOOR_PPS / roster.max(1) as f32;
+    }
+
     /// Takes the traffic between `from` and `to`. True if that makes it a witness on another axis.
     ///
     /// Spans may overlap, as a router's line cards' do, and time is then counted once. The time in a

@@ -29,7 +29,7 @@ impl DeafCells {
         if now >= *due {
             warn!(
                 "this server judges cell {cell}, but hears none of its {roster} vantages in time ({late} are late): \
-                 check that its collectors run, have their current files, and can reach this server's reports port"
+                 check that its collectors run, and can reach this server's reports port"
             );
             (*due, *is_said) = (now + AGAIN_EVERY, true);
         }

@@ -56,6 +56,7 @@ pub struct IngestMetrics {
     pub dropped: [Counter; DropReason::ALL.len()],
     pub overflowed: Counter,
     pub notes: Counter,
+    pub senders_behind: Gauge,
     all_dropped: Labelled<Counter>,
 }
 
@@ -197,6 +198,11 @@ impl IngestMetrics {
                 .map(|why| get(&all_dropped, &[("reason", why.label()), ("by", "server")])),
             overflowed: get(&all_dropped, &[("reason", "overflow"), ("by", "kernel")]),
             notes: add(r, "notes_sent", "Notes sent back to vantages"),
+            senders_behind: add(
+                r,
+                "senders_behind",
+                "Running collectors and vantages with an older revision",
+            ),
             all_dropped,
         }
     }

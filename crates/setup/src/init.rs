@@ -26,7 +26,7 @@ pub struct Args {
     /// Make the next revision from the folder's cluster.toml and these options, with the same secrets
     #[arg(long, conflicts_with_all = ["name", "hosts", "servers", "regions", "vantages", "base_port"])]
     update: bool,
-    /// Move one judge of each cell to where the load is better shared. Its collectors then need their new files
+    /// Move the judges to where the load is best shared
     #[arg(long, requires = "update")]
     rebalance: bool,
     /// The cluster's name
@@ -83,10 +83,7 @@ pub fn run(args: &Args) -> Result<()> {
             writeln!(said, "This update {line}")?;
         }
         if !deployment.cluster().kept_judges.is_empty() {
-            writeln!(
-                said,
-                "Cells keep judges that placement would move: --rebalance moves one of each cell's."
-            )?;
+            writeln!(said, "Cells keep judges that placement would move: --rebalance moves them.")?;
         }
         deployment
     } else {
@@ -99,7 +96,7 @@ pub fn run(args: &Args) -> Result<()> {
     Groups::of(deployment.topology()).print_cost(&mut said)?;
     writeln!(said, "`floodwatch check {}` has the details.", args.dir.display())?;
     if args.update {
-        writeln!(said, "Put it in force with:")?;
+        writeln!(said, "Running servers, collectors and vantages need no file. Put it in force with:")?;
         writeln!(
             said,
             "  floodwatch apply {} --config {}",
@@ -121,17 +118,9 @@ fn issue(deployment: &Deployment, out: &mut impl Write) -> Result<()> {
     writeln!(out, "Wrote revision {} in {}:", deployment.topology().revision(), deployment.dir().display())?;
     writeln!(out, "  cluster.toml       for every server")?;
     writeln!(out, "  server-NAME.toml   for that server only")?;
-    let changed = or_none(collectors.changed.iter().map(|collector| collector.address.to_string()).collect());
-    writeln!(out, "  collectors/*.toml  for that collector only; new or changed: {changed}")?;
-    let changed = or_none(ranges(vantages.changed));
-    writeln!(out, "  vantages/N.toml    for that lone vantage only; new or changed: {changed}")?;
-    if !vantages.refreshed.is_empty() {
-        let refreshed = some_of(&ranges(vantages.refreshed));
-        writeln!(
-            out,
-            "                     with the same key and judges, but news of the network: {refreshed}"
-        )?;
-    }
+    let new = or_none(collectors.new.iter().map(|collector| collector.address.to_string()).collect());
+    writeln!(out, "  collectors/*.toml  for that collector only; new: {new}")?;
+    writeln!(out, "  vantages/N.toml    for that lone vantage only; new: {}", or_none(ranges(vantages.new)))?;
     writeln!(out, "  reader.toml        for status, watch, history and the controller")?;
     writeln!(out, "  admin.toml         for administration")?;
     writeln!(out, "  secrets.toml       for later changes; keep it here, and back it up")?;

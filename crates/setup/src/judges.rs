@@ -1,5 +1,5 @@
-//! Keeps each cell's judges from one revision to the next. A running collector sends to the judges in the file
-//! that it has, so a judge that moves is deaf until that file is replaced.
+//! Keeps each cell's judges from one revision to the next. A judge that moves needs a way through the
+//! firewalls from the cell's collectors, so that is the operator's choice.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
@@ -8,10 +8,12 @@ use floodwatch_config::ClusterFile;
 use floodwatch_model::names::ServerName;
 use floodwatch_model::topology::{Cell, Topology};
 
-/// Only places that have fallen empty are filled. With `rebalance`, one judge of each cell also moves to where
-/// placement wants it.
+/// Only places that have fallen empty are filled. With `rebalance`, placement chooses all.
 pub fn keep(before: &Topology, cluster: &mut ClusterFile, rebalance: bool) -> Result<()> {
     cluster.kept_judges.clear();
+    if rebalance {
+        return Ok(());
+    }
     let ideal = cluster.topology()?;
     let old: HashMap<_, _> = before.cells().iter().map(|cell| (&cell.name, cell)).collect();
     let cells = || ideal.cells().iter().zip(ideal.joined());
@@ -26,7 +28,7 @@ pub fn keep(before: &Topology, cluster: &mut ClusterFile, rebalance: bool) -> Re
     let mut kept = BTreeMap::new();
     for (cell, group) in cells().filter(|(_, group)| !pinned.contains(group)) {
         let had = largest.get(group).map_or(&[][..], |had| &had.judges);
-        kept.insert(cell.name.clone(), next_judges(&ideal, had, &cell.judges, rebalance));
+        kept.insert(cell.name.clone(), next_judges(&ideal, had, &cell.judges));
     }
     // All or none, since keeping some would shift the loads by which the others are placed.
     if ideal.cells().iter().any(|cell| kept.get(&cell.name).is_some_and(|judges| *judges != cell.judges)) {
@@ -35,21 +37,13 @@ pub fn keep(before: &Topology, cluster: &mut ClusterFile, rebalance: bool) -> Re
     Ok(())
 }
 
-fn next_judges(
-    topology: &Topology,
-    had: &[ServerName],
-    ideal: &[ServerName],
-    rebalance: bool,
-) -> Vec<ServerName> {
+fn next_judges(topology: &Topology, had: &[ServerName], ideal: &[ServerName]) -> Vec<ServerName> {
     let domain = |name: &ServerName| topology.servers().iter().find(|s| s.name == *name).map(|s| &s.domain);
     let mut judges: Vec<_> = had.iter().filter(|judge| domain(judge).is_some()).cloned().collect();
-    if rebalance && judges.len() == ideal.len() {
-        judges.iter().rposition(|judge| !ideal.contains(judge)).map(|misplaced| judges.remove(misplaced));
-    }
     while judges.len() < ideal.len() {
         let shares_fate = |new: &&ServerName| judges.iter().any(|judge| domain(judge) == domain(new));
         judges.extend(ideal.iter().filter(|new| !judges.contains(new)).min_by_key(shares_fate).cloned());
     }
     let is_ideal = judges.iter().all(|judge| ideal.contains(judge));
-    if is_ideal && (rebalance || judges != had) { ideal.to_vec() } else { judges }
+    if is_ideal && judges != had { ideal.to_vec() } else { judges }
 }

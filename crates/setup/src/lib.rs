@@ -10,6 +10,7 @@ mod check;
 pub mod cli;
 mod deployment;
 mod init;
+mod issuer;
 mod judges;
 pub mod layout;
 mod prefixes;
@@ -19,5 +20,6 @@ mod table;
 
 pub use changes::changes;
 pub use deployment::{Deployment, Revised};
+pub use issuer::Issuer;
 pub use roster::{Router, set_roster};
 pub use senders::Issued;

@@ -1,5 +1,7 @@
 //! Takes in samples, picks keys, and keeps each router within its share of memory.
 
+mod revise;
+
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -48,6 +50,8 @@ struct Step {
 pub struct Intake {
     pub routers: Vec<Router>,
     pub prefixes: Arc<Prefixes>,
+    /// Those of recent revisions, and until when each matters.
+    former_lists: Vec<(Millis, Arc<Prefixes>)>,
     pub cares: [Care; CLASSES],
     pub counters: Counters,
     pub watches: Vec<Watch>,
@@ -90,6 +94,7 @@ impl Intake {
             cares: Class::ALL
                 .map(|class| Care::of(class, prefixes.fineness(), routers.len() as f32 / roster as f32)),
             prefixes,
+            former_lists: Vec::new(),
             counters: Counters::new(routers.len()),
             watches: Vec::new(),
             places: FxHashMap::default(),
@@ -290,7 +295,7 @@ impl Intake {
             let weakest = self.weakest(now)?;
             self.remove(weakest);
         }
-        let mut watch = Watch::new(key, owner, now, self.counters.unseen_ms());
+        let mut watch = Watch::new(key, owner, now, self.unseen_ms(now, key));
         for (class, shared) in Class::ALL.into_iter().zip(&mut watch.shared) {
             shared.prior = self.counters.prior(key.digest(self.seed), class, self.usual_share(key, class));
         }

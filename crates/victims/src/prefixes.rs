@@ -108,6 +108,10 @@ impl Prefixes {
         (*group, vantages)
     }
 
+    pub(crate) fn guard_places(&self) -> rustc_hash::FxHashMap<Group, u32> {
+        self.guards.iter().map(|guard| guard.0).zip(0..).collect()
+    }
+
     /// The lowest limit that any customer has, as a share of the default.
     pub(crate) fn fineness(&self) -> f32 {
         self.fineness

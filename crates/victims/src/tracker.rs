@@ -97,6 +97,12 @@ impl Tracker {
         }
     }
 
+    /// Takes the routers and settings of `next`, which is new and then spent, and keeps all that it has learned.
+    pub fn revise(&mut self, next: &mut Self) {
+        (self.cell_roster, self.tolerance) = (next.cell_roster, next.tolerance);
+        self.intake.revise(self.now, &mut next.intake);
+    }
+
     /// `router` is a place in the list given to `new`. A delivery without samples says that it is heard.
     pub fn on_delivery(&mut self, router: usize, delivery: &Delivery) {
         let (from, to) = (millis(delivery.from), millis(delivery.to));

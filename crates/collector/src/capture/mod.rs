@@ -28,7 +28,7 @@ const MOST_AT_ONCE: usize = 4096;
 pub struct Capture {
     socket: Socket,
     interface: String,
-    tunnel_ends: Arc<TunnelEnds>,
+    pub(crate) tunnel_ends: Arc<TunnelEnds>,
     is_attached: bool,
     samples: Vec<Sample>,
 }

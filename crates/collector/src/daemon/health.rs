@@ -63,7 +63,8 @@ fn log_losses(shared: &Shared, survey: &Survey, logged: &mut BTreeMap<&'static s
     for (what, totals) in [("datagrams refused", &survey.refused), ("samples missed", &survey.missed)] {
         // Sampling in both directions is no fault.
         let totals = totals.iter().filter(|(why, _)| **why != "seen_twice");
-        let rises = totals.map(|(&why, &total)| (why, total - logged.insert(why, total).unwrap_or(0)));
+        let rises =
+            totals.map(|(&why, &total)| (why, total.saturating_sub(logged.insert(why, total).unwrap_or(0))));
         let rises: Vec<_> =
             rises.filter(|&(_, rise)| rise > 0).map(|(why, rise)| format!("{rise} {why}")).collect();
         if !rises.is_empty() {

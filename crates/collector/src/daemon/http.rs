@@ -89,7 +89,8 @@ struct Metrics(Arc<Shared>);
 
 impl Collector for Metrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let (survey, uplinks) = (Survey::of(&self.0), &self.0.uplinks);
+        let (survey, revision) = (Survey::of(&self.0), self.0.revision.read());
+        let uplinks = &revision.uplinks;
         let mut states = BTreeMap::from([("calm", 0)]);
         survey.routers.iter().for_each(|router| *states.entry(router.state.words().0).or_default() += 1);
         let by = |label, counts: &BTreeMap<&str, u64>| {
@@ -100,6 +101,7 @@ impl Collector for Metrics {
         };
         let (counter, gauge) = (MetricType::Counter, MetricType::Gauge);
         let families: [(_, _, _, Vec<Series>); _] = [
+            ("config_revision", "The revision in use", gauge, vec![(vec![], revision.plan.revision)]),
             ("routers", "Routers in each state", gauge, by("state", &states)),
             ("datagrams", "Datagrams from routers on the roster", counter, vec![(vec![], survey.datagrams)]),
             ("samples", "Samples and flow records read", counter, vec![(vec![], survey.samples)]),
@@ -117,12 +119,7 @@ impl Collector for Metrics {
                 counter,
                 by_judge(|it| it.failed.load(Relaxed)),
             ),
-            (
-                "judge_up",
-                "1 while the judge answers",
-                gauge,
-                by_judge(|it| it.is_answered.load(Relaxed).into()),
-            ),
+            ("judge_up", "1 while the judge answers", gauge, by_judge(|it| it.is_up().into())),
         ];
         for (name, help, kind, values) in families {
             let mut family = encoder.encode_descriptor(name, help, None, kind)?;

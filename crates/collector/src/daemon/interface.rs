@@ -21,7 +21,8 @@ pub(super) fn watch(mut capture: Capture, shared: &Shared) -> io::Result<()> {
     let mut watched = Err(Abstention::NoSamples);
     loop {
         let (captured, to) = (capture.read()?, clock::read().now.mono);
-        let mut cell = shared.cells[0].state.lock();
+        let revision = shared.revision.read();
+        let mut cell = revision.cells[0].state.lock();
         if let (Ok(from), Some(Captured { samples, dropped, .. })) = (watched, &captured) {
             cell.reporter.on_delivery(0, &Delivery { from, to, samples, is_slow: false });
             shared.overflowed.fetch_add(*dropped, Relaxed);
@@ -29,10 +30,13 @@ pub(super) fn watch(mut capture: Capture, shared: &Shared) -> io::Result<()> {
         watched = captured.as_ref().map(|_| to).ok_or(Abstention::NoSamples);
         cell.captured = Some(watched);
         drop(cell);
-        shared.step();
+        revision.step();
+        let tunnel_ends = revision.tunnel_ends.clone();
+        drop(revision);
         if captured.is_none_or(|captured| captured.is_drained) {
             thread::sleep(GATHER);
             capture.wait(STEP_MS);
         }
+        capture.tunnel_ends = tunnel_ends;
     }
 }

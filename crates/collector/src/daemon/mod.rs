@@ -3,29 +3,38 @@
 //! Traffic has threads of its own, which never wait for a disk, a name server or a reader of the metrics.
 
 mod clock;
+mod fetch;
+mod follow;
 mod health;
 mod http;
 mod interface;
+mod kept;
 mod plan;
 mod receive;
+mod revision;
 mod shared;
 mod state;
 mod survey;
 mod uplink;
 
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use floodwatch_config::read_text;
 use floodwatch_daemon::signals::{Signal, Signals};
-use floodwatch_model::time::LEASE;
+use floodwatch_victims::Prefixes;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tracing::{info, warn};
 
-pub(crate) use self::plan::{Plan, Source};
+use self::follow::Follower;
+use self::kept::Kept;
+pub(crate) use self::plan::{Local, Role, Source};
+use self::revision::Revision;
 use self::shared::Shared;
 use self::state::Saved;
 use crate::capture::Capture;
@@ -35,25 +44,32 @@ const SAVE_EVERY: Duration = Duration::from_secs(5);
 const MOST_THREADS: usize = 8;
 
 /// Runs until SIGTERM or SIGINT.
-pub(crate) fn run(plan: Plan) -> Result<()> {
+pub(crate) fn run(config: &Path, local: Local) -> Result<()> {
     let mut signals = Signals::listen()?;
-    let routers: usize = plan.cells.iter().map(|cell| cell.routers.len()).sum();
-    let threads = thread::available_parallelism()?.get().min(routers).clamp(1, MOST_THREADS);
-    let (shared, sender) = (Arc::new(Shared::new(&plan, threads)), plan.key.sender);
-    if let Some(saved) = Saved::load(&plan.state, sender)? {
-        saved.restore(&shared, clock::read().now);
+    let issued = local.role.plan(&read_text(config)?).with_context(|| format!("in {}", config.display()))?;
+    let (kept, judges) =
+        (Kept::new(&local.state, &issued), issued.cells.iter().flat_map(|it| it.judges.clone()).collect());
+    let plan = Arc::new(kept.load(&local, &issued).unwrap_or(issued));
+    // A collector may be given more routers later. A thread that is not needed sleeps.
+    let most = if matches!(local.role, Role::Collector { .. }) { MOST_THREADS } else { 1 };
+    let threads = thread::available_parallelism()?.get().min(most);
+    let revision = Revision::new(plan.clone(), threads, Prefixes::new(&plan.prefixes).into(), &[]);
+    if let Some(saved) = Saved::load(&local.state, plan.key.sender)? {
+        saved.restore(&revision, clock::read().now);
     }
-    let (saving, path) = (shared.clone(), plan.state.clone());
-    let save = move || Saved::of(&saving, sender, clock::read().now.wall).save(&path);
+    let shared = Arc::new(Shared::new(revision));
+    let (saving, path) = (shared.clone(), local.state.clone());
+    let save = move || {
+        let saved = Saved::of(&saving.revision.read(), clock::read().now.wall);
+        saved.save(&path)
+    };
     save().context("the baseline needs a writable place: set one with --state")?;
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let _inside = runtime.enter();
     let mut tasks = JoinSet::new();
     start_traffic(&plan.source, &shared, threads, &mut tasks)?;
-    for judge in 0..shared.uplinks.len() {
-        tasks.spawn(follow_judge(shared.clone(), judge));
-    }
+    tasks.spawn(Follower::new(shared.clone(), local, kept, threads, judges).run());
     if let Some(address) = plan.metrics {
         let listener = listen(address).with_context(|| format!("cannot serve metrics on {address}"))?;
         let routes = http::routes(shared.clone());
@@ -71,7 +87,7 @@ pub(crate) fn run(plan: Plan) -> Result<()> {
                 Some(Ok(saved)) = saver.join_next() => saved.unwrap_or_else(|error| warn!("{error:#}")),
                 signal = signals.next() => match signal {
                     Signal::Stop => break,
-                    Signal::Reload => info!("a new file takes a restart, which the router's other collector covers"),
+                    Signal::Reload => info!("there is nothing to read again: revisions come from the servers"),
                 },
             }
         }
@@ -96,16 +112,11 @@ fn start_traffic(
             info!("listening on {address} for sFlow, IPFIX and NetFlow");
         }
         Source::Interface(name) => {
-            let (capture, shared) = (Capture::open(name, shared.tunnel_ends.clone())?, shared.clone());
+            let (capture, shared) =
+                (Capture::open(name, shared.revision.read().tunnel_ends.clone())?, shared.clone());
             tasks.spawn_blocking(move || interface::watch(capture, &shared).context("cannot read traffic"));
         }
     }
-    Ok(())
-}
-
-async fn follow_judge(shared: Arc<Shared>, judge: usize) -> Result<()> {
-    let slowest = shared.cells.iter().map(|cell| cell.state.lock().reporter.note_period()).max();
-    shared.uplinks[judge].maintain(LEASE + 2 * slowest.unwrap_or_default()).await;
     Ok(())
 }
 

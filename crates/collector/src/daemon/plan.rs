@@ -1,9 +1,10 @@
 //! What a daemon runs. A lone vantage is a collector with one router, and a key of its own kind.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use anyhow::{Result, bail};
 use floodwatch_config::{Address, CollectorFile, Dscp, RouterEntry, VantageFile};
 use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::keys::SenderKey;
@@ -13,8 +14,8 @@ use floodwatch_model::wire::budget::Budget;
 use ipnet::IpNet;
 
 pub(crate) struct Plan {
+    pub(super) revision: u64,
     pub(super) source: Source,
-    pub(super) state: PathBuf,
     pub(super) metrics: Option<SocketAddr>,
     pub(super) dscp: Option<Dscp>,
     pub(super) key: SenderKey,
@@ -25,6 +26,7 @@ pub(crate) struct Plan {
     pub(super) cells: Vec<CellPlan>,
 }
 
+#[derive(Clone, PartialEq)]
 pub(crate) enum Source {
     Port(SocketAddr),
     Interface(String),
@@ -37,8 +39,42 @@ pub(super) struct CellPlan {
     pub(super) routers: Vec<RouterEntry>,
 }
 
-impl From<CollectorFile> for Plan {
-    fn from(file: CollectorFile) -> Self {
+/// What the command line says. It holds for every revision.
+pub(crate) struct Local {
+    pub(crate) role: Role,
+    pub(crate) state: PathBuf,
+}
+
+pub(crate) enum Role {
+    Collector { listen: Option<SocketAddr> },
+    Vantage { source: Source, exporter: Option<IpAddr>, agent: Option<IpAddr> },
+}
+
+impl Role {
+    /// `text` is the sender's file, or its part of a later revision.
+    pub(crate) fn plan(&self, text: &str) -> Result<Plan> {
+        match *self {
+            Self::Collector { listen } => {
+                let file = CollectorFile::parse(text)?;
+                Ok(Plan::collector(CollectorFile { listen: listen.unwrap_or(file.listen), ..file }))
+            }
+            Self::Vantage { ref source, exporter, agent } => {
+                let file = VantageFile::parse(text)?;
+                let exporter = match (exporter.or(file.exporter), source) {
+                    (None, Source::Port(port)) if port.ip().is_loopback() => Some(port.ip()),
+                    (None, Source::Port(port)) => {
+                        bail!("--sflow {port} is open to the network: name the router with --exporter IP")
+                    }
+                    (exporter, _) => exporter,
+                };
+                Ok(Plan::lone(VantageFile { exporter, agent: agent.or(file.agent), ..file }, source.clone()))
+            }
+        }
+    }
+}
+
+impl Plan {
+    fn collector(file: CollectorFile) -> Self {
         let cells = file.cells.into_iter().map(|cell| CellPlan {
             tag: CellTag::of(&cell.name),
             roster: cell.roster,
@@ -46,8 +82,8 @@ impl From<CollectorFile> for Plan {
             routers: cell.routers,
         });
         Self {
+            revision: file.revision,
             source: Source::Port(file.listen),
-            state: file.state,
             metrics: file.metrics,
             dscp: file.dscp,
             key: file.key.into(),
@@ -58,17 +94,15 @@ impl From<CollectorFile> for Plan {
             cells: cells.collect(),
         }
     }
-}
 
-impl Plan {
-    pub(crate) fn lone(file: VantageFile, source: Source, state: PathBuf) -> Self {
+    fn lone(file: VantageFile, source: Source) -> Self {
         let router =
             RouterEntry { vantage: file.key.vantage, name: None, exporter: file.exporter, agent: file.agent };
         // A file of 0.3.0 does not say, and a cell of this size is put forward as readily as any.
         let roster = file.roster.unwrap_or(usize::from(u16::MAX));
         Self {
+            revision: file.revision,
             source,
-            state,
             metrics: None,
             dscp: None,
             key: file.key.into(),

@@ -33,7 +33,7 @@ pub(super) fn start(shared: &Arc<Shared>, address: SocketAddr, threads: usize) -
         steps: 0,
         scratch: Scratch::default(),
         sorted: Vec::new(),
-        is_touched: vec![false; shared.cells.len()],
+        is_touched: Vec::new(),
     };
     floodwatch_udp::start(&port, rhythm, (0..threads).map(reader).collect())?;
     Ok(port.address())
@@ -55,9 +55,11 @@ impl floodwatch_udp::Reader for Reader {
     /// A cell at a time: a lock for each datagram would make the processor wait out each cache miss alone.
     fn take(&mut self, datagrams: &[Datagram]) {
         let Self { shared, scratch, sorted, is_touched, .. } = self;
+        let revision = shared.revision.read();
+        is_touched.resize(revision.cells.len(), false);
         sorted.clear();
         for (index, Datagram { bytes, origin, .. }) in datagrams.iter().enumerate() {
-            match shared.directory.find(origin.ip(), bytes) {
+            match revision.directory.find(origin.ip(), bytes) {
                 Some(place) => sorted.push((place, index)),
                 None => shared.count_stranger(origin.ip(), bytes),
             }
@@ -66,7 +68,7 @@ impl floodwatch_udp::Reader for Reader {
         let clock = clock::read();
         for run in sorted.chunk_by(|a, b| a.0.cell == b.0.cell) {
             let cell = run[0].0.cell as usize;
-            let mut state = shared.cells[cell].state.lock();
+            let mut state = revision.cells[cell].state.lock();
             for &(place, index) in run {
                 let Datagram { bytes, arrived, .. } = datagrams[index];
                 state.on_datagram(
@@ -82,15 +84,16 @@ impl floodwatch_udp::Reader for Reader {
     }
 
     fn swept(&mut self) {
-        for (cell, is_touched) in self.shared.cells.iter().zip(&mut self.is_touched) {
+        let revision = self.shared.revision.read();
+        for (cell, is_touched) in revision.cells.iter().zip(&mut self.is_touched) {
             if std::mem::take(is_touched) {
-                self.shared.poll(cell);
+                revision.poll(cell);
             }
         }
     }
 
     fn step(&mut self) {
-        self.shared.step();
+        self.shared.revision.read().step();
         self.steps = self.steps.wrapping_add(1);
         if self.steps == 0 {
             let before = std::mem::replace(&mut self.overflowed, self.port.overflowed());

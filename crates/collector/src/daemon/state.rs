@@ -16,7 +16,7 @@ use floodwatch_score::{Baseline, format1};
 use serde::{Deserialize, Serialize};
 use tracing::{error, warn};
 
-use super::shared::Shared;
+use super::revision::Revision;
 use crate::Normals;
 
 const MAGIC: [u8; 3] = *b"FWB";
@@ -33,9 +33,10 @@ pub(super) struct Saved {
 }
 
 impl Saved {
-    pub(super) fn of(shared: &Shared, sender: Sender, at: UnixMs) -> Self {
+    pub(super) fn of(revision: &Revision, at: UnixMs) -> Self {
+        let sender = revision.plan.key.sender;
         let mut saved = Self { sender, at, normals: Vec::new(), templates: Vec::new() };
-        for cell in &shared.cells {
+        for cell in &revision.cells {
             let state = cell.state.lock();
             saved.normals.push((cell.tag, state.reporter.save()));
             for (entry, exporter) in cell.routers.iter().zip(&state.exporters) {
@@ -46,12 +47,12 @@ impl Saved {
     }
 
     /// Before any traffic.
-    pub(super) fn restore(self, shared: &Shared, now: Now) {
+    pub(super) fn restore(self, revision: &Revision, now: Now) {
         if now.wall.since(self.at) > Baseline::SHELF_LIFE {
             return warn!("what was saved as normal is hours old, so it is learned afresh");
         }
         let templates: HashMap<_, _> = self.templates.into_iter().collect();
-        for cell in &shared.cells {
+        for cell in &revision.cells {
             let mut state = cell.state.lock();
             let normals = self.normals.iter().find(|(tag, _)| *tag == cell.tag);
             if let Some(Err(why)) = normals.map(|(_, normals)| state.reporter.restore(now.mono, normals)) {

@@ -12,8 +12,8 @@ use super::clock;
 use super::shared::Shared;
 
 #[derive(Default)]
-pub(super) struct Survey<'a> {
-    pub(super) routers: Vec<RouterSurvey<'a>>,
+pub(super) struct Survey {
+    pub(super) routers: Vec<RouterSurvey>,
     pub(super) datagrams: u64,
     pub(super) samples: u64,
     /// Datagrams that were refused, and samples that were lost or left out, by reason.
@@ -21,8 +21,8 @@ pub(super) struct Survey<'a> {
     pub(super) missed: BTreeMap<&'static str, u64>,
 }
 
-pub(super) struct RouterSurvey<'a> {
-    pub(super) entry: &'a RouterEntry,
+pub(super) struct RouterSurvey {
+    pub(super) entry: RouterEntry,
     pub(super) state: State,
     pub(super) description: Option<Description>,
 }
@@ -35,15 +35,15 @@ pub(super) enum State {
     Abstaining(Abstention),
 }
 
-impl<'a> Survey<'a> {
-    pub(super) fn of(shared: &'a Shared) -> Self {
+impl Survey {
+    pub(super) fn of(shared: &Shared) -> Self {
         let mut survey = Self::default();
-        for cell in &shared.cells {
+        for cell in &shared.revision.read().cells {
             let (state, now) = (cell.state.lock(), clock::read().now.mono);
             for (place, (entry, exporter)) in cell.routers.iter().zip(&state.exporters).enumerate() {
                 let (counters, description) = (exporter.router.counters(), exporter.router.describe(now));
                 survey.routers.push(RouterSurvey {
-                    entry,
+                    entry: entry.clone(),
                     state: state.report(place, now).into(),
                     description,
                 });
@@ -100,7 +100,7 @@ impl State {
     }
 }
 
-impl RouterSurvey<'_> {
+impl RouterSurvey {
     pub(super) fn name(&self) -> String {
         self.entry
             .name

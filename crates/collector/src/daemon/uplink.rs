@@ -19,14 +19,14 @@ const NOTES_AT_ONCE: usize = 32;
 
 pub(super) struct Uplink {
     pub(super) judge: Address,
-    dscp: Option<Dscp>,
+    pub(super) dscp: Option<Dscp>,
     /// A judge answers to the port that it heard from. So a socket for each tells whose note it is,
     /// whichever of its addresses the judge sends from.
     route: RwLock<Option<(Arc<UdpSocket>, SocketAddr)>>,
     pub(super) sent: AtomicU64,
     pub(super) failed: AtomicU64,
     notes: AtomicU64,
-    pub(super) is_answered: AtomicBool,
+    is_answered: AtomicBool,
 }
 
 impl Uplink {
@@ -40,6 +40,20 @@ impl Uplink {
             notes: 0.into(),
             is_answered: false.into(),
         }
+    }
+
+    pub(super) fn is_up(&self) -> bool {
+        self.is_answered.load(Relaxed)
+    }
+
+    /// Whether it has neither an address yet, nor been tried.
+    pub(super) fn is_starting(&self) -> bool {
+        self.address().is_none() && self.failed.load(Relaxed) == 0
+    }
+
+    /// Where reports go now.
+    pub(super) fn address(&self) -> Option<SocketAddr> {
+        self.route.read().as_ref().map(|route| route.1)
     }
 
     /// Never blocks: a page that cannot leave is dropped, and the next one replaces it.
@@ -62,11 +76,11 @@ impl Uplink {
 
     /// Keeps to an address of the judge while notes come from it within `patience`, and otherwise tries the
     /// next, for good.
-    pub(super) async fn maintain(&self, patience: Duration) {
+    pub(super) async fn maintain(&self, patience: impl Fn() -> Duration) {
         let (judge, mut logged) = (&self.judge, String::new());
         loop {
-            let pace = sleep(patience);
-            let trouble = match self.try_addresses(patience).await {
+            let pace = sleep(patience());
+            let trouble = match self.try_addresses(&patience).await {
                 Ok(()) => {
                     format!("the judge at {judge} does not answer, so reports to it may count for nothing")
                 }
@@ -81,11 +95,11 @@ impl Uplink {
     }
 
     /// Reports keep going to the last address until another is tried.
-    async fn try_addresses(&self, patience: Duration) -> io::Result<()> {
+    async fn try_addresses(&self, patience: impl Fn() -> Duration) -> io::Result<()> {
         let mut outcome = Ok(());
         for address in floodwatch_daemon::dns::lookup(&self.judge).await? {
             outcome = self.route_to(address);
-            while outcome.is_ok() && self.is_answered_within(patience).await {
+            while outcome.is_ok() && self.is_answered_within(patience()).await {
                 if !self.is_answered.swap(true, Relaxed) {
                     info!("the judge at {} answers", self.judge);
                 }
@@ -102,26 +116,26 @@ impl Uplink {
 
     fn route_to(&self, address: SocketAddr) -> io::Result<()> {
         if self.route.read().as_ref().is_none_or(|(_, to)| *to != address) {
-            let socket = self.socket_towards(address)?;
-            *self.route.write() = Some((socket, address));
+            let socket = socket_towards(address, self.dscp)?;
+            *self.route.write() = Some((socket.into(), address));
         }
         Ok(())
     }
+}
 
-    fn socket_towards(&self, judge: SocketAddr) -> io::Result<Arc<UdpSocket>> {
-        let local: IpAddr = match (judge.is_ipv4(), judge.ip().is_loopback()) {
-            (true, true) => Ipv4Addr::LOCALHOST.into(),
-            (true, false) => Ipv4Addr::UNSPECIFIED.into(),
-            (false, true) => Ipv6Addr::LOCALHOST.into(),
-            (false, false) => Ipv6Addr::UNSPECIFIED.into(),
-        };
-        let socket = UdpSocket::bind((local, 0))?;
-        socket.set_nonblocking(true)?;
-        match self.dscp.map(|dscp| dscp.traffic_class().into()) {
-            Some(class) if judge.is_ipv4() => SockRef::from(&socket).set_tos_v4(class)?,
-            Some(class) => SockRef::from(&socket).set_tclass_v6(class)?,
-            None => {}
-        }
-        Ok(socket.into())
+pub(super) fn socket_towards(judge: SocketAddr, dscp: Option<Dscp>) -> io::Result<UdpSocket> {
+    let local: IpAddr = match (judge.is_ipv4(), judge.ip().is_loopback()) {
+        (true, true) => Ipv4Addr::LOCALHOST.into(),
+        (true, false) => Ipv4Addr::UNSPECIFIED.into(),
+        (false, true) => Ipv6Addr::LOCALHOST.into(),
+        (false, false) => Ipv6Addr::UNSPECIFIED.into(),
+    };
+    let socket = UdpSocket::bind((local, 0))?;
+    socket.set_nonblocking(true)?;
+    match dscp.map(|dscp| dscp.traffic_class().into()) {
+        Some(class) if judge.is_ipv4() => SockRef::from(&socket).set_tos_v4(class)?,
+        Some(class) => SockRef::from(&socket).set_tclass_v6(class)?,
+        None => {}
     }
+    Ok(socket)
 }

@@ -63,6 +63,8 @@ pub struct Judge {
     vantages: Vec<VantageId>,
     seats: Vec<Seat>,
     is_serving: Vec<bool>,
+    /// New seats that have not voted yet, and when each is missed all the same.
+    joining: Vec<(usize, Mono)>,
     /// The words that counted at the last count.
     words: Vec<Word>,
     count: Count,
@@ -88,6 +90,7 @@ impl Judge {
             vantages: cell.roster.iter().map(|seat| seat.vantage).collect(),
             seats: vec![Seat::default(); roster],
             is_serving: vec![true; roster],
+            joining: Vec::new(),
             words: Vec::with_capacity(roster),
             count: Count::default(),
             news: 0,
@@ -103,7 +106,20 @@ impl Judge {
     /// Takes the vantages for which `is_out` holds out of service, and brings all others back.
     pub fn set_maintenance(&mut self, is_out: impl Fn(VantageId) -> bool) {
         self.is_serving = self.vantages.iter().map(|&vantage| !is_out(vantage)).collect();
-        let serving = self.is_serving.iter().filter(|&&is_serving| is_serving).count();
+        self.set_bounds();
+    }
+
+    /// A router that has just been added may not export yet, and must learn. So the cell does without it up to
+    /// its first vote, or the time that `until` gives.
+    pub fn set_joining(&mut self, until: impl Fn(VantageId) -> Option<Mono>) {
+        let seats = self.vantages.iter().enumerate();
+        self.joining = seats.filter_map(|(seat, &vantage)| Some((seat, until(vantage)?))).collect();
+        self.set_bounds();
+    }
+
+    fn set_bounds(&mut self) {
+        let joining = self.joining.iter().filter(|&&(seat, _)| self.is_serving[seat]).count();
+        let serving = self.is_serving.iter().filter(|&&is_serving| is_serving).count() - joining;
         self.bounds = Bounds::in_service(self.seats.len(), serving, self.tolerance);
     }
 
@@ -137,6 +153,11 @@ impl Judge {
         let is_tick = now.mono >= self.next_tick;
         if !is_tick && !self.may_alarm() {
             return None;
+        }
+        if !self.joining.is_empty() {
+            self.joining
+                .retain(|&(seat, until)| now.mono < until && self.seats[seat].word(now.wall).is_none());
+            self.set_bounds();
         }
         self.recount(now.wall);
         self.run = self.run.filter(|run| now.wall < run.valid_until);

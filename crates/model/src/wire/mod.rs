@@ -38,6 +38,10 @@ pub enum Kind {
     Claims,
     /// A judge's [`note`].
     Note,
+    /// A sender asks for its part of the configuration.
+    Fetch,
+    /// A server's answer to that.
+    Part,
 }
 
 /// Stands for a cell's name. A lone vantage is in one cell only, and sends the default.
@@ -124,7 +128,7 @@ impl<'a> Envelope<'a> {
             },
             generation: u16::from_le_bytes(field(covered, 6)),
             header: Header {
-                kind: *[Kind::Links, Kind::Claims, Kind::Note]
+                kind: *[Kind::Links, Kind::Claims, Kind::Note, Kind::Fetch, Kind::Part]
                     .get(usize::from(kind))
                     .ok_or(DropReason::Malformed)?,
                 cell: CellTag(u64::from_le_bytes(field(covered, 12))),

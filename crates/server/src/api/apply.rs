@@ -15,7 +15,7 @@ use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use floodwatch_config::{Address, ClusterFile, ServerConfig, parse_toml};
 use floodwatch_model::names::{ServerName, list};
-use floodwatch_model::topology::{Cell, Topology};
+use floodwatch_model::topology::Topology;
 use floodwatch_record::Revision;
 use floodwatch_store::{RevisionFile, digest_of};
 use futures_util::StreamExt;
@@ -144,7 +144,7 @@ impl Draft {
             anyhow::Ok((cluster.topology()?, cluster.to_toml()?, cluster))
         };
         let (topology, file, cluster) = read().map_err(invalid)?;
-        check_succession(own, &cluster, &topology).map_err(conflict)?;
+        check_succession(own, &cluster).map_err(conflict)?;
 
         let wanted: BTreeSet<_> = topology.members().cloned().collect();
         let mut servers = own.peers.clone();
@@ -167,7 +167,7 @@ impl Draft {
     }
 }
 
-fn check_succession(old: &ServerConfig, cluster: &ClusterFile, topology: &Topology) -> Result<()> {
+fn check_succession(old: &ServerConfig, cluster: &ClusterFile) -> Result<()> {
     let (name, number) = (&old.cluster.name, old.cluster.revision);
     ensure!(cluster.name == *name, "this file is of cluster {}, and these servers are {name}", cluster.name);
     ensure!(
@@ -177,26 +177,21 @@ fn check_succession(old: &ServerConfig, cluster: &ClusterFile, topology: &Topolo
         cluster.revision,
         number + 1
     );
-    for (before, after) in twins(&old.topology, topology) {
-        let stays = |judge| {
-            after.judges.contains(judge)
-                && cluster.server(judge).ok().map(|new| &new.reports)
-                    == old.cluster.server(judge).ok().map(|old| &old.reports)
-        };
+    // Senders learn of a revision from the judges that they have.
+    let stays = |judge| {
+        let address = |cluster: &ClusterFile| cluster.server(judge).ok().map(|server| server.reports.clone());
+        address(cluster) == address(&old.cluster)
+    };
+    for cell in old.topology.cells() {
         ensure!(
-            before.judges.iter().any(stays),
-            "cell {} would keep none of the judges that its routers' reports go to: keep one of {} in its `judges`, \
-             apply, hand out the new collector and vantage files, and then move the rest",
-            before.name,
-            list(&before.judges)
+            cell.judges.iter().any(stays),
+            "the collectors of cell {} would have no server left to learn this from: keep one of {} at its \
+             address, apply, and then remove it",
+            cell.name,
+            list(&cell.judges)
         );
     }
     Ok(())
-}
-
-fn twins<'a>(old: &'a Topology, new: &'a Topology) -> impl Iterator<Item = (&'a Cell, &'a Cell)> {
-    let cells: BTreeMap<_, _> = new.cells().iter().map(|cell| (&cell.name, cell)).collect();
-    old.cells().iter().filter_map(move |cell| Some((cell, *cells.get(&cell.name)?)))
 }
 
 fn describe(old: &ServerConfig, cluster: &ClusterFile, topology: &Topology) -> Vec<String> {
@@ -208,22 +203,6 @@ fn describe(old: &ServerConfig, cluster: &ClusterFile, topology: &Topology) -> V
         if old.cluster.server(&new.name).is_ok_and(|was| addresses(was) != addresses(new)) {
             changes.push(format!("changes the addresses of server {}", new.name));
         }
-    }
-    let judges = |cluster: &ClusterFile, cell: &Cell| -> Vec<_> {
-        cell.judges
-            .iter()
-            .flat_map(|judge| cluster.server(judge))
-            .map(|judge| judge.reports.clone())
-            .collect()
-    };
-    let has_moved = |(before, after): &(&Cell, &Cell)| {
-        judges(cluster, after).iter().any(|at| !judges(&old.cluster, before).contains(at))
-    };
-    match twins(&old.topology, topology).filter(has_moved).count() {
-        0 => {}
-        count => changes.push(format!(
-            "gives {count} cells a new judge, which hears nothing until their collectors and vantages have their new files"
-        )),
     }
     changes
 }

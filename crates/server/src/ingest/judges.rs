@@ -2,15 +2,17 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::mem;
+use std::time::Duration;
 
 use floodwatch_config::ServerConfig;
 use floodwatch_judge::{Assignment, Authenticator, RegionJudge};
 use floodwatch_model::attack::Recorded;
 use floodwatch_model::link::Alarm;
-use floodwatch_model::names::{CellName, RegionName};
-use floodwatch_model::time::Now;
+use floodwatch_model::names::{CellName, RegionName, VantageId};
+use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::wire::DropReason;
 use ipnet::IpNet;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 /// From the node. A reader carries it out at its next step, since the node must never wait for a judge.
 pub enum Order {
@@ -19,12 +21,27 @@ pub enum Order {
     Alarm(RegionName, Alarm),
 }
 
+/// Senders take a revision a moment after the servers. For this long the judges that it replaces work on beside
+/// the new ones, so that no report goes unheard and no evidence is lost.
+const OVERLAP: Duration = Duration::from_secs(2);
+/// For this long, a router that a revision adds is not missed before its first vote.
+const JOINING: Duration = Duration::from_secs(600);
+
 pub struct Judges {
-    pub authenticator: Authenticator,
-    /// In the authenticator's order.
-    pub regions: Vec<Mutex<RegionJudge>>,
+    pub bench: Bench,
+    /// Those of recent revisions, and when each has had its time.
+    pub former: Vec<(Mono, Bench)>,
+    /// Every vantage of the revision, and for those that were added lately, until when they are joining.
+    vantages: HashMap<VantageId, Option<Mono>>,
     /// For the judges that a new revision brings.
     told: HashMap<RegionName, Told>,
+}
+
+/// The judges of one revision.
+pub struct Bench {
+    authenticator: Authenticator,
+    /// In the authenticator's order. None for a judge that the next revision has kept.
+    regions: Vec<Option<Mutex<RegionJudge>>>,
 }
 
 #[derive(Default)]
@@ -33,21 +50,54 @@ struct Told {
     open: BTreeMap<IpNet, Recorded>,
 }
 
+impl Bench {
+    /// Returns the region's place if the page has news.
+    pub fn on_datagram(
+        &self,
+        now: Now,
+        bytes: &[u8],
+        answer: impl FnOnce(&[u8]),
+    ) -> Result<Option<usize>, DropReason> {
+        let page = self.authenticator.open(bytes)?;
+        self.region(page.region()).ok_or(DropReason::UnknownKey)?.lock().on_page(now, &page, answer)?;
+        Ok(page.is_urgent().then_some(page.region()))
+    }
+
+    pub fn region(&self, place: usize) -> Option<&Mutex<RegionJudge>> {
+        self.regions.get(place)?.as_ref()
+    }
+
+    pub fn regions(&self) -> impl Iterator<Item = &Mutex<RegionJudge>> {
+        self.regions.iter().flatten()
+    }
+}
+
 impl Judges {
     pub fn new(config: &ServerConfig) -> Self {
         let assignments = Assignment::all(&config.topology, &config.name);
         let authenticator = Authenticator::new(&assignments, &config.fleet_secret);
-        let regions = assignments.into_iter().map(RegionJudge::new).map(Mutex::new).collect();
-        Self { authenticator, regions, told: HashMap::new() }
+        let regions = assignments.into_iter().map(|it| Some(Mutex::new(RegionJudge::new(it)))).collect();
+        let seats = config.topology.cells().iter().flat_map(|cell| &cell.roster);
+        Self {
+            bench: Bench { authenticator, regions },
+            former: Vec::new(),
+            vantages: seats.map(|seat| (seat.vantage, None)).collect(),
+            told: HashMap::new(),
+        }
+    }
+
+    /// The former ones too.
+    pub fn all(&self) -> impl Iterator<Item = &Mutex<RegionJudge>> {
+        self.bench.regions().chain(self.former.iter().flat_map(|(_, bench)| bench.regions()))
     }
 
     pub fn obey(&mut self, now: Now, order: Order) {
         match order {
             Order::Relearn { cell, is_forced } => {
-                self.regions.iter_mut().for_each(|judge| judge.get_mut().relearn(now, &cell, is_forced))
+                self.all().for_each(|judge| judge.lock().relearn(now, &cell, is_forced))
             }
             Order::Recorded(region, recorded) => {
-                self.judge_of(&region).into_iter().for_each(|judge| judge.on_recorded(&recorded));
+                self.judges_of(&region).for_each(|mut judge| judge.on_recorded(&recorded));
                 let open = &mut self.told.entry(region).or_default().open;
                 match &recorded {
                     Recorded::Open(flood) => open.extend(flood.victim.map(|victim| (victim, recorded))),
@@ -55,29 +105,34 @@ impl Judges {
                 }
             }
             Order::Alarm(region, alarm) => {
-                self.judge_of(&region).into_iter().for_each(|judge| judge.set_alarm(alarm));
+                self.judges_of(&region).for_each(|mut judge| judge.set_alarm(alarm));
                 self.told.entry(region).or_default().alarm = Some(alarm);
             }
         }
     }
 
-    fn judge_of(&mut self, region: &RegionName) -> Option<&mut RegionJudge> {
-        self.regions.iter_mut().map(Mutex::get_mut).find(|judge| judge.assignment().region == *region)
+    fn judges_of(&self, region: &RegionName) -> impl Iterator<Item = MutexGuard<'_, RegionJudge>> {
+        self.all().map(Mutex::lock).filter(move |judge| judge.assignment().region == *region)
     }
 
-    /// Takes the place of `old`. A region whose cells, senders and prefixes are the same keeps its judge.
-    pub fn take_over(&mut self, old: &mut Self) {
-        self.told = mem::take(&mut old.told);
-        for judge in self.regions.iter_mut().map(Mutex::get_mut) {
-            let region = judge.assignment().region.clone();
-            match old.judge_of(&region).filter(|old| old.assignment() == judge.assignment()) {
-                Some(same) => mem::swap(judge, same),
+    /// Goes on to the revision of `next`. A region whose cells, senders and prefixes are the same keeps its judge.
+    pub fn revise(&mut self, now: Mono, mut next: Self) {
+        for (vantage, joining) in &mut next.vantages {
+            *joining = self.vantages.get(vantage).map_or(Some(now + JOINING), |&until| until);
+        }
+        for judge in next.bench.regions.iter_mut().flatten().map(Mutex::get_mut) {
+            let is_same = |old: &mut Mutex<RegionJudge>| old.get_mut().assignment() == judge.assignment();
+            match self.bench.regions.iter_mut().find_map(|old| old.take_if(is_same)) {
+                Some(same) => *judge = same.into_inner(),
                 None => {
-                    let told = self.told.entry(region).or_default();
+                    let told = self.told.entry(judge.assignment().region.clone()).or_default();
                     told.open.values().for_each(|recorded| judge.on_recorded(recorded));
                     told.alarm.into_iter().for_each(|alarm| judge.set_alarm(alarm));
+                    judge.set_joining(|vantage| *next.vantages.get(&vantage)?);
                 }
             }
         }
+        self.vantages = next.vantages;
+        self.former.push((now + OVERLAP, mem::replace(&mut self.bench, next.bench)));
     }
 }

@@ -4,6 +4,7 @@
 //! rate the judges bound. However much arrives here, the most that can happen is that reports are lost.
 
 mod judges;
+mod parts;
 mod reader;
 mod sorter;
 
@@ -22,6 +23,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::mpsc;
 
 use self::judges::{Judges, Order};
+use self::parts::Parts;
 use self::reader::{Reader, Shared};
 use crate::driver::Input;
 use crate::host::Clock;
@@ -47,15 +49,11 @@ impl Ingest {
         let address = config.listen.reports;
         let port =
             sorter::bind(address).with_context(|| format!("cannot listen for reports on {address}"))?;
+        let port = Arc::new(port);
+        let parts = Parts::start(config, port.clone(), metrics.senders_behind.clone())?;
         let judges = RwLock::new(Judges::new(config));
-        let shared = Arc::new(Shared {
-            port: Arc::new(port),
-            judges,
-            orders: Mutex::default(),
-            clock,
-            inputs,
-            metrics,
-        });
+        let shared =
+            Arc::new(Shared { port, parts, judges, orders: Mutex::default(), clock, inputs, metrics });
         // Half the cores stay free for verdicts, and for the kernel's share of the work.
         let readers = (thread::available_parallelism()?.get() / 2).clamp(1, sorter::LANES);
         floodwatch_udp::start(
@@ -81,9 +79,8 @@ impl Ingest {
 
     /// Blocks while it builds the judges of a new revision. Reports are read meanwhile.
     pub fn reconfigure(&self, config: &ServerConfig) {
-        let mut other = Judges::new(config);
-        let mut judges = self.0.judges.write();
-        other.take_over(&mut judges);
-        std::mem::swap(&mut other, &mut judges);
+        let next = Judges::new(config);
+        self.0.judges.write().revise(self.0.clock.now().mono, next);
+        self.0.parts.reconfigure(config);
     }
 }

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use floodwatch_judge::{Output, RegionJudge};
 use floodwatch_model::time::Mono;
-use floodwatch_model::wire::DropReason;
+use floodwatch_model::wire::{DropReason, Envelope, Kind};
 use floodwatch_udp::{Datagram, Port};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::mpsc;
 
 use super::judges::{Judges, Order};
+use super::parts::Parts;
 use super::sorter::SINKS;
 use crate::driver::Input;
 use crate::host::Clock;
@@ -23,6 +24,7 @@ const VIEWS_PER_STATES: u32 = 4;
 pub struct Shared {
     pub port: Arc<Port>,
     pub judges: RwLock<Judges>,
+    pub parts: Arc<Parts>,
     /// Emptied at each step.
     pub orders: Mutex<Vec<Order>>,
     pub clock: Clock,
@@ -61,18 +63,25 @@ impl Reader {
 
 impl floodwatch_udp::Reader for Reader {
     fn take(&mut self, datagrams: &[Datagram]) {
-        let Shared { port, judges, clock, metrics, .. } = &*self.shared;
+        let Shared { port, judges, parts, clock, metrics, .. } = &*self.shared;
         let (judges, now) = (judges.read(), clock.now());
         for Datagram { bytes, origin, .. } in datagrams {
-            let taken = judges.authenticator.open(bytes).and_then(|page| {
-                let answer = |note: &[u8]| _ = metrics.notes.inc_by(port.answer(origin, note).into());
-                judges.regions[page.region()].lock().on_page(now, &page, answer)?;
-                self.with_news.extend(page.is_urgent().then_some(page.region()));
-                Ok(())
-            });
+            let answer = |note: &[u8]| _ = metrics.notes.inc_by(port.answer(origin, note).into());
+            let mut taken =
+                judges.bench.on_datagram(now, bytes, answer).map(|news| self.with_news.extend(news));
+            for (_, former) in &judges.former {
+                let is_answered = taken.is_ok();
+                let answer = |note: &[u8]| _ = (!is_answered).then(|| answer(note));
+                taken = former.on_datagram(now, bytes, answer).map(drop).or(taken);
+            }
             match taken {
                 Ok(()) => self.accepted += 1,
-                Err(reason) => self.dropped[reason as usize] += 1,
+                Err(reason) => {
+                    let question = Envelope::parse(bytes).ok().filter(|it| it.header.kind == Kind::Fetch);
+                    if let Err(reason) = question.map_or(Err(reason), |it| parts.on_question(&it, *origin)) {
+                        self.dropped[reason as usize] += 1;
+                    }
+                }
             }
         }
     }
@@ -82,7 +91,7 @@ impl floodwatch_udp::Reader for Reader {
         self.with_news.sort_unstable();
         self.with_news.dedup();
         // A new topology may have come since.
-        for judge in self.with_news.drain(..).filter_map(|region| judges.regions.get(region)) {
+        for judge in self.with_news.drain(..).filter_map(|region| judges.bench.region(region)) {
             shared.poll(&mut judge.lock());
         }
         shared.metrics.accepted.inc_by(mem::take(&mut self.accepted));
@@ -99,15 +108,18 @@ impl floodwatch_udp::Reader for Reader {
             let mut judges = shared.judges.write();
             orders.into_iter().for_each(|order| judges.obey(now, order));
         }
+        if shared.judges.read().former.first().is_some_and(|(until, _)| *until <= now.mono) {
+            shared.judges.write().former.retain(|(until, _)| now.mono < *until);
+        }
         let judges = shared.judges.read();
-        judges.regions.iter().for_each(|judge| shared.poll(&mut judge.lock()));
+        judges.all().for_each(|judge| shared.poll(&mut judge.lock()));
         if now.mono < self.views_due {
             return;
         }
         (self.views_due, self.views) = (now.mono + VIEWS_EVERY, self.views + 1);
         self.count_kernel_drops();
         let tell = |input| _ = shared.inputs.try_send(input);
-        for mut judge in judges.regions.iter().map(Mutex::lock) {
+        for mut judge in judges.bench.regions().map(Mutex::lock) {
             judge.views(now).map(Input::View).for_each(tell);
             if self.views.is_multiple_of(VIEWS_PER_STATES) {
                 judge.states(now).for_each(|(cell, states)| tell(Input::States(cell, states)));

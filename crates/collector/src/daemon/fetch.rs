@@ -1,0 +1,88 @@
+//! Asks one server for this sender's part of a later revision.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use floodwatch_daemon::parts::{Answer, Offer, PIECE_LEN, Question, Section, Summary};
+use floodwatch_model::wire;
+use tokio::net::UdpSocket;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use super::plan::Plan;
+use super::uplink::socket_towards;
+
+/// Longer than a round trip across the world.
+const PATIENCE: Duration = Duration::from_millis(400);
+/// The most questions in flight.
+const WINDOW: usize = 32;
+const MOST_SILENT_ROUNDS: u32 = 5;
+
+pub(super) struct Fetcher<'a> {
+    socket: UdpSocket,
+    server: SocketAddr,
+    plan: &'a Plan,
+}
+
+impl<'a> Fetcher<'a> {
+    pub(super) fn new(server: SocketAddr, plan: &'a Plan) -> Result<Self> {
+        Ok(Self { socket: UdpSocket::from_std(socket_towards(server, plan.dscp)?)?, server, plan })
+    }
+
+    /// None if the server has nothing newer. An error if it does not answer.
+    pub(super) async fn offer(&self) -> Result<Option<Offer>> {
+        match self.ask(&[Question::NewerThan(self.plan.revision)]).await.remove(0).context("no answer")? {
+            Answer::Offer(offer) if offer.revision > self.plan.revision => Ok(Some(offer)),
+            _ => Ok(None),
+        }
+    }
+
+    /// It asks no faster than the sender's budget, and again for what is lost.
+    pub(super) async fn text(&self, revision: u64, section: Section, summary: Summary) -> Result<String> {
+        let (per_second, count) = (self.plan.budget.per_second(), summary.len.div_ceil(PIECE_LEN as u32));
+        let (mut pieces, mut silent_rounds) = (vec![Vec::new(); count as usize], 0);
+        let mut missing: Vec<_> = (0..count).collect();
+        while !missing.is_empty() {
+            let numbers = missing.split_off(missing.len().saturating_sub(WINDOW.min(per_second as usize)));
+            let next_round = Instant::now() + Duration::from_secs(numbers.len() as u64) / per_second;
+            let questions: Vec<_> =
+                numbers.iter().map(|&number| Question::Piece { revision, section, number }).collect();
+            silent_rounds += 1;
+            for (number, answer) in numbers.into_iter().zip(self.ask(&questions).await) {
+                match answer {
+                    Some(Answer::Piece(piece)) => (pieces[number as usize], silent_rounds) = (piece, 0),
+                    Some(_) => bail!("it has gone on to another"),
+                    None => missing.push(number),
+                }
+            }
+            ensure!(silent_rounds < MOST_SILENT_ROUNDS, "it has stopped answering");
+            if !missing.is_empty() {
+                sleep_until(next_round).await;
+            }
+        }
+        let text = String::from_utf8(pieces.concat()).ok().filter(|text| Summary::of(text) == summary);
+        text.context("its pieces do not fit together")
+    }
+
+    async fn ask(&self, questions: &[Question]) -> Vec<Option<Answer>> {
+        let (first, give_up) = (rand::random::<u32>(), Instant::now() + PATIENCE);
+        for (place, question) in (0..).zip(questions) {
+            _ = self
+                .socket
+                .send_to(&question.seal(&self.plan.key, first.wrapping_add(place)), self.server)
+                .await;
+        }
+        let (mut answers, mut buffer) = (vec![None; questions.len()], [0; wire::MAX_LEN]);
+        while answers.contains(&None)
+            && Instant::now() < give_up
+            && let Ok(Ok(len)) = timeout_at(give_up, self.socket.recv(&mut buffer)).await
+        {
+            if let Some((sequence, answer)) = Answer::open(&buffer[..len], &self.plan.key)
+                && let Some(place) = answers.get_mut(sequence.wrapping_sub(first) as usize)
+            {
+                *place = Some(answer);
+            }
+        }
+        answers
+    }
+}

@@ -1,0 +1,192 @@
+//! Follows the cluster's revisions: asks the judges in turn, and swaps each new part in.
+
+use std::mem;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use floodwatch_config::{Address, prefixes_to_toml};
+use floodwatch_daemon::dns;
+use floodwatch_daemon::parts::{Offer, Section, Summary};
+use floodwatch_model::time::LEASE;
+use floodwatch_victims::Prefixes;
+use rand::seq::IndexedRandom;
+use tokio::sync::watch;
+use tokio::task::{AbortHandle, spawn_blocking};
+use tokio::time::{Instant, sleep, timeout};
+use tracing::{info, warn};
+
+use super::fetch::Fetcher;
+use super::kept::Kept;
+use super::plan::{Local, Plan};
+use super::revision::Revision;
+use super::shared::Shared;
+use super::uplink::Uplink;
+
+/// How long a new judge's name may take to resolve, before reports go without it.
+const ROUTE_WAIT: Duration = Duration::from_millis(500);
+const LEAST_PERIOD: Duration = Duration::from_millis(100);
+const SAVE_AGAIN: Duration = Duration::from_secs(10);
+const MOST_FORMER: usize = 16;
+
+pub(super) struct Follower {
+    shared: Arc<Shared>,
+    local: Arc<Local>,
+    threads: usize,
+    /// What the saver should write.
+    fetched: watch::Sender<Arc<str>>,
+    uplinks: Vec<(Arc<Uplink>, AbortHandle)>,
+    /// Earlier judges. If a revision names only judges that are out of reach, the next is learned from these.
+    former: Vec<Address>,
+    /// The text of the list in use, once it has been needed.
+    prefixes: Option<Arc<str>>,
+}
+
+impl Follower {
+    /// `issued` are the judges in the sender's file.
+    pub(super) fn new(
+        shared: Arc<Shared>,
+        local: Local,
+        kept: Kept,
+        threads: usize,
+        issued: Vec<Address>,
+    ) -> Self {
+        let fetched = watch::Sender::default();
+        tokio::spawn(save(kept, fetched.subscribe()));
+        Self {
+            shared,
+            local: local.into(),
+            threads,
+            fetched,
+            uplinks: Vec::new(),
+            former: issued,
+            prefixes: None,
+        }
+    }
+
+    pub(super) async fn run(mut self) -> Result<()> {
+        let first = self.shared.revision.read().uplinks.clone();
+        self.maintain(&first);
+        let mut silent = 0;
+        for turn in usize::from(rand::random::<u16>()).. {
+            let (plan, period) = {
+                let revision = self.shared.revision.read();
+                (revision.plan.clone(), revision.note_period().max(LEAST_PERIOD))
+            };
+            let pace = sleep(period);
+            let is_stranded = silent > self.uplinks.len() && turn % 2 == 0;
+            let server = if is_stranded { self.former_judge().await } else { self.judge(turn) };
+            if let Some(server) = server
+                && let Ok(fetcher) = Fetcher::new(server, &plan)
+                && let Ok(offer) = fetcher.offer().await
+            {
+                silent = 0;
+                if let Some(offer) = offer
+                    && let Err(why) = self.take(&fetcher, offer).await
+                {
+                    warn!("cannot take revision {} from {server}: {why:#}", offer.revision);
+                }
+            } else {
+                silent += 1;
+            }
+            pace.await;
+        }
+        Ok(())
+    }
+
+    /// Of those that send notes, if any do: a dead one would cost each turn its whole patience.
+    fn judge(&self, turn: usize) -> Option<SocketAddr> {
+        let all = self.uplinks.iter().map(|(uplink, _)| uplink);
+        let is_any_up = all.clone().any(|uplink| uplink.is_up());
+        let asked: Vec<_> = all.filter(|uplink| uplink.is_up() || !is_any_up).collect();
+        asked.get(if is_any_up { turn } else { turn / 2 } % asked.len().max(1))?.address()
+    }
+
+    async fn former_judge(&self) -> Option<SocketAddr> {
+        let judge = self.former.choose(&mut rand::rng())?;
+        timeout(ROUTE_WAIT, dns::lookup(judge)).await.ok()?.ok()?.choose(&mut rand::rng()).copied()
+    }
+
+    async fn take(&mut self, fetcher: &Fetcher<'_>, offer: Offer) -> Result<()> {
+        let (old, mut prefixes, known) = {
+            let revision = self.shared.revision.read();
+            (revision.plan.clone(), revision.prefixes.clone(), revision.uplinks.clone())
+        };
+        let own = fetcher.text(offer.revision, Section::Own, offer.own).await?;
+        let list = match self.prefixes.clone() {
+            Some(list) => list,
+            None => {
+                let list = old.prefixes.clone();
+                spawn_blocking(move || prefixes_to_toml(&list)).await??.into()
+            }
+        };
+        let list = match Summary::of(&list) == offer.prefixes {
+            true => list,
+            false => fetcher.text(offer.revision, Section::Prefixes, offer.prefixes).await?.into(),
+        };
+        let text: Arc<str> = format!("{own}\n{list}").into();
+        let (local, threads, part) = (self.local.clone(), self.threads, text.clone());
+        let build = move || {
+            let plan = local.role.plan(&part)?;
+            if plan.prefixes != old.prefixes {
+                prefixes = Prefixes::new(&plan.prefixes).into();
+            }
+            warn_of_restart(&old, &plan);
+            anyhow::Ok(Revision::new(plan.into(), threads, prefixes, &known))
+        };
+        let mut next = spawn_blocking(build).await??;
+
+        self.maintain(&next.uplinks);
+        let give_up = Instant::now() + ROUTE_WAIT;
+        while next.uplinks.iter().any(|uplink| uplink.is_starting()) && Instant::now() < give_up {
+            sleep(Duration::from_millis(1)).await;
+        }
+        let (mut current, began) = (self.shared.revision.write(), Instant::now());
+        next.take_over(&mut current);
+        mem::swap(&mut next, &mut current);
+        drop(current);
+        info!(pause = ?began.elapsed(), "revision {} is in force", offer.revision);
+        self.prefixes = Some(list);
+        self.fetched.send_replace(text);
+        Ok(())
+    }
+
+    /// Keeps the way open to these judges, and to no others.
+    fn maintain(&mut self, wanted: &[Arc<Uplink>]) {
+        for (gone, task) in
+            self.uplinks.extract_if(.., |(own, _)| !wanted.iter().any(|it| Arc::ptr_eq(it, own)))
+        {
+            task.abort();
+            self.former.retain(|judge| *judge != gone.judge);
+            self.former.insert(0, gone.judge.clone());
+        }
+        self.former.truncate(MOST_FORMER);
+        for uplink in wanted {
+            if !self.uplinks.iter().any(|(own, _)| Arc::ptr_eq(own, uplink)) {
+                let (shared, own) = (self.shared.clone(), uplink.clone());
+                let patience = move || LEASE + 2 * shared.revision.read().note_period();
+                let task = tokio::spawn(async move { own.maintain(patience).await });
+                self.uplinks.push((uplink.clone(), task.abort_handle()));
+            }
+        }
+    }
+}
+
+fn warn_of_restart(old: &Plan, new: &Plan) {
+    if (&old.source, old.metrics) != (&new.source, new.metrics) {
+        warn!("revision {} has other addresses to listen on: restart this collector", new.revision);
+    }
+}
+
+/// Apart from the rest, so that a slow or full disk holds up no revision.
+async fn save(kept: Kept, mut fetched: watch::Receiver<Arc<str>>) {
+    while fetched.changed().await.is_ok() {
+        let (kept, text) = (kept.clone(), fetched.borrow_and_update().clone());
+        if let Ok(Err(why)) = spawn_blocking(move || kept.save(&text)).await {
+            warn!("a restart would go back to an earlier revision: {why:#}");
+            sleep(SAVE_AGAIN).await;
+            fetched.mark_changed();
+        }
+    }
+}

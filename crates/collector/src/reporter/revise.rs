@@ -1,0 +1,28 @@
+//! What a reporter hands to the one that a new revision puts in its place.
+
+use std::mem;
+
+use floodwatch_model::time::Mono;
+
+use super::Reporter;
+
+impl Reporter {
+    /// Carries on from the same cell's reporter. `old` is left with its routers' links, and nothing else of use.
+    pub(crate) fn succeed(&mut self, old: &mut Self) {
+        mem::swap(&mut self.tracker, &mut old.tracker);
+        self.tracker.revise(&mut old.tracker);
+        // A judge would take a lower sequence number for a replay.
+        (self.sequence, self.alarm, self.relearned) = (old.sequence, old.alarm, old.relearned);
+        (self.urgent_until, self.next_snapshot) = (old.urgent_until, old.next_snapshot);
+    }
+
+    /// For a new cell: starts from the normals of a cell that had its routers.
+    pub(crate) fn inherit(&mut self, now: Mono, old: &Self) {
+        self.tracker.restore(now, &old.tracker.save()).expect("it has just been saved");
+    }
+
+    pub(crate) fn take_router(&mut self, place: usize, old: &mut Self, old_place: usize) {
+        mem::swap(&mut self.vantages[place], &mut old.vantages[old_place]);
+        self.vantages[place].link.set_roster(self.roster);
+    }
+}

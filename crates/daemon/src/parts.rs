@@ -1,0 +1,142 @@
+//! How a sender fetches its part of the configuration: by question and answer, on the report port.
+//!
+//! That is the one way to the servers which every sender already has, and its key is the one credential. A part
+//! holds the next key and the customers' names, so answers are encrypted. A question is padded to the length of
+//! its answer, so nobody can replay one to aim a larger stream at a third party.
+
+use floodwatch_model::keys::SenderKey;
+use floodwatch_model::wire::{self, Envelope, Header, Kind};
+use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use serde::{Deserialize, Serialize};
+
+pub const PIECE_LEN: usize = 1280;
+/// Room for an [`Offer`], with its nonce and tag.
+const OFFER_LEN: usize = 128;
+
+/// A part is its own text and then the prefix list, which is the same for all, and seldom changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Section {
+    Own,
+    Prefixes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Question {
+    NewerThan(u64),
+    Piece { revision: u64, section: Section, number: u32 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// The server has nothing newer, or no longer that revision.
+    Nothing,
+    Offer(Offer),
+    Piece(Vec<u8>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    pub revision: u64,
+    pub own: Summary,
+    pub prefixes: Summary,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub len: u32,
+    /// BLAKE3.
+    pub digest: [u8; 32],
+}
+
+impl Summary {
+    pub fn of(text: &str) -> Self {
+        Self { len: text.len() as u32, digest: blake3::hash(text.as_bytes()).into() }
+    }
+}
+
+impl Question {
+    /// The answer repeats `sequence`.
+    pub fn seal(self, key: &SenderKey, sequence: u32) -> Vec<u8> {
+        let mut body = postcard::to_stdvec(&self).expect("it can be encoded");
+        body.resize(self.padded_len(), 0);
+        seal(Kind::Fetch, key, sequence, &body)
+    }
+
+    pub fn open(envelope: &Envelope, key: &SenderKey) -> Option<Self> {
+        let body = envelope.open(key).ok().filter(|_| envelope.header.kind == Kind::Fetch)?;
+        postcard::from_bytes(body).ok().filter(|question: &Self| body.len() == question.padded_len())
+    }
+
+    fn padded_len(self) -> usize {
+        match self {
+            Self::NewerThan(_) => OFFER_LEN,
+            Self::Piece { .. } => wire::MAX_BODY,
+        }
+    }
+}
+
+impl Answer {
+    pub fn seal(&self, key: &SenderKey, sequence: u32) -> Vec<u8> {
+        let nonce: [u8; NONCE_LEN] = rand::random();
+        let mut body = postcard::to_stdvec(self).expect("it can be encoded");
+        cipher(key)
+            .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut body)
+            .expect("it is short");
+        seal(Kind::Part, key, sequence, &[&nonce[..], &body].concat())
+    }
+
+    /// With the sequence number of its question.
+    pub fn open(datagram: &[u8], key: &SenderKey) -> Option<(u32, Self)> {
+        let envelope = Envelope::parse(datagram).ok().filter(|it| it.header.kind == Kind::Part)?;
+        let (nonce, sealed) = envelope.open(key).ok()?.split_first_chunk()?;
+        let mut sealed = sealed.to_vec();
+        let body = cipher(key).open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::empty(), &mut sealed);
+        Some((envelope.header.sequence, postcard::from_bytes(body.ok()?).ok()?))
+    }
+}
+
+fn cipher(key: &SenderKey) -> LessSafeKey {
+    let key = UnboundKey::new(&CHACHA20_POLY1305, &key.derive("floodwatch part cipher v1"));
+    LessSafeKey::new(key.expect("the length is right"))
+}
+
+fn seal(kind: Kind, key: &SenderKey, sequence: u32, body: &[u8]) -> Vec<u8> {
+    let (cell, stamp) = Default::default();
+    let header = Header { kind, cell, stamp, sequence, is_urgent: false, asks_for_note: false };
+    let write = |room: &mut [u8]| {
+        room[..body.len()].copy_from_slice(body);
+        body.len()
+    };
+    header.seal(key, &mut [0; wire::MAX_LEN], write).to_vec()
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwatch_model::keys::FleetSecret;
+    use floodwatch_model::names::VantageId;
+
+    use super::*;
+
+    #[test]
+    fn an_answer_is_secret_and_no_longer_than_its_question() {
+        let [key, other]: [SenderKey; 2] = [0, 1].map(|it| FleetSecret([7; 32]).key(VantageId(1), it).into());
+        let largest = Summary { len: u32::MAX, digest: [1; 32] };
+        let offer = Answer::Offer(Offer { revision: u64::MAX, own: largest, prefixes: largest });
+        let piece = Question::Piece { revision: 1, section: Section::Own, number: 0 };
+        for (question, answer) in
+            [(Question::NewerThan(0), offer), (piece, Answer::Piece(vec![1; PIECE_LEN]))]
+        {
+            let (asked, answered) = (question.seal(&key, 5), answer.seal(&key, 5));
+            assert!(answered.len() <= asked.len() && !answered.windows(32).any(|run| run == [1; 32]));
+            let open = |datagram, key| Question::open(&Envelope::parse(datagram).unwrap(), key);
+            assert_eq!(
+                [open(&asked, &key), open(&asked, &other), open(&answered, &key)],
+                [Some(question), None, None]
+            );
+            assert_eq!(
+                (Answer::open(&answered, &key), Answer::open(&answered, &other)),
+                (Some((5, answer)), None)
+            );
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Each sender's part of a revision. `init` writes it as a file, and servers hand it to those that run.
+
+use anyhow::Result;
+use floodwatch_config::{
+    Address, ClusterFile, CollectorCell, CollectorFile, RouterEntry, VantageFile, Version,
+};
+use floodwatch_model::keys::{FleetSecret, Sender};
+use floodwatch_model::topology::{Cell, Collector, Seat, Topology};
+use floodwatch_model::wire::budget::Budget;
+use ipnet::IpNet;
+
+pub struct Issuer<'a> {
+    pub cluster: &'a ClusterFile,
+    pub topology: &'a Topology,
+    pub secret: &'a FleetSecret,
+    /// These two follow from the whole fleet, so they are worked out once.
+    pub tunnel_ends: &'a [IpNet],
+    pub budget: Budget,
+}
+
+impl Issuer<'_> {
+    /// The text of a sender's file, but for the prefix list that ends it. None if it is gone or revoked.
+    pub fn own_text(&self, sender: Sender) -> Result<Option<String>> {
+        let (topology, prefixes) = (self.topology, Default::default());
+        let text = match sender {
+            Sender::Vantage(vantage) => (topology.seat(vantage))
+                .and_then(|(cell, seat)| self.vantage_file(cell, seat))
+                .map(|file| toml::to_string(&VantageFile { prefixes, ..file })),
+            Sender::Collector(id) => (topology.collectors().iter().find(|collector| collector.id == id))
+                .and_then(|collector| self.collector_file(collector))
+                .map(|file| toml::to_string(&CollectorFile { prefixes, ..file })),
+        };
+        Ok(text.transpose()?)
+    }
+
+    /// With the newest generation of the vantage's key. A revoked vantage is issued nothing.
+    pub fn vantage_file(&self, cell: &Cell, seat: &Seat) -> Option<VantageFile> {
+        Some(VantageFile {
+            version: Version,
+            revision: self.cluster.revision,
+            judges: self.judges_of(cell),
+            roster: Some(cell.roster.len()),
+            exporter: seat.exporter,
+            agent: seat.agent,
+            tunnel_ends: self.tunnel_ends.into(),
+            budget: self.budget,
+            key: self.secret.key(seat.vantage, *seat.keys.iter().max()?),
+            tolerance: Some(self.topology.tolerance()),
+            prefixes: self.topology.prefixes().clone(),
+        })
+    }
+
+    /// As `vantage_file`. Its `state` is relative to the file.
+    pub fn collector_file(&self, collector: &Collector) -> Option<CollectorFile> {
+        let entry = self.cluster.collectors.iter().find(|entry| entry.id == collector.id)?;
+        let topology = self.topology;
+        let cell = |(cell, vantages): (usize, Vec<_>)| {
+            let (cell, seats) =
+                (&topology.cells()[cell], vantages.into_iter().filter_map(|v| topology.seat(v)));
+            let routers = seats.map(|(_, seat)| RouterEntry::from(seat)).collect();
+            CollectorCell {
+                name: cell.name.clone(),
+                roster: cell.roster.len(),
+                judges: self.judges_of(cell),
+                routers,
+            }
+        };
+        Some(CollectorFile {
+            version: Version,
+            revision: self.cluster.revision,
+            listen: entry.listen.unwrap_or(entry.address),
+            state: entry.state.clone().unwrap_or_else(|| format!("{}.state", file_stem(collector)).into()),
+            metrics: entry.metrics,
+            dscp: entry.dscp,
+            tunnel_ends: self.tunnel_ends.into(),
+            budget: self.budget,
+            key: self.secret.collector_key(collector.id, *collector.keys.iter().max()?),
+            tolerance: topology.tolerance(),
+            cells: topology.vantages_by_cell(collector).into_iter().map(cell).collect(),
+            prefixes: topology.prefixes().clone(),
+        })
+    }
+
+    fn judges_of(&self, cell: &Cell) -> Vec<Address> {
+        cell.judges.iter().flat_map(|name| self.cluster.server(name)).map(|s| s.reports.clone()).collect()
+    }
+}
+
+/// `192.0.2.9-6343`. A colon would trouble `scp`.
+pub(crate) fn file_stem(collector: &Collector) -> String {
+    format!("{}-{}", collector.address.ip(), collector.address.port()).replace(':', "_")
+}

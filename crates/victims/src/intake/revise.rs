@@ -1,0 +1,78 @@
+//! Takes up a new roster and prefix list in place. A restart would forget the counters and the recent samples,
+//! and every collector takes a revision at the same moment, so none could cover for another.
+
+use std::mem;
+use std::sync::Arc;
+
+use floodwatch_model::names::VantageId;
+
+use super::Intake;
+use crate::key::Key;
+use crate::prefixes::{Match, Prefixes};
+use crate::routers::Millis;
+
+/// By then every busy key of a newly listed prefix has been picked.
+const PICKED_MS: u64 = 8000;
+
+impl Intake {
+    /// `next` is new, and gives the routers and the settings. All that was learned stays.
+    pub fn revise(&mut self, now: Millis, next: &mut Self) {
+        self.flush(now);
+        (self.cares, self.liars, self.part, self.share) = (next.cares, next.liars, next.part, next.share);
+        let before = mem::replace(&mut self.routers, mem::take(&mut next.routers));
+        let place_of = |vantage: VantageId| self.routers.binary_search_by_key(&vantage, |it| it.vantage).ok();
+        let places: Vec<_> = before.iter().map(|router| place_of(router.vantage)).collect();
+        for (router, place) in before.into_iter().zip(&places) {
+            if let &Some(place) = place {
+                self.routers[place] = router;
+            }
+        }
+        if places.iter().enumerate().any(|(was, &is)| is != Some(was)) {
+            self.renumber(&places);
+        }
+        if !Arc::ptr_eq(&self.prefixes, &next.prefixes) {
+            self.relist(now, next.prefixes.clone());
+        }
+    }
+
+    fn renumber(&mut self, places: &[Option<usize>]) {
+        let stays = |router: &mut u32| places[*router as usize].map(|place| *router = place as u32).is_some();
+        for watch in &mut self.watches {
+            watch.log.retain_mut(|entry| stays(&mut entry.router));
+            watch.normals.retain_mut(|own| stays(&mut own.router));
+        }
+        self.flows.values_mut().for_each(|flows| flows.retain_mut(|(router, _)| stays(router)));
+        let eldest = (0..self.routers.len()).max_by_key(|&place| self.routers[place].heard_ms);
+        self.eldest = eldest.unwrap_or(0);
+    }
+
+    fn relist(&mut self, now: Millis, prefixes: Arc<Prefixes>) {
+        let before = mem::replace(&mut self.prefixes, prefixes);
+        for place in (0..self.watches.len()).rev() {
+            match counted(&self.prefixes, self.watches[place].key) {
+                Some(owner) => self.watches[place].owner = owner,
+                None => self.remove(place),
+            }
+        }
+        let guards = self.prefixes.guard_places();
+        let moved = |((guard, vantage), at)| Some(((*guards.get(&before.guard(guard).0)?, vantage), at));
+        self.active = mem::take(&mut self.active).into_iter().filter_map(moved).collect();
+        self.former_lists.retain(|(until, _)| now < *until);
+        self.former_lists.push((now + PICKED_MS, before));
+    }
+
+    /// For how long a key that is picked now is known to have stayed under the count. One that has only just
+    /// been listed may always have been busy.
+    pub(super) fn unseen_ms(&self, now: Millis, key: Key) -> u64 {
+        let is_new =
+            self.former_lists.iter().any(|(until, list)| now < *until && counted(list, key).is_none());
+        if is_new { 0 } else { self.counters.unseen_ms() }
+    }
+}
+
+/// The key's owner, if samples are counted for that key.
+fn counted(prefixes: &Prefixes, key: Key) -> Option<Match> {
+    let is_a_key =
+        |owner: &Match| key.is_host() || Key::host(key.first()).blocks(owner.length).any(|it| it == key);
+    prefixes.owner_of(key).filter(|owner| !owner.is_exempt && is_a_key(owner))
+}

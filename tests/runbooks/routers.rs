@@ -1,0 +1,104 @@
+//! Routine changes, under floods, on collectors that are neither restarted nor given a file.
+
+use std::fs;
+use std::thread::sleep;
+use std::time::Duration;
+
+use floodwatch_model::status::Status;
+
+use crate::network::{Network, WARM_UP};
+use crate::site::server;
+use crate::support::wait_for;
+
+/// Longer than the judges of the last revision work on, and than their last lease.
+const SETTLE: Duration = Duration::from_secs(4);
+
+#[test]
+fn routers_are_added_moved_and_removed() {
+    let network = Network::start("http");
+    network.watch(1);
+    // The new ones outnumber the old, and do not export yet.
+    network.write_roster(&[("c0", 91..=106)]);
+    assert!(network.change("--roster roster.csv").contains("adds vantages: 91-100"));
+    sleep(SETTLE);
+    network.flood("203.0.113.1", 101..=106);
+    network.traffic.lock().unwrap().routers.extend(91..=100);
+    network.flood("203.0.113.2", 91..=94);
+    wait_for("all to vote", || network.states(0).iter().all(|it| ["calm", "witness"].contains(&it.as_str())));
+
+    network.write_roster(&[("c0", 93..=99), ("c1", 100..=106)]);
+    assert!(network.change("--roster roster.csv").contains("moves to another cell: vantages 100-106"));
+    network.flood("203.0.113.3", 100..=103);
+    sleep(SETTLE);
+    assert_eq!(network.attacks("?open=true").len(), 3);
+    network.calm();
+    assert_eq!(network.attacks("").len(), 3, "none ended and began again");
+    network.assert_never_unknown();
+}
+
+#[test]
+fn a_busy_prefix_is_added_with_a_guard_among_thousands() {
+    let network = Network::start("http");
+    network.traffic.lock().unwrap().busy = "192.0.2.80".parse().ok();
+    network.watch(1);
+    network.flood("203.0.113.1", 101..=106);
+    sleep(WARM_UP);
+    let mut list = String::from("prefix,customer,vantages\n203.0.113.0/24,,\n192.0.2.0/24,acme,101-103\n");
+    list.extend((0..5000).map(|k| format!("10.{}.{}.0/24,c{k},\n", k / 256, k % 256)));
+    fs::write(network.site.path("prefixes.csv"), list).unwrap();
+    network.change("--prefixes prefixes.csv");
+    network.flood("192.0.2.9", 101..=103);
+    sleep(WARM_UP);
+    assert_eq!(network.attacks(""), ["192.0.2.9/32", "203.0.113.1/32"]);
+    network.calm();
+    network.assert_never_unknown();
+}
+
+#[test]
+fn every_judge_moves_at_once_and_keys_rotate_and_both_outlast_a_restart() {
+    let mut network = Network::start("http");
+    network.watch(1);
+    network.flood("203.0.113.1", 101..=106);
+    let others = [3, 4, 5];
+    network.site.revise(|file| {
+        file.servers
+            .extend(others.map(|k| floodwatch_config::ServerEntry { member: false, ..server(k, "http") }));
+        file.cells[0].judges = others.map(|k| format!("s{k}").parse().unwrap()).into();
+    });
+    network.site.start(&others);
+    assert!(network.change("").contains("changes the judges of cells: c0"));
+    for generations in [vec![0, 1], vec![1]] {
+        network.site.edit(|file| {
+            file.collectors.iter_mut().for_each(|it| it.generations = Some(generations.clone()))
+        });
+        network.change("");
+    }
+    sleep(SETTLE);
+    network.flood("203.0.113.2", 101..=106);
+    assert_eq!(network.attacks("").len(), 2);
+    network.calm();
+    network.assert_never_unknown();
+    wait_for("none to be behind", || network.site.metric(3, "senders_behind") == Some(0.0));
+
+    // Their files have a revoked key, and name no judge of today.
+    network.restart_collectors();
+    sleep(SETTLE);
+    network.site.wait_until_reading(Status::Clear);
+    network.flood("203.0.113.3", 101..=106);
+}
+
+#[test]
+fn a_revision_whose_judges_are_out_of_reach_can_be_taken_back() {
+    let mut network = Network::start("http");
+    network.site.revise(|file| {
+        file.servers.push(floodwatch_config::ServerEntry { member: false, ..server(3, "http") });
+        file.cells[0].judges = vec!["s3".parse().unwrap()];
+    });
+    network.site.start(&[3]);
+    network.change("");
+    network.site.kill(&[3]);
+    network.site.wait_until_reading(Status::Unknown);
+    network.site.edit(|file| file.cells[0].judges = vec!["s0".parse().unwrap()]);
+    network.change("");
+    network.site.wait_until_reading(Status::Clear);
+}
