@@ -1,67 +1,86 @@
-//! What outlasts a server's process: its disk, its clock, and the faults that it suffers.
+//! What outlasts a server's process: its disk, its clocks, and the faults that it suffers.
 
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use floodwatch_audit::UnixUs;
 use floodwatch_model::names::ServerName;
-use floodwatch_model::report;
-use floodwatch_model::time::{Mono, Now, UnixMs};
+use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::topology::Topology;
 use floodwatch_node::Message;
 
 use crate::disk::Disk;
 use crate::fault::{Fault, Harm};
+use crate::plan::Command;
 use crate::process::Process;
 use crate::readers::Request;
-use crate::time::unix_ms;
+use crate::sites::Report;
+use crate::time::wall;
 
 /// What a process can be given.
 pub enum Input {
-    Report([u8; report::LEN]),
-    Message {
-        from: usize,
-        message: Message,
-    },
+    Report(Report),
+    Message { from: usize, message: Message },
     Request(Request),
-    /// These two are for the life that asked for them.
-    Synced {
-        life: u32,
-    },
-    Timer {
-        life: u32,
-    },
+    Command(Command),
+    /// For the life that asked for it.
+    Own(u32, Own),
+}
+
+pub enum Own {
+    Timer,
+    Synced,
+    Kept(Bytes),
+    Loaded(ServerName, RangeInclusive<u64>),
+    /// The revision at this place in the plan has been fetched.
+    Revised(usize),
+}
+
+/// A running machine, as a hypervisor saves it.
+pub struct Snapshot {
+    pub taken: UnixUs,
+    pub mono: Mono,
+    pub process: Process,
+    pub disk: Disk,
+    pub config: Arc<Topology>,
 }
 
 pub struct Machine {
     pub name: ServerName,
-    pub member: bool,
+    /// What its next start runs with.
+    pub config: Arc<Topology>,
+    /// Spent once it has been ready.
+    pub has_token: bool,
     pub disk: Disk,
     pub process: Option<Process>,
-    /// Counts its starts.
+    /// Counts its starts and restores.
     pub life: u32,
-    pub started: UnixUs,
-    pub upgraded: bool,
+    /// When its monotonic clock would have read zero, had it never stood still.
+    pub origin: UnixUs,
+    /// How far a pause or a restore has put its wall clock back, and until when.
+    pub lag: (Duration, UnixUs),
+    /// When its clocks last stopped.
+    pub frozen: UnixUs,
     /// The faults in force.
     pub faults: Vec<Fault>,
     /// What arrived during a pause.
     pub backlog: Vec<Input>,
     /// The earliest timer that is on the agenda.
     pub timer: Option<UnixUs>,
+    /// Oldest first.
+    pub snapshots: VecDeque<Snapshot>,
+    /// It was restored, and has not yet begun to recover.
+    pub is_deluded: bool,
 }
 
 impl Machine {
-    pub fn new(name: ServerName, member: bool) -> Self {
-        let (mut disk, process, life, started, upgraded, faults, backlog, timer): (
-            Disk,
-            _,
-            _,
-            _,
-            _,
-            _,
-            _,
-            _,
-        ) = Default::default();
-        disk.harmed = true;
-        Self { name, member, disk, process, life, started, upgraded, faults, backlog, timer }
+    pub fn new(name: ServerName, config: Arc<Topology>, has_token: bool) -> Self {
+        let (process, life, origin, lag, frozen, faults, backlog, timer, snapshots, is_deluded) = Default::default();
+        let disk = Disk::new();
+        Self { name, config, has_token, disk, process, life, origin, lag, frozen, faults, backlog, timer, snapshots, is_deluded }
     }
 
     pub fn harms(&self) -> impl Iterator<Item = Harm> {
@@ -76,8 +95,9 @@ impl Machine {
         self.harms().any(|harm| matches!(harm, Harm::Deaf | Harm::Isolate))
     }
 
-    pub fn clock_error_ms(&self) -> i64 {
-        self.harms().map(|harm| if let Harm::ClockStep { ms } = harm { ms } else { 0 }).sum()
+    /// Whether its clocks stand still.
+    pub fn is_frozen(&self) -> bool {
+        self.harms().any(|harm| matches!(harm, Harm::Freeze | Harm::Restore(_)))
     }
 
     pub fn slowness_of_disk(&self) -> Duration {
@@ -89,9 +109,8 @@ impl Machine {
 
     /// What its clocks read at true time `at`.
     pub fn now(&self, at: UnixUs) -> Now {
-        Now {
-            wall: UnixMs(unix_ms(at).0.saturating_add_signed(self.clock_error_ms())),
-            mono: Mono(at.since(self.started)),
-        }
+        let steps = self.harms().map(|harm| if let Harm::ClockStep { ms } = harm { ms } else { 0 });
+        let lag = if at < self.lag.1 { self.lag.0 } else { Duration::ZERO };
+        Now { wall: wall(at - lag, steps.sum()), mono: Mono(at.since(self.origin)) }
     }
 }

@@ -1,9 +1,11 @@
 //! Runs a range of seeds on all cores, or traces one.
 
+use std::cell::Cell;
 use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::{ArgAction, Parser};
+use floodwatch_sim::Detector;
 use rayon::prelude::*;
 use tracing::Level;
 
@@ -15,10 +17,15 @@ struct Args {
     seed: u64,
     #[arg(long, default_value_t = 1)]
     count: u64,
+    /// Run the real detector in every seed that can, rather than in one of 16.
+    #[arg(long)]
+    real: bool,
     /// Trace the plan, faults and statuses. Twice adds findings and writes.
     #[arg(short, action = ArgAction::Count)]
     verbose: u8,
 }
+
+thread_local!(static SEED: Cell<u64> = const { Cell::new(0) });
 
 fn main() -> ExitCode {
     let args = Args::parse();
@@ -30,8 +37,14 @@ fn main() -> ExitCode {
         .with_level(false)
         .init();
     let began = Instant::now();
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        println!("seed {}: panicked", SEED.get());
+        report(panic);
+    }));
     let tally = |seed| {
-        let outcome = floodwatch_sim::run(seed, None);
+        SEED.set(seed);
+        let outcome = floodwatch_sim::run(seed, if args.real { Detector::Real } else { Detector::of(seed) }, None);
         outcome.breaches.iter().for_each(|breach| println!("seed {seed}: {breach}"));
         let failed = usize::from(!outcome.breaches.is_empty());
         [failed, outcome.faults, outcome.floods, outcome.verdicts, outcome.simulated.as_millis() as usize]

@@ -1,32 +1,63 @@
 //! When, and how often, a message between two servers arrives.
+//!
+//! As on the real links, one that fits a datagram may be lost, repeated or overtaken. A larger one goes by a
+//! stream, which keeps its order, and makes up for a loss by being late.
 
 use std::array;
 use std::time::Duration;
 
 use floodwatch_audit::UnixUs;
+use floodwatch_node::Message;
 use rand::Rng;
 
 use crate::fault::Harm;
 use crate::machine::Machine;
+use crate::time::ms;
 
 /// Faults name servers in sets of this many bits.
 const MAX_SERVERS: usize = u8::BITS as usize;
+const DATAGRAM_BYTES: usize = 1203;
+/// Of the datagrams on a strained link.
+const PIECE_BYTES: usize = 256;
+/// A gigabit link's.
+const BYTES_PER_SECOND: u32 = 125_000_000;
+/// A datagram that would wait longer for its link is dropped, and so is a message that finds the stream's queue full.
+const QUEUE: Duration = ms(100);
+const STREAM_QUEUE: Duration = ms(600);
+/// What a lost segment costs a stream.
+const RETRANSMIT: Duration = ms(200);
+
+#[derive(Clone, Copy, Default)]
+struct Link {
+    is_closed: bool,
+    /// When it has sent all that is queued.
+    idle: UnixUs,
+    /// The last arrival on its stream.
+    last: UnixUs,
+}
+
+/// What the faults at both ends make of one direction of a link.
+struct Path {
+    leaves: UnixUs,
+    loss: u32,
+    jitter: Option<Duration>,
+    bytes_per_second: u32,
+    is_strained: bool,
+}
 
 pub struct Network {
     delay: Duration,
-    /// The last arrival on each directed link, which keeps a sound link in order.
-    last: [[UnixUs; MAX_SERVERS]; MAX_SERVERS],
-    /// The directed links that a siege has closed.
-    closed: [[bool; MAX_SERVERS]; MAX_SERVERS],
+    links: [[Link; MAX_SERVERS]; MAX_SERVERS],
 }
 
 impl Network {
     pub fn new(delay: Duration) -> Self {
-        Self { delay, last: Default::default(), closed: Default::default() }
+        Self { delay, links: Default::default() }
     }
 
     pub fn open_only(&mut self, is_open: impl Fn(usize, usize) -> bool) {
-        self.closed = array::from_fn(|from| array::from_fn(|to| !is_open(from, to)));
+        let link = |from: usize, to: usize| Link { is_closed: !is_open(from, to), ..self.links[from][to] };
+        self.links = array::from_fn(|from| array::from_fn(|to| link(from, to)));
     }
 
     /// One way, between any two machines. Never above the scenario's.
@@ -35,43 +66,83 @@ impl Network {
         Duration::from_micros(rng.random_range(longest * 3 / 4..=longest))
     }
 
-    /// The arrivals of a message that is sent at `now`, and of its duplicate.
+    /// Gives each arrival of a message that is sent at `now`.
     pub fn carry(
         &mut self,
         now: UnixUs,
         machines: &[Machine],
-        from: usize,
-        to: usize,
+        ends: [usize; 2],
+        message: Message,
         rng: &mut impl Rng,
-    ) -> [Option<UnixUs>; 2] {
-        if self.closed[from][to] {
-            return [None; 2];
+        mut arrive: impl FnMut(UnixUs, Message),
+    ) {
+        let Some(path) = self.path(now, machines, ends) else { return };
+        let (bytes, mut datagrams) = (size(&message), Vec::new());
+        if path.is_strained && message.may_repeat() {
+            datagrams.extend(message.split(PIECE_BYTES).into_iter().map(|piece| (size(&piece), piece)));
         }
-        let mut leaves = now;
-        let mut rough = None;
+        if bytes <= DATAGRAM_BYTES && message.may_repeat() && !path.is_strained {
+            datagrams.push((bytes, message));
+        } else if let Some(mut at) = self.queue(now, ends, &path, bytes, STREAM_QUEUE, rng) {
+            let losses = (0..bytes.div_ceil(DATAGRAM_BYTES)).filter(|_| rng.random_ratio(path.loss, 100));
+            at = at + RETRANSMIT * losses.count().min(2) as u32;
+            let last = &mut self.links[ends[0]][ends[1]].last;
+            *last = at.max(*last);
+            let wire = postcard::to_stdvec(&message).expect("a message can be encoded");
+            arrive(*last, postcard::from_bytes(&wire).expect("and decoded"));
+        }
+        for (bytes, datagram) in datagrams {
+            let Some(at) = self.queue(now, ends, &path, bytes, QUEUE, rng) else { continue };
+            let Some(jitter) = path.jitter else {
+                arrive(at, datagram);
+                continue;
+            };
+            for percent in [100 - path.loss, 5] {
+                if rng.random_ratio(percent, 100) {
+                    arrive(at + jitter.mul_f64(rng.random::<f64>().powi(2)), datagram.clone());
+                }
+            }
+        }
+    }
+
+    /// When so many bytes arrive. None if they would wait for more than `most`.
+    fn queue(
+        &mut self,
+        now: UnixUs,
+        [from, to]: [usize; 2],
+        path: &Path,
+        bytes: usize,
+        most: Duration,
+        rng: &mut impl Rng,
+    ) -> Option<UnixUs> {
+        let idle = &mut self.links[from][to].idle;
+        (idle.since(now) <= most).then_some(())?;
+        *idle = now.max(*idle) + Duration::from_secs(bytes as u64) / path.bytes_per_second;
+        Some(path.leaves.max(*idle) + self.draw_delay(rng))
+    }
+
+    /// None if it is cut.
+    fn path(&self, now: UnixUs, machines: &[Machine], [from, to]: [usize; 2]) -> Option<Path> {
+        let mut path = Path { leaves: now, loss: 0, jitter: None, bytes_per_second: BYTES_PER_SECOND, is_strained: false };
         for fault in machines[from].faults.iter().chain(&machines[to].faults) {
             let sends = fault.server == from;
             match fault.harm {
-                Harm::Isolate => return [None; 2],
+                Harm::Isolate => return None,
                 Harm::Cut { to: outward, from: inward, stalls }
                     if (if sends { outward >> to } else { inward >> from }) & 1 == 1 =>
                 {
-                    if !stalls {
-                        return [None; 2];
-                    }
-                    leaves = leaves.max(fault.span.end);
+                    path.leaves = stalls.then(|| path.leaves.max(fault.span.end))?;
                 }
-                Harm::Rough { loss, delay } if sends => rough = Some((loss, delay)),
+                Harm::Rough { loss, delay } if sends => (path.loss, path.jitter) = (loss, Some(delay)),
+                Harm::Narrow(rate) if sends => path.bytes_per_second = rate,
+                Harm::Strained if sends => path.is_strained = true,
                 _ => {}
             }
         }
-        let arrives = leaves + self.draw_delay(rng);
-        let Some((loss, delay)) = rough else {
-            self.last[from][to] = self.last[from][to].max(arrives);
-            return [Some(self.last[from][to]), None];
-        };
-        [100 - loss, 5].map(|percent| {
-            rng.random_ratio(percent, 100).then(|| arrives + delay.mul_f64(rng.random::<f64>().powi(2)))
-        })
+        (!self.links[from][to].is_closed).then_some(path)
     }
+}
+
+fn size(message: &Message) -> usize {
+    postcard::experimental::serialized_size(message).expect("a message can be encoded")
 }

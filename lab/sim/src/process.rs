@@ -1,69 +1,132 @@
 //! One life of one server: its judges and its node, wired as the daemon wires them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_detect::Judge;
-use floodwatch_ledger::Stored;
-use floodwatch_model::finding::Finding;
-use floodwatch_model::keys::FleetSecret;
-use floodwatch_model::names::ServerName;
-use floodwatch_model::report::Authenticator;
-use floodwatch_model::time::{Mono, Now};
+use floodwatch_judge::{Judges, Output};
+use floodwatch_model::attack::Recorded;
+use floodwatch_model::link::Alarm;
+use floodwatch_model::names::{RegionName, ServerName};
+use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::topology::Topology;
 use floodwatch_node::{Feed, Node};
 
+use crate::script;
+use crate::sites::{Report, SECRET};
 use crate::time::ms;
 
-pub const SECRET: FleetSecret = FleetSecret([7; 32]);
 const VIEW_INTERVAL: Duration = ms(400);
+const POLL_INTERVAL: Duration = ms(10);
+
+pub enum Bench {
+    Real(Judges),
+    Scripted(script::Judges),
+}
 
 pub struct Process {
-    pub topology: Arc<Topology>,
     pub node: Node,
     /// The last that the node published.
     pub feed: Option<Arc<Feed>>,
-    authenticator: Authenticator,
-    judges: Vec<Judge>,
+    pub bench: Bench,
+    /// For [`crate::Sabotage::Ghosts`].
+    pub saved: BTreeMap<RegionName, Output>,
+    /// When the monotonic clock read zero, by a majority's clocks. The judges go by it.
+    origin: Option<UnixMs>,
     views_due: Mono,
+    poll_due: Mono,
 }
 
 impl Process {
-    pub fn new(topology: Arc<Topology>, me: &ServerName, stored: Stored, nonce: u64) -> Self {
-        let cells = || topology.cells_judged_by(me);
-        let authenticator = Authenticator::new(cells(), &SECRET);
-        let judges = cells().map(|cell| Judge::new(cell, topology.tolerated_liars())).collect();
-        let node = Node::new(topology.clone(), me.clone(), stored, nonce);
-        Self { topology, node, feed: None, authenticator, judges, views_due: Mono::default() }
+    pub fn new(node: Node, me: &ServerName, is_scripted: bool) -> Self {
+        let bench = if is_scripted {
+            let mut judges = script::Judges::default();
+            judges.configure(node.topology(), me);
+            Bench::Scripted(judges)
+        } else {
+            Bench::Real(Judges::new(node.topology(), me, &SECRET))
+        };
+        let (feed, saved, origin, views_due, poll_due) = Default::default();
+        Self { node, feed, bench, saved, origin, views_due, poll_due }
     }
 
-    /// Servers refuse links from those that their configuration lacks.
-    pub fn knows(&self, server: &ServerName) -> bool {
-        self.topology.servers().iter().any(|known| known.name == *server)
+    /// None with the real judges, which cannot be copied.
+    pub fn snapshot(&self) -> Option<Self> {
+        let Bench::Scripted(judges) = &self.bench else { return None };
+        let (node, feed, bench) = (self.node.clone(), self.feed.clone(), Bench::Scripted(judges.clone()));
+        Some(Self { node, feed, bench, saved: BTreeMap::new(), ..*self })
     }
 
-    pub fn on_report(&mut self, now: Now, datagram: &[u8]) -> Option<Finding> {
-        let verified = self.authenticator.open(datagram).ok()?;
-        let judge = &mut self.judges[verified.cell()];
-        judge.on_report(now, &verified).ok()?;
-        judge.poll(now)
+    /// Only scripted seeds apply revisions to a running server.
+    pub fn reconfigure(&mut self, now: Now, topology: Arc<Topology>, me: &ServerName) {
+        if let Bench::Scripted(judges) = &mut self.bench {
+            judges.configure(&topology, me);
+        }
+        self.node.set_topology(now, topology);
     }
 
-    /// Runs the judges' timers.
-    pub fn on_timer(&mut self, now: Now, mut send_note: impl FnMut(&[u8])) -> Vec<Finding> {
+    /// Whether it keeps a link to that server. One with a newer revision is let in.
+    pub fn has_link(&self, peer: &ServerName, theirs: &Topology) -> bool {
+        self.node.topology().servers().iter().any(|server| server.name == *peer)
+            || self.node.members().is_none_or(|members| members.all().any(|member| member == peer))
+            || theirs.revision() > self.node.topology().revision()
+    }
+
+    /// Call it after each round of actions.
+    pub fn set_judges_clock(&mut self, now: Now) {
+        let time = self.node.time(now);
+        self.origin = time.is_known().then(|| time.best - time.mono.0);
+    }
+
+    pub fn judges_clock(&self, now: Now) -> Now {
+        Now { wall: self.origin.map_or(now.wall, |origin| origin + now.mono.0), ..now }
+    }
+
+    pub fn on_report(&mut self, now: Now, report: &Report, send_note: impl FnOnce(&[u8])) {
+        let now = self.judges_clock(now);
+        match (&mut self.bench, report) {
+            (Bench::Real(judges), Report::Real(bytes)) => _ = judges.on_datagram(now, bytes, send_note),
+            (Bench::Scripted(judges), Report::Scripted(report)) => judges.on_report(now, report),
+            _ => unreachable!("sites and judges are of one kind"),
+        }
+    }
+
+    pub fn on_recorded(&mut self, region: RegionName, recorded: Recorded) {
+        match &mut self.bench {
+            Bench::Real(judges) => judges.region(&region).into_iter().for_each(|it| it.on_recorded(&recorded)),
+            Bench::Scripted(judges) => judges.on_recorded(region, recorded),
+        }
+    }
+
+    pub fn set_alarm(&mut self, region: &RegionName, alarm: Alarm) {
+        if let Bench::Real(judges) = &mut self.bench {
+            judges.region(region).into_iter().for_each(|judge| judge.set_alarm(alarm));
+        }
+    }
+
+    pub fn poll_judges(&mut self, own: Now) -> Vec<Output> {
+        let (now, mut outputs) = (self.judges_clock(own), Vec::new());
+        self.poll_due = now.mono + POLL_INTERVAL;
+        match &mut self.bench {
+            Bench::Real(judges) => judges.poll(now, |output| outputs.push(output)),
+            Bench::Scripted(judges) => judges.poll(now, |output| outputs.push(output)),
+        }
         if now.mono >= self.views_due {
             self.views_due = now.mono + VIEW_INTERVAL;
-            self.judges.iter_mut().for_each(|judge| self.node.on_view(now, judge.view(now)));
+            let views = match &mut self.bench {
+                Bench::Real(judges) => judges.regions().iter_mut().flat_map(|judge| judge.views(now)).collect(),
+                Bench::Scripted(judges) => judges.views(now),
+            };
+            views.into_iter().for_each(|view| self.node.on_view(own, view));
         }
-        for judge in &mut self.judges {
-            judge.notes(now, false, |_, note| {
-                self.authenticator.seal_note(&note).iter().for_each(|note| send_note(note))
-            });
-        }
-        self.judges.iter_mut().filter_map(|judge| judge.poll(now)).collect()
+        outputs
     }
 
     pub fn next_timer(&self) -> Mono {
-        self.judges.iter().map(Judge::next_poll).fold(self.node.next_timer(), Mono::min)
+        let judges = match &self.bench {
+            Bench::Real(_) => Some(self.poll_due),
+            Bench::Scripted(judges) => judges.next_poll(),
+        };
+        judges.into_iter().fold(self.node.next_timer(), Mono::min)
     }
 }

@@ -8,17 +8,14 @@ use std::time::Duration;
 
 use floodwatch_audit::{Record, StreamId, UnixUs};
 use floodwatch_client::Board;
-use floodwatch_ledger::MemoryStore;
 use floodwatch_model::status::Statuses;
-use floodwatch_model::time::{Mono, Now, UnixMs};
+use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::verdict::Verdict;
 use floodwatch_node::{Cursor, CursorError, Feed, Step, Subscriber, Ticket};
 use rand::Rng;
 
-use crate::time::{draw_ms, unix_ms};
-
-/// The store's pages are short here, so that streams need several.
-const PAGE: usize = 3;
+use crate::disk::Disk;
+use crate::time::{draw_ms, wall};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Request {
@@ -43,6 +40,8 @@ struct Stream {
     id: StreamId,
     server: usize,
     cursor: Option<Cursor>,
+    /// Of the last event that it was sent.
+    last_id: Option<Cursor>,
     connections: u32,
     connection: Connection,
 }
@@ -57,7 +56,7 @@ pub struct Reader {
 impl Reader {
     pub fn now(&self, at: UnixUs) -> Now {
         Now {
-            wall: UnixMs(unix_ms(at).0.saturating_add_signed(self.clock_error_ms)),
+            wall: wall(at, self.clock_error_ms),
             mono: Mono(at.since(UnixUs(0))),
         }
     }
@@ -66,6 +65,7 @@ impl Reader {
 pub struct Readers {
     pub record: Record,
     pub readers: Vec<Reader>,
+    pub loses_cursors: bool,
     streams: Vec<Stream>,
     /// Requests whose reads a server has begun.
     waiting: Vec<(usize, Ticket, Request)>,
@@ -87,6 +87,7 @@ impl Readers {
                 id,
                 server,
                 cursor: None,
+                last_id: None,
                 connections: 0,
                 connection: Connection::Closed { until: UnixUs(0) },
             }
@@ -97,7 +98,7 @@ impl Readers {
             clock_error_ms,
             heard: UnixUs(0),
         });
-        Self { record, readers: readers.into(), streams, waiting: Vec::new(), servers, delay }
+        Self { record, readers: readers.into(), loses_cursors: false, streams, waiting: Vec::new(), servers, delay }
     }
 
     /// The requests of the streams that reconnect now, each with its server.
@@ -138,8 +139,9 @@ impl Readers {
 
     fn hang_up(&mut self, index: usize, until: UnixUs) {
         let stream = &mut self.streams[index];
-        if let Connection::Open(subscriber) = &stream.connection {
-            stream.cursor = subscriber.id().map(|id| id.parse().expect("a stream's id is a cursor"));
+        if let Connection::Open(_) = &stream.connection {
+            let id = stream.last_id.map(|id| id.to_string()).filter(|_| !self.loses_cursors);
+            stream.cursor = id.map(|id| id.parse().expect("a stream's id is a cursor"));
         }
         stream.connections += 1;
         stream.connection = Connection::Closed { until };
@@ -165,7 +167,7 @@ impl Readers {
             };
             let stream = &mut self.streams[index];
             if stream.connections == number {
-                stream.connection = Connection::Open(Subscriber::new(stream.cursor.clone(), feed.clone())?);
+                stream.connection = Connection::Open(Subscriber::new(stream.cursor, feed.clone())?);
                 if let StreamId::Reader { reader, .. } = stream.id {
                     let reader = &mut self.readers[reader as usize];
                     reader.board.on_connected(server, reader.now(request.asked).mono);
@@ -175,29 +177,31 @@ impl Readers {
         Ok(())
     }
 
-    /// Sends the server's streams all that is due. A roaming stream may hang up only if it `roams`.
+    /// Sends the server's streams all that is due, as of its last feed. A roaming stream may hang up only if it `roams`.
     pub fn on_feed(
         &mut self,
         now: UnixUs,
         server: usize,
         feed: &Arc<Feed>,
-        store: &MemoryStore,
+        disk: &mut Disk,
         roams: bool,
         rng: &mut impl Rng,
-    ) {
+    ) -> Result<(), CursorError> {
         for index in 0..self.streams.len() {
-            while let Stream { id, server: to, connection: Connection::Open(subscriber), .. } =
+            while let Stream { id, server: to, connection: Connection::Open(subscriber), last_id, .. } =
                 &mut self.streams[index]
                 && *to == server
             {
                 let id = *id;
-                subscriber.on_feed(feed.clone());
-                match subscriber.step() {
+                let step = subscriber.step(feed);
+                if matches!(step, Step::Verdict(_) | Step::Statuses(_)) {
+                    *last_id = subscriber.cursor().or(*last_id);
+                }
+                match step {
                     Step::Verdict(verdict) => self.hear_verdict(id, server, now + self.delay, &verdict),
                     Step::Statuses(statuses) => self.hear_statuses(id, server, now + self.delay, &statuses),
-                    Step::Load { region, after } => {
-                        subscriber.on_page(&region, store.page(&region, after, PAGE))
-                    }
+                    Step::Load { after } => subscriber.on_page(disk.page_after(after)),
+                    Step::Close => return Err(CursorError::OtherLedger),
                     Step::Wait => break,
                 }
                 if roams && matches!(id, StreamId::Probe(_)) && rng.random_ratio(1, 3) {
@@ -205,6 +209,7 @@ impl Readers {
                 }
             }
         }
+        Ok(())
     }
 
     fn hear_verdict(&mut self, stream: StreamId, server: usize, at: UnixUs, verdict: &Verdict) {
@@ -225,11 +230,8 @@ impl Readers {
         }
     }
 
-    /// Whether every stream is open, and stands at the feed's head in each of its regions.
+    /// Whether every stream is open, and stands at the feed's end.
     pub fn have_caught_up(&self, feed: &Feed) -> bool {
-        let at_head = |cursor: &Cursor| {
-            feed.statuses().regions.iter().all(|status| Some(cursor.seq(&status.region)) == status.seq)
-        };
-        self.streams.iter().all(|stream| matches!(&stream.connection, Connection::Open(open) if open.cursor().is_some_and(at_head)))
+        self.streams.iter().all(|stream| matches!(&stream.connection, Connection::Open(open) if open.cursor() == feed.cursor()))
     }
 }

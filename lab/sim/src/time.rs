@@ -8,6 +8,7 @@ use std::time::Duration;
 use floodwatch_audit::UnixUs;
 use floodwatch_model::time::UnixMs;
 use rand::Rng;
+use rand::seq::IndexedRandom;
 
 /// When every scenario starts. Onsets and boots are drawn to the microsecond, so no phase is favoured.
 pub const T0: UnixUs = UnixUs(1_800_000_000_000_000);
@@ -22,6 +23,15 @@ pub fn unix_ms(time: UnixUs) -> UnixMs {
 
 pub fn draw_ms(rng: &mut impl Rng, range: Range<u64>) -> Duration {
     Duration::from_micros(rng.random_range(range.start * 1000..range.end * 1000))
+}
+
+pub fn pick<T: Copy>(rng: &mut impl Rng, choices: &[T]) -> T {
+    *choices.choose(rng).expect("not empty")
+}
+
+/// What a clock that is wrong by so much reads.
+pub fn wall(at: UnixUs, error_ms: i64) -> UnixMs {
+    UnixMs(unix_ms(at).0.saturating_add_signed(error_ms))
 }
 
 /// Events of one instant come out in the order in which they went in.

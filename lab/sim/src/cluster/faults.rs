@@ -1,88 +1,132 @@
 //! Starts and ends faults, and in a storm adds more where they should hurt most.
 
 use std::mem;
+use std::time::Duration;
 
 use floodwatch_audit::Span;
+use floodwatch_log::LedgerId;
 use floodwatch_model::time::LEASE;
+use floodwatch_node::{Node, Start};
 use rand::Rng;
 use tracing::debug;
 
 use super::{Cluster, Event};
-use crate::fault::{Damage, Fault, Harm};
-use crate::machine::Input;
+use crate::Sabotage;
+use crate::fault::{Damage, Fault, Harm, RESYNC};
+use crate::machine::{Input, Own};
 use crate::plan::Weather;
 use crate::process::Process;
 use crate::time::draw_ms;
 
 /// A storm stops striking at this many faults, so that commits get their turn.
 const MAX_FAULTS: usize = 60;
+const TOKEN: LedgerId = LedgerId([7; 16]);
 
 impl Cluster {
     pub(super) fn start(&mut self, server: usize) {
         let machine = &mut self.machines[server];
-        let topology = self.plan.revisions[usize::from(machine.upgraded)].clone();
-        if machine.process.is_some()
-            || machine.harms().any(Harm::stops_the_process)
-            || server >= topology.servers().len()
-        {
+        let is_listed = machine.config.servers().iter().any(|it| it.name == machine.name);
+        if machine.process.is_some() || machine.harms().any(Harm::stops_the_process) || !is_listed {
             return;
         }
-        let process = Process::new(topology, &machine.name, machine.disk.store.stored(), self.rng.random());
-        machine.process = Some(process);
-        #[cfg(feature = "planted")]
-        if let Some((crate::Sabotage::Planted(bug), process)) = self.sabotage.zip(machine.process.as_mut()) {
-            process.node.plant(bug);
+        (machine.life, machine.origin, machine.frozen) = (machine.life + 1, self.now, self.now);
+        let start = Start {
+            stored: machine.disk.store.stored(),
+            kept: Some(machine.disk.kept.clone()).filter(|_| self.sabotage != Some(Sabotage::NothingKept)).unwrap_or_default(),
+            token: machine.has_token.then_some(TOKEN),
+            nonce: self.rng.random(),
+        };
+        let mut node = Node::new(machine.config.clone(), machine.name.clone(), start, machine.now(self.now));
+        node.checkpoint_every(self.plan.slots_per_checkpoint);
+        if let Some(Sabotage::Planted(bug)) = self.sabotage {
+            node.plant(bug);
         }
-        machine.life += 1;
-        machine.started = self.now;
-        let life = machine.life;
-        self.deliver(server, Input::Timer { life });
+        machine.process = Some(Process::new(node, &machine.name, self.plan.script.is_some()));
+        machine.is_deluded = false;
+        self.resume(server);
+    }
+
+    /// Sets a new or restored process going.
+    pub(super) fn resume(&mut self, server: usize) {
+        let (life, is_writing) = (self.machines[server].life, self.machines[server].disk.is_writing());
+        for own in is_writing.then_some(Own::Synced).into_iter().chain([Own::Timer]) {
+            self.deliver(server, Input::Own(life, own));
+        }
     }
 
     pub(super) fn crash(&mut self, server: usize) {
         let machine = &mut self.machines[server];
-        (machine.process, machine.timer) = (None, None);
+        let was_running = machine.process.take().is_some();
+        machine.timer = None;
         machine.disk.lose_power(&mut self.rng);
         for input in mem::take(&mut machine.backlog) {
             self.refuse(server, input);
         }
         self.readers.on_lost(self.now, server);
-        self.insider.on_crash(server);
+        if was_running {
+            // What it saw has reached its disk, unless it was stopped or the disk was slow in the meantime.
+            let stalls = |it: &&Fault| it.server == server && (it.harm.halts_the_process() || matches!(it.harm, Harm::SlowDisk(_) | Harm::FailingSync));
+            let mut stalls: Vec<_> = self.faults.iter().filter(stalls).map(|fault| fault.span).collect();
+            stalls.sort_unstable();
+            let sound = stalls.iter().rfold(self.now, |until, it| if it.extended(LEASE).contains(until) { it.start } else { until });
+            self.insider.on_amnesia(server, Some(sound));
+        }
     }
 
     pub(super) fn start_fault(&mut self, fault: Fault) {
         let Fault { server, harm, span } = fault;
+        if !self.may_suffer(fault) {
+            return;
+        }
         debug!("{} suffers {harm:?} for {:?}", self.stamp(server), span.length());
+        let machine = &mut self.machines[server];
+        if !machine.is_frozen() {
+            machine.frozen = self.now;
+        }
+        machine.faults.push(fault);
         self.faults.push(fault);
-        self.machines[server].faults.push(fault);
-        self.agenda.add(span.end, Event::FaultEnds(fault));
+        self.agenda.add(span.end.max(self.now), Event::FaultEnds(fault));
+        if !self.most_clocks_are_right() {
+            self.insider.on_time_lost();
+        }
         if harm.stops_the_process() {
             self.crash(server);
         }
         match harm {
-            Harm::Crash(damage) if self.may_lose_disk(server) => {
-                self.machines[server].disk.damage(damage, &mut self.rng)
-            }
-            Harm::Upgrade => self.machines[server].upgraded = true,
+            Harm::Crash(damage) => self.damage(server, damage),
+            Harm::Rot => self.rot(server),
+            Harm::Restore(age) => self.restore(server, age),
+            Harm::Upgrade => self.machines[server].config = self.plan.revisions[1].clone(),
             Harm::Isolate => self.readers.on_lost(self.now, server),
             _ => {}
         }
     }
 
-    pub(super) fn end_fault(&mut self, fault: Fault) {
-        debug!("{} is over {:?}", self.stamp(fault.server), fault.harm);
-        self.machines[fault.server].faults.retain(|other| *other != fault);
-        self.start(fault.server);
-        for input in mem::take(&mut self.machines[fault.server].backlog) {
-            self.deliver(fault.server, input);
-        }
+    /// While the sites' clocks are wrong, so is one server's. With any more, nothing could tell the time.
+    fn may_suffer(&self, fault: Fault) -> bool {
+        let wrong = self.plan.script.as_ref().and_then(|script| script.wrong_clock);
+        !fault.harm.moves_clocks() || wrong.is_none_or(|(span, ms)| (fault.span, fault.harm) == (span, Harm::ClockStep { ms }))
     }
 
-    /// Nothing is promised once a majority of the members have forgotten.
-    fn may_lose_disk(&self, server: usize) -> bool {
-        let members = || self.machines.iter().enumerate().filter(|(_, machine)| machine.member);
-        let intact = members().filter(|&(other, machine)| other != server && !machine.disk.harmed);
-        !self.machines[server].member || intact.count() >= members().count().div_ceil(2)
+    pub(super) fn end_fault(&mut self, fault: Fault) {
+        let Fault { server, harm, .. } = fault;
+        // A member that is being replaced never comes back.
+        if harm == Harm::Death && self.plan.weather != Weather::Bereaved {
+            return;
+        }
+        debug!("{} is over {harm:?}", self.stamp(server));
+        let machine = &mut self.machines[server];
+        let was_frozen = machine.is_frozen();
+        machine.faults.retain(|other| *other != fault);
+        if was_frozen && !machine.is_frozen() {
+            let lost = self.now.since(machine.frozen);
+            let behind = if machine.frozen < machine.lag.1 { machine.lag.0 } else { Duration::ZERO };
+            (machine.origin, machine.lag) = (machine.origin + lost, (behind + lost, self.now + RESYNC));
+        }
+        self.start(server);
+        for input in mem::take(&mut self.machines[server].backlog) {
+            self.deliver(server, input);
+        }
     }
 
     /// Called when `server` starts or ends a write, which is when a vote is in few hands.
@@ -94,7 +138,7 @@ impl Cluster {
                 0 => Harm::Crash(Damage::Emptied),
                 1 => Harm::Crash(Damage::RolledBack),
                 2 => return self.partition(),
-                _ => Harm::draw(&mut self.rng),
+                _ => self.plan.draw_harm(&mut self.rng),
             };
             self.strike(victim, harm);
         }
@@ -118,16 +162,22 @@ impl Cluster {
         }
     }
 
-    /// Whether no server's clock is wrong, or has been within a lease.
-    pub(super) fn clocks_are_right(&self) -> bool {
-        let mut steps = self.faults.iter().filter(|fault| matches!(fault.harm, Harm::ClockStep { .. }));
-        !steps.any(|step| step.span.extended(LEASE).contains(self.now))
+    /// Whether fewer than half of the members have had a wrong clock within a lease.
+    pub(super) fn most_clocks_are_right(&self) -> bool {
+        let is_recent = |fault: &&Fault| fault.harm.moves_clocks() && fault.span.extended(RESYNC + LEASE).contains(self.now);
+        let wrong = self.faults.iter().filter(is_recent).fold(0_u8, |set, fault| set | 1 << fault.server);
+        wrong == 0 || 2 * (wrong.count_ones() as usize) < self.plan.fewest_members()
+    }
+
+    /// Whether this machine, or any, has stood still and may have had no message since to tell it so.
+    pub(super) fn has_just_woken(&self, server: Option<usize>) -> bool {
+        let has_stood = |fault: &&Fault| matches!(fault.harm, Harm::Freeze | Harm::Restore(_));
+        let mut faults = self.faults.iter().filter(has_stood).filter(|it| server.is_none_or(|k| it.server == k));
+        faults.any(|fault| fault.span.extended(RESYNC + LEASE).contains(self.now))
     }
 
     fn may_strike(&self) -> bool {
-        self.plan.weather == Weather::Storm
-            && self.plan.run.contains(self.now)
-            && self.faults.len() < MAX_FAULTS
+        self.plan.storm.contains(self.now) && self.faults.len() < MAX_FAULTS
     }
 
     /// Crashes are mostly short, so that a server's former life still has messages on the way.

@@ -1,51 +1,48 @@
 //! Gives a server its inputs and carries out its actions, in place of the daemon's sockets and threads.
 
-use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_audit::Promise;
-use floodwatch_ledger::{self as ledger, Standing};
-use floodwatch_model::finding::Finding;
+use floodwatch_judge::Output;
 use floodwatch_model::names::ServerName;
 use floodwatch_model::time::Now;
-
 use floodwatch_node::{Action, Feed, Message, Ticket};
+use floodwatch_record::Entry;
 use rand::Rng;
 use tracing::{debug, trace};
 
 use super::{Cluster, Event};
 use crate::Sabotage;
 use crate::fault::Harm;
-use crate::machine::Input;
+use crate::machine::{Input, Own};
+use crate::process::Bench;
 use crate::readers::Request;
 use crate::time::ms;
 
-/// How many reports a paused server's socket holds, with its other inputs.
+/// How many inputs wait for a paused server before its sockets drop reports.
 const SOCKET_BUFFER: usize = 200;
-/// Pages of history are short here, so that catching up needs several.
-const PAGE: usize = 2;
 
 impl Cluster {
     pub(super) fn deliver(&mut self, server: usize, input: Input) {
         let machine = &mut self.machines[server];
         let lost = match input {
             Input::Report(_) => machine.is_deaf() || machine.backlog.len() > SOCKET_BUFFER,
-            Input::Request(_) => machine.suffers(Harm::Isolate),
-            Input::Synced { life } | Input::Timer { life } => life != machine.life,
-            Input::Message { .. } => false,
+            Input::Request(_) | Input::Command(_) => machine.suffers(Harm::Isolate),
+            Input::Own(life, _) => life != machine.life,
+            // A hypervisor holds a few packets for a machine that stands still.
+            Input::Message { .. } => machine.is_frozen() && machine.backlog.len() > 16,
         };
         if lost || machine.process.is_none() {
             return self.refuse(server, input);
         }
-        if machine.suffers(Harm::Pause) {
+        if machine.harms().any(Harm::halts_the_process) {
             return machine.backlog.push(input);
         }
         let now = machine.now(self.now);
-        if self.give(server, now, input).is_some() {
-            while let Some(action) = self.node(server).and_then(|node| node.poll(now)) {
-                self.act(server, action);
-            }
+        self.give(server, now, input);
+        while let Some(action) = self.node(server).and_then(|node| node.poll(now)) {
+            self.act(server, action);
         }
         self.set_timer(server, now);
     }
@@ -56,142 +53,161 @@ impl Cluster {
         }
     }
 
-    /// None if the node has nothing to do about it.
     fn give(&mut self, server: usize, now: Now, input: Input) -> Option<()> {
+        let sender = if let Input::Message { from, .. } = input { Some(from) } else { None };
+        let sender = sender.map(|from| (self.machines[from].name.clone(), self.machines[from].config.clone()));
         let machine = &mut self.machines[server];
-        let (deaf, sync_fails) = (machine.is_deaf(), machine.suffers(Harm::FailingSync));
+        let sync_fails = machine.suffers(Harm::FailingSync);
         let process = machine.process.as_mut()?;
         match input {
-            Input::Report(datagram) => {
-                let finding = process.on_report(now, &datagram)?;
-                self.on_finding(server, now, finding);
+            Input::Report(report) => {
+                process.on_report(now, &report, |note| self.sites.on_note(note));
+                self.poll_judges(server, now);
             }
-            Input::Timer { .. } => {
-                machine.timer.take_if(|due| *due <= self.now);
-                let findings = process.on_timer(now, |note| {
-                    if !deaf {
-                        self.fleet.on_note(server, note)
-                    }
-                });
-                findings.into_iter().for_each(|finding| self.on_finding(server, now, finding));
-            }
-            Input::Message { from, mut message } => {
-                if let (Some(Sabotage::Ghosts), Message::Unrecorded(floods)) = (self.sabotage, &mut message) {
-                    floods.iter_mut().for_each(|flood| flood.seen = now.wall);
-                }
-                let from = &self.plan.topology.servers()[from].name;
-                process.knows(from).then(|| process.node.on_message(now, from, message))?;
+            Input::Message { message, .. } => {
+                let (from, theirs) = sender?;
+                process.has_link(&from, &theirs).then(|| process.node.on_message(now, &from, message))?;
             }
             Input::Request(request) => {
                 let ticket = process.node.read(now);
                 self.readers.on_read_begun(server, ticket, request);
-                if let Some(feed) =
-                    process.feed.clone().filter(|_| self.sabotage == Some(Sabotage::LocalReads))
-                {
+                if let Some(feed) = process.feed.clone().filter(|_| self.sabotage == Some(Sabotage::LocalReads)) {
                     self.answer(server, ticket, &feed);
                 }
             }
-            Input::Synced { .. } if sync_fails => self.crash(server),
-            Input::Synced { .. } => {
+            Input::Command(command) => self.on_command(server, now, command),
+            Input::Own(_, Own::Timer) => {
+                machine.timer.take_if(|due| *due <= self.now);
+                self.poll_judges(server, now);
+            }
+            Input::Own(_, Own::Synced | Own::Kept(_)) if sync_fails => self.crash(server),
+            Input::Own(_, Own::Synced) => {
                 machine.disk.sync();
                 process.node.on_synced();
-                if process.node.standing() == Standing::Ready && mem::take(&mut machine.disk.harmed) {
-                    self.insider.on_disks(self.now, &self.machines);
-                }
+                self.note_recovery(server);
                 self.ambush(server);
                 self.strike_at_write(server);
             }
+            Input::Own(_, Own::Kept(bytes)) => machine.disk.kept = bytes,
+            Input::Own(_, Own::Loaded(to, range)) => process.node.on_loaded(&to, range.clone(), machine.disk.load(range)),
+            Input::Own(_, Own::Revised(place)) => self.on_revised(server, now, place),
         }
         Some(())
     }
 
     fn set_timer(&mut self, server: usize, now: Now) {
         let machine = &mut self.machines[server];
-        let Some(process) = &machine.process else { return };
+        let Some(process) = &mut machine.process else { return };
+        process.set_judges_clock(now);
         let due = self.now + process.next_timer().since(now.mono).max(Duration::from_micros(1));
         if machine.timer.is_none_or(|timer| due < timer) {
             machine.timer = Some(due);
-            self.agenda.add(due, Event::Input(server, Input::Timer { life: machine.life }));
+            self.agenda.add(due, Event::Input(server, Input::Own(machine.life, Own::Timer)));
         }
     }
 
-    fn on_finding(&mut self, server: usize, now: Now, finding: Finding) {
-        trace!("{} finds {finding:?}", self.stamp(server));
-        self.insider.on_finding(server, &finding);
-        let sabotage = self.sabotage;
-        let Some(node) = self.node(server) else { return };
-        match sabotage {
-            Some(Sabotage::SlowFindings) if finding.seen.since(finding.since) < ms(150) => {}
-            Some(Sabotage::Forgetful) if !node.is_ready(now) => {}
-            _ => node.on_finding(now, finding),
+    fn poll_judges(&mut self, server: usize, now: Now) -> Option<()> {
+        let stamp = tracing::enabled!(tracing::Level::TRACE).then(|| self.stamp(server));
+        let is_owed = self.most_clocks_are_right();
+        let process = self.machines[server].process.as_mut()?;
+        if let (Some(Sabotage::SilenceIsCalm), Bench::Scripted(judges)) = (self.sabotage, &mut process.bench) {
+            judges.take_silence_for_calm(now);
         }
+        let (mut outputs, is_ready) = (process.poll_judges(now), process.node.is_ready(now));
+        if is_ready && let Some((_, Output::Victims(mut news))) = process.saved.pop_first() {
+            news.floods.iter_mut().for_each(|flood| (flood.since, flood.seen) = (now.wall, now.wall));
+            outputs.push(Output::Victims(news));
+        }
+        for output in outputs {
+            trace!("{} finds {output:?}", stamp.as_deref().unwrap_or_default());
+            if is_owed {
+ self.insider.on_output(self.now, server, &output);
+}
+            match (self.sabotage, output) {
+                (Some(Sabotage::Forgetful), _) if !is_ready => {}
+                (Some(Sabotage::Ghosts), Output::Victims(news)) if !is_ready && !news.floods.is_empty() => {
+                    process.saved.insert(news.region.clone(), Output::Victims(news));
+                }
+                (Some(Sabotage::SlowFindings), Output::Finding(it)) if it.seen.since(it.since) < ms(150) => {}
+                (Some(Sabotage::SlowFindings), Output::Victims(mut news)) => {
+                    news.floods.retain(|it| it.seen.since(it.since) >= ms(150));
+                    process.node.on_victims(now, news);
+                }
+                (_, Output::Finding(finding)) => process.node.on_finding(now, finding),
+                (_, Output::Victims(news)) => process.node.on_victims(now, news),
+            }
+        }
+        Some(())
     }
 
-    fn act(&mut self, server: usize, action: Action) {
+    fn act(&mut self, server: usize, action: Action) -> Option<()> {
         match action {
-            Action::SendHistory { .. } if self.sabotage == Some(Sabotage::NoCatchUp) => {}
             Action::Send { to, message } => self.send(server, self.number(&to), message),
-            Action::Broadcast(message) => {
-                let peers = self.machines[server].process.as_ref().map_or(0, |p| p.topology.servers().len());
-                (0..peers).filter(|&to| to != server).for_each(|to| self.send(server, to, message.clone()));
-            }
-            Action::SendHistory { to, region, after, limit } => {
-                let page = self.machines[server].disk.store.page(&region, after, limit.min(PAGE));
-                self.send(server, self.number(&to), Message::Ledger(ledger::Message::history(page)));
-            }
-            Action::Write(batch) => {
-                trace!("{} writes {batch:?}", self.stamp(server));
-                let machine = &mut self.machines[server];
-                machine.disk.begin_write(batch);
-                let takes =
-                    Duration::from_micros(self.rng.random_range(200..1500)) + machine.slowness_of_disk();
-                self.agenda.add(self.now + takes, Event::Input(server, Input::Synced { life: machine.life }));
+            Action::Load { .. } if self.sabotage == Some(Sabotage::NoCatchUp) => {}
+            Action::Load { to, range } => self.after_disk(server, Own::Loaded(to, range)),
+            Action::Keep(bytes) => self.after_disk(server, Own::Kept(bytes)),
+            Action::Write(write) => {
+                trace!("{} writes {:?}", self.stamp(server), (write.meta.tip(), write.meta.missing(), &write.slots));
+                for slot in write.slots.iter().filter(|slot| self.insider.chosen().next_back().is_none_or(|it| it.number() < slot.number())) {
+                    let entries = || slot.entries().iter().map(|it| Entry::decode(it)).collect::<Vec<_>>();
+                    debug!("{} has slot {}: {:?} {:?}", self.stamp(server), slot.number(), slot.members(), entries());
+                }
+                self.insider.on_write(self.now, server, &write);
+                self.machines[server].disk.begin_write(write);
+                self.after_disk(server, Own::Synced);
                 self.strike_at_write(server);
             }
             Action::Publish(feed) => self.publish(server, feed),
             Action::Answer { up_to, feed } => self.answer(server, up_to, &feed),
-            Action::Relearn(_) => unreachable!("no operator is simulated"),
+            Action::Recorded(region, recorded) => self.machines[server].process.as_mut()?.on_recorded(region, recorded),
+            Action::Alarm(region, alarm) => self.machines[server].process.as_mut()?.set_alarm(&region, alarm),
+            Action::Revision(revision) => self.on_revision(server, &revision),
+            // Scripted sites have no normals.
+            Action::Relearn { .. } => {}
         }
+        Some(())
     }
 
-    fn number(&self, name: &ServerName) -> usize {
+    fn after_disk(&mut self, server: usize, done: Own) {
+        let machine = &self.machines[server];
+        let takes = Duration::from_micros(self.rng.random_range(200..1500)) + machine.slowness_of_disk();
+        self.agenda.add(self.now + takes, Event::Input(server, Input::Own(machine.life, done)));
+    }
+
+    pub(super) fn number(&self, name: &ServerName) -> usize {
         self.machines.iter().position(|machine| machine.name == *name).expect("a configured server")
     }
 
     fn send(&mut self, from: usize, to: usize, message: Message) {
-        let [first, second] = self.network.carry(self.now, &self.machines, from, to, &mut self.rng);
-        let copies =
-            second.map(|arrives| (arrives, message.clone())).into_iter().chain(first.zip(Some(message)));
-        copies.for_each(|(arrives, message)| {
-            self.agenda.add(arrives, Event::Input(to, Input::Message { from, message }))
+        self.network.carry(self.now, &self.machines, [from, to], message, &mut self.rng, |at, message| {
+            self.agenda.add(at, Event::Input(to, Input::Message { from, message }));
         });
     }
 
+    /// A machine that stood still must know it before it answers a read.
     fn answer(&mut self, server: usize, up_to: Ticket, feed: &Arc<Feed>) {
         if let Err(refusal) = self.readers.on_answer(self.now, server, up_to, feed) {
             self.insider.breach(Promise::Durable, self.now, format_args!("server {server}: {refusal}"));
         }
-        self.stream(server, feed);
+        self.show(server, feed, self.most_clocks_are_right());
     }
 
     fn publish(&mut self, server: usize, feed: Arc<Feed>) {
         debug!("{} says {}", self.stamp(server), feed.statuses().json());
-        self.stream(server, &feed);
-        self.machines[server].process.as_mut().expect("it has just acted").feed = Some(feed);
+        let machine = &mut self.machines[server];
+        machine.has_token &= !feed.is_confirmed();
+        machine.process.as_mut().expect("it has just acted").feed = Some(feed.clone());
+        self.show(server, &feed, self.most_clocks_are_right() && !self.has_just_woken(Some(server)));
     }
 
-    fn stream(&mut self, server: usize, feed: &Arc<Feed>) {
-        let clocks_are_right = self.clocks_are_right();
-        let machine = &self.machines[server];
-        self.readers.on_feed(
-            self.now,
-            server,
-            feed,
-            &machine.disk.store,
-            self.now < self.plan.run.end,
-            &mut self.rng,
-        );
-        if self.insider.on_feed(self.now, server, clocks_are_right, feed) {
+    fn show(&mut self, server: usize, feed: &Feed, knows_the_time: bool) {
+        let (machine, roams) = (&mut self.machines[server], self.now < self.plan.run.end);
+        if let Some(last) = machine.process.as_ref().and_then(|process| process.feed.as_ref())
+            && let Err(refusal) = self.readers.on_feed(self.now, server, last, &mut machine.disk, roams, &mut self.rng)
+        {
+            self.insider.breach(Promise::Durable, self.now, format_args!("server {server}: {refusal}"));
+        }
+        if self.insider.on_feed(self.now, server, knows_the_time, feed) {
             self.insider.on_disks(self.now, &self.machines);
             // The hardest read for a server is one that begins just as another has shown a verdict.
             let shown = self.now + self.plan.delay() + Duration::from_micros(1);

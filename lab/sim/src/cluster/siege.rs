@@ -32,7 +32,7 @@ impl Cluster {
     /// Called when `server` has synced, and before it says so. Then only a few hear it.
     pub(super) fn ambush(&mut self, server: usize) {
         let besieged = self.plan.weather == Weather::Siege && self.plan.run.contains(self.now);
-        if besieged && self.machines[server].disk.store.has_open_vote() && self.rng.random() {
+        if besieged && self.machines[server].disk.has_open_vote() && self.rng.random() {
             let few = self.draw_few();
             self.network.open_only(|from, to| from == server && few(to));
             self.agenda.add(self.now, Event::Ambushed(server));

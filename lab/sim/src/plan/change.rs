@@ -1,14 +1,14 @@
-//! A rolling change between the whole topology and one that lacks its last cell, vantage or server.
+//! A change between the whole topology and one that lacks its last cell, vantage or server.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_audit::{Span, Truth};
-use floodwatch_model::topology::Topology;
+use floodwatch_model::topology::{Parts, Topology};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
-use super::Plan;
+use super::{Plan, parts_of};
 use crate::fault::{Harm, REJOIN};
 use crate::time::{T0, draw_ms, ms};
 
@@ -53,7 +53,8 @@ impl Change {
     pub(super) fn add_to(self, plan: &mut Plan, rng: &mut impl Rng) {
         let whole = &plan.topology;
         let adds = matches!(self, AddCell | AddVantage | AddServer);
-        plan.revisions[usize::from(!adds)] = Arc::new(self.lesser(whole, if adds { 0 } else { 2 }));
+        let lesser = Arc::new(self.lesser(whole, if adds { 0 } else { 2 }));
+        plan.revisions = if adds { vec![lesser, whole.clone()] } else { vec![whole.clone(), lesser] };
         let judges = &whole.cells()[whole.cells().len() - 1].judges;
         let mut order: Vec<_> = (0..whole.servers().len()).collect();
         order.shuffle(rng);
@@ -66,7 +67,8 @@ impl Change {
     }
 
     fn lesser(self, whole: &Topology, revision: u64) -> Topology {
-        let (mut servers, mut cells) = (whole.servers().to_vec(), whole.cells().to_vec());
+        let mut parts = Parts { revision, ..parts_of(whole) };
+        let Parts { servers, cells, collectors, .. } = &mut parts;
         match self {
             AddCell | RemoveCell => drop(cells.pop()),
             AddVantage | RemoveVantage => drop(cells[0].roster.pop()),
@@ -75,8 +77,11 @@ impl Change {
                 cells[0].judges.retain(|judge| *judge != gone);
             }
         }
-        Topology::new(whole.cluster().clone(), revision, whole.tolerated_liars(), servers, cells)
-            .expect("a valid topology")
+        for collector in collectors.iter_mut() {
+            collector.vantages.retain(|&it| cells.iter().flat_map(|cell| &cell.roster).any(|seat| seat.vantage == it));
+        }
+        collectors.retain(|collector| !collector.vantages.is_empty());
+        parts.try_into().expect("a valid topology")
     }
 
     /// Nothing is owed for a part that is missing, and a new region has no verdict until a majority

@@ -1,22 +1,28 @@
-//! Everything that a seed decides before the run: the cluster, its traffic and its faults.
+//! Everything that a seed decides before the run: the cluster, its traffic, its faults and its operator.
 
 mod change;
+mod members;
 mod traffic;
+mod victims;
 
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_audit::{Span, Truth};
+use floodwatch_audit::{Span, Truth, UnixUs};
 use floodwatch_model::time::TICK;
-use floodwatch_model::topology::Topology;
+use floodwatch_model::topology::{Parts, Topology};
 use floodwatch_synth::{Scenario, World};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use self::change::Change;
+pub use self::members::Command;
+use self::members::Move;
+pub use self::victims::{Blow, Script};
+use crate::Detector;
 use crate::fault::{self, Fault, Harm, REJOIN};
-use crate::time::{T0, draw_ms, ms};
+use crate::time::{T0, draw_ms, ms, pick};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Weather {
@@ -24,9 +30,15 @@ pub enum Weather {
     Fair,
     /// The servers are restarted one by one into a new configuration. Every promise binds.
     Change(Change),
+    /// An operator changes the members under floods. Every promise binds.
+    Members(Move),
     /// Any faults at once, and more at the moments when the ledger writes. Only safety binds, until
     /// the healing.
     Storm,
+    /// A storm, in which operators give commands in any order, to any server, again and again.
+    Orders,
+    /// A member is dead for over a minute. Then another restarts, or a storm comes.
+    Bereaved,
     /// No faults, but a flood returns at about the moment when its clear is being agreed.
     Rebound,
     /// Few links are open at a time, and members lose the votes that they have just synced. It binds as a storm.
@@ -49,43 +61,88 @@ pub struct Plan {
     /// In the drill's own format.
     scenario: String,
     pub world: World,
+    /// None if the real detector runs.
+    pub script: Option<Script>,
     /// Every server, cell and vantage that any revision has.
     pub topology: Arc<Topology>,
-    /// What a server runs before and after its upgrade.
-    pub revisions: [Arc<Topology>; 2],
+    /// The first is in force at the start.
+    pub revisions: Vec<Arc<Topology>>,
     pub faults: Vec<Fault>,
+    pub commands: Vec<(UnixUs, usize, Command)>,
     /// From t0 until every fault is undone and the traffic is calm.
     pub run: Span,
+    /// When faults strike at the ledger's writes.
+    pub storm: Span,
+    /// Whether a member may be started without others. That stakes all on the disks, so none is then harmed.
+    pub has_waivers: bool,
+    /// Far sooner than in the product, which takes one for each 2 MB.
+    pub slots_per_checkpoint: u64,
 }
 
 pub fn is_siege(seed: u64) -> bool {
     seed % 16 == 7
 }
 
+pub fn needs_a_script(seed: u64) -> bool {
+    matches!(seed % 16, 4 | 9) || seed % 64 == 12
+}
+
+fn parts_of(topology: &Topology) -> Parts {
+    Parts {
+        cluster: topology.cluster().clone(),
+        revision: topology.revision(),
+        tolerance: topology.tolerance(),
+        servers: topology.servers().to_vec(),
+        cells: topology.cells().to_vec(),
+        collectors: topology.collectors().to_vec(),
+        prefixes: topology.prefixes().clone(),
+    }
+}
+
 impl Plan {
-    pub fn draw(seed: u64, rng: &mut impl Rng) -> Self {
+    pub fn draw(seed: u64, detector: Detector, rng: &mut impl Rng) -> Self {
         let weather = match rng.random_range(0..10) {
             // Not drawn, so that the seeds that once failed keep their plans.
             _ if seed % 16 == 15 => Weather::Rebound,
             _ if is_siege(seed) => Weather::Siege,
+            _ if seed % 16 == 4 => Weather::Members(Move::draw(rng)),
+            _ if seed % 16 == 9 => Weather::Orders,
+            _ if seed % 64 == 12 => Weather::Bereaved,
             0..3 => Weather::Fair,
             3 => Weather::Change(Change::draw(rng)),
             _ => Weather::Storm,
         };
         let shape = Shape::draw(weather, rng);
-        let scenario = traffic::draw(shape, weather, rng);
+        let (scenario, trouble) = traffic::draw(shape, weather, rng);
         let world = World::new(&Scenario::parse(&scenario).expect("a valid scenario"));
         let topology = Arc::new(world.topology(shape.members).expect("a valid topology"));
-        let revisions = [topology.clone(), topology.clone()];
         let run = Span::new(T0, T0 + shape.duration);
-        let mut plan = Self { weather, scenario, world, topology, revisions, faults: Vec::new(), run };
+        let mut plan = Self {
+            weather,
+            scenario,
+            script: (detector == Detector::Scripted || needs_a_script(seed)).then(|| Script::of(&world)),
+            world,
+            revisions: vec![topology.clone()],
+            topology,
+            faults: Vec::new(),
+            commands: Vec::new(),
+            run,
+            storm: if matches!(weather, Weather::Storm | Weather::Orders) { run } else { Span::default() },
+            has_waivers: false,
+            slots_per_checkpoint: u64::MAX,
+        };
         match weather {
             Weather::Fair => plan.add_faults_in_turn(rng),
             Weather::Change(change) => change.add_to(&mut plan, rng),
+            Weather::Members(change) => change.add_to(&mut plan, rng),
             Weather::Storm => plan.add_faults_at_once(rng),
-            Weather::Siege => plan.add_to_all(Harm::Besieged),
+            Weather::Orders => plan.add_orders(rng),
+            Weather::Bereaved => plan.add_bereavement(rng),
+            Weather::Siege => plan.add_to_all(Harm::Besieged, run),
             Weather::Rebound => {}
         }
+        plan.add_victims(trouble, rng);
+        plan.slots_per_checkpoint = pick(rng, &[1, 2, 4, u64::MAX]);
         plan
     }
 
@@ -94,18 +151,39 @@ impl Plan {
         Duration::from_secs_f64(self.world.scenario().network.rtt_ms / 2e3)
     }
 
+    /// The first so many servers are in every revision, and never die.
+    pub fn lasting(&self) -> usize {
+        let is_lasting = |(place, server): &(usize, &floodwatch_model::topology::Server)| {
+            self.revisions.iter().all(|revision| revision.servers().iter().any(|own| own.name == server.name))
+                && !self.faults.iter().any(|fault| (fault.server, fault.harm) == (*place, Harm::Death))
+        };
+        self.topology.servers().iter().enumerate().take_while(is_lasting).count()
+    }
+
+    pub fn fewest_members(&self) -> usize {
+        let fewest = self.revisions.iter().map(|revision| revision.members().count()).min();
+        fewest.expect("a revision") - usize::from(self.weather == Weather::Bereaved)
+    }
+
     /// A fault of this run, cut off at its end.
     pub fn fault(&self, server: usize, harm: Harm, span: Span) -> Fault {
         Fault { server, harm, span: span.overlap(self.run) }
+    }
+
+    pub fn draw_harm(&self, rng: &mut impl Rng) -> Harm {
+        if self.script.is_some() && rng.random_ratio(1, 3) { Harm::draw_rare(rng) } else { Harm::draw(rng) }
     }
 
     /// `faults` are those that were planned, and those that a storm added.
     pub fn truth(&self, faults: &[Fault]) -> Truth {
         let mut truth = Truth::of(&self.world, T0);
         truth.handover = if faults.is_empty() { Duration::ZERO } else { 2 * self.delay() + TICK };
-        fault::add_to_truth(faults, &self.topology, &mut truth);
-        if let Weather::Change(change) = self.weather {
-            change.add_to_truth(self, &mut truth);
+        fault::add_to_truth(faults, self.fewest_members(), &mut truth);
+        self.script.iter().for_each(|script| script.add_to_truth(&self.topology, &mut truth));
+        match self.weather {
+            Weather::Change(change) => change.add_to_truth(self, &mut truth),
+            Weather::Members(_) | Weather::Orders | Weather::Bereaved => self.add_members_to_truth(faults, &mut truth),
+            _ => {}
         }
         truth
     }
@@ -128,28 +206,28 @@ impl Plan {
 
     fn add_faults_at_once(&mut self, rng: &mut impl Rng) {
         for _ in 0..rng.random_range(0..8) {
-            let start = T0 + self.run.length().mul_f64(rng.random());
+            let start = self.storm.start + self.storm.length().mul_f64(rng.random());
             self.add_fault(Span::new(start, start + draw_ms(rng, 1..2500)), rng);
         }
         // Slow, uneven links hold each step of a commit open long enough for a fault to land in it.
         let rough = Harm::Rough { loss: rng.random_range(0..40), delay: draw_ms(rng, 0..150) };
         if rng.random() {
-            self.add_to_all(rough);
+            self.add_to_all(rough, self.storm);
         }
     }
 
-    fn add_to_all(&mut self, harm: Harm) {
+    fn add_to_all(&mut self, harm: Harm, span: Span) {
         self.faults.extend((0..self.topology.servers().len()).map(|server| Fault {
             server,
             harm,
-            span: self.run,
+            span,
         }));
     }
 
     fn add_fault(&mut self, span: Span, rng: &mut impl Rng) {
         let server = rng.random_range(0..self.topology.servers().len());
-        self.faults
-            .extend(Some(self.fault(server, Harm::draw(rng), span)).filter(|_| span.overlaps(self.run)));
+        let fault = self.fault(server, self.draw_harm(rng), span);
+        self.faults.extend(Some(fault).filter(|_| span.overlaps(self.run)));
     }
 }
 
@@ -159,6 +237,9 @@ impl Shape {
         let mut pick = |choices: &[(usize, usize)]| *choices.choose(rng).expect("not empty");
         let (members, servers) = match weather {
             Weather::Change(change) => pick(change.servers()),
+            Weather::Members(change) => change.servers(),
+            Weather::Orders => pick(&[(3, 5), (3, 6), (5, 6)]),
+            Weather::Bereaved => pick(&[(3, 3), (3, 3), (3, 4), (5, 5)]),
             Weather::Siege => pick(&[(3, 4), (3, 4), (5, 5), (5, 6)]),
             _ => pick(&[
                 (3, 3),
@@ -183,6 +264,8 @@ impl Shape {
         let duration = match weather {
             Weather::Change(_) => change::STEP * servers as u32 + ms(500),
             Weather::Rebound => ms(3500),
+            Weather::Members(_) => members::MOVE_TAKES,
+            Weather::Bereaved => members::BEREAVEMENT_TAKES,
             _ => ms(rng.random_range(1500..4500)),
         };
         Self { members, servers, regions, cells_per_region, roster, duration }
@@ -198,6 +281,12 @@ impl fmt::Display for Plan {
             self.topology.members().count(),
             self.scenario
         )?;
+        self.script.iter().try_for_each(|script| write!(f, "{script}"))?;
+        for revision in &self.revisions {
+            let servers: Vec<_> = revision.servers().iter().map(|it| (it.name.as_str(), it.member)).collect();
+            writeln!(f, "revision {} has {servers:?}", revision.revision())?;
+        }
+        writeln!(f, "a checkpoint each {} slots", self.slots_per_checkpoint)?;
         self.topology
             .cells()
             .iter()

@@ -3,10 +3,10 @@
 use std::ops::Range;
 
 use rand::Rng;
-use rand::seq::IndexedRandom;
 
 use super::change::{Change, STEP};
 use super::{Shape, Weather};
+use crate::time::pick;
 
 const KINDS: &[&str] = &["udp", "syn", "amplification", "carpet"];
 const STRATEGIES: &[&str] =
@@ -14,7 +14,8 @@ const STRATEGIES: &[&str] =
 /// How long after their trouble vantages may still hold back an alarm.
 const AFTERMATH_S: f64 = 2.0;
 
-pub(super) fn draw(shape: Shape, weather: Weather, rng: &mut impl Rng) -> String {
+/// Also returns when no deadline can be asked of the vantages.
+pub(super) fn draw(shape: Shape, weather: Weather, rng: &mut impl Rng) -> (String, Option<Range<f64>>) {
     let Shape { servers, regions, cells_per_region, roster, duration, .. } = shape;
     let (duration_s, vantages) = (duration.as_secs_f64(), regions * cells_per_region * roster);
     let (seed, skew_ms) = (rng.random::<u32>(), pick(rng, &[0, 2, 10]));
@@ -30,18 +31,14 @@ pub(super) fn draw(shape: Shape, weather: Weather, rng: &mut impl Rng) -> String
         text += &format!("[[liars]]\nregions = 'all'\nfraction = 0.25\nstrategy = '{strategy}'\n");
     }
     if weather == Weather::Rebound {
-        return text + &rebound(rng);
+        return (text + &rebound(rng), None);
     }
-    let troubled = !matches!(weather, Weather::Change(_)) && rng.random_ratio(1, 4);
+    let troubled = !matches!(weather, Weather::Change(_) | Weather::Bereaved) && rng.random_ratio(1, 4);
     let trouble = troubled.then(|| add_trouble(&mut text, duration_s, rng));
     for _ in 0..rng.random_range(1..=3) {
         add_flood(&mut text, shape, weather, trouble.clone(), rng);
     }
-    text
-}
-
-fn pick<T: Copy>(rng: &mut impl Rng, choices: &[T]) -> T {
-    *choices.choose(rng).expect("not empty")
+    (text, trouble)
 }
 
 /// The second onset is spread over the times at which the first flood's clear may be proposed. The target

@@ -1,0 +1,93 @@
+//! What must hold once the faults are over.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwatch_audit::{Promise, Truth};
+use floodwatch_log::Slot;
+use floodwatch_model::status::Status;
+use floodwatch_model::time::LEASE;
+use floodwatch_model::topology::Topology;
+use floodwatch_model::verdict::Verdict;
+use floodwatch_record::Entry;
+
+use super::Cluster;
+use crate::machine::Machine;
+use crate::plan::Weather;
+use crate::time::{T0, ms};
+
+/// After the last fault, for every server.
+const READY_WITHIN: Duration = ms(2000);
+
+impl Cluster {
+    /// The revision that the log names, or else the one that every server was restarted into.
+    fn in_force(&self) -> &Arc<Topology> {
+        let is_restarted = matches!(self.plan.weather, Weather::Change(_));
+        &self.plan.revisions[self.logged_revision().unwrap_or(usize::from(is_restarted))]
+    }
+
+    fn serving(&self) -> impl Iterator<Item = (usize, &Machine)> {
+        let servers = self.in_force().servers();
+        self.machines.iter().enumerate().filter(|(_, machine)| servers.iter().any(|it| it.name == machine.name))
+    }
+
+    pub(super) fn check_readiness(&mut self) {
+        let last_fault = self.faults.iter().map(|fault| fault.span.end).max().unwrap_or(T0);
+        if self.now < last_fault.max(self.commanded) + READY_WITHIN {
+            return;
+        }
+        let is_ready = |it: &Machine| it.process.as_ref().is_some_and(|process| process.node.is_ready(it.now(self.now)));
+        let unready = self.serving().find(|(_, machine)| !is_ready(machine)).map(|(server, _)| server);
+        if let Some(server) = unready {
+            self.insider.breach(Promise::Progress, self.now, format_args!("server {server} is not ready"));
+        }
+    }
+
+    /// None if the members are as wanted, and every server reads every region clear at the end of the log, has all of
+    /// it on disk, and has told every stream.
+    pub(super) fn unhealed(&self) -> Option<String> {
+        let wanted: BTreeSet<_> = self.in_force().members().cloned().collect();
+        let ailment = |machine: &Machine| {
+            let Some((process, feed)) = machine.process.as_ref().and_then(|it| Some((it, it.feed.as_ref()?))) else {
+                return Some("is down");
+            };
+            let ailments = [
+                (feed.statuses().regions.iter().any(|status| status.status != Status::Clear), "does not read clear"),
+                (process.node.members().is_none_or(|members| members.voters != wanted), "has other members"),
+                (process.node.topology() != self.in_force(), "has another revision"),
+                (machine.disk.store.slots.len() as u64 != feed.last_slot() || !machine.disk.is_whole(), "lacks slots"),
+                (!self.readers.have_caught_up(feed), "is not where the streams are"),
+            ];
+            ailments.into_iter().find_map(|(ails, what)| ails.then_some(what))
+        };
+        self.serving().find_map(|(server, machine)| Some(format!("server {server} {}", ailment(machine)?)))
+    }
+
+    pub(super) fn read_histories(&mut self, truth: &Truth) {
+        let (floods, slack) = (truth.all_victims(), self.slack_of_dates());
+        let servers: Vec<_> = self.serving().map(|(server, _)| server).collect();
+        for region in self.in_force().clone().regions() {
+            let read = |slots: &mut dyn Iterator<Item = &Slot>| -> Vec<Verdict> {
+                let records = slots.flat_map(Slot::entries).filter_map(|it| Entry::decode(it).ok()?.into_verdict());
+                records.filter(|record| record.region == *region).map(|record| record.to_verdict()).collect()
+            };
+            let history = read(&mut self.insider.chosen());
+            self.insider.on_attacks(self.now, region, &history, &floods, slack);
+            for &server in &servers {
+                let history = read(&mut self.machines[server].disk.store.slots.values());
+                self.insider.on_history(self.now, region, &history);
+                self.readers.record.read_history(server, region.clone(), self.now, Some(history));
+            }
+        }
+    }
+
+    /// Real liars' reports from before an onset may date it. A judge whose clock is slow dates a report by its arrival.
+    fn slack_of_dates(&self) -> Duration {
+        match self.plan.script {
+            None => LEASE + ms(100),
+            Some(_) if self.faults.iter().any(|fault| fault.harm.moves_clocks()) => ms(250),
+            Some(_) => ms(150),
+        }
+    }
+}

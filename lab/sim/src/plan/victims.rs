@@ -1,0 +1,179 @@
+//! The floods that scripted sites report: the scenario's, and more that no whole link shows.
+
+use std::fmt;
+use std::net::Ipv4Addr;
+use std::ops::Range;
+use std::time::Duration;
+
+use floodwatch_audit::{Expect, Flood, Owed, Span, Truth, Victim};
+use floodwatch_model::attack::Vector;
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, TICK};
+use floodwatch_model::topology::Topology;
+use floodwatch_synth::World;
+use floodwatch_synth::scenario::Kind;
+use ipnet::IpNet;
+use rand::Rng;
+
+use super::{Plan, Weather};
+use crate::fault::{HOUR_MS, Harm};
+use crate::time::{T0, draw_ms, ms, pick};
+
+/// The most new victims in a tick for which the deadline is promised.
+const BURST: usize = 30;
+
+/// One flood, through one cell.
+#[derive(Clone, Debug)]
+pub struct Blow {
+    pub cell: usize,
+    /// None if only whole links show it.
+    pub victim: Option<IpNet>,
+    pub span: Span,
+    pub vector: Vector,
+    pub pps: u64,
+    pub fills_links: bool,
+    /// How long after its onset its site first reports it.
+    pub lag: Duration,
+    /// None for one that the scenario accounts for.
+    is_timed: Option<bool>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Script {
+    pub blows: Vec<Blow>,
+    /// When every site's clock is wrong, and by how many milliseconds.
+    pub wrong_clock: Option<(Span, i64)>,
+}
+
+impl Script {
+    pub(super) fn of(world: &World) -> Self {
+        let cells = world.cells();
+        let mut blows = Vec::new();
+        for flood in world.floods() {
+            let cell = cells.iter().position(|cell| cell.name == flood.cells[0]).expect("a cell of this world");
+            let vector = match flood.kind {
+                Kind::Udp | Kind::Carpet => Vector::Udp,
+                Kind::Syn => Vector::Syn,
+                Kind::Amplification => Vector::Ntp,
+                Kind::Mimic => Vector::Volume,
+            };
+            let span = Span::of(flood.spell, T0);
+            blows.extend(flood.targets.iter().map(|&victim| Blow {
+                cell,
+                victim: Some(victim),
+                span,
+                vector,
+                pps: 1000,
+                fills_links: true,
+                lag: ms(20 + span.start.0 % 50),
+                is_timed: None,
+            }));
+        }
+        Self { blows, wrong_clock: None }
+    }
+
+    pub(super) fn add_to_truth(&self, topology: &Topology, truth: &mut Truth) {
+        for blow in &self.blows {
+            let (Some(is_timed), region) = (blow.is_timed, topology.cells()[blow.cell].region.clone()) else {
+                continue;
+            };
+            let Some(net) = blow.victim else {
+                truth.floods.push(Flood {
+                    region,
+                    span: blow.span,
+                    ramp: Duration::ZERO,
+                    expect: if is_timed { Expect::Deadline } else { Expect::NotClear },
+                    targets: vec![IpNet::new_assert(Ipv4Addr::BROADCAST.into(), 32)],
+                    aimed: false,
+                    vectors: vec![blow.vector],
+                    most_pps: f64::INFINITY,
+                });
+                continue;
+            };
+            // Its attack may still be open.
+            let is_earlier = |other: &Blow| other.victim == blow.victim && other.span.start < blow.span.start;
+            truth.victims.push(Victim {
+                regions: vec![region],
+                net,
+                span: blow.span,
+                ramp: Duration::ZERO,
+                linger: CALM_BEFORE_CLEAR + 3 * LEASE,
+                is_plain: is_timed,
+                owed: if is_timed && !self.blows.iter().any(is_earlier) { Owed::Named } else { Owed::Nothing },
+                within: Some(3 * TICK + truth.network_delay),
+                vectors: vec![blow.vector],
+                peak_pps: 1000.0..=blow.pps as f64,
+            });
+        }
+        if let Some((span, _)) = self.wrong_clock {
+            truth.hindered.extend(topology.regions().iter().map(|region| (region.clone(), span)));
+            let unheard = truth.floods.iter_mut().filter(|flood| flood.span.overlaps(span.extended(TICK)));
+            unheard.for_each(|flood| flood.expect = Expect::NotClear);
+        }
+    }
+}
+
+impl Plan {
+    /// `trouble` is when the vantages' reports are hindered.
+    pub(super) fn add_victims(&mut self, trouble: Option<Range<f64>>, rng: &mut impl Rng) {
+        let Some(mut script) = self.script.take() else { return };
+        if self.weather == Weather::Storm && self.topology.members().count() >= 3 && rng.random_ratio(1, 6) {
+            script.wrong_clock = Some(self.add_wrong_site(rng));
+        }
+        let is_changing = matches!(self.weather, Weather::Change(_));
+        let cells = if is_changing { 1 } else { self.topology.cells().len() };
+        let window = match self.weather {
+            Weather::Bereaved => Span::new(self.run.end - ms(9000), self.run.end),
+            // Its first cell may be a region with no verdict yet.
+            _ => self.run,
+        };
+        for block in 0..if self.weather == Weather::Rebound { 0 } else { rng.random_range(0..4) } {
+            let cell = rng.random_range(0..cells);
+            let (vector, start) = (pick(rng, &[Vector::Syn, Vector::Udp, Vector::Ntp]), window.length() - ms(300));
+            let start = window.start + start.mul_f64(rng.random::<f64>().powi(2));
+            let mut add = |victim, start, length, pps, rng: &mut _| {
+                let span = Span::new(start, start + length).overlap(self.run);
+                let is_hindered = trouble.as_ref().is_some_and(|it| {
+                    span.end.seconds_from(T0) > it.start && span.start.seconds_from(T0) < it.end
+                }) || script.wrong_clock.is_some_and(|(wrong, _)| wrong.extended(TICK).overlaps(span));
+                let (lag, fills_links) = (draw_ms(rng, 10..60), Option::is_none(&victim));
+                let blow = Blow { cell, victim, span, vector, pps, fills_links, lag, is_timed: Some(!is_hindered) };
+                script.blows.extend(Some(blow).filter(|_| span.length() >= ms(250)));
+            };
+            let host = |k: usize| Some(IpNet::new_assert(Ipv4Addr::new(10, block, (k / 250) as u8, (k % 250) as u8).into(), 32));
+            let length = draw_ms(rng, 300..1200);
+            match rng.random_range(0..12) {
+                0 => add(None, start, length, 1000, rng),
+                // Its verdicts need several datagrams, and its checkpoints the stream.
+                1 if block == 0 => (0..rng.random_range(5..BURST)).for_each(|k| add(host(k), start, length, 1000, rng)),
+                // It comes back after its attack may have ended.
+                2..5 => {
+                    add(host(1), start, ms(300), 1000, rng);
+                    add(host(1), start + draw_ms(rng, 2000..3500), length, 1000, rng);
+                }
+                5 | 6 => add(host(1), start, draw_ms(rng, 1500..4000), 5000, rng),
+                _ => add(host(1), start, length, 1000, rng),
+            }
+        }
+        self.script = Some(script);
+    }
+
+    /// A server at the site shares its clock. All other clocks stay right.
+    fn add_wrong_site(&mut self, rng: &mut impl Rng) -> (Span, i64) {
+        let start = T0 + self.run.length().mul_f64(rng.random::<f64>() * 0.9);
+        let span = Span::new(start, start + draw_ms(rng, 50..2500)).overlap(self.run);
+        let ms = pick(rng, &[5000, HOUR_MS, 8760 * HOUR_MS]);
+        let server = rng.random_range(0..self.topology.servers().len());
+        self.faults.push(self.fault(server, Harm::ClockStep { ms }, span));
+        (span, ms)
+    }
+}
+
+impl fmt::Display for Script {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let seconds = |span: Span| format!("{:.3} to {:.3}", span.start.seconds_from(T0), span.end.seconds_from(T0));
+        for Blow { cell, victim, span, .. } in &self.blows {
+            writeln!(f, "{victim:?} is flooded through cell {cell} from {}", seconds(*span))?;
+        }
+        self.wrong_clock.iter().try_for_each(|&(span, ms)| writeln!(f, "sites are {ms} ms ahead from {}", seconds(span)))
+    }
+}

@@ -1,0 +1,143 @@
+//! One server's judges of scripted reports. Victims are told at the real judge's pace, and by its rules for
+//! late stamps, ends and restarts.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use floodwatch_judge::Output;
+use floodwatch_judge::links::{self, MAX_CLOCK_SKEW};
+use floodwatch_model::attack::{Basis, Calm, Entrance, Flood, Rate, Recorded, VictimNews};
+use floodwatch_model::link::{AXES, FULL_SCORE, LinkReport, pack_scores};
+use floodwatch_model::names::{RegionName, ServerName};
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, Mono, Now, TICK, UnixMs};
+use floodwatch_model::topology::{Cell, Topology};
+use floodwatch_model::view::CellView;
+use ipnet::IpNet;
+
+use super::site::{Claim, Report};
+use crate::time::ms;
+
+const FLOOD_EVERY: Duration = ms(450);
+const CALM_EVERY: Duration = ms(240);
+
+#[derive(Clone, Default)]
+pub struct Judges {
+    cells: Vec<(Cell, links::Judge)>,
+    dossiers: BTreeMap<(RegionName, IpNet), Dossier>,
+    news: Vec<VictimNews>,
+}
+
+#[derive(Clone, Default)]
+struct Dossier {
+    /// The flood as the ledger holds it open.
+    open: Option<Flood>,
+    /// When it was last seen here, by both clocks. A restarted judge counts from its first report.
+    seen: Option<(Mono, UnixMs)>,
+    next_word: Mono,
+    ended: UnixMs,
+}
+
+impl Judges {
+    /// Keeps the judges of cells that have not changed.
+    pub fn configure(&mut self, topology: &Topology, me: &ServerName) {
+        let old = std::mem::take(&mut self.cells);
+        let judge = |cell: &Cell| {
+            let same = old.iter().find(|(own, _)| own.roster == cell.roster).map(|(_, judge)| judge.clone());
+            (cell.clone(), same.unwrap_or_else(|| links::Judge::new(cell, topology.tolerance())))
+        };
+        self.cells = topology.cells_judged_by(me).map(judge).collect();
+    }
+
+    pub fn on_report(&mut self, now: Now, report: &Report) {
+        let Some((cell, links)) = self.cells.iter_mut().find(|(cell, _)| cell.name == report.cell) else { return };
+        if now.wall.since(report.stamp) >= LEASE || report.stamp.since(now.wall) > MAX_CLOCK_SKEW {
+            return;
+        }
+        let stamp = report.stamp.min(now.wall);
+        let mut scores = [0; AXES];
+        report.axis.into_iter().for_each(|axis| scores[axis as usize] = FULL_SCORE);
+        let word = LinkReport::Voting { anomalous: report.axis.map_or(0, |axis| axis.bit()), scores: pack_scores(scores) };
+        (0..cell.roster.len()).for_each(|seat| links.on_report(now, 0, seat, stamp, word));
+
+        let mut news = VictimNews { region: cell.region.clone(), floods: vec![], calms: vec![], unconfirmed: None };
+        for claim in report.claims.iter().filter(|claim| claim.latest < TICK) {
+            let dossier = self.dossiers.entry((cell.region.clone(), claim.victim)).or_default();
+            news.floods.extend(dossier.on_claim(now.mono, stamp, cell, claim));
+        }
+        for ((_, victim), dossier) in &mut self.dossiers {
+            let enters_here = |flood: &Flood| flood.entrances[0].vantage == cell.roster[0].vantage;
+            if dossier.open.as_ref().is_some_and(enters_here) {
+                let is_claimed = report.claims.iter().any(|claim| claim.victim == *victim);
+                news.calms.extend(dossier.calm(now.mono, stamp, *victim).filter(|_| !is_claimed));
+            }
+        }
+        self.news.extend(Some(news).filter(|news| !news.floods.is_empty() || !news.calms.is_empty()));
+    }
+
+    /// What a judge must never say: that it is calm wherever it has heard of no flood.
+    pub fn take_silence_for_calm(&mut self, now: Now) {
+        for ((region, victim), dossier) in self.dossiers.iter_mut().filter(|(_, dossier)| dossier.open.is_some()) {
+            let calms = dossier.calm(now.mono, now.wall, *victim).into_iter().collect();
+            self.news.push(VictimNews { region: region.clone(), floods: vec![], calms, unconfirmed: None });
+        }
+    }
+
+    pub fn on_recorded(&mut self, region: RegionName, recorded: Recorded) {
+        match recorded {
+            Recorded::Open(flood) => {
+                let victim = flood.victim.expect("judges are told only of victims");
+                self.dossiers.entry((region, victim)).or_default().open = Some(flood);
+            }
+            Recorded::Ended { victim, at } => {
+                self.dossiers.insert((region, victim), Dossier { ended: at, ..Dossier::default() });
+            }
+        }
+    }
+
+    pub fn poll(&mut self, now: Now, mut each: impl FnMut(Output)) {
+        self.news.drain(..).map(Output::Victims).for_each(&mut each);
+        self.cells.iter_mut().filter_map(|(_, judge)| judge.poll(now)).map(Output::Finding).for_each(each);
+    }
+
+    pub fn views(&mut self, now: Now) -> Vec<CellView> {
+        self.cells.iter_mut().map(|(_, judge)| judge.view(now)).collect()
+    }
+
+    pub fn next_poll(&self) -> Option<Mono> {
+        self.cells.iter().map(|(_, judge)| judge.next_poll()).min()
+    }
+}
+
+impl Dossier {
+    fn on_claim(&mut self, now: Mono, stamp: UnixMs, cell: &Cell, claim: &Claim) -> Option<Flood> {
+        let seen = stamp - claim.latest;
+        let is_back = self.seen.replace((now, seen)).is_none_or(|(last, _)| now.since(last) > FLOOD_EVERY);
+        if (now < self.next_word && !is_back) || seen <= self.ended {
+            return None;
+        }
+        self.next_word = now + if self.open.is_some() { FLOOD_EVERY } else { TICK * 4 / 5 };
+        let (routers, rate) = (cell.roster.len() as u64, Rate { pps: claim.pps, bps: 512 * claim.pps });
+        let entrance = |vantage| Entrance { vantage, pps: rate.pps / routers, bps: rate.bps / routers };
+        Some(Flood {
+            victim: Some(claim.victim),
+            customer: None,
+            vectors: vec![claim.vector],
+            source_ports: Vec::new(),
+            basis: Basis::Cell,
+            routers: routers as u32,
+            entrances: cell.roster.iter().map(|seat| entrance(seat.vantage)).collect(),
+            rate,
+            is_slow: false,
+            since: (stamp - claim.first).max(self.ended),
+            seen,
+        })
+    }
+
+    fn calm(&mut self, now: Mono, stamp: UnixMs, victim: IpNet) -> Option<Calm> {
+        let (heard, since) = *self.seen.get_or_insert((now, stamp));
+        (now >= self.next_word.max(heard + CALM_BEFORE_CLEAR)).then(|| {
+            self.next_word = now + CALM_EVERY;
+            Calm { victim, since: since.min(stamp), seen: stamp }
+        })
+    }
+}

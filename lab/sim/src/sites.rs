@@ -1,0 +1,116 @@
+//! The senders of reports, real or scripted.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use floodwatch_audit::{Span, UnixUs};
+use floodwatch_judge::Judges;
+use floodwatch_model::keys::FleetSecret;
+use floodwatch_model::link::Alarm;
+use floodwatch_model::time::{LEASE, TICK};
+use floodwatch_synth::{Fleet, WARM_UP, true_clocks};
+use rand::Rng;
+
+use crate::plan::{Plan, Script};
+use crate::script;
+use crate::time::{T0, ms, unix_ms};
+
+pub const SECRET: FleetSecret = FleetSecret([7; 32]);
+/// How far ahead of the servers the senders are played. A note may take this much longer to act.
+pub const STEP: Duration = ms(20);
+
+#[derive(Clone)]
+pub enum Report {
+    Real(Vec<u8>),
+    Scripted(Rc<script::Report>),
+}
+
+pub enum Sites {
+    Real(Fleet),
+    /// Each cell's next tick, its clock's error, and its judges in any revision.
+    Scripted(Vec<(UnixUs, i64, Vec<usize>)>),
+}
+
+impl Sites {
+    pub fn new(plan: &Plan, now: UnixUs, rng: &mut impl Rng) -> Self {
+        if plan.script.is_none() {
+            return Self::Real(warm_fleet(plan, now));
+        }
+        let skew_ms = plan.world.scenario().traffic.clock_skew_ms as i64;
+        let site = |cell: &floodwatch_model::topology::Cell| {
+            let twins = || plan.revisions.iter().flat_map(|it| it.cells()).filter(|it| it.name == cell.name);
+            let servers = plan.topology.servers().iter().zip(0..);
+            let judges = servers.filter(|(server, _)| twins().any(|twin| twin.judges.contains(&server.name)));
+            (now + TICK.mul_f64(rng.random()), rng.random_range(-skew_ms..=skew_ms), judges.map(|it| it.1).collect())
+        };
+        Self::Scripted(plan.topology.cells().iter().map(site).collect())
+    }
+
+    /// Plays one step, and gives each report with its server and when it leaves.
+    pub fn step(&mut self, plan: &Plan, now: UnixUs, rng: &mut impl Rng) -> Vec<(UnixUs, usize, Report)> {
+        let (step, mut sent) = (Span::new(now, now + STEP), Vec::new());
+        match (self, &plan.script) {
+            (Self::Real(fleet), _) => fleet.step(unix_ms(step.end), |it| {
+                sent.push((UnixUs::from(it.sent) + it.delay, it.server, Report::Real(it.bytes.to_vec())));
+            }),
+            (Self::Scripted(sites), Some(script)) => {
+                for (place, (tick, skew_ms, judges)) in sites.iter_mut().enumerate() {
+                    let is_due = step.contains(*tick);
+                    let times = onset(script, place, step).into_iter().chain(is_due.then_some(*tick));
+                    for at in times {
+                        let report = script::report(script, (place, &plan.topology.cells()[place].name), at, *skew_ms);
+                        for &judge in judges.iter() {
+                            let leaves = hindrance(plan, at, rng).map(|delay| at + delay);
+                            sent.extend(leaves.map(|leaves| (leaves, judge, Report::Scripted(report.clone()))));
+                        }
+                    }
+                    *tick = *tick + TICK * u32::from(is_due);
+                }
+            }
+            (Self::Scripted(_), None) => unreachable!("scripted sites have a script"),
+        }
+        sent
+    }
+
+    pub fn on_note(&mut self, note: &[u8]) {
+        if let Self::Real(fleet) = self {
+            fleet.on_note(note);
+        }
+    }
+}
+
+/// News does not wait for the tick.
+fn onset(script: &Script, cell: usize, step: Span) -> Option<UnixUs> {
+    let onsets = script.blows.iter().filter(|blow| blow.cell == cell).map(|blow| blow.span.start + blow.lag);
+    onsets.filter(|&at| step.contains(at)).max()
+}
+
+/// How long the scenario's drowning holds a report back. None if it is lost, or its vantages are restarting.
+fn hindrance(plan: &Plan, at: UnixUs, rng: &mut impl Rng) -> Option<Duration> {
+    let (scenario, at_s) = (plan.world.scenario(), at.seconds_from(T0));
+    if scenario.faults.iter().any(|fault| fault.schedule(scenario.duration_s).is_on(at_s)) {
+        return None;
+    }
+    let Some(drowning) = scenario.drowning.iter().find(|it| it.schedule(scenario.duration_s).is_on(at_s)) else {
+        return Some(Duration::ZERO);
+    };
+    let [least, most] = drowning.delay_ms;
+    (!rng.random_bool(drowning.loss)).then(|| Duration::from_secs_f64(rng.random_range(least..=most) / 1e3))
+}
+
+/// Vantages learn only on a judge's word that no alarm is open, so judges of their own answer them until `boot`.
+fn warm_fleet(plan: &Plan, boot: UnixUs) -> Fleet {
+    let (start, topology) = (unix_ms(boot - WARM_UP - 2 * LEASE), &plan.topology);
+    let mut fleet = Fleet::new(&plan.world, topology, &SECRET, 0..plan.world.scenario().fleet.vantages, start);
+    fleet.set_t0(unix_ms(T0));
+    let mut judges: Vec<_> = topology.servers().iter().map(|it| Judges::new(topology, &it.name, &SECRET)).collect();
+    judges.iter_mut().flat_map(Judges::regions).for_each(|judge| judge.set_alarm(Alarm::Closed));
+    while fleet.next_due() < unix_ms(boot) {
+        let mut notes = Vec::new();
+        fleet.step((fleet.next_due() + STEP).min(unix_ms(boot)), |it| {
+            _ = judges[it.server].on_datagram(true_clocks(it.sent), it.bytes, |note| notes.push(note.to_vec()));
+        });
+        notes.iter().for_each(|note| fleet.on_note(note));
+    }
+    fleet
+}
