@@ -116,7 +116,8 @@ impl Disk {
     /// Whether it holds the slot, or once did and is being made good.
     pub fn vouches_for(&self, link: Link) -> bool {
         let is_mending = self.rotten.contains(&link.number) || self.is_missing(link.number);
-        self.slot(link.number).is_some_and(|slot| slot.link() == link) || (is_mending && self.held.contains(&link))
+        self.slot(link.number).is_some_and(|slot| slot.link() == link)
+            || (is_mending && self.held.contains(&link))
     }
 
     pub fn page_after(&mut self, after: u64) -> Vec<Slot> {
@@ -145,7 +146,10 @@ impl Disk {
         let gap = |&first: &u64| {
             let next_gap = self.missing().iter().find(|gap| gap.last.number >= first);
             let (end, last) = next_gap.map_or((head.number + 1, head), |gap| (gap.first, gap.last));
-            Gap { first, last: self.store.slots.range(first..end).next().map_or(last, |(_, whole)| whole.prev()) }
+            Gap {
+                first,
+                last: self.store.slots.range(first..end).next().map_or(last, |(_, whole)| whole.prev()),
+            }
         };
         let is_news = |&&number: &&u64| number <= head.number && !self.is_missing(number);
         self.found.intersection(&self.rotten).filter(is_news).map(gap).collect()

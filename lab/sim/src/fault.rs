@@ -107,7 +107,9 @@ impl Harm {
             8 => Self::Crash(Damage::NoCheckpoint),
             9 => Self::Strained,
             10 => Self::Narrow(pick(rng, &[10_000, 30_000, 100_000])),
-            _ => Self::ClockStep { ms: pick(rng, &[800, -800, 300, -300, HOUR_MS, -HOUR_MS, 8760 * HOUR_MS]) },
+            _ => {
+                Self::ClockStep { ms: pick(rng, &[800, -800, 300, -300, HOUR_MS, -HOUR_MS, 8760 * HOUR_MS]) }
+            }
         }
     }
 
@@ -149,7 +151,10 @@ pub fn add_to_truth(faults: &[Fault], members: usize, truth: &mut Truth) {
         if harm.cuts_all_links() && !(members == 1 && server == 0) {
             truth.cut_off.push((server, span));
         }
-        if harm.stops_the_process() || harm.halts_the_process() || matches!(harm, Harm::Isolate | Harm::FailingSync) {
+        if harm.stops_the_process()
+            || harm.halts_the_process()
+            || matches!(harm, Harm::Isolate | Harm::FailingSync)
+        {
             truth.absent.push((server, span));
         }
         let meets = |(other, failed): (&Fault, &Span)| {

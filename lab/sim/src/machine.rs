@@ -23,7 +23,10 @@ use crate::time::wall;
 /// What a process can be given.
 pub enum Input {
     Report(Report),
-    Message { from: usize, message: Message },
+    Message {
+        from: usize,
+        message: Message,
+    },
     Request(Request),
     Command(Command),
     /// For the life that asked for it.
@@ -78,9 +81,25 @@ pub struct Machine {
 
 impl Machine {
     pub fn new(name: ServerName, config: Arc<Topology>, has_token: bool) -> Self {
-        let (process, life, origin, lag, frozen, faults, backlog, timer, snapshots, is_deluded) = Default::default();
+        let (process, life, origin, lag, frozen, faults, backlog, timer, snapshots, is_deluded) =
+            Default::default();
         let disk = Disk::new();
-        Self { name, config, has_token, disk, process, life, origin, lag, frozen, faults, backlog, timer, snapshots, is_deluded }
+        Self {
+            name,
+            config,
+            has_token,
+            disk,
+            process,
+            life,
+            origin,
+            lag,
+            frozen,
+            faults,
+            backlog,
+            timer,
+            snapshots,
+            is_deluded,
+        }
     }
 
     pub fn harms(&self) -> impl Iterator<Item = Harm> {

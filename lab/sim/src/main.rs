@@ -44,7 +44,8 @@ fn main() -> ExitCode {
     }));
     let tally = |seed| {
         SEED.set(seed);
-        let outcome = floodwatch_sim::run(seed, if args.real { Detector::Real } else { Detector::of(seed) }, None);
+        let outcome =
+            floodwatch_sim::run(seed, if args.real { Detector::Real } else { Detector::of(seed) }, None);
         outcome.breaches.iter().for_each(|breach| println!("seed {seed}: {breach}"));
         let failed = usize::from(!outcome.breaches.is_empty());
         [failed, outcome.faults, outcome.floods, outcome.verdicts, outcome.simulated.as_millis() as usize]

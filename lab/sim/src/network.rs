@@ -123,7 +123,13 @@ impl Network {
 
     /// None if it is cut.
     fn path(&self, now: UnixUs, machines: &[Machine], [from, to]: [usize; 2]) -> Option<Path> {
-        let mut path = Path { leaves: now, loss: 0, jitter: None, bytes_per_second: BYTES_PER_SECOND, is_strained: false };
+        let mut path = Path {
+            leaves: now,
+            loss: 0,
+            jitter: None,
+            bytes_per_second: BYTES_PER_SECOND,
+            is_strained: false,
+        };
         for fault in machines[from].faults.iter().chain(&machines[to].faults) {
             let sends = fault.server == from;
             match fault.harm {

@@ -93,7 +93,9 @@ impl Process {
 
     pub fn on_recorded(&mut self, region: RegionName, recorded: Recorded) {
         match &mut self.bench {
-            Bench::Real(judges) => judges.region(&region).into_iter().for_each(|it| it.on_recorded(&recorded)),
+            Bench::Real(judges) => {
+                judges.region(&region).into_iter().for_each(|it| it.on_recorded(&recorded))
+            }
             Bench::Scripted(judges) => judges.on_recorded(region, recorded),
         }
     }
@@ -114,7 +116,9 @@ impl Process {
         if now.mono >= self.views_due {
             self.views_due = now.mono + VIEW_INTERVAL;
             let views = match &mut self.bench {
-                Bench::Real(judges) => judges.regions().iter_mut().flat_map(|judge| judge.views(now)).collect(),
+                Bench::Real(judges) => {
+                    judges.regions().iter_mut().flat_map(|judge| judge.views(now)).collect()
+                }
                 Bench::Scripted(judges) => judges.views(now),
             };
             views.into_iter().for_each(|view| self.node.on_view(own, view));

@@ -55,10 +55,7 @@ pub struct Reader {
 
 impl Reader {
     pub fn now(&self, at: UnixUs) -> Now {
-        Now {
-            wall: wall(at, self.clock_error_ms),
-            mono: Mono(at.since(UnixUs(0))),
-        }
+        Now { wall: wall(at, self.clock_error_ms), mono: Mono(at.since(UnixUs(0))) }
     }
 }
 
@@ -98,7 +95,15 @@ impl Readers {
             clock_error_ms,
             heard: UnixUs(0),
         });
-        Self { record, readers: readers.into(), loses_cursors: false, streams, waiting: Vec::new(), servers, delay }
+        Self {
+            record,
+            readers: readers.into(),
+            loses_cursors: false,
+            streams,
+            waiting: Vec::new(),
+            servers,
+            delay,
+        }
     }
 
     /// The requests of the streams that reconnect now, each with its server.
@@ -232,6 +237,8 @@ impl Readers {
 
     /// Whether every stream is open, and stands at the feed's end.
     pub fn have_caught_up(&self, feed: &Feed) -> bool {
-        self.streams.iter().all(|stream| matches!(&stream.connection, Connection::Open(open) if open.cursor() == feed.cursor()))
+        self.streams.iter().all(
+            |stream| matches!(&stream.connection, Connection::Open(open) if open.cursor() == feed.cursor()),
+        )
     }
 }

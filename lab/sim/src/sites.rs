@@ -7,8 +7,8 @@ use floodwatch_audit::{Span, UnixUs};
 use floodwatch_judge::Judges;
 use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::link::Alarm;
-use floodwatch_model::time::{LEASE, TICK};
-use floodwatch_synth::{Fleet, WARM_UP, true_clocks};
+use floodwatch_model::time::TICK;
+use floodwatch_synth::{Fleet, true_clocks};
 use rand::Rng;
 
 use crate::plan::{Plan, Script};
@@ -18,6 +18,9 @@ use crate::time::{T0, ms, unix_ms};
 pub const SECRET: FleetSecret = FleetSecret([7; 32]);
 /// How far ahead of the servers the senders are played. A note may take this much longer to act.
 pub const STEP: Duration = ms(20);
+
+/// Until the senders have normals for victims too.
+const WARM_UP: Duration = ms(10_000);
 
 #[derive(Clone)]
 pub enum Report {
@@ -41,7 +44,11 @@ impl Sites {
             let twins = || plan.revisions.iter().flat_map(|it| it.cells()).filter(|it| it.name == cell.name);
             let servers = plan.topology.servers().iter().zip(0..);
             let judges = servers.filter(|(server, _)| twins().any(|twin| twin.judges.contains(&server.name)));
-            (now + TICK.mul_f64(rng.random()), rng.random_range(-skew_ms..=skew_ms), judges.map(|it| it.1).collect())
+            (
+                now + TICK.mul_f64(rng.random()),
+                rng.random_range(-skew_ms..=skew_ms),
+                judges.map(|it| it.1).collect(),
+            )
         };
         Self::Scripted(plan.topology.cells().iter().map(site).collect())
     }
@@ -58,10 +65,13 @@ impl Sites {
                     let is_due = step.contains(*tick);
                     let times = onset(script, place, step).into_iter().chain(is_due.then_some(*tick));
                     for at in times {
-                        let report = script::report(script, (place, &plan.topology.cells()[place].name), at, *skew_ms);
+                        let report =
+                            script::report(script, (place, &plan.topology.cells()[place].name), at, *skew_ms);
                         for &judge in judges.iter() {
                             let leaves = hindrance(plan, at, rng).map(|delay| at + delay);
-                            sent.extend(leaves.map(|leaves| (leaves, judge, Report::Scripted(report.clone()))));
+                            sent.extend(
+                                leaves.map(|leaves| (leaves, judge, Report::Scripted(report.clone()))),
+                            );
                         }
                     }
                     *tick = *tick + TICK * u32::from(is_due);
@@ -91,7 +101,8 @@ fn hindrance(plan: &Plan, at: UnixUs, rng: &mut impl Rng) -> Option<Duration> {
     if scenario.faults.iter().any(|fault| fault.schedule(scenario.duration_s).is_on(at_s)) {
         return None;
     }
-    let Some(drowning) = scenario.drowning.iter().find(|it| it.schedule(scenario.duration_s).is_on(at_s)) else {
+    let Some(drowning) = scenario.drowning.iter().find(|it| it.schedule(scenario.duration_s).is_on(at_s))
+    else {
         return Some(Duration::ZERO);
     };
     let [least, most] = drowning.delay_ms;
@@ -100,15 +111,18 @@ fn hindrance(plan: &Plan, at: UnixUs, rng: &mut impl Rng) -> Option<Duration> {
 
 /// Vantages learn only on a judge's word that no alarm is open, so judges of their own answer them until `boot`.
 fn warm_fleet(plan: &Plan, boot: UnixUs) -> Fleet {
-    let (start, topology) = (unix_ms(boot - WARM_UP - 2 * LEASE), &plan.topology);
-    let mut fleet = Fleet::new(&plan.world, topology, &SECRET, 0..plan.world.scenario().fleet.vantages, start);
+    let (start, topology) = (unix_ms(boot - WARM_UP), &plan.topology);
+    let mut fleet =
+        Fleet::new(&plan.world, topology, &SECRET, 0..plan.world.scenario().fleet.vantages, start);
     fleet.set_t0(unix_ms(T0));
-    let mut judges: Vec<_> = topology.servers().iter().map(|it| Judges::new(topology, &it.name, &SECRET)).collect();
+    let mut judges: Vec<_> =
+        topology.servers().iter().map(|it| Judges::new(topology, &it.name, &SECRET)).collect();
     judges.iter_mut().flat_map(Judges::regions).for_each(|judge| judge.set_alarm(Alarm::Closed));
     while fleet.next_due() < unix_ms(boot) {
         let mut notes = Vec::new();
         fleet.step((fleet.next_due() + STEP).min(unix_ms(boot)), |it| {
-            _ = judges[it.server].on_datagram(true_clocks(it.sent), it.bytes, |note| notes.push(note.to_vec()));
+            _ = judges[it.server]
+                .on_datagram(true_clocks(it.sent), it.bytes, |note| notes.push(note.to_vec()));
         });
         notes.iter().for_each(|note| fleet.on_note(note));
     }

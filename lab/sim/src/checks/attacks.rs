@@ -41,17 +41,28 @@ struct Attack<'a> {
 impl Insider {
     pub fn on_output(&mut self, told: UnixUs, server: usize, output: &Output) {
         let (region, floods) = match output {
-            Output::Finding(it) => (&it.region, Vec::from_iter((it.ruling == Ruling::Attack).then_some((None, it.seen)))),
-            Output::Victims(it) => (&it.region, it.floods.iter().map(|flood| (flood.victim, flood.seen)).collect()),
+            Output::Finding(it) => {
+                (&it.region, Vec::from_iter((it.ruling == Ruling::Attack).then_some((None, it.seen))))
+            }
+            Output::Victims(it) => {
+                (&it.region, it.floods.iter().map(|flood| (flood.victim, flood.seen)).collect())
+            }
         };
-        let sighting = |(victim, seen)| Sighting { server, region: region.clone(), victim, told, seen: UnixUs::from(seen) };
+        let sighting = |(victim, seen)| Sighting {
+            server,
+            region: region.clone(),
+            victim,
+            told,
+            seen: UnixUs::from(seen),
+        };
         // Nothing is owed for a stamp from the future.
         self.sightings.extend(floods.into_iter().map(sighting).filter(|it| it.seen < told + TICK));
     }
 
     /// The server has lost its memory, and its disk too unless that `was_sound` up to some time.
     pub fn on_amnesia(&mut self, server: usize, was_sound: Option<UnixUs>) {
-        self.sightings.retain(|it| it.server != server || was_sound.is_some_and(|until| it.told + KEPT_WITHIN < until));
+        self.sightings
+            .retain(|it| it.server != server || was_sound.is_some_and(|until| it.told + KEPT_WITHIN < until));
     }
 
     pub fn on_time_lost(&mut self) {
@@ -60,23 +71,46 @@ impl Insider {
     }
 
     /// `slack` is how far a date may be from the truth.
-    pub fn on_attacks(&mut self, at: UnixUs, region: &RegionName, history: &[Verdict], floods: &[Victim], slack: Duration) {
+    pub fn on_attacks(
+        &mut self,
+        at: UnixUs,
+        region: &RegionName,
+        history: &[Verdict],
+        floods: &[Victim],
+        slack: Duration,
+    ) {
         let attacks = read(history);
         let floods: Vec<_> = floods.iter().filter(|flood| flood.regions.contains(region)).collect();
         let mut flaws = Vec::new();
         for (place, attack) in attacks.iter().enumerate().filter(|_| !self.was_time_lost) {
             let own = floods.iter().filter(|flood| attack.victim.is_none_or(|net| fits(&net, &flood.net)));
             let own: Vec<_> = own.copied().collect();
-            flaws.extend(flaw(attack, &attacks[..place], &own, slack).map(|(promise, what)| (promise, format!("{} {what}", attack.id))));
+            flaws.extend(
+                flaw(&attacks, place, &own, slack)
+                    .map(|(promise, what)| (promise, format!("{} {what}", attack.id))),
+            );
         }
         let is_recorded = |sighting: &Sighting| {
             let meets = |(a, b): (IpNet, IpNet)| a.contains(&b) || b.contains(&a);
-            let names = |attack: &&Attack| sighting.victim.is_none() || attack.victim.zip(sighting.victim).is_some_and(meets);
-            let reach = |attack: &Attack| widened(attack.span, CALM_BEFORE_CLEAR + slack);
+            let names = |attack: &&Attack| {
+                sighting.victim.is_none() || attack.victim.zip(sighting.victim).is_some_and(meets)
+            };
+            // A victim's attack stands for a flood on whole links for as long as it is open.
+            let until =
+                |attack: &Attack| attack.closed.filter(|_| sighting.victim.is_none()).unwrap_or_default();
+            let reach = |attack: &Attack| {
+                let reach = widened(attack.span, CALM_BEFORE_CLEAR + slack);
+                Span { end: reach.end.max(until(attack) + slack), ..reach }
+            };
             attacks.iter().filter(names).any(|attack| reach(attack).contains(sighting.seen))
         };
         if let Some(it) = self.sightings.iter().find(|it| it.region == *region && !is_recorded(it)) {
-            let what = format!("server {} saw {:?} flooded in {region} at {:?}, which was never recorded", it.server, it.victim, it.told.since(crate::time::T0));
+            let what = format!(
+                "server {} saw {:?} flooded in {region} at {:?}, which was never recorded",
+                it.server,
+                it.victim,
+                it.told.since(crate::time::T0)
+            );
             flaws.push((Promise::Deadline, what));
         }
         flaws.into_iter().for_each(|(promise, what)| self.breach(promise, at, format_args!("{what}")));
@@ -91,7 +125,12 @@ fn read(history: &[Verdict]) -> Vec<Attack<'_>> {
     let mut attacks = Vec::new();
     for verdict in history {
         let open = |began| Span::new(began, UnixUs(u64::MAX));
-        attacks.extend(verdict.began.iter().map(|it| Attack { id: &it.id, victim: it.victim, span: open(it.began_ms), closed: None }));
+        attacks.extend(verdict.began.iter().map(|it| Attack {
+            id: &it.id,
+            victim: it.victim,
+            span: open(it.began_ms),
+            closed: None,
+        }));
         for end in &verdict.ended {
             // The audit reports an end with no begin.
             if let Some(attack) = attacks.iter_mut().find(|it| *it.id == end.id && it.victim == end.victim) {
@@ -104,7 +143,13 @@ fn read(history: &[Verdict]) -> Vec<Attack<'_>> {
 }
 
 /// `own` are all the floods that there were on its victim.
-fn flaw(attack: &Attack, earlier: &[Attack], own: &[&Victim], slack: Duration) -> Option<(Promise, &'static str)> {
+fn flaw(
+    attacks: &[Attack],
+    place: usize,
+    own: &[&Victim],
+    slack: Duration,
+) -> Option<(Promise, &'static str)> {
+    let (attack, earlier) = (&attacks[place], &attacks[..place]);
     let floods: Vec<_> = own.iter().map(|flood| flood.span).collect();
     let flood_at = |time| floods.iter().find(|flood| widened(**flood, slack).contains(time));
     let Some(first) = flood_at(attack.span.start) else {
@@ -115,14 +160,21 @@ fn flaw(attack: &Attack, earlier: &[Attack], own: &[&Victim], slack: Duration) -
     }
     let victim = attack.victim?;
     // An attack that was never open ends where its judges stopped hearing, so its flood may need a second.
-    let is_same = |other: &&Attack| other.victim == attack.victim && flood_at(other.span.start) == Some(first);
-    let repeats = |other: &Attack| other.closed.is_some() || widened(other.span, LEASE).overlaps(attack.span.extended(TICK));
-    let is_alone = floods.iter().filter(|flood| widened(**flood, slack).contains(attack.span.start)).count() == 1;
+    let is_same =
+        |other: &&Attack| other.victim == attack.victim && flood_at(other.span.start) == Some(first);
+    let repeats = |other: &Attack| {
+        other.closed.is_some() || widened(other.span, LEASE).overlaps(attack.span.extended(TICK))
+    };
+    let is_alone =
+        floods.iter().filter(|flood| widened(**flood, slack).contains(attack.span.start)).count() == 1;
     if is_alone && earlier.iter().filter(is_same).any(repeats) {
         return Some((Promise::NoFalseAlarm, "records a flood again"));
     }
     let Some(closed) = attack.closed else {
-        let mut starts = floods.iter().map(|flood| flood.start).filter(|&start| start > first.end && start < attack.span.end);
+        let mut starts = floods
+            .iter()
+            .map(|flood| flood.start)
+            .filter(|&start| start > first.end && start < attack.span.end);
         let is_after_calm = |start: UnixUs| {
             let calm = Span::new(start - CALM_BEFORE_CLEAR - slack, start);
             !floods.iter().any(|flood| flood.overlaps(calm))
@@ -130,6 +182,14 @@ fn flaw(attack: &Attack, earlier: &[Attack], own: &[&Victim], slack: Duration) -
         return starts.any(is_after_calm).then_some((Promise::Records, "merges two floods"));
     };
     // The calm that it rests on may be a lease old, and so may the reports of that calm.
-    let is_hasty = |flood: Span| flood.start + 2 * LEASE < closed && closed + slack < flood.end + CALM_BEFORE_CLEAR;
-    own.iter().any(|flood| flood.net.contains(&victim) && is_hasty(flood.span)).then_some((Promise::NoFalseClear, "was ended without calm"))
+    let is_hasty =
+        |flood: Span| flood.start + 2 * LEASE < closed && closed + slack < flood.end + CALM_BEFORE_CLEAR;
+    let takes_over = |other: &Attack| {
+        other.victim.is_some_and(|net| net.contains(&victim))
+            && other.span.start < closed
+            && other.closed > Some(closed)
+    };
+    (own.iter().any(|flood| flood.net.contains(&victim) && is_hasty(flood.span))
+        && !attacks.iter().any(takes_over))
+    .then_some((Promise::NoFalseClear, "was ended without calm"))
 }

@@ -10,7 +10,11 @@ impl Insider {
     pub fn on_write(&mut self, at: UnixUs, server: usize, write: &Write) {
         for slot in &write.slots {
             if self.chosen.entry(slot.number()).or_insert_with(|| slot.clone()) != slot {
-                self.breach(Promise::Durable, at, format_args!("server {server} chose another slot {}", slot.number()));
+                self.breach(
+                    Promise::Durable,
+                    at,
+                    format_args!("server {server} chose another slot {}", slot.number()),
+                );
             }
         }
     }
@@ -29,7 +33,8 @@ impl Insider {
             let Some(members) = voters else { return false };
             let is_safe = |slot: &&Slot| {
                 let own = machines.iter().filter(|machine| members.voters.contains(&machine.name));
-                own.filter(|it| it.disk.harmed || it.disk.vouches_for(slot.link())).count() >= members.majority()
+                own.filter(|it| it.disk.harmed || it.disk.vouches_for(slot.link())).count()
+                    >= members.majority()
             };
             let slot = match self.chosen.get(&number) {
                 Some(chosen) => Some(chosen).filter(is_safe),
@@ -39,7 +44,11 @@ impl Insider {
             slot.is_none()
         };
         if let Some(number) = (2..=self.last_shown).find(is_thin) {
-            self.breach(Promise::Durable, at, format_args!("slot {number} is not on a majority of the disks"));
+            self.breach(
+                Promise::Durable,
+                at,
+                format_args!("slot {number} is not on a majority of the disks"),
+            );
         }
     }
 }

@@ -57,7 +57,8 @@ impl Insider {
             }
             let head = feed.verdicts_after(&status.region, feed.head(&status.region).saturating_sub(1));
             let Some([head]) = head.as_deref() else { continue };
-            let first = self.offered.entry((head.region.clone(), head.seq)).or_insert_with(|| head.clone()).clone();
+            let first =
+                self.offered.entry((head.region.clone(), head.seq)).or_insert_with(|| head.clone()).clone();
             if **first != ***head {
                 let what = format_args!("server {server} holds another {} #{}", head.region, head.seq);
                 self.breach(Promise::Durable, at, what);
@@ -78,10 +79,18 @@ impl Insider {
             // The board's clock runs a little slow on purpose, and counts in milliseconds.
             let unheard = status.valid_until_ms.is_some() && at > reader.heard + LEASE + ms(1);
             if unheard || has_run_out(&status, unix_ms(at - doubt)) {
-                self.breach(Promise::NoFalseClear, at, format_args!("reader {number} still showed {status:?}"));
+                self.breach(
+                    Promise::NoFalseClear,
+                    at,
+                    format_args!("reader {number} still showed {status:?}"),
+                );
             }
             if self.boards.insert((number, status.region.clone()), status.seq).flatten() > status.seq {
-                self.breach(Promise::ForwardOnly, at, format_args!("reader {number} went back to {status:?}"));
+                self.breach(
+                    Promise::ForwardOnly,
+                    at,
+                    format_args!("reader {number} went back to {status:?}"),
+                );
             }
         }
     }

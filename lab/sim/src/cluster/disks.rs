@@ -67,7 +67,8 @@ impl Cluster {
         let metas = || self.machines.iter().filter_map(|machine| machine.disk.store.meta.as_ref());
         let latest = metas().map(|meta| meta.head()).max();
         let current = metas().filter(|meta| Some(meta.head()) == latest);
-        let mut memberships = current.flat_map(|meta| meta.members().into_iter().chain(meta.voted().and_then(Slot::members)));
+        let mut memberships =
+            current.flat_map(|meta| meta.members().into_iter().chain(meta.voted().and_then(Slot::members)));
         let is_changing = matches!(self.plan.weather, Weather::Orders | Weather::Bereaved);
         let is_rotting = others().any(|machine| !machine.disk.is_whole());
         let own = &self.machines[server].disk.store.slots;
@@ -107,7 +108,8 @@ impl Cluster {
         let is_due = machine.snapshots.back().is_none_or(|last| self.now >= last.taken + SNAPSHOT_EVERY);
         if may_be_restored && is_near && is_due && !machine.has_token {
             let (disk, config) = (machine.disk.clone(), machine.config.clone());
-            let taken = process.snapshot().map(|process| Snapshot { taken: self.now, mono, process, disk, config });
+            let taken =
+                process.snapshot().map(|process| Snapshot { taken: self.now, mono, process, disk, config });
             machine.snapshots.extend(taken);
             machine.snapshots.drain(..machine.snapshots.len().saturating_sub(SNAPSHOTS_KEPT));
         }
@@ -115,12 +117,15 @@ impl Cluster {
 
     /// It stands still until its fault ends. With no snapshot to go back to, that is all.
     pub(super) fn restore(&mut self, server: usize, age: Duration) {
-        let is_allowed = self.may_lose_disk(server) && !self.machines[server].harms().any(Harm::stops_the_process);
+        let is_allowed =
+            self.may_lose_disk(server) && !self.machines[server].harms().any(Harm::stops_the_process);
         let machine = &self.machines[server];
-        let fits = |it: &&Snapshot| (YOUNGEST_SNAPSHOT..age + SNAPSHOT_EVERY).contains(&self.now.since(it.taken));
+        let fits =
+            |it: &&Snapshot| (YOUNGEST_SNAPSHOT..age + SNAPSHOT_EVERY).contains(&self.now.since(it.taken));
         let Some(snapshot) = machine.snapshots.iter().find(fits).filter(|_| is_allowed) else { return };
         let Snapshot { taken, mono, .. } = *snapshot;
-        let (process, disk, config) = (snapshot.process.snapshot(), snapshot.disk.clone(), snapshot.config.clone());
+        let (process, disk, config) =
+            (snapshot.process.snapshot(), snapshot.disk.clone(), snapshot.config.clone());
         debug!("{} goes back to {:.4}", self.stamp(server), taken.seconds_from(T0));
         self.crash(server);
         self.insider.on_amnesia(server, None);

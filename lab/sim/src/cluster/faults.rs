@@ -32,7 +32,9 @@ impl Cluster {
         (machine.life, machine.origin, machine.frozen) = (machine.life + 1, self.now, self.now);
         let start = Start {
             stored: machine.disk.store.stored(),
-            kept: Some(machine.disk.kept.clone()).filter(|_| self.sabotage != Some(Sabotage::NothingKept)).unwrap_or_default(),
+            kept: Some(machine.disk.kept.clone())
+                .filter(|_| self.sabotage != Some(Sabotage::NothingKept))
+                .unwrap_or_default(),
             token: machine.has_token.then_some(TOKEN),
             nonce: self.rng.random(),
         };
@@ -65,10 +67,16 @@ impl Cluster {
         self.readers.on_lost(self.now, server);
         if was_running {
             // What it saw has reached its disk, unless it was stopped or the disk was slow in the meantime.
-            let stalls = |it: &&Fault| it.server == server && (it.harm.halts_the_process() || matches!(it.harm, Harm::SlowDisk(_) | Harm::FailingSync));
+            let stalls = |it: &&Fault| {
+                it.server == server
+                    && (it.harm.halts_the_process()
+                        || matches!(it.harm, Harm::SlowDisk(_) | Harm::FailingSync))
+            };
             let mut stalls: Vec<_> = self.faults.iter().filter(stalls).map(|fault| fault.span).collect();
             stalls.sort_unstable();
-            let sound = stalls.iter().rfold(self.now, |until, it| if it.extended(LEASE).contains(until) { it.start } else { until });
+            let sound = stalls.iter().rfold(self.now, |until, it| {
+                if it.extended(LEASE).contains(until) { it.start } else { until }
+            });
             self.insider.on_amnesia(server, Some(sound));
         }
     }
@@ -105,7 +113,8 @@ impl Cluster {
     /// While the sites' clocks are wrong, so is one server's. With any more, nothing could tell the time.
     fn may_suffer(&self, fault: Fault) -> bool {
         let wrong = self.plan.script.as_ref().and_then(|script| script.wrong_clock);
-        !fault.harm.moves_clocks() || wrong.is_none_or(|(span, ms)| (fault.span, fault.harm) == (span, Harm::ClockStep { ms }))
+        !fault.harm.moves_clocks()
+            || wrong.is_none_or(|(span, ms)| (fault.span, fault.harm) == (span, Harm::ClockStep { ms }))
     }
 
     pub(super) fn end_fault(&mut self, fault: Fault) {
@@ -164,7 +173,9 @@ impl Cluster {
 
     /// Whether fewer than half of the members have had a wrong clock within a lease.
     pub(super) fn most_clocks_are_right(&self) -> bool {
-        let is_recent = |fault: &&Fault| fault.harm.moves_clocks() && fault.span.extended(RESYNC + LEASE).contains(self.now);
+        let is_recent = |fault: &&Fault| {
+            fault.harm.moves_clocks() && fault.span.extended(RESYNC + LEASE).contains(self.now)
+        };
         let wrong = self.faults.iter().filter(is_recent).fold(0_u8, |set, fault| set | 1 << fault.server);
         wrong == 0 || 2 * (wrong.count_ones() as usize) < self.plan.fewest_members()
     }
@@ -172,7 +183,8 @@ impl Cluster {
     /// Whether this machine, or any, has stood still and may have had no message since to tell it so.
     pub(super) fn has_just_woken(&self, server: Option<usize>) -> bool {
         let has_stood = |fault: &&Fault| matches!(fault.harm, Harm::Freeze | Harm::Restore(_));
-        let mut faults = self.faults.iter().filter(has_stood).filter(|it| server.is_none_or(|k| it.server == k));
+        let mut faults =
+            self.faults.iter().filter(has_stood).filter(|it| server.is_none_or(|k| it.server == k));
         faults.any(|fault| fault.span.extended(RESYNC + LEASE).contains(self.now))
     }
 

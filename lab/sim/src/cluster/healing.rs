@@ -29,7 +29,10 @@ impl Cluster {
 
     fn serving(&self) -> impl Iterator<Item = (usize, &Machine)> {
         let servers = self.in_force().servers();
-        self.machines.iter().enumerate().filter(|(_, machine)| servers.iter().any(|it| it.name == machine.name))
+        self.machines
+            .iter()
+            .enumerate()
+            .filter(|(_, machine)| servers.iter().any(|it| it.name == machine.name))
     }
 
     pub(super) fn check_readiness(&mut self) {
@@ -37,7 +40,8 @@ impl Cluster {
         if self.now < last_fault.max(self.commanded) + READY_WITHIN {
             return;
         }
-        let is_ready = |it: &Machine| it.process.as_ref().is_some_and(|process| process.node.is_ready(it.now(self.now)));
+        let is_ready =
+            |it: &Machine| it.process.as_ref().is_some_and(|process| process.node.is_ready(it.now(self.now)));
         let unready = self.serving().find(|(_, machine)| !is_ready(machine)).map(|(server, _)| server);
         if let Some(server) = unready {
             self.insider.breach(Promise::Progress, self.now, format_args!("server {server} is not ready"));
@@ -49,14 +53,21 @@ impl Cluster {
     pub(super) fn unhealed(&self) -> Option<String> {
         let wanted: BTreeSet<_> = self.in_force().members().cloned().collect();
         let ailment = |machine: &Machine| {
-            let Some((process, feed)) = machine.process.as_ref().and_then(|it| Some((it, it.feed.as_ref()?))) else {
+            let Some((process, feed)) = machine.process.as_ref().and_then(|it| Some((it, it.feed.as_ref()?)))
+            else {
                 return Some("is down");
             };
             let ailments = [
-                (feed.statuses().regions.iter().any(|status| status.status != Status::Clear), "does not read clear"),
+                (
+                    feed.statuses().regions.iter().any(|status| status.status != Status::Clear),
+                    "does not read clear",
+                ),
                 (process.node.members().is_none_or(|members| members.voters != wanted), "has other members"),
                 (process.node.topology() != self.in_force(), "has another revision"),
-                (machine.disk.store.slots.len() as u64 != feed.last_slot() || !machine.disk.is_whole(), "lacks slots"),
+                (
+                    machine.disk.store.slots.len() as u64 != feed.last_slot() || !machine.disk.is_whole(),
+                    "lacks slots",
+                ),
                 (!self.readers.have_caught_up(feed), "is not where the streams are"),
             ];
             ailments.into_iter().find_map(|(ails, what)| ails.then_some(what))
@@ -69,7 +80,8 @@ impl Cluster {
         let servers: Vec<_> = self.serving().map(|(server, _)| server).collect();
         for region in self.in_force().clone().regions() {
             let read = |slots: &mut dyn Iterator<Item = &Slot>| -> Vec<Verdict> {
-                let records = slots.flat_map(Slot::entries).filter_map(|it| Entry::decode(it).ok()?.into_verdict());
+                let records =
+                    slots.flat_map(Slot::entries).filter_map(|it| Entry::decode(it).ok()?.into_verdict());
                 records.filter(|record| record.region == *region).map(|record| record.to_verdict()).collect()
             };
             let history = read(&mut self.insider.chosen());

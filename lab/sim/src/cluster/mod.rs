@@ -79,7 +79,9 @@ impl Cluster {
             agenda.add(now + draw_ms(&mut rng, 0..50), Event::Start(k));
         }
         plan.faults.iter().for_each(|&fault| agenda.add(fault.span.start, Event::FaultStarts(fault)));
-        plan.commands.iter().for_each(|&(at, k, command)| agenda.add(at, Event::Input(k, Input::Command(command))));
+        plan.commands
+            .iter()
+            .for_each(|&(at, k, command)| agenda.add(at, Event::Input(k, Input::Command(command))));
         if plan.weather == Weather::Siege {
             agenda.add(T0, Event::SiegeShifts);
         }
@@ -107,10 +109,16 @@ impl Cluster {
             self.now = at;
             match event {
                 Event::StepSites => self.step_sites(),
-                Event::Look if at >= self.plan.run.end + SHORTEST_HEALING && self.unhealed().is_none() => break,
+                Event::Look if at >= self.plan.run.end + SHORTEST_HEALING && self.unhealed().is_none() => {
+                    break;
+                }
                 Event::Look if at >= self.plan.run.end + LONGEST_HEALING => {
                     let what = self.unhealed().unwrap_or_default();
-                    self.insider.breach(Promise::Progress, at, format_args!("the cluster did not heal: {what}"));
+                    self.insider.breach(
+                        Promise::Progress,
+                        at,
+                        format_args!("the cluster did not heal: {what}"),
+                    );
                     break;
                 }
                 Event::Look => self.look(),
@@ -154,7 +162,8 @@ impl Cluster {
             self.ask(self.now, server, Request::statuses(self.now));
         }
         if self.rng.random_ratio(1, 50) {
-            self.readers.readers[1].clock_error_ms = self.rng.random_range(-5000..5000) * self.rng.random_range(0..3_i64).pow(10);
+            self.readers.readers[1].clock_error_ms =
+                self.rng.random_range(-5000..5000) * self.rng.random_range(0..3_i64).pow(10);
         }
         // Boards are told of events as they are sent, so they run one network delay ahead.
         let at = self.now + self.plan.delay();

@@ -50,7 +50,8 @@ impl Cluster {
         (number > in_force.revision()).then_some(())?;
 
         let names = topology.servers().iter().map(|server| &server.name);
-        let new: Vec<_> = names.filter(|&name| in_force.servers().iter().all(|old| old.name != *name)).collect();
+        let new: Vec<_> =
+            names.filter(|&name| in_force.servers().iter().all(|old| old.name != *name)).collect();
         for k in new.iter().map(|name| self.number(name)).collect::<Vec<_>>() {
             if self.machines[k].config.revision() < number || self.machines[k].life == 0 {
                 self.machines[k].config = topology.clone();
@@ -61,9 +62,12 @@ impl Cluster {
         let holds = |name: &ServerName| {
             let machine = &self.machines[self.number(name)];
             let is_reached = !machine.harms().any(|harm| harm.halts_the_process() || harm == Harm::Isolate);
-            machine.process.is_some() && is_reached && (machine.config.revision() != number || machine.config == topology)
+            machine.process.is_some()
+                && is_reached
+                && (machine.config.revision() != number || machine.config == topology)
         };
-        let most_hold = |set: &BTreeSet<ServerName>| 2 * set.iter().filter(|name| holds(name)).count() > set.len();
+        let most_hold =
+            |set: &BTreeSet<ServerName>| 2 * set.iter().filter(|name| holds(name)).count() > set.len();
         let all_new_hold = new.into_iter().chain((&wanted - &members).iter()).all(holds);
         (all_new_hold && most_hold(&members) && most_hold(&wanted)).then_some(())?;
         debug!("{} proposes revision {number}", self.stamp(server));

@@ -55,7 +55,8 @@ impl Cluster {
 
     fn give(&mut self, server: usize, now: Now, input: Input) -> Option<()> {
         let sender = if let Input::Message { from, .. } = input { Some(from) } else { None };
-        let sender = sender.map(|from| (self.machines[from].name.clone(), self.machines[from].config.clone()));
+        let sender =
+            sender.map(|from| (self.machines[from].name.clone(), self.machines[from].config.clone()));
         let machine = &mut self.machines[server];
         let sync_fails = machine.suffers(Harm::FailingSync);
         let process = machine.process.as_mut()?;
@@ -71,7 +72,9 @@ impl Cluster {
             Input::Request(request) => {
                 let ticket = process.node.read(now);
                 self.readers.on_read_begun(server, ticket, request);
-                if let Some(feed) = process.feed.clone().filter(|_| self.sabotage == Some(Sabotage::LocalReads)) {
+                if let Some(feed) =
+                    process.feed.clone().filter(|_| self.sabotage == Some(Sabotage::LocalReads))
+                {
                     self.answer(server, ticket, &feed);
                 }
             }
@@ -89,7 +92,9 @@ impl Cluster {
                 self.strike_at_write(server);
             }
             Input::Own(_, Own::Kept(bytes)) => machine.disk.kept = bytes,
-            Input::Own(_, Own::Loaded(to, range)) => process.node.on_loaded(&to, range.clone(), machine.disk.load(range)),
+            Input::Own(_, Own::Loaded(to, range)) => {
+                process.node.on_loaded(&to, range.clone(), machine.disk.load(range))
+            }
             Input::Own(_, Own::Revised(place)) => self.on_revised(server, now, place),
         }
         Some(())
@@ -110,7 +115,8 @@ impl Cluster {
         let stamp = tracing::enabled!(tracing::Level::TRACE).then(|| self.stamp(server));
         let is_owed = self.most_clocks_are_right();
         let process = self.machines[server].process.as_mut()?;
-        if let (Some(Sabotage::SilenceIsCalm), Bench::Scripted(judges)) = (self.sabotage, &mut process.bench) {
+        if let (Some(Sabotage::SilenceIsCalm), Bench::Scripted(judges)) = (self.sabotage, &mut process.bench)
+        {
             judges.take_silence_for_calm(now);
         }
         let (mut outputs, is_ready) = (process.poll_judges(now), process.node.is_ready(now));
@@ -121,8 +127,8 @@ impl Cluster {
         for output in outputs {
             trace!("{} finds {output:?}", stamp.as_deref().unwrap_or_default());
             if is_owed {
- self.insider.on_output(self.now, server, &output);
-}
+                self.insider.on_output(self.now, server, &output);
+            }
             match (self.sabotage, output) {
                 (Some(Sabotage::Forgetful), _) if !is_ready => {}
                 (Some(Sabotage::Ghosts), Output::Victims(news)) if !is_ready && !news.floods.is_empty() => {
@@ -147,10 +153,22 @@ impl Cluster {
             Action::Load { to, range } => self.after_disk(server, Own::Loaded(to, range)),
             Action::Keep(bytes) => self.after_disk(server, Own::Kept(bytes)),
             Action::Write(write) => {
-                trace!("{} writes {:?}", self.stamp(server), (write.meta.tip(), write.meta.missing(), &write.slots));
-                for slot in write.slots.iter().filter(|slot| self.insider.chosen().next_back().is_none_or(|it| it.number() < slot.number())) {
+                trace!(
+                    "{} writes {:?}",
+                    self.stamp(server),
+                    (write.meta.tip(), write.meta.missing(), &write.slots)
+                );
+                for slot in write.slots.iter().filter(|slot| {
+                    self.insider.chosen().next_back().is_none_or(|it| it.number() < slot.number())
+                }) {
                     let entries = || slot.entries().iter().map(|it| Entry::decode(it)).collect::<Vec<_>>();
-                    debug!("{} has slot {}: {:?} {:?}", self.stamp(server), slot.number(), slot.members(), entries());
+                    debug!(
+                        "{} has slot {}: {:?} {:?}",
+                        self.stamp(server),
+                        slot.number(),
+                        slot.members(),
+                        entries()
+                    );
                 }
                 self.insider.on_write(self.now, server, &write);
                 self.machines[server].disk.begin_write(write);
@@ -159,7 +177,9 @@ impl Cluster {
             }
             Action::Publish(feed) => self.publish(server, feed),
             Action::Answer { up_to, feed } => self.answer(server, up_to, &feed),
-            Action::Recorded(region, recorded) => self.machines[server].process.as_mut()?.on_recorded(region, recorded),
+            Action::Recorded(region, recorded) => {
+                self.machines[server].process.as_mut()?.on_recorded(region, recorded)
+            }
             Action::Alarm(region, alarm) => self.machines[server].process.as_mut()?.set_alarm(&region, alarm),
             Action::Revision(revision) => self.on_revision(server, &revision),
             // Scripted sites have no normals.
@@ -203,7 +223,8 @@ impl Cluster {
     fn show(&mut self, server: usize, feed: &Feed, knows_the_time: bool) {
         let (machine, roams) = (&mut self.machines[server], self.now < self.plan.run.end);
         if let Some(last) = machine.process.as_ref().and_then(|process| process.feed.as_ref())
-            && let Err(refusal) = self.readers.on_feed(self.now, server, last, &mut machine.disk, roams, &mut self.rng)
+            && let Err(refusal) =
+                self.readers.on_feed(self.now, server, last, &mut machine.disk, roams, &mut self.rng)
         {
             self.insider.breach(Promise::Durable, self.now, format_args!("server {server}: {refusal}"));
         }

@@ -78,7 +78,9 @@ impl Change {
             }
         }
         for collector in collectors.iter_mut() {
-            collector.vantages.retain(|&it| cells.iter().flat_map(|cell| &cell.roster).any(|seat| seat.vantage == it));
+            collector
+                .vantages
+                .retain(|&it| cells.iter().flat_map(|cell| &cell.roster).any(|seat| seat.vantage == it));
         }
         collectors.retain(|collector| !collector.vantages.is_empty());
         parts.try_into().expect("a valid topology")

@@ -43,16 +43,21 @@ impl Move {
 
     /// The members at the start, and all the servers.
     pub(super) fn servers(self) -> (usize, usize) {
-        (3, match self {
-            Self::GrowAndShrink => 5,
-            Self::ReplaceDead => 4,
-            Self::ReplaceTwo => 6,
-        })
+        (
+            3,
+            match self {
+                Self::GrowAndShrink => 5,
+                Self::ReplaceDead => 4,
+                Self::ReplaceTwo => 6,
+            },
+        )
     }
 
     pub(super) fn add_to(self, plan: &mut Plan, rng: &mut impl Rng) {
         let revisions: &[(u8, u8)] = match self {
-            Self::GrowAndShrink => &[(0b111, 0b111), (0b11111, 0b11111), pick(rng, &[(0b111, 0b111), (0b11011, 0b11001)])],
+            Self::GrowAndShrink => {
+                &[(0b111, 0b111), (0b11111, 0b11111), pick(rng, &[(0b111, 0b111), (0b11011, 0b11001)])]
+            }
             Self::ReplaceDead => &[(0b111, 0b111), (0b1011, 0b1011)],
             Self::ReplaceTwo => &[(0b1111, 0b1101), (0b110011, 0b110001)],
         };
@@ -76,7 +81,13 @@ impl Plan {
         let revise = |(revision, (servers, members)): (u64, (u8, u8))| {
             let mut parts = Parts { revision, ..parts_of(&self.topology) };
             parts.servers.iter_mut().zip(0..).for_each(|(server, k)| server.member = members >> k & 1 == 1);
-            parts.servers = parts.servers.into_iter().zip(0..).filter(|(_, k)| servers >> k & 1 == 1).map(|it| it.0).collect();
+            parts.servers = parts
+                .servers
+                .into_iter()
+                .zip(0..)
+                .filter(|(_, k)| servers >> k & 1 == 1)
+                .map(|it| it.0)
+                .collect();
             let judges: Vec<_> = parts.servers.iter().take(3).map(|server| server.name.clone()).collect();
             parts.cells.iter_mut().for_each(|cell| cell.judges.clone_from(&judges));
             Arc::new(Topology::try_from(parts).expect("a valid topology"))
@@ -103,7 +114,11 @@ impl Plan {
                 1 if self.has_waivers => Command::StartWithout(1 << rng.random_range(0..count)),
                 _ => Command::Apply(rng.random_range(1..self.revisions.len())),
             };
-            self.commands.push((T0 + self.run.length().mul_f64(rng.random()), rng.random_range(0..count), command));
+            self.commands.push((
+                T0 + self.run.length().mul_f64(rng.random()),
+                rng.random_range(0..count),
+                command,
+            ));
         }
         if rng.random_ratio(3, 4) {
             self.add_faults_at_once(rng);
@@ -133,7 +148,8 @@ impl Plan {
         } else if self.weather == Weather::Bereaved && self.storm.length() > Duration::ZERO {
             // A restart before the dead one is left out waits for its return.
             let death = faults.iter().find(|fault| fault.harm == Harm::Death).expect("it was planned");
-            let early = faults.iter().filter(|fault| fault.harm != Harm::Death && fault.span.start < T0 + FENCED_BY);
+            let early =
+                faults.iter().filter(|fault| fault.harm != Harm::Death && fault.span.start < T0 + FENCED_BY);
             truth.outages.extend(early.map(|fault| Span::new(fault.span.start, death.span.end + REJOIN)));
         }
     }

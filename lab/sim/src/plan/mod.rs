@@ -182,7 +182,9 @@ impl Plan {
         self.script.iter().for_each(|script| script.add_to_truth(&self.topology, &mut truth));
         match self.weather {
             Weather::Change(change) => change.add_to_truth(self, &mut truth),
-            Weather::Members(_) | Weather::Orders | Weather::Bereaved => self.add_members_to_truth(faults, &mut truth),
+            Weather::Members(_) | Weather::Orders | Weather::Bereaved => {
+                self.add_members_to_truth(faults, &mut truth)
+            }
             _ => {}
         }
         truth
@@ -217,11 +219,7 @@ impl Plan {
     }
 
     fn add_to_all(&mut self, harm: Harm, span: Span) {
-        self.faults.extend((0..self.topology.servers().len()).map(|server| Fault {
-            server,
-            harm,
-            span,
-        }));
+        self.faults.extend((0..self.topology.servers().len()).map(|server| Fault { server, harm, span }));
     }
 
     fn add_fault(&mut self, span: Span, rng: &mut impl Rng) {

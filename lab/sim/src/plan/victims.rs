@@ -49,7 +49,8 @@ impl Script {
         let cells = world.cells();
         let mut blows = Vec::new();
         for flood in world.floods() {
-            let cell = cells.iter().position(|cell| cell.name == flood.cells[0]).expect("a cell of this world");
+            let cell =
+                cells.iter().position(|cell| cell.name == flood.cells[0]).expect("a cell of this world");
             let vector = match flood.kind {
                 Kind::Udp | Kind::Carpet => Vector::Udp,
                 Kind::Syn => Vector::Syn,
@@ -98,7 +99,11 @@ impl Script {
                 ramp: Duration::ZERO,
                 linger: CALM_BEFORE_CLEAR + 3 * LEASE,
                 is_plain: is_timed,
-                owed: if is_timed && !self.blows.iter().any(is_earlier) { Owed::Named } else { Owed::Nothing },
+                owed: if is_timed && !self.blows.iter().any(is_earlier) {
+                    Owed::Named
+                } else {
+                    Owed::Nothing
+                },
                 within: Some(3 * TICK + truth.network_delay),
                 vectors: vec![blow.vector],
                 peak_pps: 1000.0..=blow.pps as f64,
@@ -128,23 +133,30 @@ impl Plan {
         };
         for block in 0..if self.weather == Weather::Rebound { 0 } else { rng.random_range(0..4) } {
             let cell = rng.random_range(0..cells);
-            let (vector, start) = (pick(rng, &[Vector::Syn, Vector::Udp, Vector::Ntp]), window.length() - ms(300));
+            let (vector, start) =
+                (pick(rng, &[Vector::Syn, Vector::Udp, Vector::Ntp]), window.length() - ms(300));
             let start = window.start + start.mul_f64(rng.random::<f64>().powi(2));
             let mut add = |victim, start, length, pps, rng: &mut _| {
                 let span = Span::new(start, start + length).overlap(self.run);
-                let is_hindered = trouble.as_ref().is_some_and(|it| {
-                    span.end.seconds_from(T0) > it.start && span.start.seconds_from(T0) < it.end
-                }) || script.wrong_clock.is_some_and(|(wrong, _)| wrong.extended(TICK).overlaps(span));
+                let is_hindered =
+                    trouble.as_ref().is_some_and(|it| {
+                        span.end.seconds_from(T0) > it.start && span.start.seconds_from(T0) < it.end
+                    }) || script.wrong_clock.is_some_and(|(wrong, _)| wrong.extended(TICK).overlaps(span));
                 let (lag, fills_links) = (draw_ms(rng, 10..60), Option::is_none(&victim));
-                let blow = Blow { cell, victim, span, vector, pps, fills_links, lag, is_timed: Some(!is_hindered) };
+                let blow =
+                    Blow { cell, victim, span, vector, pps, fills_links, lag, is_timed: Some(!is_hindered) };
                 script.blows.extend(Some(blow).filter(|_| span.length() >= ms(250)));
             };
-            let host = |k: usize| Some(IpNet::new_assert(Ipv4Addr::new(10, block, (k / 250) as u8, (k % 250) as u8).into(), 32));
+            let host = |k: usize| {
+                Some(IpNet::new_assert(Ipv4Addr::new(10, block, (k / 250) as u8, (k % 250) as u8).into(), 32))
+            };
             let length = draw_ms(rng, 300..1200);
             match rng.random_range(0..12) {
                 0 => add(None, start, length, 1000, rng),
                 // Its verdicts need several datagrams, and its checkpoints the stream.
-                1 if block == 0 => (0..rng.random_range(5..BURST)).for_each(|k| add(host(k), start, length, 1000, rng)),
+                1 if block == 0 => {
+                    (0..rng.random_range(5..BURST)).for_each(|k| add(host(k), start, length, 1000, rng))
+                }
                 // It comes back after its attack may have ended.
                 2..5 => {
                     add(host(1), start, ms(300), 1000, rng);
@@ -170,10 +182,13 @@ impl Plan {
 
 impl fmt::Display for Script {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let seconds = |span: Span| format!("{:.3} to {:.3}", span.start.seconds_from(T0), span.end.seconds_from(T0));
+        let seconds =
+            |span: Span| format!("{:.3} to {:.3}", span.start.seconds_from(T0), span.end.seconds_from(T0));
         for Blow { cell, victim, span, .. } in &self.blows {
             writeln!(f, "{victim:?} is flooded through cell {cell} from {}", seconds(*span))?;
         }
-        self.wrong_clock.iter().try_for_each(|&(span, ms)| writeln!(f, "sites are {ms} ms ahead from {}", seconds(span)))
+        self.wrong_clock
+            .iter()
+            .try_for_each(|&(span, ms)| writeln!(f, "sites are {ms} ms ahead from {}", seconds(span)))
     }
 }

@@ -49,17 +49,23 @@ impl Judges {
     }
 
     pub fn on_report(&mut self, now: Now, report: &Report) {
-        let Some((cell, links)) = self.cells.iter_mut().find(|(cell, _)| cell.name == report.cell) else { return };
+        let Some((cell, links)) = self.cells.iter_mut().find(|(cell, _)| cell.name == report.cell) else {
+            return;
+        };
         if now.wall.since(report.stamp) >= LEASE || report.stamp.since(now.wall) > MAX_CLOCK_SKEW {
             return;
         }
         let stamp = report.stamp.min(now.wall);
         let mut scores = [0; AXES];
         report.axis.into_iter().for_each(|axis| scores[axis as usize] = FULL_SCORE);
-        let word = LinkReport::Voting { anomalous: report.axis.map_or(0, |axis| axis.bit()), scores: pack_scores(scores) };
+        let word = LinkReport::Voting {
+            anomalous: report.axis.map_or(0, |axis| axis.bit()),
+            scores: pack_scores(scores),
+        };
         (0..cell.roster.len()).for_each(|seat| links.on_report(now, 0, seat, stamp, word));
 
-        let mut news = VictimNews { region: cell.region.clone(), floods: vec![], calms: vec![], unconfirmed: None };
+        let mut news =
+            VictimNews { region: cell.region.clone(), floods: vec![], calms: vec![], unconfirmed: None };
         for claim in report.claims.iter().filter(|claim| claim.latest < TICK) {
             let dossier = self.dossiers.entry((cell.region.clone(), claim.victim)).or_default();
             news.floods.extend(dossier.on_claim(now.mono, stamp, cell, claim));
@@ -76,7 +82,9 @@ impl Judges {
 
     /// What a judge must never say: that it is calm wherever it has heard of no flood.
     pub fn take_silence_for_calm(&mut self, now: Now) {
-        for ((region, victim), dossier) in self.dossiers.iter_mut().filter(|(_, dossier)| dossier.open.is_some()) {
+        for ((region, victim), dossier) in
+            self.dossiers.iter_mut().filter(|(_, dossier)| dossier.open.is_some())
+        {
             let calms = dossier.calm(now.mono, now.wall, *victim).into_iter().collect();
             self.news.push(VictimNews { region: region.clone(), floods: vec![], calms, unconfirmed: None });
         }
