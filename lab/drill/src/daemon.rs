@@ -138,7 +138,10 @@ impl Daemon {
         if let Some(status) = self.process.ended().filter(|_| self.state != State::Down) {
             let log = fs::read_to_string(&self.log).unwrap_or_default();
             let lines: Vec<_> = log.lines().collect();
-            let last = lines[lines.len().saturating_sub(6)..].join("\n");
+            // A backtrace would push the panic's own words out of view.
+            let panic = lines.iter().rposition(|line| line.contains(" panicked at "));
+            let from = panic.unwrap_or(lines.len().saturating_sub(6));
+            let last = lines[from..lines.len().min(from + 6)].join("\n");
             bail!("{} ended by itself ({status}):\n{last}", self.name);
         }
         let has = |actions| plan.until(self.number, actions, now).is_some();
