@@ -71,7 +71,9 @@ impl TrueAttack {
     }
 
     pub fn is_plain(&self) -> bool {
-        self.is_steady && self.samples_per_s() >= PLAIN
+        // A guard in another region makes a second attack, and each must be plain.
+        let least = self.cell_samples.min(self.guard_samples);
+        self.is_steady && PLAIN <= if self.regions.len() > 1 { least } else { self.samples_per_s() }
     }
 }
 

@@ -46,7 +46,10 @@ fn samples(script: &Arc<Script>) -> Vec<(f64, usize, Sample)> {
         let read =
             decoders[router].on_datagram(Mono(Duration::from_secs_f64(at_s)), &bytes, &mut scratch, |it| {
                 found.extend(
-                    it.samples.iter().filter(|it| it.destination == victim && is_syn(it)).map(|&it| (at_s, router, it)),
+                    it.samples
+                        .iter()
+                        .filter(|it| it.destination == victim && is_syn(it))
+                        .map(|&it| (at_s, router, it)),
                 );
             });
         assert!(read.is_ok() || at_s < 10.0, "{read:?} at {at_s} s, when every template has been sent");

@@ -144,7 +144,7 @@ impl Writer<'_> {
             })
             .collect();
         samples.sort_by(|a, b| b.total_cmp(a));
-        samples.iter().skip(self.carrier.tolerance.liars(roster)).sum()
+        samples.iter().skip(self.carrier.tolerance.liars(roster)).fold(0.0, |sum, samples| sum + samples)
     }
 }
 

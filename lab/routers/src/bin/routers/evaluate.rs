@@ -18,10 +18,9 @@ const BANDS: [f64; 7] = [0.0, 1.0, 3.0, 10.0, 30.0, 100.0, f64::INFINITY];
 pub struct Options {
     #[arg(required = true)]
     files: Vec<PathBuf>,
-    /// The first seed [default: the scenario's]
-    #[arg(long)]
-    seed: Option<u64>,
-    /// How many seeds. RAYON_NUM_THREADS says how many run at once
+    #[command(flatten)]
+    changes: crate::Changes,
+    /// How many seeds, counting up. RAYON_NUM_THREADS says how many run at once
     #[arg(long, default_value_t = 1)]
     runs: u64,
     /// List each missed flood that gave this many samples a second, without its loudest routers
@@ -55,9 +54,8 @@ struct Tally {
 
 pub fn run(options: &Options) -> Result<()> {
     for file in &options.files {
-        let scenario = Scenario::load(file)?;
-        let (name, first) =
-            (file.file_stem().unwrap_or_default().display(), options.seed.unwrap_or(scenario.seed));
+        let scenario = options.changes.load(file)?;
+        let (name, first) = (file.file_stem().unwrap_or_default().display(), scenario.seed);
         let tallies = (0..options.runs).into_par_iter().map(|run| {
             let seed = first.wrapping_add(run);
             let mut trial =

@@ -4,12 +4,12 @@ mod dump;
 mod evaluate;
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use clap::Parser;
 use floodwatch_routers::Script;
 use floodwatch_synth::Scenario;
+use toml::{Table, Value};
 
 #[derive(Parser)]
 enum Command {
@@ -18,27 +18,52 @@ enum Command {
         file: PathBuf,
         /// DIR/sflow may be a named pipe. It is written last
         dir: PathBuf,
-        /// In place of the scenario's
-        #[arg(long)]
-        seed: Option<u64>,
+        #[command(flatten)]
+        changes: Changes,
     },
     /// Play scenarios at the shipping collector and judges in virtual time, and say what they made of them
     Evaluate(evaluate::Options),
 }
 
+#[derive(clap::Args)]
+struct Changes {
+    /// In place of the scenario's seed
+    #[arg(long)]
+    seed: Option<u64>,
+    /// In place of another of its keys, as in --set routers.guards=2
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<Table>,
+}
+
 fn main() -> Result<()> {
     match Command::parse() {
-        Command::Dump { file, dir, seed } => {
-            let (scenario, script) = load(&file, seed)?;
-            dump::write(&scenario, script, &dir)
+        Command::Dump { file, dir, changes } => {
+            let scenario = changes.load(&file)?;
+            let script =
+                Script::new(&scenario).with_context(|| format!("{} has no [routers]", file.display()))?;
+            dump::write(&scenario, script.into(), &dir)
         }
         Command::Evaluate(options) => evaluate::run(&options),
     }
 }
 
-fn load(file: &Path, seed: Option<u64>) -> Result<(Scenario, Arc<Script>)> {
-    let scenario = Scenario::load(file)?;
-    let scenario = Scenario { seed: seed.unwrap_or(scenario.seed), ..scenario };
-    let script = Script::new(&scenario).with_context(|| format!("{} has no [routers]", file.display()))?;
-    Ok((scenario, script.into()))
+impl Changes {
+    fn load(&self, file: &Path) -> Result<Scenario> {
+        let mut scenario = Scenario::load(file)?;
+        if !self.set.is_empty() {
+            let mut table: Table = std::fs::read_to_string(file)?.parse()?;
+            self.set.iter().for_each(|change| merge(&mut table, change));
+            scenario = Scenario::parse(&table.to_string()).context("after --set")?;
+        }
+        Ok(Scenario { seed: self.seed.unwrap_or(scenario.seed), ..scenario })
+    }
+}
+
+fn merge(table: &mut Table, change: &Table) {
+    for (key, new) in change {
+        match (table.get_mut(key), new) {
+            (Some(Value::Table(old)), Value::Table(new)) => merge(old, new),
+            _ => _ = table.insert(key.clone(), new.clone()),
+        }
+    }
 }
