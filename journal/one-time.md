@@ -36,6 +36,8 @@ without their steps. A clock that was wrong from its start still makes regions u
 ## Wrong guesses
 
 - I meant to drop log messages whose echo was over 2 s old, against restored snapshots. That starves a slow link of its pages, and the log checks clocks itself.
+- I cut an attack's date to the time that dates epochs. While two clocks disagree that is the slower one, which then misdated attacks (simulator seed 19). Stamps are now cut only to the late end.
+- Stamps are whole milliseconds, so the late end could be 2 ms early (seed 909). Peers' bounds are 3 ms wider.
 - My first test of a pause passed with the check switched off: by the time that a read had ended, every peer had been heard anew. The check matters for streams, when only one peer
   answers and the other's remembered clock would outvote it. That has its own test now.
 - When *all* machines are paused, no server can know. I looked at voiding leases when reports arrive stamped in the future. A request that waited through the pause is answered before any such report

@@ -22,6 +22,8 @@ const MAX_WIDTH_MS: i64 = 700;
 const MAX_AHEAD: Duration = Duration::from_millis(250);
 /// How far our clock must have lost against a peer's for a pause, beyond drift.
 const PAUSE_MS: i64 = 250;
+/// A bound on a peer's wall clock adds up three differences of readings that were cut to milliseconds.
+const ROUNDING_MS: i64 = 3;
 /// Two crystals part by less than one millisecond in this many.
 const DRIFT_ONE_IN: i64 = 1000;
 /// A wall clock that moves this far against the monotonic one has been stepped.
@@ -118,7 +120,7 @@ impl Peer {
     /// Its wall clock at `now`, at least and at most.
     fn wall(&self, now: i64) -> (i64, Option<i64>) {
         let base = now + self.newest.wall - self.newest.mono;
-        (base + self.low, self.high.map(|high| base + high))
+        (base + self.low - ROUNDING_MS, self.high.map(|high| base + high + ROUNDING_MS))
     }
 
     /// Whether its clock ran on further than ours allows. Across a restart only its wall clock can tell.

@@ -37,14 +37,16 @@ impl Node {
     }
 
     pub(super) fn keep_pending(&mut self, now: Mono) {
-        let is_stalled = self.regions.values().any(|region| region.stalled_for(now) >= KEEP_AFTER);
+        let is_stalled = self
+            .regions
+            .values()
+            .any(|region| region.stalled_for(now) >= KEEP_AFTER || region.doubtful().next().is_some());
         if now < self.keeper.next_write || (!is_stalled && self.keeper.on_disk.is_empty()) {
             return;
         }
-        let owed = self
-            .regions
-            .iter()
-            .flat_map(|(name, region)| region.owed().map(|own| (name.clone(), own.clone())));
+        let owed = self.regions.iter().flat_map(|(name, region)| {
+            region.owed().chain(region.doubtful()).map(|own| (name.clone(), own.clone()))
+        });
         let bytes = match owed.collect::<Vec<_>>() {
             floods if floods.is_empty() => Bytes::new(),
             floods => postcard::to_stdvec(&Kept::V1(floods)).expect("floods are plain data").into(),

@@ -114,10 +114,9 @@ impl Node {
         }
         let time = self.time(now);
         for name in std::mem::take(&mut self.unreviewed) {
-            self.regions
-                .get_mut(&name)
-                .into_iter()
-                .for_each(|region| region.review(self.state.region(&name), time));
+            self.regions.get_mut(&name).into_iter().for_each(|region| {
+                region.review(self.state.region(&name), time, self.quorum.is_in_touch(now.mono))
+            });
         }
     }
 

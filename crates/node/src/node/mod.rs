@@ -249,7 +249,7 @@ impl Node {
             Some(self.next_tick + TICK).filter(|&next| next > now.mono).unwrap_or(now.mono + TICK);
         let time = self.time(now);
         for (name, region) in &mut self.regions {
-            region.tick(self.state.region(name), time);
+            region.tick(self.state.region(name), time, self.quorum.is_in_touch(now.mono));
         }
         self.time_out_reads(now);
         if self.ticks.is_multiple_of(TICKS_PER_HEARTBEAT) {

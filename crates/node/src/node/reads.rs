@@ -79,6 +79,7 @@ impl Node {
     pub(super) fn on_read_done(&mut self, now: Now, id: ReadId) {
         if !self.quorum.is_in_touch(now.mono) {
             (self.proposal_due, self.is_feed_due) = (Some(now.mono), true);
+            self.unreviewed.extend(self.regions.keys().cloned());
         }
         let up_to = self.quorum.on_done(id, now.mono);
         self.answer(now, up_to);

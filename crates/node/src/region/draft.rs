@@ -106,17 +106,16 @@ impl<'a> Draft<'a> {
     }
 
     fn add(&mut self, episode: &Episode) {
-        let now = self.time.best;
         let earlier = episode.begin.victim.into_iter().flat_map(|victim| self.state.spans_at(victim));
         let after = earlier.map(|span| span.to).filter(|&to| to < episode.seen).max().unwrap_or_default();
-        let begin = Begin { began: episode.begin.began.max(after).min(now), ..episode.begin.clone() };
+        let begin =
+            Begin { began: episode.begin.began.max(after).min(self.time.latest), ..episode.begin.clone() };
         if episode.is_live(self.time) {
             return self.open(begin);
         }
         let key = Key { seq: self.seq, place: self.began.len() as u32 + 1 };
         let last = Change { key, victim: begin.victim, profile: begin.profile.clone() };
-        let calm_until = episode.reach().min(now).max(episode.seen);
-        self.ended.push(End { last, ended: episode.seen.max(begin.began), calm_until });
+        self.ended.push(End { last, ended: episode.seen.max(begin.began), calm_until: episode.reach() });
         self.bytes += json_bytes(&begin.profile) + END_BYTES;
         self.began.push(begin);
     }

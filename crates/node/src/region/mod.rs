@@ -60,6 +60,8 @@ pub(crate) struct Region {
     links: Links,
     pending: Pending,
     watch: Watch,
+    /// Floods that were taken for part of an attack that has since ended, until the next review.
+    orphans: Vec<Episode>,
     /// The other servers' words, sorted, and when each was said.
     words: BTreeMap<ServerName, (Vec<Key>, UnixMs)>,
     /// When this server learned of the region's head, which can be long after its epoch.
@@ -79,6 +81,7 @@ impl Region {
             links: Links::default(),
             pending: Pending::default(),
             watch: Watch::default(),
+            orphans: Vec::new(),
             words: BTreeMap::new(),
             recorded: None,
             owed_since: None,
@@ -103,11 +106,18 @@ impl Region {
             return false;
         }
         self.last_alive = time.mono;
+        let mut since = flood.since;
         if let Some(key) = state.key_of(flood.victim) {
-            self.watch.on_flood(key, &state.open()[&key], flood, said);
-            return false;
+            let before = self.watch.on_flood(key, &state.open()[&key], flood, said);
+            if self.pending.is_in_touch {
+                return false;
+            }
+            // A judge that takes the attack for open may date a new flood by the old.
+            since = if since > before { since } else { flood.seen };
         }
-        self.on_episode(state, time, Episode::of(flood, said))
+        let mut episode = Episode::of(flood, said);
+        episode.begin.began = since;
+        self.on_episode(state, time, episode)
     }
 
     pub(crate) fn on_episode(&mut self, state: &RegionState, time: Time, episode: Episode) -> bool {
@@ -137,16 +147,20 @@ impl Region {
         self.recorded = Some(now);
         record.keyed_begins().for_each(|(key, begin)| self.watch.on_began(key, begin, record.epoch.start()));
         record.changed.iter().for_each(|change| self.watch.on_changed(change));
-        record.ended.iter().for_each(|end| self.watch.on_ended(end.last.key));
+        for end in &record.ended {
+            self.orphans.extend(self.watch.on_ended(end.last.key).filter(|last| last.seen > end.calm_until));
+        }
         self.owed_since = self.owed_since.map(|_| now);
     }
 
     pub(crate) fn on_restored(&mut self, state: &RegionState) {
-        self.watch.retain_open(state);
+        self.orphans.extend(self.watch.gone(state).into_iter().filter_map(|key| self.watch.on_ended(key)));
     }
 
     /// Holds the pending floods against the ledger and the time.
-    pub(crate) fn review(&mut self, state: &RegionState, time: Time) {
+    pub(crate) fn review(&mut self, state: &RegionState, time: Time, is_in_touch: bool) {
+        self.pending.is_in_touch = is_in_touch;
+        self.orphans.drain(..).for_each(|episode| _ = self.pending.add(episode, state, time));
         self.pending.review(state, time, |episode| {
             if let Some(key) = state.key_of(episode.begin.victim).filter(|_| !time.is_future(episode.seen)) {
                 let begin = &state.open()[&key];
@@ -159,7 +173,7 @@ impl Region {
         self.owed_since = is_owed.then(|| self.owed_since.unwrap_or(time.mono));
     }
 
-    pub(crate) fn tick(&mut self, state: &RegionState, time: Time) {
+    pub(crate) fn tick(&mut self, state: &RegionState, time: Time, is_in_touch: bool) {
         self.links.expire(time);
         self.watch.expire(time);
         self.words.retain(|_, (_, said)| *said + LEASE > time.best && !time.is_future(*said));
@@ -174,7 +188,7 @@ impl Region {
             let quiet = Quiet { since: time.best, until: time.best, said: time.best };
             state.open().keys().take(MAX_WORD).for_each(|&key| self.watch.on_explained(key, quiet));
         }
-        self.review(state, time);
+        self.review(state, time, is_in_touch);
     }
 
     /// Begins and ends the attack with no victim. A victim's attack that began at another time explains the
@@ -210,6 +224,11 @@ impl Region {
     /// The floods that are owed a verdict.
     pub(crate) fn owed(&self) -> impl Iterator<Item = &Episode> + Clone {
         self.pending.with(Standing::Owed)
+    }
+
+    /// The floods that are owed one if the attacks that cover them have ended meanwhile.
+    pub(crate) fn doubtful(&self) -> impl Iterator<Item = &Episode> {
+        self.pending.with(Standing::Doubtful)
     }
 
     pub(crate) fn is_owed(&self) -> bool {

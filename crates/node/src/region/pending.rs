@@ -41,6 +41,8 @@ pub(super) enum Standing {
     Owed,
     /// It is going on inside an open attack on a wider prefix, and begins if that ends.
     Sheltered,
+    /// An attack covers it that may have ended since, for all that this server knows without a quorum.
+    Doubtful,
     Covered,
 }
 
@@ -79,53 +81,60 @@ impl Episode {
         span.from <= self.seen + GAP && self.seen <= span.to && !is_void
     }
 
-    pub(super) fn standing(&self, state: &RegionState, time: Time) -> Standing {
-        let is_live = self.is_live(time);
-        let overlaps = |begin: &Begin| is_live || begin.began <= self.seen + GAP;
-        let is_open = |key| overlaps(&state.open()[&key]);
+    fn standing(&self, state: &RegionState, time: Time, is_in_touch: bool) -> Standing {
+        let (victim, is_live) = (self.begin.victim, self.is_live(time));
         let is_forgotten = !is_live && self.seen <= state.horizon() && !time.is_future(state.horizon());
-        let is_covered = is_forgotten
-            || time.is_future(self.seen.max(self.said))
-            || state.key_of(self.begin.victim).is_some_and(is_open)
-            || match self.begin.victim {
+        let has_ended = match victim {
+            Some(victim) => state.spans_at(victim).any(|span| self.is_within(span, time)),
+            None => {
+                let counts = |span: &Span| span.victim.is_none() || !self.is_unexplained;
+                state.spans().take(RECENT_SPANS).filter(counts).any(|span| self.is_within(span, time))
+            }
+        };
+        if is_forgotten || has_ended || time.is_future(self.seen.max(self.said)) {
+            return Standing::Covered;
+        }
+        let overlaps = |begin: &Begin| is_live || begin.began <= self.seen + GAP;
+        let has = |key| overlaps(&state.open()[&key]);
+        let is_open = state.key_of(victim).is_some_and(has)
+            || match victim {
                 // A judge that was cut off may have named the same flood more widely than the others did.
-                Some(victim) => {
-                    state.spans_at(victim).any(|span| self.is_within(span, time))
-                        || (!is_live && state.covering(victim).chain(state.inside(victim)).any(is_open))
-                }
-                None => {
-                    let counts = |span: &Span| span.victim.is_none() || !self.is_unexplained;
-                    state.spans().take(RECENT_SPANS).filter(counts).any(|span| self.is_within(span, time))
-                        || (!self.is_unexplained && state.open().values().any(|begin| overlaps(begin)))
-                }
+                Some(victim) => !is_live && state.covering(victim).chain(state.inside(victim)).any(has),
+                None => !self.is_unexplained && state.open().values().any(|begin| overlaps(begin)),
             };
-        match self.begin.victim {
-            _ if is_covered => Standing::Covered,
-            Some(victim) if is_live && state.covering(victim).next().is_some() => Standing::Sheltered,
-            _ => Standing::Owed,
+        let is_inside = is_live && victim.is_some_and(|victim| state.covering(victim).next().is_some());
+        match (is_open, is_inside) {
+            (false, false) => Standing::Owed,
+            _ if !is_in_touch => Standing::Doubtful,
+            (true, _) => Standing::Covered,
+            (false, true) => Standing::Sheltered,
         }
     }
 }
 
-/// Each victim's floods, oldest first.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Pending(BTreeMap<Option<IpNet>, Vec<(Episode, Standing)>>);
+pub(super) struct Pending {
+    /// Each victim's, oldest first.
+    floods: BTreeMap<Option<IpNet>, Vec<(Episode, Standing)>>,
+    /// Whether a majority has just confirmed the state that they are held against.
+    pub is_in_touch: bool,
+}
 
 impl Pending {
     /// Returns whether it is owed, and was not known.
     pub(super) fn add(&mut self, episode: Episode, state: &RegionState, time: Time) -> bool {
-        let (victim, standing) = (episode.begin.victim, episode.standing(state, time));
-        let is_full = self.0.len() >= MAX_VICTIMS && !self.0.contains_key(&victim);
+        let (victim, standing) = (episode.begin.victim, episode.standing(state, time, self.is_in_touch));
+        let is_full = self.floods.len() >= MAX_VICTIMS && !self.floods.contains_key(&victim);
         if standing == Standing::Covered || is_full {
             return false;
         }
-        let floods = self.0.entry(victim).or_default();
+        let floods = self.floods.entry(victim).or_default();
         let is_crowded = floods.len() >= MAX_PER_VICTIM;
         let same = floods.iter().position(|(own, _)| own.touches(&episode));
         if let Some(place) = same.or(is_crowded.then(|| floods.len() - 1)) {
             let (own, own_standing) = &mut floods[place];
             own.merge(&episode);
-            *own_standing = own.standing(state, time);
+            *own_standing = own.standing(state, time, self.is_in_touch);
             return false;
         }
         let place = floods.partition_point(|(own, _)| own.seen < episode.seen);
@@ -135,8 +144,10 @@ impl Pending {
 
     /// Hands over the floods that the ledger now covers.
     pub(super) fn review(&mut self, state: &RegionState, time: Time, mut covered: impl FnMut(Episode)) {
-        self.0.retain(|_, floods| {
-            floods.iter_mut().for_each(|(own, standing)| *standing = own.standing(state, time));
+        self.floods.retain(|_, floods| {
+            floods
+                .iter_mut()
+                .for_each(|(own, standing)| *standing = own.standing(state, time, self.is_in_touch));
             floods
                 .extract_if(.., |(_, standing)| *standing == Standing::Covered)
                 .for_each(|(own, _)| covered(own));
@@ -145,6 +156,6 @@ impl Pending {
     }
 
     pub(super) fn with(&self, wanted: Standing) -> impl Iterator<Item = &Episode> + Clone {
-        self.0.values().flatten().filter(move |(_, standing)| *standing == wanted).map(|(own, _)| own)
+        self.floods.values().flatten().filter(move |(_, standing)| *standing == wanted).map(|(own, _)| own)
     }
 }

@@ -25,6 +25,8 @@ struct Watched {
     seen: UnixMs,
     /// The newest word on its size, and when that was said.
     flood: Option<(Arc<Flood>, UnixMs)>,
+    /// Whether that is its size now.
+    is_sized: bool,
     /// Whether any judge has told this server of the flood.
     was_seen: bool,
 }
@@ -54,6 +56,12 @@ pub(super) struct Watch {
     seen: UnixMs,
 }
 
+impl Watched {
+    fn size(&self) -> Option<&Arc<Flood>> {
+        self.flood.as_ref().filter(|_| self.is_sized).map(|(flood, _)| flood)
+    }
+}
+
 impl Total {
     fn add(&mut self, key: Key, rate: Rate) {
         self.rate.pps = self.rate.pps.saturating_add(rate.pps);
@@ -68,6 +76,7 @@ impl Watch {
             profile: Arc::new(begin.profile.clone()),
             seen: begin.began,
             flood: None,
+            is_sized: false,
             was_seen: false,
         })
     }
@@ -88,12 +97,15 @@ impl Watch {
         }
     }
 
-    pub(super) fn on_flood(&mut self, key: Key, begin: &Begin, flood: &Flood, said: UnixMs) {
+    /// Returns when the flood was seen before.
+    pub(super) fn on_flood(&mut self, key: Key, begin: &Begin, flood: &Flood, said: UnixMs) -> UnixMs {
+        let before = self.entry(key, begin).seen;
         self.update(key, begin, flood.seen, |profile| profile.absorb(flood));
         let watched = self.entry(key, begin);
-        if flood.seen >= watched.seen || watched.flood.is_none() {
-            watched.flood = Some((Arc::new(flood.clone()), said));
+        if flood.seen >= watched.seen || !watched.is_sized {
+            (watched.flood, watched.is_sized) = (Some((Arc::new(flood.clone()), said)), true);
         }
+        before
     }
 
     /// Takes a flood that was pending until the attack began.
@@ -116,7 +128,8 @@ impl Watch {
     }
 
     pub(super) fn on_began(&mut self, key: Key, begin: &Begin, at: UnixMs) {
-        self.entry(key, begin).flood = Some((Arc::new(begin.to_flood()), at));
+        let watched = self.entry(key, begin);
+        (watched.flood, watched.is_sized) = (Some((Arc::new(begin.to_flood()), at)), true);
         if begin.victim.is_some() {
             self.total.add(key, begin.profile.peak);
         }
@@ -130,10 +143,12 @@ impl Watch {
         }
     }
 
-    pub(super) fn on_ended(&mut self, key: Key) {
-        self.attacks.remove(&key);
+    /// Returns the last word on its flood, which may be newer than the end.
+    pub(super) fn on_ended(&mut self, key: Key) -> Option<Episode> {
         self.changed.remove(&key);
         self.quiet.remove(&key);
+        let (flood, said) = self.attacks.remove(&key).filter(|watched| watched.was_seen)?.flood?;
+        Some(Episode::of(&flood, said))
     }
 
     pub(super) fn expire(&mut self, time: Time) {
@@ -150,8 +165,9 @@ impl Watch {
             if time.is_future(watched.seen) {
                 watched.seen = time.best;
             }
-            watched.flood.take_if(|(_, said)| *said + SIZE_LIFE <= time.best || time.is_future(*said));
-            if let Some((flood, _)) = watched.flood.as_ref().filter(|_| Some(key) != state.key_of(None)) {
+            watched.flood.take_if(|(_, said)| time.is_future(*said));
+            watched.is_sized = watched.flood.as_ref().is_some_and(|(_, said)| *said + SIZE_LIFE > time.best);
+            if let Some(flood) = watched.size().filter(|_| Some(key) != state.key_of(None)) {
                 self.total.add(key, flood.rate);
             }
         }
@@ -211,16 +227,19 @@ impl Watch {
         let mut watched = self.attacks.iter().peekable();
         let open = state.open().iter().map(|(&key, begin)| {
             let own = watched.next_if(|(own, _)| **own == key).map(|(_, own)| own);
-            let flood = own.and_then(|own| Some(own.flood.as_ref()?.0.clone()));
+            let flood = own.and_then(Watched::size).cloned();
             Open { key, begin: begin.clone(), profile: own.map(|own| own.profile.clone()), flood }
         });
         open.collect()
     }
 
-    /// After a jump to a checkpoint.
-    pub(super) fn retain_open(&mut self, state: &RegionState) {
-        self.attacks.retain(|key, _| state.open().contains_key(key));
-        self.changed.retain(|key| state.open().contains_key(key));
-        self.quiet.retain(|key, _| state.open().contains_key(key));
+    /// The attacks that a jump to a checkpoint has ended.
+    pub(super) fn gone(&self, state: &RegionState) -> Vec<Key> {
+        self.attacks
+            .keys()
+            .chain(self.quiet.keys())
+            .copied()
+            .filter(|key| !state.open().contains_key(key))
+            .collect()
     }
 }

@@ -127,3 +127,37 @@ fn more_floods_than_the_ledger_remembers_ends_are_all_recorded() {
     cluster.run(10_000);
     assert_eq!(cluster.history().iter().map(|verdict| verdict.ended.len()).sum::<usize>(), 6000);
 }
+
+#[test]
+fn a_server_that_missed_an_end_keeps_the_next_floods_on_that_victim() {
+    for restarts in [false, true] {
+        let mut cluster = Cluster::calm();
+        cluster.flood(0, A, 100_000);
+        cluster.run(500);
+        cluster.stop(0, A);
+        cluster.cut_off(&[3]);
+        cluster.run(3000);
+        let onsets = [(); 2].map(|()| (cluster.time(), cluster.pulse(3, A, 600)).0);
+        (3..4).filter(|_| restarts).for_each(|host| cluster.restart(host));
+        cluster.cut_off(&[]);
+        cluster.run(2000);
+        assert_eq!(cluster.story(), story(&["+A", "-A clear", "+A +A -A -A clear"]));
+        assert!(cluster.history()[2].began.iter().map(|attack| attack.began_ms).eq(onsets));
+    }
+}
+
+#[test]
+fn a_flood_that_returns_for_a_moment_as_its_end_is_decided_begins_again() {
+    let mut cluster = Cluster::calm();
+    cluster.flood(0, A, 100_000);
+    cluster.run(500);
+    cluster.stop(0, A);
+    cluster.run(1950);
+    cluster.cut_off(&[3]);
+    cluster.run(150);
+    assert_eq!(cluster.story(), story(&["+A", "-A clear"]));
+    cluster.pulse(3, A, 0);
+    cluster.cut_off(&[]);
+    cluster.run(2000);
+    assert_eq!(cluster.story(), story(&["+A", "-A clear", "+A -A clear"]));
+}

@@ -2,7 +2,7 @@
 
 use floodwatch_log::MemoryStore;
 use floodwatch_model::status::Status::{Attack, Clear, Unknown};
-use floodwatch_model::time::{LEASE, TICK};
+use floodwatch_model::time::{LEASE, TICK, UnixMs};
 use floodwatch_model::verdict::Ruling;
 
 use crate::cluster::{A, B, Cluster, ms, story, topology};
@@ -19,6 +19,11 @@ fn has_vouched_for_stale_data(cluster: &Cluster, host: usize) -> bool {
     })
 }
 
+/// Never early, and late by no more than the rounding of stamps.
+fn is_right(told: UnixMs, now: UnixMs) -> bool {
+    (now..=now + ms(3)).contains(&told)
+}
+
 fn set_site(cluster: &mut Cluster, host: usize, error_ms: i64) {
     (cluster.hosts[host].clock_error_ms, cluster.hosts[host].stamp_error_ms) = (error_ms, error_ms);
 }
@@ -32,7 +37,7 @@ fn one_wrong_clock_of_three_changes_neither_the_time_nor_a_lease() {
         for host in 0..4 {
             let feed = cluster.read(host);
             let (statuses, now) = (feed.statuses(), cluster.time());
-            assert_eq!(statuses.now_ms, now);
+            assert!(is_right(statuses.now_ms, now));
             assert!(
                 statuses.regions[0].valid_until_ms.is_some_and(|until| now < until && until <= now + LEASE)
             );
@@ -81,6 +86,20 @@ fn a_flood_is_recorded_while_the_clocks_disagree() {
 }
 
 #[test]
+fn a_slow_clock_beside_a_dead_server_dates_no_attack() {
+    let mut cluster = Cluster::calm();
+    cluster.hosts[1].clock_error_ms = -60_000;
+    cluster.restart(1);
+    cluster.run(1000);
+    cluster.cut_off(&[2, 3]);
+    cluster.run(6000);
+    let onset = cluster.time();
+    cluster.flood(0, A, 100_000);
+    cluster.run(100);
+    assert_eq!(cluster.history()[0].began[0].began_ms, onset);
+}
+
+#[test]
 fn between_two_clocks_the_one_that_ran_steadily_wins() {
     for clock_error_ms in [5000, -5000] {
         let mut cluster = Cluster::on(topology(2, &CELLS), &MemoryStore::default()).calmed();
@@ -89,7 +108,7 @@ fn between_two_clocks_the_one_that_ran_steadily_wins() {
             cluster.run(50);
             assert!((0..4).all(|host| cluster.east_on(host).status == Clear));
         }
-        assert_eq!(cluster.read(1).statuses().now_ms, cluster.time());
+        assert!(is_right(cluster.read(1).statuses().now_ms, cluster.time()));
     }
 }
 
@@ -108,7 +127,9 @@ fn a_machine_that_was_paused_answers_no_read_from_its_old_time() {
         CELLS.iter().for_each(|cell| cluster.find(0, cell, Some(Ruling::Clear)));
         cluster.run(1000);
         let feed = cluster.read(paused);
-        assert_eq!((feed.statuses().regions[0].status, feed.statuses().now_ms), (Clear, cluster.time()));
+        assert!(
+            feed.statuses().regions[0].status == Clear && is_right(feed.statuses().now_ms, cluster.time())
+        );
     }
 }
 
