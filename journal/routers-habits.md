@@ -37,7 +37,7 @@ stopped believing after 250 ms of lateness, which made a spike of the rest of a 
 
 A lease lasts 1 s, so a sender with gaps near 1 s swapped between clear and unknown. There are two such senders.
 
-- **A quiet router** sends when a datagram is full, so its silence is evidence. We use only as much of it as the lease needs, since a dead router is silent too.
+- **A quiet router** sends when a datagram is full, so we first took its silence for evidence, as far as the lease needed. That was a wrong answer: a router of 10 samples a second that died, or was cut off by a flood, read calm for 2 s more, and a quieter one for 3, where the promise is 1. Now silence proves nothing, and a router that cannot fill a datagram within a lease abstains steadily, as `slow`. Its floods still count.
 - **A router that saves up** tells us nothing in its gap. Stretching its word would have given a steady clear by stamping time that nobody measured, so it abstains, steadily.
 
 The unit test for the second passed while the real processes still swapped 34 times in 20 s. The test's agent had a coarse clock. The live one stamped its datagrams and then held them, so by its uptime

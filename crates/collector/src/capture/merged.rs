@@ -30,9 +30,11 @@ pub fn packets(link: Link, message: &[u8], length: usize, tunnels: &TunnelEnds) 
     let headers_len = headers_len(prefix, frame).unwrap_or(USUAL_HEADERS_LEN).min(length);
     let payload_len = length - headers_len;
     let weight = payload_len.div_ceil(segment_len).max(1);
+    // The decoder counts the checksum that was stripped, and so must each segment.
+    let checksum = u32::from(sample.length).saturating_sub(length);
     Some(Sample {
         weight,
-        length: (headers_len + payload_len / weight).min(u16::MAX.into()) as u16,
+        length: (headers_len + checksum + payload_len / weight).min(u16::MAX.into()) as u16,
         ..sample
     })
 }

@@ -23,7 +23,7 @@ const DEVIATIONS: f32 = 3.0;
 
 /// Nothing says how far back the first lump reaches, so what arrives in this time is not counted.
 const FIRST_LUMP: Micros = 25 * MILLISECOND;
-/// No silence is vouched for beyond this, and after a longer one a busy sender starts afresh.
+/// After a longer silence a busy sender starts afresh.
 const MAX_SILENCE: Micros = 3 * SECOND;
 /// The longest gap that a lease of one second bridges, with room for the report's own way.
 const BRIDGED: Micros = 750 * MILLISECOND;
@@ -115,13 +115,17 @@ impl Pace {
         (!self.lump.gap.is_empty()).then(|| self.span(last..at, before))
     }
 
-    /// Nothing was lost in the pause, so the sender or its path held the samples back.
+    /// Nothing was lost in the pause, so the sender or its path held the samples back, or it has too few
+    /// to fill a datagram in time.
     fn after_pause(&mut self, now: Micros) {
-        if self.gap(now) > BRIDGED.max(self.patience_if_quiet()) {
+        if self.gap(now) > BRIDGED {
             let (lapses, ended) = self.lapses;
             self.lapses = (if now < ended + MAX_SILENCE { lapses.saturating_add(1) } else { 1 }, now);
-            if self.lapses.0 >= HABIT {
-                self.held_down = Some((now + HOLD_DOWN, Abstention::Slow));
+            // It takes a habit to begin abstaining, and one lapse to go on.
+            match self.held_down.filter(|&(until, _)| now < until) {
+                Some((_, Abstention::Sparse)) => {}
+                None if self.lapses.0 < HABIT => {}
+                _ => self.held_down = Some((now + HOLD_DOWN, Abstention::Slow)),
             }
         }
     }
@@ -225,27 +229,14 @@ impl Pace {
         most(self.fill.max(7.0)) + 8.0
     }
 
-    /// How long the sender may well be silent at its usual rate: until a datagram is full, or has been
-    /// held for a second after a sample that was slow to come.
-    fn patience_if_quiet(&self) -> Micros {
-        let rate = self.rate().unwrap_or(0.0);
-        let patience = (self.surely_full() / rate).min(seconds(MAX_GAP) + 7.0 / rate);
-        ((patience * 1e6) as Micros).min(MAX_SILENCE)
-    }
-
-    /// The time up to which a flood would have shown.
-    ///
-    /// A quiet sender's silence is evidence, since a flood would fill a datagram at once. It is used only as
-    /// far as the lease needs, because a dead sender is silent too.
+    /// The time up to which a flood would have shown. Silence proves nothing: a quiet sender's looks just like
+    /// that of one which is dead, or cut off by the flood.
     pub fn known_until(&self, now: Micros) -> Result<Micros, Abstention> {
-        let patience = if self.rate().is_some() { self.patience_if_quiet() } else { 0 };
         match self.held_down {
             Some((until, Abstention::Sparse)) if now < until => Err(Abstention::Sparse),
             Some((until, reason)) if now < until && self.gap(now) <= MAX_SILENCE => Err(reason),
-            _ if self.lump.gap.is_empty() || self.gap(now) > patience.max(MAX_GAP) => {
-                Err(Abstention::NoSamples)
-            }
-            _ => Ok(now.min(self.last + patience.saturating_sub(BRIDGED))),
+            _ if self.lump.gap.is_empty() || self.gap(now) > MAX_GAP => Err(Abstention::NoSamples),
+            _ => Ok(now.min(self.last)),
         }
     }
 }

@@ -141,10 +141,18 @@ fn a_router_that_restarts_is_heard_again_at_once() {
 fn a_quiet_router_reads_steadily() {
     for seed in 0..5 {
         let router = |calm_pps| play(Agent { seed, calm_pps, ..Agent::default() }.run(0..100_000));
-        for calm_pps in [4000.0, 7000.0, 10_000.0, 20_000.0, 40_000.0] {
+        for calm_pps in [25_000.0, 40_000.0] {
             let trace = router(calm_pps);
             trace.assert_status(5000..99_000, Ok(()));
-            trace.assert_status(103_000..103_500, Err(NoSamples));
+            trace.assert_status(101_000..103_500, Err(NoSamples));
+        }
+        // These cannot fill a datagram within a lease, and their silence is not calm.
+        for calm_pps in [4000.0, 7000.0] {
+            router(calm_pps).assert_status(10_000..99_000, Err(Slow));
+        }
+        for calm_pps in [10_000.0, 14_000.0, 17_000.0, 20_000.0] {
+            let swaps = router(calm_pps).swaps(10_000..99_000);
+            assert!(swaps <= 5, "seed {seed}, {calm_pps} packets a second: {swaps}");
         }
         router(300.0).assert_status(30_000..95_000, Err(Sparse));
         for calm_pps in [700.0, 1000.0, 2000.0] {
@@ -192,7 +200,9 @@ fn sampling_that_stays_sparse_after_a_flood_is_weighed_right_or_named() {
     let trace = adaptive(|ms| if ms < 6000 { 1000 } else { 32_000 });
     trace.assert_steady(6100..7900, 40.4e6);
     assert!((0.8..1.2).contains(&(trace.pps(9000..59_000) / CALM_PPS)));
-    trace.assert_status(12_000..59_000, Ok(()));
+    // Twelve samples a second cannot hold a lease.
+    trace.assert_status(13_000..59_000, Err(Slow));
+    adaptive(|ms| if ms < 6000 { 1000 } else { 16_000 }).assert_status(12_000..59_000, Ok(()));
     adaptive(|ms| if ms < 6000 { 1000 } else { 2_000_000 }).assert_status(30_000..55_000, Err(Sparse));
 }
 
