@@ -72,7 +72,7 @@ fn an_overflowing_capture_counts_what_it_dropped() {
         }
         let ([packets, bytes, ..], udp) =
             (watch.sums(), watch.count(|it| (it.protocol == Sample::UDP).into()));
-        assert_eq!([packets, udp, bytes], [sent, sent, 1000 * sent]);
+        assert_eq!([packets, udp, bytes], [sent, sent, 1004 * sent], "with each frame's checksum");
         let overflowed = sent > 100;
         assert_eq!(((watch.samples.len() as u64) < sent, watch.dropped > 0), (overflowed, overflowed));
     }
@@ -121,7 +121,7 @@ fn merged_segments_count_as_the_packets_on_the_wire() {
 
     let [packets, bytes, tcp, _] = watch.sums();
     assert!(tcp == packets && packets >= SENT / (1514 - HEADERS), "{tcp} of {packets}");
-    assert!(bytes + packets >= SENT + packets * HEADERS && bytes <= packets * 1514, "{bytes} in {packets}");
+    assert!(bytes + packets >= SENT + packets * HEADERS && bytes <= packets * 1518, "{bytes} in {packets}");
 }
 
 #[test]

@@ -104,14 +104,17 @@ fn while_sending(pps: u32, limit: Duration, packet: fn(u32) -> (Ipv4Addr, usize)
         }
     }
     let (done, began) = (AtomicBool::new(false), Instant::now());
-    let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    // A stream of equal packets from one source is a speed test or a tunnel.
+    let sources = (1..=200).map(|host| UdpSocket::bind((Ipv4Addr::new(127, 0, 9, host), 0)).unwrap());
+    let sources: Vec<_> = sources.collect();
     thread::scope(|scope| {
         scope.spawn(|| {
             let mut sent = 0;
             while !done.load(Relaxed) && began.elapsed() < limit {
                 let due = (began.elapsed().as_secs_f64() * f64::from(pps)) as u32;
                 // After a stall, sending all that is due would be a flood of its own.
-                for (address, size) in (sent.max(due.saturating_sub(pps / 100))..due).map(packet) {
+                for n in sent.max(due.saturating_sub(pps / 100))..due {
+                    let ((address, size), socket) = (packet(n), &sources[n as usize * 7 % sources.len()]);
                     socket.send_to(&[0; 1300][..size], (address, SINK_PORT)).unwrap();
                 }
                 sent = due;

@@ -29,7 +29,7 @@ const MAX_SILENCE: Micros = 3 * SECOND;
 const BRIDGED: Micros = 750 * MILLISECOND;
 /// How long a sender that cannot hold a lease abstains, so that its status is steady.
 const HOLD_DOWN: Micros = 30 * SECOND;
-/// So many lapses in a row are a habit, where one or two are a fault.
+/// So many lapses, each within half of that of the last, are a habit, where one or two are a fault.
 const HABIT: u8 = 3;
 /// A dead sender's traffic is remembered this long, so that a quiet neighbour cannot vouch in its place.
 const DEAD_MEMORY_S: f32 = 60.0;
@@ -120,7 +120,7 @@ impl Pace {
     fn after_pause(&mut self, now: Micros) {
         if self.gap(now) > BRIDGED {
             let (lapses, ended) = self.lapses;
-            self.lapses = (if now < ended + MAX_SILENCE { lapses.saturating_add(1) } else { 1 }, now);
+            self.lapses = (if now < ended + HOLD_DOWN / 2 { lapses.saturating_add(1) } else { 1 }, now);
             // It takes a habit to begin abstaining, and one lapse to go on.
             match self.held_down.filter(|&(until, _)| now < until) {
                 Some((_, Abstention::Sparse)) => {}
