@@ -118,7 +118,7 @@ impl Pace {
     /// Nothing was lost in the pause, so the sender or its path held the samples back, or it has too few
     /// to fill a datagram in time.
     fn after_pause(&mut self, now: Micros) {
-        if self.gap(now) > BRIDGED {
+        if self.lump.datagrams > 0 && self.gap(now) > BRIDGED {
             let (lapses, ended) = self.lapses;
             self.lapses = (if now < ended + HOLD_DOWN / 2 { lapses.saturating_add(1) } else { 1 }, now);
             // It takes a habit to begin abstaining, and one lapse to go on.
