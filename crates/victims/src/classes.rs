@@ -34,14 +34,14 @@ impl Care {
             [(16384.0, 16.0), (65536.0, 64.0)],
         );
         let (thinning, seconds, samples, length, least_rise) = match class {
-            Amplified | Tail => (rare, 0.25, 1.0, 1000, 2.5),
-            Syn | SynAck | Rst | OddFlags | Icmp => (rare, 0.5, 2.5, 64, 6.0),
-            Udp | Head | Gre => (rare, 0.5, 1.7, 1000, 4.5),
-            Service | Other => (rare, 2.0, 6.0, 500, 12.0),
-            Request => (common, 4.0, 3.5, 1000, 7.0),
-            Ack => (common, 2.0, 8.0, 64, 32.0),
-            Quic => (bulk, 16.0, 4.0, 1500, 24.0),
-            Bulk | Download => (bulk, 16.0, 4.0, 1500, 96.0),
+            Amplified | Tail => (rare, 1.0, 1.0, 1000, 2.5),
+            Syn | SynAck | Rst | OddFlags | Icmp => (rare, 2.0, 2.5, 64, 6.0),
+            Udp | Head | Gre => (rare, 2.5, 1.7, 1000, 4.5),
+            Service | Other => (rare, 4.0, 6.0, 500, 12.0),
+            Request => (common, 6.0, 3.5, 1000, 7.0),
+            Ack => (common, 6.0, 8.0, 64, 32.0),
+            Quic => (bulk, 32.0, 4.0, 1500, 24.0),
+            Bulk | Download => (bulk, 32.0, 4.0, 1500, 96.0),
         };
         Self {
             thinning: thinning.map(|(up_to, factor)| (up_to * fineness, factor)),
@@ -65,8 +65,10 @@ impl Care {
     #[inline]
     pub fn share(&self, weight: f32, length: u16, is_host: bool) -> f32 {
         // A carpet needs more of both.
-        let (times, more) = if is_host { (1.0, 0.0) } else { (4.0, 2.0) };
-        least(floor_seconds(weight, length) / (self.seconds * times), 1.0 / (self.samples + more))
+        let (times, more) = if is_host { (1.0, 0.0) } else { (2.5, 2.0) };
+        let share = floor_seconds(weight, length) / (self.seconds * times);
+        // Where samples are fine, fewer of them will do, so that a modest flood is not picked late.
+        least(most(share, least(4.0 * share, 1.0 / 32.0)), 1.0 / (self.samples + more))
     }
 
     pub fn usual_share(&self, weight: f32, is_host: bool) -> f32 {

@@ -9,7 +9,7 @@ use floodwatch_model::claim::Class;
 const PICK: u16 = 256;
 pub const LEAST_SHARE: f32 = 1.0 / 32.0;
 /// The recent count loses an eighth each second.
-const RECENT_S: f32 = 8.0;
+pub const RECENT_S: f32 = 8.0;
 /// The lasting count loses a 32nd at every eighth second.
 const LASTING_S: f32 = 256.0;
 /// With this many counters for each sample a second, a quiet key's is seldom another's too.
@@ -62,6 +62,12 @@ impl Counters {
         let counts = f32::from(counter.lasting.saturating_sub(counter.recent)) / f32::from(PICK);
         let rate = counts / self.watched_s() / share;
         rate.min(1.0 / RECENT_S / share)
+    }
+
+    /// Takes back the normal of a key that is no longer followed, in counts a second.
+    pub fn remember(&mut self, key: u64, class: Class, rate: f32) {
+        let (place, amount) = (self.place(key, class), (rate * self.watched_s() * f32::from(PICK)) as u16);
+        self.all[place].lasting = self.all[place].lasting.max(amount);
     }
 
     /// For how long a key that is picked now is known to have stayed under the count.

@@ -12,7 +12,7 @@ use floodwatch_model::sample::Sample;
 use rustc_hash::FxHashMap;
 
 use crate::classes::{Care, Dice, is_certain};
-use crate::counters::{Counters, LEAST_SHARE};
+use crate::counters::{Counters, LEAST_SHARE, RECENT_S};
 use crate::key::Key;
 use crate::prefixes::{Match, Prefixes};
 use crate::routers::{Millis, Router};
@@ -26,8 +26,7 @@ const ENTRIES_SHARED: usize = 1 << 17;
 const BUSY_KEY: usize = 512;
 const WATCHES_EACH: usize = 32;
 const WATCHES_SHARED: usize = 16_384;
-/// A key that stays under the count for this long is dropped. Its counters remember its normal.
-const IDLE_MS: u64 = 20_000;
+
 /// A guard's member that has sampled none of its prefixes for this long stands by.
 const ACTIVE_MS: u64 = 60_000;
 /// Flow caches are swept about once a second, so their records come in lumps.
@@ -178,15 +177,17 @@ impl Intake {
                 self.on_blocks(now, host, Entry { weight: for_blocks, ..entry }, &mut steps);
             }
         }
-        for step in steps.iter_mut() {
-            step.is_picked = self.counters.add(step.digest, step.entry.class, step.share);
-        }
+
         let mut warmed = 0;
         for step in &mut steps {
             step.place = self.places.get(&step.digest).copied();
         }
-        for step in &steps {
-            warmed ^= step.place.map_or(0, |place| self.watches[place as usize].touch(step.entry.class));
+        for step in &mut steps {
+            // A busy key is not counted, or it would get every key picked that shares its counters.
+            match step.place {
+                Some(place) => warmed ^= self.watches[place as usize].touch(step.entry.class),
+                None => step.is_picked = self.counters.add(step.digest, step.entry.class, step.share),
+            }
         }
         std::hint::black_box(warmed);
         let mut is_attacked = false;
@@ -234,15 +235,13 @@ impl Intake {
         let held = held
             .filter(|&place| self.watches.get(place).is_some_and(|it| it.key == key))
             .or_else(|| self.place(key));
-        let picked = || (is_picked && !is_within).then(|| self.pick(now, key, step.owner)).flatten();
+        let picked = || (is_picked && !is_within).then(|| self.pick(now, step)).flatten();
         let Some(place) = held.or_else(picked) else { return false };
         if is_within && !self.watches[place].is_attacked {
             return false;
         }
         let (watch, router) = (&mut self.watches[place], &mut self.routers[entry.router as usize]);
-        if is_picked {
-            watch.picked = now;
-        }
+
         // Each further quarter of its share halves what a router may add.
         let over = router.entries.saturating_sub(if watch.log.len() < BUSY_KEY {
             4 * self.share
@@ -280,13 +279,18 @@ impl Intake {
     }
 
     #[cold]
-    fn pick(&mut self, now: Millis, key: Key, owner: Option<Match>) -> Option<usize> {
+    fn pick(&mut self, now: Millis, &Step { key, digest, owner, entry, .. }: &Step) -> Option<usize> {
         let owner = owner.or_else(|| self.prefixes.find(key.first())).filter(|owner| !owner.is_exempt)?;
         // The hosts of a large carpet would fill the table.
         if self.is_covered(key, owner) {
             return None;
         }
-        self.watch(now, key, owner)
+        let (place, care) = (self.watch(now, key, owner)?, &self.cares[entry.class as usize]);
+        // This sample tells the length of its class here. Its weight is not taken, since a liar's has no bound.
+        let share = care.share(care.thinned(self.weight, key.is_host()), entry.length, key.is_host());
+        self.watches[place].shared[entry.class as usize].prior =
+            self.counters.prior(digest, entry.class, share);
+        Some(place)
     }
 
     /// Follows a key that is not followed yet. None if all the room is taken by attacks.
@@ -332,6 +336,14 @@ impl Intake {
         self.places.remove(&watch.key.digest(self.seed));
         if let Some(moved) = self.watches.get(place) {
             self.places.insert(moved.key.digest(self.seed), place as u32);
+        }
+        for class in Class::ALL {
+            let normal = watch.drain(class) + watch.shared[class as usize].prior;
+            self.counters.remember(
+                watch.key.digest(self.seed),
+                class,
+                normal * self.usual_share(watch.key, class),
+            );
         }
         watch.release(&mut self.routers);
     }
@@ -381,18 +393,30 @@ impl Intake {
                 continue;
             };
             let is_frozen = watch.is_attacked || self.is_covered(watch.key, watch.owner);
-            let is_busy = |class: Class| 8.0 * watch.drain(class) * self.usual_share(watch.key, class) >= 0.5;
-            let is_idle = now >= watch.open_until.max(watch.picked + IDLE_MS)
-                && !watch.has_largest()
-                && !Class::ALL.into_iter().any(is_busy);
+
             if is_frozen {
                 self.watches[self.turn].learned = now;
-            } else if is_idle {
+            } else if now >= watch.open_until && self.is_idle(watch) {
                 self.remove(self.turn);
                 continue;
             }
             self.learn(self.turn, |watch, learning| watch.fold(now, learning));
         }
+    }
+
+    /// Whether both its recent samples and its normal are well under the count that picks a key.
+    fn is_idle(&self, watch: &Watch) -> bool {
+        if watch.risen != 0 || watch.has_largest() || watch.log.len() > BUSY_KEY {
+            return false;
+        }
+        let mut shares = [0.0; CLASSES];
+        for entry in &watch.log {
+            shares[entry.class as usize] +=
+                self.cares[entry.class as usize].share(entry.weight, entry.length, watch.key.is_host());
+        }
+        let is_quiet =
+            |class: Class| RECENT_S * watch.drain(class) * self.usual_share(watch.key, class) < 0.5;
+        shares.iter().all(|&share| share < 0.75) && Class::ALL.into_iter().all(is_quiet)
     }
 
     pub fn learn(&mut self, place: usize, learn: impl FnOnce(&mut Watch, &mut Learning)) {

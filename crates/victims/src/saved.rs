@@ -78,8 +78,9 @@ pub fn restore(intake: &mut Intake, now: Millis, saved: &[u8]) -> Result<(), Unr
         let owner =
             intake.prefixes.owner_of(key).filter(|owner| !owner.is_exempt && intake.place(key).is_none());
         let Some(place) = owner.and_then(|owner| intake.watch(now, key, owner)) else { continue };
-        let own =
-            |&(vantage, class, pps)| Some((Normal::new(place_of(intake, vantage)? as u32, class, pps), 0));
+        let own = |&(vantage, class, pps)| {
+            Some((Normal { router: place_of(intake, vantage)? as u32, class, pps }, 0))
+        };
         let normals = saved.normals.iter().filter_map(own).collect();
         intake.learn(place, |watch, learning| {
             for (class, prior, pool) in saved.shared {

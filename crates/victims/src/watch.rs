@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use floodwatch_model::claim::{CLASSES, Class, LONGEST_MS, WINDOWS_MS};
+use rustc_hash::FxHashMap;
 
 use crate::classes::{Care, floor_seconds};
 use crate::key::Key;
@@ -74,15 +75,6 @@ pub struct Normal {
     pub router: u32,
     pub class: Class,
     pub pps: f32,
-    /// The f largest could be a liar's, so they drain only their own gauges.
-    is_largest: bool,
-    gauge: Gauge,
-}
-
-impl Normal {
-    pub fn new(router: u32, class: Class, pps: f32) -> Self {
-        Self { router, class, pps, is_largest: true, gauge: Gauge::default() }
-    }
 }
 
 /// What all routers share of one class. Rates are in samples a second.
@@ -118,10 +110,10 @@ pub struct Watch {
     /// Oldest first.
     pub log: VecDeque<Entry>,
     latest: u32,
-    /// A bit for each class in which some normal is among the largest.
-    largest: u32,
+    /// A bit for each class in which some router has a gauge of its own.
+    gauged: u32,
     pub owner: Match,
-    pub picked: Millis,
+
     /// How much time its normals cover.
     exposure_ms: u64,
     /// Whether it shows a flood that this tracker or a judge has confirmed.
@@ -134,6 +126,8 @@ pub struct Watch {
     pub open_until: Millis,
     /// Sorted by router and class.
     pub normals: Vec<Normal>,
+    /// The f largest normals could be liars', so each of those drains only its own router's gauge.
+    gauges: FxHashMap<(u32, Class), (f32, Gauge)>,
     pub shared: [Shared; CLASSES],
     /// All classes, against a ceiling that the operator has set.
     pub volume: Gauge,
@@ -158,10 +152,11 @@ impl Watch {
             volume,
             risen: 0,
             latest: (now as u32).wrapping_sub(LONGEST_MS),
-            largest: 0,
+            gauged: 0,
+            gauges: FxHashMap::default(),
             exposure_ms,
             fresh,
-            picked: now,
+
             learned: now,
             next_fold: now + u64::from(LONGEST_MS) + FOLD_MS / 2,
             open_until: 0,
@@ -198,14 +193,11 @@ impl Watch {
         if is_ignored || !volume.add(entry.at, seconds, care.least_floor, care.least_floor / 8.0) {
             return false;
         }
-        let place = |normals: &[Normal]| {
-            normals.binary_search_by_key(&(entry.router, entry.class), |own| (own.router, own.class))
-        };
-        let own = (self.largest >> entry.class as u32 & 1 == 1).then(|| place(&self.normals).ok()).flatten();
+        let has_own = self.gauged >> entry.class as u32 & 1 == 1;
         let shared = &mut self.shared[entry.class as usize];
-        match own.map(|place| &mut self.normals[place]).filter(|own| own.is_largest) {
-            Some(own) => {
-                own.gauge.add_sample(entry.at, own.pps / entry.weight + doubt, care.least_rise / 2.0)
+        match has_own.then(|| self.gauges.get_mut(&(entry.router, entry.class))).flatten() {
+            Some((pps, gauge)) => {
+                gauge.add_sample(entry.at, *pps / entry.weight + doubt, care.least_rise / 2.0)
             }
             None => shared.gauge.add_sample(entry.at, shared.drain + shared.prior + doubt, care.least_rise),
         }
@@ -291,7 +283,7 @@ impl Watch {
                 runs.next_if(|run| (run[0].router, run[0].class) == (router, class)).unwrap_or_default();
             let from = &mut learning.routers[router as usize];
             from.normals -= u32::from(own.is_some());
-            let mut own = own.unwrap_or(Normal::new(router, class, 0.0));
+            let mut own = own.unwrap_or(Normal { router, class, pps: 0.0 });
             own.pps += from.gain(now, span, exposure_ms)
                 * (run.iter().map(|entry| entry.weight).sum::<f32>() * per_s - own.pps);
             normals.push((own, run.len()));
@@ -306,7 +298,8 @@ impl Watch {
         let mut normals: Vec<_> = normals.into_iter().map(|(own, fresh)| (own, fresh, rate(&own))).collect();
         normals.sort_unstable_by(|a, b| a.0.class.cmp(&b.0.class).then(b.2.total_cmp(&a.2)));
         self.shared.iter_mut().for_each(|shared| shared.drain = shared.pool);
-        self.largest = 0;
+        self.gauged = 0;
+        let gauges = std::mem::take(&mut self.gauges);
         for class in normals.chunk_by(|a, b| a.0.class == b.0.class) {
             for (rank, &(own, fresh, rate)) in class.iter().enumerate() {
                 let (shared, router) =
@@ -320,8 +313,13 @@ impl Watch {
                     let is_largest = rank < learning.liars && rate >= SELDOM;
                     shared.drain += if is_largest { 0.0 } else { rate };
                     router.normals += 1;
-                    self.largest |= u32::from(is_largest) << own.class as u32;
-                    self.normals.push(Normal { is_largest, ..own });
+                    self.normals.push(own);
+                    if is_largest {
+                        let gauge =
+                            gauges.get(&(own.router, own.class)).map(|held| held.1).unwrap_or_default();
+                        self.gauges.insert((own.router, own.class), (own.pps, gauge));
+                        self.gauged |= 1 << own.class as u32;
+                    }
                 }
             }
         }
@@ -340,6 +338,6 @@ impl Watch {
     }
 
     pub fn has_largest(&self) -> bool {
-        self.largest != 0
+        self.gauged != 0
     }
 }
