@@ -1,7 +1,9 @@
 //! `docs/runbooks.md`, step by step, on real servers.
 
+mod access;
 mod damage;
 mod loss;
+mod maintenance;
 mod members;
 mod names;
 mod network;

@@ -20,6 +20,9 @@ const ROUND: Duration = Duration::from_millis(10);
 /// After its start, for which a flood is told from the normal only by its shape.
 pub const WARM_UP: Duration = Duration::from_secs(18);
 
+/// Longer than the judges of the last revision work on, and than their last lease.
+pub const SETTLE: Duration = Duration::from_secs(4);
+
 #[derive(Clone, Default)]
 pub struct Traffic {
     pub routers: BTreeSet<u32>,

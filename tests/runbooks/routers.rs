@@ -2,16 +2,12 @@
 
 use std::fs;
 use std::thread::sleep;
-use std::time::Duration;
 
 use floodwatch_model::status::Status;
 
-use crate::network::{Network, WARM_UP};
+use crate::network::{Network, SETTLE, WARM_UP};
 use crate::site::server;
 use crate::support::wait_for;
-
-/// Longer than the judges of the last revision work on, and than their last lease.
-const SETTLE: Duration = Duration::from_secs(4);
 
 #[test]
 fn routers_are_added_moved_and_removed() {

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use url::Url;
 
-use crate::{Address, Dscp, VantageIds, Version, prefixes};
+use crate::{Address, Dscp, TokenEntry, VantageIds, Version, prefixes, tokens};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -37,6 +37,8 @@ pub struct ClusterFile {
     pub tunnel_ends: Vec<IpNet>,
     #[serde(rename = "server")]
     pub servers: Vec<ServerEntry>,
+    #[serde(rename = "token", default, skip_serializing_if = "Vec::is_empty")]
+    pub tokens: Vec<TokenEntry>,
     #[serde(rename = "cell")]
     pub cells: Vec<CellEntry>,
     /// The judges that `init --update` has kept for cells that are not pinned, where placement would move them.
@@ -184,6 +186,7 @@ impl ClusterFile {
             max_liars: None,
             tunnel_ends: Vec::new(),
             servers,
+            tokens: Vec::new(),
             cells,
             kept_judges: BTreeMap::new(),
             keys: Vec::new(),
@@ -207,6 +210,7 @@ impl ClusterFile {
     /// Checks the whole file.
     pub fn topology(&self) -> Result<Topology> {
         self.check_addresses()?;
+        tokens::check(&self.tokens)?;
         let servers = self.servers.iter().map(|entry| Server {
             name: entry.name.clone(),
             domain: entry.domain.clone().unwrap_or_else(|| entry.name.to_string()),
@@ -249,6 +253,11 @@ impl ClusterFile {
     pub fn server(&self, name: &ServerName) -> Result<&ServerEntry> {
         let found = self.servers.iter().find(|entry| entry.name == *name);
         found.with_context(|| format!("the cluster has no [[server]] with name = \"{name}\""))
+    }
+
+    /// Whether `reader`'s or `admin`'s token in the servers' files still counts.
+    pub fn keeps_initial_token(&self, name: &str) -> bool {
+        self.tokens.iter().all(|entry| entry.name.as_str() != name || entry.initial)
     }
 
     /// Whether anything crosses a network, and so needs TLS and tokens.

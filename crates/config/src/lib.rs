@@ -13,6 +13,7 @@ mod ids;
 mod prefixes;
 mod secret;
 mod server;
+mod tokens;
 mod vantage;
 
 pub use address::Address;
@@ -27,5 +28,6 @@ pub use secret::Secret;
 pub use server::{
     ApiCertificate, FoundingToken, Identity, Listen, PeerTls, ServerConfig, ServerFile, peer_tls_name,
 };
+pub use tokens::{INITIAL_ADMIN, INITIAL_READER, Role, TokenDigest, TokenEntry, TokenName};
 pub use url::Url;
 pub use vantage::VantageFile;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Bound;
+use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_model::attack::{Flood, Recorded, VictimNews};
@@ -9,7 +10,7 @@ use floodwatch_model::finding::Finding;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, VantageId};
 use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
-use floodwatch_model::view::{CellView, VantageState};
+use floodwatch_model::view::{CellView, VantageState, VantageView};
 use floodwatch_model::wire::budget::Budget;
 use floodwatch_model::wire::note::{MAX_VICTIMS, Note, Relearn};
 use floodwatch_model::wire::{self, DropReason, Header, Kind};
@@ -169,6 +170,12 @@ impl RegionJudge {
         self.alarm = Some(alarm);
     }
 
+    /// Takes these vantages out of service, and brings all others back.
+    pub fn set_maintenance(&mut self, out: &Arc<BTreeSet<VantageId>>) {
+        self.links.iter_mut().for_each(|judge| judge.set_maintenance(|vantage| out.contains(&vantage)));
+        self.victims.set_maintenance(out.clone());
+    }
+
     /// As [`links::Judge::set_joining`].
     pub fn set_joining(&mut self, until: impl Fn(VantageId) -> Option<Mono>) {
         self.links.iter_mut().for_each(|judge| judge.set_joining(&until));
@@ -186,13 +193,14 @@ impl RegionJudge {
     }
 
     /// For each cell, its vantages' states in the order of its roster.
-    pub fn states(&self, now: Now) -> impl Iterator<Item = (CellName, Vec<VantageState>)> {
+    pub fn states(&self, now: Now) -> impl Iterator<Item = (CellName, Vec<VantageView>)> {
         self.assignment.cells.iter().zip(&self.links).map(move |(cell, judge)| {
             let states = judge.states(now).zip(&cell.roster).map(|(state, seat)| match state {
                 VantageState::Calm if self.victims.is_witness(seat.vantage) => VantageState::Witness,
                 state => state,
             });
-            (cell.name.clone(), states.collect())
+            let view = |(seat, state)| VantageView { state, why: judge.abstention(now, seat) };
+            (cell.name.clone(), states.enumerate().map(view).collect())
         })
     }
 }

@@ -104,6 +104,21 @@ pub enum Abstention {
     Vanished,
 }
 
+impl Abstention {
+    /// Its name in the API and in metrics, and its meaning for people.
+    pub fn words(self) -> (&'static str, &'static str) {
+        match self {
+            Self::NoSamples => ("no_samples", "the traffic source is silent or down"),
+            Self::Learning => ("learning", "learning the baseline"),
+            Self::Unreadable => ("unreadable", "most sampled headers cannot be read"),
+            Self::NoRate => ("no_rate", "the samples have no credible sampling rate"),
+            Self::Sparse => ("sparse", "too few samples to show calm"),
+            Self::Slow => ("slow", "records come too late to show calm"),
+            Self::Vanished => ("vanished", "nearly all of the usual traffic is gone"),
+        }
+    }
+}
+
 /// One vantage's word on its link. A liar may put anything in any field.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LinkReport {

@@ -63,6 +63,15 @@ pub struct VantageStatus {
     pub region: RegionName,
     pub cell: CellName,
     pub state: VantageState,
+    /// Why it abstains.
+    pub reason: Option<crate::link::Abstention>,
+    /// The source address of its datagrams, if the roster gives one.
+    #[schema(value_type = Option<String>)]
+    pub exporter: Option<std::net::IpAddr>,
+    /// Its sFlow agent address, likewise.
+    #[schema(value_type = Option<String>)]
+    pub agent: Option<std::net::IpAddr>,
+    pub maintenance_until_ms: Option<UnixMs>,
 }
 
 /// The answer to `GET /v1/vantages`.

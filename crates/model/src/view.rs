@@ -23,6 +23,19 @@ pub enum VantageState {
     Maintenance,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VantageView {
+    pub state: VantageState,
+    /// Set if it abstains.
+    pub why: Option<Abstention>,
+}
+
+impl From<VantageState> for VantageView {
+    fn from(state: VantageState) -> Self {
+        Self { state, why: None }
+    }
+}
+
 /// One judge's gauges for one cell. `calm`, `anomalous`, `late` and `silent` add up to `roster`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 pub struct CellView {

@@ -6,7 +6,7 @@ use floodwatch_model::attack::{Calm, Flood, Unconfirmed};
 use floodwatch_model::finding::Finding;
 use floodwatch_model::names::{CellName, RegionName};
 use floodwatch_model::time::UnixMs;
-use floodwatch_model::view::{CellView, VantageState};
+use floodwatch_model::view::{CellView, VantageView};
 use floodwatch_record::{Given, Key, Revision};
 use serde::{Deserialize, Serialize};
 
@@ -59,13 +59,15 @@ pub(crate) enum Item {
     Word(RegionName, Vec<Key>),
     View(CellView),
     /// One of the equal parts of a cell's roster, by its number.
-    States(CellName, u32, Vec<VantageState>),
+    States(CellName, u32, Vec<VantageView>),
     /// An operator's order, for the cell's judges, and whether it holds even under an alarm.
     Relearn(CellName, bool),
     /// An operator's order, for the members to propose.
     Revision(Revision),
     /// An operator's order to the controllers, for the members to propose.
     Given(Given),
+    /// Likewise, a new schedule.
+    Maintenance(floodwatch_record::Schedule),
 }
 
 impl Message {

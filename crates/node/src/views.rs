@@ -7,7 +7,7 @@ use floodwatch_model::attack::Unconfirmed;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::time::Mono;
 use floodwatch_model::topology::Topology;
-use floodwatch_model::view::{CellView, VantageState};
+use floodwatch_model::view::{CellView, VantageState, VantageView};
 
 use crate::status::Reason;
 
@@ -15,7 +15,7 @@ use crate::status::Reason;
 const VIEW_LIFE: Duration = Duration::from_secs(1);
 const STATES_LIFE: Duration = Duration::from_secs(3);
 /// How many vantages' states one message carries.
-pub(crate) const STATES_PER_PART: usize = 1000;
+pub(crate) const STATES_PER_PART: usize = 500;
 /// The most unconfirmed floods that a status lists.
 pub(crate) const MAX_UNCONFIRMED: usize = 16;
 
@@ -56,7 +56,7 @@ impl<K: Ord, T> Gauges<K, T> {
 #[derive(Clone, Debug)]
 pub(crate) struct Views {
     cells: Gauges<CellName, CellView>,
-    states: Gauges<(CellName, u32), Vec<VantageState>>,
+    states: Gauges<(CellName, u32), Vec<VantageView>>,
     unconfirmed: Gauges<RegionName, Vec<Unconfirmed>>,
 }
 
@@ -77,9 +77,9 @@ impl Views {
         now: Mono,
         judge: &ServerName,
         part: (CellName, u32),
-        states: &[VantageState],
+        states: &[VantageView],
     ) {
-        let heard = states.iter().filter(|&&state| state != VantageState::Silent).count();
+        let heard = states.iter().filter(|view| view.state != VantageState::Silent).count();
         self.states.add(now, judge, part, heard, states.to_vec());
     }
 
@@ -98,8 +98,8 @@ impl Views {
     }
 
     /// In the order of the cell's roster. A vantage that no judge in reach tells of is silent.
-    pub(crate) fn states(&self, now: Mono, cell: &CellName, roster: usize) -> Vec<VantageState> {
-        let mut states = vec![VantageState::Silent; roster];
+    pub(crate) fn states(&self, now: Mono, cell: &CellName, roster: usize) -> Vec<VantageView> {
+        let mut states = vec![VantageState::Silent.into(); roster];
         for (part, number) in states.chunks_mut(STATES_PER_PART).zip(0..) {
             if let Some(told) =
                 self.states.get(now, &(cell.clone(), number)).filter(|told| told.len() == part.len())

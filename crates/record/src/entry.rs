@@ -6,6 +6,7 @@ use floodwatch_model::names::ServerName;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::maintenance::Schedule;
 use crate::orders::Given;
 use crate::record::Record;
 
@@ -14,6 +15,7 @@ pub enum Entry {
     Verdict(Record),
     Revision(Revision),
     Order(Given),
+    Maintenance(Schedule),
 }
 
 /// A configuration that is put in force. The file itself, which names keys, stays out of the log.

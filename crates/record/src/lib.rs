@@ -4,6 +4,7 @@
 //! is a new variant at the end. Readers are sent the types of `floodwatch_model::verdict` instead.
 
 mod entry;
+mod maintenance;
 mod net_index;
 mod orders;
 mod record;
@@ -12,6 +13,7 @@ mod state;
 mod targets;
 
 pub use entry::{BadBytes, Entry, Revision};
+pub use maintenance::{Schedule, Window};
 pub use orders::{Given, Orders};
 pub use record::{Begin, Change, End, Key, Profile, Record, Summary, attack};
 pub use region::{Head, RegionState, Span};

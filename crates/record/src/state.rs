@@ -7,6 +7,7 @@ use floodwatch_model::names::RegionName;
 use serde::{Deserialize, Serialize};
 
 use crate::entry::{self, BadBytes, Entry, Revision};
+use crate::maintenance::Schedule;
 use crate::orders::Orders;
 use crate::region::{Core, RegionState};
 
@@ -16,6 +17,7 @@ pub struct State {
     revision: Option<Revision>,
     regions: BTreeMap<RegionName, RegionState>,
     orders: Orders,
+    maintenance: Schedule,
 }
 
 /// A checkpoint is a list of these, so that a later release can add a kind and still read the old.
@@ -24,6 +26,7 @@ enum Part<C> {
     Region(RegionName, C),
     Revision(Revision),
     Orders(Orders),
+    Maintenance(Schedule),
 }
 
 impl State {
@@ -31,6 +34,10 @@ impl State {
         match entry {
             Entry::Verdict(record) => self.regions.entry(record.region.clone()).or_default().apply(record),
             Entry::Order(given) => self.orders.apply(given),
+            Entry::Maintenance(schedule) if schedule.number > self.maintenance.number => {
+                self.maintenance = schedule.clone()
+            }
+            Entry::Maintenance(_) => {}
             Entry::Revision(revision) => {
                 if self.revision().is_none_or(|last| revision.number > last.number) {
                     self.revision = Some(revision.clone());
@@ -48,6 +55,10 @@ impl State {
         &self.orders
     }
 
+    pub fn maintenance(&self) -> &Schedule {
+        &self.maintenance
+    }
+
     /// An empty one if the region has no verdict.
     pub fn region(&self, name: &RegionName) -> &RegionState {
         static EMPTY: LazyLock<RegionState> = LazyLock::new(RegionState::default);
@@ -62,8 +73,13 @@ impl State {
     pub fn checkpoint(&self) -> Vec<u8> {
         let regions = self.regions.iter().map(|(name, region)| Part::Region(name.clone(), &region.core));
         let orders = (!self.orders.is_empty()).then(|| Part::Orders(self.orders.clone()));
+        let maintenance = (self.maintenance.number > 0).then(|| Part::Maintenance(self.maintenance.clone()));
         entry::encode(
-            &regions.chain(self.revision.clone().map(Part::Revision)).chain(orders).collect::<Vec<_>>(),
+            &regions
+                .chain(self.revision.clone().map(Part::Revision))
+                .chain(orders)
+                .chain(maintenance)
+                .collect::<Vec<_>>(),
         )
     }
 
@@ -76,6 +92,7 @@ impl State {
             match part {
                 Part::Region(name, core) => _ = state.regions.insert(name, core.into()),
                 Part::Orders(orders) => state.orders = orders,
+                Part::Maintenance(schedule) => state.maintenance = schedule,
                 Part::Revision(revision) => state.revision = Some(revision),
             }
         }

@@ -8,8 +8,8 @@ use floodwatch_config::ServerConfig;
 use floodwatch_model::attack::VictimNews;
 use floodwatch_model::finding::Finding;
 use floodwatch_model::names::{CellName, ServerName};
-use floodwatch_model::time::{Now, TICK};
-use floodwatch_model::view::{CellView, VantageState};
+use floodwatch_model::time::{Now, TICK, UnixMs};
+use floodwatch_model::view::{CellView, VantageView};
 use floodwatch_node::{Action, Feed, Message, Node, Ticket};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
@@ -35,7 +35,7 @@ pub enum Input {
     Victims(VictimNews),
     View(CellView),
     /// In the order of the roster.
-    States(CellName, Vec<VantageState>),
+    States(CellName, Vec<VantageView>),
     /// With the turn that it waited for, if it did.
     Message(ServerName, Message, Option<OwnedSemaphorePermit>),
     Disk(DiskEvent),
@@ -93,6 +93,8 @@ pub struct Driver {
     pub ingest: Arc<Ingest>,
     pub metrics: Arc<Metrics>,
     pub feeds: watch::Sender<Option<Arc<Feed>>>,
+    /// The schedule that the judges were last told of, and how many of its windows were open.
+    pub maintenance: (u64, usize),
     pub reads: VecDeque<(Ticket, oneshot::Sender<Arc<Feed>>)>,
 }
 
@@ -127,10 +129,23 @@ impl Driver {
             }
             self.revisions.on_logged(self.node.revision(), self.node.members());
             let now = self.clock.now();
-            self.cluster_clock.set(self.node.time(now));
+            let time = self.node.time(now);
+            self.cluster_clock.set(time);
+            self.follow_maintenance(time.best);
             timer.as_mut().reset(Instant::now() + self.node.next_timer().since(now.mono));
             // The links run on this thread. Let them send before the next burst.
             tokio::task::yield_now().await;
+        }
+    }
+
+    fn follow_maintenance(&mut self, now: UnixMs) {
+        let schedule = self.node.maintenance();
+        let open = (schedule.number, schedule.open(now).count());
+        if std::mem::replace(&mut self.maintenance, open) != open {
+            let count = schedule.out(now).count();
+            info!("{count} vantages are in maintenance");
+            self.metrics.in_maintenance.set(count as i64);
+            self.ingest.set_maintenance(schedule.out(now).collect());
         }
     }
 

@@ -112,6 +112,7 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
             ingest,
             metrics,
             feeds,
+            maintenance: (0, 0),
             reads,
         };
         Err(driver.run(inbox, asked).await)

@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
-use floodwatch_config::VantageIds;
+use floodwatch_config::{ClusterFile, TokenEntry, VantageIds};
 use floodwatch_model::groups::{Limits, Prefix};
 use floodwatch_model::names::{VantageId, list};
 use floodwatch_model::topology::{Cell, Seat, Topology};
+
+use crate::tokens;
 
 /// A line names this many things, and counts the rest.
 const NAMED: usize = 12;
@@ -67,6 +69,22 @@ pub fn changes(old: &Topology, new: &Topology) -> Vec<String> {
     }
     if old.tolerance() != new.tolerance() {
         lines.push("changes how many liars are tolerated".into());
+    }
+    lines
+}
+
+/// The same, for what a topology does not hold.
+pub fn changes_of_credentials(old: &ClusterFile, new: &ClusterFile) -> Vec<String> {
+    let (before, after, mut lines) = (tokens::all(old), tokens::all(new), Vec::new());
+    for (verb, from, to) in [("revokes", &before, &after), ("adds", &after, &before)] {
+        let has_more = |entry: &&TokenEntry| {
+            let twin = to.iter().find(|twin| (&twin.name, twin.role) == (&entry.name, entry.role));
+            entry.digests.iter().any(|digest| twin.is_none_or(|twin| !twin.digests.contains(digest)))
+                || entry.initial && twin.is_none_or(|twin| !twin.initial)
+        };
+        let names: Vec<_> =
+            from.iter().filter(has_more).map(|it| format!("{} ({})", it.name, it.role)).collect();
+        lines.extend((!names.is_empty()).then(|| format!("{verb} a token of: {}", some_of(&names))));
     }
     lines
 }

@@ -142,16 +142,7 @@ fn next_revision(old: &Topology, new: &Topology) -> Result<Vec<String>> {
         "revision must rise with a change: set it to {}",
         old.revision() + 1
     );
-    let moved = new.cells().iter().filter_map(|cell| {
-        let before = old.cells().iter().find(|before| before.name == cell.name)?;
-        let kept = cell.judges.iter().filter(|judge| before.judges.contains(judge)).count();
-        let step = match kept {
-            0 => "keeps no judge, so it reads unknown until its collectors and vantages have their new files",
-            _ => "changes judges: send its collectors and vantages their new files",
-        };
-        (kept < cell.judges.len()).then(|| format!("cell {}: {step}", cell.name))
-    });
-    Ok(changes(old, new).into_iter().map(|line| format!("this {line}")).chain(moved).collect())
+    Ok(changes(old, new).into_iter().map(|line| format!("this {line}")).collect())
 }
 
 impl Summary<'_> {

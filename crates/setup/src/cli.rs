@@ -1,8 +1,8 @@
-//! The `init` and `check` subcommands.
+//! The subcommands that work on a deployment's folder.
 
 use std::process::ExitCode;
 
-use crate::{check, init};
+use crate::{check, init, tokens};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -10,12 +10,16 @@ pub enum Command {
     Init(init::Args),
     /// Validate a configuration, and print what each cell tolerates
     Check(check::Args),
+    /// Issue and revoke named tokens for the API
+    #[command(subcommand)]
+    Token(tokens::Command),
 }
 
 pub fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Init(args) => init::run(&args)?,
         Command::Check(args) => check::run(&args)?,
+        Command::Token(command) => tokens::run(command)?,
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::authority::Authority;
 use crate::judges;
+use crate::tokens::random_token;
 
 pub(crate) const CLUSTER: &str = "cluster.toml";
 /// The revision from which the files were last issued, against which an edit of `cluster.toml` is read.
@@ -75,12 +76,11 @@ impl Deployment {
             "{} already holds a deployment: add --update to issue its files again, or choose another folder",
             dir.display()
         );
-        let token = || Secret::new(hex::encode(rand::random::<[u8; 24]>()));
         let secrets = Secrets {
             version: Version,
             fleet_secret: FleetSecret(rand::random()),
-            read_token: token(),
-            admin_token: token(),
+            read_token: random_token(),
+            admin_token: random_token(),
             authority: Authority::new(&cluster.name)?,
         };
         let founding_token = Some(FoundingToken(rand::random()));
@@ -100,12 +100,16 @@ impl Deployment {
 
     /// Makes the next revision from `cluster.toml`, as its operator may have edited it, and `change`. If that
     /// is not valid, nothing is written.
-    pub fn revise(dir: &Path, rebalance: bool, change: impl FnOnce(&mut ClusterFile)) -> Result<Revised> {
+    pub fn revise(
+        dir: &Path,
+        rebalance: bool,
+        change: impl FnOnce(&mut ClusterFile) -> Result<()>,
+    ) -> Result<Revised> {
         let (path, record) = (dir.join(CLUSTER), dir.join(ISSUED));
         let in_file = || format!("in {}", path.display());
         let edited: ClusterFile = read_toml(&path)?;
         let mut cluster = edited.clone();
-        change(&mut cluster);
+        change(&mut cluster)?;
         // A folder of 0.3.0 has no record.
         let issued = if record.exists() { read_toml(&record)? } else { edited.clone() };
         let before = issued.topology().with_context(in_file)?;
@@ -181,18 +185,26 @@ impl Deployment {
         })
     }
 
+    pub(crate) fn apply_command(&self) -> String {
+        format!("floodwatch apply {} --config {}", self.dir.display(), self.admin_path().display())
+    }
+
     pub fn reader_file(&self) -> ClientFile {
+        self.client_file(self.cluster.leaves_loopback().then(|| self.secrets.read_token.clone()))
+    }
+
+    pub(crate) fn client_file(&self, token: Option<Secret>) -> ClientFile {
         let exposed = self.cluster.leaves_loopback();
         ClientFile {
             version: Version,
             servers: self.cluster.servers.iter().map(|server| server.api.clone()).collect(),
-            token: exposed.then(|| self.secrets.read_token.clone()),
+            token,
             ca: exposed.then(|| self.secrets.authority.certificate.clone()),
         }
     }
 
     pub fn admin_file(&self) -> ClientFile {
-        ClientFile { token: Some(self.secrets.admin_token.clone()), ..self.reader_file() }
+        self.client_file(Some(self.secrets.admin_token.clone()))
     }
 
     /// Writes the servers', the reader's and the administrator's files. What an operator set in a
@@ -210,8 +222,7 @@ impl Deployment {
             let ca = self.secrets.authority.for_browsers(&self.cluster.servers)?;
             replace(&self.dir.join("ca.pem"), ca.as_bytes())?;
         }
-        write_toml(&self.reader_path(), &self.reader_file())?;
-        write_toml(&self.admin_path(), &self.admin_file())
+        self.write_clients()
     }
 }
 

@@ -74,6 +74,7 @@ pub fn run(args: &Args) -> Result<()> {
         cluster.prefixes = prefixes.map_or(cluster.prefixes.clone(), Arc::new);
         cluster.tolerated_liars = args.tolerated_liars.unwrap_or(cluster.tolerated_liars);
         cluster.max_liars = args.max_liars.or(cluster.max_liars);
+        Ok(())
     };
     // Printed last, so that a closed pipe cannot leave the folder half written.
     let mut said = Vec::new();
@@ -89,7 +90,7 @@ pub fn run(args: &Args) -> Result<()> {
     } else {
         args.check_liars_are_chosen(routers.as_deref().unwrap_or_default())?;
         let mut cluster = args.cluster()?;
-        change(&mut cluster);
+        change(&mut cluster)?;
         Deployment::create(&args.dir, cluster)?
     };
     issue(&deployment, &mut said)?;
@@ -97,12 +98,7 @@ pub fn run(args: &Args) -> Result<()> {
     writeln!(said, "`floodwatch check {}` has the details.", args.dir.display())?;
     if args.update {
         writeln!(said, "Running servers, collectors and vantages need no file. Put it in force with:")?;
-        writeln!(
-            said,
-            "  floodwatch apply {} --config {}",
-            args.dir.display(),
-            deployment.admin_path().display()
-        )?;
+        writeln!(said, "  {}", deployment.apply_command())?;
     } else {
         writeln!(said, "Start each server with, for example:")?;
         let first = &deployment.cluster().servers[0].name;

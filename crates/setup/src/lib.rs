@@ -17,8 +17,9 @@ mod prefixes;
 mod roster;
 mod senders;
 mod table;
+mod tokens;
 
-pub use changes::changes;
+pub use changes::{changes, changes_of_credentials};
 pub use deployment::{Deployment, Revised};
 pub use issuer::Issuer;
 pub use roster::{Router, set_roster};

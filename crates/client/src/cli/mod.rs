@@ -6,6 +6,7 @@ mod attacks;
 mod cluster;
 mod diversions;
 mod history;
+mod maintenance;
 mod orders;
 mod status;
 mod vantages;
@@ -58,6 +59,15 @@ Examples:
     /// List the routers, and what their judges make of each
     #[command(after_help = "Example:\n  floodwatch vantages --config reader.toml --region r3 | grep -v calm")]
     Vantages(vantages::Args),
+    /// Take routers out of service for a time, so that their cell reads clear without them
+    #[command(
+        subcommand,
+        after_help = "\
+Examples:
+  floodwatch maintenance start 1-6,9 --for 2h --note 'ticket 4711' --config admin.toml
+  floodwatch maintenance end 1-6,9 --config admin.toml"
+    )]
+    Maintenance(maintenance::Command),
     #[command(flatten)]
     Orders(orders::Command),
     /// Tell a cell's vantages that their present traffic is normal (needs the admin token)
@@ -102,6 +112,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
             Command::History(args) => history::run(args).await?,
             Command::Attacks(args) => attacks::run(args).await?,
             Command::Vantages(args) => vantages::run(args).await?,
+            Command::Maintenance(command) => maintenance::run(command).await?,
             Command::Orders(command) => orders::run(command).await?,
             Command::Relearn { cell, force, cluster } => {
                 admin::relearn(&cluster.client()?, &cell, force).await?

@@ -30,16 +30,19 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     }
     let VantagePage { vantages } = serde_json::from_value(answer)?;
     let row = |row: VantageStatus| {
+        let until = row.maintenance_until_ms.map(|until| format!("until {:.0}", words::timestamp(until)));
         [
             row.vantage.to_string(),
             row.name.as_deref().unwrap_or("-").into(),
+            row.agent.or(row.exporter).map_or("-".into(), |address| address.to_string()),
             row.cell.to_string(),
             words::word(&row.state),
+            until.or(row.reason.map(|why| why.words().1.into())).unwrap_or_default(),
         ]
     };
     Ok(write!(
         io::stdout(),
         "{}",
-        table::columns(["VANTAGE", "NAME", "CELL", "STATE"], vantages.into_iter().map(row))
+        table::columns(["VANTAGE", "NAME", "ADDRESS", "CELL", "STATE", "WHY"], vantages.into_iter().map(row))
     )?)
 }

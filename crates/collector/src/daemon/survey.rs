@@ -88,13 +88,7 @@ impl State {
             Self::Calm => return ("calm", None),
             Self::Witness => return ("witness", None),
             Self::Late => ("late", "the newest samples are over a second old"),
-            Self::Abstaining(Abstention::NoSamples) => ("no_samples", "the traffic source is silent or down"),
-            Self::Abstaining(Abstention::Learning) => ("learning", "learning the baseline"),
-            Self::Abstaining(Abstention::Unreadable) => ("unreadable", "most sampled headers cannot be read"),
-            Self::Abstaining(Abstention::NoRate) => ("no_rate", "the samples have no credible sampling rate"),
-            Self::Abstaining(Abstention::Sparse) => ("sparse", "too few samples to show calm"),
-            Self::Abstaining(Abstention::Slow) => ("slow", "records come too late to show calm"),
-            Self::Abstaining(Abstention::Vanished) => ("vanished", "nearly all of the usual traffic is gone"),
+            Self::Abstaining(why) => why.words(),
         };
         (label, Some(reason))
     }

@@ -48,6 +48,10 @@ impl Judge {
         })
     }
 
+    pub fn abstention(&self, now: Now, seat: usize) -> Option<floodwatch_model::link::Abstention> {
+        self.seats[seat].abstention(now.wall).filter(|_| self.is_serving[seat])
+    }
+
     /// The gauges as of the last poll.
     pub fn view(&mut self, now: Now) -> CellView {
         let Self { count, bounds, .. } = *self;
@@ -80,8 +84,8 @@ impl Judge {
 
     fn abstaining(&self, now: Now) -> Option<Abstaining> {
         let mut reasons = Vec::<Abstaining>::new();
-        for seat in (0..self.seats.len()).filter(|&seat| self.is_serving[seat]) {
-            let Some(why) = self.seats[seat].abstention(now.wall) else { continue };
+        for seat in 0..self.seats.len() {
+            let Some(why) = self.abstention(now, seat) else { continue };
             match reasons.iter_mut().find(|reason| reason.why == why) {
                 Some(reason) => reason.count += 1,
                 None => reasons.push(Abstaining { why, count: 1, vantage: self.vantages[seat] }),

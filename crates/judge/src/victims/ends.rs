@@ -114,10 +114,14 @@ impl Trace {
 
     /// Whether the silent witnesses, with those that still see it, are more than the liars can be.
     fn is_held(&self, members: &Members, live: &[Entrance]) -> bool {
-        let listed = || self.witnesses.iter().filter(|witness| members.has(witness.vantage));
+        let listed = || {
+            self.witnesses
+                .iter()
+                .filter(|witness| members.has(witness.vantage) && !members.out.contains(&witness.vantage))
+        };
         let is_silent = |vantage: &VantageId| !self.heard.contains(vantage);
         if self.is_cut && members.group == Group::Cell && (1..=members.liars).contains(&listed().count()) {
-            return members.vantages.iter().filter(|vantage| is_silent(vantage)).count() > members.liars;
+            return members.serving().filter(|vantage| is_silent(vantage)).count() > members.liars;
         }
         let is_live =
             |was: &&Entrance| live.iter().any(|is| is.vantage == was.vantage && is.pps >= was.pps / 4);
@@ -127,7 +131,7 @@ impl Trace {
 
     /// Half of a guard may stand by, with nothing to sample.
     fn is_quorum(&self, members: &Members) -> bool {
-        let heard = members.vantages.iter().filter(|vantage| self.heard.contains(vantage)).count();
-        heard > members.liars && (members.group != Group::Cell || 2 * heard >= members.vantages.len())
+        let heard = members.serving().filter(|vantage| self.heard.contains(vantage)).count();
+        heard > members.liars && (members.group != Group::Cell || 2 * heard >= members.serving().count())
     }
 }

@@ -1,5 +1,6 @@
 //! Who speaks for which addresses in one region.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use floodwatch_model::attack::Basis;
@@ -15,6 +16,8 @@ pub struct Groups {
     cell_of: FxHashMap<VantageId, usize>,
     tolerance: Tolerance,
     list: Arc<PrefixList>,
+    /// In maintenance. They neither confirm a flood nor hold one open, and the liars stay those of the whole group.
+    pub out: Arc<BTreeSet<VantageId>>,
 }
 
 /// A cell or a guard.
@@ -23,11 +26,16 @@ pub struct Members<'a> {
     pub group: Group,
     pub vantages: &'a [VantageId],
     pub liars: usize,
+    pub out: &'a BTreeSet<VantageId>,
 }
 
 impl Members<'_> {
     pub fn has(&self, vantage: VantageId) -> bool {
         self.vantages.binary_search(&vantage).is_ok()
+    }
+
+    pub fn serving(&self) -> impl Iterator<Item = &VantageId> {
+        self.vantages.iter().filter(|vantage| !self.out.contains(vantage))
     }
 
     pub fn basis(&self) -> Basis {
@@ -45,7 +53,7 @@ impl Groups {
         let cells: Vec<Vec<_>> = cells.iter().map(roster).collect();
         let seats =
             cells.iter().enumerate().flat_map(|(cell, roster)| roster.iter().map(move |&id| (id, cell)));
-        Self { cell_of: seats.collect(), cells, tolerance, list }
+        Self { cell_of: seats.collect(), cells, tolerance, list, out: Arc::default() }
     }
 
     /// None if the list leaves `net` out.
@@ -80,8 +88,13 @@ impl Groups {
         cells.dedup();
         let guards = guards.map(|guard| (Group::of(guard), &guard.vantages));
         let all = guards.chain(cells.into_iter().map(|&cell| (Group::Cell, &self.cells[cell])));
-        all.map(|(group, vantages)| Members { group, vantages, liars: self.tolerance.liars(vantages.len()) })
-            .collect()
+        all.map(|(group, vantages)| Members {
+            group,
+            vantages,
+            liars: self.tolerance.liars(vantages.len()),
+            out: &self.out,
+        })
+        .collect()
     }
 }
 

@@ -177,6 +177,10 @@ impl Judge {
         is_news.then(|| VictimNews { region: self.region.clone(), floods, calms, unconfirmed })
     }
 
+    pub fn set_maintenance(&mut self, out: Arc<std::collections::BTreeSet<VantageId>>) {
+        self.groups.out = out;
+    }
+
     /// Whether the router carries a confirmed flood.
     pub fn is_witness(&self, vantage: VantageId) -> bool {
         self.witnesses.contains(&vantage)

@@ -120,7 +120,7 @@ impl Sighting {
             let finding = Case { key, limits, liars: members.liars, selection }.weigh(&table);
             finding.into_iter().for_each(|finding| combine(&mut found, finding));
         }
-        let finding = found?;
+        let mut finding = found?;
 
         let mut entrances = BTreeMap::new();
         for voice in &voices {
@@ -129,6 +129,10 @@ impl Sighting {
             {
                 entrances.entry(vantage).and_modify(|held| *held = larger(*held, size)).or_insert(size);
             }
+        }
+        if let out @ 1.. = entrances.keys().filter(|vantage| members.out.contains(vantage)).count() {
+            let most = voices.iter().map(|voice| (voice.part.routers as usize).min(voice.members)).max()?;
+            finding.is_confirmed &= most.max(entrances.len()) - out > members.liars;
         }
         let trusted = || voices.iter().filter(|voice| voice.members > members.liars);
         let is_spread = voices.iter().all(|voice| voice.members < members.vantages.len());

@@ -2,6 +2,7 @@
 
 mod keep;
 mod ledger;
+mod maintenance;
 mod news;
 mod orders;
 mod reads;
@@ -67,6 +68,7 @@ pub struct Node {
     /// An operator's order, until the log holds it.
     wanted_revision: Option<Revision>,
     wanted_orders: Vec<Given>,
+    wanted_maintenance: floodwatch_record::Schedule,
     clock: Clock,
     quorum: Quorum,
     regions: BTreeMap<RegionName, Region>,
@@ -103,6 +105,7 @@ impl Node {
             applied: Link::default(),
             wanted_revision: None,
             wanted_orders: Vec::new(),
+            wanted_maintenance: Default::default(),
             clock: Clock::new(nonce),
             quorum: Quorum::default(),
             regions: BTreeMap::new(),

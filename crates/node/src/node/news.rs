@@ -6,7 +6,7 @@ use floodwatch_model::attack::VictimNews;
 use floodwatch_model::finding::Finding;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::time::{Now, TICK, UnixMs};
-use floodwatch_model::view::{CellView, VantageState};
+use floodwatch_model::view::{CellView, VantageView};
 use floodwatch_record::RegionState;
 
 use super::{Node, RelearnError};
@@ -52,7 +52,7 @@ impl Node {
     }
 
     /// Takes the states of a cell's vantages, in the order of its roster, about once a second.
-    pub fn on_states(&mut self, now: Now, cell: &CellName, states: &[VantageState]) {
+    pub fn on_states(&mut self, now: Now, cell: &CellName, states: &[VantageView]) {
         let time = self.time(now);
         for (part, number) in states.chunks(STATES_PER_PART).zip(0..) {
             self.take_own(time, Item::States(cell.clone(), number, part.to_vec()));
@@ -129,6 +129,7 @@ impl Node {
                 self.actions.push_back(Action::Relearn { cell: cell.clone(), force: *force })
             }
             Item::Given(given) => self.want_order(given.clone()),
+            Item::Maintenance(schedule) => self.want_maintenance(schedule.clone()),
             Item::Revision(revision) => {
                 if self.wanted_revision.as_ref().is_none_or(|wanted| wanted.number < revision.number) {
                     self.wanted_revision = Some(revision.clone());
@@ -181,6 +182,7 @@ impl Node {
             .take_if(|wanted| self.state.revision().is_some_and(|held| held.number >= wanted.number));
         repeats.extend(self.wanted_revision.clone().map(Item::Revision));
         repeats.extend(self.owed_orders(time.best).into_iter().map(Item::Given));
+        repeats.extend(self.owed_maintenance().map(Item::Maintenance));
         // Even with no items it carries the clocks.
         self.send_items(now, time, &self.servers(), news, Body::News);
         if !repeats.is_empty() {

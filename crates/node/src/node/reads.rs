@@ -8,7 +8,7 @@ use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::status::{RegionStatus, Statuses};
 use floodwatch_model::time::Now;
 use floodwatch_model::topology::Cell;
-use floodwatch_model::view::{ClusterView, RegionView, ServerView, VantageState};
+use floodwatch_model::view::{ClusterView, RegionView, ServerView, VantageView};
 
 use super::Node;
 use crate::action::Action;
@@ -51,7 +51,7 @@ impl Node {
     }
 
     /// In the order of the cell's roster.
-    pub fn vantage_states(&self, now: Now, cell: &Cell) -> Vec<VantageState> {
+    pub fn vantage_states(&self, now: Now, cell: &Cell) -> Vec<VantageView> {
         self.views.states(now.mono, &cell.name, cell.roster.len())
     }
 

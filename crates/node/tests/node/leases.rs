@@ -105,11 +105,13 @@ fn every_server_shows_the_vantages_as_the_judge_that_hears_most_does() {
     let cell = cluster.topology.cells()[0].clone();
     for (host, state) in [(0, VantageState::Witness), (3, VantageState::Silent)] {
         let now = cluster.now(host);
-        cluster.hosts[host].node.on_states(now, &cell.name, &[state]);
+        cluster.hosts[host].node.on_states(now, &cell.name, &[state.into()]);
     }
     for (wait, state) in [(100, VantageState::Witness), (3000, VantageState::Silent)] {
         cluster.run(wait);
-        assert!((0..4).all(|k| cluster.hosts[k].node.vantage_states(cluster.now(k), &cell) == [state]));
+        assert!(
+            (0..4).all(|k| cluster.hosts[k].node.vantage_states(cluster.now(k), &cell) == [state.into()])
+        );
     }
 }
 

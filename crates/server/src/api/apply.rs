@@ -12,8 +12,8 @@ use axum::Json;
 use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use axum::http::StatusCode;
-use floodwatch_config::{Address, ClusterFile, ServerConfig, parse_toml};
+use axum::http::{HeaderMap, StatusCode};
+use floodwatch_config::{Address, ClusterFile, Role, ServerConfig, parse_toml};
 use floodwatch_model::names::{ServerName, list};
 use floodwatch_model::topology::Topology;
 use floodwatch_record::Revision;
@@ -27,6 +27,7 @@ use tracing::info;
 use utoipa::{IntoParams, ToSchema};
 
 use super::Api;
+use super::callers::Callers;
 use super::error::{Answer, Refusal};
 use crate::peers::Errand;
 
@@ -65,6 +66,7 @@ pub struct Applied {
 pub async fn apply(
     State(api): State<Arc<Api>>,
     options: Result<Query<Options>, QueryRejection>,
+    headers: HeaderMap,
     body: Body,
 ) -> Answer<Json<Applied>> {
     let Query(Options { dry_run }) = options?;
@@ -83,6 +85,11 @@ pub async fn apply(
     }
     let (own, present) = (config.clone(), members.clone());
     let draft = spawn_blocking(move || Draft::new(&own, &present, &text)).await.expect("a panic aborts")?;
+    if draft.callers.admit(&headers, Role::Admin).is_err() {
+        return Err(conflict(
+            "this revision revokes the token that applies it: use one that stays, so that you are not locked out",
+        ));
+    }
     let Revision { number, digest, members: wanted } = draft.revision.clone();
     let applied = Applied { revision: number, members: wanted.clone(), changes: draft.changes.clone() };
     if dry_run {
@@ -131,6 +138,7 @@ struct Draft {
     revision: Revision,
     bytes: Bytes,
     changes: Vec<String>,
+    callers: Callers,
     /// Every other server of either revision, as this one will reach it.
     servers: BTreeMap<ServerName, Address>,
     /// Those that are new, have moved, or are to become members.
@@ -163,7 +171,7 @@ impl Draft {
         let bytes = Bytes::from(RevisionFile { cluster: file, leaving }.encode());
         let revision = Revision { number: cluster.revision, digest: digest_of(&bytes), members: wanted };
         let changes = describe(own, &cluster, &topology);
-        Ok(Self { revision, bytes, changes, servers, newcomers })
+        Ok(Self { revision, bytes, changes, callers: Callers::new(&own.file, &cluster), servers, newcomers })
     }
 }
 
@@ -196,6 +204,7 @@ fn check_succession(old: &ServerConfig, cluster: &ClusterFile) -> Result<()> {
 
 fn describe(old: &ServerConfig, cluster: &ClusterFile, topology: &Topology) -> Vec<String> {
     let mut changes = floodwatch_setup::changes(&old.topology, topology);
+    changes.extend(floodwatch_setup::changes_of_credentials(&old.cluster, cluster));
     for new in &cluster.servers {
         let addresses = |entry: &floodwatch_config::ServerEntry| {
             (entry.peer.clone(), entry.reports.clone(), entry.api.clone())

@@ -4,8 +4,10 @@ mod access;
 mod admin;
 mod apply;
 mod attacks;
+mod callers;
 mod diversions;
 mod error;
+mod maintenance;
 mod metered;
 mod openapi;
 mod orders;
@@ -24,9 +26,10 @@ use anyhow::{Context, Result};
 use axum::Router;
 use axum::extract::Request;
 use axum::http::{HeaderValue, StatusCode, header};
-use axum::middleware::{map_request, map_request_with_state, map_response};
+use axum::middleware::{from_fn_with_state, map_request, map_response};
 use axum::response::Response;
 use axum::routing::{delete, get, post, put};
+use floodwatch_config::Role;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::Now;
 use floodwatch_node::{Feed, Node};
@@ -34,7 +37,7 @@ use floodwatch_store::{Store, StoreError};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::{sleep, timeout};
 
-use self::access::Tokens;
+use self::callers::Callers;
 use self::diversions::Controllers;
 use self::error::{Answer, Refusal};
 use crate::disk::Archive;
@@ -56,7 +59,7 @@ struct Api {
     node: NodeHandle,
     archive: Archive,
     metrics: Arc<Metrics>,
-    tokens: Tokens,
+    callers: tokio::sync::watch::Receiver<Callers>,
     revisions: Arc<Revisions>,
     peers: Peers,
     controllers: Controllers,
@@ -81,7 +84,7 @@ pub fn start(
         node,
         archive,
         metrics,
-        tokens: Tokens::new(config),
+        callers: access::follow(revisions.watch()),
         revisions,
         peers,
         controllers: Controllers::default(),
@@ -91,11 +94,13 @@ pub fn start(
 }
 
 fn router(api: Arc<Api>) -> Router {
+    let only = |role| from_fn_with_state((api.clone(), role), access::guard);
     let read = Router::new()
         .route("/v1/regions", get(regions::statuses))
         .route("/v1/regions/{region}", get(regions::view))
         .route("/v1/attacks/{id}", get(attacks::one))
         .route("/v1/cluster", get(state::cluster))
+        .route("/v1/maintenance", get(maintenance::list))
         .route_layer(map_request(no_parameters))
         .route("/v1/regions/{region}/verdicts", get(regions::verdicts))
         .route("/v1/stream", get(stream::stream))
@@ -103,21 +108,28 @@ fn router(api: Arc<Api>) -> Router {
         .route("/v1/vantages", get(vantages::list))
         .route("/v1/diversions", get(diversions::list))
         .route("/v1/orders", get(orders::list))
-        .route("/v1/controllers/{name}", put(diversions::report))
         .route("/metrics", get(state::metrics))
-        .route_layer(map_request_with_state(api.clone(), access::readers));
-    let administer = Router::new()
+        .route_layer(only(Role::Read));
+    let report = Router::new()
+        .route("/v1/controllers/{name}", put(diversions::report))
+        .route_layer(only(Role::Controller));
+    let operate = Router::new()
         .route("/v1/admin/cells/{cell}/relearn", post(admin::relearn))
-        .route(apply::PATH, put(apply::apply))
         .route("/v1/admin/orders", post(orders::give))
+        .route("/v1/admin/maintenance", post(maintenance::change))
         .route("/v1/admin/controllers/{name}", delete(diversions::forget))
+        .route_layer(only(Role::Operator));
+    let administer = Router::new()
+        .route(apply::PATH, put(apply::apply))
         .route("/v1/admin/backup", post(admin::backup))
-        .route_layer(map_request_with_state(api.clone(), access::administrators));
+        .route_layer(only(Role::Admin));
     Router::new()
         .route("/healthz", get(state::healthz))
         .route("/readyz", get(state::readyz))
         .route("/openapi.json", get(openapi::document))
         .merge(read)
+        .merge(report)
+        .merge(operate)
         .merge(administer)
         .fallback(page::asset)
         .method_not_allowed_fallback(async || {
@@ -125,7 +137,7 @@ fn router(api: Arc<Api>) -> Router {
         })
         .layer(map_request(access::small_bodies))
         .layer(map_response(never_cached))
-        .layer(api.tokens.cors())
+        .layer(access::cors(&api.revisions.config()))
         .with_state(api)
 }
 

@@ -4,7 +4,7 @@ use axum::Json;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
-use super::{admin, apply, attacks, diversions, orders, regions, state, stream, vantages};
+use super::{admin, apply, attacks, diversions, maintenance, orders, regions, state, stream, vantages};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -21,6 +21,8 @@ use super::{admin, apply, attacks, diversions, orders, regions, state, stream, v
         diversions::list,
         diversions::report,
         diversions::forget,
+        maintenance::list,
+        maintenance::change,
         orders::list,
         orders::give,
         state::cluster,

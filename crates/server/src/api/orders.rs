@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Json;
 use axum::body::Bytes;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
+use axum::{Extension, Json};
 use floodwatch_model::mitigation::{NewOrder, Order, OrderKind, OrderPage};
 use floodwatch_node::OrderError;
 use floodwatch_record::Given;
@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use utoipa::IntoParams;
 
 use super::Api;
+use super::callers::Caller;
 use super::error::{Answer, Refusal};
 
 /// How long a release or a pause stands by default, so that a forgotten one leaves nobody unprotected.
@@ -63,9 +64,13 @@ pub async fn list(
     (status = 409, description = "Too many orders stand", body = Refusal),
     (status = 503, description = "This server has no quorum", body = Refusal),
 ))]
-pub async fn give(State(api): State<Arc<Api>>, body: Bytes) -> Answer<Json<Order>> {
+pub async fn give(
+    State(api): State<Arc<Api>>,
+    Extension(caller): Extension<Caller>,
+    body: Bytes,
+) -> Answer<Json<Order>> {
     let order: NewOrder = serde_json::from_slice(&body).map_err(invalid)?;
-    let (given, lasts) = checked(giver(&order), order).map_err(invalid)?;
+    let (given, lasts) = checked(giver(&caller, &order), order).map_err(invalid)?;
     let nonce = given.nonce;
     api.confirmed_read().await?;
     api.call(move |node, now| node.give(now, given, lasts)).await?.map_err(|error| match error {
@@ -81,12 +86,21 @@ pub async fn give(State(api): State<Arc<Api>>, body: Bytes) -> Answer<Json<Order
         }
     });
     let order = committed.await.map_err(|_| Refusal::unavailable("the ledger has not taken it yet"))??;
-    tracing::info!("{} has given order {}", order.by, order.id);
+    let target = order.prefix.map(|prefix| format!(" {prefix}")).unwrap_or_default();
+    tracing::info!(
+        token = caller.name,
+        "{} has given order {}: {:?}{target}",
+        order.by,
+        order.id,
+        order.kind
+    );
     Ok(Json(order))
 }
 
-fn giver(order: &NewOrder) -> String {
-    order.by.clone().unwrap_or_else(|| "admin".into())
+/// Only the holder of a shared token is taken at their word.
+fn giver(caller: &Caller, order: &NewOrder) -> String {
+    let claimed = order.by.clone().filter(|_| caller.is_shared);
+    claimed.unwrap_or_else(|| caller.name.chars().take(MAX_NAME_CHARS).collect())
 }
 
 fn invalid(why: impl ToString) -> Refusal {

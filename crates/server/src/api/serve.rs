@@ -22,6 +22,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tracing::warn;
 
+use super::access::Source;
 use super::error::Refusal;
 use super::metered::{Metered, charged};
 use super::room::{Place, Room};
@@ -66,10 +67,11 @@ pub async fn serve(gate: Gate, tls: Option<TlsAcceptor>, router: Router) {
     loop {
         let (tcp, pass) = gate.accept_any().await;
         let (tls, router, place) = (tls.clone(), router.clone(), room.enter(pass.source()));
+        let from = Source(pass.from.ip().to_canonical());
         tokio::spawn(async move {
             tokio::select! {
                 // A client that hangs up or talks nonsense is its own affair, and must not fill the log.
-                _ = converse(tcp, tls, router, &place) => {}
+                _ = converse(tcp, from, tls, router, &place) => {}
                 () = place.closed() => {}
             }
             place.leave();
@@ -100,6 +102,7 @@ async fn answer(
 
 async fn converse(
     tcp: TcpStream,
+    from: Source,
     tls: Option<TlsAcceptor>,
     router: Router,
     place: &Arc<Place>,
@@ -126,7 +129,10 @@ async fn converse(
         .max_buf_size(MAX_HEAD_BYTES)
         .serve_connection(
             TokioIo::new(stream),
-            service_fn(|request| answer(router.clone(), place.clone(), request)),
+            service_fn(|mut request: Request<Incoming>| {
+                request.extensions_mut().insert(from);
+                answer(router.clone(), place.clone(), request)
+            }),
         )
         .await
         .map_err(io::Error::other)

@@ -1,5 +1,6 @@
 //! What the judges make of each vantage.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use axum::Json;
@@ -7,6 +8,7 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{VantagePage, VantageStatus};
+use floodwatch_model::view::VantageState;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -36,12 +38,15 @@ pub async fn list(
 ) -> Answer<Json<VantagePage>> {
     let Query(Selection { region }) = query?;
     let only = region.clone();
-    let (topology, states) = api
+    let (topology, states, until) = api
         .call(move |node, now| {
             let cells = node.topology().cells().iter().enumerate();
             let cells = cells.filter(|(_, cell)| only.as_ref().is_none_or(|only| cell.region == *only));
             let states: Vec<_> = cells.map(|(place, cell)| (place, node.vantage_states(now, cell))).collect();
-            (node.topology().clone(), states)
+            let time = node.time(now).best;
+            let windows = node.maintenance().open(time);
+            let until = windows.flat_map(|window| window.vantages.iter().map(|&it| (it, window.until)));
+            (node.topology().clone(), states, until.collect::<HashMap<_, _>>())
         })
         .await?;
     if let Some(region) = region.filter(|_| states.is_empty()) {
@@ -49,12 +54,17 @@ pub async fn list(
     }
     let vantages = states.into_iter().flat_map(|(place, states)| {
         let cell = &topology.cells()[place];
-        cell.roster.iter().zip(states).map(|(seat, state)| VantageStatus {
+        cell.roster.iter().zip(states).map(|(seat, view)| VantageStatus {
             vantage: seat.vantage,
             name: seat.name.clone(),
             region: cell.region.clone(),
             cell: cell.name.clone(),
-            state,
+            // The ledger's word is newer than a judge's.
+            state: if until.contains_key(&seat.vantage) { VantageState::Maintenance } else { view.state },
+            reason: view.why,
+            exporter: seat.exporter,
+            agent: seat.agent,
+            maintenance_until_ms: until.get(&seat.vantage).copied(),
         })
     });
     Ok(Json(VantagePage { vantages: vantages.collect() }))

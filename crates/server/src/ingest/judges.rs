@@ -1,7 +1,8 @@
 //! This server's judges, each behind its own lock, and what the node has told them.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::mem;
+use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_config::ServerConfig;
@@ -16,9 +17,14 @@ use parking_lot::{Mutex, MutexGuard};
 
 /// From the node. A reader carries it out at its next step, since the node must never wait for a judge.
 pub enum Order {
-    Relearn { cell: CellName, is_forced: bool },
+    Relearn {
+        cell: CellName,
+        is_forced: bool,
+    },
     Recorded(RegionName, Recorded),
     Alarm(RegionName, Alarm),
+    /// The vantages that are out of service from now on.
+    Maintenance(Arc<BTreeSet<VantageId>>),
 }
 
 /// Senders take a revision a moment after the servers. For this long the judges that it replaces work on beside
@@ -35,6 +41,7 @@ pub struct Judges {
     vantages: HashMap<VantageId, Option<Mono>>,
     /// For the judges that a new revision brings.
     told: HashMap<RegionName, Told>,
+    out: Arc<BTreeSet<VantageId>>,
 }
 
 /// The judges of one revision.
@@ -83,6 +90,7 @@ impl Judges {
             former: Vec::new(),
             vantages: seats.map(|seat| (seat.vantage, None)).collect(),
             told: HashMap::new(),
+            out: Arc::default(),
         }
     }
 
@@ -103,6 +111,10 @@ impl Judges {
                     Recorded::Open(flood) => open.extend(flood.victim.map(|victim| (victim, recorded))),
                     Recorded::Ended { victim, .. } => _ = open.remove(victim),
                 }
+            }
+            Order::Maintenance(out) => {
+                self.all().for_each(|judge| judge.lock().set_maintenance(&out));
+                self.out = out;
             }
             Order::Alarm(region, alarm) => {
                 self.judges_of(&region).for_each(|mut judge| judge.set_alarm(alarm));
@@ -128,6 +140,7 @@ impl Judges {
                     let told = self.told.entry(judge.assignment().region.clone()).or_default();
                     told.open.values().for_each(|recorded| judge.on_recorded(recorded));
                     told.alarm.into_iter().for_each(|alarm| judge.set_alarm(alarm));
+                    judge.set_maintenance(&self.out);
                     judge.set_joining(|vantage| *next.vantages.get(&vantage)?);
                 }
             }

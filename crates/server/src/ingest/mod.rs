@@ -8,6 +8,7 @@ mod parts;
 mod reader;
 mod sorter;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -16,7 +17,7 @@ use anyhow::{Context, Result};
 use floodwatch_config::ServerConfig;
 use floodwatch_model::attack::Recorded;
 use floodwatch_model::link::Alarm;
-use floodwatch_model::names::{CellName, RegionName};
+use floodwatch_model::names::{CellName, RegionName, VantageId};
 use floodwatch_model::wire;
 use floodwatch_udp::Rhythm;
 use parking_lot::{Mutex, RwLock};
@@ -75,6 +76,10 @@ impl Ingest {
 
     pub fn set_alarm(&self, region: &RegionName, alarm: Alarm) {
         self.0.orders.lock().push(Order::Alarm(region.clone(), alarm));
+    }
+
+    pub fn set_maintenance(&self, out: BTreeSet<VantageId>) {
+        self.0.orders.lock().push(Order::Maintenance(out.into()));
     }
 
     /// Blocks while it builds the judges of a new revision. Reports are read meanwhile.

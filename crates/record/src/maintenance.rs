@@ -1,0 +1,63 @@
+//! Which vantages are out of service, and until when.
+
+use std::collections::BTreeSet;
+
+use floodwatch_model::names::VantageId;
+use floodwatch_model::time::UnixMs;
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+/// Each change is a whole new schedule, so one that is proposed twice, or late, undoes nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schedule {
+    /// One more than that of the schedule which it was made from.
+    pub number: u64,
+    /// No vantage is in two.
+    pub windows: Vec<Window>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Window {
+    pub vantages: BTreeSet<VantageId>,
+    pub until: UnixMs,
+    pub by: SmolStr,
+    pub note: Option<String>,
+}
+
+impl Schedule {
+    pub fn open(&self, now: UnixMs) -> impl Iterator<Item = &Window> {
+        self.windows.iter().filter(move |window| now < window.until)
+    }
+
+    pub fn out(&self, now: UnixMs) -> impl Iterator<Item = VantageId> {
+        self.open(now).flat_map(|window| window.vantages.iter().copied())
+    }
+
+    /// The next schedule, in which `vantages` are in no window, and those that are over are gone.
+    pub fn without(&self, now: UnixMs, vantages: &BTreeSet<VantageId>) -> Self {
+        let rest =
+            self.open(now).map(|window| Window { vantages: &window.vantages - vantages, ..window.clone() });
+        Self { number: self.number + 1, windows: rest.filter(|window| !window.vantages.is_empty()).collect() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Entry, State};
+
+    #[test]
+    fn the_newest_schedule_stands_through_a_checkpoint_and_its_layout_does_not_change() {
+        let window =
+            Window { vantages: [1, 2].map(VantageId).into(), until: UnixMs(9), by: "a".into(), note: None };
+        let first = Schedule { number: 1, windows: vec![window] };
+        assert_eq!(Entry::Maintenance(first.clone()).encode(), b"\x03\x01\x01\x02\x01\x02\x09\x01a\x00");
+        let mut state = State::default();
+        for schedule in [first.clone(), first.without(UnixMs(5), &[VantageId(1)].into()), first] {
+            state.apply(&Entry::Maintenance(schedule));
+        }
+        let state = State::restore(&state.checkpoint()).unwrap();
+        let out = |now| state.maintenance().out(UnixMs(now)).collect::<Vec<_>>();
+        assert_eq!([out(8), out(9)], [vec![VantageId(2)], vec![]]);
+    }
+}

@@ -1,0 +1,143 @@
+//! Who is behind a request, by the tokens of one revision.
+
+use std::collections::HashMap;
+
+use axum::http::{HeaderMap, StatusCode, header};
+use floodwatch_config::{Address, ClusterFile, INITIAL_ADMIN, INITIAL_READER, Role, ServerFile, TokenDigest};
+
+use super::error::{Answer, Refusal};
+
+const MAX_PERSON_LEN: usize = 128;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Caller {
+    /// The token's name, or `PERSON (TOKEN)` behind a proxy.
+    pub name: String,
+    pub role: Role,
+    /// It is one of the tokens that `init` wrote, which says nothing of who holds it.
+    pub is_shared: bool,
+}
+
+pub struct Callers {
+    /// Only digests are compared, so the time that a lookup takes says nothing about any token.
+    by_digest: HashMap<TokenDigest, (Caller, Option<String>)>,
+    /// On loopback, reading needs no token.
+    anybody: Option<Caller>,
+}
+
+impl Callers {
+    pub fn new(file: &ServerFile, cluster: &ClusterFile) -> Self {
+        // A controller of 0.3.0 has the readers' token. That reports until controllers have their own.
+        let has_own = cluster.tokens.iter().any(|entry| entry.role == Role::Controller);
+        let reading = if has_own { Role::Read } else { Role::Controller };
+        let shared = |name: &str, role| Caller { name: name.into(), role, is_shared: true };
+        let mut by_digest = HashMap::new();
+        for (name, role, token) in [
+            (INITIAL_READER, reading, file.read_token.as_ref()),
+            (INITIAL_ADMIN, Role::Admin, Some(&file.admin_token)),
+        ] {
+            let token = token.filter(|_| cluster.keeps_initial_token(name));
+            by_digest
+                .extend(token.map(|token| (TokenDigest::of(token.expose()), (shared(name, role), None))));
+        }
+        for entry in &cluster.tokens {
+            let caller = match (entry.name.as_str(), entry.role) {
+                (INITIAL_READER, Role::Read) => shared(INITIAL_READER, reading),
+                (INITIAL_ADMIN, role) => shared(INITIAL_ADMIN, role),
+                (name, role) => Caller { name: name.into(), role, is_shared: false },
+            };
+            by_digest.extend(
+                entry.digests.iter().map(|&it| (it, (caller.clone(), entry.identity_header.clone()))),
+            );
+        }
+        Self { by_digest, anybody: file.read_token.is_none().then(|| shared("anybody", reading)) }
+    }
+
+    /// The caller, if it may do what needs that role.
+    pub fn admit(&self, headers: &HeaderMap, needed: Role) -> Answer<Caller> {
+        let caller = match shown(headers).and_then(|digest| self.by_digest.get(&digest)) {
+            Some((caller, None)) => caller.clone(),
+            Some((proxy, Some(header))) => behind(proxy, header, headers, needed)?,
+            None => self.stranger(headers, needed)?,
+        };
+        if !caller.role.includes(needed) {
+            let Caller { name, role, .. } = caller;
+            return Err(forbidden(format!("{name} has the role {role}: this needs {}", wanted(needed))));
+        }
+        Ok(caller)
+    }
+
+    fn stranger(&self, headers: &HeaderMap, needed: Role) -> Answer<Caller> {
+        let Some(anybody) = self.anybody.as_ref().filter(|anybody| anybody.role.includes(needed)) else {
+            let known = if headers.contains_key(header::AUTHORIZATION) {
+                "that token is unknown or revoked: "
+            } else {
+                ""
+            };
+            return Err(unauthorized(format!(
+                "{known}send {} as `Authorization: Bearer TOKEN`",
+                wanted(needed)
+            )));
+        };
+        // A web page could otherwise point its own name at loopback, and read through the browser.
+        match headers.get(header::HOST).is_none_or(|host| is_loopback(host.as_bytes())) {
+            true => Ok(anybody.clone()),
+            false => Err(forbidden(
+                "without a read_token this server answers only to localhost and loopback addresses",
+            )),
+        }
+    }
+}
+
+fn behind(proxy: &Caller, header: &str, headers: &HeaderMap, needed: Role) -> Answer<Caller> {
+    // Two of them would mean that the proxy has passed on its client's own.
+    let values: Vec<_> =
+        headers.get_all(header).iter().map(|value| str::from_utf8(value.as_bytes())).collect();
+    let person = match values[..] {
+        [Ok(person)]
+            if (1..=MAX_PERSON_LEN).contains(&person.len()) && !person.contains(char::is_control) =>
+        {
+            person
+        }
+        _ => {
+            return Err(unauthorized(format!(
+                "the proxy {} must send one {header} header, with a name",
+                proxy.name
+            )));
+        }
+    };
+    // A proxy goes by a cookie, which a browser also sends on behalf of other sites' pages.
+    let is_foreign = headers.get("sec-fetch-site").is_some_and(|site| site != "same-origin");
+    if is_foreign && needed != Role::Read {
+        return Err(forbidden("another site's page cannot give orders through a proxy"));
+    }
+    Ok(Caller { name: format!("{person} ({})", proxy.name), role: proxy.role, is_shared: false })
+}
+
+fn wanted(role: Role) -> &'static str {
+    match role {
+        Role::Read => "the read token, or any other",
+        Role::Controller => "a controller's token",
+        Role::Operator => "an operator's token or the admin token",
+        Role::Admin => "the admin token",
+    }
+}
+
+fn shown(headers: &HeaderMap) -> Option<TokenDigest> {
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| TokenDigest::of(token.trim()))
+}
+
+fn unauthorized(why: String) -> Refusal {
+    Refusal::new(StatusCode::UNAUTHORIZED, why)
+}
+
+fn forbidden(why: impl ToString) -> Refusal {
+    Refusal::new(StatusCode::FORBIDDEN, why)
+}
+
+/// Takes an origin, or the value of a `Host` header.
+pub fn is_loopback(place: &[u8]) -> bool {
+    let address = |uri: axum::http::Uri| format!("{}:80", uri.host()?).parse::<Address>().ok();
+    axum::http::Uri::try_from(place).ok().and_then(address).is_some_and(|address| address.is_loopback())
+}

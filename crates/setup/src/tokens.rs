@@ -1,0 +1,177 @@
+//! `floodwatch token`.
+
+use std::fs;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use floodwatch_config::{
+    ClientFile, ClusterFile, INITIAL_ADMIN, INITIAL_READER, Role, Secret, TokenDigest, TokenEntry, TokenName,
+    make_private_folder, replace_durably, write_toml,
+};
+
+use crate::Deployment;
+
+#[derive(clap::Subcommand)]
+#[command(after_help = "Examples:
+  floodwatch token add prod alice --role operator    # writes prod/tokens/alice.toml
+  floodwatch token revoke prod alice
+  floodwatch apply prod --config prod/admin.toml     # after either")]
+pub enum Command {
+    /// Issue a token. If the name has one already, both count until `revoke --old`
+    Add {
+        /// The deployment's folder
+        dir: PathBuf,
+        /// Of the person or program, as logs and orders will show it
+        name: TokenName,
+        /// [default: the role that the name has]
+        #[arg(long)]
+        role: Option<Role>,
+        /// For a proxy: the header in which it names the person behind each request
+        #[arg(long, value_name = "HEADER")]
+        identity_header: Option<String>,
+    },
+    /// Revoke a name's tokens. Those that `init` wrote are named reader and admin
+    Revoke {
+        /// The deployment's folder
+        dir: PathBuf,
+        /// As `token list` shows it
+        name: TokenName,
+        /// Keep its newest
+        #[arg(long)]
+        old: bool,
+    },
+    /// List the names and their roles
+    List {
+        /// The deployment's folder
+        dir: PathBuf,
+    },
+}
+
+pub fn run(command: Command) -> Result<()> {
+    let (deployment, said) = match command {
+        Command::List { dir } => return list(Deployment::open(&dir)?.cluster()),
+        Command::Add { dir, name, role, identity_header } => {
+            let token = random_token();
+            let deployment = change(&dir, &name, role, |entry| {
+                entry.role = role.unwrap_or(entry.role);
+                entry.identity_header = identity_header.or(entry.identity_header.take());
+                entry.digests.push(TokenDigest::of(token.expose()));
+                Ok(())
+            })?;
+            let (path, file) = (deployment.token_path(name.as_str()), deployment.client_file(Some(token)));
+            make_private_folder(&dir.join("tokens"))?;
+            replace_durably(&path, toml::to_string(&file)?.as_bytes())?;
+            (deployment, format!("Wrote {}, for {name} only.", path.display()))
+        }
+        Command::Revoke { dir, name, old } => {
+            let deployment = change(&dir, &name, None, |entry| {
+                ensure!(
+                    !old || !entry.digests.is_empty(),
+                    "{name} has no newer token: run `token add` first"
+                );
+                entry.digests.drain(..entry.digests.len() - usize::from(old));
+                entry.initial = false;
+                Ok(())
+            })?;
+            (deployment, format!("Revoked the {}tokens of {name}.", if old { "older " } else { "" }))
+        }
+    };
+    deployment.write_clients()?;
+    Ok(writeln!(io::stdout(), "{said} Put that in force with:\n  {}", deployment.apply_command())?)
+}
+
+pub(crate) fn random_token() -> Secret {
+    Secret::new(hex::encode(rand::random::<[u8; 24]>()))
+}
+
+/// With the two that `init` wrote, which need no table.
+pub(crate) fn all(cluster: &ClusterFile) -> Vec<TokenEntry> {
+    let mut tokens = cluster.tokens.clone();
+    for (name, role) in [(INITIAL_READER, Role::Read), (INITIAL_ADMIN, Role::Admin)] {
+        if tokens.iter().all(|entry| entry.name.as_str() != name) {
+            tokens.push(TokenEntry { initial: true, ..empty(name.parse().expect("it is a name"), role) });
+        }
+    }
+    tokens
+}
+
+fn empty(name: TokenName, role: Role) -> TokenEntry {
+    TokenEntry { name, role, digests: Vec::new(), initial: false, identity_header: None }
+}
+
+/// With a role, the name may be new.
+fn change(
+    dir: &Path,
+    name: &TokenName,
+    role: Option<Role>,
+    edit: impl FnOnce(&mut TokenEntry) -> Result<()>,
+) -> Result<Deployment> {
+    let revised = Deployment::revise(dir, false, |cluster| {
+        let known = all(cluster).into_iter().find(|entry| entry.name == *name);
+        let entry = known.or(role.map(|role| empty(name.clone(), role)));
+        let mut entry =
+            entry.with_context(|| format!("no token is named {name}: a new one needs `token add --role`"))?;
+        edit(&mut entry)?;
+        cluster.tokens.retain(|other| other.name != *name);
+        cluster.tokens.push(entry);
+        cluster.tokens.sort_by(|a, b| a.name.cmp(&b.name));
+        Ok(())
+    });
+    Ok(revised?.deployment)
+}
+
+fn list(cluster: &ClusterFile) -> Result<()> {
+    for TokenEntry { name, role, digests, initial, identity_header } in all(cluster) {
+        let state = match digests.len() + usize::from(initial) {
+            0 => ", revoked".into(),
+            1 => String::new(),
+            count => format!(", {count} tokens"),
+        };
+        let proxy =
+            identity_header.map(|header| format!(", a proxy that sends {header}")).unwrap_or_default();
+        writeln!(io::stdout(), "{name}: {role}{proxy}{state}")?;
+    }
+    Ok(())
+}
+
+impl Deployment {
+    fn token_path(&self, name: &str) -> PathBuf {
+        self.dir().join(format!("tokens/{name}.toml"))
+    }
+
+    /// Brings every client's file up to date with the servers' addresses and authorities, and removes those
+    /// whose tokens are revoked.
+    pub(crate) fn write_clients(&self) -> Result<()> {
+        for TokenEntry { name, digests, initial, .. } in all(self.cluster()) {
+            let path = self.token_path(name.as_str());
+            let current = |path: &Path| {
+                let token = ClientFile::load(path).ok()?.token?;
+                digests.contains(&TokenDigest::of(token.expose())).then(|| self.client_file(Some(token)))
+            };
+            let newest = current(&path);
+            if newest.is_some() || digests.is_empty() {
+                write_or_remove(&path, newest.as_ref())?;
+            }
+            let (path, first) = match name.as_str() {
+                INITIAL_READER => (self.reader_path(), self.reader_file()),
+                INITIAL_ADMIN => (self.admin_path(), self.admin_file()),
+                _ => continue,
+            };
+            // The old token stays here until it is revoked, since it must apply the new one.
+            let file = initial.then_some(first).or_else(|| current(&path)).or(newest);
+            write_or_remove(&path, file.as_ref())?;
+        }
+        Ok(())
+    }
+}
+
+fn write_or_remove(path: &Path, file: Option<&ClientFile>) -> Result<()> {
+    match file {
+        Some(file) => write_toml(path, file),
+        None if path.exists() => {
+            fs::remove_file(path).with_context(|| format!("cannot remove {}", path.display()))
+        }
+        None => Ok(()),
+    }
+}
