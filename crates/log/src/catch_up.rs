@@ -1,10 +1,12 @@
 //! When to ask whom for the slots after our head. No server keeps many of them before a checkpoint, so one
-//! request at a time is enough.
+//! page at a time is enough.
 
 use floodwatch_model::names::ServerName;
 
 /// The wait for an answer doubles up to this, since a large page may be on its way.
 const MAX_WAIT_TICKS: u32 = 16;
+/// These take 0.7 s.
+const PATIENT_TRIES: u32 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Request {
@@ -30,19 +32,32 @@ impl CatchUp {
         }
     }
 
+    pub fn has_asked_long(&self) -> bool {
+        self.request.is_some_and(|request| request.tries >= PATIENT_TRIES)
+    }
+
     pub fn is_stuck(&self, head: u64) -> bool {
         self.stuck == Some(head)
     }
 
-    /// `sources` are ahead of `head`, with the likeliest first.
-    pub fn take_source(&mut self, head: u64, sources: &[&ServerName]) -> Option<ServerName> {
-        self.request.take_if(|request| sources.is_empty() || request.after != head);
-        if sources.is_empty() || self.request.is_some_and(|request| request.ticks_to_wait > 0) {
-            return None;
+    /// Both lists are ahead of `head`, with the likeliest first. Only voters give out a checkpoint, but they may be
+    /// out of reach, so each try after the first asks one of either.
+    pub fn take_sources(
+        &mut self,
+        head: u64,
+        voters: &[&ServerName],
+        others: &[&ServerName],
+    ) -> Vec<ServerName> {
+        let is_level = voters.is_empty() && others.is_empty();
+        self.request.take_if(|request| is_level || request.after != head);
+        if is_level || self.request.is_some_and(|request| request.ticks_to_wait > 0) {
+            return Vec::new();
         }
         let tries = self.request.map_or(0, |request| request.tries.wrapping_add(1));
         let ticks_to_wait = MAX_WAIT_TICKS.min(1 << (tries / 2).min(8));
         self.request = Some(Request { after: head, tries, ticks_to_wait });
-        Some(sources[tries as usize % sources.len()].clone())
+        let in_turn =
+            [voters, others].into_iter().filter_map(|list| list.get(tries as usize % list.len().max(1)));
+        in_turn.take(if tries == 0 { 1 } else { 2 }).map(|&source| source.clone()).collect()
     }
 }

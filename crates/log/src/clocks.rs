@@ -121,10 +121,12 @@ impl Clocks {
     pub fn check_ours(&mut self, from: &ServerName, stamp: &Stamp, now: Mono) -> Option<u64> {
         let echo = self.echoes.entry(from.clone()).or_default();
         *echo = (stamp.start, if echo.0 == stamp.start { echo.1.max(stamp.clock) } else { stamp.clock });
-        let figure = stamp.figures.iter().find(|figure| figure.start == self.start)?;
-        let short = figure.at_least.checked_sub(self.ours(now)).filter(|short| *short > SLACK)?;
+        // Only members have figures. The echo tells a learner, whose reads would otherwise count old answers.
+        let figure = stamp.figures.iter().find(|it| it.start == self.start).map(|it| it.at_least);
+        let at_least = figure.max(stamp.echo.filter(|echo| echo.0 == self.start).map(|echo| echo.1))?;
+        let short = at_least.checked_sub(self.ours(now)).filter(|short| *short > SLACK)?;
         self.leaps = self.leaps.saturating_add(short).saturating_add(LEAP);
-        Some(figure.at_least)
+        Some(at_least)
     }
 
     /// Takes in the sender's figures for others. Gives those members whose clocks are much further on than they

@@ -426,3 +426,46 @@ fn every_message_of_a_commit_fits_a_datagram() {
         assert!(cluster.traffic.unwrap().largest <= 1100, "{:?}", cluster.traffic);
     }
 }
+
+#[test]
+fn a_wiped_member_beside_many_learners_has_a_checkpoint_soon_after_a_cut() {
+    for phase in 0..8 {
+        let mut cluster = ready(with_checkpoints(3, 4));
+        commit(&mut cluster, 0, 12);
+        // It hears who is ahead, and its requests are lost.
+        cluster.open_only(lan(), |from, _| from != 2);
+        wipe(&mut cluster, 2);
+        cluster.run_for(3 * SECOND + 800 * MS * phase);
+        cut_off(&mut cluster, &[]);
+        assert!(cluster.run_until(SECOND, |c| c.servers[2].is_ready()), "phase {phase}");
+    }
+}
+
+#[test]
+fn a_voter_whose_fellows_have_all_left_or_stopped_takes_a_learners_checkpoint() {
+    let mut cluster = ready(with_checkpoints(3, 1));
+    cut_off(&mut cluster, &[2]);
+    commit(&mut cluster, 0, 12);
+    // The others restart, and wait for it. They give no checkpoint until they vote.
+    [0, 1].into_iter().for_each(|member| restart(&mut cluster, member, None));
+    cluster.open_only(lan(), |from, to| (from < 2) == (to < 2));
+    assert!(cluster.run_until(2 * SECOND, |c| c.servers[2].seq() == c.servers[3].seq()));
+}
+
+#[test]
+fn a_restored_learner_counts_no_answer_to_its_former_reads() {
+    let mut cluster = ready(Shape::new(1, 1));
+    let machine = cluster.snapshot(1);
+    for _ in 0..20 {
+        cluster.apply(1, Input::Read);
+        cluster.run_for(SECOND / 10);
+    }
+    cluster.open_only(wan(), |_, _| true);
+    cluster.apply(1, Input::Read);
+    cluster.run_for(20 * MS);
+    cluster.restore(1, &machine);
+    cluster.run_for(SECOND / 5);
+    cluster.apply(1, Input::Read);
+    assert!(cluster.run_until(SECOND, |c| !c.promises.is_reading(1)));
+    assert_eq!(cluster.promises.breach, None);
+}

@@ -13,8 +13,9 @@ use crate::message::{Body, Message};
 use crate::planted::Bug;
 use crate::slot::{Hash, Link, Slot};
 
-/// A checkpoint may be large, so a peer gets one a second at most.
-const CHECKPOINT_TICKS: u32 = 20;
+/// A checkpoint may be large, so a peer waits a tick for each so many bytes before it gets another, up to a second.
+const CHECKPOINT_BYTES_PER_TICK: usize = 8 << 10;
+const CHECKPOINT_TICKS: usize = 20;
 
 impl Ledger {
     /// `now` must have been read after the message arrived. An earlier time can make a machine seem to have
@@ -214,7 +215,8 @@ impl Ledger {
             && self.peers.entry(from).checkpoint_ticks == 0
             && let Some(checkpoint) = self.chain.checkpoint().cloned()
         {
-            self.peers.entry(from).checkpoint_ticks = CHECKPOINT_TICKS;
+            let ticks = (checkpoint.state.len() / CHECKPOINT_BYTES_PER_TICK + 1).min(CHECKPOINT_TICKS);
+            self.peers.entry(from).checkpoint_ticks = ticks as u32;
             self.send(from, Body::Checkpoint(checkpoint));
         }
     }

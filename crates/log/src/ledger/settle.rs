@@ -13,6 +13,7 @@ use crate::members::Members;
 use crate::membership;
 use crate::message::Body;
 use crate::paxos::{self, Turn};
+use crate::peers::Peer;
 use crate::planted::Bug;
 use crate::slot::{Hash, Slot};
 
@@ -168,11 +169,12 @@ impl Ledger {
         if !self.catch_up.is_stuck(head) && !self.is_recovering() {
             ahead.retain(|(_, peer)| peer.head.number > head + 1);
         }
-        ahead.sort_by_key(|(_, peer)| {
-            Reverse((peer.beat.as_ref().map(|(_, beat)| beat.voting), peer.head.number))
+        ahead.sort_by_key(|(_, peer)| Reverse((peer.beat.is_some(), peer.head.number)));
+        let [voters, others] = [true, false].map(|voting| -> Vec<&ServerName> {
+            let is_so = |peer: &Peer| peer.beat.as_ref().is_some_and(|(_, beat)| beat.voting) == voting;
+            ahead.iter().filter(|(_, peer)| is_so(peer)).map(|(name, _)| *name).collect()
         });
-        let ahead: Vec<&ServerName> = ahead.into_iter().map(|(name, _)| name).collect();
-        if let Some(source) = self.catch_up.take_source(head, &ahead) {
+        for source in self.catch_up.take_sources(head, &voters, &others) {
             self.send(&source, Body::Fetch { after: head, is_stranded: self.is_stranded() });
         }
         if !self.missing().is_empty() || !self.backfill.is_idle() {
@@ -185,9 +187,22 @@ impl Ledger {
         }
     }
 
+    /// Whether neither our own head's voters nor a later head's are at work. Those who decided the slots between may
+    /// all have left, and their successors may be waiting for us.
+    fn are_voters_gone(&self) -> bool {
+        let voting = || self.peers.beats(self.ledger).filter(|(_, beat)| beat.voting);
+        let at_work = voting().count() + usize::from(self.is_voting());
+        !voting().any(|(_, beat)| beat.head.number > self.head().number)
+            && self.members().is_some_and(|members| at_work < members.majority())
+    }
+
+    /// Whether any server's checkpoint will do. A voter's is better, since its history cannot have been given up.
     fn is_stranded(&self) -> bool {
-        let Phase::Starting(recovery) = &self.phase else { return false };
         let head = self.head().number;
+        if self.catch_up.has_asked_long() && self.are_voters_gone() {
+            return true;
+        }
+        let Phase::Starting(recovery) = &self.phase else { return false };
         let is_alone = !self.peers.beats(self.ledger).any(|(_, beat)| beat.voting);
         (head == 0 && is_alone)
             || head < self.meta.tip.head.number
