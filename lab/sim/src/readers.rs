@@ -155,6 +155,11 @@ impl Readers {
         }
     }
 
+    /// When the newest of the reads up to this one was asked.
+    pub fn last_asked(&self, server: usize, up_to: Ticket) -> Option<UnixUs> {
+        self.waiting.iter().filter(|it| it.0 == server && it.1 <= up_to).map(|it| it.2.asked).max()
+    }
+
     /// Streams that open here send nothing until the next `on_feed`.
     pub fn on_answer(
         &mut self,

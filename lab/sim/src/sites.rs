@@ -20,7 +20,7 @@ pub const SECRET: FleetSecret = FleetSecret([7; 32]);
 pub const STEP: Duration = ms(20);
 
 /// Until the senders have normals for victims too.
-const WARM_UP: Duration = ms(10_000);
+const WARM_UP: Duration = ms(16_500);
 
 #[derive(Clone)]
 pub enum Report {

@@ -1,14 +1,18 @@
 //! The promises hold over a sweep of seeds, and on each seed that once broke one.
 
-use floodwatch_sim::run;
+use floodwatch_sim::{Detector, Outcome};
 use rayon::prelude::*;
 
 const SWEEP: u64 = 2000;
 
+fn run(seed: u64) -> Outcome {
+    floodwatch_sim::run(seed, Detector::of(seed), None)
+}
+
 #[test]
 fn every_promise_holds_over_a_sweep() {
     let check = |seed| {
-        let outcome = run(seed, None);
+        let outcome = run(seed);
         assert_eq!(outcome.breaches, [], "trace it with: cargo run --release -p floodwatch-sim -- {seed} -v");
         outcome.floods
     };
@@ -18,9 +22,9 @@ fn every_promise_holds_over_a_sweep() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    for seed in 0..20 {
-        assert!(run(seed, None) == run(seed, None), "seed {seed}");
-        assert!(run(seed, None) != run(seed + 1, None), "seed {seed}");
+    for seed in 70..90 {
+        assert!(run(seed) == run(seed), "seed {seed}");
+        assert!(run(seed) != run(seed + 1), "seed {seed}");
     }
 }
 
@@ -30,7 +34,9 @@ macro_rules! once_failed {
     ($($name:ident: $($seed:literal),+;)*) => {$(
         #[test]
         fn $name() {
-            $(assert_eq!(run($seed, None).breaches, [], "seed {}", $seed);)+
+            for detector in [Detector::Real, Detector::Scripted] {
+                $(assert_eq!(floodwatch_sim::run($seed, detector, None).breaches, [], "seed {}", $seed);)+
+            }
         }
     )*};
 }
@@ -49,4 +55,10 @@ once_failed! {
     a_flood_kept_through_an_outage_may_lend_its_target_to_a_later_alarm: 4450650;
     votes_that_cross_in_flight_make_nobody_wait: 7011566;
     a_slow_clock_stays_corrected_while_its_quorum_lasts: 7102397;
+    a_restart_beside_a_deaf_member_lasts_until_that_hears: 60484568;
+    a_server_that_missed_an_end_loses_no_new_flood: 1310;
+    a_slow_clock_beside_a_dead_member_dates_no_attack: 19, 1214;
+    rounding_lets_no_lease_outlast_its_end: 909;
+    an_empty_member_asks_a_voter_for_its_checkpoint: 295, 448, 1927;
+    a_restored_learner_counts_no_old_answer: 3702;
 }

@@ -34,6 +34,8 @@ struct Attack<'a> {
     victim: Option<IpNet>,
     /// By its own dates.
     span: Span,
+    /// When its begin was decided.
+    opened: UnixUs,
     /// When its end was decided. None if it was never open.
     closed: Option<UnixUs>,
 }
@@ -70,7 +72,7 @@ impl Insider {
         self.was_time_lost = true;
     }
 
-    /// `slack` is how far a date may be from the truth.
+    /// `slack` is how far a date may be from the truth, unless its flood was seen while the sites were `misdated`.
     pub fn on_attacks(
         &mut self,
         at: UnixUs,
@@ -78,6 +80,7 @@ impl Insider {
         history: &[Verdict],
         floods: &[Victim],
         slack: Duration,
+        misdated: Span,
     ) {
         let attacks = read(history);
         let floods: Vec<_> = floods.iter().filter(|flood| flood.regions.contains(region)).collect();
@@ -85,6 +88,15 @@ impl Insider {
         for (place, attack) in attacks.iter().enumerate().filter(|_| !self.was_time_lost) {
             let own = floods.iter().filter(|flood| attack.victim.is_none_or(|net| fits(&net, &flood.net)));
             let own: Vec<_> = own.copied().collect();
+            if own.iter().any(|flood| flood.span.overlaps(misdated)) {
+                let is_named = |other: &&Attack| other.victim.is_some() && other.victim == attack.victim;
+                let is_repeated = attacks.iter().filter(is_named).count() > own.len();
+                flaws.extend(
+                    is_repeated
+                        .then(|| (Promise::NoFalseAlarm, format!("{} records a flood again", attack.id))),
+                );
+                continue;
+            }
             flaws.extend(
                 flaw(&attacks, place, &own, slack)
                     .map(|(promise, what)| (promise, format!("{} {what}", attack.id))),
@@ -95,12 +107,16 @@ impl Insider {
             let names = |attack: &&Attack| {
                 sighting.victim.is_none() || attack.victim.zip(sighting.victim).is_some_and(meets)
             };
-            // A victim's attack stands for a flood on whole links for as long as it is open.
-            let until =
-                |attack: &Attack| attack.closed.filter(|_| sighting.victim.is_none()).unwrap_or_default();
+            // A victim's attack stands for a flood on whole links, or on a part of it, for as long as it is open.
+            let until = |attack: &Attack| {
+                attack
+                    .closed
+                    .filter(|_| sighting.victim != attack.victim || attack.victim.is_none())
+                    .unwrap_or_default()
+            };
             let reach = |attack: &Attack| {
                 let reach = widened(attack.span, CALM_BEFORE_CLEAR + slack);
-                Span { end: reach.end.max(until(attack) + slack), ..reach }
+                Span::new(reach.start.min(attack.opened), reach.end.max(until(attack) + slack))
             };
             attacks.iter().filter(names).any(|attack| reach(attack).contains(sighting.seen))
         };
@@ -129,6 +145,7 @@ fn read(history: &[Verdict]) -> Vec<Attack<'_>> {
             id: &it.id,
             victim: it.victim,
             span: open(it.began_ms),
+            opened: verdict.epoch.start().into(),
             closed: None,
         }));
         for end in &verdict.ended {
@@ -181,9 +198,12 @@ fn flaw(
         };
         return starts.any(is_after_calm).then_some((Promise::Records, "merges two floods"));
     };
-    // The calm that it rests on may be a lease old, and so may the reports of that calm.
-    let is_hasty =
-        |flood: Span| flood.start + 2 * LEASE < closed && closed + slack < flood.end + CALM_BEFORE_CLEAR;
+    // Its calm may be a lease old, and so may the reports of that. A later flood may come through another cell, whose
+    // judges hold an end back only while they see it.
+    let is_hasty = |flood: Span| match flood == *first {
+        true => closed + slack < flood.end + CALM_BEFORE_CLEAR,
+        false => flood.start + 2 * LEASE < closed && closed < flood.end,
+    };
     let takes_over = |other: &Attack| {
         other.victim.is_some_and(|net| net.contains(&victim))
             && other.span.start < closed

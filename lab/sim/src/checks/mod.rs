@@ -11,7 +11,7 @@ use std::time::Duration;
 use floodwatch_audit::{Promise, UnixUs};
 use floodwatch_log::Slot;
 use floodwatch_model::names::RegionName;
-use floodwatch_model::status::RegionStatus;
+use floodwatch_model::status::{RegionStatus, Status};
 use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_model::verdict::Verdict;
 use floodwatch_node::{Feed, Shared};
@@ -30,7 +30,7 @@ pub struct Insider {
     /// Every verdict that any server offered to its readers, whether or not one was listening.
     offered: BTreeMap<(RegionName, u64), Arc<Shared<Verdict>>>,
     /// The last slot that any server offered.
-    last_shown: u64,
+    pub last_shown: u64,
     /// Every slot that any server took for chosen.
     chosen: BTreeMap<u64, Slot>,
     /// The floods that judges have told of, and that their servers have no excuse to forget.
@@ -73,12 +73,15 @@ impl Insider {
     }
 
     /// What a reader's screen shows must not step back, nor outlast its lease by more than the `doubt`
-    /// that wrong clocks leave about the time. Whatever the clocks say, it ends one lease after the last event.
-    pub fn on_screen(&mut self, at: UnixUs, number: usize, reader: &Reader, doubt: Duration) {
+    /// that its own clock leaves about the time. Whatever the clocks say, it ends one lease after the last event.
+    /// With most servers' clocks wrong there is no `doubt` to give: a clear then gets a lease's grace, and an alarm that
+    /// slow clocks have dated may be shown.
+    pub fn on_screen(&mut self, at: UnixUs, number: usize, reader: &Reader, doubt: Option<Duration>) {
         for status in reader.board.statuses(reader.now(at)) {
             // The board's clock runs a little slow on purpose, and counts in milliseconds.
             let unheard = status.valid_until_ms.is_some() && at > reader.heard + LEASE + ms(1);
-            if unheard || has_run_out(&status, unix_ms(at - doubt)) {
+            let doubt = doubt.or((status.status == Status::Clear).then_some(LEASE));
+            if unheard || doubt.is_some_and(|doubt| has_run_out(&status, unix_ms(at - doubt))) {
                 self.breach(
                     Promise::NoFalseClear,
                     at,

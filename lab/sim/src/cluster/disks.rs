@@ -85,7 +85,9 @@ impl Cluster {
         let Some(process) = &machine.process else { return };
         let is_ready = process.node.standing() == Standing::Ready;
         let is_voter = process.node.members().is_some_and(|members| members.voters.contains(&machine.name));
-        machine.is_deluded &= is_ready && is_voter;
+        let is_behind =
+            machine.disk.store.meta.as_ref().is_none_or(|meta| meta.head().number < self.insider.last_shown);
+        machine.is_deluded &= is_ready && (is_voter || is_behind);
         let is_sound = is_ready && !machine.is_deluded && machine.disk.store.checkpoint.is_some();
         if is_sound && machine.disk.is_whole() && mem::take(&mut machine.disk.harmed) {
             self.insider.on_disks(self.now, &self.machines);

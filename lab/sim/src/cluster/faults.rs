@@ -180,12 +180,12 @@ impl Cluster {
         wrong == 0 || 2 * (wrong.count_ones() as usize) < self.plan.fewest_members()
     }
 
-    /// Whether this machine, or any, has stood still and may have had no message since to tell it so.
-    pub(super) fn has_just_woken(&self, server: Option<usize>) -> bool {
-        let has_stood = |fault: &&Fault| matches!(fault.harm, Harm::Freeze | Harm::Restore(_));
-        let mut faults =
-            self.faults.iter().filter(has_stood).filter(|it| server.is_none_or(|k| it.server == k));
-        faults.any(|fault| fault.span.extended(RESYNC + LEASE).contains(self.now))
+    /// When this machine has stood still, so lately that it may have had no message to tell it so.
+    pub(super) fn stops(&self, server: usize) -> impl Iterator<Item = Span> {
+        let has_stood =
+            move |it: &&Fault| it.server == server && matches!(it.harm, Harm::Freeze | Harm::Restore(_));
+        let spans = self.faults.iter().filter(has_stood).map(|fault| fault.span);
+        spans.filter(|span| span.extended(RESYNC + LEASE).contains(self.now))
     }
 
     fn may_strike(&self) -> bool {

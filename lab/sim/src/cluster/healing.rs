@@ -52,6 +52,9 @@ impl Cluster {
     /// it on disk, and has told every stream.
     pub(super) fn unhealed(&self) -> Option<String> {
         let wanted: BTreeSet<_> = self.in_force().members().cloned().collect();
+        // A newcomer keeps the later file that it was started with, though that was never applied.
+        let is_outdated =
+            |own: &Arc<Topology>| own != self.in_force() && own.revision() <= self.in_force().revision();
         let ailment = |machine: &Machine| {
             let Some((process, feed)) = machine.process.as_ref().and_then(|it| Some((it, it.feed.as_ref()?)))
             else {
@@ -63,7 +66,7 @@ impl Cluster {
                     "does not read clear",
                 ),
                 (process.node.members().is_none_or(|members| members.voters != wanted), "has other members"),
-                (process.node.topology() != self.in_force(), "has another revision"),
+                (is_outdated(process.node.topology()), "has another revision"),
                 (
                     machine.disk.store.slots.len() as u64 != feed.last_slot() || !machine.disk.is_whole(),
                     "lacks slots",
@@ -77,6 +80,7 @@ impl Cluster {
 
     pub(super) fn read_histories(&mut self, truth: &Truth) {
         let (floods, slack) = (truth.all_victims(), self.slack_of_dates());
+        let misdated = self.plan.script.as_ref().and_then(|script| script.wrong_clock).unwrap_or_default().0;
         let servers: Vec<_> = self.serving().map(|(server, _)| server).collect();
         for region in self.in_force().clone().regions() {
             let read = |slots: &mut dyn Iterator<Item = &Slot>| -> Vec<Verdict> {
@@ -85,7 +89,7 @@ impl Cluster {
                 records.filter(|record| record.region == *region).map(|record| record.to_verdict()).collect()
             };
             let history = read(&mut self.insider.chosen());
-            self.insider.on_attacks(self.now, region, &history, &floods, slack);
+            self.insider.on_attacks(self.now, region, &history, &floods, slack, misdated);
             for &server in &servers {
                 let history = read(&mut self.machines[server].disk.store.slots.values());
                 self.insider.on_history(self.now, region, &history);

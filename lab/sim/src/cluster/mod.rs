@@ -10,7 +10,7 @@ mod siege;
 use std::time::Duration;
 
 use floodwatch_audit::{Promise, UnixUs, audit};
-use floodwatch_model::time::{LEASE, TICK};
+use floodwatch_model::time::TICK;
 use floodwatch_node::Node;
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -167,12 +167,12 @@ impl Cluster {
         }
         // Boards are told of events as they are sent, so they run one network delay ahead.
         let at = self.now + self.plan.delay();
-        let servers_know_the_time = self.most_clocks_are_right() && !self.has_just_woken(None);
+        let servers_know_the_time = self.most_clocks_are_right();
         for (number, reader) in self.readers.readers.iter().enumerate() {
             let doubt = match (servers_know_the_time, number) {
-                (true, 0) => Duration::ZERO,
-                (true, _) => 2 * self.plan.delay() + TICK,
-                (false, _) => LEASE,
+                (true, 0) => Some(Duration::ZERO),
+                (true, _) => Some(2 * self.plan.delay() + TICK),
+                (false, _) => None,
             };
             self.insider.on_screen(at, number, reader, doubt);
         }
@@ -192,5 +192,38 @@ impl Cluster {
     /// For the trace.
     fn stamp(&self, server: usize) -> String {
         format!("{:8.4} s{server}", self.now.seconds_from(T0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwatch_audit::Span;
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::Detector;
+    use crate::fault::{Damage, Harm};
+
+    /// The faults of seed 60484568 in release 0.3.0. One member restarts early, and waits to the end for another that
+    /// is first paused and then hears nobody.
+    #[test]
+    fn a_restart_counts_as_a_fault_until_its_peers_can_answer() {
+        let deaf = |to| Harm::Cut { to, from: u8::MAX, stalls: false };
+        let schedule = [
+            (1, Harm::Pause, 1, 1369),
+            (2, Harm::Crash(Damage::Emptied), 178, 182),
+            (1, deaf(226), 1146, 3188),
+            (1, Harm::Crash(Damage::RolledBack), 1370, 1373),
+            (1, deaf(115), 2543, 3309),
+            (1, deaf(0), 2634, 4437),
+            (1, Harm::FailingSync, 3413, 3512),
+        ];
+        let mut rng = SmallRng::seed_from_u64(60_484_568);
+        let mut plan = Plan::draw(60_484_568, Detector::Real, &mut rng);
+        let fault =
+            |(server, harm, from, to)| plan.fault(server, harm, Span::new(T0 + ms(from), T0 + ms(to)));
+        (plan.faults, plan.storm) = (schedule.map(fault).into(), Span::default());
+        assert!(plan.truth(&plan.faults).outages.iter().any(|outage| outage.end == T0 + ms(4437)));
+        assert_eq!(Cluster::new(plan, rng, None).run().breaches, []);
     }
 }

@@ -204,12 +204,14 @@ impl Cluster {
         });
     }
 
-    /// A machine that stood still must know it before it answers a read.
+    /// A machine that stood still must know it before it answers a read that came since.
     fn answer(&mut self, server: usize, up_to: Ticket, feed: &Arc<Feed>) {
+        let asked = self.readers.last_asked(server, up_to).unwrap_or_default();
+        let is_unaware = self.stops(server).any(|stop| asked < stop.start);
         if let Err(refusal) = self.readers.on_answer(self.now, server, up_to, feed) {
             self.insider.breach(Promise::Durable, self.now, format_args!("server {server}: {refusal}"));
         }
-        self.show(server, feed, self.most_clocks_are_right());
+        self.show(server, feed, self.most_clocks_are_right() && !is_unaware);
     }
 
     fn publish(&mut self, server: usize, feed: Arc<Feed>) {
@@ -217,7 +219,7 @@ impl Cluster {
         let machine = &mut self.machines[server];
         machine.has_token &= !feed.is_confirmed();
         machine.process.as_mut().expect("it has just acted").feed = Some(feed.clone());
-        self.show(server, &feed, self.most_clocks_are_right() && !self.has_just_woken(Some(server)));
+        self.show(server, &feed, self.most_clocks_are_right() && self.stops(server).next().is_none());
     }
 
     fn show(&mut self, server: usize, feed: &Feed, knows_the_time: bool) {
