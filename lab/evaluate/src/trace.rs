@@ -73,7 +73,8 @@ impl Trace {
     }
 
     pub fn on_flood(&mut self, time: UnixMs, flood: &Flood, is_new: bool) {
-        self.alarm_at(time).targets.extend(flood.victim);
+        // A flood is repeated until its end is recorded, which is some seconds after it was last seen.
+        self.alarm_at(if is_new { time } else { flood.seen }).targets.extend(flood.victim);
         self.victims += usize::from(is_new);
         self.update(time);
     }
@@ -86,10 +87,10 @@ impl Trace {
     fn alarm_at(&mut self, time: UnixMs) -> &mut Alarm {
         let at_s = self.seconds(time);
         if self.victims == 0 && self.alarms.last().is_none_or(|alarm| at_s > alarm.end_s + GAP_S) {
-            self.alarms.push(Alarm { start_s: at_s, ..Alarm::default() });
+            self.alarms.push(Alarm { start_s: at_s, end_s: at_s, ..Alarm::default() });
         }
         let alarm = self.alarms.last_mut().expect("one is open");
-        alarm.end_s = at_s;
+        alarm.end_s = alarm.end_s.max(at_s);
         alarm
     }
 
