@@ -16,7 +16,7 @@ use proptest::prelude::*;
 
 const QUARTER: Tolerance = Tolerance { share: 0.25, most: None };
 const START: Now = Now { wall: UnixMs(1_000_000), mono: Mono(Duration::ZERO) };
-const VICTIM_WAIT: Duration = Duration::from_millis(60);
+const VICTIM_WAIT: Duration = Duration::from_millis(40);
 const CALM: LinkReport = LinkReport::Voting { anomalous: 0, scores: 0 };
 const COLD: LinkReport = LinkReport::Abstaining(Abstention::Learning);
 
@@ -115,7 +115,7 @@ fn tolerating_one_liar_does_not_make_a_few_links_the_cell() {
 fn the_louder_fresh_copy_counts_once() {
     let mut court = Court::of_100();
     court.hear_copy(1, 0..33, START.wall, witness(Axis::Syn));
-    for _ in 0..18 {
+    for _ in 0..19 {
         assert_eq!(court.hear(0..100, CALM).ruling(), Some(Ruling::Attack));
     }
     assert_eq!(court.ruling(), Some(Ruling::Clear));

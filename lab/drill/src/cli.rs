@@ -123,7 +123,7 @@ pub enum Part {
 pub struct Shared {
     /// The folder that `prepare` wrote
     #[arg(long)]
-    dir: PathBuf,
+    pub(crate) dir: PathBuf,
     /// When the scenario starts, in Unix milliseconds [default: as DIR/run.json says]
     #[arg(long, value_name = "T")]
     t0_ms: Option<u64>,

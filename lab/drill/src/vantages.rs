@@ -29,6 +29,8 @@ use crate::wire::{Wire, report_addresses};
 
 /// The default. One thread plays this many with most of its time to spare.
 pub const A_PROCESS: NonZeroUsize = NonZeroUsize::new(1250).expect("not zero");
+/// A lone vantage costs as much more as this many behind a collector.
+const LONE_COST: usize = 12;
 /// On one host, where each takes about 1.3 MB and 0.2% of a core.
 const MOST_PROCESSES: usize = 20_000;
 /// A process sends from this many ports, each sender from one of them.
@@ -39,13 +41,16 @@ const AHEAD: Duration = Duration::from_millis(3);
 /// way to them. The lag that this causes still counts in the time to alarm.
 const LARGE_FLEET: usize = 50_000;
 
-/// Starts a process for about each `per_process` of `vantages`.
+/// Starts a process for about each `per_process` of `vantages`, or for fewer where some are lone.
 pub fn start(
     shared: &Shared,
     vantages: Range<usize>,
     per_process: usize,
     linger: Duration,
 ) -> Result<Vec<Child>> {
+    let world = Stage::open(&shared.dir)?.world;
+    let all = world.scenario().fleet.vantages;
+    let per_process = (per_process * all / (all + LONE_COST * world.lone_count())).max(1);
     let shares: Vec<_> = children::shares(vantages, per_process).collect();
     let count = shares.len();
     ensure!(
@@ -128,7 +133,7 @@ impl Player {
         }
         Ok(Self {
             wires: (0..PORTS.min(share.len())).map(|_| Wire::towards(&servers)).collect::<Result<_>>()?,
-            fleet: Fleet::new(&stage.world, stage.topology(), secret, share, clock::now().into()),
+            fleet: Fleet::with_a_past(&stage.world, stage.topology(), secret, share, clock::now().into()),
             servers,
             travelling: BTreeMap::new(),
             delay: stage.added_delay(),

@@ -1,6 +1,7 @@
-//! Plays a scenario's fleet to its judges. No server ever fails here, and what one judge says is recorded at once.
+//! Plays a scenario's fleet to its judges. No server ever fails here, and what the judges say is recorded at once.
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use floodwatch_judge::{Judges, Output};
@@ -10,7 +11,7 @@ use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::link::{Alarm, LinkReport};
 use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, UnixMs};
-use floodwatch_model::topology::Topology;
+use floodwatch_model::topology::{JUDGES_PER_CELL, Topology};
 use floodwatch_model::verdict::Ruling;
 use floodwatch_model::view::CellView;
 use floodwatch_model::wire::{self, Envelope, Kind};
@@ -42,8 +43,7 @@ pub struct Rig {
     servers: Vec<Judges>,
     one_way: Duration,
     in_flight: BTreeMap<UnixMs, Vec<(usize, Vec<u8>)>>,
-    /// Each open attack's cell.
-    open: BTreeMap<(RegionName, IpNet), usize>,
+    open: BTreeMap<(RegionName, IpNet), Attack>,
     /// Each vantage's last report to the first server.
     heard: Vec<(UnixMs, Option<u32>)>,
     t0: UnixMs,
@@ -56,6 +56,14 @@ pub struct Court {
     judges: Vec<usize>,
     alarm: Alarm,
     pub trace: Trace,
+}
+
+/// One that is open.
+#[derive(Default)]
+struct Attack {
+    cells: BTreeSet<usize>,
+    /// The servers whose last word on it was calm.
+    calm: BTreeSet<usize>,
 }
 
 impl Rig {
@@ -72,7 +80,8 @@ impl Rig {
         let topology = world.topology(1).expect("a checked scenario has a valid topology");
         let start = Self::start(scenario.seed);
         let t0 = start + Self::LEAD;
-        let mut fleet = Fleet::new(&world, &topology, &SECRET, 0..scenario.fleet.vantages, start);
+        let new = if tests == Tests::Both { Fleet::with_a_past } else { Fleet::new };
+        let mut fleet = new(&world, &topology, &SECRET, 0..scenario.fleet.vantages, start);
         fleet.set_t0(t0);
         if tests == Tests::Links {
             fleet.count_only();
@@ -163,7 +172,7 @@ impl Rig {
         for (server, output) in outputs {
             match output {
                 Output::Finding(finding) => self.on_finding(server, finding),
-                Output::Victims(news) => self.on_victims(news),
+                Output::Victims(news) => self.on_victims(server, news),
             }
         }
         self.courts.iter_mut().for_each(|court| court.trace.expire(self.time));
@@ -187,19 +196,26 @@ impl Rig {
         court.trace.on_finding(self.time, rank, finding);
     }
 
-    fn on_victims(&mut self, VictimNews { region, floods, calms, .. }: VictimNews) {
+    /// Any judge begins an attack, and two end it.
+    fn on_victims(&mut self, server: usize, VictimNews { region, floods, calms, .. }: VictimNews) {
         let mut records = Vec::new();
         for flood in floods {
-            let entrance = flood.entrances.first().and_then(|it| self.topology.place_of(it.vantage));
-            let (Some(victim), Some((cell, _))) = (flood.victim, entrance) else { continue };
-            let is_new = !self.open.contains_key(&(region.clone(), victim));
-            let cell = *self.open.entry((region.clone(), victim)).or_insert(cell);
-            self.courts[cell].trace.on_flood(self.time, &flood, is_new);
+            let Some(victim) = flood.victim else { continue };
+            let attack = self.open.entry((region.clone(), victim)).or_default();
+            attack.calm.remove(&server);
+            for (cell, _) in flood.entrances.iter().filter_map(|it| self.topology.place_of(it.vantage)) {
+                self.courts[cell].trace.on_flood(self.time, &flood, attack.cells.insert(cell));
+            }
             records.push(Recorded::Open(flood));
         }
+        let majority = self.servers.len().min(JUDGES_PER_CELL) / 2 + 1;
         for calm in calms {
-            if let Some(cell) = self.open.remove(&(region.clone(), calm.victim)) {
-                self.courts[cell].trace.on_end(self.time);
+            let Entry::Occupied(mut attack) = self.open.entry((region.clone(), calm.victim)) else {
+                continue;
+            };
+            attack.get_mut().calm.insert(server);
+            if attack.get().calm.len() >= majority {
+                attack.remove().cells.into_iter().for_each(|cell| self.courts[cell].trace.on_end(self.time));
                 records.push(Recorded::Ended { victim: calm.victim, at: calm.since });
             }
         }

@@ -11,6 +11,9 @@ use floodwatch_model::wire::Envelope;
 use crate::crew::{Common, Crew};
 use crate::world::World;
 
+/// The calm that a sender must have seen before it can tell every kind of flood from a service.
+const PAST: Duration = Duration::from_secs(14);
+
 /// One page on its way to one judge. Those that drowning loses are never handed out.
 #[derive(Clone, Copy, Debug)]
 pub struct Datagram<'a> {
@@ -51,6 +54,19 @@ impl Fleet {
             .filter(|(site, _)| site.vantages.start < vantages.end && vantages.start < site.vantages.end)
             .filter_map(|(site, cell)| Crew::new(&common, site, cell, &vantages));
         Self { crews: crews.collect(), next: start, t0: None }
+    }
+
+    /// Like [`Self::new`], but the senders have already seen enough calm by `now`, so that they need only a note.
+    pub fn with_a_past(
+        world: &World,
+        topology: &Topology,
+        secret: &FleetSecret,
+        vantages: Range<usize>,
+        now: UnixMs,
+    ) -> Self {
+        let mut fleet = Self::new(world, topology, secret, vantages, now - PAST);
+        fleet.step(now, |_| {});
+        fleet
     }
 
     /// Has the vantages describe no packets, so that only whole links can show a flood.

@@ -55,6 +55,12 @@ impl World {
         all
     }
 
+    /// The vantages that send for themselves.
+    pub fn lone_count(&self) -> usize {
+        self.scenario().fleet.vantages
+            - self.collectors().iter().map(|it| it.vantages.len()).sum::<usize>() / 2
+    }
+
     /// Adds the collectors, and the routers' addresses, to a configuration that has this world's cells.
     pub fn enrol(&self, cluster: &mut ClusterFile) {
         let entry = |it: Collector| CollectorEntry::new(it.id, it.address, it.vantages.into_iter().collect());

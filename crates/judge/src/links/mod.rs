@@ -32,8 +32,8 @@ use self::view::Gauges;
 /// How far ahead of a judge's clock a report may be stamped.
 pub const MAX_CLOCK_SKEW: Duration = Duration::from_millis(100);
 /// A new flood is held back this long. Most have a victim, and a verdict that names it is the better
-/// one, while a first verdict with none would use up the tick. It leaves 20 ms of the deadline.
-const VICTIM_WAIT: Duration = Duration::from_millis(60);
+/// one, while a first verdict with none would use up the tick. The test for victims is seldom 30 ms behind.
+const VICTIM_WAIT: Duration = Duration::from_millis(40);
 /// A flood that may have the normal mix often has no victim, and its test is the slower one.
 const VOLUME_WAIT: Duration = Duration::from_millis(20);
 

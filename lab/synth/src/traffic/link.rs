@@ -24,11 +24,13 @@ const HELD_GAIN: f32 = 0.857;
 const SLOT_GAIN: f32 = 1.581;
 /// In one slot. It keeps the sums of the wildest scenario finite.
 const MOST_PACKETS: f32 = 1e12;
-/// The packets a second that a calm cell describes, and the bounds on one vantage's part of those.
-const DESCRIBED_IN_A_CELL: f32 = 10_000.0;
-const DESCRIBED: [f32; 2] = [4.0, 250.0];
-/// Like a router at its limit, a vantage describes no more than this many times its usual packets.
-const DESCRIBED_LIMIT: f32 = 8.0;
+/// The packets a second that a calm fleet describes, and the bounds on one vantage's part of those.
+const DESCRIBED_IN_ALL: f32 = 400_000.0;
+const DESCRIBED: [f32; 2] = [8.0, 250.0];
+/// Like a router with a limit on samples, a vantage describes no more than this many times its usual
+/// packets, once it has used up the room that it saves in this many slots.
+const DESCRIBED_LIMIT: f32 = 1.5;
+const SAVED_SLOTS: f32 = 60.0;
 
 /// What a link carries on top of its normal traffic, in multiples of that.
 pub(crate) struct Load<'a> {
@@ -55,6 +57,8 @@ pub(crate) struct Link {
     stride: f32,
     /// How many described packets are due before the next one is: an exponential draw.
     until_next: f32,
+    /// Under its limit, in slots of its usual packets.
+    room: f32,
     held: Wander,
     slots_held: u8,
     rng: SmallRng,
@@ -75,7 +79,7 @@ impl Link {
             let mut shared = stream(scenario.seed, Purpose::Popular, [site.region, rank]);
             Block::any_customer(if rng.random_bool(0.6) { &mut shared } else { &mut rng })
         });
-        let described = (DESCRIBED_IN_A_CELL / site.vantages.len() as f32).clamp(DESCRIBED[0], DESCRIBED[1]);
+        let described = (DESCRIBED_IN_ALL / scenario.fleet.vantages as f32).clamp(DESCRIBED[0], DESCRIBED[1]);
         Self {
             packets: pps * SLOT.as_secs_f32(),
             udp: rng.random_range(0.08..0.55),
@@ -88,6 +92,7 @@ impl Link {
             sampling: traffic.sampling as f32,
             stride: (pps / described).max(traffic.sampling as f32).ceil(),
             until_next: rng.sample(Exp1),
+            room: 0.0,
             held: Wander::from_fn(|| 1.0),
             slots_held: rng.random_range(0..SLOTS_PER_TICK),
             popular: Box::new(Popular(popular, rng.between(0.03, 0.4))),
@@ -114,8 +119,9 @@ impl Link {
             means += attack.mix().unwrap_or(mix) * (flood * intensity);
             level += flood * intensity;
         }
-        // The router's limit, or its being below one sample, changes what a sample stands for.
-        let stride = self.stride * (level / DESCRIBED_LIMIT).max(1.0);
+        let allowed = self.room.min(SAVED_SLOTS) + DESCRIBED_LIMIT;
+        let stride = self.stride * (level / allowed).max(1.0);
+        self.room = (allowed - level).max(0.0);
         self.until_next -= self.packets * level / stride;
         while self.until_next < 0.0 {
             self.until_next += self.rng.sample::<f32, _>(Exp1);
