@@ -146,7 +146,7 @@ impl Region {
     pub(crate) fn on_recorded(&mut self, now: Mono, record: &Record) {
         self.recorded = Some(now);
         record.keyed_begins().for_each(|(key, begin)| self.watch.on_began(key, begin, record.epoch.start()));
-        record.changed.iter().for_each(|change| self.watch.on_changed(change));
+        record.changed.iter().for_each(|change| self.watch.on_changed(change.key, &change.profile));
         for end in &record.ended {
             self.orphans.extend(self.watch.on_ended(end.last.key).filter(|last| last.seen > end.calm_until));
         }
@@ -154,6 +154,7 @@ impl Region {
     }
 
     pub(crate) fn on_restored(&mut self, state: &RegionState) {
+        state.open().iter().for_each(|(&key, begin)| self.watch.on_changed(key, &begin.profile));
         self.orphans.extend(self.watch.gone(state).into_iter().filter_map(|key| self.watch.on_ended(key)));
     }
 

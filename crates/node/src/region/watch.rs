@@ -135,12 +135,15 @@ impl Watch {
         }
     }
 
-    pub(super) fn on_changed(&mut self, change: &Change) {
-        let Some(watched) = self.attacks.get_mut(&change.key) else { return };
-        Arc::make_mut(&mut watched.profile).merge(&change.profile);
-        if !watched.profile.outgrows(&change.profile) {
-            self.changed.remove(&change.key);
+    /// The ledger holds `recorded`, which this server may not have seen all of.
+    pub(super) fn on_changed(&mut self, key: Key, recorded: &Profile) {
+        let Some(watched) = self.attacks.get_mut(&key) else { return };
+        let mut profile = recorded.clone();
+        profile.merge(&watched.profile);
+        if !profile.outgrows(recorded) {
+            self.changed.remove(&key);
         }
+        watched.profile = Arc::new(profile);
     }
 
     /// Returns the last word on its flood, which may be newer than the end.

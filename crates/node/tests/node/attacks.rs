@@ -251,3 +251,19 @@ fn a_revision_from_any_server_changes_the_members() {
     cluster.pulse(0, A, 100);
     assert_eq!(cluster.story(), story(&["+A", "-A clear"]));
 }
+
+#[test]
+fn a_server_that_jumps_to_a_checkpoint_takes_the_peak_from_it() {
+    let mut cluster = Cluster::calm();
+    cluster.hosts.iter_mut().for_each(|host| host.node.checkpoint_every(2));
+    cluster.flood(0, A, 100_000);
+    cluster.cut_off(&[3]);
+    cluster.flood(0, A, 900_000);
+    (0..10).for_each(|_| cluster.pulse(0, B, 100));
+    cluster.stop(0, A);
+    cluster.cut_off(&[]);
+    cluster.run(1000);
+    assert!(cluster.feed(3).verdicts_after(&east(), 2).is_none(), "it did not jump");
+    let attack = cluster.hosts[3].node.open_attacks(None).unwrap().get(&"east-2-1".parse().unwrap());
+    assert_eq!(attack.unwrap().peak_pps, 900_000);
+}
