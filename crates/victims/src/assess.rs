@@ -2,8 +2,8 @@
 
 use std::cell::Cell;
 
-use floodwatch_judge::victims::rule::{BURST_MS, Case, combine, unexplained};
-use floodwatch_judge::victims::tiers::Demand;
+use floodwatch_judge::victims::rule::{BURST_MS, Case, RECENT_MS, combine, unexplained};
+use floodwatch_judge::victims::tiers::{self, Demand};
 use floodwatch_judge::victims::trim::excess;
 use floodwatch_model::attack::MAX_ENTRANCES;
 use floodwatch_model::claim::{CLASSES, Class, Finding, Group, Part, Size, Table, WINDOWS_MS};
@@ -49,11 +49,13 @@ impl Assessor<'_> {
     /// For each window, the risen classes whose plain totals could be a flood. Liars can only add to those.
     fn candidates(&self, watch: &Watch, windows: usize) -> [u32; WINDOWS_MS.len()] {
         let (mut log, mut totals) = (watch.log.iter().rev().peekable(), [(0.0, 0.0); CLASSES]);
+        let mut recent = 0;
         std::array::from_fn(|window| {
             let seconds = WINDOWS_MS[window] as f32 / 1e3;
-            while let Some(entry) =
-                log.next_if(|entry| window < windows && entry.age(self.now) <= WINDOWS_MS[window])
+            let is_worth = window < windows && (window + 1 < WINDOWS_MS.len() || watch.risen & recent != 0);
+            while let Some(entry) = log.next_if(|entry| is_worth && entry.age(self.now) <= WINDOWS_MS[window])
             {
+                recent |= u32::from(entry.age(self.now) <= RECENT_MS.into()) << entry.class as u32;
                 let total = &mut totals[entry.class as usize];
                 *total = (total.0 + 1.0, total.1 + floor_seconds(entry.weight, entry.length));
             }
@@ -68,7 +70,8 @@ impl Assessor<'_> {
                 samples >= care.least_rise + 2.0 * (normal + self.doubt) * seconds
                     && volume >= care.least_floor / 2.0
             };
-            let risen = Class::ALL.into_iter().filter(|&class| watch.risen >> class as u32 & 1 == 1);
+            let risen =
+                Class::ALL.into_iter().filter(|&class| (watch.risen & recent) >> class as u32 & 1 == 1);
             risen.filter(could_be).fold(0, |bits, class| bits | 1 << class as u32)
         })
     }
@@ -177,8 +180,12 @@ impl Assessor<'_> {
                 let (least, unexplained) =
                     if is_spread { (2.0, f32::MIN) } else { (3.0, Demand::of(shape).samples - 0.5) };
                 // A cold tracker must not call an open attack calm, so it weighs that with no normal.
-                let Some(mut table) = view.table(shape, least, unexplained, self.now < watch.open_until)
-                else {
+                let presumed = if self.now < watch.open_until {
+                    Size::default()
+                } else {
+                    tiers::presumed(shape, case.key, limits)
+                };
+                let Some(mut table) = view.table(shape, least, unexplained, presumed) else {
                     continue;
                 };
                 if !is_spread && !case.could_stand(&table) {

@@ -27,12 +27,14 @@ pub struct Counters {
     /// In this second.
     added: usize,
     seconds: u32,
+    /// What [`Self::unseen_ms`] was before a restart.
+    inherited_ms: u64,
 }
 
 impl Counters {
     pub fn new(routers: usize) -> Self {
         let len = (4 * routers * ROOM).next_power_of_two().min(MOST);
-        Self { all: vec![Counter::default(); len], added: 0, seconds: 0 }
+        Self { all: vec![Counter::default(); len], added: 0, seconds: 0, inherited_ms: 0 }
     }
 
     #[inline]
@@ -72,7 +74,11 @@ impl Counters {
 
     /// For how long a key that is picked now is known to have stayed under the count.
     pub fn unseen_ms(&self) -> u64 {
-        u64::from(self.seconds.saturating_sub(RECENT_S as u32)) * 1000
+        self.inherited_ms + u64::from(self.seconds.saturating_sub(RECENT_S as u32)) * 1000
+    }
+
+    pub fn inherit(&mut self, unseen_ms: u64) {
+        self.inherited_ms = unseen_ms;
     }
 
     /// How much time the lasting counts stand for.

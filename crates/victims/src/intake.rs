@@ -6,6 +6,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use floodwatch_judge::victims::tiers::{CEILING, FLOOR};
 use floodwatch_model::claim::{CLASSES, Class, LONGEST_MS};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Sample;
@@ -256,9 +257,11 @@ impl Intake {
             entry.weight *= factor;
         }
         router.entries += 1;
-        let mut has_risen = watch.push(entry, &self.cares[entry.class as usize], self.doubt);
-        // Without a normal, all traffic is a rise. Only certain shapes can be weighed then.
-        has_risen &= router.is_warm() && watch.is_warm() || is_certain(entry.class) || now < watch.open_until;
+        // Without a normal, all traffic is a rise. Most shapes then count only from the ceiling.
+        let is_known =
+            router.is_warm() && watch.is_warm() || is_certain(entry.class) || now < watch.open_until;
+        let floors = if is_known { 1.0 } else { CEILING.pps / FLOOR.pps };
+        let mut has_risen = watch.push(entry, &self.cares[entry.class as usize], self.doubt, floors);
         if watch.owner.has_ceiling {
             let limits = &self.prefixes.owner(watch.owner).limits;
             let of =

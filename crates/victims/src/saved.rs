@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::intake::Intake;
 use crate::key::Key;
-use crate::routers::Millis;
+use crate::routers::{MEMORY_MS, Millis};
 use crate::watch::Normal;
 
 #[derive(Debug, thiserror::Error)]
@@ -17,7 +17,12 @@ pub struct Unreadable;
 /// A new format is a new variant.
 #[derive(Serialize, Deserialize)]
 enum Saved {
-    First { routers: Vec<SavedRouter>, keys: Vec<SavedKey> },
+    First {
+        routers: Vec<SavedRouter>,
+        keys: Vec<SavedKey>,
+        /// For how long all other keys had stayed under the count.
+        unseen_ms: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -30,6 +35,7 @@ struct SavedRouter {
 #[derive(Serialize, Deserialize)]
 struct SavedKey {
     net: IpNet,
+    exposure_ms: u64,
     /// The prior and the pool.
     shared: Vec<(Class, f32, f32)>,
     normals: Vec<(VantageId, Class, f32)>,
@@ -39,22 +45,27 @@ pub fn save(intake: &Intake) -> Vec<u8> {
     let routers = intake.routers.iter();
     let routers =
         routers.map(|it| SavedRouter { vantage: it.vantage, weight: it.weight, heard_ms: it.heard_ms });
-    let keys = intake.watches.iter().filter(|watch| watch.has_normal()).map(|watch| {
+    let keys = intake.watches.iter().filter(|watch| watch.has_normal() || !watch.is_warm()).map(|watch| {
         let shared = Class::ALL.into_iter().zip(&watch.shared).map(|(class, it)| (class, it.prior, it.pool));
         let normals =
             watch.normals.iter().map(|own| (intake.routers[own.router as usize].vantage, own.class, own.pps));
         SavedKey {
             net: watch.key.net(),
+            exposure_ms: watch.exposure_ms,
             shared: shared.filter(|it| it.1 + it.2 > 0.0).collect(),
             normals: normals.collect(),
         }
     });
-    postcard::to_stdvec(&Saved::First { routers: routers.collect(), keys: keys.collect() })
-        .expect("all of it can be encoded")
+    postcard::to_stdvec(&Saved::First {
+        routers: routers.collect(),
+        keys: keys.collect(),
+        unseen_ms: intake.counters.unseen_ms(),
+    })
+    .expect("all of it can be encoded")
 }
 
 pub fn restore(intake: &mut Intake, now: Millis, saved: &[u8]) -> Result<(), Unreadable> {
-    let Saved::First { routers, keys } = postcard::from_bytes(saved).map_err(|_| Unreadable)?;
+    let Saved::First { routers, keys, unseen_ms } = postcard::from_bytes(saved).map_err(|_| Unreadable)?;
     let shared = keys.iter().flat_map(|key| &key.shared).flat_map(|shared| [shared.1, shared.2]);
     let normals = keys.iter().flat_map(|key| &key.normals).map(|own| own.2);
     if !shared
@@ -67,6 +78,7 @@ pub fn restore(intake: &mut Intake, now: Millis, saved: &[u8]) -> Result<(), Unr
     let place_of = |intake: &Intake, vantage| {
         intake.routers.binary_search_by_key(&vantage, |router| router.vantage).ok()
     };
+    intake.counters.inherit(unseen_ms.min(MEMORY_MS));
     for saved in routers {
         if let Some(place) = place_of(intake, saved.vantage) {
             let router = &mut intake.routers[place];
@@ -86,7 +98,8 @@ pub fn restore(intake: &mut Intake, now: Millis, saved: &[u8]) -> Result<(), Unr
             for (class, prior, pool) in saved.shared {
                 (watch.shared[class as usize].prior, watch.shared[class as usize].pool) = (prior, pool);
             }
-            watch.restore(normals, learning);
+            watch.exposure_ms = saved.exposure_ms.min(MEMORY_MS);
+            watch.keep(normals, learning);
         });
     }
     Ok(())

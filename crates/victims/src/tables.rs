@@ -22,8 +22,8 @@ const SMALL_TALK: std::ops::Range<u16> = 72..300;
 /// Among this many of a router's samples, one that repeats a source and port explains this many.
 const PAIRS: usize = 512;
 const REPEAT: f32 = 32.0;
-/// The acknowledgements of a download at 250 Mbit/s.
-const CONNECTION_PPS: f32 = 10e3;
+/// The acknowledgements of a download at 50 Mbit/s.
+const CONNECTION_PPS: f32 = 2e3;
 /// A size is taken from the shortest window with this many samples, which makes it good to 6%.
 const SIZE_SAMPLES: usize = 256;
 
@@ -143,15 +143,13 @@ impl View<'_> {
     }
 
     /// None if it cannot have `least` samples above the normal, or `unexplained` above what else explains them.
-    /// Cold routers count only for shapes that need no normal.
-    pub fn table(&self, shape: Shape, least: f32, unexplained: f32, with_cold: bool) -> Option<Table> {
-        let (sieve, demand) = (self.sieve(shape), Demand::of(shape));
-        let strands = self.strands.iter().filter(|strand| {
-            with_cold
-                || demand.is_certain
-                || shape == Shape::Volume
-                || self.is_warm && strand.router.is_warm()
-        });
+    ///
+    /// A router with no normal is taken to have had a third of `presumed`. So a flood that is there from the
+    /// start is found if it is that large, and a standing service is not taken for one.
+    pub fn table(&self, shape: Shape, least: f32, unexplained: f32, presumed: Size) -> Option<Table> {
+        let sieve = self.sieve(shape);
+        let is_cold = |strand: &Strand| !self.is_warm || !strand.router.is_warm();
+        let strands = self.strands.iter().filter(|strand| presumed.pps.is_finite() || !is_cold(strand));
         let (mut normal, mut credit) = (self.doubt * sieve.seconds, 0.0);
         for class in Class::ALL.into_iter().filter(|_| self.is_warm && shape != Shape::Volume) {
             let scale = self.thinned(class, self.weight) / self.thinned(sieve.class, self.weight);
@@ -172,7 +170,16 @@ impl View<'_> {
         if rise < least || left + (idle as f32) < unexplained {
             return None;
         }
-        let rows: Vec<_> = strands.map(|strand| self.row(strand, &sieve)).collect();
+        let mut rows: Vec<_> = strands.clone().map(|strand| self.row(strand, &sieve)).collect();
+        if presumed.pps > 0.0 && strands.clone().any(is_cold) {
+            let sum =
+                |figure: fn(&Row) -> f32| trimmed(rows.iter().map(figure), self.liars.min(rows.len() / 3));
+            let times = (sum(|row| row.packets) / presumed.pps).max(sum(|row| row.bits) / presumed.bps)
+                / self.seconds();
+            for (row, _) in rows.iter_mut().zip(strands).filter(|(_, strand)| is_cold(strand)) {
+                row.normal = row.samples as f32 * (1.0 / 3.0 / times).min(1.0);
+            }
+        }
         // The shared normal of other traffic can only cancel other traffic that is there.
         let explained = -credit.min(trimmed(rows.iter().map(|row| row.explained.max(0.0)), self.liars));
         Some(Table { shape, window: self.window as u8, rows, normal, explained })

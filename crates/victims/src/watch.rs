@@ -115,7 +115,7 @@ pub struct Watch {
     pub owner: Match,
 
     /// How much time its normals cover.
-    exposure_ms: u64,
+    pub exposure_ms: u64,
     /// Whether it shows a flood that this tracker or a judge has confirmed.
     pub is_attacked: bool,
     /// A bit for each class whose gauge has filled since it was last found calm.
@@ -177,9 +177,9 @@ impl Watch {
         self.latest ^ self.risen ^ self.shared[class as usize].volume.at
     }
 
-    /// Whether the sample's class has risen. Its normal may be short by `doubt`.
+    /// Whether the sample's class has risen towards so many `floors`. Its normal may be short by `doubt`.
     #[inline]
-    pub fn push(&mut self, mut entry: Entry, care: &Care, doubt: f32) -> bool {
+    pub fn push(&mut self, mut entry: Entry, care: &Care, doubt: f32, floors: f32) -> bool {
         // Line cards deliver out of order. A later time with a longer span claims no more than was known.
         if let later @ 1.. = self.latest.wrapping_sub(entry.at) as i32 {
             entry.at = entry.at.wrapping_add(later as u32);
@@ -190,7 +190,9 @@ impl Watch {
         let (volume, seconds) =
             (&mut self.shared[entry.class as usize].volume, floor_seconds(entry.weight, entry.length));
         let is_ignored = entry.class == Class::Download || entry.class == Class::Quic && !self.key.is_host();
-        if is_ignored || !volume.add(entry.at, seconds, care.least_floor, care.least_floor / 8.0) {
+        if is_ignored
+            || !volume.add(entry.at, seconds, floors * care.least_floor, floors * care.least_floor / 8.0)
+        {
             return false;
         }
         let has_own = self.gauged >> entry.class as u32 & 1 == 1;
@@ -215,12 +217,6 @@ impl Watch {
 
     pub fn has_normal(&self) -> bool {
         !self.normals.is_empty() || self.shared.iter().any(|shared| shared.pool > 0.0)
-    }
-
-    /// Takes up a saved normal, which is as good as the routers' own.
-    pub fn restore(&mut self, normals: Vec<(Normal, usize)>, learning: &mut Learning) {
-        self.exposure_ms = MEMORY_MS;
-        self.keep(normals, learning);
     }
 
     /// Forgets the samples of a narrower victim, so that they neither make a carpet nor become normal.
@@ -292,7 +288,7 @@ impl Watch {
     }
 
     /// Keeps the normals that matter, pools the small ones, and sets the gauges' drains.
-    fn keep(&mut self, normals: Vec<(Normal, usize)>, learning: &mut Learning) {
+    pub fn keep(&mut self, normals: Vec<(Normal, usize)>, learning: &mut Learning) {
         let rate =
             |own: &Normal| own.pps / (learning.weight)(&learning.routers[own.router as usize], own.class);
         let mut normals: Vec<_> = normals.into_iter().map(|(own, fresh)| (own, fresh, rate(&own))).collect();

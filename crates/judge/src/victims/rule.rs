@@ -104,7 +104,7 @@ impl Case<'_> {
             source_ports,
             first_ms: timing.first,
             latest_ms: timing.latest,
-            hold_ms: hold_ms(samples * 1e3 / f32::from(timing.first - timing.last), needed),
+            hold_ms: hold_ms(unexplained.min(samples) * 1e3 / f32::from(timing.first - timing.last), needed),
         })
     }
 

@@ -15,6 +15,8 @@ pub const FLOOR: Size = Size { pps: 20e3, bps: 30e6 };
 /// The shape of a service is one from here.
 pub const CEILING: Size = Size { pps: 400e3, bps: 4e9 };
 
+const UNLIMITED: Size = Size { pps: f32::INFINITY, bps: f32::INFINITY };
+
 /// How many samples of a shape one sample of harmless traffic explains, at the least. So a shape that is a few
 /// per cent of a new service is no attack, while a fifth of a mixed flood is.
 const STRANGER: f32 = 0.125;
@@ -32,6 +34,8 @@ pub struct Demand {
     pub sources: f32,
     /// How many samples of the shape are explained by one of these classes that is not of the shape.
     pub kin: &'static [(Class, f32)],
+    /// And by any other harmless one.
+    stranger: f32,
 }
 
 impl Demand {
@@ -41,6 +45,7 @@ impl Demand {
             samples,
             samples_if_small: samples,
             is_connected: false,
+            stranger: STRANGER,
             sources,
             kin,
         };
@@ -54,7 +59,9 @@ impl Demand {
                 certain(10.0, 8.0, &[(Request, 1.0), (Download, 0.5), (Ack, 0.25)])
             }
             // A few per cent of a resolver's answers are large. A tunnel's fragments come in pairs.
-            Shape::Amplified => certain(4.0, 4.0, &[(Service, 3.0), (Head, 3.0)]),
+            Shape::Amplified => {
+                Self { stranger: STRANGER / 4.0, ..certain(4.0, 4.0, &[(Service, 3.0), (Head, 3.0)]) }
+            }
             Shape::Fragments => likely(12.0, 12.0, &[(Udp, 3.0), (Service, 3.0), (Amplified, 3.0)]),
             // A video cache hears one request in fifty packets.
             Shape::Only(Ack) => {
@@ -85,7 +92,7 @@ impl Demand {
 
     pub fn explained_by(&self, class: Class) -> f32 {
         let is_harmless = matches!(class, Ack | Bulk | Request | Download | Quic | Service | Udp | Other);
-        let otherwise = if is_harmless { STRANGER } else { 0.0 };
+        let otherwise = if is_harmless { self.stranger } else { 0.0 };
         self.kin.iter().find(|kin| kin.0 == class).map_or(otherwise, |kin| kin.1)
     }
 
@@ -100,13 +107,23 @@ pub fn is_service(shape: Shape) -> bool {
     matches!(shape, Shape::Surge | Shape::Only(Quic | Other) | Shape::Volume)
 }
 
+/// The rate up to which `shape` may be a standing service, for all that a router with no normal knows.
+pub fn presumed(shape: Shape, victim: IpNet, limits: &Limits) -> Size {
+    match (shape, Demand::of(shape)) {
+        (Shape::Volume, _) | (_, Demand { is_certain: true, .. }) => Size::default(),
+        (Shape::Only(Gre), _) | (_, Demand { is_connected: true, .. }) => UNLIMITED,
+        _ if is_service(shape) => UNLIMITED,
+        _ => ceiling(victim, limits),
+    }
+}
+
 /// The rate from which `shape` is an attack on `victim`.
 pub fn limit(shape: Shape, victim: IpNet, limits: &Limits) -> Size {
     match shape {
         Shape::Volume if victim.prefix_len() == victim.max_prefix_len() => {
-            or(limits.ceiling_pps, limits.ceiling_bps, Size { pps: f32::INFINITY, bps: f32::INFINITY }, 1.0)
+            or(limits.ceiling_pps, limits.ceiling_bps, UNLIMITED, 1.0)
         }
-        Shape::Volume => Size { pps: f32::INFINITY, bps: f32::INFINITY },
+        Shape::Volume => UNLIMITED,
         _ if is_service(shape) => ceiling(victim, limits),
         _ => floor(victim, limits),
     }
