@@ -19,12 +19,32 @@ interface Attack {
   victim: string | null;
   customer: string | null;
   vectors: string[];
+  source_ports: number[];
+  basis: "guard" | "cell" | "links";
+  slow: boolean;
   began_ms: number;
+  ended_ms: number | null;
   pps: number;
   bps: number;
+  peak_pps: number;
   peak_bps: number;
   routers: number;
   entrances: number[];
+  entrance_rates: Entrance[];
+}
+
+interface Entrance {
+  vantage: number;
+  pps: number;
+  bps: number;
+}
+
+interface Sizes {
+  from_ms: number;
+  step_ms: number;
+  pps: (number | null)[];
+  bps: (number | null)[];
+  entrances: Entrance[];
 }
 
 interface Verdict {
@@ -32,7 +52,7 @@ interface Verdict {
   seq: number;
   epoch: number;
   status: "attack" | "clear";
-  began?: Omit<Attack, "region" | "peak_bps">[];
+  began?: Omit<Attack, "region" | "peak_pps" | "peak_bps" | "ended_ms" | "entrance_rates">[];
   changed?: Pick<Attack, "id" | "victim" | "vectors" | "peak_bps" | "routers" | "entrances">[];
   ended?: Pick<Attack, "id" | "victim">[];
   evidence: Evidence;
@@ -64,7 +84,56 @@ interface Statuses {
 interface Vantage {
   vantage: number;
   name: string | null;
+  region: string;
+  cell: string;
   state: string;
+  suspect: boolean;
+}
+
+type Coverage = Record<"roster" | "late" | "silent" | "abstaining" | "maintenance" | "suspect", number>;
+
+type OrderKind = "divert" | "blackhole" | "release" | "confirm" | "acknowledge" | "pause" | "resume";
+
+interface Order {
+  id: number;
+  kind: OrderKind;
+  prefix: string | null;
+  attack: string | null;
+  by: string;
+  note: string | null;
+  given_ms: number;
+  expires_ms: number | null;
+}
+
+interface Diversion {
+  prefix: string;
+  action: "divert" | "blackhole" | "flowspec";
+  rule: string | null;
+  state: string;
+  reason: string | null;
+  controller: string;
+  output: string | null;
+  attacks: string[];
+  customer: string | null;
+  by: string | null;
+  since_ms: number | null;
+  withdrawn_ms: number | null;
+}
+
+interface Controller {
+  name: string;
+  up: boolean;
+  heard_ms: number;
+  trouble: string | null;
+  outputs: ({ name: string; kind: string; error: string | null } & Record<"routes" | "max_routes" | "rules" | "max_rules" | "queued", number>)[];
+}
+
+interface DiversionPage {
+  diversions: Diversion[];
+  waiting: Diversion[];
+  past: Diversion[];
+  orders: Order[];
+  controllers: Controller[];
 }
 
 interface CellView {
@@ -80,8 +149,6 @@ interface CellView {
   distance: number;
   distance_threshold: number | null;
   unconfirmed: Evidence | null;
-  suspect_count: number;
-  suspects: number[];
 }
 
 interface ServerView {
@@ -107,4 +174,23 @@ interface Reading {
   alarmOpen: boolean;
   /** The best supported first. */
   unconfirmed: Unconfirmed[];
+}
+
+/** What every view is drawn from. */
+interface Floor {
+  attacks: import("./attacks.js").Attacks;
+  mitigation: import("./mitigation.js").Mitigation;
+  routers: import("./routers.js").Routers;
+  /** The servers' Unix time. */
+  time(): number;
+  /** Unset on the wall. */
+  view?: View | undefined;
+}
+
+interface View {
+  title: string;
+  /** Called again and again while the view is shown. */
+  poll?(cluster: import("./cluster.js").Cluster): Promise<void>;
+  /** Undefined if nothing has changed. */
+  draw(): import("./dom.js").Child[] | undefined;
 }

@@ -14,6 +14,22 @@ const MAX_LAG_MS = 500;
 const TRADE_AFTER_MS = 1000;
 /** With its path, behind a proxy. */
 const HOME = new URL(".", location.href).href.slice(0, -1);
+/** An order is answered once the ledger holds it, or after 3 s. */
+const ORDER_MS = 4500;
+
+/** A server's no, which another server would give too. */
+export class Refusal extends Error {
+  /**
+   * @param {number} status
+   * @param {string} message
+   */
+  constructor(status, message) {
+    super(message);
+    this.status = status;
+  }
+}
+
+/** @typedef {{token: string, body: string}} Post */
 
 export class Cluster {
   token = "";
@@ -49,14 +65,45 @@ export class Cluster {
    * Asks the servers in turn, the followed ones first.
    * @template T
    * @param {string} path
+   * @param {Post} [post]
+   * @returns {Promise<T>} fails with a `Refusal` if any server gave one
+   */
+  async ask(path, post) {
+    let failure;
+    for (const base of this.#bases) {
+      try {
+        return await this.#json(base, path, post);
+      } catch (error) {
+        if (!(failure instanceof Refusal)) failure = error;
+        // A token may be changing, one server at a time.
+        if (error instanceof Refusal && error.status !== 401) break;
+      }
+    }
+    throw failure;
+  }
+
+  /**
+   * @template T
+   * @param {string} path
    * @returns {Promise<T | undefined>} undefined if none answered
    */
-  async get(path) {
-    for (const base of new Set([...this.#live, ...this.#servers.keys()])) {
-      const answer = await this.#json(base, path).catch(() => undefined);
-      if (answer) return answer;
-    }
-    return undefined;
+  get(path) {
+    return this.ask(path).catch(() => undefined);
+  }
+
+  /**
+   * Asks several servers at once.
+   * @template T
+   * @param {string} path
+   * @param {number} most
+   * @param {(answer: T) => void} take
+   */
+  getEach(path, most, take) {
+    for (const base of this.#bases.slice(0, most)) this.#json(base, path).then(take, () => undefined);
+  }
+
+  get #bases() {
+    return [...new Set([...this.#live, ...this.#servers.keys()])];
   }
 
   async refreshView() {
@@ -140,25 +187,29 @@ export class Cluster {
   /**
    * @param {string} base
    * @param {string} path
+   * @param {Post} [post]
    */
-  async #json(base, path) {
+  async #json(base, path, post) {
     const unanswered = new AbortController();
-    const patience = setTimeout(() => unanswered.abort(), SILENCE_MS);
+    const patience = setTimeout(() => unanswered.abort(), post ? ORDER_MS : SILENCE_MS);
     const signal = AbortSignal.any([unanswered.signal, AbortSignal.timeout(BODY_MS)]);
-    return (await this.#fetch(base, path, signal).finally(() => clearTimeout(patience))).json();
+    return (await this.#fetch(base, path, signal, post).finally(() => clearTimeout(patience))).json();
   }
 
   /**
    * @param {string} base
    * @param {string} path
    * @param {AbortSignal} signal
+   * @param {Post} [post]
    */
-  async #fetch(base, path, signal) {
-    const { token } = this;
+  async #fetch(base, path, signal, post) {
+    const { token } = post ?? this;
     const headers = new Headers(token ? { Authorization: `Bearer ${token}` } : {});
-    const response = await fetch(base + path, { headers, signal, cache: "no-store" });
+    const response = await fetch(base + path, { headers, signal, cache: "no-store", ...(post && { method: "POST", body: post.body }) });
     // While the token is being changed, one server at a time, a prompt would cover a wall that still works.
-    if (response.status === 401 && token === this.token && !this.#live.size) this.#onRefused();
+    if (response.status === 401 && !post && token === this.token && !this.#live.size) this.#onRefused();
+    // What a proxy refuses is no JSON, and so no `Refusal`.
+    if (response.status >= 400 && response.status < 500) throw new Refusal(response.status, (await response.json()).error);
     if (!response.ok) throw new Error(`${path}: ${response.status}`);
     return response;
   }

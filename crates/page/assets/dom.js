@@ -2,7 +2,7 @@
 
 /** @typedef {Node | string | false | null | undefined} Child */
 
-const SVG_TAGS = ["svg", "rect", "path", "line", "text"];
+const SVG_TAGS = ["svg", "rect", "path", "line", "text", "title"];
 
 /**
  * @param {string} tag
@@ -18,20 +18,36 @@ export function el(tag, attributes, ...children) {
 
 /**
  * Changes the children that are there, and no more than it must, so that focus, selections and clicks survive.
+ * One with a `data-key` stays the same element wherever it moves, so a button never comes to mean another attack.
  * @param {Element} parent
  * @param {...Child} children
  */
 export function show(parent, ...children) {
   const wanted = present(children);
-  wanted.forEach((node, index) => {
-    const old = parent.childNodes[index];
-    if (!old) parent.append(node);
-    else if (old.isEqualNode(node)) return;
-    else if (old instanceof Element && node instanceof Element && old.tagName === node.tagName) update(old, node);
-    else old.replaceWith(node);
+  const olds = Map.groupBy(parent.childNodes, keyOf);
+  const focused = document.activeElement;
+  const hadFocus = focused instanceof HTMLElement && parent !== focused && parent.contains(focused);
+  const nodes = wanted.map((node) => {
+    const old = olds.get(keyOf(node))?.shift();
+    if (old?.isEqualNode(node)) return old;
+    if (old instanceof Element && node instanceof Element && old.tagName === node.tagName) return update(old, node);
+    old?.remove();
+    return node;
   });
-  while (parent.childNodes.length > wanted.length) parent.lastChild?.remove();
+  for (const unused of olds.values()) unused.forEach((old) => old.remove());
+  /** @type {Node | null} */
+  let next = parent.firstChild;
+  for (const node of nodes) {
+    if (node === next) next = node.nextSibling;
+    else parent.insertBefore(node, next);
+  }
+  if (hadFocus && document.activeElement === document.body) {
+    (focused.isConnected ? focused : /** @type {HTMLElement | null} */ (parent.closest("[tabindex]")))?.focus({ preventScroll: true });
+  }
 }
+
+/** @param {Node} node */
+const keyOf = (node) => (node instanceof Element ? node.getAttribute("data-key") : null);
 
 /**
  * @param {Element} old
@@ -41,6 +57,7 @@ function update(old, wanted) {
   for (const name of old.getAttributeNames()) if (!wanted.hasAttribute(name)) old.removeAttribute(name);
   for (const { name, value } of wanted.attributes) if (old.getAttribute(name) !== value) old.setAttribute(name, value);
   show(old, ...wanted.childNodes);
+  return old;
 }
 
 /** @param {Child[]} children */
@@ -52,14 +69,16 @@ function present(children) {
 export const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 
 /**
+ * Each cell carries its heading, for a narrow screen.
  * @param {string[]} headings
  * @param {Child[][]} rows
+ * @param {string[]} [keys] of rows that move
  */
-export function table(headings, rows) {
+export function table(headings, rows, keys) {
   return el(
     "table",
     {},
-    el("tr", {}, ...headings.map((heading) => el("th", {}, heading))),
-    ...rows.map((row) => el("tr", {}, ...row.map((cell) => el("td", {}, cell)))),
+    el("tr", { class: "headings" }, ...headings.map((heading) => el("th", { scope: "col" }, heading))),
+    ...rows.map((row, k) => el("tr", keys?.[k] ? { "data-key": keys[k] } : {}, ...row.map((cell, column) => el("td", { "data-heading": headings[column] ?? "" }, cell)))),
   );
 }

@@ -1,12 +1,21 @@
-// Wires the page together.
+// Wires the page together. Each view is named after the `#`, so links work under any proxy's path.
 
+import { showAttackList } from "./attack-list.js";
+import { AttackView } from "./attack-view.js";
 import { Attacks } from "./attacks.js";
 import { Board } from "./board.js";
 import { now, sleep } from "./clock.js";
 import { Cluster } from "./cluster.js";
-import { byId } from "./dom.js";
+import { byId, show } from "./dom.js";
+import { showAlerts, showCluster, showSummary } from "./header.js";
+import { MitigationView } from "./mitigation-view.js";
+import { Mitigation } from "./mitigation.js";
+import { takeOrders } from "./order.js";
 import { RegionPanel } from "./region.js";
-import { showCluster, showWall } from "./wall.js";
+import { RoutersView } from "./routers-view.js";
+import { Routers } from "./routers.js";
+import { SearchView } from "./search-view.js";
+import { showWall } from "./wall.js";
 
 const DRAW_MS = 40;
 
@@ -15,6 +24,8 @@ const token = /** @type {HTMLInputElement} */ (byId("token"));
 const board = new Board();
 const attacks = new Attacks();
 const cluster = new Cluster(board, attacks, askForToken);
+/** @type {Floor} */
+const floor = { attacks, mitigation: new Mitigation(), routers: new Routers(), time: () => now().mono + attacks.offset };
 /** @type {RegionPanel | undefined} */
 let panel;
 let newestSeq = 0;
@@ -27,19 +38,53 @@ function askForToken() {
   token.select();
 }
 
+/** @returns {View | undefined} none for the wall */
+function chosenView() {
+  const [, name, id = "", search] = /^#\/(\w+)\/?([^?]*)\??(.*)$/.exec(location.hash) ?? [];
+  const query = new URLSearchParams(search);
+  if (name === "attack") return new AttackView(floor, id);
+  if (name === "search") return new SearchView(floor, query);
+  if (name === "routers") return new RoutersView(floor, query.get("region"));
+  return name === "mitigation" ? new MitigationView(floor) : undefined;
+}
+
+async function turn() {
+  const view = (floor.view = chosenView());
+  [byId("floor").hidden, byId("view").hidden, byId("search").hidden] = [Boolean(view), !view, !(view instanceof SearchView)];
+  for (const link of byId("views").querySelectorAll("a")) {
+    link.ariaCurrent = String(link.hash ? location.hash.startsWith(link.hash) : !view);
+  }
+  byId("view-body").replaceChildren();
+  draw();
+  drawLists();
+  if (view && !byId("search").contains(document.activeElement)) byId("view-title").focus();
+  while (view?.poll && floor.view === view) await Promise.all([view.poll(cluster).catch(reportError), sleep(100)]);
+}
+
 function draw() {
   // Read a draw ahead, so that the draw that shows a lease's end is not late.
   const { mono, wall } = now();
   const readings = board.read({ mono: mono + DRAW_MS, wall: wall + DRAW_MS });
   const selected = readings.find(({ region }) => `#${region}` === location.hash);
-  if (panel?.region !== selected?.region || restores !== board.restores) panel = selected && new RegionPanel(selected.region);
+  const isRestored = restores !== board.restores;
+  if (panel?.region !== selected?.region || isRestored) panel = selected && new RegionPanel(selected.region);
   restores = board.restores;
   byId("restored").hidden = !restores;
   byId("region").hidden = !selected;
   newestSeq = selected?.seq ?? 0;
   if (selected) panel?.show(selected);
-  showWall(readings, attacks, selected?.region ?? "");
+  if (!floor.view) showWall(readings, floor, selected?.region ?? "");
+  showSummary(readings, floor.view?.title);
   showCluster(cluster.view, cluster.followed);
+  if (isRestored) turn();
+}
+
+function drawLists() {
+  showAlerts(floor);
+  if (!floor.view) return showAttackList(floor, panel?.region ?? "");
+  const body = floor.view.draw();
+  show(byId("view-title"), floor.view.title);
+  if (body) show(byId("view-body"), ...body);
 }
 
 /**
@@ -57,18 +102,30 @@ login.addEventListener("close", () => {
 });
 byId("older").addEventListener("click", () => panel?.turn(-1, newestSeq));
 byId("newer").addEventListener("click", () => panel?.turn(1, newestSeq));
-byId("cells").addEventListener("click", ({ target }) => {
-  if (panel && target instanceof HTMLElement) panel.cell = target.dataset["cell"] ?? panel.cell;
+byId("to-attacks").addEventListener("click", () => byId("attacks").focus());
+document.addEventListener("click", ({ target }) => {
+  if (!(target instanceof HTMLElement)) return;
+  if (panel) panel.cell = target.dataset["cell"] ?? panel.cell;
+  if (target.id === "more-found" && floor.view instanceof SearchView) floor.view.more();
+});
+document.addEventListener("keydown", ({ key, target }) => {
+  if (document.querySelector("dialog[open]") || target instanceof HTMLInputElement) return;
+  if (key === "Escape" && location.hash) location.hash = "";
 });
 document.addEventListener("visibilitychange", draw);
+addEventListener("hashchange", turn);
+takeOrders(cluster);
 setInterval(draw, DRAW_MS);
-setInterval(() => attacks.show(panel?.region ?? ""), 250);
+setInterval(drawLists, 250);
+turn();
 
 every(1000, () => cluster.refreshView());
 every(2000, () => cluster.checkLedger());
 every(100, () => attacks.poll(cluster));
-every(250, () => attacks.pollNames(cluster));
-every(2000, () => panel?.pollVantages(cluster));
+every(100, () => floor.mitigation.poll(cluster));
+every(1000, () => floor.routers.pollCoverage(cluster));
+every(250, () => floor.routers.pollNames(cluster));
+every(100, () => panel?.pollVantages(cluster));
 every(250, () => panel?.pollGauges(cluster));
 every(100, () => panel?.pollHistory(cluster, newestSeq));
 cluster.follow(0);

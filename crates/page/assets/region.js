@@ -1,14 +1,15 @@
 // The panel for one region: its unconfirmed floods, its routers, its cells' gauges and its history.
 
+import { attackLink } from "./attack-list.js";
 import { SPAN_MS, chart } from "./chart.js";
-import { now } from "./clock.js";
+import { now, sleep } from "./clock.js";
 import { byId, el, show, table } from "./dom.js";
 import * as words from "./words.js";
 
 const PAGE = 8;
 const STALE_MS = 1500;
-const UNHEARD = ["silent", "late", "abstaining", "maintenance"];
-const NAMES = 40;
+const TROUBLES = ["silent", "late", "abstaining", "suspect", "maintenance"];
+const NAMES = 20;
 const GROUPS = /** @type {const} */ (["calm", "anomalous", "late", "silent"]);
 
 export class RegionPanel {
@@ -40,8 +41,9 @@ export class RegionPanel {
   /** @param {import("./cluster.js").Cluster} cluster */
   async pollVantages(cluster) {
     /** @type {{vantages: Vantage[]} | undefined} */
-    const page = await cluster.get(`/v1/vantages?region=${this.region}`);
+    const page = await cluster.get(`/v1/vantages?region=${this.region}&trouble=true`);
     this.#vantages = page?.vantages ?? [];
+    await sleep(1000);
   }
 
   /**
@@ -75,7 +77,7 @@ export class RegionPanel {
     show(byId("region-facts"), unknown(reading), unconfirmed(reading), ...cells.map(advisory));
     show(byId("cells"), cells.length ? table(["cell", "", ...GROUPS, "to clear"], cells.map(cellRow)) : "No judge's gauges are arriving.");
     show(byId("charts"), ...this.#charts());
-    show(byId("suspects"), ...UNHEARD.map((state) => unheard(state, this.#vantages)), ...cells.map((view) => suspects(view, this.#vantages)));
+    show(byId("suspects"), ...TROUBLES.map((trouble) => troubled(trouble, this.#vantages)));
     const rows = this.#history.toReversed().map(verdictRow);
     const failure = this.#historyFails && el("p", { class: "advisory" }, "The latest verdicts cannot be fetched. Trying again.");
     const isEmpty = reading.seq === 0 && reading.status !== "unknown";
@@ -93,7 +95,8 @@ export class RegionPanel {
     const series = all.filter(({ view }) => view.cell === name);
     const witnesses = series.map(({ at, view }) => ({ at, value: view.witnesses, threshold: view.witnesses_needed }));
     const distance = series.map(({ at, view }) => ({ at, value: view.distance, threshold: view.distance_threshold }));
-    return name ? [chart(`Witnesses in ${name}`, witnesses, now().mono), chart(`Distance from normal in ${name}`, distance, now().mono)] : [];
+    const [at, width] = [now().mono, byId("charts").clientWidth];
+    return name ? [chart(`Witnesses in ${name}`, witnesses, at, width), chart(`Distance from normal in ${name}`, distance, at, width)] : [];
   }
 }
 
@@ -116,12 +119,14 @@ function advisory({ cell, unconfirmed, witnesses_needed }) {
 }
 
 /**
- * @param {string} state
- * @param {Vantage[]} vantages
+ * @param {string} trouble
+ * @param {Vantage[]} all
  */
-function unheard(state, vantages) {
-  const names = vantages.filter((vantage) => vantage.state === state).map(({ vantage, name }) => name ?? `#${vantage}`);
-  return names.length > 0 && el("p", {}, el("b", {}, `${words.number(names.length)} ${state}`), `: ${words.someOf(names, NAMES)}`);
+function troubled(trouble, all) {
+  const own = all.filter(({ state, suspect }) => (trouble === "suspect" ? suspect : state === trouble));
+  const names = own.slice(0, NAMES).map(({ vantage, name }) => name ?? `#${vantage}`);
+  const count = el("a", { href: `#/routers?region=${own[0]?.region}` }, `${words.number(own.length)} ${trouble}`);
+  return own.length > 0 && el("p", {}, count, `: ${words.someOf(names, NAMES, own.length)}`);
 }
 
 /** @param {CellView} view */
@@ -136,25 +141,16 @@ function cellRow(view) {
   ];
 }
 
-/**
- * @param {CellView} view
- * @param {Vantage[]} vantages
- */
-function suspects({ cell, suspect_count, suspects }, vantages) {
-  const names = suspects.map((number) => vantages.find(({ vantage }) => vantage === number)?.name ?? `#${number}`);
-  const summary = el("b", {}, `${words.number(suspect_count)} suspect in ${cell}`);
-  return suspect_count > 0 && el("p", {}, summary, ` (they keep contradicting the cell): ${words.someOf(names, NAMES, suspect_count)}`);
-}
-
 /** @param {Verdict} verdict */
 function verdictRow(verdict) {
   const { seq, status, began = [], changed = [], ended = [], evidence } = verdict;
   const news = [
-    ...began.map((attack) => `${words.vectors(attack)} on ${words.victim(attack)} began`),
-    ...changed.map((attack) => `${words.victim(attack)} at ${words.rate(attack.peak_bps, "bit/s")}`),
-    ...ended.map((attack) => `${words.victim(attack)} ended`),
+    ...began.map((attack) => ({ attack, text: `began: ${words.vectors(attack)}` })),
+    ...changed.map((attack) => ({ attack, text: `at ${words.rate(attack.peak_bps, "bit/s")}` })),
+    ...ended.map((attack) => ({ attack, text: "ended" })),
   ];
-  const badge = el("span", { class: `badge ${status}` }, words.label(status));
+  const lines = news.slice(0, 2).map(({ attack, text }) => el("div", {}, attackLink(attack), ` ${text}`));
   // Verdicts from before 0.4 list no attacks.
-  return [String(seq), words.time(verdict), badge, words.someOf(news.length ? news : evidence.targets, 2)];
+  const rest = news.length ? news.length > 2 && `+${news.length - 2}` : words.someOf(evidence.targets, 2);
+  return [String(seq), words.time(verdict), el("span", { class: `badge ${status}` }, words.label(status)), el("div", {}, ...lines, rest)];
 }

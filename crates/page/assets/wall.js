@@ -1,66 +1,57 @@
-// The wall: a tile for each region, and the header above it.
+// The wall: a tile for each region.
 
 import { byId, el, show } from "./dom.js";
+import { isInForce } from "./mitigation.js";
+import { unheard } from "./routers.js";
 import * as words from "./words.js";
 
 const TILE_ASPECT = 1.5;
+/** A large region always lacks a few routers, so a smaller share is shown quietly. */
+const NOTABLE_LOSS = 0.1;
 
 /**
  * @param {Reading[]} readings
- * @param {import("./attacks.js").Attacks} attacks
+ * @param {Floor} floor
  * @param {string} selected
  */
-export function showWall(readings, attacks, selected) {
+export function showWall(readings, floor, selected) {
   const wall = byId("wall");
-  const open = Map.groupBy(attacks.list(), ({ region }) => region);
-  show(wall, ...readings.map((reading) => tile(reading, open.get(reading.region) ?? [], attacks.isFresh, reading.region === selected)));
+  const open = Map.groupBy(floor.attacks.list(), ({ region }) => region);
+  show(wall, ...readings.map((reading) => tile(reading, open.get(reading.region) ?? [], floor, reading.region === selected)));
   wall.style.setProperty("--columns", String(columns(readings.length, wall.clientWidth, wall.clientHeight)));
-  const counts = /** @type {const} */ (["attack", "unknown", "unconfirmed", "clear"])
-    .map((status) => ({ status, count: readings.filter((reading) => words.look(reading) === status).length }))
-    .filter(({ count }) => count > 0);
-  const summary = counts.map(({ status, count }) => el("span", { class: `badge ${status}` }, `${count} ${status}`));
-  show(byId("summary"), ...summary, !counts.length && "Connecting…");
-  document.title = `${counts[0] ? `${counts[0].count} ${counts[0].status} · ` : ""}Floodwatch`;
-}
-
-/**
- * @param {ClusterView | undefined} view
- * @param {(string | undefined)[]} followed
- */
-export function showCluster(view, followed) {
-  if (view) show(byId("cluster"), view.cluster);
-  const chips = view?.servers.map(({ name, member, reachable, ready }) => {
-    const [sign, state] = !reachable ? ["✕", "unreachable"] : !ready ? ["…", "catching up"] : ["●", "up"];
-    const title = `${name}: ${state}${member ? ", ledger member" : ""}${followed.includes(name) ? ", followed by this page" : ""}`;
-    return el("li", { class: state === "up" ? "up" : "down", title }, `${sign} ${name}`, state !== "up" && ` ${state}`);
-  });
-  const warning = ["No live stream", "One live stream"][followed.length];
-  show(byId("servers"), warning && el("li", { class: "down" }, warning), ...(chips ?? []));
 }
 
 /**
  * @param {Reading} reading
  * @param {Attack[]} open the largest first
- * @param {boolean} isFresh
+ * @param {Floor} floor
  * @param {boolean} selected
  */
-function tile(reading, open, isFresh, selected) {
+function tile(reading, open, { attacks, mitigation, routers }, selected) {
   const { region, status, reason, alarmOpen, unconfirmed } = reading;
   const largest = status === "attack" && open[0];
   const bps = open.reduce((sum, { bps }) => sum + bps, 0);
-  const size = isFresh && bps ? ` · ${words.rate(bps, "bit/s")}` : "";
+  const size = attacks.isFresh && bps ? ` · ${words.rate(bps, "bit/s")}` : "";
   const doubts = words.someOf(unconfirmed.map(words.victim), 1);
+  const isControlled = mitigation.isFresh && Boolean(mitigation.page?.controllers.length);
+  const mitigated = open.filter((attack) => mitigation.of(attack).some(isInForce)).length;
+  const coverage = Object.hasOwn(routers.coverage, region) ? routers.coverage[region] : undefined;
+  const lost = coverage ? unheard(coverage) : 0;
   const look = words.look(reading);
   return el(
     "a",
-    { href: `#${region}`, class: `tile ${look}`, "data-region": region, "aria-current": String(selected) },
+    { href: `#${region}`, class: `tile ${look}`, "data-region": region, "data-key": region, "aria-current": String(selected) },
     el("span", { class: region.length > 12 ? "name long" : "name" }, region),
     el("span", { class: "state" }, words.state(reading)),
     status === "unknown" && alarmOpen && el("span", { class: "badge attack" }, "▲ alarm open"),
     reason && el("span", { class: "note reason" }, reason),
     largest && el("span", { class: "note" }, `${words.count(open.length, "attack")}${size}`),
     largest && el("span", { class: "note" }, `${words.vectors(largest)} on ${words.victim(largest)}`),
+    largest && isControlled && el("span", { class: "note" }, `${mitigated ? `${words.number(mitigated)} of ${words.number(open.length)}` : "not"} mitigated`),
     doubts && el("span", { class: "note doubt" }, look === "unconfirmed" ? `flood on ${doubts}` : `⚠ unconfirmed: ${doubts}`),
+    coverage &&
+      lost > 0 &&
+      el("span", { class: lost >= NOTABLE_LOSS * coverage.roster ? "note doubt" : "note" }, `${words.number(lost)} of ${words.number(coverage.roster)} unheard`),
   );
 }
 

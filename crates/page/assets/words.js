@@ -2,6 +2,7 @@
 
 const TICK_MS = 50;
 const SIGNS = { attack: "▲", clear: "✓", unknown: "?" };
+const DONE = { divert: "diverted", blackhole: "blackholed", flowspec: "filtered" };
 const PLAIN_VECTORS = ["other", "fragment", "volume", "reflection", "chargen", "portmap", "memcached", "ubiquiti"];
 
 /** @param {Status} status */
@@ -50,11 +51,37 @@ export function someOf(items, most, total = items.length) {
   return shown.join(", ") + (total > shown.length ? ` +${number(total - shown.length)}` : "");
 }
 
+/**
+ * @param {number} bps
+ * @param {number} pps
+ */
+export const size = (bps, pps) => `${rate(bps, "bit/s")}, ${rate(pps, "pps")}`;
+
+/** @param {Attack} attack */
+export const sizeNow = ({ victim, bps, pps }) => (!victim ? "" : pps ? size(bps, pps) : "not seen");
+
 /** @param {number} ms */
-export function age(ms) {
+export function age(ms, withSeconds = false) {
   const s = Math.max(0, Math.floor(ms / 1000));
-  return s < 60 ? `${s} s` : s < 3600 ? `${Math.floor(s / 60)} min` : `${Math.floor(s / 3600)} h ${Math.floor(s / 60) % 60} min`;
+  const [hours, minutes] = [Math.floor(s / 3600), Math.floor(s / 60) % 60];
+  const parts = [hours && `${hours} h`, minutes && `${minutes} min`, (s < 60 || (withSeconds && !hours)) && `${s % 60} s`];
+  return parts.filter(Boolean).join(" ");
 }
 
+/** @param {number} ms Unix time, which is shown in UTC */
+export const date = (ms, withMs = false) => new Date(ms).toISOString().slice(0, withMs ? 23 : 19).replace("T", " ");
+
 /** @param {Verdict} verdict */
-export const time = ({ epoch }) => new Date(epoch * TICK_MS).toISOString().slice(5, -2).replace("T", " ");
+export const time = ({ epoch }) => date(epoch * TICK_MS, true).slice(5, -1);
+
+/** @param {string} prefix */
+export const length = (prefix) => Number(prefix.split("/")[1]);
+
+/** @param {Diversion} diversion */
+export const mitigation = ({ action, state }) => (state === "announced" ? DONE[action] : `${action} ${state}`);
+
+/** @param {Order} order */
+export function order({ kind, prefix, attack, note }) {
+  const what = kind === "acknowledge" ? "Acknowledged" : kind === "confirm" ? "Confirmed" : `Ordered: ${kind}`;
+  return `${what}${prefix && !attack ? ` ${prefix}` : ""}${note ? ` (“${note}”)` : ""}`;
+}

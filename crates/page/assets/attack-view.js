@@ -1,0 +1,169 @@
+// One attack: what a post-mortem asks, and the orders that can be given about it.
+
+import { sleep } from "./clock.js";
+import { Refusal } from "./cluster.js";
+import { byId, el, table } from "./dom.js";
+import { diversionTable } from "./mitigation-view.js";
+import { orderButton } from "./order.js";
+import { sizeChart } from "./size-chart.js";
+import * as words from "./words.js";
+
+/** A server that has restarted lacks the earlier sizes, so several are asked. */
+const SERVERS_FOR_SIZES = 3;
+const BASES = { guard: "the victim's guard", cell: "a cell", links: "a cell's whole links" };
+
+export class AttackView {
+  /** @type {Attack | undefined} */
+  #attack;
+  /** @type {DiversionPage | undefined} */
+  #done;
+  /** @type {Sizes | undefined} */
+  #sizes;
+  #error = "";
+  #floor;
+  #id;
+
+  /**
+   * @param {Floor} floor
+   * @param {string} id
+   */
+  constructor(floor, id) {
+    this.#floor = floor;
+    this.#id = id;
+  }
+
+  get title() {
+    return this.#attack ? `${words.vectors(this.#attack)} on ${words.victim(this.#attack)}` : `Attack ${this.#id}`;
+  }
+
+  /** @param {import("./cluster.js").Cluster} cluster */
+  async poll(cluster) {
+    const id = encodeURIComponent(this.#id);
+    try {
+      [this.#attack, this.#done] = await Promise.all([cluster.ask(`/v1/attacks/${id}`), cluster.ask(`/v1/diversions?attack=${id}`)]);
+      this.#error = "";
+    } catch (error) {
+      const isAbsent = error instanceof Refusal && [400, 404].includes(error.status);
+      this.#error = isAbsent ? `There is no attack ${this.#id}.` : "No server can vouch for this attack just now. Trying again.";
+    }
+    /** @param {Sizes} sizes */
+    const known = ({ pps, step_ms }) => pps.filter((size) => size !== null).length * step_ms;
+    /** @param {Sizes} sizes */
+    const keepIfFuller = (sizes) => (this.#sizes = !this.#sizes || known(sizes) >= known(this.#sizes) ? sizes : this.#sizes);
+    // No poll waits for a server that is out of reach.
+    if (!this.#error) cluster.getEach(`/v1/attacks/${id}/sizes`, SERVERS_FOR_SIZES, keepIfFuller);
+    await sleep(1000);
+  }
+
+  draw() {
+    const error = this.#error && el("p", { class: "advisory", role: "alert" }, this.#error);
+    const [attack, done] = [this.#attack, this.#done];
+    if (!attack || !done) return [error || "Loading…"];
+    const now = [...done.diversions, ...done.waiting];
+    return [
+      el("div", {}, error),
+      this.#actions(attack, done),
+      this.#facts(attack),
+      el("div", { class: "pair" }, ...this.#charts(attack, done)),
+      el("section", {}, ...(now.length ? [el("h3", {}, "Mitigation now"), diversionTable(this.#floor, now)] : [])),
+      el(
+        "div",
+        { class: "pair" },
+        el("section", { id: "timeline" }, el("h3", {}, "What was done"), table(["time (UTC)", "what", "by"], timeline(attack, done))),
+        el("section", { id: "entrances" }, el("h3", {}, "Entrances"), ...this.#entrances(attack)),
+      ),
+    ];
+  }
+
+  /**
+   * @param {Attack} attack
+   * @param {DiversionPage} done
+   */
+  #actions(attack, { diversions, waiting, orders }) {
+    const isOpen = attack.ended_ms === null;
+    const acknowledged = orders.findLast(({ kind }) => kind === "acknowledge");
+    // A release reaches only what is inside its prefix, and a host may be diverted as its /24.
+    const [widest] = [...diversions, ...waiting.filter(({ state }) => state !== "refused")].toSorted((a, b) => words.length(a.prefix) - words.length(b.prefix));
+    /** @type {(OrderKind | false)[]} */
+    const kinds = isOpen ? [!acknowledged && "acknowledge", waiting.some(({ state }) => state === "proposed") && "confirm", "divert", "blackhole"] : [];
+    return el(
+      "p",
+      { class: "actions" },
+      el("span", { class: `badge ${isOpen ? "attack" : "clear"}`, "data-key": "state" }, isOpen ? "▲ open" : "✓ ended"),
+      acknowledged && el("span", { "data-key": "acknowledged" }, `Acknowledged by ${acknowledged.by}`),
+      ...kinds.map((kind) => kind && el("span", { "data-key": kind }, orderButton(kind, attack))),
+      widest && el("span", { "data-key": "release" }, orderButton("release", { victim: widest.prefix })),
+    );
+  }
+
+  /** @param {Attack} attack */
+  #facts(attack) {
+    const { id, region, victim, customer, began_ms, ended_ms, source_ports } = attack;
+    /** @param {Record<string, string>} query @param {string} text */
+    const search = (query, text) => el("a", { href: `#/search?${new URLSearchParams(query)}`, title: "Search for its other attacks" }, text);
+    /** @type {[string, import("./dom.js").Child][]} */
+    const facts = [
+      ["Victim", victim ? search({ prefix: victim }, victim) : "None: whole links show the flood"],
+      ["Customer", customer && search({ customer }, customer)],
+      ["Began", `${words.date(began_ms)} UTC`],
+      ["Ended", ended_ms !== null && `${words.date(ended_ms)} UTC`],
+      [ended_ms === null ? "Open for" : "Lasted", words.age((ended_ms ?? this.#floor.time()) - began_ms, true)],
+      ["Now", ended_ms === null && victim && (this.#error ? "?" : words.sizeNow(attack))],
+      ["Peak", victim && words.size(attack.peak_bps, attack.peak_pps)],
+      ["Vectors", words.vectors(attack)],
+      ["Source ports", source_ports.join(", ") || "No reflector's"],
+      ["Confirmed by", `${BASES[attack.basis]}${attack.slow ? ", from cached flows: the times are coarse" : ""}`],
+      ["Region", el("a", { href: `#${region}` }, region)],
+      ["Id", id],
+    ];
+    return el("dl", {}, ...facts.map(([name, fact]) => fact && el("div", { "data-key": name }, el("dt", {}, name), el("dd", {}, fact))));
+  }
+
+  /**
+   * @param {Attack} attack
+   * @param {DiversionPage} done
+   */
+  #charts(attack, { diversions, past }) {
+    const sizes = this.#sizes;
+    if (!attack.victim || !sizes) return [];
+    if (!sizes.pps.length) {
+      const why = attack.ended_ms === null ? "The chart starts in a moment." : "No server holds this attack's chart. Its times and peak are kept for good.";
+      return [el("p", { class: "quiet" }, why)];
+    }
+    // The calm that it took to end the attack is no part of it.
+    const steps = Math.ceil(((attack.ended_ms ?? Infinity) - sizes.from_ms) / sizes.step_ms) + 1;
+    const shown = { ...sizes, pps: sizes.pps.slice(0, steps), bps: sizes.bps.slice(0, steps) };
+    const marks = [...diversions, ...past].flatMap(({ since_ms }) => since_ms ?? []);
+    const width = byId("view-body").querySelector("figure")?.clientWidth ?? 600;
+    return /** @type {const} */ (["bps", "pps"]).map((key) => sizeChart(shown, key, marks, width));
+  }
+
+  /** @param {Attack} attack */
+  #entrances({ region, entrances, entrance_rates, routers, ended_ms }) {
+    const peaks = this.#sizes?.entrances ?? [];
+    /** @param {Entrance[]} rates @param {number} wanted */
+    const size = (rates, wanted) => rates.filter(({ vantage }) => vantage === wanted).map(({ bps, pps }) => words.size(bps, pps))[0];
+    const vantages = [...new Set([...peaks.map(({ vantage }) => vantage), ...entrances])];
+    const columns = ended_ms === null ? 3 : 2;
+    const rows = vantages.map((vantage) => [this.#floor.routers.name(region, vantage), size(peaks, vantage), size(entrance_rates, vantage)].slice(0, columns));
+    const more = routers > rows.length && el("p", { class: "quiet" }, `${words.count(routers, "router")} saw it at once. Only the loudest are listed.`);
+    return [rows.length > 0 && table(["router", "its peak", "now"].slice(0, columns), rows), more];
+  }
+}
+
+/**
+ * @param {Attack} attack
+ * @param {DiversionPage} done
+ */
+function timeline({ began_ms, ended_ms }, { diversions, past, orders }) {
+  /** @type {[number | null, string, string | null][]} */
+  const events = [[began_ms, "The flood began", null], [ended_ms, "The flood was last seen", null]];
+  for (const order of orders) events.push([order.given_ms, words.order(order), order.by]);
+  for (const { action, prefix, rule, output, controller, by, reason, since_ms, withdrawn_ms } of [...past, ...diversions]) {
+    const what = `${action} ${prefix}${rule ? ` (${rule})` : ""}`;
+    events.push([since_ms, `Sent to ${output} by ${controller}: ${what}`, by ?? "policy"]);
+    events.push([withdrawn_ms, `Withdrawn from ${output} by ${controller}: ${what}${reason ? `, since ${reason}` : ""}`, null]);
+  }
+  const dated = events.flatMap(([at, what, by]) => (at === null ? [] : { at, what, by }));
+  return dated.sort((a, b) => a.at - b.at).map(({ at, what, by }) => [el("time", {}, words.date(at, true)), what, by]);
+}

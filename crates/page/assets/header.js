@@ -1,0 +1,52 @@
+// What every view shows at its top: the regions' statuses, the servers, and what is wrong with mitigation.
+
+import { byId, el, show } from "./dom.js";
+import * as words from "./words.js";
+
+/**
+ * @param {Reading[]} readings
+ * @param {string} [view] its title, unless it is the wall
+ */
+export function showSummary(readings, view) {
+  const counts = /** @type {const} */ (["attack", "unknown", "unconfirmed", "clear"])
+    .map((status) => ({ status, count: readings.filter((reading) => words.look(reading) === status).length }))
+    .filter(({ count }) => count > 0);
+  const summary = counts.map(({ status, count }) => el("span", { class: `badge ${status}` }, `${count} ${status}`));
+  show(byId("summary"), ...summary, !counts.length && "Connecting…");
+  document.title = `${counts[0] ? `${counts[0].count} ${counts[0].status} · ` : ""}${view ? `${view} · ` : ""}Floodwatch`;
+}
+
+/**
+ * @param {ClusterView | undefined} view
+ * @param {(string | undefined)[]} followed
+ */
+export function showCluster(view, followed) {
+  if (view) show(byId("cluster"), view.cluster);
+  const chips = view?.servers.map(({ name, member, reachable, ready }) => {
+    const [sign, state] = !reachable ? ["✕", "unreachable"] : !ready ? ["…", "catching up"] : ["●", "up"];
+    const title = `${name}: ${state}${member ? ", ledger member" : ""}${followed.includes(name) ? ", followed by this page" : ""}`;
+    return el("li", { class: state === "up" ? "up" : "down", title }, `${sign} ${name}`, state !== "up" && ` ${state}`);
+  });
+  const warning = ["No live stream", "One live stream"][followed.length];
+  show(byId("servers"), warning && el("li", { class: "down" }, warning), ...(chips ?? []));
+}
+
+/** @param {Floor} floor */
+export function showAlerts({ mitigation }) {
+  const { page, pause, isFresh } = mitigation;
+  const troubles = page?.controllers.flatMap(({ name, up, heard_ms, trouble, outputs }) => {
+    if (!up) return `Controller ${name} is down since ${words.date(heard_ms)} UTC. It sends and withdraws nothing.`;
+    const failing = outputs.map((output) =>
+      output.error ? `${output.name} fails: ${output.error}` : output.queued > 0 && `${output.name} is full, and ${words.number(output.queued)} wait`,
+    );
+    return [trouble, ...failing].flatMap((text) => (text ? `Controller ${name}: ${text}` : []));
+  });
+  const proposed = new Set(page?.waiting.filter(({ state }) => state === "proposed").map(({ prefix }) => prefix));
+  const alerts = [
+    ...(troubles ?? []),
+    pause && `Mitigation is paused by ${pause.by}${pause.expires_ms ? ` until ${words.date(pause.expires_ms)} UTC` : ""}.`,
+    proposed.size > 0 && `${words.count(proposed.size, "proposal")} to confirm`,
+  ];
+  const shown = isFresh ? alerts : [page && "No server says what is mitigated now."];
+  show(byId("alerts"), ...shown.map((text) => text && el("a", { href: "#/mitigation" }, `⚠ ${text}`)));
+}

@@ -1,0 +1,83 @@
+// The controllers, all that they have in force, and the orders that stand.
+
+import { el, table } from "./dom.js";
+import { isInForce } from "./mitigation.js";
+import { orderButton } from "./order.js";
+import * as words from "./words.js";
+
+const ROWS = 500;
+
+export class MitigationView {
+  title = "Mitigation";
+  #floor;
+
+  /** @param {Floor} floor */
+  constructor(floor) {
+    this.#floor = floor;
+  }
+
+  draw() {
+    const { page, pause } = this.#floor.mitigation;
+    if (!page) return ["Waiting for a server…"];
+    const orders = page.orders.filter(({ attack }) => !attack).toReversed();
+    const orderRows = orders.map((order) => [words.date(order.given_ms), words.order(order), order.by, order.expires_ms ? words.date(order.expires_ms) : "released"]);
+    /** @param {string} title @param {number} count @param {() => Node} body */
+    const section = (title, count, body) => el("section", {}, el("h3", {}, `${title} (${words.number(count)})`), count > 0 && body());
+    return [
+      el("p", { class: "actions" }, orderButton("divert"), orderButton("release"), orderButton(pause ? "resume" : "pause")),
+      section("Controllers", page.controllers.length, () => controllers(page.controllers, this.#floor.time())),
+      section("Waiting", page.waiting.length, () => diversionTable(this.#floor, page.waiting)),
+      section("In force", page.diversions.length, () => diversionTable(this.#floor, page.diversions)),
+      section("Orders that stand", orders.length, () => table(["given (UTC)", "order", "by", "until"], orderRows)),
+    ];
+  }
+}
+
+/**
+ * @param {Controller[]} all
+ * @param {number} time
+ */
+function controllers(all, time) {
+  const rows = all.flatMap(({ name, up, heard_ms, trouble, outputs }) => {
+    const state = up ? (trouble ?? "up") : `down for ${words.age(time - heard_ms)}`;
+    const head = () => [name, el("span", { class: state === "up" ? "chip done" : "chip waits" }, state)];
+    /** @param {number} used @param {number} most */
+    const budget = (used, most) => (most < 1e9 ? `${words.number(used)} of ${words.number(most)}` : words.number(used));
+    const own = outputs.map(({ name, kind, routes, max_routes, rules, max_rules, queued, error }) => [
+      ...head(),
+      `${name} (${kind})`,
+      budget(routes, max_routes),
+      budget(rules, max_rules),
+      words.number(queued),
+      error && el("span", { class: "stale" }, error),
+    ]);
+    return own.length ? own : [[...head(), "no output"]];
+  });
+  return table(["controller", "state", "output", "routes", "rules", "queued", "error"], rows);
+}
+
+/**
+ * @param {Floor} floor
+ * @param {Diversion[]} all
+ */
+export function diversionTable({ mitigation }, all) {
+  const shown = all.slice(0, ROWS);
+  const rows = shown.map((done) => {
+    const [attack, isDown] = [done.attacks.at(-1), mitigation.isControllerDown(done)];
+    const order = done.state === "proposed" && attack ? orderButton("confirm", { id: attack, victim: done.prefix }) : orderButton("release", { victim: done.prefix });
+    return [
+      el("b", {}, done.prefix),
+      done.customer,
+      el("span", { class: isInForce(done) && !isDown ? "chip done" : "chip waits" }, words.mitigation(done), isDown && ", controller down"),
+      [done.rule, done.reason].filter(Boolean).join(": "),
+      [done.controller, done.output].filter(Boolean).join(" → "),
+      done.by ?? "policy",
+      done.since_ms !== null && el("time", {}, words.date(done.since_ms)),
+      attack && el("a", { href: `#/attack/${attack}` }, attack),
+      done.state !== "refused" && order,
+    ];
+  });
+  const keys = shown.map(({ controller, output, prefix, action, rule }) => JSON.stringify([controller, output, prefix, action, rule]));
+  const more = all.length > ROWS && el("p", { class: "quiet" }, `These are the first ${ROWS}. \`floodwatch diversions\` lists all.`);
+  return el("div", {}, table(["prefix", "customer", "action", "detail", "at", "by", "since (UTC)", "attack", ""], rows, keys), more);
+}

@@ -1,0 +1,107 @@
+// The dialog that gives an order. Nothing is sent until a person has read what it will do.
+
+import { Refusal } from "./cluster.js";
+import { byId, el, show } from "./dom.js";
+import * as words from "./words.js";
+
+/** @type {Record<OrderKind, {verb: string, effect: string, needs?: "prefix" | "attack", lasts?: string}>} */
+const KINDS = {
+  acknowledge: { verb: "Acknowledge", needs: "attack", effect: "Tells the floor that you are looking at this attack. It changes no route." },
+  confirm: { verb: "Confirm", needs: "attack", effect: "The controllers carry out what their policy proposes for this attack." },
+  divert: { verb: "Divert", needs: "prefix", lasts: "until released", effect: "Every controller diverts this prefix, as far as its rules allow." },
+  blackhole: { verb: "Blackhole", needs: "prefix", lasts: "until released", effect: "All traffic to this prefix is dropped, the customer's own too." },
+  release: {
+    verb: "Release",
+    needs: "prefix",
+    lasts: "1 hour",
+    effect: "Withdraws every route and rule inside this prefix, also for attacks that go on. Later attacks are mitigated as usual.",
+  },
+  pause: { verb: "Withdraw everything", lasts: "1 hour", effect: "Withdraws every route and rule of every customer, and lets no policy act." },
+  resume: { verb: "Resume", effect: "The policies act again." },
+};
+const SPANS_S = [900, 3600, 4 * 3600, 24 * 3600];
+
+/**
+ * @param {OrderKind} kind
+ * @param {{id?: string, victim: string | null}} [about] an attack, or just a prefix
+ */
+export function orderButton(kind, about) {
+  const { verb } = KINDS[kind];
+  const name = about?.victim ? `${verb} ${words.victim(about)}` : verb;
+  return el("button", { type: "button", "aria-label": name, "data-order": kind, "data-attack": about?.id ?? "", "data-prefix": about?.victim ?? "" }, verb);
+}
+
+/** @param {string} name */
+const field = (name) => /** @type {HTMLInputElement} */ (byId(`order-${name}`));
+
+/**
+ * @param {string} name
+ * @param {boolean} isAsked
+ */
+function offer(name, isAsked) {
+  field(name).disabled = !isAsked;
+  field(name).parentElement?.toggleAttribute("hidden", !isAsked);
+}
+
+/** @param {import("./cluster.js").Cluster} cluster */
+export function takeOrders(cluster) {
+  const dialog = /** @type {HTMLDialogElement} */ (byId("order"));
+  /** It is never stored, so a reload leaves a wall display unable to give orders. */
+  let token = "";
+  /** @type {{kind: OrderKind, attack?: string, key: string} | undefined} */
+  let draft;
+
+  document.addEventListener("click", ({ target }) => {
+    if (!(target instanceof HTMLElement) || !target.dataset["order"]) return;
+    const kind = /** @type {OrderKind} */ (target.dataset["order"]);
+    const { attack = "", prefix = "" } = target.dataset;
+    const { verb, effect, needs, lasts } = KINDS[kind];
+    // The key makes an order count once, to however many servers it must be sent.
+    draft = { kind, key: crypto.getRandomValues(new Uint32Array(4)).join("-"), ...(needs === "attack" && { attack }) };
+    show(byId("order-title"), needs === "attack" ? `${verb} ${attack} on ${words.victim({ victim: prefix || null })}` : verb);
+    show(byId("order-effect"), effect);
+    show(byId("order-give"), verb);
+    show(byId("order-error"));
+    field("for").replaceChildren(el("option", { value: "" }, lasts), ...SPANS_S.map((s) => el("option", { value: s }, words.age(s * 1000))));
+    [field("prefix").value, field("note").value, field("token").value] = [prefix, "", ""];
+    field("by").value = localStorage.getItem("name") ?? "";
+    offer("prefix", needs === "prefix");
+    offer("for", lasts !== undefined);
+    offer("token", !token);
+    dialog.showModal();
+  });
+
+  byId("order-cancel").addEventListener("click", () => dialog.close());
+  dialog.addEventListener("submit", async (event) => {
+    event.preventDefault();
+    if (!draft || field("give").ariaDisabled) return;
+    /** @param {string} name */
+    const given = (name) => (!field(name).disabled && field(name).value.trim()) || undefined;
+    const prefix = given("prefix")?.replace(/^[^/]*$/, (host) => `${host}/${host.includes(":") ? 128 : 32}`);
+    const order = { ...draft, prefix, for_s: Number(given("for")) || undefined, by: given("by"), note: given("note") };
+    const shown = given("token") ?? token;
+    localStorage.setItem("name", order.by ?? "");
+    field("give").ariaDisabled = "true";
+    show(byId("order-error"));
+    try {
+      /** @type {Order} */
+      const { id } = await cluster.ask("/v1/admin/orders", { token: shown, body: JSON.stringify(order) });
+      token = shown;
+      dialog.close();
+      const notice = el("span", {}, `Order ${id} is recorded.`);
+      byId("notice").replaceChildren(notice);
+      setTimeout(() => notice.remove(), 6000);
+    } catch (error) {
+      const isToken = error instanceof Refusal && [401, 403].includes(error.status);
+      const doubt = "No server has confirmed the order, though it may have been given. Sending it again is safe.";
+      show(byId("order-error"), isToken ? "That token may not give orders." : error instanceof Refusal ? error.message : doubt);
+      if (isToken) {
+        token = "";
+        offer("token", true);
+        field("token").select();
+      }
+    } finally {
+      field("give").ariaDisabled = null;
+    }
+  });
+}

@@ -1,0 +1,80 @@
+// Every router that is not heard or keeps contradicting its cell, by name.
+
+import { el, table } from "./dom.js";
+import { Poll } from "./poll.js";
+import { unheard } from "./routers.js";
+import * as words from "./words.js";
+
+const TROUBLES = /** @type {const} */ ([
+  ["silent", "Silent", "No report comes."],
+  ["late", "Late", "Their reports come too late to count."],
+  ["abstaining", "Abstaining", "They cannot tell, as while they learn or have no samples."],
+  ["suspect", "Suspect", "Noisy or deaf: they keep contradicting their cell. Their word still counts."],
+  ["maintenance", "In maintenance", "An operator has taken them out of service."],
+]);
+
+export class RoutersView {
+  /** @type {Vantage[] | undefined} */
+  #vantages;
+  #poll = new Poll();
+  /** What was drawn last. A list of thousands is drawn again only when it changes. */
+  #drawn = "";
+  #answer = "";
+  #floor;
+  #region;
+
+  /**
+   * @param {Floor} floor
+   * @param {string | null} region none for all
+   */
+  constructor(floor, region) {
+    this.#floor = floor;
+    this.#region = region;
+    this.title = region ? `Routers in ${region}` : "Routers";
+  }
+
+  /** @param {import("./cluster.js").Cluster} cluster */
+  async poll(cluster) {
+    const query = new URLSearchParams({ trouble: "true", ...(this.#region && { region: this.#region }) });
+    /** @type {{vantages: Vantage[]} | undefined} */
+    const page = await cluster.get(`/v1/vantages?${query}`);
+    if (page) [this.#vantages, this.#answer] = [page.vantages, JSON.stringify(page)];
+    await this.#poll.rest(page && page.vantages.length / 4);
+  }
+
+  draw() {
+    const regions = Object.entries(this.#floor.routers.coverage).filter(([name]) => !this.#region || name === this.#region);
+    const state = JSON.stringify([regions, this.#poll.isFresh]) + this.#answer;
+    if (state === this.#drawn) return undefined;
+    this.#drawn = state;
+    const roster = regions.reduce((sum, [, { roster }]) => sum + roster, 0);
+    const heard = regions.reduce((sum, [, counts]) => sum - unheard(counts) - counts.maintenance, roster);
+    const rows = regions
+      .filter(([, counts]) => TROUBLES.some(([trouble]) => counts[trouble]))
+      .map(([name, counts]) => [
+        el("a", { href: `#/routers?region=${name}` }, name),
+        words.number(counts.roster),
+        ...TROUBLES.map(([trouble]) => counts[trouble] > 0 && words.number(counts[trouble])),
+      ]);
+    return [
+      el("div", {}, !this.#poll.isFresh && el("p", { class: "advisory" }, "No server gives the list, so it may be out of date.")),
+      el("p", {}, roster > 0 && `${words.number(heard)} of ${words.count(roster, "router")} are heard.`),
+      el("div", { class: "narrow" }, rows.length > 0 && table(["region", "routers", ...TROUBLES.map(([trouble]) => trouble)], rows)),
+      ...TROUBLES.map((trouble) => names(trouble, this.#vantages ?? [])),
+    ];
+  }
+}
+
+/**
+ * @param {(typeof TROUBLES)[number]} trouble
+ * @param {Vantage[]} all
+ */
+function names([trouble, title, meaning], all) {
+  const vantages = all.filter(({ state, suspect }) => (trouble === "suspect" ? suspect : state === trouble));
+  const cells = [...Map.groupBy(vantages, ({ region, cell }) => (region === cell ? cell : `${region}, cell ${cell}`))];
+  /** @param {Vantage} router */
+  const item = ({ vantage, name }) => el("li", {}, name && `${name} `, el("span", { class: name ? "quiet" : "" }, `#${vantage}`));
+  const lists = cells.flatMap(([cell, own]) => [el("h4", {}, cell), el("ul", { class: "names" }, ...own.map(item))]);
+  const heading = el("h3", {}, `${title} (${words.number(vantages.length)}) `, el("span", { class: "quiet" }, meaning));
+  return vantages.length > 0 && el("section", { id: `routers-${trouble}`, "data-key": trouble }, heading, ...lists);
+}

@@ -1,0 +1,50 @@
+// The routers' names, and how many of each region's are heard.
+
+import { now } from "./clock.js";
+
+const NAMES_LAST_MS = 60_000;
+
+export class Routers {
+  /** @type {Record<string, Coverage>} empty while no server answers */
+  coverage = {};
+  /** @type {Map<number, string | null>} */
+  #names = new Map();
+  /** @type {Map<string, number>} when each region's names were fetched */
+  #namedAt = new Map();
+  /** @type {Set<string>} the regions whose names have been used since the last poll */
+  #wanted = new Set();
+
+  /**
+   * Its number, until the region's names have come.
+   * @param {string} region
+   * @param {number} vantage
+   */
+  name(region, vantage) {
+    this.#wanted.add(region);
+    return this.#names.get(vantage) ?? `#${vantage}`;
+  }
+
+  /** @param {import("./cluster.js").Cluster} cluster */
+  async pollNames(cluster) {
+    const wanted = this.#wanted;
+    this.#wanted = new Set();
+    for (const region of wanted) {
+      if (now().mono - (this.#namedAt.get(region) ?? -Infinity) < NAMES_LAST_MS) continue;
+      /** @type {{vantages: Vantage[]} | undefined} */
+      const page = await cluster.get(`/v1/vantages?region=${region}`);
+      page?.vantages.forEach(({ vantage, name }) => this.#names.set(vantage, name));
+      // A region that has left the cluster has no list.
+      if (page || cluster.view) this.#namedAt.set(region, now().mono);
+    }
+  }
+
+  /** @param {import("./cluster.js").Cluster} cluster */
+  async pollCoverage(cluster) {
+    /** @type {{coverage: Record<string, Coverage>} | undefined} */
+    const page = await cluster.get("/v1/coverage");
+    this.coverage = page?.coverage ?? {};
+  }
+}
+
+/** @param {Coverage} coverage */
+export const unheard = ({ silent, late, abstaining }) => silent + late + abstaining;

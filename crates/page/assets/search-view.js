@@ -1,0 +1,103 @@
+// Searches the attacks, open and past. The search is in the address, so it can be linked.
+
+import { attackLink, entrances } from "./attack-list.js";
+import { sleep } from "./clock.js";
+import { Refusal } from "./cluster.js";
+import { byId, el, table } from "./dom.js";
+import * as words from "./words.js";
+
+const PAGE = 100;
+const FIELDS = ["prefix", "customer", "since", "until"];
+const HEADINGS = ["victim", "customer", "vectors", "peak", "began (UTC)", "for", "region", "entrances"];
+
+/** @param {string} name */
+const field = (name) => /** @type {HTMLInputElement} */ (byId(`search-${name}`));
+
+byId("search").addEventListener("submit", (event) => {
+  event.preventDefault();
+  const given = FIELDS.map((name) => [name, field(name).value.trim()]).filter(([, value]) => value);
+  const hash = `#/search?${new URLSearchParams(given)}`;
+  if (location.hash === hash) dispatchEvent(new Event("hashchange"));
+  location.hash = hash;
+});
+
+export class SearchView {
+  title = "Search";
+  /** @type {Attack[]} */
+  #found = [];
+  /** @type {string | null | undefined} where the next page starts; null at the end */
+  #next;
+  #wanted = PAGE;
+  #error = "";
+  #isRefused = false;
+  #query = new URLSearchParams();
+  #floor;
+
+  /**
+   * @param {Floor} floor
+   * @param {URLSearchParams} query
+   */
+  constructor(floor, query) {
+    this.#floor = floor;
+    for (const name of FIELDS) {
+      const value = (field(name).value = query.get(name) ?? "");
+      // The fields hold UTC, as the whole page does.
+      if (value) this.#query.set(name, field(name).type === "datetime-local" && /T[\d:]+$/.test(value) ? `${value}Z` : value);
+    }
+  }
+
+  get #isSearching() {
+    return !this.#isRefused && this.#next !== null && this.#found.length < this.#wanted;
+  }
+
+  /**
+   * A server's page may be short or empty, so it goes on until there are enough.
+   * @param {import("./cluster.js").Cluster} cluster
+   */
+  async poll(cluster) {
+    while (this.#isSearching && this.#floor.view === this) {
+      this.#query.set("limit", String(this.#wanted - this.#found.length));
+      if (this.#next) this.#query.set("before", this.#next);
+      try {
+        /** @type {{attacks: Attack[], next: string | null}} */
+        const page = await cluster.ask(`/v1/attacks?${this.#query}`);
+        [this.#next, this.#error] = [page.next, ""];
+        this.#found.push(...page.attacks);
+      } catch (error) {
+        this.#isRefused = error instanceof Refusal && error.status === 400;
+        this.#error = error instanceof Refusal && this.#isRefused ? error.message : "No server can vouch for the history just now. Trying again.";
+        await sleep(1000);
+      }
+    }
+  }
+
+  more() {
+    this.#wanted = this.#found.length + PAGE;
+  }
+
+  draw() {
+    const found = `${this.#next === null ? "" : "The newest "}${words.count(this.#found.length, "attack")}.`;
+    const status = this.#error || (this.#isSearching ? "Searching…" : this.#found.length ? found : "No attack matches.");
+    const rows = this.#found.map((attack) => this.#row(this.#floor.attacks.get(attack.id) ?? attack));
+    return [
+      el("p", { role: "status", class: this.#error ? "advisory" : "quiet" }, status),
+      el("div", {}, rows.length > 0 && table(HEADINGS, rows)),
+      this.#next && rows.length > 0 && el("button", { type: "button", id: "more-found" }, "Older"),
+    ];
+  }
+
+  /** @param {Attack} attack */
+  #row(attack) {
+    const isOpen = this.#floor.attacks.get(attack.id) !== undefined;
+    return [
+      attackLink(attack),
+      attack.customer,
+      words.vectors(attack),
+      attack.victim && words.size(attack.peak_bps, attack.peak_pps),
+      el("time", {}, words.date(attack.began_ms)),
+      isOpen ? el("span", { class: "badge attack" }, "▲ open") : attack.ended_ms === null ? "–" : words.age(attack.ended_ms - attack.began_ms, true),
+      attack.region,
+      entrances(this.#floor, attack),
+    ];
+  }
+}
