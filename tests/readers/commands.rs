@@ -63,6 +63,26 @@ fn attacks_vantages_and_history_name_victims_and_routers() {
 }
 
 #[test]
+fn history_starts_at_a_time_and_spreadsheets_get_plain_times() {
+    let bench = Bench::new();
+    (0..9).for_each(|k| _ = bench.cluster.attack("r1", &[[A, B][k % 2]]));
+    let lines = |command: &str| Vec::from_iter(bench.run(command).out.lines().map(String::from));
+    let all = lines("history r1 --json");
+    let time = |line: &String| {
+        serde_json::from_str::<Value>(line).unwrap()["decided_at"].as_str().unwrap().to_owned()
+    };
+    for since in all.iter().map(time).chain(["1970-01-01".into(), "2999-01-01".into()]) {
+        let expected = Vec::from_iter(all.iter().filter(|line| time(line) >= since).cloned());
+        assert_eq!(lines(&format!("history r1 --json --since {since}")), expected, "{since}");
+    }
+    let rows = lines("history r1 --last 1 --csv");
+    let began = format!("{},r1,10,attack,began,r1-10-1,203.0.113.0/24,acme [2J,syn,", time(&all[9]));
+    assert!(rows.len() == 3 && rows[1].starts_with(&began), "{rows:?}");
+    let [heading, row] = &lines("attacks --csv")[..] else { panic!("one attack is open") };
+    assert!(heading.split(',').count() == row.split(',').count() && row.ends_with(",2 edge1"), "{row}");
+}
+
+#[test]
 fn status_passes_over_dead_and_stalled_servers() {
     let bench = Bench::new();
     bench.cluster.world().modes = [Mode::Stalled, Mode::Down, Mode::Up];

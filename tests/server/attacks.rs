@@ -48,6 +48,27 @@ fn an_attack_is_listed_with_its_size_while_it_is_open_and_kept_when_it_has_ended
         page(&cluster, 0, "?region=r1").is_some_and(|page| page.attacks.is_empty())
     });
 
+    let json = |path: &str| cluster.get(1, path).send().unwrap().json::<serde_json::Value>().unwrap();
+    wait_for("a chart at its size", || {
+        let sizes = json(&format!("/v1/attacks/{}/sizes", attack.id));
+        sizes["pps"].as_array().unwrap().iter().any(|pps| pps.as_u64() > Some(Fleet::FLOOD_PPS / 2))
+    });
+    wait_for("its metrics", || {
+        cluster.metric(1, r#"attacks_pps{region="r0"}"#) > Fleet::FLOOD_PPS as f64 / 2.0
+    });
+    assert_eq!(cluster.metric(1, r#"attacks_by_vector{vector="syn"}"#), 1.0);
+    assert_eq!(json("/v1/coverage")["coverage"]["r1"]["silent"], 20);
+    assert_eq!(json("/v1/vantages?trouble=true")["vantages"].as_array().unwrap().len(), 20);
+    assert_eq!(json(&format!("/v1/attacks/{}", attack.id))["began_at"], attack.began_ms.plain());
+    for scope in ["open=true", "open=false"] {
+        let found = |query: &str| page(&cluster, 1, &format!("?{scope}&{query}")).unwrap().attacks.len();
+        let searches = [format!("prefix={VICTIM}&since=2020-01-01"), format!("prefix={VICTIM}&until=1000")];
+        assert_eq!([found(&searches[0]), found(&searches[1]), found("prefix=::/0")], [1, 0, 0]);
+    }
+    for bad in ["prefix=203.0.113", "since=yesterday", "since=2&until=1"] {
+        assert_eq!(json(&format!("/v1/attacks?{bad}"))["code"], "bad-parameter");
+    }
+
     fleet.flood(false);
     let mut stream = Subscriber::new(&cluster, 1, &cursor);
     let mut ends = std::iter::repeat_with(|| stream.next_verdict()).flat_map(|verdict| verdict.ended);

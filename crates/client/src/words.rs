@@ -10,8 +10,7 @@ use serde::Serialize;
 
 /// A calendar time, which prints as RFC 3339 in UTC.
 pub fn timestamp(time: UnixMs) -> jiff::Timestamp {
-    let time = i64::try_from(time.0).ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
-    time.unwrap_or(jiff::Timestamp::MAX)
+    time.timestamp()
 }
 
 /// Such as "1.2 Mpps, 610.0 Gbit/s".

@@ -199,7 +199,11 @@ impl RegionJudge {
                 VantageState::Calm if self.victims.is_witness(seat.vantage) => VantageState::Witness,
                 state => state,
             });
-            let view = |(seat, state)| VantageView { state, why: judge.abstention(now, seat) };
+            let view = |(seat, state)| VantageView {
+                state,
+                why: judge.abstention(now, seat),
+                is_suspect: judge.is_suspect(seat),
+            };
             (cell.name.clone(), states.enumerate().map(view).collect())
         })
     }

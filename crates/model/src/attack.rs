@@ -97,8 +97,8 @@ pub struct Attack {
 
 /// The answer to `GET /v1/attacks`, newest first.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct AttackPage {
-    pub attacks: Vec<Attack>,
+pub struct AttackPage<A = Attack> {
+    pub attacks: Vec<A>,
     /// A stream that is resumed from this goes on from the answer.
     pub cursor: String,
     /// Pass it as `before` for the next page. Null on the last.

@@ -1,6 +1,7 @@
 //! The words and formats that every part shares. Nothing here does I/O or reads a clock.
 
 pub mod attack;
+mod calendar;
 pub mod claim;
 pub mod finding;
 pub mod groups;

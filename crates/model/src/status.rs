@@ -63,6 +63,9 @@ pub struct VantageStatus {
     pub region: RegionName,
     pub cell: CellName,
     pub state: VantageState,
+    /// Whether it persistently contradicts its cell.
+    #[serde(default)]
+    pub suspect: bool,
     /// Why it abstains.
     pub reason: Option<crate::link::Abstention>,
     /// The source address of its datagrams, if the roster gives one.

@@ -28,11 +28,13 @@ pub struct VantageView {
     pub state: VantageState,
     /// Set if it abstains.
     pub why: Option<Abstention>,
+    /// Whether it persistently contradicts its cell.
+    pub is_suspect: bool,
 }
 
 impl From<VantageState> for VantageView {
     fn from(state: VantageState) -> Self {
-        Self { state, why: None }
+        Self { state, why: None, is_suspect: false }
     }
 }
 
@@ -59,7 +61,7 @@ pub struct CellView {
     pub unconfirmed: Option<Evidence>,
     /// How many vantages persistently contradict their cell.
     pub suspect_count: u32,
-    /// The first `MAX_SUSPECTS` of them.
+    /// The first 32 of them. `/v1/vantages` marks them all.
     pub suspects: Vec<VantageId>,
 }
 

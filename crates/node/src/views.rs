@@ -15,7 +15,7 @@ use crate::status::Reason;
 const VIEW_LIFE: Duration = Duration::from_secs(1);
 const STATES_LIFE: Duration = Duration::from_secs(3);
 /// How many vantages' states one message carries.
-pub(crate) const STATES_PER_PART: usize = 500;
+pub(crate) const STATES_PER_PART: usize = 300;
 /// The most unconfirmed floods that a status lists.
 pub(crate) const MAX_UNCONFIRMED: usize = 16;
 

@@ -1,18 +1,20 @@
-//! Gives a stopped server a long, made-up history, for timing restarts and catching up. Each slot holds one
+//! Gives a stopped server a long, made-up history, for timing restarts, catching up and searches. Each slot holds one
 //! verdict, which is the most slots that a history can have.
 //!
 //! `cargo run --release -p floodwatch-repair --example preload -- server-s0.toml 10000000`
 
+use std::net::{IpAddr, Ipv4Addr};
 use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Parser;
 use floodwatch_config::ServerConfig;
 use floodwatch_log::LedgerId;
-use floodwatch_model::names::RegionName;
+use floodwatch_model::attack::{Basis, Rate, Vector};
+use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::time::Epoch;
 use floodwatch_model::verdict::{Evidence, FloodKind, Ruling, Verdict};
-use floodwatch_record::{Entry, Record};
+use floodwatch_record::{Begin, Change, End, Entry, Key, Profile, Record};
 use floodwatch_store::{Folder, Founding, Store, Upkeep};
 
 #[derive(Parser)]
@@ -20,6 +22,9 @@ struct Args {
     config: PathBuf,
     /// Split evenly over the regions
     verdicts: u64,
+    /// Each two verdicts begin and end an attack, and the regions share each slot
+    #[arg(long)]
+    attacks: bool,
 }
 
 /// Alarms and clears in turn, with evidence as large as a real one's.
@@ -35,6 +40,33 @@ fn verdict(region: &RegionName, seq: u64) -> Verdict {
     Verdict::plain(region.clone(), seq, Epoch(30_000_000_000 + seq), status, evidence)
 }
 
+/// A verdict a minute, on hosts in 10.0.0.0/8. Each /20 is a customer.
+fn with_attack(mut record: Record, region: usize) -> Record {
+    let seq = record.seq - u64::from(record.seq.is_multiple_of(2));
+    let host = ((seq << 8 | region as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) as u32;
+    let victim = Some(IpAddr::from(Ipv4Addr::from(10 << 24 | host)).into());
+    let (vectors, entrances) = (vec![Vector::Ntp], vec![VantageId(1), VantageId(2)]);
+    let peak = Rate { pps: 2_000_000, bps: 8_000_000_000 };
+    let profile = Profile { vectors, source_ports: vec![123], routers: 2, entrances, peak };
+    record.epoch = Epoch(34_000_000_000 + 1200 * record.seq);
+    let at = record.epoch.start();
+    if seq == record.seq {
+        let customer = Some(format!("customer-{}", host >> 12).into());
+        record.began.push(Begin {
+            victim,
+            customer,
+            basis: Basis::Guard,
+            is_slow: false,
+            began: at,
+            profile,
+        });
+    } else {
+        let last = Change { key: Key { seq, place: 1 }, victim, profile };
+        record.ended.push(End { last, ended: at, calm_until: at });
+    }
+    record
+}
+
 fn main() -> Result<()> {
     let args = Args::parse();
     let config = ServerConfig::load(&args.config)?;
@@ -42,9 +74,12 @@ fn main() -> Result<()> {
     let seqs = 1..=args.verdicts / regions.len() as u64;
     let (store, _) = Store::open(Folder::writable(&config.data_dir)?, config.topology.cluster())?;
     let mut founding = Founding::anew(&store)?;
-    for verdict in seqs.flat_map(|seq| regions.iter().map(move |region| verdict(region, seq))) {
-        founding.push(&Entry::Verdict(Record::migrated(&verdict)))?;
-        founding.end_slot()?;
+    for (seq, place) in seqs.flat_map(|seq| (0..regions.len()).map(move |place| (seq, place))) {
+        let record = Record::migrated(&verdict(&regions[place], seq));
+        founding.push(&Entry::Verdict(if args.attacks { with_attack(record, place) } else { record }))?;
+        if !args.attacks || place + 1 == regions.len() {
+            founding.end_slot()?;
+        }
     }
     founding.finish_as(LedgerId([1; 16]), config.topology.members().cloned())?;
     Ok(Upkeep::finish(&store)?)

@@ -3,7 +3,8 @@
 use std::time::Instant;
 
 use floodwatch_config::ServerConfig;
-use floodwatch_model::names::ServerName;
+use floodwatch_model::attack::Attack;
+use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_model::status::{Status, Statuses};
 use floodwatch_model::view::CellView;
 use floodwatch_model::wire::DropReason;
@@ -25,6 +26,7 @@ pub struct Metrics {
     registry: Mutex<Registry>,
     pub ingest: IngestMetrics,
     pub disk: DiskMetrics,
+    pub attacks: AttackMetrics,
     pub peer_gate: GateMetrics,
     pub api_gate: GateMetrics,
     pub foreign_datagrams: Counter,
@@ -71,6 +73,17 @@ pub struct DiskMetrics {
     pub slots_missing: Gauge,
 }
 
+/// By region and by vector. Victims and customers are too many to be labels.
+pub struct AttackMetrics {
+    open: Labelled<Gauge>,
+    pps: Labelled<Gauge>,
+    bps: Labelled<Gauge>,
+    largest_bps: Labelled<Gauge>,
+    by_vector: Labelled<Gauge>,
+    /// Those of the last sample, which a scrape shows.
+    sampled: Mutex<(Vec<RegionName>, Vec<Attack>)>,
+}
+
 #[derive(Clone)]
 pub struct LinkMetrics {
     pub up: Gauge,
@@ -103,6 +116,7 @@ impl Metrics {
                 damage_repaired: add(r, "disk_damage_repaired", "Damaged pieces that were written again"),
                 slots_missing: add(r, "disk_slots_missing", "Slots of history still to come from peers"),
             },
+            attacks: AttackMetrics::new(r),
             peer_gate: gate("peer"),
             api_gate: gate("api"),
             foreign_datagrams: add(r, "peer_datagrams_refused", "Datagrams on the peer port from no peer"),
@@ -153,6 +167,7 @@ impl Metrics {
     pub fn scrape(&self, statuses: Option<&Statuses>, is_current: bool) -> String {
         let (registry, mut text) = (self.registry.lock(), String::new());
         statuses.inspect(|statuses| self.set_statuses(statuses, is_current));
+        self.attacks.show();
         self.ready_shown.set(if is_current { self.ready.get() } else { 0 });
         prometheus_text::encode(&mut text, &registry).expect("writing to a string cannot fail");
         text
@@ -189,6 +204,43 @@ impl Metrics {
         get(&self.cell_deaf, &[region, cell]).set(self.deaf.lock().on_view(Instant::now(), view).into());
         get(&self.cell_suspects, &[region, cell]).set(view.suspect_count.into());
         get(&self.cell_unconfirmed, &[region, cell]).set(view.unconfirmed.is_some().into());
+    }
+}
+
+impl AttackMetrics {
+    fn new(r: &mut Registry) -> Self {
+        Self {
+            open: add(r, "attacks_open", "Open attacks"),
+            pps: add(r, "attacks_pps", "Packets a second in the open attacks"),
+            bps: add(r, "attacks_bps", "Bits a second in the open attacks"),
+            largest_bps: add(r, "attacks_largest_bps", "Bits a second in the largest open attack"),
+            by_vector: add(r, "attacks_by_vector", "Open attacks that have used the vector"),
+            sampled: Mutex::default(),
+        }
+    }
+
+    /// A server that cannot tell gives no regions, and so shows no figure in place of a wrong one.
+    pub fn set(&self, regions: &[RegionName], open: Vec<Attack>) {
+        *self.sampled.lock() = (regions.to_vec(), open);
+    }
+
+    fn show(&self) {
+        let (regions, open) = &*self.sampled.lock();
+        let by_region = [&self.open, &self.pps, &self.bps, &self.largest_bps];
+        by_region.into_iter().chain([&self.by_vector]).for_each(Family::clear);
+        for region in regions {
+            let own: Vec<_> = open.iter().filter(|attack| attack.region == *region).collect();
+            let sum = |size: fn(&&Attack) -> u64| own.iter().map(size).fold(0, u64::saturating_add);
+            let largest = own.iter().map(|attack| attack.bps).max().unwrap_or(0);
+            let figures = [own.len() as u64, sum(|attack| attack.pps), sum(|attack| attack.bps), largest];
+            for (family, figure) in by_region.into_iter().zip(figures) {
+                get(family, &[("region", region.as_str())]).set(figure.try_into().unwrap_or(i64::MAX));
+            }
+        }
+        for vector in open.iter().flat_map(|attack| &attack.vectors) {
+            let name = serde_json::to_value(vector).unwrap_or_default();
+            get(&self.by_vector, &[("vector", name.as_str().unwrap_or_default())]).inc();
+        }
     }
 }
 

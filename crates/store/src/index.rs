@@ -1,4 +1,4 @@
-//! Finds a region's verdicts by `seq`, and attacks by id or newest first.
+//! Finds a region's verdicts by `seq`, and attacks by id, newest first, or by a search.
 //!
 //! The index follows the archive from its first slot, away from the alarm's path. It only says where to look,
 //! and each answer is read from a slot. So a damaged or stale row can cost time, but cannot give a wrong verdict.
@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{Result, StoreError};
 use crate::folder::Folder;
+use crate::search::{self, Keys};
 use crate::table::Table;
 
 pub const MARK: &str = "index";
@@ -29,6 +30,8 @@ pub struct Index {
     pub begins: Table<3>,
     /// By attack: the entry that ended it.
     pub ends: Table<2>,
+    /// By attack: what a search tests.
+    pub keys: Table<4>,
     pub mark: Mutex<Mark>,
     /// Set until the rows have been written again.
     pub is_damaged: AtomicBool,
@@ -57,6 +60,7 @@ impl Index {
             verdicts: Mutex::default(),
             begins: Table(folder.file("index-begins")?),
             ends: Table(folder.file("index-ends")?),
+            keys: Table(folder.file("index-keys")?),
             mark: folder.load::<Mark>(MARK).unwrap_or_default().into(),
             is_damaged: false.into(),
         })
@@ -73,12 +77,14 @@ impl Index {
     /// Writes the rows of the slots right after `mark`. On failure the mark stays.
     pub fn extend(&self, mark: &mut Mark, slots: &[Slot]) -> Result<()> {
         let mut verdicts = BTreeMap::<_, (u64, Vec<_>)>::new();
-        let (mut begins, mut ends) = (Vec::new(), Vec::new());
+        let (mut begins, mut keys, mut ends) = (Vec::new(), Vec::new(), Vec::new());
         for slot in slots {
             for (place, record) in records(slot) {
                 let first_attack = mark.begun + begins.len() as u64;
                 begins.extend(record.keyed_begins().map(|(key, _)| [slot.number(), place, key.place.into()]));
-                ends.extend(record.ends().map(|id| (id, [slot.number(), place])));
+                keys.extend(record.began.iter().map(|begin| search::keys(&record.region, begin)));
+                let times = record.ended.iter().map(|end| end.ended);
+                ends.extend(record.ends().zip(times).map(|(id, at)| (id, at, [slot.number(), place])));
                 let (_, rows) = verdicts.entry(record.region).or_insert((record.seq, Vec::new()));
                 rows.push([slot.number(), place, first_attack]);
             }
@@ -87,9 +93,14 @@ impl Index {
             self.verdicts(region)?.put(*first, rows)?;
         }
         self.begins.put(mark.begun, &begins)?;
-        for (id, entry) in &ends {
+        self.keys.put(mark.begun, &keys)?;
+        for (id, at, entry) in &ends {
             match self.number_of(&id.region, Key::of(id)) {
-                Ok(attack) => self.ends.put(attack, &[*entry])?,
+                Ok(attack) => {
+                    self.ends.put(attack, &[*entry])?;
+                    let keys = self.keys.row(attack).whole().map(|keys| search::with_end(keys, *at));
+                    self.keys.put(attack, keys.as_slice())?;
+                }
                 // The pass that repairs that row writes this one too.
                 Err(StoreError::Incomplete) => {}
                 Err(error) => return Err(error),
@@ -110,6 +121,12 @@ impl Index {
         Ok(first + u64::from(key.place.saturating_sub(1)))
     }
 
+    /// An attack's end writes its row again, which a read at that moment may take for damage.
+    pub fn keys_at_rest(&self, attack: u64) -> Result<Keys> {
+        let _no_writer = self.mark.lock();
+        self.keys.row(attack).whole().ok_or_else(|| self.on_damage())
+    }
+
     pub fn on_damage(&self) -> StoreError {
         if !self.is_damaged.swap(true, SeqCst) {
             self.folder.damage.count(format_args!("a row of the index is wrong, and will be written again"));
@@ -124,7 +141,7 @@ impl Index {
         tables
             .iter()
             .map(|table| &table.0)
-            .chain([&self.begins.0, &self.ends.0])
+            .chain([&self.begins.0, &self.ends.0, &self.keys.0])
             .try_for_each(|file| file.sync())?;
         self.folder.sync_names()?;
         self.folder.save(MARK, &mark)

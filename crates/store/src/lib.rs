@@ -4,7 +4,7 @@
 //! DATA/ledger.redb      format 1's ledger, or a label that keeps earlier releases out
 //! DATA/log/journal-*    each write, synced once
 //! DATA/log/slots        the history, and `places` to find a slot in it
-//! DATA/log/index*       verdicts by seq and attacks by id; made from the history
+//! DATA/log/index*       verdicts by seq, and attacks by id or by a search; made from the history
 //! DATA/log/checkpoint   and other small files, each with two copies inside
 //! ```
 //!
@@ -28,6 +28,7 @@ mod queries;
 mod restore;
 mod revisions;
 mod scrub;
+mod search;
 mod store;
 mod table;
 mod upkeep;
@@ -38,5 +39,6 @@ pub use error::StoreError;
 pub use folder::Folder;
 pub use founding::Founding;
 pub use revisions::{Digest, RevisionFile, digest_of};
+pub use search::{Found, Search};
 pub use store::Store;
 pub use upkeep::Upkeep;

@@ -73,39 +73,38 @@ impl Store {
         reader.attack(id, &began, index.number_of(&id.region, Key::of(id))?)
     }
 
-    /// Up to `limit` of the attacks that were recorded before that one, the newest first.
-    pub fn attacks(&self, before: Option<&AttackId>, limit: usize) -> Result<Vec<Attack>> {
+    /// How many attacks were recorded before that one, or in all.
+    pub(crate) fn attacks_before(&self, id: Option<&AttackId>) -> Result<u64> {
         if !self.is_indexed() {
             return Err(StoreError::Incomplete);
         }
-        let (index, mut reader) = (&self.0.index, Reader::new(self));
-        let begun = index.mark.lock().begun;
-        let end = match before {
-            Some(id) if (1..=self.indexed_seq(&id.region)).contains(&id.seq) => {
-                index.number_of(&id.region, Key::of(id))?.min(begun)
-            }
-            _ => begun,
-        };
-        let attack = |number| {
-            let [slot, place, nth] = index.begins.row(number).whole().ok_or_else(|| index.on_damage())?;
-            let began = reader.record(slot, place)?;
-            let id = Key { seq: began.seq, place: nth as u32 }.id(&began.region);
-            reader.attack(&id, &began, number)?.ok_or_else(|| index.on_damage())
-        };
-        (0..end).rev().take(limit).map(attack).collect()
+        let begun = self.0.index.mark.lock().begun;
+        match id.filter(|id| (1..=self.indexed_seq(&id.region)).contains(&id.seq)) {
+            Some(id) => Ok(self.0.index.number_of(&id.region, Key::of(id))?.min(begun)),
+            None => Ok(begun),
+        }
     }
 }
 
 /// Follows rows to their records. Neighbours often share a slot.
-struct Reader<'a> {
+pub(crate) struct Reader<'a> {
     store: &'a Store,
     last: Option<Slot>,
     bytes: usize,
 }
 
 impl<'a> Reader<'a> {
-    fn new(store: &'a Store) -> Self {
+    pub fn new(store: &'a Store) -> Self {
         Self { store, last: None, bytes: 0 }
+    }
+
+    /// The attack with that number in the index.
+    pub fn numbered(&mut self, number: u64) -> Result<Attack> {
+        let index = &self.store.0.index;
+        let [slot, place, nth] = index.begins.row(number).whole().ok_or_else(|| index.on_damage())?;
+        let began = self.record(slot, place)?;
+        let id = Key { seq: began.seq, place: nth as u32 }.id(&began.region);
+        self.attack(&id, &began, number)?.ok_or_else(|| index.on_damage())
     }
 
     fn record(&mut self, number: u64, place: u64) -> Result<Record> {

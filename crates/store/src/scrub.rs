@@ -25,6 +25,7 @@ enum Part {
     Slots,
     Verdicts(RegionName),
     Begins,
+    Keys,
     /// With the whole rows so far. An open attack's is blank, so only their number shows a zeroed page.
     Ends(u64),
 }
@@ -66,6 +67,16 @@ impl Scrub {
             Part::Begins => {
                 if self.rows(&index.begins, self.mark.begun).iter().any(|row| row.whole().is_none()) {
                     index.on_damage();
+                }
+                if self.next >= self.mark.begun {
+                    (self.part, self.next) = (Part::Keys, 0);
+                }
+            }
+            Part::Keys => {
+                for (number, row) in (self.next..).zip(self.rows(&index.keys, self.mark.begun)) {
+                    if row.whole().is_none() && index.keys_at_rest(number).is_err() {
+                        break;
+                    }
                 }
                 if self.next >= self.mark.begun {
                     (self.part, self.next) = (Part::Ends(0), 0);

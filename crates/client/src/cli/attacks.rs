@@ -1,69 +1,138 @@
 //! `floodwatch attacks`.
 
 use std::collections::BTreeSet;
-use std::io::{self, Write};
+use std::io::{self, BufWriter, Write};
+use std::num::NonZeroUsize;
 
+use anyhow::ensure;
 use floodwatch_model::attack::{Attack, AttackId, AttackPage};
 use floodwatch_model::names::list;
 use floodwatch_model::status::VantagePage;
+use floodwatch_model::time::UnixMs;
 use futures_util::future::join_all;
 use serde_json::Value;
 
-use super::{ClusterArgs, write_json_line};
+use super::{ClusterArgs, csv, times, write_json_line};
 use crate::table::{self, Names};
 use crate::{Client, clock, words};
+
+/// Of past attacks, unless they go to a spreadsheet.
+const DEFAULT_LIMIT: usize = 100;
 
 #[derive(clap::Args)]
 #[group(id = "attacks")]
 pub struct Args {
     /// Only this attack, with each entrance's share
-    #[arg(conflicts_with_all = ["all", "limit", "before"])]
+    #[arg(conflicts_with_all = ["all", "limit", "before", "search"])]
     id: Option<AttackId>,
-    /// Those that have ended too
+    /// Those that have ended too. A search takes them in as well
     #[arg(long)]
     all: bool,
+    /// Search only the open ones
+    #[arg(long, conflicts_with = "all")]
+    open: bool,
+    #[command(flatten)]
+    search: Search,
     /// At most this many, newest first
     #[arg(long, value_name = "N")]
-    limit: Option<u32>,
+    limit: Option<NonZeroUsize>,
     /// Only those that are older than this one
     #[arg(long, value_name = "ID")]
     before: Option<AttackId>,
     /// Print the API's answer
     #[arg(long)]
     json: bool,
+    /// Print a row for each, with no limit by default
+    #[arg(long, conflicts_with = "json")]
+    csv: bool,
     #[command(flatten)]
     cluster: ClusterArgs,
 }
 
+#[derive(clap::Args)]
+#[group(id = "search")]
+struct Search {
+    /// Search for victims inside this prefix or address, or around it
+    #[arg(long)]
+    prefix: Option<String>,
+    /// Search for this customer's
+    #[arg(long, value_name = "NAME")]
+    customer: Option<String>,
+    /// Search for this region's
+    #[arg(long, value_name = "NAME")]
+    region: Option<String>,
+    /// Search for those that had not ended before this: how long ago, such as 7d, or a time, such as 2027-01-05T14:00Z
+    #[arg(long, value_name = "TIME", value_parser = times::parse)]
+    since: Option<UnixMs>,
+    /// Search for those that had begun by this
+    #[arg(long, value_name = "TIME", value_parser = times::parse)]
+    until: Option<UnixMs>,
+}
+
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let client = args.cluster.client()?;
-    let answer: Value = client.fetch(&args.path()).await?;
-    if args.json {
-        return Ok(write_json_line(&mut io::stdout(), &answer)?);
-    }
-    let (attacks, next) = match args.id {
-        Some(_) => (vec![serde_json::from_value(answer)?], None),
-        None => serde_json::from_value(answer).map(|page: AttackPage| (page.attacks, page.next))?,
+    let (client, mut out) = (args.cluster.client()?, BufWriter::new(io::stdout()));
+    let page = match &args.id {
+        Some(id) => {
+            let attack = client.fetch(&format!("/v1/attacks/{id}")).await?;
+            AttackPage { attacks: vec![attack], cursor: String::new(), next: None }
+        }
+        None => args.list(&client).await?,
     };
-    let (names, mut out) = (names(&client, &attacks).await, io::stdout());
+    if args.json {
+        match args.id {
+            Some(_) => write_json_line(&mut out, &page.attacks[0])?,
+            None => write_json_line(&mut out, &page)?,
+        }
+        return Ok(out.flush()?);
+    }
+    let attacks = page.attacks.into_iter().map(serde_json::from_value).collect::<Result<Vec<_>, _>>()?;
+    let names = names(&client, &attacks).await;
+    if args.csv {
+        writeln!(out, "{}", csv::ATTACK_HEADING)?;
+        attacks.iter().try_for_each(|attack| csv::attack(&mut out, attack, &names))?;
+        return Ok(out.flush()?);
+    }
     write!(out, "{}", table::attacks(&attacks, &names, clock::now().wall))?;
     if let (Some(_), [attack]) = (&args.id, &attacks[..]) {
         write!(out, "\n{}", details(attack, &names))?;
     }
-    next.map_or(Ok(()), |next| Ok(writeln!(out, "There are older ones: add --before {next}")?))
+    if let Some(next) = page.next {
+        writeln!(out, "There are older ones: add --before {next}")?;
+    }
+    Ok(out.flush()?)
 }
 
 impl Args {
-    fn path(&self) -> String {
-        if let Some(id) = &self.id {
-            return format!("/v1/attacks/{id}");
+    /// Joins the server's pages, which a search may leave short or empty. The cursor is the first one's.
+    async fn list(&self, client: &Client) -> anyhow::Result<AttackPage<Value>> {
+        let mut parameters = self.search.parameters();
+        let only_open = self.open || (parameters.is_empty() && !self.all);
+        parameters.extend(only_open.then(|| ("open", "true".into())));
+        let default = if only_open || self.csv { usize::MAX } else { DEFAULT_LIMIT };
+        let limit = self.limit.map_or(default, NonZeroUsize::get);
+        let fetch = async |before: Option<&AttackId>, limit: usize| {
+            let mut query = form_urlencoded::Serializer::new(String::new());
+            query.extend_pairs(&parameters).append_pair("limit", &limit.to_string());
+            let query = query.extend_pairs(before.map(|id| ("before", id.to_string()))).finish();
+            client.fetch::<AttackPage<Value>>(&format!("/v1/attacks?{query}")).await
+        };
+        let mut all = fetch(self.before.as_ref(), limit).await?;
+        while all.attacks.len() < limit && all.next.is_some() {
+            let page = fetch(all.next.as_ref(), limit - all.attacks.len()).await?;
+            ensure!(page.next != all.next, "the server's pages do not go on");
+            all.attacks.extend(page.attacks);
+            all.next = page.next;
         }
-        let parameters = [
-            (!self.all).then(|| "open=true".into()),
-            self.limit.map(|limit| format!("limit={limit}")),
-            self.before.as_ref().map(|id| format!("before={id}")),
-        ];
-        format!("/v1/attacks?{}", parameters.into_iter().flatten().collect::<Vec<String>>().join("&"))
+        Ok(all)
+    }
+}
+
+impl Search {
+    fn parameters(&self) -> Vec<(&'static str, String)> {
+        let [since, until] = [self.since, self.until].map(|time| time.map(|time| time.0.to_string()));
+        let values = [self.prefix.clone(), self.customer.clone(), self.region.clone(), since, until];
+        let named = ["prefix", "customer", "region", "since", "until"].into_iter().zip(values);
+        named.filter_map(|(name, value)| Some((name, value?))).collect()
     }
 }
 

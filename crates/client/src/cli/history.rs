@@ -5,11 +5,13 @@ use std::io::{self, BufWriter, Write};
 use anyhow::bail;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::RegionStatus;
+use floodwatch_model::time::UnixMs;
 
 use super::status::chosen;
-use super::{ClusterArgs, write_json_line};
+use super::times::{self, Dated};
+use super::{ClusterArgs, csv, write_json_line};
 use crate::board::is_confirmed;
-use crate::{clock, table};
+use crate::{Client, clock, table};
 
 #[derive(clap::Args)]
 #[group(id = "history")]
@@ -22,6 +24,12 @@ pub struct Args {
     /// Start this many verdicts before each region's end
     #[arg(long, value_name = "N")]
     last: Option<u64>,
+    /// Start at this time: how long ago, such as 12h or 7d, or one such as 2027-01-05T14:00Z
+    #[arg(long, value_name = "TIME", value_parser = times::parse, conflicts_with_all = ["after", "last"])]
+    since: Option<UnixMs>,
+    /// Print a row for each attack that began, changed or ended
+    #[arg(long, conflicts_with = "json")]
+    csv: bool,
     /// Print one JSON object a line
     #[arg(long)]
     json: bool,
@@ -32,15 +40,20 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let client = args.cluster.client()?;
     let mut out = BufWriter::new(io::stdout().lock());
-    for status in chosen(client.board().await?.statuses(clock::now()), &args.regions)? {
-        let mut after = args.start(&status)?;
+    let statuses = chosen(client.board().await?.statuses(clock::now()), &args.regions)?;
+    if args.csv {
+        writeln!(out, "{}", csv::VERDICT_HEADING)?;
+    }
+    for status in statuses {
+        let mut after = args.start(&client, &status).await?;
         loop {
             let page = client.verdicts(&status.region, after).await?;
             let Some(last) = page.last() else { break };
             after = last.seq;
             for verdict in &page {
                 match args.json {
-                    true => write_json_line(&mut out, verdict)?,
+                    true => write_json_line(&mut out, &Dated::from(verdict))?,
+                    false if args.csv => csv::verdict(&mut out, verdict)?,
                     false => writeln!(out, "{}", table::verdict_lines(verdict).join("\n"))?,
                 }
             }
@@ -50,11 +63,24 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 }
 
 impl Args {
-    fn start(&self, status: &RegionStatus) -> anyhow::Result<u64> {
-        let Some(last) = self.last else { return Ok(self.after) };
+    /// The `seq` before the first to print.
+    async fn start(&self, client: &Client, status: &RegionStatus) -> anyhow::Result<u64> {
+        if self.last.is_none() && self.since.is_none() {
+            return Ok(self.after);
+        }
         if !is_confirmed(status) {
             bail!("no server can confirm which verdict of {} is the last", status.region);
         }
-        Ok(status.seq.unwrap_or(0).saturating_sub(last))
+        let (mut older, mut newest) = (0, status.seq.unwrap_or(0));
+        let Some(since) = self.since else { return Ok(newest.saturating_sub(self.last.unwrap_or(0))) };
+        // Epochs rise with `seq`, so halving finds it.
+        while older < newest {
+            let middle = older.midpoint(newest);
+            match client.page(&status.region, middle, 1).await?.first() {
+                Some(verdict) if verdict.epoch < since.epoch() => older = middle + 1,
+                _ => newest = middle,
+            }
+        }
+        Ok(older)
     }
 }

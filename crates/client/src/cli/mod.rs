@@ -4,11 +4,13 @@ mod admin;
 mod apply;
 mod attacks;
 mod cluster;
+mod csv;
 mod diversions;
 mod history;
 mod maintenance;
 mod orders;
 mod status;
+mod times;
 mod vantages;
 mod watch;
 
@@ -47,17 +49,20 @@ Exits 0 only if it printed the history to its end.
 
 Examples:
   floodwatch history --config reader.toml r3 --last 10
+  floodwatch history --config reader.toml --since 12h --csv > night.csv
   floodwatch history --config reader.toml --json > verdicts.jsonl")]
     History(history::Args),
-    /// List the open attacks, or show one
+    /// List the open attacks, search the past ones, or show one
     #[command(after_help = "\
 Examples:
   floodwatch attacks --config reader.toml
   floodwatch attacks --config reader.toml --all --limit 20
+  floodwatch attacks --config reader.toml --prefix 203.0.113.0/24 --since 7d
+  floodwatch attacks --config reader.toml --customer acme --since 2027-01-01 --csv > acme.csv
   floodwatch attacks --config reader.toml r3-8-1")]
     Attacks(attacks::Args),
     /// List the routers, and what their judges make of each
-    #[command(after_help = "Example:\n  floodwatch vantages --config reader.toml --region r3 | grep -v calm")]
+    #[command(after_help = "Example:\n  floodwatch vantages --config reader.toml --trouble")]
     Vantages(vantages::Args),
     /// Take routers out of service for a time, so that their cell reads clear without them
     #[command(

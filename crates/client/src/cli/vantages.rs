@@ -15,6 +15,9 @@ pub struct Args {
     /// Only this region's
     #[arg(long, value_name = "NAME")]
     region: Option<RegionName>,
+    /// Only those that are suspect, or neither calm nor a witness
+    #[arg(long)]
+    trouble: bool,
     /// Print the API's answer
     #[arg(long)]
     json: bool,
@@ -23,8 +26,10 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let query = args.region.map(|region| format!("?region={region}")).unwrap_or_default();
-    let answer: Value = args.cluster.client()?.fetch(&format!("/v1/vantages{query}")).await?;
+    let parameters =
+        [args.region.map(|region| format!("region={region}")), args.trouble.then(|| "trouble=true".into())];
+    let query = parameters.into_iter().flatten().collect::<Vec<_>>().join("&");
+    let answer: Value = args.cluster.client()?.fetch(&format!("/v1/vantages?{query}")).await?;
     if args.json {
         return Ok(write_json_line(&mut io::stdout(), &answer)?);
     }
@@ -36,7 +41,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             row.name.as_deref().unwrap_or("-").into(),
             row.agent.or(row.exporter).map_or("-".into(), |address| address.to_string()),
             row.cell.to_string(),
-            words::word(&row.state),
+            words::word(&row.state) + if row.suspect { ", suspect" } else { "" },
             until.or(row.reason.map(|why| why.words().1.into())).unwrap_or_default(),
         ]
     };

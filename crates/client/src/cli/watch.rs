@@ -14,6 +14,7 @@ use serde::Serialize;
 use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
+use super::times::Dated;
 use super::{ClusterArgs, attacks, colour, write_json_line};
 use crate::table::Names;
 use crate::{Board, Client, Error, Feed, Seen, Update, clock, table};
@@ -101,10 +102,11 @@ struct Lines {
 #[derive(Serialize)]
 #[serde(tag = "event", rename_all = "lowercase")]
 enum Line<'a> {
-    Verdict(&'a Verdict),
+    Verdict(Dated<'a>),
     Restored(&'a Seen),
     Status {
         at_ms: UnixMs,
+        at: String,
         #[serde(flatten)]
         status: &'a RegionStatus,
     },
@@ -115,16 +117,18 @@ impl Lines {
         let mut out = io::stdout().lock();
         match line {
             _ if self.json => write_json_line(&mut out, &line),
-            Line::Verdict(verdict) => writeln!(out, "{}", table::verdict_lines(verdict).join("\n")),
+            Line::Verdict(Dated { verdict, .. }) => {
+                writeln!(out, "{}", table::verdict_lines(verdict).join("\n"))
+            }
             Line::Restored(gone) => writeln!(out, "{}", restored_line(gone)),
-            Line::Status { at_ms, status } => writeln!(out, "{}", table::status_line(at_ms, status)),
+            Line::Status { at_ms, status, .. } => writeln!(out, "{}", table::status_line(at_ms, status)),
         }
     }
 }
 
 impl View for Lines {
     fn verdict(&mut self, verdict: &Verdict) -> io::Result<()> {
-        self.print(Line::Verdict(verdict))
+        self.print(Line::Verdict(verdict.into()))
     }
 
     fn trouble(&mut self, error: &Error) {
@@ -144,7 +148,7 @@ impl View for Lines {
         };
         for status in board.statuses(now) {
             if self.shown.get(&status.region).map(gist) != Some(gist(&status)) {
-                self.print(Line::Status { at_ms: now.wall, status: &status })?;
+                self.print(Line::Status { at_ms: now.wall, at: now.wall.plain(), status: &status })?;
                 self.shown.insert(status.region.clone(), status);
             }
         }

@@ -52,6 +52,11 @@ impl Judge {
         self.seats[seat].abstention(now.wall).filter(|_| self.is_serving[seat])
     }
 
+    /// Whether it persistently contradicts its cell.
+    pub fn is_suspect(&self, seat: usize) -> bool {
+        self.gauges.dissent[seat] >= SUSPECT_MARKS
+    }
+
     /// The gauges as of the last poll.
     pub fn view(&mut self, now: Now) -> CellView {
         let Self { count, bounds, .. } = *self;
@@ -60,8 +65,8 @@ impl Judge {
         let is_unconfirmed = witnesses > bounds.margin && self.ruling() != Some(Ruling::Attack);
         let late = self.states(now).filter(|&state| state == VantageState::Late).count();
         let late = late.min(bounds.roster - count.heard());
-        let marks = self.vantages.iter().zip(&self.gauges.dissent);
-        let suspects = marks.filter(|&(_, &marks)| marks >= SUSPECT_MARKS).map(|(&vantage, _)| vantage);
+        let suspects =
+            (0..self.vantages.len()).filter(|&seat| self.is_suspect(seat)).map(|seat| self.vantages[seat]);
         CellView {
             region: self.region.clone(),
             cell: self.cell.clone(),

@@ -1,5 +1,6 @@
 //! Attacks: the open ones from the node, with their sizes now, and the ended ones from the store.
 
+use std::net::IpAddr;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
@@ -7,11 +8,14 @@ use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
-use floodwatch_model::attack::{Attack, AttackId, AttackPage};
+use floodwatch_model::attack::{Attack, AttackId};
 use floodwatch_model::names::RegionName;
+use floodwatch_model::time::UnixMs;
 use floodwatch_node::OpenAttacks;
-use serde::Deserialize;
-use utoipa::IntoParams;
+use floodwatch_store::{Found, Search};
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
 
 use super::Api;
 use super::error::{Answer, Refusal};
@@ -31,6 +35,14 @@ pub struct Selection {
     /// Only those of this region.
     #[param(value_type = Option<String>)]
     region: Option<RegionName>,
+    /// Only those whose victim lies inside this prefix or address, or around it.
+    prefix: Option<String>,
+    /// Only this customer's: the whole name, in either case.
+    customer: Option<String>,
+    /// Only those that had not ended before this: Unix milliseconds, or RFC 3339.
+    since: Option<String>,
+    /// Only those that had begun by this.
+    until: Option<String>,
     /// Start after this attack: the `next` of the last page.
     #[param(value_type = Option<String>)]
     before: Option<AttackId>,
@@ -39,12 +51,47 @@ pub struct Selection {
     limit: Option<NonZeroUsize>,
 }
 
+impl Selection {
+    fn search(&self) -> Answer<Search> {
+        fn read<T>(text: &Option<String>, parse: fn(&str) -> Option<T>, what: &str) -> Answer<Option<T>> {
+            let refuse = |text| Refusal::bad_parameter(format!("{text:?} is not {what}"));
+            text.as_ref().map(|text| parse(text).ok_or_else(|| refuse(text))).transpose()
+        }
+        let net = |text: &str| text.parse().or_else(|_| text.parse::<IpAddr>().map(IpNet::from)).ok();
+        let time = |text: &str| text.parse().ok().map(UnixMs).or_else(|| UnixMs::from_plain(text));
+        let a_time = "a time: write Unix milliseconds, or one such as 2027-01-05T14:00:00Z";
+        let (since, until) = (read(&self.since, time, a_time)?, read(&self.until, time, a_time)?);
+        if until.is_some() && since > until {
+            return Err(Refusal::bad_parameter("since is later than until"));
+        }
+        let prefix = read(&self.prefix, net, "a prefix or an address, such as 203.0.113.0/24")?;
+        Ok(Search { region: self.region.clone(), prefix, customer: self.customer.clone(), since, until })
+    }
+}
+
+/// An attack, with its times in RFC 3339 too.
+#[derive(Serialize, ToSchema)]
+pub struct DatedAttack {
+    #[serde(flatten)]
+    attack: Attack,
+    began_at: String,
+    ended_at: Option<String>,
+}
+
+impl From<Attack> for DatedAttack {
+    fn from(attack: Attack) -> Self {
+        Self { began_at: attack.began_ms.plain(), ended_at: attack.ended_ms.map(UnixMs::plain), attack }
+    }
+}
+
+type AttackPage = floodwatch_model::attack::AttackPage<DatedAttack>;
+
 /// A page of attacks, newest first
 ///
 /// A stream that is resumed from `cursor` carries every verdict after this answer. A page may be short, or
 /// empty: only a null `next` marks the last.
 #[utoipa::path(get, path = "/v1/attacks", params(Selection), responses(
-    (status = 200, description = "The page", body = AttackPage),
+    (status = 200, description = "The page", body = floodwatch_model::attack::AttackPage<DatedAttack>),
     (status = 400, description = "A bad parameter", body = Refusal),
     (status = 404, description = "No such region, or no such attack in `before`", body = Refusal),
     (status = 503, description = "This server cannot vouch that the page is complete", body = Refusal),
@@ -53,45 +100,50 @@ pub async fn list(
     State(api): State<Arc<Api>>,
     query: Result<Query<Selection>, QueryRejection>,
 ) -> Answer<Json<AttackPage>> {
-    let Query(Selection { open: only_open, region, before, limit }) = query?;
-    let open = api.open_attacks(region.clone()).await?;
-    let before = match &before {
+    let Query(selection) = query?;
+    let search = selection.search()?;
+    // The last page may have stopped at another region's attack.
+    let open = api.open_attacks_checking(search.region.as_ref(), None).await?;
+    let before = match &selection.before {
         Some(id) => Some(api.attack(&open, id).await?),
         None => None,
     };
-    let (mut attacks, limit) = match only_open {
-        true => {
-            let limit = limit.map_or(MAX_OPEN_PAGE, |n| n.get().min(MAX_OPEN_PAGE));
-            (open.newest(before.as_ref(), limit + 1), limit)
-        }
+    let limit = |default, most| selection.limit.map_or(default, |limit| limit.get().min(most));
+    let Found { attacks, next } = match selection.open {
+        true => search_open(&open, &search, before.as_ref(), limit(MAX_OPEN_PAGE, MAX_OPEN_PAGE)),
         false => {
-            let limit = limit.map_or(DEFAULT_PAGE, |n| n.get().min(MAX_PAGE));
             api.stored_up_to(open.last_slot()).await?;
-            (api.stored(move |store| store.attacks(before.as_ref().map(|a| &a.id), limit + 1)).await?, limit)
+            let (before, limit) = (before.map(|attack| attack.id), limit(DEFAULT_PAGE, MAX_PAGE));
+            let found = api.stored(move |store| store.search(&search, before.as_ref(), limit)).await?;
+            let known = found.attacks.into_iter().filter(|stored| open.knows(&stored.id));
+            Found { attacks: known.map(|stored| as_of(&open, stored)).collect::<Answer<_>>()?, ..found }
         }
     };
+    let attacks = attacks.into_iter().map(DatedAttack::from).collect();
+    Ok(Json(AttackPage { attacks, cursor: open.cursor().to_string(), next }))
+}
+
+fn search_open(open: &OpenAttacks, search: &Search, before: Option<&Attack>, limit: usize) -> Found {
+    let mut attacks = open.newest(before, usize::MAX);
+    attacks.retain(|attack| search.matches(attack));
     let next = attacks.get(limit).map(|_| attacks[limit - 1].id.clone());
     attacks.truncate(limit);
-    if !only_open {
-        let known = attacks.into_iter().filter(|stored| open.knows(&stored.id));
-        attacks = known.map(|stored| as_of(&open, stored)).collect::<Answer<_>>()?;
-    }
-    Ok(Json(AttackPage { attacks, cursor: open.cursor().to_string(), next }))
+    Found { attacks, next }
 }
 
 /// One attack
 #[utoipa::path(get, path = "/v1/attacks/{id}", params(("id" = String, Path)), responses(
-    (status = 200, description = "The attack", body = Attack),
+    (status = 200, description = "The attack", body = DatedAttack),
     (status = 404, description = "No such attack", body = Refusal),
     (status = 503, description = "This server cannot vouch for it", body = Refusal),
 ))]
 pub async fn one(
     State(api): State<Arc<Api>>,
     id: Result<Path<AttackId>, PathRejection>,
-) -> Answer<Json<Attack>> {
+) -> Answer<Json<DatedAttack>> {
     let Path(id) = id?;
     let open = api.open_attacks(Some(id.region.clone())).await?;
-    api.attack(&open, &id).await.map(Json)
+    Ok(Json(api.attack(&open, &id).await?.into()))
 }
 
 /// The store may be ahead of `open`, which decides.
@@ -103,9 +155,18 @@ fn as_of(open: &OpenAttacks, stored: Attack) -> Answer<Attack> {
 impl Api {
     /// Behind no verdict that was shown before this call.
     pub(super) async fn open_attacks(&self, region: Option<RegionName>) -> Answer<OpenAttacks> {
+        self.open_attacks_checking(region.as_ref(), region.clone()).await
+    }
+
+    /// `region` must exist.
+    async fn open_attacks_checking(
+        &self,
+        region: Option<&RegionName>,
+        only: Option<RegionName>,
+    ) -> Answer<OpenAttacks> {
         let feed = self.confirmed_read().await?;
         region.iter().try_for_each(|region| super::check_region(&feed, region))?;
-        let open = self.call(move |node, _| node.open_attacks(region.as_ref())).await?;
+        let open = self.call(move |node, _| node.open_attacks(only.as_ref())).await?;
         open.ok_or_else(|| Refusal::unavailable("this server holds no ledger yet: ask another"))
     }
 

@@ -15,6 +15,7 @@ mod page;
 mod regions;
 mod room;
 mod serve;
+mod sizes;
 mod state;
 mod stream;
 mod vantages;
@@ -34,12 +35,14 @@ use floodwatch_model::names::RegionName;
 use floodwatch_model::time::Now;
 use floodwatch_node::{Feed, Node};
 use floodwatch_store::{Store, StoreError};
+use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::{sleep, timeout};
 
 use self::callers::Callers;
 use self::diversions::Controllers;
 use self::error::{Answer, Refusal};
+use self::sizes::Charts;
 use crate::disk::Archive;
 use crate::driver::NodeHandle;
 use crate::gate::Gate;
@@ -63,6 +66,7 @@ struct Api {
     revisions: Arc<Revisions>,
     peers: Peers,
     controllers: Controllers,
+    charts: Mutex<Charts>,
 }
 
 /// Serves for as long as the runtime that it returns lives.
@@ -88,8 +92,11 @@ pub fn start(
         revisions,
         peers,
         controllers: Controllers::default(),
+        charts: Mutex::default(),
     };
-    runtime.spawn(serve::serve(gate, tls, router(Arc::new(api))));
+    let api = Arc::new(api);
+    runtime.spawn(sizes::sample(api.clone()));
+    runtime.spawn(serve::serve(gate, tls, router(api)));
     Ok(runtime)
 }
 
@@ -99,6 +106,8 @@ fn router(api: Arc<Api>) -> Router {
         .route("/v1/regions", get(regions::statuses))
         .route("/v1/regions/{region}", get(regions::view))
         .route("/v1/attacks/{id}", get(attacks::one))
+        .route("/v1/attacks/{id}/sizes", get(sizes::sizes))
+        .route("/v1/coverage", get(vantages::coverage))
         .route("/v1/cluster", get(state::cluster))
         .route("/v1/maintenance", get(maintenance::list))
         .route_layer(map_request(no_parameters))

@@ -4,7 +4,9 @@ use axum::Json;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 
-use super::{admin, apply, attacks, diversions, maintenance, orders, regions, state, stream, vantages};
+use super::{
+    admin, apply, attacks, diversions, maintenance, orders, regions, sizes, state, stream, vantages,
+};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -17,7 +19,9 @@ use super::{admin, apply, attacks, diversions, maintenance, orders, regions, sta
         stream::stream,
         attacks::list,
         attacks::one,
+        sizes::sizes,
         vantages::list,
+        vantages::coverage,
         diversions::list,
         diversions::report,
         diversions::forget,

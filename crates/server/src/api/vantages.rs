@@ -1,16 +1,18 @@
 //! What the judges make of each vantage.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use floodwatch_model::names::RegionName;
+use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::status::{VantagePage, VantageStatus};
-use floodwatch_model::view::VantageState;
-use serde::Deserialize;
-use utoipa::IntoParams;
+use floodwatch_model::time::UnixMs;
+use floodwatch_model::topology::Topology;
+use floodwatch_model::view::{VantageState, VantageView};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
 
 use super::Api;
 use super::error::{Answer, Refusal};
@@ -22,6 +24,27 @@ pub struct Selection {
     /// Only those of this region.
     #[param(value_type = Option<String>)]
     region: Option<RegionName>,
+    /// Only those that are suspect, or neither calm nor a witness.
+    #[serde(default)]
+    trouble: bool,
+}
+
+/// How many of a region's routers are in each kind of trouble.
+#[derive(Default, Serialize, ToSchema)]
+pub struct Coverage {
+    roster: u32,
+    late: u32,
+    silent: u32,
+    abstaining: u32,
+    maintenance: u32,
+    suspect: u32,
+}
+
+/// The answer to `GET /v1/coverage`.
+#[derive(Serialize, ToSchema)]
+pub struct CoveragePage {
+    #[schema(value_type = BTreeMap<String, Coverage>)]
+    coverage: BTreeMap<RegionName, Coverage>,
 }
 
 /// The vantages and their states
@@ -36,31 +59,24 @@ pub async fn list(
     State(api): State<Arc<Api>>,
     query: Result<Query<Selection>, QueryRejection>,
 ) -> Answer<Json<VantagePage>> {
-    let Query(Selection { region }) = query?;
-    let only = region.clone();
-    let (topology, states, until) = api
-        .call(move |node, now| {
-            let cells = node.topology().cells().iter().enumerate();
-            let cells = cells.filter(|(_, cell)| only.as_ref().is_none_or(|only| cell.region == *only));
-            let states: Vec<_> = cells.map(|(place, cell)| (place, node.vantage_states(now, cell))).collect();
-            let time = node.time(now).best;
-            let windows = node.maintenance().open(time);
-            let until = windows.flat_map(|window| window.vantages.iter().map(|&it| (it, window.until)));
-            (node.topology().clone(), states, until.collect::<HashMap<_, _>>())
-        })
-        .await?;
-    if let Some(region) = region.filter(|_| states.is_empty()) {
+    let Query(Selection { region, trouble }) = query?;
+    let Views { topology, cells, until } = api.vantage_views(region.clone()).await?;
+    if let Some(region) = region.filter(|_| cells.is_empty()) {
         return Err(Refusal::no_region(&region));
     }
-    let vantages = states.into_iter().flat_map(|(place, states)| {
+    let is_well = |view: &VantageView| {
+        !view.is_suspect && matches!(view.state, VantageState::Calm | VantageState::Witness)
+    };
+    let vantages = cells.into_iter().flat_map(|(place, views)| {
         let cell = &topology.cells()[place];
-        cell.roster.iter().zip(states).map(|(seat, view)| VantageStatus {
+        let asked = cell.roster.iter().zip(views).filter(|(_, view)| !(trouble && is_well(view)));
+        asked.map(|(seat, view)| VantageStatus {
             vantage: seat.vantage,
             name: seat.name.clone(),
             region: cell.region.clone(),
             cell: cell.name.clone(),
-            // The ledger's word is newer than a judge's.
-            state: if until.contains_key(&seat.vantage) { VantageState::Maintenance } else { view.state },
+            state: view.state,
+            suspect: view.is_suspect,
             reason: view.why,
             exporter: seat.exporter,
             agent: seat.agent,
@@ -68,4 +84,60 @@ pub async fn list(
         })
     });
     Ok(Json(VantagePage { vantages: vantages.collect() }))
+}
+
+/// How many of each region's vantages are not heard
+#[utoipa::path(get, path = "/v1/coverage", responses(
+    (status = 200, description = "The counts of /v1/vantages, by region", body = CoveragePage),
+))]
+pub async fn coverage(State(api): State<Arc<Api>>) -> Answer<Json<CoveragePage>> {
+    let Views { topology, cells, .. } = api.vantage_views(None).await?;
+    let mut coverage = BTreeMap::<_, Coverage>::new();
+    for (place, views) in cells {
+        let counts = coverage.entry(topology.cells()[place].region.clone()).or_default();
+        for VantageView { state, is_suspect, .. } in views {
+            counts.roster += 1;
+            counts.suspect += u32::from(is_suspect);
+            match state {
+                VantageState::Calm | VantageState::Witness => {}
+                VantageState::Late => counts.late += 1,
+                VantageState::Silent => counts.silent += 1,
+                VantageState::Abstaining => counts.abstaining += 1,
+                VantageState::Maintenance => counts.maintenance += 1,
+            }
+        }
+    }
+    Ok(Json(CoveragePage { coverage }))
+}
+
+struct Views {
+    topology: Arc<Topology>,
+    /// For each cell, its place in the topology and its roster's states.
+    cells: Vec<(usize, Vec<VantageView>)>,
+    /// When each one's maintenance ends.
+    until: HashMap<VantageId, UnixMs>,
+}
+
+impl Api {
+    async fn vantage_views(&self, only: Option<RegionName>) -> Answer<Views> {
+        let views = self.call(move |node, now| {
+            let cells = node.topology().cells().iter().enumerate();
+            let cells = cells.filter(|(_, cell)| only.as_ref().is_none_or(|only| cell.region == *only));
+            let cells = cells.map(|(place, cell)| (place, node.vantage_states(now, cell))).collect();
+            let time = node.time(now).best;
+            let windows = node.maintenance().open(time);
+            let until = windows.flat_map(|window| window.vantages.iter().map(|&it| (it, window.until)));
+            Views { topology: node.topology().clone(), cells, until: until.collect() }
+        });
+        let mut views = views.await?;
+        for (place, own) in &mut views.cells {
+            for (seat, view) in views.topology.cells()[*place].roster.iter().zip(own) {
+                // The ledger's word is newer than a judge's.
+                if views.until.contains_key(&seat.vantage) {
+                    view.state = VantageState::Maintenance;
+                }
+            }
+        }
+        Ok(views)
+    }
 }

@@ -23,7 +23,10 @@ fn a_backup_founds_a_new_ledger_that_goes_on() {
     backup.found(&open(dir.path()).0).unwrap().finish([me()]).unwrap();
     let store = Server::with(dir.path(), 1).store;
     assert_eq!(history(&store, "r0").unwrap(), expected("r0", 52));
-    assert!(store.attacks(None, 1).unwrap()[0].ended_ms.is_some() && store.ledger() != source.ledger());
+    assert!(
+        store.search(&Default::default(), None, 1).unwrap().attacks[0].ended_ms.is_some()
+            && store.ledger() != source.ledger()
+    );
     assert_eq!(backup.mend(&store).unwrap().0, 0, "it is the beginning of this history");
 }
 

@@ -53,7 +53,8 @@ fn assert_whole(store: &Store, peer: &Store, what: &str) {
         assert!(history(store, name).expect(what) == expected(name, VERDICTS), "{what}");
     }
     assert!(
-        store.attacks(None, usize::MAX).expect(what) == peer.attacks(None, usize::MAX).unwrap(),
+        store.search(&Default::default(), None, usize::MAX).expect(what)
+            == peer.search(&Default::default(), None, usize::MAX).unwrap(),
         "{what}"
     );
 }
@@ -99,7 +100,7 @@ fn the_scrub_finds_damage_that_nobody_asks_for() {
         ("zeros", |bytes| bytes[..1024].fill(0)),
         ("a cut", |bytes| bytes.truncate(bytes.len() / 2)),
     ];
-    for name in ["slots", "places", "index-of-r1", "index-begins", "index-ends"] {
+    for name in ["slots", "places", "index-of-r1", "index-begins", "index-ends", "index-keys"] {
         for (harm, apply) in harms {
             let (dir, what) = (copy_of(original.path()), format!("{harm} in {name}"));
             edit(dir.path(), &format!("log/{name}"), apply);

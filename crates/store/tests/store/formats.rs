@@ -129,7 +129,7 @@ fn format_2_still_opens() {
     keep_up(&server.store).unwrap();
     REGIONS.iter().for_each(|name| assert_eq!(history(&server.store, name).unwrap(), expected(name, 10)));
     assert_eq!((server.store.kept(), server.store.damage().found()), (b"floods".into(), 0));
-    assert_eq!(server.store.attacks(None, 99).unwrap().len(), 20);
+    assert_eq!(server.store.search(&Default::default(), None, 99).unwrap().attacks.len(), 20);
 
     let dir = tempdir().unwrap();
     let (store, _) = open(dir.path());

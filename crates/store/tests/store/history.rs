@@ -37,7 +37,13 @@ fn verdicts_and_attacks_are_found_at_once_and_after_a_restart() {
             assert_eq!(store.attack(&id(absent)).unwrap(), None, "{absent}");
         }
         let ids = |before: Option<&AttackId>, limit| -> Vec<_> {
-            store.attacks(before, limit).unwrap().iter().map(|attack| attack.id.to_string()).collect()
+            store
+                .search(&Default::default(), before, limit)
+                .unwrap()
+                .attacks
+                .iter()
+                .map(|attack| attack.id.to_string())
+                .collect()
         };
         assert_eq!(ids(None, 3), ["r1-301-2", "r1-301-1", "r0-301-2"]);
         assert_eq!(ids(Some(&id("r0-3-2")), 9), ["r0-3-1", "r1-1-2", "r1-1-1", "r0-1-2", "r0-1-1"]);
@@ -60,7 +66,7 @@ fn a_history_with_a_gap_is_not_vouched_for_until_it_is_filled_from_the_end() {
     store.write(&write).unwrap();
     keep_up(&store).unwrap();
     assert!(matches!(history(&store, "r0"), Err(StoreError::Incomplete)));
-    assert!(matches!(store.attacks(None, 1), Err(StoreError::Incomplete)));
+    assert!(matches!(store.search(&Default::default(), None, 1), Err(StoreError::Incomplete)));
     assert!(store.backup(Vec::new()).is_err() && store.load(1..=head.number).is_empty());
     assert_eq!((store.missing(), store.damage().found()), (head.number, 0));
 

@@ -3,4 +3,5 @@ mod crashes;
 mod damage;
 mod formats;
 mod history;
+mod search;
 mod server;

@@ -1,0 +1,91 @@
+//! Attacks and verdicts for a spreadsheet.
+
+use std::io::{self, Write};
+
+use floodwatch_model::attack::Attack;
+use floodwatch_model::time::UnixMs;
+use floodwatch_model::verdict::Verdict;
+
+use crate::table::{self, Names};
+use crate::words::{self, printable, word};
+
+pub const ATTACK_HEADING: &str = "id,region,victim,customer,vectors,source_ports,basis,began_at,ended_at,\
+    began_ms,ended_ms,pps,bps,peak_pps,peak_bps,routers,entrances";
+pub const VERDICT_HEADING: &str = "decided_at,region,seq,status,event,attack,victim,customer,vectors,pps,bps";
+
+pub fn attack(out: &mut impl Write, attack: &Attack, names: &Names) -> io::Result<()> {
+    let Attack { id, region, began_ms, ended_ms, pps, bps, peak_pps, peak_bps, routers, .. } = attack;
+    let entrances = attack.entrances.iter().map(|&vantage| table::name(names, vantage));
+    let fields = [
+        id.to_string(),
+        region.to_string(),
+        joined(attack.victim),
+        joined(&attack.customer),
+        words::mix(&attack.vectors),
+        joined(&attack.source_ports),
+        word(&attack.basis),
+        began_ms.plain(),
+        joined(ended_ms.map(UnixMs::plain)),
+        began_ms.0.to_string(),
+        joined(ended_ms.map(|ended| ended.0)),
+    ];
+    let sizes = [*pps, *bps, *peak_pps, *peak_bps, u64::from(*routers)].map(|size| size.to_string());
+    row(out, fields.into_iter().chain(sizes).chain([joined(entrances)]))
+}
+
+/// A row for each attack that it begins, changes or ends, or else one for the verdict itself.
+pub fn verdict(out: &mut impl Write, verdict: &Verdict) -> io::Result<()> {
+    let Verdict { region, seq, epoch, status, evidence, .. } = verdict;
+    let began = verdict.began.iter().map(|a| {
+        (
+            ["began".into(), a.id.to_string(), joined(a.victim), joined(&a.customer), words::mix(&a.vectors)],
+            a.pps,
+            a.bps,
+        )
+    });
+    let changed = verdict.changed.iter().map(|a| {
+        (
+            ["changed".into(), a.id.to_string(), joined(a.victim), "".into(), words::mix(&a.vectors)],
+            a.peak_pps,
+            a.peak_bps,
+        )
+    });
+    let ended = verdict.ended.iter().map(|a| {
+        (["ended".into(), a.id.to_string(), joined(a.victim), "".into(), "".into()], a.peak_pps, a.peak_bps)
+    });
+    let mut events: Vec<_> = began.chain(changed).chain(ended).collect();
+    if events.is_empty() {
+        let (targets, kind) = (joined(&evidence.targets), joined(evidence.kind.as_ref().map(word)));
+        events.push((["".into(), "".into(), targets, "".into(), kind], evidence.pps, evidence.bps));
+    }
+    events.into_iter().try_for_each(|(event, pps, bps)| {
+        let head = [epoch.start().plain(), region.to_string(), seq.to_string(), word(status)];
+        row(out, head.into_iter().chain(event).chain([pps.to_string(), bps.to_string()]))
+    })
+}
+
+fn joined(items: impl IntoIterator<Item = impl ToString>) -> String {
+    items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(" ")
+}
+
+fn row(out: &mut impl Write, fields: impl Iterator<Item = String>) -> io::Result<()> {
+    writeln!(out, "{}", fields.map(|text| field(&text)).collect::<Vec<_>>().join(","))
+}
+
+/// A spreadsheet would run what starts like a formula, and some split at semicolons too.
+fn field(text: &str) -> String {
+    let is_formula = |part: &str| part.trim_start_matches([' ', '"']).starts_with(['=', '+', '-', '@']);
+    let text = printable(text);
+    let parts = text.split(';').map(|part| format!("{}{part}", if is_formula(part) { "'" } else { "" }));
+    let text = parts.collect::<Vec<_>>().join(";");
+    if text.contains([',', ';', '"']) { format!("\"{}\"", text.replace('"', "\"\"")) } else { text }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_name_stays_text() {
+        let fields = ["acme", "=1+1", " @x", "a, \"b\"", "a;=1", "a\nb"].map(super::field);
+        assert_eq!(fields, ["acme", "'=1+1", "' @x", "\"a, \"\"b\"\"\"", "\"a;'=1\"", "a b"]);
+    }
+}

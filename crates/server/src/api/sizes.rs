@@ -1,0 +1,216 @@
+//! How each attack's size went, for its chart.
+//!
+//! This is telemetry: each server notes the sizes that it knows, in memory. It forgets the attacks that ended
+//! longest ago, and all of them when it stops. The ledger keeps every attack's times and peak for good.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, State};
+use floodwatch_model::attack::{Attack, AttackId, Entrance, MAX_ENTRANCES};
+use floodwatch_model::time::UnixMs;
+use serde::Serialize;
+use tokio::time::{MissedTickBehavior, interval};
+use utoipa::ToSchema;
+
+use super::Api;
+use super::error::{Answer, Refusal};
+
+/// Twice in a chart's first step, so that none is skipped.
+const SAMPLE_GAP: Duration = Duration::from_millis(500);
+const FIRST_STEP_MS: u64 = 1000;
+const MAX_POINTS: usize = 256;
+/// At under 3 KB each.
+const MAX_ATTACKS: usize = 20_000;
+
+/// The answer to `GET /v1/attacks/ID/sizes`.
+#[derive(Debug, Default, PartialEq, Serialize, ToSchema)]
+pub struct Sizes {
+    /// When the first step starts.
+    from_ms: UnixMs,
+    /// It doubles whenever an attack outlasts 256 steps.
+    step_ms: u64,
+    /// The largest size in each step, or null if this server knew none. Empty if it holds nothing.
+    pps: Vec<Option<u64>>,
+    bps: Vec<Option<u64>>,
+    /// Each entrance's own largest figures, the loudest first.
+    entrances: Vec<Entrance>,
+}
+
+struct Series {
+    from: UnixMs,
+    step_ms: u64,
+    /// Packets and bits a second. Not a number where nothing was noted, which `f32::max` passes over.
+    points: Vec<[f32; 2]>,
+    entrances: Vec<Entrance>,
+    noted: UnixMs,
+}
+
+const GAP: [f32; 2] = [f32::NAN; 2];
+
+fn larger(a: [f32; 2], b: [f32; 2]) -> [f32; 2] {
+    [a[0].max(b[0]), a[1].max(b[1])]
+}
+
+impl Series {
+    fn new(from: UnixMs) -> Self {
+        Self { from, step_ms: FIRST_STEP_MS, points: Vec::new(), entrances: Vec::new(), noted: from }
+    }
+
+    fn note(&mut self, now: UnixMs, attack: &Attack) {
+        let age_ms = now.0.saturating_sub(self.from.0);
+        while age_ms / self.step_ms >= MAX_POINTS as u64 {
+            self.points = self.points.chunks(2).map(|pair| pair.iter().copied().fold(GAP, larger)).collect();
+            self.step_ms *= 2;
+        }
+        let step = (age_ms / self.step_ms) as usize;
+        self.points.reserve_exact((step + 1).next_power_of_two().saturating_sub(self.points.len()));
+        self.points.resize(self.points.len().max(step + 1), GAP);
+        self.points[step] = larger(self.points[step], [attack.pps as f32, attack.bps as f32]);
+        let mut entrances = [&self.entrances[..], &attack.entrance_rates].concat();
+        entrances.sort_unstable_by_key(|entrance| entrance.vantage);
+        entrances.dedup_by(|new, kept| {
+            let is_same = new.vantage == kept.vantage;
+            if is_same {
+                (kept.pps, kept.bps) = (kept.pps.max(new.pps), kept.bps.max(new.bps));
+            }
+            is_same
+        });
+        entrances.sort_by_key(|entrance| std::cmp::Reverse(entrance.bps));
+        self.entrances = entrances[..entrances.len().min(MAX_ENTRANCES)].to_vec();
+        self.noted = now;
+    }
+}
+
+#[derive(Default)]
+pub struct Charts {
+    /// Ids count within a ledger.
+    ledger: Option<String>,
+    series: HashMap<AttackId, Series>,
+}
+
+impl Charts {
+    fn note(&mut self, now: UnixMs, ledger: Option<String>, open: &[Attack]) {
+        if self.ledger != ledger {
+            *self = Self { ledger, ..Self::default() };
+        }
+        if self.series.len() + open.len() > MAX_ATTACKS {
+            self.make_room(open);
+        }
+        for attack in open.iter().filter(|attack| attack.victim.is_some()) {
+            if self.series.len() < MAX_ATTACKS || self.series.contains_key(&attack.id) {
+                let series = self.series.entry(attack.id.clone());
+                series.or_insert_with(|| Series::new(attack.began_ms)).note(now, attack);
+            }
+        }
+    }
+
+    fn make_room(&mut self, open: &[Attack]) {
+        let new = open.iter().filter(|attack| !self.series.contains_key(&attack.id)).count();
+        let excess = (self.series.len() + new).saturating_sub(MAX_ATTACKS);
+        if excess > 0 {
+            let open: BTreeSet<_> = open.iter().map(|attack| &attack.id).collect();
+            let ended = self.series.iter().filter(|(id, _)| !open.contains(id));
+            let mut ended: Vec<_> = ended.map(|(id, series)| (series.noted, id.clone())).collect();
+            ended.sort_unstable();
+            // More than it must, so that this is seldom done.
+            ended.iter().take(excess + MAX_ATTACKS / 100).for_each(|(_, id)| _ = self.series.remove(id));
+        }
+    }
+
+    fn sizes(&self, id: &AttackId) -> Sizes {
+        let Some(Series { from, step_ms, points, entrances, .. }) = self.series.get(id) else {
+            return Sizes::default();
+        };
+        let column = |k: usize| points.iter().map(|at| (!at[k].is_nan()).then_some(at[k] as u64)).collect();
+        Sizes {
+            from_ms: *from,
+            step_ms: *step_ms,
+            pps: column(0),
+            bps: column(1),
+            entrances: entrances.clone(),
+        }
+    }
+}
+
+/// Notes the open attacks for the charts and the metrics, for ever.
+pub async fn sample(api: Arc<Api>) {
+    let mut ticks = interval(SAMPLE_GAP);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        ticks.tick().await;
+        // A server that is behind, or cut off, would note attacks that are over.
+        let known = api.call(|node, now| {
+            let open = node.open_attacks(None).filter(|_| node.is_ready(now))?;
+            Some((node.time(now).best, node.topology().clone(), open))
+        });
+        let Ok(Some((now, topology, open))) = known.await else {
+            api.metrics.attacks.set(&[], Vec::new());
+            continue;
+        };
+        let ledger = api.node.feeds.borrow().as_ref().and_then(|feed| feed.statuses().ledger.clone());
+        let open = open.newest(None, usize::MAX);
+        api.charts.lock().note(now, ledger, &open);
+        api.metrics.attacks.set(topology.regions(), open);
+    }
+}
+
+/// How an attack's size went
+///
+/// By this server's own notes, which do not outlast a restart. Another server may hold more.
+#[utoipa::path(get, path = "/v1/attacks/{id}/sizes", params(("id" = String, Path)), responses(
+    (status = 200, description = "The series, which is empty if this server holds none", body = Sizes),
+    (status = 400, description = "That is no attack's id", body = Refusal),
+))]
+pub async fn sizes(
+    State(api): State<Arc<Api>>,
+    id: Result<Path<AttackId>, PathRejection>,
+) -> Answer<Json<Sizes>> {
+    Ok(Json(api.charts.lock().sizes(&id?.0)))
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwatch_model::attack::Basis;
+    use floodwatch_model::names::VantageId;
+    use floodwatch_record::{Begin, Profile};
+
+    use super::*;
+
+    fn attack(seq: usize, pps: u64) -> Attack {
+        let (victim, profile) = ("192.0.2.1/32".parse().ok(), Profile::default());
+        let begin =
+            Begin { victim, customer: None, basis: Basis::Cell, is_slow: false, began: UnixMs(0), profile };
+        let entrance_rates = vec![Entrance { vantage: VantageId(pps as u32 % 100), pps, bps: 8 * pps }];
+        let plain = begin.to_attack(format!("r0-{seq}-1").parse().unwrap(), Profile::default(), None);
+        Attack { pps, bps: 8 * pps, entrance_rates, ..plain }
+    }
+
+    #[test]
+    fn a_long_attack_keeps_its_spike_and_its_gap_in_a_bounded_series() {
+        let mut charts = Charts::default();
+        for s in (0..86_400).filter(|s| !(40_000..50_000).contains(s)) {
+            charts.note(UnixMs(s * 1000), None, &[attack(1, if s == 777 { 9001 } else { s % 100 })]);
+        }
+        let Sizes { step_ms, pps, entrances, .. } = charts.sizes(&attack(1, 0).id);
+        assert_eq!((step_ms, pps.len(), entrances.len()), (512_000, 169, MAX_ENTRANCES));
+        assert_eq!([pps[0], pps[1], pps[45_000 / 512], pps[168]], [Some(99), Some(9001), None, Some(99)]);
+        assert_eq!(entrances[0], Entrance { vantage: VantageId(1), pps: 9001, bps: 72_008 });
+    }
+
+    #[test]
+    fn those_that_ended_longest_ago_are_forgotten_and_all_with_their_ledger() {
+        let mut charts = Charts::default();
+        for seq in 2..2 * MAX_ATTACKS {
+            charts.note(UnixMs(seq as u64), None, &[attack(1, 5), attack(seq, 5)]);
+            assert!(charts.series.len() <= MAX_ATTACKS);
+        }
+        let holds = |charts: &Charts, seq| !charts.sizes(&attack(seq, 0).id).pps.is_empty();
+        assert_eq!([1, 2, MAX_ATTACKS * 3 / 2].map(|seq| holds(&charts, seq)), [true, false, true]);
+        charts.note(UnixMs(0), Some("another".into()), &[]);
+        assert!(!holds(&charts, 1));
+    }
+}
