@@ -179,6 +179,19 @@ fn maintenance_lowers_the_quorum_and_silences_its_vantages() {
 }
 
 #[test]
+fn routers_that_can_never_vote_do_not_deny_the_quorum() {
+    for slow in [Abstention::Slow, Abstention::Sparse].map(LinkReport::Abstaining) {
+        assert_eq!(Court::of_100().hear(0..40, slow).hear(40..100, CALM).ruling(), Some(Ruling::Clear));
+        assert_eq!(Court::of_100().hear(0..100, slow).ruling(), None);
+        assert_eq!(Court::of_100().hear(0..75, slow).hear(75..100, CALM).ruling(), None);
+        // However liars split between the two claims, a clear takes 40 honest vantages.
+        for calm in 0..=25 {
+            assert_eq!(Court::of_100().hear(0..25, slow).hear(25 - calm..25 + 39, CALM).ruling(), None);
+        }
+    }
+}
+
+#[test]
 fn the_view_says_why_most_abstain() {
     let mut court = Court::of_100();
     court.hear(0..10, COLD).hear(10..40, LinkReport::Abstaining(Abstention::Slow));

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use floodwatch_model::finding::Finding;
 use floodwatch_model::groups::Tolerance;
-use floodwatch_model::link::{Alarm, Axis, LinkReport};
+use floodwatch_model::link::{Abstention, Alarm, Axis, LinkReport};
 use floodwatch_model::names::{CellName, RegionName, VantageId};
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::Cell;
@@ -103,7 +103,7 @@ impl Judge {
         }
     }
 
-    /// Takes the vantages for which `is_out` holds out of service, and brings all others back.
+    /// Takes the vantages for which `is_out` holds out of service, and brings all others back, from the next count on.
     pub fn set_maintenance(&mut self, is_out: impl Fn(VantageId) -> bool) {
         self.is_serving = self.vantages.iter().map(|&vantage| !is_out(vantage)).collect();
         self.set_bounds();
@@ -119,8 +119,6 @@ impl Judge {
 
     fn set_bounds(&mut self) {
         let joining = self.joining.iter().filter(|&&(seat, _)| self.is_serving[seat]).count();
-        let serving = self.is_serving.iter().filter(|&&is_serving| is_serving).count() - joining;
-        self.bounds = Bounds::in_service(self.seats.len(), serving, self.tolerance);
     }
 
     /// `copy` tells a vantage's two senders apart, and `seat` is its place on the roster. A report
@@ -202,12 +200,18 @@ impl Judge {
     fn recount(&mut self, now: UnixMs) {
         (self.count, self.news) = (Count::default(), 0);
         self.words.clear();
-        for (seat, &is_serving) in self.seats.iter().zip(&self.is_serving) {
-            if is_serving && let Some(word) = seat.word(now) {
+        let mut serving = 0;
+        for (seat, _) in self.seats.iter().zip(&self.is_serving).filter(|&(_, &is_serving)| is_serving) {
+            if let Some(word) = seat.word(now) {
                 self.count.add(&word);
                 self.words.push(word);
+            } else if let Some(Abstention::Slow | Abstention::Sparse) = seat.abstention(now) {
+                // It can never vote, so it is set aside as in maintenance. A liar gains no more than by claiming calm.
+                continue;
             }
+            serving += 1;
         }
+        self.bounds = Bounds::in_service(self.seats.len(), serving, self.tolerance);
     }
 
     fn ground(&mut self, now: Now) -> Option<Ground> {
