@@ -72,4 +72,5 @@ for the list alone. Storing only the difference from the last verdict would be s
 - 5,000 ends took 20 s, because a verdict that begins nothing waited half a second however full it was. It now goes at the next tick once 50 ends and changes wait.
 - Of 6,000 floods kept through one outage, 1,866 were lost when they were recorded largest first: the ends that the ledger had to forget passed older ones that still waited. They now go oldest first.
 - The simulator lost a flood (seed 1310): a server that had missed an end took the next flood on that victim for part of the old attack. Without a quorum, an open attack now covers nothing for good, and an end hands back any newer sighting.
+- It also found an end dated by a member that had been away (seed 14376): I had trusted a server's last sighting over its judge's word, for fear of restarted judges. And two attacks open on one victim (7730), when a slow clock made an old flood look live.
 - Each of these was switched off in turn, and at least one test failed each time: keeping on disk, several floods for one victim, spans, the majority, the 1.5 s.

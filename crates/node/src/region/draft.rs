@@ -83,34 +83,38 @@ impl<'a> Draft<'a> {
                 || episode.is_unexplained
                 || !owed.clone().any(|other| other.begin.victim.is_some() && other.touches(episode))
         };
-        let (mut live, mut over): (Vec<_>, Vec<_>) =
-            owed.clone().filter(|own| is_named(own)).partition(|own| own.is_live(time));
+        let (mut live, mut over): (Vec<_>, Vec<_>) = owed
+            .clone()
+            .filter(|own| is_named(own))
+            .partition(|own| own.is_live(time) && !pending.is_superseded(own));
         live.sort_by_key(|own| Reverse(own.begin.profile.peak.bps));
         over.sort_by_key(|own| (own.begin.began, Reverse(own.begin.profile.peak.bps)));
-        // While the clocks disagree, nothing shows that a flood is over.
-        over.retain(|_| time.is_known());
-        self.add_all(live.into_iter().chain(over), BEGINS_BYTES);
+        // While the clocks disagree, silence does not show that a flood is over.
+        over.retain(|own| time.is_known() || pending.is_superseded(own));
+        self.add_all(live, true, BEGINS_BYTES);
+        self.add_all(over, false, BEGINS_BYTES);
     }
 
-    fn add_all<'b>(&mut self, episodes: impl IntoIterator<Item = &'b Episode>, most_bytes: usize) {
+    /// A flood that is part of one before it needs no attack of its own.
+    fn add_all(&mut self, episodes: Vec<&Episode>, are_live: bool, most_bytes: usize) {
         let mut taken: Vec<&Episode> = Vec::new();
         for episode in episodes {
             if self.bytes + json_bytes(&episode.begin.profile) > most_bytes {
                 break;
             }
-            if !taken.iter().any(|wider| holds(wider, episode)) {
+            if !taken.iter().any(|wider| holds(wider, episode) && (are_live || wider.touches(episode))) {
                 taken.push(episode);
-                self.add(episode);
+                self.add(episode, are_live);
             }
         }
     }
 
-    fn add(&mut self, episode: &Episode) {
+    fn add(&mut self, episode: &Episode, is_live: bool) {
         let earlier = episode.begin.victim.into_iter().flat_map(|victim| self.state.spans_at(victim));
         let after = earlier.map(|span| span.to).filter(|&to| to < episode.seen).max().unwrap_or_default();
         let begin =
             Begin { began: episode.begin.began.max(after).min(self.time.latest), ..episode.begin.clone() };
-        if episode.is_live(self.time) {
+        if is_live {
             return self.open(begin);
         }
         let key = Key { seq: self.seq, place: self.began.len() as u32 + 1 };
@@ -153,9 +157,11 @@ impl<'a> Draft<'a> {
             carpet.contains(&victim) && self.state.covering(victim).all(|key| self.ending.contains(&key))
         };
         let sheltered = pending.with(Standing::Sheltered).filter(|own| own.seen + LEASE > calm_until);
-        let mut left: Vec<_> = sheltered.filter(|own| own.begin.victim.is_some_and(is_bared)).collect();
+        let mut left: Vec<_> = sheltered
+            .filter(|own| own.begin.victim.is_some_and(is_bared) && !pending.is_superseded(own))
+            .collect();
         left.sort_by_key(|own| Reverse(own.begin.profile.peak.bps));
-        self.add_all(left, LISTS_BYTES);
+        self.add_all(left, true, LISTS_BYTES);
     }
 
     pub(super) fn add_changes(&mut self) {
@@ -210,11 +216,9 @@ impl<'a> Draft<'a> {
     }
 }
 
-/// Whether `inner` is a part of the flood `wider`, and so needs no attack of its own.
 fn holds(wider: &Episode, inner: &Episode) -> bool {
-    let is_inside = match (wider.begin.victim, inner.begin.victim) {
+    match (wider.begin.victim, inner.begin.victim) {
         (Some(wider), Some(inner)) => wider.contains(&inner),
         (wider, inner) => wider == inner,
-    };
-    is_inside && wider.touches(inner)
+    }
 }

@@ -158,4 +158,10 @@ impl Pending {
     pub(super) fn with(&self, wanted: Standing) -> impl Iterator<Item = &Episode> + Clone {
         self.floods.values().flatten().filter(move |(_, standing)| *standing == wanted).map(|(own, _)| own)
     }
+
+    /// Whether a later flood on its victim waits too. It is then over, whatever the clocks say.
+    pub(super) fn is_superseded(&self, episode: &Episode) -> bool {
+        let floods = self.floods.get(&episode.begin.victim).into_iter().flatten();
+        floods.into_iter().any(|(own, _)| own.seen > episode.seen)
+    }
 }

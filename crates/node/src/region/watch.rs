@@ -215,13 +215,11 @@ impl Watch {
         Change { key, victim: begin.victim, profile: self.profile(key, begin).clone() }
     }
 
-    /// For an attack that is quiet. A judge repeats a flood only now and then, but knows when it stopped;
-    /// one that was restarted since knows less than this server does.
+    /// For an attack that is quiet. This server may have missed much of the flood, and its judge some.
     pub(super) fn end(&self, key: Key, begin: &Begin) -> End {
         let quiet = self.quiet[&key];
-        let seen = self.attacks.get(&key).filter(|watched| watched.was_seen).map(|watched| watched.seen);
-        let ended = seen.map_or(quiet.since, |seen| quiet.since.clamp(seen, seen + SIZE_LIFE));
-        let ended = ended.min(quiet.until).max(begin.began);
+        let seen = self.attacks.get(&key).map_or(quiet.since, |watched| watched.seen.max(quiet.since));
+        let ended = seen.min(quiet.until).max(begin.began);
         End { last: self.change(key, begin), ended, calm_until: quiet.until }
     }
 

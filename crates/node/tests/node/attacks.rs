@@ -267,3 +267,19 @@ fn a_server_that_jumps_to_a_checkpoint_takes_the_peak_from_it() {
     let attack = cluster.hosts[3].node.open_attacks(None).unwrap().get(&"east-2-1".parse().unwrap());
     assert_eq!(attack.unwrap().peak_pps, 900_000);
 }
+
+#[test]
+fn a_member_that_was_away_dates_the_end_by_the_judges_word() {
+    let mut cluster = Cluster::calm();
+    cluster.flood(3, A, 100_000);
+    cluster.hosts[0].judge.is_deaf = true;
+    cluster.find(3, "e1", Some(Ruling::Clear));
+    cluster.run(1000);
+    cluster.cut_off(&[3]);
+    cluster.run(20_000);
+    cluster.stop(3, A);
+    let stopped = cluster.time();
+    cluster.cut_off(&[]);
+    cluster.run(3000);
+    assert_eq!(cluster.history()[1].ended[0].ended_ms, stopped);
+}
