@@ -32,7 +32,7 @@ fn an_alert_fires_while_the_alarm_is_open_even_across_restarts() {
     let until_none_fires =
         || bench.until("none fires", || firing().is_some_and(|alerts: Vec<_>| alerts.is_empty()));
 
-    let (alertmanager, controller) = (start(), bench.controller("state", "am"));
+    let (alertmanager, controller) = (start(), bench.controller("state"));
     bench.cluster.attack("r0", &[A]);
     until_one_alert_names(A);
     bench.cluster.attack("r0", &[A, B]);
@@ -44,7 +44,7 @@ fn an_alert_fires_while_the_alarm_is_open_even_across_restarts() {
 
     drop(controller);
     bench.cluster.clear("r0");
-    let _controller = bench.controller("state", "am");
+    let _controller = bench.controller("state");
     until_none_fires();
     bench.cluster.attack("r0", &[A]);
     until_one_alert_names(A);

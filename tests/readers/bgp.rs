@@ -1,10 +1,14 @@
-//! The controller, ExaBGP, and BIRD as the router, all on loopback. BIRD never touches the kernel's routes.
+//! The controller, ExaBGP, and BIRD as the router, in a network of their own.
+//!
+//! `EXABGP` names another ExaBGP to test than the system's.
 
+use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::os::unix::net::UnixStream;
+use std::time::{Duration, Instant};
 
 use crate::harness::{A, B, Bench, finish};
-use crate::support::{FLOODWATCH, Process, private_address};
+use crate::support::{FLOODWATCH, Process, enter_private_network};
 
 const V6: &str = "2001:db8:7::/48";
 
@@ -14,12 +18,21 @@ struct Lab {
 
 impl Lab {
     fn new(output_keys: &str) -> Self {
-        let (bench, router) = (Bench::new(), private_address());
-        let (ip, port) = (router.ip(), router.port());
+        Self::with("", output_keys)
+    }
+
+    /// `neighbor_keys` are for ExaBGP.
+    fn with(neighbor_keys: &str, output_keys: &str) -> Self {
+        enter_private_network();
+        let (bench, ip, port) = (Bench::new(), "127.0.0.1", 1790);
         let socket = bench.path("relay.sock").display().to_string();
         let bird = format!(
             "router id 192.0.2.1;
             log stderr all;
+            ipv4 table master4 {{ trie on; }};
+            ipv6 table master6 {{ trie on; }};
+            flow4 table rules4;
+            flow6 table rules6;
             protocol device {{}}
             protocol bgp floodwatch {{
                 local {ip} port {port} as 64500;
@@ -27,6 +40,8 @@ impl Lab {
                 strict bind; passive; error wait time 1, 1;
                 ipv4 {{ import all; export none; }};
                 ipv6 {{ import all; export none; }};
+                flow4 {{ table rules4; import all; export none; validate on; base table master4; }};
+                flow6 {{ table rules6; import all; export none; validate on; base table master6; }};
             }}"
         );
         let exabgp = format!(
@@ -40,7 +55,8 @@ impl Lab {
                 connect {port};
                 local-as 64500;
                 peer-as 64500;
-                family {{ ipv4 unicast; ipv6 unicast; }}
+                family {{ ipv4 unicast; ipv6 unicast; ipv4 flow; ipv6 flow; }}
+                {neighbor_keys}
                 api {{ processes [ floodwatch ]; }}
             }}\n"
         );
@@ -66,17 +82,34 @@ impl Lab {
     }
 
     fn exabgp(&self) -> Process {
+        self.exabgp_that_acknowledges(true)
+    }
+
+    fn exabgp_that_acknowledges(&self, does: bool) -> Process {
         let user = finish(&mut self.bench.command("id", "-un")).out;
-        let mut command = self.bench.command("exabgp", "");
+        let mut command = self.bench.command(&std::env::var("EXABGP").unwrap_or("exabgp".into()), "");
         command
             .arg(self.bench.path("exabgp.conf"))
             .env("exabgp_daemon_user", user.trim())
+            .env("exabgp_api_ack", does.to_string())
             .env("exabgp_api_cli", "false");
         self.bench.spawn("exabgp", &mut command)
     }
 
     fn table(&self) -> String {
-        finish(&mut self.bench.command("birdc", "-s bird.sock show route all")).out
+        finish(&mut self.bench.command("birdc", "-s bird.sock show route table all all")).out
+    }
+
+    /// The rules that have passed the router's validation, without their braces.
+    #[track_caller]
+    fn until_the_rules_are(&self, expected: &[&str]) {
+        self.bench.until(&format!("the router has just {expected:?}"), || {
+            let table = self.table();
+            let valid = table.lines().filter(|line| line.starts_with("flow") && line.contains("] * ("));
+            let rules = valid.filter_map(|line| Some(line.split_once("{ ")?.1.split_once("; }")?.0));
+            self.bench.write("table.out", &table);
+            BTreeSet::from_iter(rules) == BTreeSet::from_iter(expected.iter().copied())
+        });
     }
 
     #[track_caller]
@@ -93,7 +126,7 @@ impl Lab {
 #[ignore = "needs exabgp and bird2"]
 fn diversions_outlast_restarts_of_exabgp_the_router_and_the_controller() {
     let lab = Lab::new("communities = ['64500:10', '4200000000:1:2']");
-    let (bird, exabgp, controller) = (lab.bird(), lab.exabgp(), lab.bench.controller("state", "bgp"));
+    let (bird, exabgp, controller) = (lab.bird(), lab.exabgp(), lab.bench.controller("state"));
     lab.bench.cluster.attack("r0", &[A, V6]);
     lab.until_the_router_has(&[A, V6]);
     let table = lab.table();
@@ -116,7 +149,7 @@ fn diversions_outlast_restarts_of_exabgp_the_router_and_the_controller() {
     lab.bench.cluster.clear("r0");
     lab.bench.cluster.attack("r1", &[B]);
     lab.until_the_router_has(&[A, V6]);
-    let _controller = lab.bench.controller("state", "bgp");
+    let _controller = lab.bench.controller("state");
     lab.until_the_router_has(&[B]);
 }
 
@@ -124,7 +157,7 @@ fn diversions_outlast_restarts_of_exabgp_the_router_and_the_controller() {
 #[ignore = "needs exabgp and bird2"]
 fn two_controllers_share_one_exabgp_for_a_blackhole() {
     let lab = Lab::new("blackhole = true");
-    let [one, _two] = ["one", "two"].map(|name| lab.bench.controller(name, "bgp"));
+    let [one, _two] = ["one", "two"].map(|name| lab.bench.controller(name));
     lab.bench.cluster.attack("r0", &[A]);
     let _daemons = (lab.exabgp(), lab.bird());
     lab.until_the_router_has(&[A]);
@@ -138,7 +171,7 @@ fn two_controllers_share_one_exabgp_for_a_blackhole() {
 #[ignore = "needs exabgp and bird2"]
 fn a_slow_controllers_withdrawal_never_reaches_the_router() {
     let lab = Lab::new("");
-    let _running = (lab.bird(), lab.exabgp(), lab.bench.controller("state", "bgp"));
+    let _running = (lab.bird(), lab.exabgp(), lab.bench.controller("state"));
     lab.bench.cluster.attack("r0", &[A]);
     lab.until_the_router_has(&[A]);
     let mut slow = BufReader::new(UnixStream::connect(lab.bench.path("relay.sock")).unwrap());
@@ -147,10 +180,104 @@ fn a_slow_controllers_withdrawal_never_reaches_the_router() {
         assert_eq!(slow.by_ref().lines().next().unwrap().unwrap(), "done");
     };
     order("withdraw", A);
-    assert!(lab.bench.read("exabgp.err").contains(&format!("kept {A}")));
+    lab.bench.until("the relay keeps it", || lab.bench.read("exabgp.err").contains(&format!("kept {A}")));
     order("announce", B);
     lab.until_the_router_has(&[A, B]);
     order("withdraw", B);
     lab.bench.cluster.clear("r0");
     lab.until_the_router_has(&[]);
+}
+
+#[test]
+#[ignore = "needs exabgp and bird2"]
+fn flowspec_rules_pass_validation_and_match_the_vectors() {
+    let lab = Lab::new(&format!(
+        "flowspec.communities = ['64500:20', '4200000000:1:3']
+        [[policy]]
+        action = 'flowspec'
+        [[policy]]
+        prefixes = ['{B}', '2001:db8:8::/48']
+        action = 'flowspec'
+        broad = true
+        rate_bps = 1e6"
+    ));
+    let _running = (lab.bird(), lab.exabgp(), lab.bench.controller("state"));
+    lab.bench.cluster.world().vectors = vec!["ntp", "syn"];
+    lab.bench.cluster.attack("r0", &["203.0.113.7/32", "2001:db8:7::7/128"]);
+    lab.until_the_rules_are(&[
+        "dst 203.0.113.7/32; proto 17; sport 123; length > 300",
+        "dst 203.0.113.7/32; proto 17; fragment !!is_fragment",
+        "dst 2001:db8:7::7/128; next header 17; sport 123; length > 300",
+        "dst 2001:db8:7::7/128; next header 17; fragment !!is_fragment",
+    ]);
+    for attribute in ["(generic, 0x80060000, 0x0)", "(64500,20)", "(4200000000, 1, 3)"] {
+        assert_eq!(lab.table().matches(attribute).count(), 4, "{}", lab.table());
+    }
+    lab.bench.cluster.world().vectors = vec!["syn", "ack", "icmp"];
+    lab.bench.cluster.attack("r0", &["198.51.100.7/32", "2001:db8:8::/48"]);
+    lab.until_the_rules_are(&[
+        "dst 198.51.100.7/32; proto 6; tcp flags !0x0/0x2 && 0x0/0x10",
+        "dst 198.51.100.7/32; proto 6; tcp flags !0x0/0x10 && 0x0/0x2 && 0x0/0x4",
+        "dst 198.51.100.7/32; proto 1",
+        "dst 2001:db8:8::/48; next header 6; tcp flags !0x0/0x2 && 0x0/0x10",
+        "dst 2001:db8:8::/48; next header 6; tcp flags !0x0/0x10 && 0x0/0x2 && 0x0/0x4",
+        "dst 2001:db8:8::/48; next header 58",
+    ]);
+    // 125,000 bytes a second, as a float.
+    assert_eq!(lab.table().matches("(generic, 0x80060000, 0x47f42400)").count(), 6);
+    lab.bench.cluster.clear("r0");
+    lab.until_the_rules_are(&[]);
+}
+
+#[test]
+#[ignore = "needs exabgp and bird2"]
+fn a_host_is_blackholed_with_its_own_attributes_and_can_reach_an_upstream() {
+    let lab = Lab::new(
+        "neighbor = '127.0.0.1'
+        divert = {local_preference = 200, length_v4 = 25}
+        blackhole = {next_hop_v4 = '192.0.2.99', next_hop_v6 = '100::1', communities = ['65535:666']}
+        [[policy]]
+        action = 'blackhole'
+        [[policy]]
+        prefixes = ['198.51.100.0/24']",
+    );
+    let _running = (lab.bird(), lab.exabgp(), lab.bench.controller("state"));
+    lab.bench.cluster.attack("r0", &["203.0.113.7/32", "2001:db8:7::7/128", "198.51.100.200/32"]);
+    let routes = ["203.0.113.7/32", "2001:db8:7::7/128", "198.51.100.128/25"];
+    lab.bench.until("the router has all three", || routes.iter().all(|route| lab.table().contains(route)));
+    let counts = ["192.0.2.99", "100::1", "(65535,666)", "(65535,65281)", "local_pref: 200"];
+    assert_eq!(
+        counts.map(|attribute| lab.table().matches(attribute).count()),
+        [1, 1, 2, 0, 1],
+        "{}",
+        lab.table()
+    );
+}
+
+#[test]
+#[ignore = "needs exabgp and bird2"]
+fn routes_come_and_go_with_acknowledgements_off() {
+    let lab = Lab::new("");
+    let _running = (lab.bird(), lab.exabgp_that_acknowledges(false), lab.bench.controller("state"));
+    lab.bench.cluster.attack("r0", &[A, B]);
+    lab.until_the_router_has(&[A, B]);
+    lab.bench.cluster.clear("r0");
+    lab.until_the_router_has(&[]);
+}
+
+#[test]
+#[ignore = "needs exabgp and bird2"]
+fn routes_return_soon_after_a_reset_though_exabgp_keeps_none() {
+    let lab = Lab::with("adj-rib-out false;", "");
+    let _running = (lab.bird(), lab.exabgp(), lab.bench.controller("state"));
+    lab.bench.cluster.attack("r0", &[A]);
+    lab.until_the_router_has(&[A]);
+    let birdc = |order: &str| finish(&mut lab.bench.command("birdc", &format!("-s bird.sock {order}"))).out;
+    // From then on, reminders are 16 s apart.
+    std::thread::sleep(Duration::from_secs(18));
+    birdc("restart floodwatch");
+    lab.bench.until("the session is back", || birdc("show protocols").contains("Established"));
+    let back = Instant::now();
+    lab.until_the_router_has(&[A]);
+    assert!(back.elapsed() < Duration::from_secs(5), "{:?}", back.elapsed());
 }

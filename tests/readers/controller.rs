@@ -4,24 +4,25 @@ use std::sync::{Arc, Mutex};
 
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Json, Router, routing::post};
+use nix::sys::signal::Signal;
 use serde_json::Value;
 
 use crate::fake_cluster::Mode;
-use crate::harness::{A, B, Bench};
+use crate::harness::{A, B, Bench, signal};
 use crate::support::FLOODWATCH;
 
 const LIMITS: &str = "allow = ['203.0.113.0/24', '198.51.100.0/24']\nhold_s = 0.2\n";
-const LOGGER: &str = "[output.log]\nkind = 'command'\nprogram = 'log.sh'\nargs = ['a b; $c']\n";
+pub const LOGGER: &str = "[output.log]\nkind = 'command'\nprogram = 'log.sh'\nargs = ['a b; $c']\n";
 
 /// The logger appends its input to `events`, and its arguments to `calls`.
-fn with_logger(more_rules: &str) -> Bench {
+pub fn with_logger(more_rules: &str) -> Bench {
     let bench = Bench::new();
     bench.script("log.sh", r#"cat >> events; echo "$1|$2|$3|$FLOODWATCH_TOKEN" >> calls"#);
     bench.write("rules.toml", &format!("{LIMITS}{more_rules}\n{LOGGER}"));
     bench
 }
 
-fn routes(bench: &Bench) -> Vec<String> {
+pub fn routes(bench: &Bench) -> Vec<String> {
     let mut routes = std::collections::BTreeSet::new();
     for event in bench.json_lines("events") {
         match (event["event"].as_str(), event["prefix"].as_str()) {
@@ -57,7 +58,7 @@ fn a_command_gets_arguments_and_json_but_not_the_token() {
 #[test]
 fn after_a_crash_it_catches_up_releases_the_old_and_diverts_the_new() {
     let bench = with_logger("");
-    let controller = bench.controller("state", "log");
+    let controller = bench.controller("state");
     bench.cluster.attack("r0", &[A]);
     bench.until("A is diverted", || routes(&bench) == [A]);
     drop(controller);
@@ -65,15 +66,16 @@ fn after_a_crash_it_catches_up_releases_the_old_and_diverts_the_new() {
         bench.cluster.clear("r0");
         bench.cluster.attack("r0", &[B]);
     }
-    let _controller = bench.controller("state", "log");
+    let _controller = bench.controller("state");
     bench.until("only B is diverted", || routes(&bench) == [B]);
+    bench.until("the last is reported", || seqs(&bench.json_lines("events")).contains(&22));
     assert_eq!(seqs(&bench.json_lines("events")), Vec::from_iter(1..=22));
 }
 
 #[test]
 fn nothing_is_released_while_the_cluster_is_away_or_blind() {
     let bench = with_logger("repeat_s = 1");
-    let controller = bench.controller("state", "log");
+    let controller = bench.controller("state");
     bench.cluster.attack("r0", &[A]);
     bench.until("A is diverted", || routes(&bench) == [A]);
     let outlast_the_hold = || {
@@ -88,7 +90,7 @@ fn nothing_is_released_while_the_cluster_is_away_or_blind() {
     drop(controller);
     bench.cluster.world().modes = [Mode::Down; 3];
     bench.cluster.world().drowning = false;
-    let _controller = bench.controller("state", "log");
+    let _controller = bench.controller("state");
     outlast_the_hold();
     bench.cluster.world().modes = [Mode::Up; 3];
     bench.until("A is released", || routes(&bench).is_empty());
@@ -98,7 +100,7 @@ fn nothing_is_released_while_the_cluster_is_away_or_blind() {
 fn a_stuck_output_holds_up_no_other() {
     let bench = with_logger("timeout_s = 3600\n[output.stuck]\nkind = 'command'\nprogram = 'stuck.sh'");
     bench.script("stuck.sh", "touch stuck; while [ -e stuck ]; do sleep 0.1; done");
-    let _controller = bench.controller("state", "log");
+    let _controller = bench.controller("state");
     bench.until("the other output is stuck", || bench.path("stuck").exists());
     bench.cluster.attack("r0", &[A]);
     bench.until("A is diverted", || routes(&bench) == [A]);
@@ -113,7 +115,7 @@ fn verdicts_that_fail_or_hang_hold_up_no_diversion_and_are_delivered_in_the_end(
         "log.sh",
         &format!("case $2$3 in clearr0) [ -e mended ] || {{ {reports}; }};; esac; cat >> events"),
     );
-    let controller = bench.controller("state", "log");
+    let controller = bench.controller("state");
     bench.until("the first verdict's retry hangs", || bench.path("hung").exists());
     bench.cluster.attack("r0", &[A]);
     bench.until("A is diverted", || routes(&bench) == [A]);
@@ -122,7 +124,7 @@ fn verdicts_that_fail_or_hang_hold_up_no_diversion_and_are_delivered_in_the_end(
     assert!(seqs(&bench.json_lines("events")).is_empty());
     drop(controller);
     bench.write("mended", "");
-    let _controller = bench.controller("state", "log");
+    let _controller = bench.controller("state");
     bench.until("all are reported", || seqs(&bench.json_lines("events")) == [1, 2, 3]);
 }
 
@@ -130,7 +132,7 @@ fn verdicts_that_fail_or_hang_hold_up_no_diversion_and_are_delivered_in_the_end(
 fn a_command_that_hangs_is_killed_with_its_children_and_tried_again() {
     let bench = with_logger("timeout_s = 1");
     bench.script("log.sh", "[ -e child ] || { sleep 100 & echo $! > child; wait; }; cat >> events");
-    let _controller = bench.controller("state", "log");
+    let _controller = bench.controller("state");
     bench.until("r0 is reported", || seqs(&bench.json_lines("events")) == [1]);
     let stat = format!("/proc/{}/stat", bench.read("child").trim());
     bench.until("the child is dead", || {
@@ -163,7 +165,7 @@ fn two_controllers_use_the_same_keys_and_a_failing_webhook_loses_nothing() {
         "rules.toml",
         &format!("{LIMITS}[output.hook]\nkind='webhook'\nurl='{url}'\ntoken_file='secret'"),
     );
-    let _both = ["one", "two"].map(|name| bench.controller(name, "hook"));
+    let _both = ["one", "two"].map(|name| bench.controller(name));
     let keys = |kind: &str| {
         let taken = taken.lock().unwrap();
         taken
@@ -189,7 +191,7 @@ fn two_controllers_use_the_same_keys_and_a_failing_webhook_loses_nothing() {
 #[test]
 fn a_second_controller_on_the_same_folder_stands_by() {
     let bench = with_logger("");
-    let first = bench.controller("state", "log");
+    let first = bench.controller("state");
     let _second = bench
         .spawn("second", &mut bench.command(FLOODWATCH, "controller --rules rules.toml --state-dir state"));
     bench.until("it stands by", || bench.read("second.err").contains("standing by"));
@@ -203,7 +205,7 @@ fn a_second_controller_on_the_same_folder_stands_by() {
 #[test]
 fn it_follows_a_ledger_that_was_restored_from_an_old_backup() {
     let bench = with_logger("");
-    let _controller = bench.controller("state", "log");
+    let _controller = bench.controller("state");
     bench.cluster.attack("r0", &[]);
     bench.cluster.attack("r0", &[A]);
     bench.until("A is diverted", || routes(&bench) == [A]);
@@ -215,13 +217,13 @@ fn it_follows_a_ledger_that_was_restored_from_an_old_backup() {
 #[test]
 fn it_notices_a_restored_ledger_that_has_grown_past_its_cursor() {
     let bench = with_logger("");
-    let controller = bench.controller("state", "log");
+    let controller = bench.controller("state");
     bench.cluster.attack("r0", &[A]);
     bench.until("A is diverted", || routes(&bench) == [A]);
     drop(controller);
     bench.cluster.world().ledger.truncate(2);
     (0..3).for_each(|_| bench.cluster.attack("r0", &[B]));
-    let _controller = bench.controller("state", "log");
+    let _controller = bench.controller("state");
     bench.until("it says so", || bench.read("state.err").contains("r0 #2 is gone"));
     bench.until("only B is diverted", || routes(&bench) == [B]);
 }
@@ -231,27 +233,35 @@ fn a_dry_run_touches_no_output_and_no_state() {
     let bench = with_logger("");
     bench.cluster.attack("r0", &[A]);
     let args = "controller --rules rules.toml --state-dir state --dry-run";
-    let _controller = bench.spawn("dry", &mut bench.command(FLOODWATCH, args));
+    let mut controller = bench.spawn("dry", &mut bench.command(FLOODWATCH, args));
     bench.until("it would divert", || bench.read("dry.out").contains("would divert 203.0.113.0/24 (r0 #2)"));
     bench.cluster.clear("r0");
     bench.until("it would release", || bench.read("dry.out").contains("would release 203.0.113.0/24"));
+    bench.cluster.world().vectors = vec!["udp"];
+    bench.cluster.attack("r0", &[B]);
+    bench.until("it would divert again", || bench.read("dry.out").contains("would divert 198.51.100.0/24"));
+    signal(&controller, Signal::SIGINT);
+    assert!(controller.0.wait().unwrap().success());
+    let report = bench.read("dry.out").split_whitespace().collect::<Vec<_>>().join(" ");
+    assert!(report.contains("2 2 0 0 0 1.2 Mpps, 500.0 Mbit/s 3.0 Mpps, 1.0 Gbit/s"), "{report}");
     assert!(!bench.path("state").exists() && !bench.path("calls").exists());
 }
 
 #[test]
 fn it_refuses_to_start_where_it_could_strand_routes() {
     let bench = with_logger("");
-    let controller = bench.controller("state", "log");
+    let controller = bench.controller("state");
     bench.cluster.attack("r0", &[A]);
     bench.until("A is diverted", || routes(&bench) == [A]);
+    bench.until("that is saved", || bench.read("state/state.jsonl").contains(A));
     drop(controller);
     let start = || bench.run("controller --rules rules.toml --state-dir state");
     bench.write("rules.toml", &LOGGER.replace("output.log", "output.renamed"));
     start().assert_refused("lists 1 diverted prefixes, but no output has that name");
     bench.write("rules.toml", LOGGER);
-    bench.write("state/log.json", "{\"version\":1,\"curs");
+    bench.write("state/state.jsonl", &bench.read("state/state.jsonl").replacen("route", "r0ute", 1));
     start().assert_refused("to start afresh");
-    bench.write("state/log.json", "{\"version\":2}");
+    bench.write("state/state.jsonl", "{\"version\":3}\n");
     start().assert_refused("upgrade Floodwatch");
 }
 
@@ -268,7 +278,12 @@ fn bad_rules_are_refused_by_name() {
         ("hold = 5", "unknown field `hold`"),
         ("[output.x]\nkind = 'command'\nprogram = 'echo hi'", "path of an executable file"),
         ("[output.x]\nkind = 'command'\nprogram = '/bin/true'\nshell = true", "unknown field `shell`"),
-        ("[output.'a/b']\nkind = 'command'\nprogram = '/bin/true'", "names its state file"),
+        ("[output.'a/b']\nkind = 'command'\nprogram = '/bin/true'", "needs a name of"),
+        ("[output.x]\nkind = 'command'\nprogram = '/bin/true'\nurl = 'http://a'", "url is not a key of"),
+        ("[output.x]\nkind = 'alertmanager'\nurl = 'http://me:word@192.0.2.1'", "password unencrypted"),
+        ("[[policy]]\naction = 'blackhole'\nunconfirmed = true", "can only be diverted"),
+        (&format!("{bgp}next_hop_v6 = '::1'\n[[policy]]\naction = 'flowspec'"), "[output.NAME.flowspec]"),
+        (&format!("{bgp}next_hop_v6 = '::1'\n[output.x.blackhole]"), "set next_hop_v6 for blackhole"),
         (bgp, "set next_hop_v6"),
         (&format!("{bgp}communities = ['70000:1']"), "is not a community"),
     ] {

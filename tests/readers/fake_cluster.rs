@@ -10,14 +10,14 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::sse::{Event, Sse};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
+use axum::routing::{get, post, put};
 use axum::{Json, Router, body::Body};
 use floodwatch_model::attack::{Attack, AttackPage, Unconfirmed};
 use floodwatch_model::status::{RegionStatus, Status, Statuses, VerdictPage};
 use floodwatch_model::time::{Epoch, LEASE, UnixMs};
 use floodwatch_model::verdict::{Began, Evidence, FloodKind, Ruling, Verdict};
 use futures_util::{StreamExt, stream};
-use serde_json::{from_value, json};
+use serde_json::{Value, from_value, json};
 use tokio::runtime::Runtime;
 use tokio::time::sleep;
 
@@ -54,6 +54,13 @@ pub struct World {
     pub unconfirmed: Vec<Unconfirmed>,
     /// If set, each answer and stream takes this long for a kilobyte.
     pub pace: Option<Duration>,
+    /// A region that these servers do not list, as in a rolling change.
+    pub lacks_r0: [bool; 3],
+    /// Takes the place of `TOKEN`.
+    pub token: Option<&'static str>,
+    /// Those of the attacks to come. With none, they are SYN floods.
+    pub vectors: Vec<&'static str>,
+    pub orders: Vec<Value>,
 }
 
 type Server = (usize, Arc<Mutex<World>>);
@@ -114,9 +121,10 @@ impl World {
             .targets
             .iter()
             .filter(|&&victim| open.iter().all(|attack| attack.victim != Some(victim)));
+        let vectors = if self.vectors.is_empty() { &["syn"] } else { &self.vectors[..] };
         let began = new.zip(1..).map(|(victim, place)| {
             json!({
-                "id": format!("{region}-{seq}-{place}"), "victim": victim, "customer": "acme\u{1b}[2J", "vectors": ["syn"],
+                "id": format!("{region}-{seq}-{place}"), "victim": victim, "customer": "acme\u{1b}[2J", "vectors": vectors,
                 "source_ports": [], "basis": "cell", "routers": 2, "entrances": [2, 1], "began_ms": epoch.start(),
                 "pps": evidence.pps, "bps": 500_000_000, "slow": false,
             })
@@ -173,6 +181,7 @@ impl World {
             valid_until_ms: known.then_some(now_ms + LEASE),
             unconfirmed: self.unconfirmed.clone(),
         });
+        let regions = regions.filter(|status| !self.lacks_r0[server] || status.region.as_str() != "r0");
         Statuses { regions: regions.collect(), now_ms, ledger: Some(self.identity.to_string()) }
     }
 }
@@ -181,6 +190,8 @@ fn api(server: Server) -> Router {
     let statuses = async |State((index, world)): State<Server>| Json(world.lock().unwrap().statuses(index));
     let relearn =
         async |State((_, world)): State<Server>, Path(cell)| world.lock().unwrap().relearned.push(cell);
+    let orders =
+        async |State((_, world)): State<Server>| Json(json!({"orders": world.lock().unwrap().orders}));
     let vantage = |number, name: Option<&str>| json!({"vantage": number, "name": name, "region": "r1", "cell": "ams", "state": "silent"});
     Router::new()
         .route("/v1/regions", get(statuses))
@@ -190,6 +201,8 @@ fn api(server: Server) -> Router {
             "/v1/vantages",
             get(async move || Json(json!({"vantages": [vantage(1, Some("edge1")), vantage(2, None)]}))),
         )
+        .route("/v1/orders", get(orders))
+        .route("/v1/controllers/{name}", put(async || StatusCode::NO_CONTENT))
         .route("/v1/stream", get(events))
         .route("/v1/admin/cells/{cell}/relearn", post(relearn))
         .route("/v1/admin/backup", post(backup))
@@ -198,7 +211,8 @@ fn api(server: Server) -> Router {
 }
 
 async fn gate(State((index, world)): State<Server>, request: Request, next: Next) -> Response {
-    if request.headers().get("authorization").is_none_or(|header| *header != format!("Bearer {TOKEN}")) {
+    let token = world.lock().unwrap().token.unwrap_or(TOKEN);
+    if request.headers().get("authorization").is_none_or(|header| *header != format!("Bearer {token}")) {
         return (StatusCode::UNAUTHORIZED, Json(json!({"error": "wrong token"}))).into_response();
     }
     let mode = world.lock().unwrap().modes[index];

@@ -30,7 +30,7 @@ fn a_controller_that_is_killed_again_and_again_piles_up_no_drafts() {
         kill_in_a_save(&bench, &format!("{CONTROLLER} state"));
         assert_eq!(drafts(&bench, "state"), 1);
     }
-    let _controller = bench.controller("state", "nothing");
+    let _controller = bench.controller("state");
     bench.until("no draft is left", || drafts(&bench, "state") == 0);
 }
 

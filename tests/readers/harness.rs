@@ -5,6 +5,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -78,11 +80,12 @@ impl Bench {
     }
 
     /// Runs on rules.toml with a state folder of this name, and waits until it has met both regions.
-    pub fn controller(&self, name: &str, output: &str) -> Process {
+    pub fn controller(&self, name: &str) -> Process {
         let args = format!("controller --rules rules.toml --state-dir {name}");
         let process = self.spawn(name, &mut self.command(FLOODWATCH, &args));
         self.until("the controller starts", || {
-            let state = self.read(&format!("{name}/{output}.json"));
+            let files = fs::read_dir(self.path(name)).into_iter().flatten().flatten();
+            let state: String = files.filter_map(|file| fs::read_to_string(file.path()).ok()).collect();
             self.read(&format!("{name}.err")).contains("is starting")
                 && state.contains("r0")
                 && state.contains("r1")
@@ -102,6 +105,10 @@ impl Bench {
         let logs = names.filter(|name| name.ends_with(".out") || name.ends_with(".err"));
         logs.map(|name| format!("--- {name}\n{}", self.read(&name))).collect()
     }
+}
+
+pub fn signal(process: &Process, signal: Signal) {
+    kill(Pid::from_raw(process.0.id().cast_signed()), signal).unwrap();
 }
 
 pub fn finish(command: &mut Command) -> Outcome {

@@ -8,6 +8,8 @@ mod controller;
 mod fake_cluster;
 mod files;
 mod harness;
+mod mitigation;
+mod relay;
 #[path = "../support/mod.rs"]
 mod support;
 mod watch;

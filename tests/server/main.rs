@@ -6,6 +6,7 @@ mod fleet;
 mod http;
 mod loss;
 mod names;
+mod orders;
 mod output;
 mod reports;
 mod security;

@@ -1,40 +1,39 @@
 //! What an output is told.
 
 use std::fmt;
+use std::sync::Arc;
 
 use floodwatch_client::table;
+use floodwatch_model::attack::AttackId;
+use floodwatch_model::mitigation::Action;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::Epoch;
 use floodwatch_model::verdict::{FloodKind, Verdict};
 use ipnet::IpNet;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
+use smol_str::SmolStr;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct Event {
-    #[serde(flatten)]
-    pub action: Action,
-    /// Made of ledger facts alone, so it is the same on every retry and from every controller.
-    pub key: String,
-    /// Whether this only says again what the output has acknowledged, in case it has forgotten.
-    pub repeat: bool,
-}
+use crate::flowspec::Match;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-#[serde(tag = "event", rename_all = "lowercase")]
-pub enum Action {
-    Verdict(Verdict),
-    Divert(Route),
-    Release(Route),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct Route {
+/// What BGP knows a route or a rule by. A prefix can be diverted or blackholed, but not both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Target {
     pub prefix: IpNet,
-    #[serde(flatten)]
-    pub cause: Cause,
+    /// Some for a Flowspec rule.
+    #[serde(rename = "match", default, skip_serializing_if = "Option::is_none")]
+    pub filter: Option<Match>,
 }
 
-/// The newest attack verdict that named a prefix. Later causes compare greater.
+/// What is done to a target's traffic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Measure {
+    pub action: Action,
+    /// What a Flowspec rule lets through. With none it discards.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rate_bps: Option<u64>,
+}
+
+/// The newest verdict or order that asked for a route. Later causes compare greater.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Cause {
     pub epoch: Epoch,
@@ -43,37 +42,106 @@ pub struct Cause {
     pub kind: Option<FloodKind>,
 }
 
-impl From<&Verdict> for Cause {
-    fn from(verdict: &Verdict) -> Self {
-        Self {
-            epoch: verdict.epoch,
-            region: verdict.region.clone(),
-            seq: verdict.seq,
-            kind: verdict.evidence.kind,
+/// All that is said about a route or a rule.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route {
+    #[serde(flatten)]
+    pub target: Target,
+    #[serde(flatten)]
+    pub measure: Measure,
+    #[serde(flatten)]
+    pub cause: Cause,
+    pub attacks: Vec<AttackId>,
+    pub customer: Option<SmolStr>,
+    pub by: Option<SmolStr>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum News {
+    Verdict(Arc<Verdict>),
+    Announce(Route),
+    Withdraw(Route),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Event {
+    pub news: News,
+    /// Whether this only says again what the output has acknowledged, in case it has forgotten.
+    pub repeat: bool,
+}
+
+impl News {
+    /// Each action has words of its own, so that a receiver which knows only diversions ignores the rest.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Verdict(_) => "verdict",
+            Self::Announce(route) => match route.measure.action {
+                Action::Divert => "divert",
+                Action::Blackhole => "blackhole",
+                Action::Flowspec => "filter",
+            },
+            Self::Withdraw(route) => match route.measure.action {
+                Action::Divert => "release",
+                Action::Blackhole => "unblackhole",
+                Action::Flowspec => "unfilter",
+            },
+        }
+    }
+
+    /// Made of ledger facts alone, so it is the same on every retry and from every controller. The epoch
+    /// keeps keys apart when a restored ledger uses a `seq` again.
+    pub fn key(&self) -> String {
+        match self {
+            Self::Verdict(verdict) => {
+                format!("verdict:{}:{}:{}", verdict.region, verdict.seq, verdict.epoch.0)
+            }
+            Self::Announce(route) | Self::Withdraw(route) => {
+                let (Cause { region, seq, epoch, .. }, Target { prefix, filter }) =
+                    (&route.cause, route.target);
+                let filter = filter.map(|filter| format!(":{filter}").replace(' ', "-")).unwrap_or_default();
+                format!("{}:{region}:{seq}:{}:{prefix}{filter}", self.name(), epoch.0)
+            }
         }
     }
 }
 
-impl Event {
-    pub fn new(action: Action, repeat: bool) -> Self {
-        // The epoch keeps keys apart when a restored ledger uses a `seq` again.
-        let id = |Cause { region, seq, epoch, .. }: &Cause| format!("{region}:{seq}:{}", epoch.0);
-        let key = match &action {
-            Action::Verdict(verdict) => format!("verdict:{}", id(&verdict.into())),
-            Action::Divert(route) => format!("divert:{}:{}", id(&route.cause), route.prefix),
-            Action::Release(route) => format!("release:{}:{}", id(&route.cause), route.prefix),
-        };
-        Self { action, key, repeat }
+impl Serialize for Event {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        #[derive(Serialize)]
+        struct Json<'a, T> {
+            event: &'static str,
+            #[serde(flatten)]
+            fields: &'a T,
+            key: String,
+            repeat: bool,
+        }
+        let (event, key, repeat) = (self.news.name(), self.news.key(), self.repeat);
+        match &self.news {
+            News::Verdict(fields) => Json { event, fields, key, repeat }.serialize(serializer),
+            News::Announce(fields) | News::Withdraw(fields) => {
+                Json { event, fields, key, repeat }.serialize(serializer)
+            }
+        }
     }
 }
 
-impl fmt::Display for Action {
+/// A Flowspec rule in words.
+pub fn rule(target: Target, measure: Measure) -> Option<String> {
+    let filter = target.filter?;
+    Some(match measure.rate_bps {
+        Some(rate) => format!("limit {filter} to {rate} bit/s"),
+        None => format!("discard {filter}"),
+    })
+}
+
+impl fmt::Display for News {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (verb, Route { prefix, cause }) = match self {
+        let Route { target, measure, cause, by, .. } = match self {
             Self::Verdict(verdict) => return write!(f, "report {}", table::verdict_line(verdict)),
-            Self::Divert(route) => ("divert", route),
-            Self::Release(route) => ("release", route),
+            Self::Announce(route) | Self::Withdraw(route) => route,
         };
-        write!(f, "{verb} {prefix} ({} #{})", cause.region, cause.seq)
+        let rule = rule(*target, *measure).map(|rule| format!(": {rule}")).unwrap_or_default();
+        let by = by.as_ref().map(|by| format!(", by {by}")).unwrap_or_default();
+        write!(f, "{} {}{rule} ({} #{}{by})", self.name(), target.prefix, cause.region, cause.seq)
     }
 }

@@ -1,16 +1,14 @@
-//! Turns verdicts into scrubbing actions.
+//! Turns attacks and operators' orders into routes, Flowspec rules, commands and alerts.
 //!
-//! Each output has a worker of its own, with its own subscription, plan and state file. They share
-//! nothing, so a stuck output holds up no other.
+//! `plan` decides, within the `rules`, and is pure. `daemon` feeds it from the cluster, keeps its `state`
+//! and hands its events to each `output`.
 
-mod backlog;
 pub mod cli;
+mod daemon;
 mod event;
-mod limits;
+mod flowspec;
 mod output;
 mod plan;
 mod relay;
-mod retries;
 mod rules;
 mod state;
-mod worker;

@@ -13,22 +13,24 @@ use floodwatch_client::table::{summary, timestamp};
 use floodwatch_model::verdict::Ruling;
 use serde_json::json;
 
-use super::webhook::{Webhook, WebhookEntry};
-use crate::event::{Action, Event};
+use super::webhook::Webhook;
+use crate::event::News;
+use crate::rules::Hook;
 
 /// With no end of its own, an alert would read "resolved" five minutes after the controller died.
 const FIRES_FOR: Duration = Duration::from_hours(7 * 24);
 const TARGETS_IN_SUMMARY: usize = 8;
 
-pub fn new(mut entry: WebhookEntry, folder: &Path) -> Result<Webhook> {
-    (entry.url.path_segments_mut().map_err(|()| anyhow!("url must start with http:// or https://"))?)
+pub fn new(hook: &Hook, folder: &Path) -> Result<Webhook> {
+    let mut hook = hook.clone();
+    (hook.url.path_segments_mut().map_err(|()| anyhow!("url must start with http:// or https://"))?)
         .pop_if_empty()
         .extend(["api", "v2", "alerts"]);
-    Webhook::new(entry, folder)
+    Webhook::new(&hook, folder)
 }
 
-pub async fn deliver(webhook: &Webhook, event: &Event) -> Result<()> {
-    let Action::Verdict(verdict) = &event.action else { return Ok(()) };
+pub async fn deliver(webhook: &Webhook, news: &News) -> Result<()> {
+    let News::Verdict(verdict) = news else { return Ok(()) };
     let (region, decided) = (&verdict.region, verdict.epoch.start());
     let (ends, text) = match verdict.status {
         Ruling::Attack => (
@@ -43,5 +45,5 @@ pub async fn deliver(webhook: &Webhook, event: &Event) -> Result<()> {
         "startsAt": timestamp(decided).to_string(),
         "endsAt": timestamp(ends).to_string(),
     }]);
-    webhook.post(&alerts, &event.key).await
+    webhook.post(&alerts, &news.key()).await
 }

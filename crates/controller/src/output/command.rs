@@ -9,37 +9,34 @@ use floodwatch_client::cli::TOKEN_VARIABLE;
 use floodwatch_model::verdict::Ruling;
 use nix::sys::signal::{Signal, killpg};
 use nix::unistd::{AccessFlags, Pid, access};
-use serde::Deserialize;
 use tokio::io::AsyncWriteExt;
 use tokio::process::Child;
 
-use crate::event::{Action, Event};
+use crate::event::{Event, News};
 
-#[derive(Debug, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct Command {
     program: PathBuf,
-    #[serde(default)]
     args: Vec<String>,
 }
 
 impl Command {
     /// Finds a missing program now, and not at the first flood.
-    pub fn located(self, folder: &Path) -> Result<Self> {
-        let program = std::path::absolute(folder.join(self.program))?;
+    pub fn new(program: &Path, args: &[String]) -> Result<Self> {
+        let program = std::path::absolute(program)?;
         let runnable = program.is_file() && access(&program, AccessFlags::X_OK).is_ok();
         ensure!(runnable, "program must be the path of an executable file, and {} is not", program.display());
-        Ok(Self { program, ..self })
+        Ok(Self { program, args: args.to_vec() })
     }
 
     pub async fn deliver(&self, event: &Event) -> Result<()> {
-        let (verb, subject) = match &event.action {
-            Action::Verdict(verdict) if verdict.status == Ruling::Attack => {
+        let (verb, subject) = match &event.news {
+            News::Verdict(verdict) if verdict.status == Ruling::Attack => {
                 ("attack", verdict.region.to_string())
             }
-            Action::Verdict(verdict) => ("clear", verdict.region.to_string()),
-            Action::Divert(route) => ("divert", route.prefix.to_string()),
-            Action::Release(route) => ("release", route.prefix.to_string()),
+            News::Verdict(verdict) => ("clear", verdict.region.to_string()),
+            news @ (News::Announce(route) | News::Withdraw(route)) => {
+                (news.name(), route.target.prefix.to_string())
+            }
         };
         let child = tokio::process::Command::new(&self.program)
             .args(&self.args)

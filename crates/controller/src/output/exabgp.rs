@@ -1,163 +1,146 @@
-//! Announces and withdraws routes through ExaBGP, by way of the relay that ExaBGP runs.
+//! Announces and withdraws routes and Flowspec rules through ExaBGP, by way of the relay that ExaBGP runs.
 //!
-//! The relay lives exactly as long as the ExaBGP that holds the routes, so a connection that ends is the
-//! sign to announce everything again.
+//! The relay hangs up when ExaBGP ends or a session starts afresh. That is the sign to announce everything again.
 
-use std::fmt;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::collections::BTreeSet;
+use std::future::pending;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use futures_util::{SinkExt, StreamExt};
 use ipnet::IpNet;
-use serde::Deserialize;
 use tokio::net::UnixStream;
+use tokio::sync::{mpsc, oneshot};
 
-use crate::event::Action;
-use crate::relay::{Connection, Order, connection};
+use crate::event::{News, Route};
+use crate::flowspec::{Match, Protocol, TcpFlags};
+use crate::relay::{Connection, Line, connection};
+use crate::rules::{Community, Peering};
 
-/// RFC 7999: the BLACKHOLE community, and NO_EXPORT to keep the route from spreading.
-const BLACKHOLE: [Community; 2] = [Community::Standard(65_535, 666), Community::Standard(65_535, 65_281)];
-
-#[derive(Debug, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ExaBgpEntry {
-    socket: PathBuf,
-    next_hop_v4: Option<Ipv4Addr>,
-    next_hop_v6: Option<Ipv6Addr>,
-    #[serde(default)]
-    blackhole: bool,
-    #[serde(default)]
-    communities: Vec<Community>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
-#[serde(try_from = "String")]
-enum Community {
-    Standard(u16, u16),
-    Large(u32, u32, u32),
-}
+type Request = (Line, oneshot::Sender<Result<String>>);
 
 pub struct ExaBgp {
-    entry: ExaBgpEntry,
-    connection: Option<Connection>,
+    peering: Peering,
+    requests: mpsc::Sender<Request>,
 }
 
 impl ExaBgp {
-    pub fn new(mut entry: ExaBgpEntry, folder: &Path, allow: &[IpNet]) -> Result<Self> {
-        for &prefix in allow {
-            let key = if prefix.addr().is_ipv4() { "next_hop_v4" } else { "next_hop_v6" };
-            ensure!(entry.next_hop(prefix).is_some(), "allow holds {prefix}, so set {key}");
-        }
-        if allow.is_empty() {
-            tracing::warn!("allow is empty, so no route will be announced");
-        }
-        if entry.blackhole {
-            entry.communities.extend(BLACKHOLE);
-        }
-        entry.communities.sort();
-        entry.communities.dedup();
-        entry.socket = folder.join(entry.socket);
-        Ok(Self { entry, connection: None })
+    /// Needs a Tokio runtime.
+    pub fn new(peering: &Peering, folder: &Path, on_reset: impl Fn() + Send + 'static) -> Self {
+        let (requests, queue) = mpsc::channel(1);
+        tokio::spawn(converse(folder.join(&peering.socket), queue, on_reset));
+        Self { peering: peering.clone(), requests }
     }
 
-    pub async fn deliver(&mut self, action: &Action) -> Result<()> {
-        let (Action::Divert(route) | Action::Release(route)) = action else { return Ok(()) };
-        let order = Order {
-            epoch: route.cause.epoch,
-            announce: matches!(action, Action::Divert(_)),
-            prefix: route.prefix,
-            // With the same attributes, ExaBGP keeps a withdrawal and the next announcement in order.
-            attributes: self.entry.attributes(route.prefix),
-        };
-        let line = order.for_exabgp();
-        // Put back only after its answer, so that a late answer is never taken for the next line's.
-        let mut connection = match self.connection.take() {
-            Some(connection) => connection,
-            None => self.connect().await?,
-        };
-        connection.send(order.to_string()).await?;
-        let answer = connection.next().await.context("ExaBGP went away")??;
-        ensure!(answer == "done", "ExaBGP refused {line:?}: does a neighbor's api section list the relay?");
-        self.connection = Some(connection);
+    pub async fn deliver(&self, news: &News) -> Result<()> {
+        let (News::Announce(route) | News::Withdraw(route)) = news else { return Ok(()) };
+        let line = self.line(route, matches!(news, News::Announce(_)));
+        let (text, (reply, answer)) = (line.for_exabgp(), oneshot::channel());
+        _ = self.requests.send((line, reply)).await;
+        let is_done = answer.await?? == "done";
+        ensure!(is_done, "ExaBGP refused {text:?}: does the neighbor's api section list the relay?");
         Ok(())
     }
 
-    pub async fn hung_up(&mut self) {
-        let Some(connection) = &mut self.connection else { return std::future::pending().await };
-        _ = connection.next().await;
-        self.connection = None;
-    }
-
-    async fn connect(&self) -> Result<Connection> {
-        let socket = &self.entry.socket;
-        let stream = UnixStream::connect(socket).await;
-        stream
-            .map(connection)
-            .with_context(|| format!("no relay at {}: is ExaBGP running?", socket.display()))
-    }
-}
-
-impl ExaBgpEntry {
-    fn next_hop(&self, prefix: IpNet) -> Option<IpAddr> {
-        match prefix {
-            IpNet::V4(_) => self.next_hop_v4.map(Into::into),
-            IpNet::V6(_) => self.next_hop_v6.map(Into::into),
-        }
-    }
-
-    fn attributes(&self, prefix: IpNet) -> String {
-        // A next hop is missing only when a whole family has left the allow list and is being withdrawn.
-        let next_hop = self.next_hop(prefix).unwrap_or(prefix.addr());
-        let mut attributes = format!("next-hop {next_hop}");
-        let (large, standard): (Vec<&Community>, _) =
-            self.communities.iter().partition(|community| matches!(community, Community::Large(..)));
+    /// A withdrawal has the same attributes, for then ExaBGP keeps it and the next announcement in order.
+    fn line(&self, Route { target, measure, cause, .. }: &Route, announce: bool) -> Line {
+        let (prefix, table) =
+            (target.prefix, self.peering.attributes.get(&measure.action).cloned().unwrap_or_default());
+        let (what, mut attributes) = match (target.filter, measure.rate_bps) {
+            (Some(filter), Some(bps)) => (flow(prefix, filter), vec![format!("rate-limit {}", bps / 8)]),
+            (Some(filter), None) => (flow(prefix, filter), vec!["discard".into()]),
+            // A next hop is missing only when it has left the rules, and its routes are being withdrawn.
+            (None, _) => (
+                format!("route {prefix}"),
+                vec![format!("next-hop {}", table.next_hop(prefix).unwrap_or(prefix.addr()))],
+            ),
+        };
+        attributes.extend(table.local_preference.map(|preference| format!("local-preference {preference}")));
+        let communities = BTreeSet::from_iter(table.communities.into_iter().flatten());
+        let (large, standard): (Vec<_>, _) =
+            communities.iter().partition(|own| matches!(own, Community::Large(..)));
         for (keyword, list) in [("community", standard), ("large-community", large)] {
-            if !list.is_empty() {
-                let list: Vec<_> = list.iter().map(ToString::to_string).collect();
-                attributes += &format!(" {keyword} [ {} ]", list.join(" "));
+            let list: Vec<_> = list.into_iter().map(Community::to_string).collect();
+            attributes.extend((!list.is_empty()).then(|| format!("{keyword} [ {} ]", list.join(" "))));
+        }
+        Line {
+            epoch: cause.epoch,
+            neighbor: self.peering.neighbor,
+            announce,
+            what,
+            attributes: attributes.join(" "),
+        }
+    }
+}
+
+fn flow(prefix: IpNet, Match { protocol, source_port, longer_than, tcp_flags, fragment }: Match) -> String {
+    let is_v4 = prefix.addr().is_ipv4();
+    let number = |protocol| match protocol {
+        Protocol::Icmp if is_v4 => 1,
+        Protocol::Icmp => 58,
+        Protocol::Tcp => 6,
+        Protocol::Udp => 17,
+        Protocol::Gre => 47,
+    };
+    let flags = |flags| match flags {
+        TcpFlags::Syn => "syn&!ack",
+        TcpFlags::SynAck => "syn&ack",
+        TcpFlags::Ack => "ack&!syn&!rst",
+        TcpFlags::Rst => "rst",
+    };
+    let words = [
+        Some(format!("flow route destination {prefix}")),
+        protocol.map(|own| format!("{} {}", if is_v4 { "protocol" } else { "next-header" }, number(own))),
+        source_port.map(|port| format!("source-port ={port}")),
+        tcp_flags.map(|own| format!("tcp-flags [ {} ]", flags(own))),
+        longer_than.map(|bytes| format!("packet-length >{bytes}")),
+        fragment.then(|| "fragment [ is-fragment ]".into()),
+    ];
+    words.into_iter().flatten().collect::<Vec<_>>().join(" ")
+}
+
+/// Keeps the connection, and watches it between requests. It ends with the output.
+async fn converse(socket: PathBuf, mut requests: mpsc::Receiver<Request>, on_reset: impl Fn()) {
+    let mut relay: Option<Connection> = None;
+    loop {
+        let hung_up = async {
+            match &mut relay {
+                Some(relay) => _ = relay.next().await,
+                None => pending().await,
             }
-        }
-        attributes
-    }
-}
-
-impl TryFrom<String> for Community {
-    type Error = anyhow::Error;
-
-    fn try_from(text: String) -> Result<Self> {
-        let numbers: Result<Vec<u32>, _> = text.split(':').map(str::parse).collect();
-        match numbers.as_deref() {
-            Ok(&[a, b]) if let (Ok(a), Ok(b)) = (a.try_into(), b.try_into()) => Ok(Self::Standard(a, b)),
-            Ok(&[a, b, c]) => Ok(Self::Large(a, b, c)),
-            _ => bail!("{text:?} is not a community like \"64500:10\" (up to 65535) or \"4200000000:1:10\""),
-        }
-    }
-}
-
-impl fmt::Display for Community {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Standard(a, b) => write!(f, "{a}:{b}"),
-            Self::Large(a, b, c) => write!(f, "{a}:{b}:{c}"),
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::prelude::*;
-
-    use super::*;
-
-    proptest! {
-        #[test]
-        fn a_community_cannot_carry_words_to_exabgp(text in "[0-9+]{0,6}(:[0-9]{0,11}){0,3}(\\PC|\n){0,2}") {
-            if let Ok(community) = Community::try_from(text) {
-                let sent = community.to_string();
-                prop_assert!(sent.bytes().all(|byte| byte.is_ascii_digit() || byte == b':'));
-                prop_assert_eq!(Community::try_from(sent).unwrap(), community);
+        };
+        let is_lost = tokio::select! {
+            () = hung_up => true,
+            request = requests.recv() => {
+                let Some((line, mut reply)) = request else { return };
+                let was_connected = relay.is_some();
+                let answer = tokio::select! {
+                    answer = ask(&socket, &mut relay, &line) => answer,
+                    () = reply.closed() => Err(anyhow::anyhow!("it took too long")),
+                };
+                let has_failed = answer.is_err();
+                _ = reply.send(answer);
+                // A late answer must never be taken for the next line's.
+                relay.take_if(|_| has_failed).is_some() && was_connected
             }
+        };
+        if is_lost {
+            relay = None;
+            on_reset();
         }
     }
+}
+
+async fn ask(socket: &Path, relay: &mut Option<Connection>, line: &Line) -> Result<String> {
+    let relay = match relay {
+        Some(relay) => relay,
+        None => {
+            let stream = UnixStream::connect(socket).await;
+            relay.insert(connection(
+                stream.with_context(|| format!("no relay at {}: is ExaBGP running?", socket.display()))?,
+            ))
+        }
+    };
+    relay.send(line.to_string()).await?;
+    Ok(relay.next().await.context("the relay hung up: if it is from before 0.4, restart ExaBGP")??)
 }

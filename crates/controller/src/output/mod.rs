@@ -3,6 +3,7 @@
 mod alertmanager;
 mod command;
 mod exabgp;
+mod syslog;
 mod webhook;
 
 use std::io::{self, Write};
@@ -11,99 +12,78 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use floodwatch_client::{clock, table};
-use ipnet::IpNet;
-use serde::Deserialize;
 
 use self::command::Command;
-use self::exabgp::{ExaBgp, ExaBgpEntry};
-use self::webhook::{Webhook, WebhookEntry};
-use crate::event::{Action, Event};
+use self::exabgp::ExaBgp;
+use self::syslog::Syslog;
+pub use self::syslog::host_name;
+use self::webhook::{Busy, Webhook};
+use crate::event::{Event, News};
+use crate::plan::Failure;
+use crate::rules::Destination;
 
-/// An `[output.NAME]` table.
-#[derive(Debug, Deserialize)]
-#[serde(tag = "kind", rename_all = "lowercase")]
-pub enum OutputEntry {
-    Command(Command),
-    Webhook(WebhookEntry),
-    Alertmanager(WebhookEntry),
-    Exabgp(ExaBgpEntry),
-}
-
-pub struct Output {
-    kind: Kind,
-    timeout: Duration,
-}
-
-enum Kind {
+pub enum Output {
     Command(Command),
     Webhook(Webhook),
     Alertmanager(Webhook),
     ExaBgp(ExaBgp),
-    DryRun { json: bool },
+    Syslog(Syslog),
+    /// With the name of the output that it stands in for, if they differ in what they would do.
+    DryRun {
+        json: bool,
+        name: Option<String>,
+    },
 }
 
 impl Output {
-    /// Checks the entry and reads the files that it names, relative to `folder`. It contacts no one.
-    pub fn new(entry: OutputEntry, folder: &Path, allow: &[IpNet], timeout: Duration) -> Result<Self> {
-        let kind = match entry {
-            OutputEntry::Command(command) => Kind::Command(command.located(folder)?),
-            OutputEntry::Webhook(entry) => Kind::Webhook(Webhook::new(entry, folder)?),
-            OutputEntry::Alertmanager(entry) => Kind::Alertmanager(alertmanager::new(entry, folder)?),
-            OutputEntry::Exabgp(entry) => Kind::ExaBgp(ExaBgp::new(entry, folder, allow)?),
-        };
-        Ok(Self { kind, timeout })
+    /// Checks and reads the files that it names, relative to `folder`. It contacts no one. `on_reset` is called
+    /// when the far end is seen to have lost what it was told.
+    pub fn new(
+        destination: &Destination,
+        folder: &Path,
+        on_reset: impl Fn() + Send + 'static,
+    ) -> Result<Self> {
+        Ok(match destination {
+            Destination::Command { program, args } => {
+                Self::Command(Command::new(&folder.join(program), args)?)
+            }
+            Destination::Webhook(hook) => Self::Webhook(Webhook::new(hook, folder)?),
+            Destination::Alertmanager(hook) => Self::Alertmanager(alertmanager::new(hook, folder)?),
+            Destination::ExaBgp(peering) => Self::ExaBgp(ExaBgp::new(peering, folder, on_reset)),
+            Destination::SyslogSocket(socket) => Self::Syslog(Syslog::Local(folder.join(socket))),
+            Destination::SyslogServer(address) => Self::Syslog(Syslog::Remote(address.clone())),
+        })
     }
 
-    pub fn dry_run(json: bool) -> Self {
-        Self { kind: Kind::DryRun { json }, timeout: Duration::MAX }
-    }
-
-    pub fn diverts(&self) -> bool {
-        !matches!(self.kind, Kind::Alertmanager(_))
-    }
-
-    /// Whether a failed delivery may mean that the far end has started afresh.
-    pub fn forgets_on_failure(&self) -> bool {
-        matches!(self.kind, Kind::ExaBgp(_))
-    }
-
-    /// Completes when the far end is seen to have lost what it was told. Safe to cancel.
-    pub async fn reset(&mut self) {
-        match &mut self.kind {
-            Kind::ExaBgp(exabgp) => exabgp.hung_up().await,
-            _ => std::future::pending().await,
-        }
-    }
-
-    pub async fn deliver(&mut self, event: &Event) -> Result<()> {
-        let is_verdict = matches!(event.action, Action::Verdict(_));
+    pub async fn deliver(&self, event: &Event, timeout: Duration) -> Result<(), Failure> {
         let sending = async {
-            match &mut self.kind {
-                Kind::Alertmanager(webhook) => alertmanager::deliver(webhook, event).await?,
-                Kind::DryRun { json } => return print(event, *json),
-                // Only Alertmanager forgets alarms, and a router has no use for them.
-                Kind::ExaBgp(_) if is_verdict => return Ok(()),
-                _ if is_verdict && event.repeat => {}
-                Kind::ExaBgp(exabgp) => exabgp.deliver(&event.action).await?,
-                Kind::Command(command) => command.deliver(event).await?,
-                Kind::Webhook(webhook) => webhook.post(event, &event.key).await?,
+            match self {
+                Self::Command(command) => command.deliver(event).await,
+                Self::Webhook(webhook) => webhook.post(event, &event.news.key()).await,
+                Self::Alertmanager(webhook) => alertmanager::deliver(webhook, &event.news).await,
+                Self::ExaBgp(exabgp) => exabgp.deliver(&event.news).await,
+                Self::Syslog(syslog) => syslog.deliver(&event.news).await,
+                Self::DryRun { json, name } => print(event, *json, name.as_deref()),
             }
-            if !event.repeat {
-                tracing::info!("done: {}", event.action);
-            }
-            Ok(())
         };
-        let outcome = tokio::time::timeout(self.timeout, sending).await;
-        outcome.unwrap_or_else(|_| Err(anyhow!("no answer in {} s", self.timeout.as_secs_f64())))
+        let outcome = tokio::time::timeout(timeout, sending).await;
+        let outcome = outcome.unwrap_or_else(|_| Err(anyhow!("no answer in {} s", timeout.as_secs_f64())));
+        outcome.map_err(|error| Failure {
+            why: format!("{error:#}"),
+            retry_after: error.downcast_ref::<Busy>().map(|busy| busy.retry_after),
+        })
     }
 }
 
-fn print(event: &Event, json: bool) -> Result<()> {
-    let line = match &event.action {
+fn print(event: &Event, json: bool, output: Option<&str>) -> Result<()> {
+    let line = match &event.news {
         _ if event.repeat => return Ok(()),
         _ if json => serde_json::to_string(event)?,
-        Action::Verdict(verdict) => table::verdict_line(verdict),
-        action => format!("{:.3} would {action}", table::timestamp(clock::now().wall)),
+        News::Verdict(verdict) => table::verdict_line(verdict),
+        news => {
+            let place = output.map(|name| format!(" at {name}")).unwrap_or_default();
+            format!("{:.3} would {news}{place}", table::timestamp(clock::now().wall))
+        }
     };
     match writeln!(io::stdout(), "{line}") {
         // A dry run holds nothing, so it ends with its reader, as SIGPIPE would end it.

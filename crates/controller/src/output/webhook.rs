@@ -1,39 +1,69 @@
 //! Posts JSON to a URL.
 
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use floodwatch_config::{Url, read_text};
-use serde::{Deserialize, Serialize};
+use reqwest::StatusCode;
+use reqwest::header::{HeaderMap, RETRY_AFTER};
+use serde::Serialize;
 
-#[derive(Debug, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct WebhookEntry {
-    pub url: Url,
-    token_file: Option<PathBuf>,
-    ca_file: Option<PathBuf>,
-}
+use crate::rules::Hook;
+
+/// A receiver that asks for longer is tried then all the same, since floods wait meanwhile.
+const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(300);
 
 pub struct Webhook {
     http: reqwest::Client,
     url: Url,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("the answer was {status}, and asks for a pause of {} s", retry_after.as_secs())]
+pub struct Busy {
+    status: StatusCode,
+    pub retry_after: Duration,
+}
+
 impl Webhook {
-    pub fn new(WebhookEntry { url, token_file, ca_file }: WebhookEntry, folder: &Path) -> Result<Self> {
-        let read = |file: Option<PathBuf>| file.map(|file| read_text(&folder.join(file))).transpose();
+    pub fn new(Hook { url, token_file, ca_file }: &Hook, folder: &Path) -> Result<Self> {
+        let read =
+            |file: &Option<PathBuf>| file.as_ref().map(|file| read_text(&folder.join(file))).transpose();
         let (token, ca) = (read(token_file)?, read(ca_file)?);
-        let urls = std::slice::from_ref(&url);
+        let urls = std::slice::from_ref(url);
         let http = floodwatch_client::connector(urls, token.as_deref(), ca.as_deref().map(str::as_bytes))?;
-        Ok(Self { http, url })
+        Ok(Self { http, url: url.clone() })
     }
 
     /// Anything but a 2xx is a failure. A 4xx may come from a bad deployment, and must not lose an event.
     pub async fn post(&self, body: &impl Serialize, key: &str) -> Result<()> {
         let request = self.http.post(self.url.clone()).header("Idempotency-Key", key).json(body);
         // Many services put the secret in the URL, so it stays out of the log.
-        let status = request.send().await.map_err(reqwest::Error::without_url)?.status();
-        ensure!(status.is_success(), "the answer was {status}");
-        Ok(())
+        let response = request.send().await.map_err(reqwest::Error::without_url)?;
+        match (response.status(), retry_after(response.headers(), SystemTime::now())) {
+            (status, _) if status.is_success() => Ok(()),
+            (status, Some(retry_after)) => Err(Busy { status, retry_after }.into()),
+            (status, None) => bail!("the answer was {status}"),
+        }
     }
+}
+
+/// In seconds or as a date (RFC 9110, section 10.2.3).
+fn retry_after(headers: &HeaderMap, now: SystemTime) -> Option<Duration> {
+    let text = headers.get(RETRY_AFTER)?.to_str().ok()?.trim();
+    let until = || httpdate::parse_http_date(text).ok()?.duration_since(now).ok();
+    Some(text.parse().ok().map(Duration::from_secs).or_else(until)?.min(LONGEST_RETRY_AFTER))
+}
+
+#[cfg(test)]
+#[test]
+fn reads_both_forms_of_retry_after_within_a_bound() {
+    let now = httpdate::parse_http_date("Tue, 05 Jan 2027 10:00:00 GMT").unwrap();
+    let read = |text: &str| {
+        retry_after(&HeaderMap::from_iter([(RETRY_AFTER, text.parse().unwrap())]), now)
+            .map(|wait| wait.as_secs())
+    };
+    let texts = ["30", "Tue, 05 Jan 2027 10:00:45 GMT", "99999999999", "Tue, 05 Jan 2027 09:00:00 GMT", "-1"];
+    assert_eq!(texts.map(read), [Some(30), Some(45), Some(300), None, None]);
 }

@@ -1,0 +1,187 @@
+//! Times a controller from a verdict to its route, while many other attacks are open.
+//!
+//! It plays one server and the far end of the output itself, on loopback.
+//!
+//!     verdict_to_route target/release/floodwatch exabgp|webhook|command [OPEN] [FLOODS]
+
+use std::convert::Infallible;
+use std::net::Ipv4Addr;
+use std::os::unix::net::UnixDatagram;
+use std::path::Path;
+use std::process::Stdio;
+use std::time::{Duration, Instant, SystemTime};
+use std::{env, fs};
+
+use anyhow::{Context, Result, bail};
+use axum::response::sse::{Event, Sse};
+use axum::routing::{get, post, put};
+use axum::{Json, Router};
+use floodwatch_model::time::{LEASE, UnixMs};
+use futures_util::stream;
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, UnixListener};
+use tokio::sync::{broadcast, mpsc, watch};
+use tokio::time::{sleep, timeout};
+
+/// What the far end was told, and when.
+type Heard = mpsc::UnboundedSender<(Instant, String)>;
+
+fn main() -> Result<()> {
+    let args: Vec<String> = env::args().skip(1).collect();
+    let count = |at: usize, default| args.get(at).map_or(Ok(default), |text| text.parse::<u32>());
+    match args.as_slice() {
+        // The controller's command is this same program.
+        [first, socket, call @ ..] if first == "--tell" => {
+            Ok(UnixDatagram::unbound()?.send_to(call.join(" ").as_bytes(), socket).map(drop)?)
+        }
+        [binary, kind, ..] => tokio::runtime::Runtime::new()?.block_on(measure(
+            &fs::canonicalize(binary)?,
+            kind,
+            count(2, 5_000)?,
+            count(3, 200)?.max(1),
+        )),
+        _ => bail!("usage: verdict_to_route FLOODWATCH exabgp|webhook|command [OPEN] [FLOODS]"),
+    }
+}
+
+fn now() -> UnixMs {
+    SystemTime::now().into()
+}
+
+fn network(number: u32) -> Ipv4Addr {
+    Ipv4Addr::from_bits(0x0a00_0000 + (number << 8))
+}
+
+/// It serves as the attack and as its beginning.
+fn attack(number: u32, seq: u64) -> Value {
+    json!({
+        "id": format!("r0-{seq}-{}", number + 1), "region": "r0", "victim": format!("{}/32", network(number)),
+        "customer": "acme", "vectors": ["syn"], "source_ports": [], "basis": "cell", "slow": false, "began_ms": now(),
+        "pps": 1_000_000, "bps": 1_000_000_000, "peak_pps": 1_000_000, "peak_bps": 1_000_000_000, "routers": 3,
+        "entrances": [1, 2, 3], "entrance_rates": [],
+    })
+}
+
+/// Its history has one verdict at first, which began all the open attacks.
+fn server(open: u32, ledger: watch::Receiver<Vec<Value>>, events: broadcast::Sender<Event>) -> Router {
+    let attacks =
+        json!({"attacks": Vec::from_iter((0..open).map(|k| attack(k, 1))), "cursor": "0"}).to_string();
+    let events = async move || {
+        let next = async |mut events: broadcast::Receiver<_>| {
+            Some((Ok::<_, Infallible>(events.recv().await.ok()?), events))
+        };
+        Sse::new(stream::unfold(events.subscribe(), next))
+    };
+    let first = json!({"verdicts": *ledger.borrow()});
+    Router::new()
+        .route("/v1/regions", get(async move || Json(statuses(&ledger.borrow()))))
+        .route("/v1/regions/r0/verdicts", get(async move || Json(first)))
+        .route("/v1/attacks", get(async move || attacks))
+        .route("/v1/orders", get(async || Json(json!({"orders": []}))))
+        .route(
+            "/v1/controllers/{name}",
+            put(async |_: String| ()).layer(axum::extract::DefaultBodyLimit::disable()),
+        )
+        .route("/v1/stream", get(events))
+}
+
+fn verdict(seq: u64, began: Option<Value>) -> Value {
+    let evidence = floodwatch_model::verdict::Evidence::default();
+    json!({"region": "r0", "seq": seq, "epoch": now().epoch(), "status": "attack", "began": began.as_slice(), "evidence": evidence})
+}
+
+fn statuses(ledger: &[Value]) -> Value {
+    let head = &ledger[ledger.len() - 1];
+    let region = json!({
+        "region": "r0", "status": "attack", "seq": head["seq"], "epoch": head["epoch"], "alarm_open": true,
+        "valid_until_ms": now() + LEASE,
+    });
+    json!({"regions": [region], "now_ms": now(), "ledger": "0"})
+}
+
+async fn serve(router: Router) -> Result<String> {
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let url = format!("http://{}", listener.local_addr()?);
+    let listener = axum::serve::ListenerExt::tap_io(listener, |tcp| _ = tcp.set_nodelay(true));
+    tokio::spawn(axum::serve(listener, router).into_future());
+    Ok(url)
+}
+
+/// Returns the output's keys.
+async fn far_end(kind: &str, socket: &Path, heard: Heard) -> Result<String> {
+    let hear = move |text| _ = heard.send((Instant::now(), text));
+    Ok(match kind {
+        "webhook" => {
+            format!("url = '{}'", serve(Router::new().fallback(post(async move |text| hear(text)))).await?)
+        }
+        "command" => {
+            let (calls, mut buffer) = (tokio::net::UnixDatagram::bind(socket)?, [0; 128]);
+            tokio::spawn(async move {
+                while let Ok(length) = calls.recv(&mut buffer).await {
+                    hear(String::from_utf8_lossy(&buffer[..length]).into());
+                }
+            });
+            format!("program = {:?}\nargs = ['--tell', {socket:?}]", env::current_exe()?)
+        }
+        _ => {
+            let listener = UnixListener::bind(socket)?;
+            tokio::spawn(async move {
+                let (lines, mut answers) = listener.accept().await?.0.into_split();
+                let mut lines = BufReader::new(lines).lines();
+                while let Some(line) = lines.next_line().await? {
+                    hear(line);
+                    answers.write_all(b"done\n").await?;
+                }
+                anyhow::Ok(())
+            });
+            format!("socket = {socket:?}\nnext_hop_v4 = '192.0.2.66'\npace = 5000")
+        }
+    })
+}
+
+async fn measure(binary: &Path, kind: &str, open: u32, floods: u32) -> Result<()> {
+    let (dir, (heard, mut hearing)) = (tempfile::tempdir()?, mpsc::unbounded_channel());
+    let (ledger, events) = (watch::Sender::new(vec![verdict(1, None)]), broadcast::Sender::new(1_000));
+    let url = serve(server(open, ledger.subscribe(), events.clone())).await?;
+    let (beats, head) = (events.clone(), ledger.subscribe());
+    tokio::spawn(async move {
+        loop {
+            _ = beats.send(Event::default().event("status").data(statuses(&head.borrow()).to_string()));
+            sleep(LEASE / 4).await;
+        }
+    });
+    let keys = far_end(kind, &dir.path().join("socket"), heard).await?;
+    let rules = format!("allow = ['10.0.0.0/8']\nmax_routes = 65536\n[output.o]\nkind = '{kind}'\n{keys}");
+    fs::write(dir.path().join("rules.toml"), rules)?;
+    let mut command = tokio::process::Command::new(binary);
+    command.args(["controller", "--server", &url, "--rules", "rules.toml", "--state-dir", "state"]);
+    let _controller = command.current_dir(&dir).stderr(Stdio::null()).kill_on_drop(true).spawn()?;
+
+    let mut until = async |number| loop {
+        let next = timeout(Duration::from_secs(30), hearing.recv()).await;
+        let (at, text) = next.ok().flatten().context("the controller says nothing")?;
+        if text.contains(&format!("{}/24", network(number))) {
+            break anyhow::Ok(at);
+        }
+    };
+    let (started, mut times) = (Instant::now(), Vec::new());
+    if let Some(last) = open.checked_sub(1) {
+        println!("all {open} were diverted {:.2?} after the start", until(last).await? - started);
+    }
+    sleep(LEASE).await;
+    for (number, seq) in (open..open + floods).zip(2..) {
+        sleep(Duration::from_millis(53)).await;
+        let verdict = verdict(seq, Some(attack(number, seq)));
+        let (event, sent) = (Event::default().event("verdict").data(verdict.to_string()), Instant::now());
+        _ = events.send(event);
+        ledger.send_modify(|ledger| ledger.push(verdict));
+        times.push(until(number).await? - sent);
+    }
+    times.sort();
+    let [median, p90, p99, most] = [50, 90, 99, 100].map(|percent| times[(times.len() - 1) * percent / 100]);
+    println!(
+        "{kind}, {open} open, {floods} floods: median {median:.1?}, p90 {p90:.1?}, p99 {p99:.1?}, most {most:.1?}"
+    );
+    Ok(())
+}

@@ -1,0 +1,154 @@
+//! A dry run: rules that print instead of acting, and the report of what they would have done.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use floodwatch_client::{table, words};
+use floodwatch_model::attack::{AttackId, Rate, Vector};
+use floodwatch_model::mitigation::Action;
+use serde::Serialize;
+use smol_str::SmolStr;
+
+use crate::event::Target;
+use crate::plan::Plan;
+use crate::rules::{Profile, Rules, Verdicts};
+use crate::state::{Claim, Fact, Phase, Victim};
+
+/// A real service can look like these, so they are attacks only above the victim's ceiling.
+const LIKE_A_SERVICE: [Vector; 5] = [Vector::Udp, Vector::Tcp, Vector::Volume, Vector::Dns, Vector::Ntp];
+
+/// Keeps one output of each sort that would act differently. Only the first prints the verdicts.
+pub fn printing(mut rules: Rules) -> Rules {
+    let mut kept: BTreeMap<String, Profile> = BTreeMap::new();
+    for (name, profile) in
+        std::mem::take(&mut rules.profiles).into_iter().filter(|(_, own)| !own.actions.is_empty())
+    {
+        let Profile { actions, blackholes_diversions, max_routes, max_rules, .. } = profile;
+        let plain = Profile { verdicts: Verdicts::None, max_parallel: 1, ..rules.plain.clone() };
+        let profile = Profile { actions, blackholes_diversions, max_routes, max_rules, ..plain };
+        if !kept.values().any(|other| *other == profile) {
+            kept.insert(name, profile);
+        }
+    }
+    if kept.is_empty() {
+        kept.insert("dry-run".into(), Profile { max_parallel: 1, ..rules.plain.clone() });
+    }
+    kept.values_mut().take(1).for_each(|first| first.verdicts = Verdicts::Every);
+    Rules { profiles: kept, ..rules }
+}
+
+#[derive(Debug, Default)]
+pub struct Tally {
+    customers: BTreeMap<Option<SmolStr>, Customer>,
+    /// Each victim's attack, and whether it has been counted as waiting for a person.
+    attacks: BTreeMap<Victim, (Option<AttackId>, bool)>,
+    /// The outputs that have each route.
+    routes: BTreeMap<Target, BTreeSet<(SmolStr, Action)>>,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+struct Customer {
+    customer: Option<SmolStr>,
+    attacks: u64,
+    diversions: u64,
+    blackholes: u64,
+    rules: u64,
+    proposed: u64,
+    peak_pps: u64,
+    peak_bps: u64,
+    /// What would have let pass, with room to spare, all its floods that may have been a real service.
+    ceiling: Option<Rate>,
+}
+
+impl Tally {
+    pub fn take(&mut self, facts: Vec<Fact>, plan: &Plan) {
+        for fact in facts {
+            match fact {
+                Fact::Claim(victim, Some(claim)) if !matches!(claim.phase, Phase::Missed(_)) => {
+                    let is_proposed = plan.is_proposed(&victim);
+                    self.on_claim(victim, &claim, is_proposed);
+                }
+                Fact::Claim(victim, _) => _ = self.attacks.remove(&victim),
+                Fact::Route(output, target, Some(sent)) if sent.since_ms.is_some() => {
+                    let (outputs, action) =
+                        (self.routes.entry(target).or_default(), sent.route.measure.action);
+                    let is_new = outputs.iter().all(|&(_, other)| other != action);
+                    outputs.insert((output, action));
+                    let customer = self.customer(sent.route.customer);
+                    *match action {
+                        Action::Divert => &mut customer.diversions,
+                        Action::Blackhole => &mut customer.blackholes,
+                        Action::Flowspec => &mut customer.rules,
+                    } += u64::from(is_new);
+                }
+                Fact::Route(output, target, _) => {
+                    let mut outputs = self.routes.remove(&target).unwrap_or_default();
+                    outputs.retain(|(other, _)| *other != output);
+                    self.routes.extend((!outputs.is_empty()).then_some((target, outputs)));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn customer(&mut self, name: Option<SmolStr>) -> &mut Customer {
+        self.customers
+            .entry(name.clone())
+            .or_insert_with(|| Customer { customer: name, ..Customer::default() })
+    }
+
+    fn on_claim(&mut self, victim: Victim, claim: &Claim, is_proposed: bool) {
+        let counted = self.attacks.remove(&victim).filter(|(attack, _)| *attack == claim.attack);
+        let was_proposed = counted.as_ref().is_some_and(|&(_, was)| was);
+        self.attacks.insert(victim, (claim.attack.clone(), was_proposed || is_proposed));
+        let customer = self.customer(claim.customer.clone());
+        customer.attacks += u64::from(counted.is_none() && claim.attack.is_some());
+        customer.proposed += u64::from(is_proposed && !was_proposed);
+        customer.peak_pps = customer.peak_pps.max(claim.peak.pps);
+        customer.peak_bps = customer.peak_bps.max(claim.peak.bps);
+        if claim.attack.is_some() && claim.vectors.iter().all(|vector| LIKE_A_SERVICE.contains(vector)) {
+            let ceiling = customer.ceiling.get_or_insert_default();
+            ceiling.pps = ceiling.pps.max(with_room(claim.peak.pps));
+            ceiling.bps = ceiling.bps.max(with_room(claim.peak.bps));
+        }
+    }
+
+    pub fn to_json(&self) -> String {
+        serde_json::json!({"event": "report", "customers": Vec::from_iter(self.customers.values())})
+            .to_string()
+            + "\n"
+    }
+}
+
+/// Twice the peak, rounded up to one digit.
+fn with_room(peak: u64) -> u64 {
+    let twice = peak.saturating_mul(2);
+    let unit = 10_u64.pow(twice.max(1).ilog10());
+    twice.div_ceil(unit).saturating_mul(unit)
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.customers.is_empty() {
+            return writeln!(f, "\nThere was no attack, so nothing would have been done.");
+        }
+        let row = |own: &Customer| {
+            let counts = [own.attacks, own.diversions, own.blackholes, own.rules, own.proposed];
+            let [attacks, diversions, blackholes, rules, proposed] = counts.map(|count| count.to_string());
+            let ceiling = own.ceiling.map_or("-".into(), |Rate { pps, bps }| words::size(pps, bps));
+            let (name, peak) =
+                (own.customer.as_deref().unwrap_or("-").into(), words::size(own.peak_pps, own.peak_bps));
+            [name, attacks, diversions, blackholes, rules, proposed, peak, ceiling]
+        };
+        let heading =
+            ["CUSTOMER", "ATTACKS", "DIVERTED", "BLACKHOLED", "RULES", "TO CONFIRM", "PEAK", "CEILING"];
+        write!(f, "\n{}", table::columns(heading, self.customers.values().map(row)))?;
+        if self.customers.values().any(|customer| customer.ceiling.is_some()) {
+            writeln!(
+                f,
+                "\nFloods with a ceiling may have been real traffic. If so, set it in the prefix list."
+            )?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,232 @@
+//! Keeps the plan up with the cluster, whatever the outputs are doing.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use floodwatch_client::cli::ClusterArgs;
+use floodwatch_client::{AttackFeed, AttackUpdate, Client, Error, clock};
+use floodwatch_model::attack::Attack;
+use floodwatch_model::mitigation::OrderPage;
+use floodwatch_model::names::RegionName;
+use floodwatch_model::status::Status;
+use floodwatch_model::verdict::Verdict;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use crate::plan::Plan;
+
+const ORDERS_EVERY: Duration = Duration::from_millis(250);
+const SIZES_EVERY: Duration = Duration::from_secs(1);
+const PAUSE_AFTER_FAILED_READ: Duration = Duration::from_millis(200);
+/// After an outage, attacks wait at most this long for the orders that were given meanwhile.
+const WAIT_FOR_ORDERS: Duration = Duration::from_secs(1);
+const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(3);
+/// For so many seconds the files are read again in the hope of a new token. Then the controller ends, so
+/// that it is not taken for working.
+const TRIES_FOR_A_TOKEN: u32 = 10;
+
+pub enum Input {
+    Feed(AttackUpdate),
+    Orders(Result<OrderPage, Error>),
+    Sizes(Vec<Attack>),
+    History((RegionName, u64), Vec<Verdict>),
+    /// A client with a new token, or None if the old one works after all.
+    Access(Result<Option<Client>>),
+}
+
+pub struct Intake {
+    args: Arc<ClusterArgs>,
+    pub client: Client,
+    feed: AttackFeed,
+    /// Since when the plan has not been given the feed's open attacks.
+    behind_since: Option<Instant>,
+    orders_read: Option<Instant>,
+    in_touch: Instant,
+    tasks: JoinSet<Input>,
+    reading: BTreeSet<(RegionName, u64)>,
+    is_sizing: bool,
+    is_refused: bool,
+}
+
+impl Intake {
+    pub fn new(args: Arc<ClusterArgs>, client: Client, plan: &Plan) -> Self {
+        let client = client.as_controller();
+        let feed = AttackFeed::knowing(&client, plan.seen());
+        let (behind_since, orders_read, tasks, reading, is_sizing, is_refused) = Default::default();
+        let in_touch = Instant::now();
+        let mut intake = Self {
+            args,
+            client,
+            feed,
+            behind_since,
+            orders_read,
+            in_touch,
+            tasks,
+            reading,
+            is_sizing,
+            is_refused,
+        };
+        intake.read_orders(Duration::ZERO);
+        intake
+    }
+
+    /// From the files as they are now.
+    pub fn renewed(&self, plan: &Plan) -> Result<Self> {
+        Ok(Self::new(self.args.clone(), self.args.client()?, plan))
+    }
+
+    /// Safe to cancel.
+    pub async fn next(&mut self) -> Input {
+        tokio::select! {
+            update = self.feed.next() => Input::Feed(update),
+            Some(input) = self.tasks.join_next() => input.expect("a read does not panic"),
+        }
+    }
+
+    /// Returns whether `client` has changed.
+    pub fn take(&mut self, input: Input, plan: &mut Plan) -> Result<bool> {
+        match input {
+            Input::Feed(AttackUpdate::Verdict(verdict)) if self.behind_since.is_none() => {
+                plan.on_verdict(verdict)
+            }
+            Input::Feed(AttackUpdate::Verdict(_) | AttackUpdate::Statuses) => {}
+            Input::Feed(AttackUpdate::Replaced) => _ = self.behind_since.get_or_insert_with(Instant::now),
+            Input::Feed(AttackUpdate::Trouble(error)) => {
+                tracing::warn!("{error}");
+                self.check_access(&error);
+            }
+            Input::Feed(AttackUpdate::Restored(gone)) => {
+                for seen in gone {
+                    tracing::error!(
+                        "the ledger was restored or replaced, and {seen} is gone; going on from the latest"
+                    );
+                    plan.on_rewound(&seen.region);
+                }
+                // What is under way may be of the old ledger.
+                (self.tasks, self.reading, self.is_sizing, self.is_refused) = Default::default();
+                self.read_orders(Duration::ZERO);
+            }
+            Input::Orders(answer) => {
+                match answer {
+                    Ok(page) => {
+                        plan.on_orders(page.orders);
+                        self.orders_read = Some(Instant::now());
+                    }
+                    Err(error) => self.check_access(&error),
+                }
+                self.read_orders(ORDERS_EVERY);
+            }
+            Input::Sizes(attacks) => {
+                self.is_sizing = false;
+                plan.on_sizes(&attacks);
+            }
+            Input::History(asked, page) => {
+                self.reading.remove(&asked);
+                plan.on_history(page);
+            }
+            Input::Access(client) => {
+                self.is_refused = false;
+                if let Some(client) = client.context("the cluster no longer takes this controller's token")? {
+                    tracing::info!("the cluster takes the new token");
+                    *self = Self::new(self.args.clone(), client, plan);
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Call it after each input, and several times a second. Returns whether it has more to do at once.
+    pub fn review(&mut self, plan: &mut Plan) -> bool {
+        let statuses = self.feed.board().statuses(clock::now());
+        let knows_orders = self.orders_read.is_some_and(|read| read.elapsed() < WAIT_FOR_ORDERS);
+        let is_due = |since: &mut Instant| {
+            (knows_orders && !statuses.is_empty()) || since.elapsed() >= WAIT_FOR_ORDERS
+        };
+        if let Some(open) = self.feed.open()
+            && self.behind_since.take_if(is_due).is_some()
+        {
+            plan.on_open_attacks(open.values(), &statuses);
+        }
+        let is_current = self.feed.is_current() && self.behind_since.is_none();
+        plan.on_statuses(&statuses, is_current);
+        if is_current && knows_orders && statuses.iter().any(|status| status.status != Status::Unknown) {
+            self.in_touch = Instant::now();
+        }
+        self.read_what_is_missing(plan);
+        is_current && plan.sweep_one()
+    }
+
+    pub fn trouble(&self) -> Option<String> {
+        match self.in_touch.elapsed() >= OUT_OF_TOUCH_AFTER {
+            _ if self.is_refused && self.in_touch.elapsed() >= ORDERS_EVERY => {
+                Some("its token is refused".into())
+            }
+            true => Some("it is out of touch with the cluster, or every region reads unknown".into()),
+            false => None,
+        }
+    }
+
+    fn read_orders(&mut self, pause: Duration) {
+        let client = self.client.clone();
+        self.tasks.spawn(async move {
+            sleep(pause).await;
+            Input::Orders(client.fetch("/v1/orders").await)
+        });
+    }
+
+    fn read_what_is_missing(&mut self, plan: &Plan) {
+        for asked in plan.missing().into_iter().filter(|asked| self.reading.insert(asked.clone())) {
+            let client = self.client.clone();
+            self.tasks.spawn(async move {
+                let page = client.verdicts(&asked.0, asked.1).await.unwrap_or_default();
+                if page.is_empty() {
+                    sleep(PAUSE_AFTER_FAILED_READ).await;
+                }
+                Input::History(asked, page)
+            });
+        }
+        if plan.needs_sizes() && !std::mem::replace(&mut self.is_sizing, true) {
+            let client = self.client.clone();
+            self.tasks.spawn(async move {
+                sleep(SIZES_EVERY).await;
+                Input::Sizes(client.open_attacks().await.unwrap_or_default().0)
+            });
+        }
+    }
+
+    fn check_access(&mut self, error: &Error) {
+        if !is_about_the_token(error) || std::mem::replace(&mut self.is_refused, true) {
+            return;
+        }
+        let (args, old) = (self.args.clone(), self.client.clone());
+        self.tasks.spawn(async move { Input::Access(regain_access(&args, &old).await) });
+    }
+}
+
+fn is_about_the_token(error: &Error) -> bool {
+    match error {
+        Error::Refused { status, .. } => matches!(status.as_u16(), 401 | 403),
+        Error::AllFailed(errors) => errors.iter().any(is_about_the_token),
+        Error::Settings(_) | Error::Unavailable { .. } => false,
+    }
+}
+
+async fn regain_access(args: &ClusterArgs, old: &Client) -> Result<Option<Client>> {
+    let mut tries = 0;
+    while old.check_access().await.is_err() {
+        let renewed = async {
+            let client = args.client()?;
+            client.check_access().await?;
+            anyhow::Ok(Some(client))
+        };
+        tries += 1;
+        match renewed.await {
+            Err(_) if tries <= TRIES_FOR_A_TOKEN => sleep(Duration::from_secs(1)).await,
+            outcome => return outcome,
+        }
+    }
+    Ok(None)
+}

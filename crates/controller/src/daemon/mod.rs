@@ -1,0 +1,257 @@
+//! The loop around the plan. It never waits for a server, an output or the disk.
+
+mod dry_run;
+mod http;
+mod intake;
+mod outputs;
+mod status;
+
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use floodwatch_client::cli::ClusterArgs;
+use floodwatch_client::clock;
+use floodwatch_config::folder_of;
+use floodwatch_daemon::signals::{Signal, Signals};
+use tokio::sync::watch;
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+
+use self::dry_run::Tally;
+use self::intake::Intake;
+use self::outputs::{Built, Outcome, Outputs};
+use self::status::{Status, start_reports};
+use crate::event::News;
+use crate::plan::Plan;
+use crate::rules::Rules;
+use crate::state::{Fact, Journal, Progress, State, StateDir};
+
+/// How often the holds are run and the status is published, if nothing arrives.
+const TICK: Duration = Duration::from_millis(100);
+/// A new route waits this long for its record to be synced. If the disk is slower and the machine then
+/// crashes, the verdict that asked for it is read again, since the mark after it was not saved either.
+const WAIT_FOR_DISK: Duration = Duration::from_millis(2);
+const WAIT_AT_EXIT: Duration = Duration::from_secs(2);
+
+pub struct Settings {
+    pub cluster: Arc<ClusterArgs>,
+    pub rules: Option<PathBuf>,
+    pub name: String,
+    pub listen: Option<SocketAddr>,
+    pub mode: Mode,
+}
+
+pub enum Mode {
+    Act { state_dir: PathBuf },
+    DryRun { json: bool, hold: Option<Duration>, lasts: Option<Duration> },
+}
+
+/// Where the plan's facts go.
+enum Memory {
+    Disk {
+        journal: Journal,
+        /// The last change that gave a route a place, and until when it is waited for.
+        awaited: (u64, Instant),
+        _dir: StateDir,
+    },
+    Tally(Tally),
+}
+
+struct Controller {
+    settings: Settings,
+    plan: Plan,
+    intake: Intake,
+    outputs: Outputs,
+    memory: Memory,
+    status: watch::Sender<Status>,
+    reports: JoinSet<()>,
+    /// Why the last reload was refused.
+    bad_rules: Option<String>,
+}
+
+pub async fn run(settings: Settings) -> Result<()> {
+    let mut signals = Signals::listen()?;
+    let folder = settings.rules.as_deref().map_or(Path::new("."), folder_of).to_owned();
+    let prints = if let Mode::DryRun { json, .. } = settings.mode { Some(json) } else { None };
+    let (client, mut outputs) = (settings.cluster.client()?, Outputs::new(folder, prints));
+    settings.load(&outputs)?;
+    let status = watch::Sender::new(Status::default());
+    if let Some(address) = settings.listen {
+        http::start(address, status.subscribe()).await?;
+    }
+    let start = async {
+        client.check_access().await?;
+        let Mode::Act { state_dir } = &settings.mode else { return Ok(None) };
+        let state_dir = state_dir.clone();
+        spawn_blocking(move || StateDir::lock(&state_dir).map(Some)).await?
+    };
+    let dir = tokio::select! {
+        dir = start => dir?,
+        () = async { while signals.next().await != Signal::Stop {} } => return Ok(()),
+    };
+    // A standby may have waited for months.
+    let ((rules, built), client) = (settings.load(&outputs)?, settings.cluster.client()?);
+    outputs.install(built);
+    let state = dir.as_ref().map_or_else(|| Ok(State::default()), |dir| dir.load(&rules))?;
+    let plan = Plan::new(clock::now(), settings.name.as_str().into(), rules, state.clone())?;
+    let memory = match dir {
+        Some(dir) => Memory::Disk { journal: dir.keep(state)?, awaited: (0, Instant::now()), _dir: dir },
+        None => Memory::Tally(Tally::default()),
+    };
+    plan.outputs().iter().for_each(|output| tracing::info!("output {} is starting", output.name));
+    let intake = Intake::new(settings.cluster.clone(), client, &plan);
+    let mut controller = Controller {
+        settings,
+        plan,
+        intake,
+        outputs,
+        memory,
+        status,
+        reports: JoinSet::new(),
+        bad_rules: None,
+    };
+    controller.start_reports();
+    let outcome = controller.run(&mut signals).await;
+    controller.finish().await.and(outcome)
+}
+
+impl Settings {
+    fn load(&self, outputs: &Outputs) -> Result<(Rules, Built)> {
+        let mut rules = self.rules.as_deref().map_or_else(|| Ok(Rules::allowing_all()), Rules::load)?;
+        if let Mode::DryRun { hold, .. } = self.mode {
+            rules = dry_run::printing(Rules { hold: hold.unwrap_or(rules.hold), ..rules });
+        }
+        ensure!(
+            !rules.profiles.is_empty(),
+            "the rules have no [output.NAME] table: add one, or use --dry-run"
+        );
+        let path = self.rules.as_deref().unwrap_or(Path::new(""));
+        let built = outputs.build(&rules).with_context(|| format!("in {}", path.display()))?;
+        Ok((rules, built))
+    }
+}
+
+impl Controller {
+    async fn run(&mut self, signals: &mut Signals) -> Result<()> {
+        let lasts = if let Mode::DryRun { lasts, .. } = self.settings.mode { lasts } else { None };
+        let mut end = std::pin::pin!(sleep(lasts.unwrap_or(Duration::MAX)));
+        let (mut wake, mut tick) = (Instant::now(), Instant::now());
+        loop {
+            let (mut input, mut outcome, mut signal) = (None, None, None);
+            tokio::select! {
+                next = self.intake.next() => input = Some(next),
+                next = self.outputs.next() => outcome = Some(next),
+                next = signals.next() => signal = Some(next),
+                () = &mut end => signal = Some(Signal::Stop),
+                () = sleep_until(wake) => {}
+            }
+            self.plan.set_time(clock::now());
+            match signal {
+                Some(Signal::Stop) => return Ok(()),
+                Some(Signal::Reload) => self.reload(),
+                None => {}
+            }
+            if input.map(|input| self.intake.take(input, &mut self.plan)).transpose()? == Some(true) {
+                self.start_reports();
+            }
+            match outcome {
+                Some(Outcome::Of(delivery, outcome)) => self.plan.on_outcome(&delivery, outcome),
+                Some(Outcome::Reset(output)) => self.plan.on_output_reset(&output),
+                None => {}
+            }
+            let has_more = self.intake.review(&mut self.plan);
+            self.act()?;
+            if Instant::now() >= tick {
+                tick = Instant::now() + TICK;
+                self.publish();
+            }
+            let due = self.plan.next_timer().map(|due| Instant::now() + due.since(clock::now().mono));
+            wake = if has_more { Instant::now() - TICK } else { due.map_or(tick, |due| due.min(tick)) };
+        }
+    }
+
+    fn act(&mut self) -> Result<()> {
+        let (deliveries, timeout) = (self.plan.deliveries(), self.plan.rules().timeout);
+        let facts = self.plan.take_facts();
+        match &mut self.memory {
+            Memory::Tally(tally) => tally.take(facts, &self.plan),
+            Memory::Disk { journal, awaited, .. } => {
+                let has_route = facts.iter().any(|fact| matches!(fact, Fact::Route(_, _, Some(_))));
+                let change = journal.write(facts)?;
+                if has_route {
+                    *awaited = (change, Instant::now() + WAIT_FOR_DISK);
+                }
+            }
+        }
+        for delivery in deliveries {
+            let is_new = matches!(delivery.event.news, News::Announce(_)) && !delivery.event.repeat;
+            let saved = match &self.memory {
+                Memory::Disk { journal, awaited, .. } if is_new => Some(saved(journal.progress(), *awaited)),
+                _ => None,
+            };
+            self.outputs.deliver(delivery, timeout, futures_util::future::OptionFuture::from(saved));
+        }
+        Ok(())
+    }
+
+    fn reload(&mut self) {
+        let mut reload = || {
+            let ((rules, built), intake) =
+                (self.settings.load(&self.outputs)?, self.intake.renewed(&self.plan)?);
+            self.plan.set_rules(rules)?;
+            self.outputs.install(built).iter().for_each(|output| self.plan.on_output_reset(output));
+            self.intake = intake;
+            anyhow::Ok(())
+        };
+        self.bad_rules = reload().err().map(|error| format!("it keeps its old rules: {error:#}"));
+        match &self.bad_rules {
+            Some(why) => tracing::error!("{why}"),
+            None => {
+                tracing::info!("the new rules are in force");
+                self.start_reports();
+            }
+        }
+    }
+
+    fn start_reports(&mut self) {
+        if let Memory::Disk { .. } = self.memory {
+            self.reports = start_reports(&self.intake.client, &self.settings.name, &self.status.subscribe());
+        }
+    }
+
+    fn publish(&mut self) {
+        let unsaved = if let Memory::Disk { journal, .. } = &self.memory { journal.error() } else { None };
+        self.status.send_modify(|status| {
+            if status.revision != self.plan.revision() {
+                (status.revision, status.diversions) =
+                    (self.plan.revision(), Arc::new(self.plan.diversions()));
+            }
+            status.trouble = self.intake.trouble().or(unsaved).or_else(|| self.bad_rules.clone());
+            (status.at, status.outputs) = (Some(Instant::now()), self.plan.outputs());
+            status.deliveries.clone_from(&self.outputs.counts);
+        });
+    }
+
+    async fn finish(mut self) -> Result<()> {
+        self.outputs.stop().await;
+        match (&mut self.memory, &self.settings.mode) {
+            (Memory::Disk { journal, .. }, _) => {
+                let change = journal.write(self.plan.take_facts())?;
+                saved(journal.progress(), (change, Instant::now() + WAIT_AT_EXIT)).await;
+            }
+            (Memory::Tally(tally), Mode::DryRun { json: true, .. }) => {
+                write!(io::stdout(), "{}", tally.to_json())?
+            }
+            (Memory::Tally(tally), _) => write!(io::stdout(), "{tally}")?,
+        }
+        Ok(())
+    }
+}
+
+async fn saved(mut progress: watch::Receiver<Progress>, (change, until): (u64, Instant)) {
+    _ = timeout_at(until, progress.wait_for(|progress| progress.changes >= change)).await;
+}

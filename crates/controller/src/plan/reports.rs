@@ -1,0 +1,103 @@
+//! The verdicts that one output is owed. One that fails holds up only its region's later ones.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwatch_model::names::RegionName;
+use floodwatch_model::status::{RegionStatus, Status};
+use floodwatch_model::time::Mono;
+use floodwatch_model::verdict::{Ruling, Verdict};
+use smol_str::SmolStr;
+
+use super::effects::Effects;
+use super::route::{Retry, Told};
+use super::trail::{Start, Trail};
+use crate::event::{Event, News};
+use crate::rules::Verdicts;
+
+#[derive(Debug)]
+pub struct Reports {
+    pub trail: Trail,
+    pub which: Verdicts,
+    regions: BTreeMap<RegionName, Region>,
+}
+
+#[derive(Debug, Default)]
+struct Region {
+    is_in_flight: bool,
+    retry: Option<Retry>,
+    /// The last that was acknowledged, for an output that must be reminded.
+    told: Option<(Arc<Verdict>, Told)>,
+    still_holds: bool,
+}
+
+impl Reports {
+    pub fn new(output: SmolStr, which: Verdicts) -> Self {
+        let start = if which == Verdicts::Latest { Start::AlwaysLatest } else { Start::Latest };
+        Self { trail: Trail::new(Some(output), start), which, regions: BTreeMap::new() }
+    }
+
+    /// An alarm is repeated until it is known to be over. A clear needs proof, since repeating an old one
+    /// would end an alert that a better informed controller has raised.
+    pub fn review(&mut self, statuses: &[RegionStatus], is_dropped: impl Fn(&RegionName) -> bool) {
+        for (name, region) in &mut self.regions {
+            let Some((verdict, _)) = &region.told else { continue };
+            let status = statuses.iter().find(|status| status.region == *name);
+            region.still_holds = match verdict.status {
+                Ruling::Attack => !is_dropped(name) && status.is_none_or(|own| own.seq <= Some(verdict.seq)),
+                Ruling::Clear => {
+                    status.is_some_and(|own| own.status == Status::Clear && own.seq == Some(verdict.seq))
+                }
+            };
+        }
+    }
+
+    /// The first that is due, with whether it has failed before and whether it is a reminder.
+    pub fn first(&self, repeat: Duration) -> Option<(Mono, &Arc<Verdict>, bool, bool)> {
+        let new = self.trail.next().map(|verdict| (Mono::default(), verdict, false));
+        let reminders = self.regions.values().filter(|region| region.still_holds).filter_map(|region| {
+            region.told.as_ref().map(|(verdict, told)| (told.due(repeat), verdict, true))
+        });
+        let all = new.chain(reminders).filter_map(|(due, verdict, is_reminder)| {
+            let region = self.regions.get(&verdict.region);
+            let retry = region.and_then(|region| region.retry);
+            let due = retry.map_or(due, |retry| retry.due.max(due));
+            region.is_none_or(|region| !region.is_in_flight).then_some((
+                due,
+                verdict,
+                retry.is_some(),
+                is_reminder,
+            ))
+        });
+        all.min_by_key(|&(due, verdict, _, is_reminder)| (due, is_reminder, verdict.epoch))
+    }
+
+    pub fn start(&mut self, repeat: Duration) -> Option<Event> {
+        let (_, verdict, _, repeat) = self.first(repeat)?;
+        let verdict = verdict.clone();
+        self.regions.entry(verdict.region.clone()).or_default().is_in_flight = true;
+        Some(Event { news: News::Verdict(verdict), repeat })
+    }
+
+    pub fn on_outcome(&mut self, verdict: &Arc<Verdict>, is_done: bool, effects: &mut Effects) {
+        let (region, now) = (self.regions.entry(verdict.region.clone()).or_default(), effects.now.mono);
+        (region.is_in_flight, region.retry) = (false, (!is_done).then(|| Retry::again(region.retry, now)));
+        if is_done {
+            self.trail.pass(verdict, effects);
+        }
+        if is_done && self.which == Verdicts::Latest {
+            let before = region.told.take().filter(|(last, _)| Arc::ptr_eq(last, verdict));
+            region.told = Some((verdict.clone(), Told::again(before.map(|(_, told)| told), now)));
+        }
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.regions.values().any(|region| region.retry.is_some())
+    }
+
+    pub fn rewind(&mut self, region: &RegionName, effects: &mut Effects) {
+        self.trail.rewind(region, effects);
+        self.regions.entry(region.clone()).or_default().told = None;
+    }
+}

@@ -1,0 +1,207 @@
+//! One route or rule at one output: who wants it, and what the output has been told.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use floodwatch_model::attack::AttackId;
+use floodwatch_model::mitigation::DiversionState;
+use floodwatch_model::time::Mono;
+use smol_str::SmolStr;
+
+use crate::event::{Cause, Measure, Route, Target};
+use crate::state::{Sent, Victim};
+
+const FIRST_REMINDER: Duration = Duration::from_secs(1);
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+const MOST_ATTACKS: usize = 32;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Source {
+    Victim(Victim),
+    Order(u64),
+}
+
+/// Who gets a place in a budget.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Rank {
+    pub class: Class,
+    /// Of the peak, which never falls. So two attacks do not take turns at one place.
+    pub bps: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Class {
+    /// A liar can make one up, so it displaces nothing.
+    #[default]
+    Unconfirmed,
+    /// It keeps a route that is in force, and asks for no new one.
+    Held,
+    Open,
+    Ordered,
+}
+
+impl Rank {
+    /// A withdrawal lets a flood through, so an attack yields only to one of twice its size.
+    pub fn displaces(self, other: Self) -> bool {
+        self.class > other.class
+            || (self.class == Class::Open && other.class == Class::Open && self.bps / 2 > other.bps)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Want {
+    pub measure: Measure,
+    pub rank: Rank,
+    pub is_over: bool,
+    pub cause: Cause,
+    pub attack: Option<AttackId>,
+    pub customer: Option<SmolStr>,
+    pub by: Option<SmolStr>,
+}
+
+/// When an output first and last acknowledged something.
+#[derive(Clone, Copy, Debug)]
+pub struct Told {
+    first: Mono,
+    last: Mono,
+}
+
+impl Told {
+    pub fn again(before: Option<Self>, now: Mono) -> Self {
+        Self { first: before.map_or(now, |before| before.first), last: now }
+    }
+
+    /// The gaps double up to `repeat`. A withdrawal or a clear from before may still be on its way, from a
+    /// slower controller, and is then undone within about as long as it was late.
+    pub fn due(self, repeat: Duration) -> Mono {
+        self.last + self.last.since(self.first).max(FIRST_REMINDER).min(repeat)
+    }
+}
+
+/// A delivery has failed, and waits for its next try.
+#[derive(Clone, Copy, Debug)]
+pub struct Retry {
+    pub due: Mono,
+    pause: Duration,
+}
+
+impl Retry {
+    pub fn again(before: Option<Self>, now: Mono) -> Self {
+        let pause = before.map_or(FIRST_PAUSE, |before| (2 * before.pause).min(LONGEST_PAUSE));
+        Self { due: now + pause, pause }
+    }
+}
+
+/// What an output is told first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// A new route, or the withdrawal that makes room for one.
+    New,
+    /// A route that the output may have lost in a restart.
+    Restore,
+    Withdraw,
+    Retry,
+    /// The withdrawal of what only another controller can have announced.
+    Sweep,
+    Remind,
+}
+
+#[derive(Debug, Default)]
+pub struct Entry {
+    pub wants: BTreeMap<Source, Want>,
+    pub sent: Option<Sent>,
+    /// For the cause in `sent`, or for an earlier one.
+    pub told: Option<(Cause, Told)>,
+    /// Whether the output has yet to acknowledge it for the first time.
+    pub is_new: bool,
+    /// Whether it must make room, though it is wanted.
+    pub is_displaced: bool,
+    pub is_in_flight: bool,
+    pub retry: Option<Retry>,
+    /// Why the last want went.
+    pub reason: Option<String>,
+}
+
+impl Entry {
+    /// Whether it counts towards the budget.
+    pub fn has_place(&self) -> bool {
+        self.sent.as_ref().is_some_and(|sent| sent.since_ms.is_some())
+    }
+
+    fn counted(&self) -> impl Iterator<Item = &Want> {
+        let in_force = self.sent.as_ref().filter(|_| self.has_place()).map(|sent| sent.route.measure);
+        self.wants.values().filter(move |want| !want.is_over || Some(want.measure) == in_force)
+    }
+
+    /// A person's order goes before any policy, and a blackhole before a diversion.
+    pub fn best(&self) -> Option<&Want> {
+        self.counted().max_by_key(|want| (want.rank.class == Class::Ordered, want.measure.action, want.rank))
+    }
+
+    pub fn rank(&self) -> Option<Rank> {
+        self.counted().map(|want| want.rank).max()
+    }
+
+    pub fn is_live(&self) -> bool {
+        self.wants.values().any(|want| !want.is_over)
+    }
+
+    /// Whether what was sent must be withdrawn.
+    pub fn is_leaving(&self) -> bool {
+        let Some(sent) = &self.sent else { return false };
+        match self.best() {
+            Some(best) => self.has_place() && (self.is_displaced || best.measure != sent.route.measure),
+            None => true,
+        }
+    }
+
+    /// What to say of it now. Its cause never goes back, so a withdrawal is as new as every announcement.
+    pub fn route(&self, target: Target) -> Option<Route> {
+        let (best, sent) = (self.best()?, self.sent.as_ref().map(|sent| &sent.route));
+        let causes = self.wants.values().map(|want| &want.cause).chain(sent.map(|sent| &sent.cause));
+        let mut attacks = sent.map(|sent| sent.attacks.clone()).unwrap_or_default();
+        attacks.extend(self.wants.values().filter_map(|want| want.attack.clone()));
+        attacks.sort_by(|a, b| (a.seq, a).cmp(&(b.seq, b)));
+        attacks.dedup();
+        attacks.drain(..attacks.len().saturating_sub(MOST_ATTACKS));
+        let customer =
+            best.customer.clone().or_else(|| self.wants.values().find_map(|want| want.customer.clone()));
+        Some(Route {
+            target,
+            measure: best.measure,
+            cause: causes.max()?.clone(),
+            attacks,
+            customer,
+            by: best.by.clone(),
+        })
+    }
+
+    /// What must be sent for it next, and from when.
+    pub fn job(&self, repeat: Duration) -> Option<(Urgency, Mono)> {
+        let sent =
+            self.sent.as_ref().filter(|_| !self.is_in_flight && (self.has_place() || self.is_leaving()))?;
+        let at_once = Mono::default();
+        Some(match (&self.retry, &self.told) {
+            (Some(retry), _) => (Urgency::Retry, retry.due),
+            _ if !self.has_place() => (Urgency::Sweep, at_once),
+            _ if self.is_leaving() && self.best().is_some() => (Urgency::New, at_once),
+            _ if self.is_leaving() => (Urgency::Withdraw, at_once),
+            (_, None) => (if self.is_new { Urgency::New } else { Urgency::Restore }, at_once),
+            (_, Some((cause, _))) if *cause != sent.route.cause => (Urgency::Remind, at_once),
+            (_, Some((_, told))) => (Urgency::Remind, told.due(repeat)),
+        })
+    }
+
+    /// None if there is nothing to show.
+    pub fn state(&self) -> Option<DiversionState> {
+        Some(match self.has_place() {
+            true if self.is_leaving() => DiversionState::Withdrawing,
+            true if self.told.is_none() && (self.is_new || self.retry.is_some()) => DiversionState::Sending,
+            true if self.is_live() => DiversionState::Announced,
+            true => DiversionState::Held,
+            false if self.is_live() => DiversionState::Queued,
+            false => return None,
+        })
+    }
+}

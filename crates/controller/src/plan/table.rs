@@ -1,0 +1,331 @@
+//! The routes and rules of one output, within its budgets.
+//!
+//! It works from what should be in force, not from a queue of past decisions, so each retry is decided
+//! afresh: a withdrawal that failed is dropped if the flood has come back meanwhile. Each entry is filed in
+//! the indexes that apply to it, so no step looks at more than one.
+//!
+//! A route has a place in the budget from before it is announced until its withdrawal is acknowledged. So the
+//! far end never holds more than the budget, and no route is forgotten.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwatch_model::mitigation::{Diversion, DiversionState};
+use floodwatch_model::time::Mono;
+use smol_str::SmolStr;
+
+use super::effects::Effects;
+use super::route::{Entry, Rank, Retry, Source, Told, Urgency, Want};
+use crate::event::{Event, News, Route, Target, rule};
+use crate::rules::Profile;
+use crate::state::{Fact, Sent};
+
+/// A withdrawal that fails frees no place, so another route must go. An output that is down fails them all.
+const MOST_DISPLACED: usize = 8;
+/// Beyond this an output is stuck, and is spared the withdrawal of routes that it was never sent.
+const MOST_ENTRIES_TO_SWEEP: usize = 100_000;
+
+/// The first that is due goes first, and of those the largest.
+type Job = (Mono, Reverse<Rank>, Target);
+
+#[derive(Debug, Default)]
+pub struct Table {
+    output: SmolStr,
+    repeat: Duration,
+    replaces: bool,
+    entries: BTreeMap<Target, (Entry, Filed)>,
+    jobs: BTreeMap<Urgency, BTreeSet<Job>>,
+    /// For routes, and for Flowspec rules.
+    budgets: [Budget; 2],
+}
+
+#[derive(Debug, Default)]
+struct Budget {
+    most: usize,
+    /// Those that have a place and are wanted.
+    placed: BTreeSet<(Rank, Target)>,
+    queued: BTreeSet<(Rank, Reverse<Target>)>,
+    /// Those that have a place until their withdrawal is acknowledged, and those of them that have not failed.
+    leaving: BTreeSet<Target>,
+    freeing: BTreeSet<Target>,
+    displaced: BTreeSet<Target>,
+    is_full: bool,
+}
+
+impl Budget {
+    fn used(&self) -> usize {
+        self.placed.len() + self.leaving.len()
+    }
+}
+
+/// Under what an entry is in the indexes.
+#[derive(Debug, Default)]
+struct Filed {
+    rank: Rank,
+    job: Option<(Urgency, Job)>,
+    shown: Option<Arc<Diversion>>,
+}
+
+impl Table {
+    pub fn new(output: SmolStr) -> Self {
+        Self { output, ..Self::default() }
+    }
+
+    pub fn configure(&mut self, profile: &Profile, repeat: Duration) {
+        (self.budgets[0].most, self.budgets[1].most) = (profile.max_routes, profile.max_rules);
+        (self.repeat, self.replaces) = (repeat, profile.replaces);
+    }
+
+    /// What was sent before a restart. Call it after that entry's wants are set.
+    pub fn restore(&mut self, target: Target, sent: Sent, effects: &mut Effects) {
+        self.change(target, effects, |entry| entry.sent = Some(sent));
+    }
+
+    pub fn want(&mut self, target: Target, source: Source, want: Want, effects: &mut Effects) {
+        self.change(target, effects, |entry| _ = entry.wants.insert(source, want));
+    }
+
+    pub fn unwant(&mut self, target: Target, source: &Source, reason: &str, effects: &mut Effects) {
+        self.change(target, effects, |entry| {
+            entry.wants.remove(source);
+            entry.reason = Some(reason.into());
+        });
+    }
+
+    /// Has `route` withdrawn unless it is wanted, since another controller may have announced it.
+    pub fn sweep(&mut self, route: Route, effects: &mut Effects) {
+        let has_room = self.entries.len() < MOST_ENTRIES_TO_SWEEP;
+        self.change(route.target, effects, |entry| match &mut entry.sent {
+            Some(sent) => sent.route.cause = route.cause.max(sent.route.cause.clone()),
+            None => entry.sent = has_room.then_some(Sent { route, since_ms: None }),
+        });
+    }
+
+    /// The output has lost what it was told, or would be told it differently now.
+    pub fn forget(&mut self, effects: &mut Effects) {
+        for target in self.entries.keys().copied().collect::<Vec<_>>() {
+            self.change(target, effects, |entry| (entry.told, entry.retry) = (None, None));
+        }
+    }
+
+    /// Gives free places to the largest of what is queued, and makes room for what outranks a route in force.
+    pub fn admit(&mut self, effects: &mut Effects) {
+        for kind in 0..self.budgets.len() {
+            while self.admit_one(kind, effects) {}
+            let budget = &mut self.budgets[kind];
+            let is_full = !budget.queued.is_empty() && budget.freeing.is_empty();
+            if is_full && !budget.is_full {
+                let (output, key) = (&self.output, ["max_routes", "max_rules"][kind]);
+                let Reverse(Target { prefix, .. }) = budget.queued.last().expect("it is not empty").1;
+                tracing::error!("{prefix} must wait: output {output} is at its {key}");
+            }
+            budget.is_full = is_full;
+        }
+    }
+
+    fn admit_one(&mut self, kind: usize, effects: &mut Effects) -> bool {
+        let (budget, since_ms) = (&self.budgets[kind], Some(effects.now.wall));
+        let (first, last) = (budget.queued.last().copied(), budget.placed.first().copied());
+        let is_over = budget.placed.len() > budget.most;
+        if let Some((_, Reverse(target))) = first.filter(|_| budget.used() < budget.most) {
+            self.change(target, effects, |entry| {
+                entry.sent = entry.route(target).map(|route| Sent { route, since_ms });
+                (entry.is_new, entry.told, entry.retry) = (true, None, None);
+            });
+        } else if let Some((rank, target)) = last
+            && (is_over
+                || budget.freeing.is_empty()
+                    && budget.displaced.len() < MOST_DISPLACED
+                    && first.is_some_and(|(queued, _)| queued.displaces(rank)))
+        {
+            self.change(target, effects, |entry| (entry.is_displaced, entry.retry) = (true, None));
+        } else if let Some(&target) = budget.displaced.first()
+            && first.is_none()
+            && budget.placed.len() < budget.most
+        {
+            self.change(target, effects, |entry| entry.is_displaced = false);
+        } else {
+            return false;
+        }
+        true
+    }
+
+    /// When the first job of this urgency is due.
+    pub fn due(&self, urgency: Urgency) -> Option<Mono> {
+        self.first(urgency).map(|(due, _)| due)
+    }
+
+    fn first(&self, urgency: Urgency) -> Option<(Mono, Target)> {
+        let own = self.jobs.get(&urgency).and_then(BTreeSet::first).map(|&(due, _, target)| (due, target));
+        // While something is queued, any withdrawal makes room.
+        let pressed =
+            self.budgets.iter().filter(|budget| urgency == Urgency::New && !budget.queued.is_empty());
+        let mut freeing = pressed.flat_map(|budget| &budget.freeing);
+        own.or_else(|| Some((Mono::default(), *freeing.find(|target| !self.entries[target].0.is_in_flight)?)))
+    }
+
+    /// Starts the first job of this urgency. Its outcome must be given to `on_outcome`.
+    pub fn start(&mut self, urgency: Urgency, effects: &mut Effects) -> Option<Event> {
+        let (_, target) = self.first(urgency)?;
+        self.change(target, effects, |entry| {
+            entry.is_in_flight = true;
+            let route = entry.sent.as_ref()?.route.clone();
+            if !entry.is_leaving() {
+                return Some(Event { news: News::Announce(route), repeat: entry.told.is_some() });
+            }
+            // Whatever the outcome, the output may no longer have it.
+            (entry.told, entry.is_new) = (None, true);
+            Some(Event { news: News::Withdraw(route), repeat: false })
+        })
+    }
+
+    /// Wants may have come and gone while the event was on its way.
+    pub fn on_outcome(&mut self, news: &News, is_done: bool, effects: &mut Effects) {
+        let (News::Announce(route) | News::Withdraw(route)) = news else { return };
+        let (now, shown) =
+            (effects.now, self.entries.get(&route.target).and_then(|(_, filed)| filed.shown.clone()));
+        let is_gone = self.change(route.target, effects, |entry| {
+            entry.is_in_flight = false;
+            entry.retry = (!is_done).then(|| Retry::again(entry.retry, now.mono));
+            let is_current = entry.sent.as_ref().is_some_and(|sent| sent.route.measure == route.measure);
+            match news {
+                News::Announce(_) if is_done && is_current => {
+                    let before = entry.told.take().filter(|(cause, _)| *cause == route.cause);
+                    entry.told =
+                        Some((route.cause.clone(), Told::again(before.map(|(_, told)| told), now.mono)));
+                    entry.is_new = false;
+                }
+                News::Withdraw(_) if is_done && entry.is_leaving() => {
+                    entry.is_displaced = false;
+                    return entry.sent.take().is_some_and(|sent| sent.since_ms.is_some());
+                }
+                _ => {}
+            }
+            false
+        });
+        if let Some(shown) = shown.filter(|_| is_gone) {
+            let (state, withdrawn_ms) = (DiversionState::Withdrawn, Some(now.wall));
+            effects.remember(Diversion { state, withdrawn_ms, ..Arc::unwrap_or_clone(shown) });
+        }
+    }
+
+    /// The places in use for routes and for rules, and how many wait for one.
+    pub fn load(&self) -> (usize, usize, usize) {
+        let [routes, rules] = &self.budgets;
+        (routes.used(), rules.used(), routes.queued.len() + rules.queued.len())
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.due(Urgency::Retry).is_some()
+    }
+
+    pub fn shown(&self) -> impl Iterator<Item = &Arc<Diversion>> {
+        self.entries.values().filter_map(|(_, filed)| filed.shown.as_ref())
+    }
+
+    /// The one way in which an entry changes, so that the indexes, the journal and the report all follow.
+    fn change<T>(
+        &mut self,
+        target: Target,
+        effects: &mut Effects,
+        change: impl FnOnce(&mut Entry) -> T,
+    ) -> T {
+        let (mut entry, filed) = self.entries.remove(&target).unwrap_or_default();
+        self.unfile(target, &filed);
+        let (before, was_leaving) = (entry.sent.clone(), entry.is_leaving());
+        let outcome = change(&mut entry);
+        self.follow_wants(target, &mut entry);
+        if entry.is_leaving() != was_leaving {
+            entry.retry = None;
+        }
+        if entry.sent != before {
+            effects.facts.push(Fact::Route(self.output.clone(), target, entry.sent.clone()));
+        }
+        let shown = self.show(target, &entry, effects);
+        let shown = match shown.as_ref() == filed.shown.as_deref() {
+            true => filed.shown,
+            false => {
+                effects.revision += 1;
+                shown.map(Arc::new)
+            }
+        };
+        if entry.sent.is_some() || !entry.wants.is_empty() {
+            let filed = Filed { shown, ..self.file(target, &entry) };
+            self.entries.insert(target, (entry, filed));
+        }
+        outcome
+    }
+
+    fn follow_wants(&self, target: Target, entry: &mut Entry) {
+        let Some(route) = entry.route(target).filter(|_| entry.has_place() && !entry.is_displaced) else {
+            return;
+        };
+        let Some(sent) = &mut entry.sent else { return };
+        if sent.route.measure == route.measure {
+            sent.route = route;
+        } else if self.replaces {
+            (sent.route, entry.told, entry.is_new, entry.retry) = (route, None, true, None);
+        }
+    }
+
+    fn unfile(&mut self, target: Target, filed: &Filed) {
+        if let Some((urgency, job)) = &filed.job {
+            self.jobs.entry(*urgency).or_default().remove(job);
+        }
+        let budget = &mut self.budgets[usize::from(target.filter.is_some())];
+        budget.placed.remove(&(filed.rank, target));
+        budget.queued.remove(&(filed.rank, Reverse(target)));
+        for set in [&mut budget.leaving, &mut budget.freeing, &mut budget.displaced] {
+            set.remove(&target);
+        }
+    }
+
+    fn file(&mut self, target: Target, entry: &Entry) -> Filed {
+        let (rank, budget) =
+            (entry.rank().unwrap_or_default(), &mut self.budgets[usize::from(target.filter.is_some())]);
+        if entry.has_place() && entry.is_leaving() {
+            budget.leaving.insert(target);
+            budget.freeing.extend(entry.retry.is_none().then_some(target));
+            budget.displaced.extend((entry.is_displaced && entry.best().is_some()).then_some(target));
+        } else if entry.has_place() {
+            budget.placed.insert((rank, target));
+        } else if entry.is_live() {
+            budget.queued.insert((rank, Reverse(target)));
+        }
+        let job = entry.job(self.repeat).map(|(urgency, due)| (urgency, (due, Reverse(rank), target)));
+        job.iter().for_each(|(urgency, job)| _ = self.jobs.entry(*urgency).or_default().insert(*job));
+        Filed { rank, job, shown: None }
+    }
+
+    fn show(&self, target: Target, entry: &Entry, effects: &Effects) -> Option<Diversion> {
+        let (state, sent) = (entry.state()?, entry.sent.as_ref().filter(|_| entry.has_place()));
+        let route = sent.map(|sent| sent.route.clone()).or_else(|| entry.route(target))?;
+        let reason = match state {
+            DiversionState::Queued => Some("the output's budget is full".into()),
+            DiversionState::Withdrawing if entry.is_displaced => {
+                Some("its place in the budget was needed".into())
+            }
+            DiversionState::Withdrawing if entry.best().is_some() => {
+                Some("another action replaces it".into())
+            }
+            DiversionState::Withdrawing => entry.reason.clone(),
+            _ => None,
+        };
+        Some(Diversion {
+            prefix: target.prefix,
+            action: route.measure.action,
+            rule: rule(target, route.measure),
+            state,
+            reason,
+            controller: effects.controller.clone(),
+            output: Some(self.output.clone()),
+            attacks: route.attacks,
+            customer: route.customer,
+            by: route.by,
+            since_ms: sent.and_then(|sent| sent.since_ms),
+            withdrawn_ms: None,
+        })
+    }
+}

@@ -1,0 +1,78 @@
+use floodwatch_model::mitigation::{DiversionState, OrderKind};
+
+use super::rig::{COMMAND, Rig, rules};
+use super::{A, B, C};
+
+fn begin_at(rig: &mut Rig, victim: &str, gigabits: u64) {
+    rig.begin_with("r0", victim, |began| began.bps = gigabits * 1_000_000_000);
+}
+
+#[test]
+fn a_live_victim_takes_the_place_of_one_that_is_only_held() {
+    let mut rig = Rig::new("max_routes = 2");
+    for victim in ["10.0.1.7", "10.0.2.7"] {
+        let attack = rig.begin(victim);
+        rig.end(&attack);
+    }
+    begin_at(&mut rig, "10.0.3.7", 0);
+    rig.has(&[B, C]);
+    assert_eq!(rig.reasons(DiversionState::Withdrawn), ["its place in the budget was needed"]);
+}
+
+#[test]
+fn the_largest_go_first_and_one_of_about_the_same_size_waits() {
+    let mut rig = Rig::new("max_routes = 1");
+    begin_at(&mut rig, "10.0.1.7", 10);
+    begin_at(&mut rig, "10.0.2.7", 19);
+    rig.has(&[A]);
+    assert_eq!(rig.reasons(DiversionState::Queued), ["the output's budget is full"]);
+    begin_at(&mut rig, "10.0.3.7", 30);
+    rig.has(&[C]);
+    rig.end(&"r0-3-1".parse().unwrap());
+    rig.has(&[B]);
+    rig.order(OrderKind::Divert, "10.0.9.0/24");
+    rig.has(&["10.0.9.0/24"]);
+}
+
+#[test]
+fn a_withdrawal_that_fails_keeps_its_place_and_another_makes_room() {
+    let mut rig = Rig::new("max_routes = 2");
+    for victim in ["10.0.1.7", "10.0.2.7"] {
+        let attack = rig.begin(victim);
+        rig.end(&attack);
+    }
+    rig.fails = vec!["release 10.0.1.0"];
+    rig.begin("10.0.3.7");
+    rig.wait_ms(200);
+    rig.has(&[A, C]);
+}
+
+#[test]
+fn new_rules_take_effect_at_once_and_never_strand_a_route() {
+    let mut rig = Rig::new("");
+    (1..=3).for_each(|k| begin_at(&mut rig, &format!("10.0.{k}.7"), k));
+    let renamed = "[output.out]\nkind = 'command'\nprogram = 'x'".replace("output.out", "output.other");
+    let error = rig.plan.set_rules(crate::rules::Rules::parse(&renamed).unwrap()).unwrap_err();
+    assert!(error.to_string().contains("3 diverted prefixes"));
+    for (more, expected) in [
+        ("max_routes = 2".into(), &[B, C][..]),
+        ("never = ['10.0.3.0/24']".into(), &[A, B]),
+        (format!("{COMMAND}actions = []"), &[]),
+    ] {
+        rig.plan.set_rules(rules(&more)).unwrap();
+        rig.settle();
+        rig.has(expected);
+    }
+}
+
+#[test]
+fn an_output_keeps_its_pace_and_reminders_leave_room_for_a_new_route() {
+    let mut rig = Rig::new(&format!("max_routes = 1000\n{COMMAND}pace = 10"));
+    (0..50).for_each(|k| begin_at(&mut rig, &format!("10.1.{k}.7"), k));
+    assert_eq!(rig.count("divert"), 10);
+    rig.wait(1);
+    assert_eq!((rig.count("divert"), rig.count("divert 10.1.4")), (20, 11));
+    rig.wait(6);
+    rig.begin("10.0.1.7");
+    assert_eq!(rig.count("divert"), 51);
+}

@@ -1,0 +1,129 @@
+use std::time::Duration;
+
+use super::rig::Rig;
+use super::{A, B};
+use crate::plan::Failure;
+
+#[test]
+fn a_failed_release_is_dropped_when_the_flood_returns() {
+    let mut rig = Rig::new("");
+    let attack = rig.begin("10.0.1.7");
+    rig.end(&attack);
+    rig.fails = vec!["release"];
+    rig.wait(15);
+    rig.begin("10.0.1.7");
+    rig.fails.clear();
+    rig.wait(15);
+    assert_eq!((rig.count("divert"), rig.count("release")), (2, 0));
+}
+
+#[test]
+fn a_flood_that_returns_while_its_release_is_on_the_way_is_diverted_again() {
+    let mut rig = Rig::new("");
+    let attack = rig.begin("10.0.1.7");
+    rig.end(&attack);
+    rig.hangs = vec!["release"];
+    rig.wait(11);
+    rig.begin("10.0.1.7");
+    let release = rig.hung.remove(0);
+    rig.obey(&release);
+    rig.plan.on_outcome(&release, Ok(()));
+    rig.settle();
+    rig.has(&[A]);
+}
+
+#[test]
+fn prefixes_that_fail_or_hang_starve_no_other() {
+    let mut rig = Rig::new("");
+    (rig.fails, rig.hangs) = (vec![" 10.8."], vec![" 10.9."]);
+    for k in 0..10 {
+        rig.begin(&format!("10.8.{k}.7"));
+        rig.begin(&format!("10.9.{k}.7"));
+    }
+    rig.wait(10);
+    for hung in std::mem::take(&mut rig.hung) {
+        rig.plan.on_outcome(&hung, Err(Failure::default()));
+    }
+    rig.wait(10);
+    let attack = rig.begin("10.0.1.7");
+    rig.has(&[A]);
+    rig.end(&attack);
+    rig.wait(11);
+    rig.has(&[]);
+    assert_eq!(rig.count("verdict"), 22);
+}
+
+#[test]
+fn a_verdict_that_the_output_rejects_holds_up_only_its_regions_later_reports() {
+    let mut rig = Rig::new("");
+    rig.fails = vec!["verdict r0 1"];
+    rig.begin("10.0.1.7");
+    rig.begin("10.0.2.7");
+    rig.begin_with("r1", "10.0.2.7", |_| {});
+    rig.wait(1);
+    assert_eq!(rig.told, [&format!("divert {A}"), &format!("divert {B}"), "verdict r1 1"]);
+    rig.fails.clear();
+    rig.restart();
+    assert_eq!(rig.told[5..], ["verdict r0 1", "verdict r0 2"]);
+}
+
+#[test]
+fn an_output_that_is_down_is_tried_ten_times_a_second_and_one_that_asks_is_left_alone() {
+    let mut rig = Rig::new("");
+    rig.fails = vec![""];
+    (0..50).for_each(|k| _ = rig.begin(&format!("10.1.{k}.7")));
+    rig.wait(10);
+    assert!(rig.tries <= 101, "{}", rig.tries);
+    rig.hangs = vec![""];
+    rig.wait_ms(100);
+    let busy = Failure { retry_after: Some(Duration::from_secs(30)), ..Failure::default() };
+    rig.plan.on_outcome(&rig.hung.remove(0), Err(busy));
+    (rig.fails, rig.hangs) = Default::default();
+    rig.begin("10.0.1.7");
+    rig.wait(29);
+    rig.has(&[]);
+    rig.wait(1);
+    assert_eq!(rig.in_force.len(), 51);
+}
+
+#[test]
+fn a_slower_controllers_release_is_undone_within_as_long_as_it_was_late() {
+    for late in [0, 3, 20, 500] {
+        let mut rig = Rig::new("");
+        rig.begin("10.0.1.7");
+        rig.wait(late);
+        rig.in_force.clear();
+        rig.wait(late.clamp(1, 60));
+        rig.has(&[A]);
+    }
+}
+
+#[test]
+fn an_output_that_has_lost_its_routes_gets_them_at_once() {
+    let mut rig = Rig::new("");
+    let attacks = [rig.begin("10.0.1.7"), rig.begin("10.0.2.7")];
+    rig.end(&attacks[0]);
+    rig.in_force.clear();
+    rig.plan.on_output_reset("out");
+    rig.settle();
+    rig.has(&[A, B]);
+}
+
+#[test]
+fn alertmanager_gets_only_how_things_stand_and_a_clear_again_only_while_it_is_known() {
+    let mut rig = Rig::new("[output.out]\nkind = 'alertmanager'\nurl = 'http://localhost'");
+    rig.is_up = false;
+    for _ in 0..100 {
+        let attack = rig.begin("10.0.1.7");
+        rig.end(&attack);
+    }
+    rig.restart();
+    rig.wait(5);
+    assert_eq!((&rig.told[..], rig.tries), (&["verdict r0 200".to_owned()][..], 4));
+    rig.unknown.insert("r0");
+    rig.wait(100);
+    assert_eq!(rig.tries, 4);
+    rig.begin("10.0.1.7");
+    rig.wait(5);
+    assert_eq!(rig.tries, 8);
+}

@@ -1,0 +1,136 @@
+use super::rig::Rig;
+use super::{A, B};
+
+#[test]
+fn pulses_inside_the_hold_do_not_flap_the_route() {
+    let mut rig = Rig::new("");
+    for _ in 0..5 {
+        let attack = rig.begin("10.0.1.7");
+        rig.end(&attack);
+        rig.wait(9);
+    }
+    assert_eq!((rig.count("divert"), rig.count("release")), (1, 0));
+    rig.wait(1);
+    rig.has(&[]);
+}
+
+#[test]
+fn a_route_stays_while_any_victim_in_it_is_flooded_in_any_region() {
+    let mut rig = Rig::new("");
+    let attacks = [rig.begin("10.0.1.7"), rig.begin("10.0.1.8"), rig.begin_with("r1", "10.0.1.7", |_| {})];
+    rig.begin("10.0.2.7");
+    for attack in attacks {
+        rig.has(&[A, B]);
+        rig.end(&attack);
+        rig.wait(11);
+    }
+    rig.has(&[B]);
+}
+
+#[test]
+fn time_in_which_a_region_is_unknown_or_unlisted_does_not_count() {
+    for is_listed in [true, false] {
+        let mut rig = Rig::new("");
+        let toggle = |rig: &mut Rig| {
+            let set = if is_listed { &mut rig.unknown } else { &mut rig.unlisted };
+            _ = set.remove("r0") || set.insert("r0");
+        };
+        toggle(&mut rig);
+        let attack = rig.begin("10.0.1.7");
+        rig.wait(60);
+        rig.end(&attack);
+        rig.wait(600);
+        toggle(&mut rig);
+        rig.wait(9);
+        rig.has(&[A]);
+        rig.wait(2);
+        rig.has(&[]);
+    }
+}
+
+#[test]
+fn a_region_that_the_cluster_has_dropped_leaves_no_route() {
+    let mut rig = Rig::new("");
+    let attack = rig.begin("10.0.1.7");
+    rig.end(&attack);
+    rig.unlisted.insert("r0");
+    rig.wait(3_611);
+    rig.has(&[]);
+}
+
+#[test]
+fn nothing_is_released_while_the_plan_is_behind() {
+    let mut rig = Rig::new("hold_s = 0");
+    let attack = rig.begin("10.0.1.7");
+    rig.open.remove(&attack);
+    rig.plan.on_open_attacks(rig.open.values(), &[]);
+    rig.plan.on_statuses(&rig.statuses(), false);
+    assert_eq!(rig.plan.deliveries(), []);
+    rig.settle();
+    rig.has(&[]);
+}
+
+#[test]
+fn restarts_neither_prevent_a_release_nor_hasten_it() {
+    let mut rig = Rig::new("");
+    let attack = rig.begin("10.0.1.7");
+    rig.end(&attack);
+    for second in 1..=13 {
+        rig.wait(1);
+        rig.restart();
+        assert!(second >= 10 || rig.count("release") == 0);
+    }
+    rig.has(&[]);
+}
+
+#[test]
+fn a_flood_that_its_route_hides_is_let_through_ever_more_seldom() {
+    let mut rig = Rig::new("hold_s = 3");
+    let (start, mut releases) = (rig.now.mono, Vec::new());
+    while releases.len() < 4 {
+        let attack = rig.begin("10.0.1.7");
+        rig.wait(2);
+        rig.end(&attack);
+        rig.restart();
+        while !rig.in_force.is_empty() {
+            rig.wait_ms(100);
+        }
+        releases.push(rig.now.mono.since(start).as_secs());
+    }
+    assert_eq!(releases, [5, 19, 69, 263]);
+    rig.wait(11);
+    let attack = rig.begin("10.0.1.7");
+    rig.end(&attack);
+    rig.wait(4);
+    rig.has(&[]);
+}
+
+#[test]
+fn a_flood_that_came_and_went_is_reported_and_released_but_not_diverted() {
+    let mut rig = Rig::new("");
+    rig.is_up = false;
+    let attack = rig.begin("10.0.1.7");
+    rig.end(&attack);
+    rig.begin("10.0.2.7");
+    rig.restart();
+    rig.wait(11);
+    let verdicts = (1..=3).map(|seq| format!("verdict r0 {seq}"));
+    let expected: Vec<_> =
+        [format!("divert {B}")].into_iter().chain(verdicts).chain([format!("release {A}")]).collect();
+    assert_eq!(rig.told, expected);
+}
+
+#[test]
+fn what_was_diverted_on_a_full_disk_is_released_after_a_crash() {
+    let mut rig = Rig::new("");
+    rig.is_disk_full = true;
+    let attack = rig.begin("10.0.1.7");
+    rig.is_up = false;
+    rig.end(&attack);
+    rig.restart();
+    rig.wait(9);
+    rig.has(&[A]);
+    rig.wait(2);
+    rig.has(&[]);
+    assert!(rig.saved.routes.is_empty() && rig.saved.claims.is_empty());
+}

@@ -1,0 +1,10 @@
+mod budgets;
+mod deliveries;
+mod holds;
+mod policies;
+mod random;
+mod rig;
+
+const A: &str = "10.0.1.0/24";
+const B: &str = "10.0.2.0/24";
+const C: &str = "10.0.3.0/24";

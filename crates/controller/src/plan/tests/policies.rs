@@ -1,0 +1,167 @@
+use floodwatch_model::attack::{Unconfirmed, Vector};
+use floodwatch_model::mitigation::DiversionState::{Proposed, Refused, Withdrawn};
+use floodwatch_model::mitigation::OrderKind::{Blackhole, Confirm, Divert, Pause, Release};
+use floodwatch_model::verdict::Changed;
+
+use super::rig::{Rig, net};
+use super::{A, B};
+
+const BLACKHOLE: &str = "[[policy]]\naction = 'blackhole'\n";
+const FRAGMENTS: &str = "10.0.1.7/32 discard udp fragments";
+const NTP: &str = "10.0.1.7/32 discard udp from port 123 over 300 bytes";
+
+#[test]
+fn touches_no_bystander_and_no_infrastructure_and_diverts_a_wide_victim_whole() {
+    let allow = "allow = ['10.0.1.6/32', '10.0.1.7/32', '10.0.1.9/32', '10.0.2.0/24', '10.1.0.0/16']";
+    let mut rig = Rig::new(&format!("{allow}\nnever = ['10.0.2.1/32']"));
+    for victim in ["10.0.1.7", "10.0.2.1", "10.0.2.200", "10.1.0.0/16", "10.2.0.7", "0.0.0.0/0"] {
+        rig.begin(victim);
+    }
+    rig.has(&["10.0.1.7/32", "10.0.2.128/25", "10.1.0.0/16"]);
+    let reasons =
+        ["it is shorter than the rules permit", "it is on the never list", "it is outside the allow list"];
+    assert_eq!(rig.reasons(Refused), reasons);
+}
+
+#[test]
+fn a_prefixs_policy_goes_before_its_customers_and_that_before_everybodys() {
+    let mut rig = Rig::new(&format!(
+        "[[policy]]\naction = 'none'\n{BLACKHOLE}customers = ['acme']\n[[policy]]\nprefixes = ['10.0.0.0/22']
+        [[policy]]\nprefixes = ['10.0.2.0/24']\naction = 'none'"
+    ));
+    for victim in ["10.0.1.7", "10.0.2.7", "10.5.0.7"] {
+        rig.begin_with("r0", victim, |began| began.customer = Some("acme".into()));
+    }
+    rig.begin("10.6.0.7");
+    rig.has(&[A, "10.5.0.7/32 blackhole"]);
+}
+
+#[test]
+fn an_attack_climbs_its_policies_as_it_grows_and_loses_no_rule_when_its_vectors_move() {
+    let mut rig = Rig::new(&format!(
+        "[[policy]]\naction = 'flowspec'\n[[policy]]\nfrom_bps = 10e9\n{BLACKHOLE}from_bps = 100e9\nconfirm = true"
+    ));
+    let attack = rig.begin_with("r0", "10.0.1.7", |began| began.vectors = vec![Vector::Ntp]);
+    rig.has(&[FRAGMENTS, NTP]);
+    assert!(rig.plan.needs_sizes());
+    rig.open.get_mut(&attack).unwrap().bps = 10_000_000_000;
+    rig.plan.on_sizes(&[rig.open[&attack].clone()]);
+    rig.settle();
+    rig.has(&[A, FRAGMENTS, NTP]);
+    let (source_ports, entrances, victim) = (Vec::new(), Vec::new(), Some(net("10.0.1.7")));
+    let (id, vectors, peak_bps) = (attack.clone(), vec![Vector::Ntp], 200_000_000_000);
+    let changed = Changed { id, victim, vectors, source_ports, routers: 2, entrances, peak_pps: 0, peak_bps };
+    rig.record(attack.region.clone(), |verdict| verdict.changed.push(changed));
+    assert_eq!(rig.reasons(Proposed), ["its policy asks for a person"]);
+    rig.order(Confirm, &attack.to_string());
+    rig.orders.clear();
+    rig.end(&attack);
+    rig.begin_with("r0", "10.0.1.7", |began| began.vectors = vec![Vector::Ssdp]);
+    rig.restart();
+    rig.has(&[A, "10.0.1.7/32 blackhole", FRAGMENTS, NTP, "10.0.1.7/32 discard udp from port 1900"]);
+    assert_eq!(rig.count("un") + rig.count("release"), 0);
+}
+
+#[test]
+fn flowspec_spares_ordinary_traffic_unless_it_is_told_otherwise() {
+    for (keys, expected) in [
+        ("", &[][..]),
+        ("otherwise = 'divert'", &[A]),
+        ("broad = true\nrate_bps = 1e6", &["10.0.1.7/32 limit tcp syn to 1000000 bit/s"]),
+    ] {
+        let mut rig = Rig::new(&format!("[[policy]]\naction = 'flowspec'\n{keys}"));
+        rig.begin("10.0.1.7");
+        rig.has(expected);
+        assert_eq!(rig.reasons(Refused).len(), usize::from(expected.is_empty()));
+    }
+}
+
+#[test]
+fn a_blackhole_waits_for_a_person_if_one_router_asks_or_the_victim_is_wide() {
+    let old_style =
+        "[output.out]\nkind = 'exabgp'\nsocket = 's'\nnext_hop_v4 = '192.0.2.66'\nblackhole = true";
+    for rules in [BLACKHOLE, old_style] {
+        let mut rig = Rig::new(rules);
+        rig.begin("10.0.1.7");
+        let alone = rig.begin_with("r0", "10.0.2.7", |began| began.routers = 1);
+        rig.begin("10.4.0.0/22");
+        rig.has(&["10.0.1.7/32 blackhole"]);
+        assert_eq!(rig.reasons(Proposed), ["fewer than 2 routers see it", "it is wider than a /24"]);
+        rig.order(Confirm, &alone.to_string());
+        rig.has(&["10.0.1.7/32 blackhole", "10.0.2.7/32 blackhole"]);
+        assert_eq!(rig.plan.diversions()[1].by.as_deref(), Some("noc"));
+    }
+}
+
+#[test]
+fn an_unconfirmed_flood_is_diverted_only_on_request_and_never_blackholed() {
+    let policy = "[[policy]]\nunconfirmed = true\n";
+    let old_style =
+        "[output.out]\nkind = 'exabgp'\nsocket = 's'\nnext_hop_v4 = '192.0.2.66'\nblackhole = true";
+    for (rules, expected) in
+        [("".into(), &[][..]), (policy.into(), &[A]), (format!("{policy}{old_style}"), &[])]
+    {
+        let mut rig = Rig::new(&rules);
+        rig.unconfirmed = vec![Unconfirmed { victim: net("10.0.1.7"), vantages: 9, bps: 1 << 40 }];
+        rig.wait(20);
+        rig.has(expected);
+        rig.unconfirmed.clear();
+        rig.wait(11);
+        rig.has(&[]);
+    }
+    assert!(crate::rules::Rules::parse(&format!("{BLACKHOLE}unconfirmed = true")).is_err());
+}
+
+#[test]
+fn a_release_covers_the_attacks_so_far_and_no_later_one() {
+    let mut rig = Rig::new("");
+    let (open, held) = (rig.begin("10.0.1.7"), rig.begin("10.0.1.8"));
+    rig.end(&held);
+    rig.begin("10.0.2.7");
+    rig.order(Release, A);
+    rig.restart();
+    rig.has(&[B]);
+    assert_eq!(rig.reasons(Withdrawn), ["released by noc (order 1)"]);
+    // This one began before the order, but was recorded after it.
+    let late = rig.begin_with("r0", "10.0.1.9", |began| began.began_ms.0 -= 60_000);
+    rig.has(&[A, B]);
+    rig.end(&late);
+    rig.wait(11);
+    rig.has(&[B]);
+    rig.orders.clear();
+    rig.settle();
+    rig.has(&[A, B]);
+    rig.order(Release, "10.0.1.7");
+    rig.has(&[B]);
+    rig.end(&open);
+    rig.begin("10.0.1.7");
+    rig.has(&[A, B]);
+}
+
+#[test]
+fn an_order_needs_no_attack_but_stays_within_the_rules() {
+    let mut rig = Rig::new("never = ['10.0.2.0/24']");
+    for (kind, prefix) in [(Divert, A), (Blackhole, "10.0.5.5"), (Divert, B), (Divert, "192.0.2.0/24")] {
+        rig.order(kind, prefix);
+    }
+    rig.restart();
+    rig.has(&[A, "10.0.5.5/32 blackhole"]);
+    assert_eq!(rig.reasons(Refused), ["it is on the never list", "it is outside the allow list"]);
+    rig.orders.clear();
+    rig.order(Blackhole, A);
+    assert_eq!(rig.told[rig.told.len() - 3..][..2], [format!("release {A}"), format!("blackhole {A}")]);
+    rig.has(&["10.0.1.0/24 blackhole"]);
+}
+
+#[test]
+fn a_pause_withdraws_everything_until_it_ends() {
+    let mut rig = Rig::new("");
+    rig.begin("10.0.1.7");
+    rig.order(Pause, "");
+    rig.begin("10.0.2.7");
+    rig.restart();
+    rig.has(&[]);
+    rig.orders.clear();
+    rig.settle();
+    rig.has(&[A, B]);
+}

@@ -1,0 +1,112 @@
+//! Floods, orders, faults and crashes in any order.
+
+use std::collections::BTreeSet;
+
+use floodwatch_model::mitigation::OrderKind;
+use proptest::prelude::*;
+
+use super::rig::{Rig, net};
+use crate::plan::Failure;
+
+#[derive(Clone, Debug)]
+enum Step {
+    /// Begins that victim's attack, or ends it.
+    Toggle(&'static str, u8, u64),
+    Order(OrderKind, u8),
+    EndOrders,
+    Wait(u32),
+    Unknown,
+    Fail(&'static str),
+    Hang(&'static str),
+    /// The oldest delivery that hangs: whether it took effect, and whether it says so.
+    Answer(bool, bool),
+    Stop,
+    Restart,
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    let words =
+        || prop::sample::select(vec!["divert", "release", " 10.0.1.", "verdict", "nothing", "nothing"]);
+    let kind = prop::sample::select(vec![OrderKind::Divert, OrderKind::Blackhole, OrderKind::Release]);
+    prop_oneof![
+        6 => (prop::sample::select(vec!["r0", "r1"]), 0..10_u8, 1..9_u64).prop_map(|(r, v, s)| Step::Toggle(r, v, s)),
+        1 => (kind, 0..5_u8).prop_map(|(kind, prefix)| Step::Order(kind, prefix)),
+        1 => Just(Step::EndOrders),
+        4 => (1..40_u32).prop_map(Step::Wait),
+        1 => Just(Step::Unknown),
+        1 => words().prop_map(Step::Fail),
+        1 => words().prop_map(Step::Hang),
+        2 => any::<(bool, bool)>().prop_map(|(acts, says)| Step::Answer(acts, acts && says)),
+        1 => Just(Step::Stop),
+        2 => Just(Step::Restart),
+    ]
+}
+
+fn play(rig: &mut Rig, step: Step) {
+    match step {
+        Step::Toggle(region, host, size) => {
+            let victim = format!("10.0.{}.{}", host / 2, host % 2);
+            let open = rig
+                .open
+                .values()
+                .find(|own| own.region.as_str() == region && own.victim == Some(net(&victim)));
+            match open.map(|attack| attack.id.clone()) {
+                Some(id) => rig.end(&id),
+                None => _ = rig.begin_with(region, &victim, |began| began.bps = 1 << size),
+            }
+        }
+        Step::Order(kind, prefix) => rig.order(kind, &format!("10.0.{prefix}.0/24")),
+        Step::EndOrders => rig.orders.clear(),
+        Step::Wait(tenths) => rig.wait_ms(100 * tenths),
+        Step::Unknown => _ = rig.unknown.remove("r0") || rig.unknown.insert("r0"),
+        Step::Fail(words) => rig.fails = vec![words],
+        Step::Hang(words) => rig.hangs = vec![words],
+        Step::Answer(acts, says) if !rig.hung.is_empty() => {
+            let delivery = rig.hung.remove(0);
+            acts.then(|| rig.obey(&delivery));
+            rig.plan.on_outcome(&delivery, says.then_some(()).ok_or(Failure::default()));
+        }
+        Step::Answer(..) => {}
+        Step::Stop => rig.is_up = false,
+        Step::Restart => {
+            rig.hung.clone().iter().step_by(2).for_each(|delivery| rig.obey(delivery));
+            rig.restart();
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(1_000))]
+
+    #[test]
+    fn the_budget_holds_and_there_is_no_orphan_and_no_miss(
+        steps in prop::collection::vec(step(), 0..60),
+        budget in 1..7_usize,
+        is_bgp: bool,
+    ) {
+        let bgp = "[output.out]\nkind = 'exabgp'\nsocket = 's'\nnext_hop_v4 = '192.0.2.1'\nblackhole.next_hop_v4 = '192.0.2.2'";
+        let mut rig = Rig::new(&format!("hold_s = 2\nmax_hold_s = 4\nmax_routes = {budget}\n{}", if is_bgp { bgp } else { "" }));
+        for step in steps {
+            play(&mut rig, step);
+            prop_assert!(rig.in_force.len() <= budget);
+        }
+        (rig.fails, rig.hangs, rig.unknown, rig.orders) = Default::default();
+        while !rig.hung.is_empty() {
+            play(&mut rig, Step::Answer(true, false));
+        }
+        if !rig.is_up {
+            rig.restart();
+        }
+        rig.wait(8);
+        let routes = rig.open.values().map(|attack| attack.victim.unwrap());
+        let attacked: BTreeSet<_> = routes.map(|victim| ipnet::IpNet::new_assert(victim.addr(), 24).trunc()).collect();
+        prop_assert!(rig.in_force.keys().all(|target| attacked.contains(&target.prefix)));
+        prop_assert_eq!(rig.in_force.len(), attacked.len().min(budget));
+
+        rig.open.clone().keys().for_each(|id| rig.end(id));
+        rig.wait(16);
+        prop_assert!(rig.in_force.is_empty() && rig.saved.routes.is_empty() && rig.saved.claims.is_empty());
+        let reported = rig.saved.marks.iter().filter(|((reader, _), _)| reader.is_some()).map(|(_, mark)| mark.done);
+        prop_assert_eq!(reported.sum::<u64>(), if is_bgp { 0 } else { rig.ledger.len() as u64 });
+    }
+}

@@ -1,0 +1,119 @@
+//! One reader's way through the regions' histories, with no gap.
+//!
+//! Only its place is stored. The next verdicts are kept here as they come, and the ledger has the rest.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use floodwatch_model::names::RegionName;
+use floodwatch_model::time::Epoch;
+use floodwatch_model::verdict::Verdict;
+use smol_str::SmolStr;
+
+use super::effects::Effects;
+use crate::state::{Fact, Mark};
+
+const MOST_KEPT: usize = 1_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Start {
+    /// After the verdict that is the latest when it first meets a region.
+    Next,
+    /// With that verdict.
+    Latest,
+    /// With that verdict, and each newer one takes the place of all before it.
+    AlwaysLatest,
+}
+
+#[derive(Debug)]
+pub struct Trail {
+    reader: Option<SmolStr>,
+    start: Start,
+    regions: BTreeMap<RegionName, Lane>,
+}
+
+#[derive(Debug, Default)]
+struct Lane {
+    mark: Mark,
+    /// Starts right after the mark.
+    kept: VecDeque<Arc<Verdict>>,
+}
+
+impl Trail {
+    pub fn new(reader: Option<SmolStr>, start: Start) -> Self {
+        Self { reader, start, regions: BTreeMap::new() }
+    }
+
+    pub fn restore(&mut self, region: RegionName, mark: Mark) {
+        if self.start != Start::AlwaysLatest {
+            self.regions.insert(region, Lane { mark, kept: VecDeque::new() });
+        }
+    }
+
+    pub fn marks(&self) -> impl Iterator<Item = (&RegionName, Mark)> {
+        self.regions.iter().map(|(region, lane)| (region, lane.mark))
+    }
+
+    /// The region's newest verdict, or that it has none.
+    pub fn on_head(&mut self, region: &RegionName, head: Option<(u64, Epoch)>, effects: &mut Effects) {
+        let seq = head.map_or(0, |(seq, _)| seq);
+        let Some(lane) = self.regions.get_mut(region) else {
+            let done = if self.start == Start::Next { seq } else { seq.saturating_sub(1) };
+            self.regions.insert(region.clone(), Lane { mark: Mark { done, head }, kept: VecDeque::new() });
+            return self.save(region, effects);
+        };
+        lane.mark.head = lane.mark.head.max(head);
+        if self.start == Start::AlwaysLatest && lane.mark.done < seq.saturating_sub(1) {
+            lane.mark.done = seq - 1;
+            lane.kept.clear();
+        }
+    }
+
+    /// A verdict from a stream or from the history.
+    pub fn offer(&mut self, verdict: &Arc<Verdict>, effects: &mut Effects) {
+        self.on_head(&verdict.region, Some((verdict.seq, verdict.epoch)), effects);
+        let lane = self.regions.get_mut(&verdict.region).expect("it was just met");
+        if lane.kept.len() < MOST_KEPT
+            && verdict.seq.checked_sub(lane.mark.done) == Some(lane.kept.len() as u64 + 1)
+        {
+            lane.kept.push_back(verdict.clone());
+        }
+    }
+
+    /// Each region's next verdict, if it is at hand.
+    pub fn next(&self) -> impl Iterator<Item = &Arc<Verdict>> {
+        self.regions.values().filter_map(|lane| lane.kept.front())
+    }
+
+    /// The regions whose next verdict must be read from the history, and after which `seq`.
+    pub fn missing(&self) -> impl Iterator<Item = (&RegionName, u64)> {
+        let lacks =
+            |lane: &Lane| lane.kept.is_empty() && lane.mark.head.is_some_and(|(seq, _)| seq > lane.mark.done);
+        self.regions
+            .iter()
+            .filter(move |(_, lane)| lacks(lane))
+            .map(|(region, lane)| (region, lane.mark.done))
+    }
+
+    /// Moves past `verdict`, if that is its region's next.
+    pub fn pass(&mut self, verdict: &Arc<Verdict>, effects: &mut Effects) {
+        let Some(lane) = self.regions.get_mut(&verdict.region) else { return };
+        if lane.kept.pop_front_if(|next| Arc::ptr_eq(next, verdict)).is_some() {
+            lane.mark.done = verdict.seq;
+            self.save(&verdict.region, effects);
+        }
+    }
+
+    /// The ledger no longer holds what was read of this region.
+    pub fn rewind(&mut self, region: &RegionName, effects: &mut Effects) {
+        self.regions.remove(region);
+        self.save(region, effects);
+    }
+
+    fn save(&self, region: &RegionName, effects: &mut Effects) {
+        if self.start != Start::AlwaysLatest {
+            let mark = self.regions.get(region).map(|lane| lane.mark);
+            effects.facts.push(Fact::Mark(self.reader.clone(), region.clone(), mark));
+        }
+    }
+}

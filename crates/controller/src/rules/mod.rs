@@ -1,0 +1,175 @@
+//! The controller's file: what it may touch, its policies and its outputs.
+
+mod bounds;
+mod community;
+mod outputs;
+mod policy;
+mod prefix_map;
+mod values;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use floodwatch_config::{Version, parse_toml, read_text};
+use ipnet::IpNet;
+use serde::Deserialize;
+
+pub use self::bounds::{Bounds, Lengths};
+pub use self::community::Community;
+use self::outputs::OutputEntry;
+pub use self::outputs::{Destination, Hook, Peering, Profile, Verdicts};
+pub use self::policy::{Policies, Policy};
+pub use self::prefix_map::overlaps;
+pub use self::values::hold;
+use self::values::{MONTH_S, check_prefixes, seconds};
+
+#[derive(Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct RulesFile {
+    #[serde(rename = "version")]
+    _version: Version,
+    allow: Vec<IpNet>,
+    never: Vec<IpNet>,
+    shortest_v4: u8,
+    shortest_v6: u8,
+    max_routes: usize,
+    max_rules: usize,
+    hold_s: f64,
+    max_hold_s: f64,
+    repeat_s: f64,
+    timeout_s: f64,
+    policy: Vec<Policy>,
+    output: BTreeMap<String, OutputEntry>,
+}
+
+impl Default for RulesFile {
+    fn default() -> Self {
+        Self {
+            _version: Version,
+            allow: Vec::new(),
+            never: Vec::new(),
+            shortest_v4: 8,
+            shortest_v6: 16,
+            max_routes: 100,
+            max_rules: 100,
+            hold_s: 300.0,
+            max_hold_s: 7_200.0,
+            repeat_s: 60.0,
+            timeout_s: 10.0,
+            policy: Vec::new(),
+            output: BTreeMap::new(),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Rules {
+    pub bounds: Bounds,
+    pub policies: Policies,
+    /// How long a victim must be seen unharmed before its routes are withdrawn.
+    pub hold: Duration,
+    /// How far a flood that keeps returning can stretch that.
+    pub max_hold: Duration,
+    /// How often an output is reminded of what is in force.
+    pub repeat: Duration,
+    pub timeout: Duration,
+    pub profiles: BTreeMap<String, Profile>,
+    pub destinations: BTreeMap<String, Destination>,
+    /// Of an output with the file's own budgets.
+    pub plain: Profile,
+}
+
+impl Rules {
+    pub fn load(path: &Path) -> Result<Self> {
+        Self::parse(&read_text(path)?).with_context(|| format!("in {}", path.display()))
+    }
+
+    pub fn parse(text: &str) -> Result<Self> {
+        let file: RulesFile = parse_toml(text)?;
+        if let Some(prefix) = file.allow.iter().find(|prefix| prefix.prefix_len() == 0) {
+            anyhow::bail!("allow holds {prefix}: list the prefixes that are yours to divert");
+        }
+        file.settle()
+    }
+
+    /// For a dry run with no file, which shows every victim.
+    pub fn allowing_all() -> Self {
+        let allow = vec![IpNet::V4(Default::default()), IpNet::V6(Default::default())];
+        RulesFile { allow, ..RulesFile::default() }.settle().expect("the defaults are valid")
+    }
+}
+
+impl RulesFile {
+    fn settle(self) -> Result<Rules> {
+        check_prefixes("allow", &self.allow)?;
+        check_prefixes("never", &self.never)?;
+        ensure!((8..=24).contains(&self.shortest_v4), "shortest_v4 must be from 8 to 24");
+        ensure!((16..=48).contains(&self.shortest_v6), "shortest_v6 must be from 16 to 48");
+        ensure!(self.max_routes > 0, "max_routes must be at least 1; to divert nothing, leave allow out");
+        ensure!(self.max_rules > 0, "max_rules must be at least 1");
+        let bounds =
+            Bounds::new(self.allow, self.never, Lengths { v4: self.shortest_v4, v6: self.shortest_v6 });
+        let plain = Profile::plain(self.max_routes, self.max_rules);
+        let (mut profiles, mut destinations) = (BTreeMap::new(), BTreeMap::new());
+        for (name, entry) in self.output {
+            let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
+            ensure!(
+                is_plain && (1..=48).contains(&name.len()),
+                "output {name:?} needs a name of 1 to 48 ASCII letters, digits, '-' or '_'"
+            );
+            let (profile, destination) =
+                entry.settle(plain.clone(), &bounds).with_context(|| format!("in output.{name}"))?;
+            profiles.insert(name.clone(), profile);
+            destinations.insert(name, destination);
+        }
+        let policies = Policies::new(self.policy)?;
+        for (policy, number) in policies.written().iter().zip(1..) {
+            for action in policy.action().into_iter().chain(policy.otherwise) {
+                let is_taken = profiles.is_empty() || profiles.values().any(|own| own.does(action).is_some());
+                ensure!(
+                    is_taken,
+                    "policy {number} asks for {action}, but no output has an [output.NAME.{action}] table"
+                );
+            }
+        }
+        Ok(Rules {
+            bounds,
+            policies,
+            hold: hold(self.hold_s)?,
+            max_hold: seconds("max_hold_s", self.max_hold_s, 0.0, MONTH_S)?,
+            repeat: seconds("repeat_s", self.repeat_s, 1.0, 3_600.0)?,
+            timeout: seconds("timeout_s", self.timeout_s, 0.1, 3_600.0)?,
+            profiles,
+            destinations,
+            plain,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use floodwatch_model::mitigation::Action;
+
+    use super::*;
+
+    #[test]
+    fn opens_version_1_with_every_key() {
+        let rules = Rules::parse(include_str!("../../tests/fixtures/rules-v1.toml")).unwrap();
+        assert_eq!(
+            [rules.hold, rules.repeat, rules.timeout].map(|time| time.as_secs_f64()),
+            [120.0, 30.0, 2.5]
+        );
+        assert!(rules.profiles.keys().eq(["pager", "routers", "scrubber", "tickets"]));
+        let routes = |victim: &str| rules.bounds.prefixes(victim.parse().unwrap(), Lengths::ROUTABLE).is_ok();
+        let victims = ["203.0.112.0/22", "203.0.112.0/21", "2001:db8::/40", "2001:db8::/39"];
+        assert_eq!(victims.map(routes), [true, false, true, false]);
+        let (routers, scrubber) = (&rules.profiles["routers"], &rules.profiles["scrubber"]);
+        assert_eq!(
+            (routers.max_routes, routers.does(Action::Divert)),
+            (7, Some((Action::Blackhole, Lengths::HOST)))
+        );
+        assert_eq!(scrubber.does(Action::Divert), Some((Action::Divert, Lengths::ROUTABLE)));
+    }
+}

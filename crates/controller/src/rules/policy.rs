@@ -1,0 +1,150 @@
+//! Which action a victim gets, from what size, and whether a person must confirm it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use floodwatch_model::attack::Rate;
+use floodwatch_model::mitigation::Action;
+use ipnet::IpNet;
+use serde::Deserialize;
+
+use super::prefix_map::PrefixMap;
+use super::values::{check_prefixes, hold};
+
+/// A `[[policy]]` table.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Policy {
+    prefixes: Option<Vec<IpNet>>,
+    customers: Option<Vec<String>>,
+    action: Choice,
+    from_pps: Option<f64>,
+    from_bps: Option<f64>,
+    pub confirm: bool,
+    min_routers: Option<u32>,
+    pub unconfirmed: bool,
+    hold_s: Option<f64>,
+    rate_bps: Option<f64>,
+    pub broad: bool,
+    pub otherwise: Option<Action>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Choice {
+    #[default]
+    Divert,
+    Blackhole,
+    Flowspec,
+    None,
+}
+
+impl Policy {
+    pub fn action(&self) -> Option<Action> {
+        match self.action {
+            Choice::Divert => Some(Action::Divert),
+            Choice::Blackhole => Some(Action::Blackhole),
+            Choice::Flowspec => Some(Action::Flowspec),
+            Choice::None => None,
+        }
+    }
+
+    /// Either threshold is enough.
+    pub fn is_reached_by(&self, peak: Rate) -> bool {
+        let reached = |from: Option<f64>, size: u64| from.map(|from| size as f64 >= from);
+        reached(self.from_pps, peak.pps).max(reached(self.from_bps, peak.bps)).unwrap_or(true)
+    }
+
+    /// One router alone must not be able to take a customer off the network.
+    pub fn min_routers(&self, action: Action) -> u32 {
+        self.min_routers.unwrap_or(if action == Action::Blackhole { 2 } else { 0 })
+    }
+
+    pub fn rate_bps(&self) -> Option<u64> {
+        self.rate_bps.map(|rate| rate as u64)
+    }
+
+    pub fn hold(&self) -> Option<Duration> {
+        self.hold_s.map(Duration::from_secs_f64)
+    }
+
+    fn check(&self) -> Result<()> {
+        let listed = self.prefixes.as_ref().map(Vec::len).max(self.customers.as_ref().map(Vec::len));
+        ensure!(listed != Some(0), "it lists nobody: for everybody, leave out prefixes and customers");
+        check_prefixes("prefixes", self.prefixes.as_deref().unwrap_or_default())?;
+        for (key, size) in [("from_pps", self.from_pps), ("from_bps", self.from_bps)] {
+            ensure!(size.is_none_or(|size| (0.0..1e16).contains(&size)), "{key} must be a size like 10e9");
+        }
+        // ExaBGP takes from 9,600 to 10^12 bytes a second.
+        ensure!(
+            self.rate_bps.is_none_or(|rate| (1e5..=1e12).contains(&rate)),
+            "rate_bps must be from 1e5 to 1e12"
+        );
+        self.hold_s.map(hold).transpose()?;
+        let filters = self.rate_bps.is_some() || self.broad || self.otherwise.is_some();
+        ensure!(
+            !filters || self.action == Choice::Flowspec,
+            "rate_bps, broad and otherwise are for flowspec"
+        );
+        ensure!(self.otherwise != Some(Action::Flowspec), "otherwise must be divert or blackhole");
+        if self.unconfirmed {
+            ensure!(
+                self.action == Choice::Divert,
+                "an unconfirmed flood can only be diverted: a liar can make one up"
+            );
+            let names_only_prefixes = self.customers.is_none() && !self.confirm && self.from_pps.is_none();
+            ensure!(
+                names_only_prefixes,
+                "an unconfirmed flood has no customer, id or packet rate: leave out customers, confirm and from_pps"
+            );
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Policies {
+    all: Vec<Policy>,
+    /// Places in `all`.
+    by_prefix: PrefixMap<Vec<usize>>,
+    by_customer: BTreeMap<String, Vec<usize>>,
+    general: Vec<usize>,
+    /// How many of `all` the file has.
+    written: usize,
+}
+
+impl Policies {
+    pub fn new(mut all: Vec<Policy>) -> Result<Self> {
+        let (mut by_prefix, mut by_customer) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
+        let (mut general, written) = (Vec::new(), all.len());
+        for (place, policy) in all.iter().enumerate() {
+            policy.check().with_context(|| format!("in policy {}", place + 1))?;
+            policy
+                .prefixes
+                .iter()
+                .flatten()
+                .for_each(|&prefix| by_prefix.entry(prefix).or_default().push(place));
+            for customer in policy.customers.iter().flatten() {
+                by_customer.entry(customer.clone()).or_default().push(place);
+            }
+            general.extend((policy.prefixes.is_none() && policy.customers.is_none()).then_some(place));
+        }
+        if general.is_empty() {
+            general.push(written);
+            all.push(Policy::default());
+        }
+        Ok(Self { all, by_prefix: PrefixMap::new(by_prefix), by_customer, general, written })
+    }
+
+    pub fn written(&self) -> &[Policy] {
+        &self.all[..self.written]
+    }
+
+    /// All those of the longest prefix that has one; or else the customer's; or else those for everybody.
+    pub fn of(&self, victim: IpNet, customer: Option<&str>) -> impl Iterator<Item = &Policy> + use<'_> {
+        let own = self.by_prefix.around(victim).next_back().map(|(_, places)| places);
+        let places = own.or_else(|| self.by_customer.get(customer?)).unwrap_or(&self.general);
+        places.iter().map(|&place| &self.all[place])
+    }
+}

@@ -1,0 +1,137 @@
+//! The state folder, which one controller holds at a time.
+
+mod facts;
+mod journal;
+mod v1;
+
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use floodwatch_config::{make_private_folder, read_text};
+use floodwatch_model::mitigation::Action;
+
+pub use self::facts::{Calm, Claim, Fact, MOST_PAST, Mark, Phase, Sent, State, Victim};
+pub use self::journal::{Journal, Progress};
+use crate::rules::Rules;
+
+const FILE: &str = "state.jsonl";
+
+pub struct StateDir {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl StateDir {
+    /// Waits while another controller has the folder, which makes this one its standby.
+    pub fn lock(path: &Path) -> Result<Self> {
+        make_private_folder(path)?;
+        let open = || {
+            let lock = File::create(path.join("lock"))?;
+            match lock.try_lock() {
+                Err(TryLockError::WouldBlock) => {
+                    tracing::info!("another controller is using {}; standing by", path.display());
+                    lock.lock()?;
+                }
+                other => other?,
+            }
+            std::io::Result::Ok(lock)
+        };
+        let lock = open().with_context(|| format!("cannot use {}", path.display()))?;
+        Ok(Self { path: path.to_owned(), _lock: lock })
+    }
+
+    /// No file is a first start. A damaged one is an error, since it may list routes that are in force.
+    pub fn load(&self, rules: &Rules) -> Result<State> {
+        let unusable = |path: &Path| {
+            format!("cannot use {}; to start afresh, withdraw its routes and delete it", path.display())
+        };
+        let path = self.path.join(FILE);
+        if path.try_exists().with_context(|| unusable(&path))? {
+            return journal::read(&path).with_context(|| unusable(&path));
+        }
+        let mut state = State::default();
+        for path in self.old_files()? {
+            let output = path.file_stem().unwrap_or_default().to_string_lossy();
+            let does = rules.profiles.get(&*output).and_then(|profile| profile.does(Action::Divert));
+            let action = does.map_or(Action::Divert, |(action, _)| action);
+            v1::migrate(&mut state, &output, action, &read_text(&path)?).with_context(|| unusable(&path))?;
+        }
+        Ok(state)
+    }
+
+    /// An earlier release's files are set aside once the new one holds what they did.
+    pub fn keep(&self, state: State) -> Result<Journal> {
+        let old = self.old_files()?;
+        let set_aside =
+            move || old.iter().for_each(|path| _ = fs::rename(path, path.with_extension("json.v1")));
+        Journal::start(self.path.join(FILE), state, set_aside)
+    }
+
+    fn old_files(&self) -> Result<Vec<PathBuf>> {
+        let paths = fs::read_dir(&self.path).and_then(|dir| dir.map(|entry| Ok(entry?.path())).collect());
+        let mut paths: Vec<PathBuf> =
+            paths.with_context(|| format!("cannot read {}", self.path.display()))?;
+        paths.retain(|path| path.extension().is_some_and(|extension| extension == "json"));
+        Ok(paths)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const VERSION_1: &str = include_str!("../../tests/fixtures/state-v1.json");
+    const VERSION_1_OWING: &str = include_str!("../../tests/fixtures/state-v1-owing.json");
+    const VERSION_2: &str = include_str!("../../tests/fixtures/state-v2.jsonl");
+
+    fn load(name: &str, text: &[u8]) -> Result<State> {
+        let dir = tempfile::tempdir().unwrap();
+        fs::write(dir.path().join(name), text).unwrap();
+        StateDir::lock(dir.path()).unwrap().load(&Rules::allowing_all())
+    }
+
+    #[test]
+    fn opens_version_1_and_keeps_it_as_version_2() {
+        for (text, done) in [(VERSION_1, 7), (VERSION_1_OWING, 4)] {
+            let folder = tempfile::tempdir().unwrap();
+            fs::write(folder.path().join("bgp.json"), text).unwrap();
+            let dir = StateDir::lock(folder.path()).unwrap();
+            let state = dir.load(&Rules::allowing_all()).unwrap();
+            let routes = state.routes.keys().map(|(output, target)| format!("{output} {}", target.prefix));
+            assert!(routes.eq(["bgp 203.0.113.0/24"]));
+            assert_eq!(state.marks[&(Some("bgp".into()), "r3".parse().unwrap())].done, done);
+
+            let mut journal = dir.keep(state.clone()).unwrap();
+            let change = journal.write(vec![Fact::Orders(Vec::new())]).unwrap();
+            let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+            runtime.block_on(journal.progress().wait_for(|progress| progress.changes == change)).unwrap();
+            assert_eq!(fs::read_to_string(folder.path().join("bgp.json.v1")).unwrap(), text);
+            assert_eq!(dir.load(&Rules::allowing_all()).unwrap(), state);
+        }
+    }
+
+    #[test]
+    fn opens_version_2_with_every_kind_of_fact() {
+        let State { claims, calms, routes, marks, orders, past } = load(FILE, VERSION_2.as_bytes()).unwrap();
+        let counts = [claims.len(), calms.len(), routes.len(), marks.len(), orders.len(), past.len()];
+        assert!(!counts.contains(&0), "{counts:?}");
+        assert!(load(FILE, VERSION_2.replacen("claim", "clam", 1).as_bytes()).is_err());
+    }
+
+    proptest! {
+        #[test]
+        fn a_cut_off_old_file_is_never_taken_for_an_empty_one(len in 0..VERSION_1.trim_end().len()) {
+            prop_assert!(load("bgp.json", &VERSION_1.as_bytes()[..len]).is_err());
+        }
+
+        #[test]
+        fn a_change_that_a_crash_cut_off_counts_not_at_all(len in VERSION_2.find('\n').unwrap() + 1..VERSION_2.len()) {
+            let whole = VERSION_2[..len].rfind('\n').unwrap() + 1;
+            let [cut, whole] = [len, whole].map(|len| load(FILE, &VERSION_2.as_bytes()[..len]).unwrap());
+            prop_assert_eq!(cut, whole);
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! Operators' orders, from the command line through the ledger to two controllers, and back to the lists.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::process::Stdio;
+
+use floodwatch_model::attack::AttackPage;
+use floodwatch_model::mitigation::{DiversionPage, DiversionState, Order, OrderKind, OrderPage};
+use floodwatch_model::status::Status;
+use serde_json::{Value, json};
+
+use crate::cluster::{Cluster, SERVERS};
+use crate::fleet::{Fleet, VICTIM};
+use crate::support::{Process, eventually, floodwatch, wait_for};
+
+const PREFIX: &str = "192.0.2.0/24";
+
+fn controller(cluster: &Cluster, name: &str, policy: &str) -> Process {
+    let rules = format!(
+        "allow = ['{PREFIX}', '{VICTIM}/32']\nhold_s = 1\n{policy}\n[output.o]\nkind = 'command'\nprogram = 'ok'"
+    );
+    fs::write(cluster.path("rules.toml"), rules).unwrap();
+    if fs::exists(cluster.path("ok")).is_ok_and(|exists| !exists) {
+        fs::write(cluster.path("ok"), "#!/bin/sh\n").unwrap();
+        fs::set_permissions(cluster.path("ok"), fs::Permissions::from_mode(0o755)).unwrap();
+    }
+    let args = format!("controller --config reader.toml --rules rules.toml --state-dir {name} --name {name}");
+    let process = Process::start(floodwatch(cluster.path(""), &args).stderr(Stdio::null()));
+    wait_for("its report", || page(cluster, 2, "").controllers.iter().any(|own| own.name == name && own.up));
+    process
+}
+
+/// What it prints.
+fn order(cluster: &Cluster, args: &str) -> String {
+    let output = floodwatch(cluster.path(""), &format!("{args} --config admin.toml")).output().unwrap();
+    assert!(output.status.success(), "{args}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+fn page(cluster: &Cluster, server: usize, query: &str) -> DiversionPage {
+    eventually("the diversions", || {
+        cluster.get(server, &format!("/v1/diversions{query}")).send().ok()?.json().ok()
+    })
+}
+
+#[track_caller]
+fn until_in_force_at(cluster: &Cluster, server: usize, controllers: &[&str]) {
+    wait_for(&format!("diversions at {controllers:?}"), || {
+        page(cluster, server, "")
+            .diversions
+            .iter()
+            .map(|own| own.controller.as_str())
+            .eq(controllers.iter().copied())
+    });
+}
+
+#[test]
+fn an_order_outlasts_every_server_reaches_a_controller_that_was_down_and_expires() {
+    let mut cluster = Cluster::write("https").started();
+    let _one = controller(&cluster, "one", "");
+    drop(controller(&cluster, "two", ""));
+    wait_for("one to be down", || {
+        page(&cluster, 2, "").controllers.iter().map(|own| own.up).eq([true, false])
+    });
+    cluster.kill(0);
+    assert!(order(&cluster, &format!("divert {PREFIX} --by noc --note ticket-7")).contains("DOWN since"));
+    until_in_force_at(&cluster, 1, &["one"]);
+
+    SERVERS.for_each(|server| cluster.kill(server));
+    let cluster = cluster.started();
+    let _two = controller(&cluster, "two", "");
+    until_in_force_at(&cluster, 0, &["one", "two"]);
+    let DiversionPage { diversions, orders, .. } = page(&cluster, 0, "");
+    assert!(
+        diversions.iter().all(|own| own.prefix.to_string() == PREFIX && own.by == Some(orders[0].by.clone()))
+    );
+    assert_eq!((orders.len(), orders[0].note.as_deref()), (1, Some("ticket-7")));
+
+    order(&cluster, "release --all");
+    until_in_force_at(&cluster, 0, &[]);
+    order(&cluster, "resume");
+    order(&cluster, &format!("divert {PREFIX} --for 8s --json"));
+    until_in_force_at(&cluster, 0, &["one", "two"]);
+    until_in_force_at(&cluster, 0, &[]);
+    assert_eq!((page(&cluster, 0, "").orders, page(&cluster, 0, "?past=true").past.len()), (vec![], 4));
+}
+
+#[test]
+fn an_attack_is_confirmed_released_and_explained_afterwards() {
+    let cluster = Cluster::running();
+    let fleet = Fleet::start(&cluster);
+    cluster.wait_until_reading(Status::Clear);
+    let _controller = controller(&cluster, "one", "[[policy]]\naction = 'blackhole'\nconfirm = true");
+    let proposed = || {
+        eventually("a proposal", || {
+            let waiting = page(&cluster, 0, "").waiting;
+            waiting.iter().find(|own| own.state == DiversionState::Proposed).map(|own| own.attacks[0].clone())
+        })
+    };
+    fleet.flood(true);
+    let id = proposed();
+    order(&cluster, &format!("acknowledge {id}"));
+    order(&cluster, &format!("confirm {id}"));
+    until_in_force_at(&cluster, 0, &["one"]);
+    order(&cluster, &format!("release {VICTIM}"));
+    until_in_force_at(&cluster, 0, &[]);
+    fleet.flood(false);
+    wait_for("its end", || {
+        let open = cluster.get(0, "/v1/attacks?open=true").send().unwrap().json::<AttackPage>();
+        open.is_ok_and(|page| page.attacks.is_empty())
+    });
+
+    let DiversionPage { past, orders, .. } = page(&cluster, 1, &format!("?attack={id}"));
+    let kinds: Vec<_> = orders.iter().map(|order| order.kind).collect();
+    assert_eq!(kinds, [OrderKind::Acknowledge, OrderKind::Confirm, OrderKind::Release]);
+    assert_eq!(past[0].by.as_ref(), Some(&orders[1].by));
+    assert_eq!(past[0].reason, Some(format!("released by {} (order 3)", orders[2].by)));
+    assert!(order(&cluster, &format!("diversions --attack {id}")).contains("blackhole  withdrawn"));
+    fleet.flood(true);
+    assert_ne!(proposed(), id);
+}
+
+#[test]
+fn an_order_that_is_sent_to_every_server_counts_once_and_a_bad_one_not_at_all() {
+    let cluster = Cluster::write("https").started();
+    let post = |server, body: &Value| cluster.admin(server, "/v1/admin/orders").json(body).send().unwrap();
+    let good = json!({"kind": "divert", "prefix": PREFIX, "key": "a"});
+    let given = SERVERS.map(|server| eventually("an order", || post(server, &good).json::<Order>().ok()).id);
+    assert!(given.eq([1, 1, 1]));
+    for (body, status) in [
+        (json!({"kind": "divert"}), 400),
+        (json!({"kind": "divert", "prefix": "0.0.0.0/0"}), 400),
+        (json!({"kind": "divert", "prefix": "192.0.2.1/24"}), 400),
+        (json!({"kind": "pause", "prefix": PREFIX}), 400),
+        (json!({"kind": "pause", "note": "a\nb"}), 400),
+        (json!({"kind": "pause", "for": 5}), 400),
+        (json!({"kind": "confirm", "attack": "r0-9-1"}), 404),
+    ] {
+        assert_eq!(post(0, &body).status(), status, "{body}");
+    }
+    let token = cluster.deployment.reader_file().token.unwrap();
+    let by_a_reader =
+        cluster.http.post(cluster.url(0, "/v1/admin/orders")).bearer_auth(token.expose()).json(&good);
+    assert_eq!(by_a_reader.send().unwrap().status(), 403);
+    let all: OrderPage =
+        eventually("the orders", || cluster.get(1, "/v1/orders?all=true").send().ok()?.json().ok());
+    assert_eq!(all.orders.len(), 1);
+}
