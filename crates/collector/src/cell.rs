@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_flow::{Router, Scratch, TunnelEnds};
+use floodwatch_flow::{Router, Scratch, TunnelEnds, prefetch};
 use floodwatch_model::link::{Abstention, LinkReport};
 use floodwatch_model::sample::Delivery;
 use floodwatch_model::time::{Mono, Now};
@@ -40,6 +40,14 @@ impl Cell {
             reporter: Reporter::new(setup),
             captured: None,
         }
+    }
+
+    /// Asks for the state that this datagram will need. Call it a datagram or two ahead.
+    pub fn prefetch(&self, router: usize, bytes: &[u8]) {
+        let exporter = &self.exporters[router];
+        prefetch(&exporter.share);
+        exporter.router.prefetch(bytes);
+        self.reporter.prefetch(router);
     }
 
     /// `router` is a place in the setup's routers. What cannot be read is counted there.

@@ -139,6 +139,10 @@ impl Reporter {
         &self.routers
     }
 
+    pub(crate) fn prefetch(&self, router: usize) {
+        floodwatch_flow::prefetch(&self.vantages[router]);
+    }
+
     pub fn on_delivery(&mut self, router: usize, delivery: &Delivery) {
         self.tracker.on_delivery(router, delivery);
         if !delivery.is_slow {

@@ -18,5 +18,6 @@ mod timing;
 
 pub use headers::TunnelEnds;
 pub use health::{Counters, Description, Format, Refused};
+pub use prefetch::prefetch;
 pub use router::{Router, agent_of};
 pub use scratch::Scratch;

@@ -47,6 +47,15 @@ impl Router {
         self.tunnels = tunnels;
     }
 
+    /// Asks for the state that this datagram will need. Call it a datagram or two ahead.
+    #[inline]
+    pub fn prefetch(&self, datagram: &[u8]) {
+        prefetch(&self.now);
+        prefetch(&self.quality);
+        prefetch(&self.counters);
+        if netflow::Message::begins(datagram) { prefetch(&self.netflow) } else { prefetch(&self.sflow) }
+    }
+
     /// Takes a datagram that arrived at `now`. An error may follow a delivery of its good samples.
     ///
     /// A delivery without samples says that the link was idle. A sender's first 25 ms are not delivered,
@@ -80,12 +89,6 @@ impl Router {
         scratch: &mut Scratch,
     ) -> (Option<Range<Micros>>, Result<(), Refused>) {
         let is_netflow = netflow::Message::begins(bytes);
-        prefetch(&self.counters);
-        if is_netflow {
-            prefetch(&self.netflow)
-        } else {
-            prefetch(&self.sflow)
-        }
         self.now = self.now.max(now);
         scratch.samples.clear();
         scratch.flows.clear();

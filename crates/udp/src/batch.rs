@@ -22,39 +22,54 @@ pub struct Datagram<'a> {
     pub arrived: Option<SystemTime>,
 }
 
+/// Gathers datagrams from several lanes, since a reader overlaps the cache misses of those that it gets together.
 pub(crate) struct Batch {
     headers: MultiHeaders<SockaddrStorage>,
     /// Pages that no datagram reaches are never mapped.
     buffers: Vec<u8>,
+    /// Each with its length, and without its bytes.
+    held: Vec<(Datagram<'static>, usize)>,
 }
 
 impl Batch {
     pub(crate) fn new(longest: usize) -> Self {
         // An odd number of cache lines, so that the buffers' first bytes do not compete for one set of the cache.
         let stride = ((longest + 1).div_ceil(64) | 1) * 64;
-        let controls = nix::cmsg_space!(in6_pktinfo, TimeSpec);
-        Self { headers: MultiHeaders::preallocate(BATCH, Some(controls)), buffers: vec![0; BATCH * stride] }
+        let headers = MultiHeaders::preallocate(BATCH, Some(nix::cmsg_space!(in6_pktinfo, TimeSpec)));
+        Self { headers, buffers: vec![0; BATCH * stride], held: Vec::with_capacity(BATCH) }
     }
 
-    /// Never blocks. Says how many it took.
-    pub(crate) fn receive(&mut self, lane: &UdpSocket, take: impl FnOnce(&[Datagram])) -> usize {
-        let stride = self.buffers.len() / BATCH;
-        let mut buffers = self.buffers.chunks_mut(stride);
+    pub(crate) fn is_full(&self) -> bool {
+        self.held.len() == BATCH
+    }
+
+    /// Adds as many as fit. Never blocks, and says how many it took.
+    pub(crate) fn receive(&mut self, lane: &UdpSocket) -> usize {
+        let (stride, before) = (self.buffers.len() / BATCH, self.held.len());
+        let mut buffers = self.buffers.chunks_mut(stride).skip(before);
         let mut slices: [_; BATCH] =
             std::array::from_fn(|_| [IoSliceMut::new(buffers.next().unwrap_or_default())]);
-        let Ok(messages) =
-            recvmmsg(lane.as_raw_fd(), &mut self.headers, &mut slices, MsgFlags::empty(), None)
-        else {
-            return 0;
-        };
-        let (mut datagrams, mut count) = ([NOTHING; BATCH], 0);
-        for (datagram, message) in datagrams.iter_mut().zip(messages) {
-            datagram.bytes = message.iovs().next().unwrap_or_default();
-            describe(datagram, &message);
-            count += 1;
+        let slices = &mut slices[..BATCH - before];
+        let messages = recvmmsg(lane.as_raw_fd(), &mut self.headers, slices, MsgFlags::empty(), None);
+        for message in messages.into_iter().flatten() {
+            let mut datagram = NOTHING;
+            describe(&mut datagram, &message);
+            self.held.push((datagram, message.bytes));
+        }
+        self.held.len() - before
+    }
+
+    /// Empties it.
+    pub(crate) fn hand_over(&mut self, take: impl FnOnce(&[Datagram])) {
+        if self.held.is_empty() {
+            return;
+        }
+        let (mut datagrams, count) = ([NOTHING; BATCH], self.held.len());
+        let filled = self.held.drain(..).zip(self.buffers.chunks(self.buffers.len() / BATCH));
+        for (datagram, ((held, len), buffer)) in datagrams.iter_mut().zip(filled) {
+            *datagram = Datagram { bytes: &buffer[..len], ..held };
         }
         take(&datagrams[..count]);
-        count
     }
 }
 

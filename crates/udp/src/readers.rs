@@ -10,7 +10,7 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll, ppoll};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::Port;
 use crate::batch::{BATCH, Batch, Datagram};
@@ -20,7 +20,7 @@ const RELIEF_AFTER: Duration = Duration::from_millis(3);
 
 /// What one thread does with its datagrams.
 pub trait Reader: Send + 'static {
-    /// A batch from one lane. No other thread reads that lane meanwhile, so a lane's order holds.
+    /// No other thread reads their lanes meanwhile, so a lane's order holds.
     fn take(&mut self, datagrams: &[Datagram]);
 
     /// After at most one batch from each lane.
@@ -55,6 +55,7 @@ pub fn start(port: &Arc<Port>, rhythm: Rhythm, readers: Vec<impl Reader>) -> io:
                 turns: &turns,
                 lanes,
                 batch,
+                held: Vec::new(),
                 reader,
                 relief: next,
                 behind_since: None,
@@ -71,6 +72,8 @@ struct Sweeper<'a, R> {
     turns: &'a [Mutex<()>],
     lanes: Vec<PollFd<'a>>,
     batch: Batch,
+    /// The turns of the lanes whose datagrams are in the batch.
+    held: Vec<MutexGuard<'a, ()>>,
     reader: R,
     relief: Option<Thread>,
     behind_since: Option<Instant>,
@@ -107,17 +110,25 @@ impl<R: Reader> Sweeper<'_, R> {
         }
     }
 
-    /// Takes at most one batch from each lane, and returns the size of the largest.
+    /// Takes about one batch at most from each lane, and returns the most that one gave, up to a batch.
     fn sweep(&mut self) -> usize {
         _ = poll(&mut self.lanes, PollTimeout::ZERO);
         let mut fullest = 0;
-        for ((lane, turn), polled) in self.port.lanes.iter().zip(self.turns).zip(&self.lanes) {
-            if polled.any() == Some(true)
-                && let Some(_turn) = turn.try_lock()
-            {
-                fullest = fullest.max(self.batch.receive(lane, |datagrams| self.reader.take(datagrams)));
+        for (place, (lane, turn)) in self.port.lanes.iter().zip(self.turns).enumerate() {
+            let is_ready = self.lanes[place].any() == Some(true);
+            let Some(turn) = is_ready.then(|| turn.try_lock()).flatten() else { continue };
+            let mut taken = self.batch.receive(lane);
+            if self.batch.is_full() {
+                self.hand_over();
+                taken += if taken < BATCH { self.batch.receive(lane) } else { 0 };
+            }
+            self.held.push(turn);
+            fullest = fullest.max(taken.min(BATCH));
+            if self.batch.is_full() {
+                self.hand_over();
             }
         }
+        self.hand_over();
         self.reader.swept();
         self.behind_since = (fullest == BATCH).then(|| self.behind_since.unwrap_or_else(Instant::now));
         if let (Some(since), Some(relief)) = (self.behind_since, &self.relief)
@@ -126,5 +137,10 @@ impl<R: Reader> Sweeper<'_, R> {
             relief.unpark();
         }
         fullest
+    }
+
+    fn hand_over(&mut self) {
+        self.batch.hand_over(|datagrams| self.reader.take(datagrams));
+        self.held.clear();
     }
 }

@@ -11,10 +11,13 @@ use floodwatch_udp::{Datagram, Port, Rhythm};
 
 use super::clock;
 use super::shared::Shared;
+use crate::Cell;
 use crate::directory::Place;
 
 /// Holds some tens of milliseconds of a carrier's datagrams.
 const LANE_BYTES: usize = 4 << 20;
+/// A router's state is fetched from memory while this many datagrams before its own are read.
+const AHEAD: usize = 2;
 
 /// There is a lane for each thread, and the kernel keeps each router to one.
 pub(super) fn start(shared: &Arc<Shared>, address: SocketAddr, threads: usize) -> io::Result<SocketAddr> {
@@ -69,7 +72,12 @@ impl floodwatch_udp::Reader for Reader {
         for run in sorted.chunk_by(|a, b| a.0.cell == b.0.cell) {
             let cell = run[0].0.cell as usize;
             let mut state = revision.cells[cell].state.lock();
-            for &(place, index) in run {
+            let prefetch = |state: &Cell, &(place, index): &(Place, usize)| {
+                state.prefetch(place.router as usize, datagrams[index].bytes);
+            };
+            run.iter().take(AHEAD).for_each(|next| prefetch(&state, next));
+            for (turn, &(place, index)) in run.iter().enumerate() {
+                run.get(turn + AHEAD).into_iter().for_each(|next| prefetch(&state, next));
                 let Datagram { bytes, arrived, .. } = datagrams[index];
                 state.on_datagram(
                     clock.now.mono,
