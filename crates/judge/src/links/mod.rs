@@ -103,10 +103,10 @@ impl Judge {
         }
     }
 
-    /// Takes the vantages for which `is_out` holds out of service, and brings all others back, from the next count on.
+    /// Takes the vantages for which `is_out` holds out of service, from the next count on, and brings all
+    /// others back.
     pub fn set_maintenance(&mut self, is_out: impl Fn(VantageId) -> bool) {
         self.is_serving = self.vantages.iter().map(|&vantage| !is_out(vantage)).collect();
-        self.set_bounds();
     }
 
     /// A router that has just been added may not export yet, and must learn. So the cell does without it up to
@@ -114,11 +114,6 @@ impl Judge {
     pub fn set_joining(&mut self, until: impl Fn(VantageId) -> Option<Mono>) {
         let seats = self.vantages.iter().enumerate();
         self.joining = seats.filter_map(|(seat, &vantage)| Some((seat, until(vantage)?))).collect();
-        self.set_bounds();
-    }
-
-    fn set_bounds(&mut self) {
-        let joining = self.joining.iter().filter(|&&(seat, _)| self.is_serving[seat]).count();
     }
 
     /// `copy` tells a vantage's two senders apart, and `seat` is its place on the roster. A report
@@ -152,11 +147,7 @@ impl Judge {
         if !is_tick && !self.may_alarm() {
             return None;
         }
-        if !self.joining.is_empty() {
-            self.joining
-                .retain(|&(seat, until)| now.mono < until && self.seats[seat].word(now.wall).is_none());
-            self.set_bounds();
-        }
+        self.joining.retain(|&(seat, until)| now.mono < until && self.seats[seat].word(now.wall).is_none());
         self.recount(now.wall);
         self.run = self.run.filter(|run| now.wall < run.valid_until);
         let ground = self.ground(now);
@@ -201,12 +192,14 @@ impl Judge {
         (self.count, self.news) = (Count::default(), 0);
         self.words.clear();
         let mut serving = 0;
-        for (seat, _) in self.seats.iter().zip(&self.is_serving).filter(|&(_, &is_serving)| is_serving) {
+        for (place, seat) in self.seats.iter().enumerate().filter(|&(place, _)| self.is_serving[place]) {
             if let Some(word) = seat.word(now) {
                 self.count.add(&word);
                 self.words.push(word);
-            } else if let Some(Abstention::Slow | Abstention::Sparse) = seat.abstention(now) {
-                // It can never vote, so it is set aside as in maintenance. A liar gains no more than by claiming calm.
+            } else if matches!(seat.abstention(now), Some(Abstention::Slow | Abstention::Sparse))
+                || self.joining.binary_search_by_key(&place, |&(place, _)| place).is_ok()
+            {
+                // It cannot vote, so it is set aside as in maintenance. A liar gains no more than by claiming calm.
                 continue;
             }
             serving += 1;

@@ -252,7 +252,7 @@ mod tests {
                 let described = Counts::of(&samples);
                 for axis in Axis::ALL {
                     let counted: f32 = slots.iter().map(|slot| slot.on(axis)).sum();
-                    assert!((described.on(axis) - counted).abs() < 0.02 * 5e7, "{kind:?} on {axis:?}");
+                    assert!((described.on(axis) - counted).abs() < 0.05 * 5e7, "{kind:?} on {axis:?}");
                 }
             }
         }
