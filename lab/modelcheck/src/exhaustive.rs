@@ -88,6 +88,10 @@ impl Space {
             }
         }
         cluster.run_for(Duration::from_secs(1));
+        // No timer fires here, and a learner's first read came before any member could answer it.
+        (bounds.members..shape.servers()).for_each(|learner| cluster.apply(learner, Input::Read));
+        cluster.run_for(Duration::from_secs(1));
+        assert!(bounds.first_boot || bug.is_some() || cluster.servers.iter().all(Server::is_ready));
         let old_disks = cluster.servers.iter().map(|server| server.disk.clone()).collect();
         if let Some(change) = bounds.after {
             cluster.apply(0, Input::Force(change));

@@ -1,6 +1,5 @@
 //! The senders of reports, real or scripted.
 
-use std::rc::Rc;
 use std::time::Duration;
 
 use floodwatch_audit::{Span, UnixUs};
@@ -22,10 +21,9 @@ pub const STEP: Duration = ms(20);
 /// Until the senders have normals for victims too.
 const WARM_UP: Duration = ms(16_500);
 
-#[derive(Clone)]
 pub enum Report {
     Real(Vec<u8>),
-    Scripted(Rc<script::Report>),
+    Scripted(script::Report),
 }
 
 pub enum Sites {
@@ -65,12 +63,12 @@ impl Sites {
                     let is_due = step.contains(*tick);
                     let times = onset(script, place, step).into_iter().chain(is_due.then_some(*tick));
                     for at in times {
-                        let report =
-                            script::report(script, (place, &plan.topology.cells()[place].name), at, *skew_ms);
-                        for &judge in judges.iter() {
+                        for (rank, &judge) in judges.iter().enumerate() {
+                            let cell = (place, &plan.topology.cells()[place].name);
+                            let report = script::report(script, cell, rank, at, *skew_ms);
                             let leaves = hindrance(plan, at, rng).map(|delay| at + delay);
                             sent.extend(
-                                leaves.map(|leaves| (leaves, judge, Report::Scripted(report.clone()))),
+                                leaves.map(|leaves| (leaves, judge, Report::Scripted(report))),
                             );
                         }
                     }

@@ -91,3 +91,8 @@ fn damage_that_is_not_repaired_never_heals() {
 fn a_stream_resumed_without_its_cursor_skips_verdicts() {
     is_caught(Sabotage::LostCursor, Promise::ForwardOnly);
 }
+
+#[test]
+fn an_end_on_one_members_word_ends_an_attack_in_mid_flood() {
+    is_caught(Sabotage::Planted(Bug::LoneEnd), Promise::NoFalseClear);
+}

@@ -15,6 +15,7 @@ use floodwatch_synth::fits;
 use ipnet::IpNet;
 
 use super::Insider;
+use crate::plan::Script;
 use crate::time::ms;
 
 /// A flood is on its server's disk a quarter of a second after it was seen, or at the next rewrite.
@@ -72,7 +73,7 @@ impl Insider {
         self.was_time_lost = true;
     }
 
-    /// `slack` is how far a date may be from the truth, unless its flood was seen while the sites were `misdated`.
+    /// `slack` is how far a date may be from the truth, unless its flood was seen while the sites' clocks were wrong.
     pub fn on_attacks(
         &mut self,
         at: UnixUs,
@@ -80,14 +81,17 @@ impl Insider {
         history: &[Verdict],
         floods: &[Victim],
         slack: Duration,
-        misdated: Span,
+        script: Option<&Script>,
     ) {
         let attacks = read(history);
+        let misdated = script.and_then(|script| script.wrong_clock).unwrap_or_default().0;
         let floods: Vec<_> = floods.iter().filter(|flood| flood.regions.contains(region)).collect();
         let mut flaws = Vec::new();
         for (place, attack) in attacks.iter().enumerate().filter(|_| !self.was_time_lost) {
             let own = floods.iter().filter(|flood| attack.victim.is_none_or(|net| fits(&net, &flood.net)));
             let own: Vec<_> = own.copied().collect();
+            let mut blows = script.iter().flat_map(|script| &script.blows);
+            let is_plain = !blows.any(|blow| blow.victim == attack.victim && blow.blind.is_some());
             if own.iter().any(|flood| flood.span.overlaps(misdated)) {
                 let is_named = |other: &&Attack| other.victim.is_some() && other.victim == attack.victim;
                 let is_repeated = attacks.iter().filter(is_named).count() > own.len();
@@ -98,7 +102,7 @@ impl Insider {
                 continue;
             }
             flaws.extend(
-                flaw(&attacks, place, &own, slack)
+                flaw(&attacks, place, &own, slack, is_plain)
                     .map(|(promise, what)| (promise, format!("{} {what}", attack.id))),
             );
         }
@@ -159,12 +163,13 @@ fn read(history: &[Verdict]) -> Vec<Attack<'_>> {
     attacks
 }
 
-/// `own` are all the floods that there were on its victim.
+/// `own` are all the floods that there were on its victim. It `is_plain` if every judge could see them.
 fn flaw(
     attacks: &[Attack],
     place: usize,
     own: &[&Victim],
     slack: Duration,
+ is_plain: bool,
 ) -> Option<(Promise, &'static str)> {
     let (attack, earlier) = (&attacks[place], &attacks[..place]);
     let floods: Vec<_> = own.iter().map(|flood| flood.span).collect();
@@ -200,7 +205,7 @@ fn flaw(
     };
     // Its calm may be a lease old, and so may the reports of that. A later flood may come through another cell, whose
     // judges hold an end back only while they see it.
-    let is_hasty = |flood: Span| match flood == *first {
+    let is_hasty = |flood: Span| match is_plain && flood == *first {
         true => closed + slack < flood.end + CALM_BEFORE_CLEAR,
         false => flood.start + 2 * LEASE < closed && closed < flood.end,
     };

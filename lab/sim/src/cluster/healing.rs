@@ -80,7 +80,6 @@ impl Cluster {
 
     pub(super) fn read_histories(&mut self, truth: &Truth) {
         let (floods, slack) = (truth.all_victims(), self.slack_of_dates());
-        let misdated = self.plan.script.as_ref().and_then(|script| script.wrong_clock).unwrap_or_default().0;
         let servers: Vec<_> = self.serving().map(|(server, _)| server).collect();
         for region in self.in_force().clone().regions() {
             let read = |slots: &mut dyn Iterator<Item = &Slot>| -> Vec<Verdict> {
@@ -89,7 +88,7 @@ impl Cluster {
                 records.filter(|record| record.region == *region).map(|record| record.to_verdict()).collect()
             };
             let history = read(&mut self.insider.chosen());
-            self.insider.on_attacks(self.now, region, &history, &floods, slack, misdated);
+            self.insider.on_attacks(self.now, region, &history, &floods, slack, self.plan.script.as_ref());
             for &server in &servers {
                 let history = read(&mut self.machines[server].disk.store.slots.values());
                 self.insider.on_history(self.now, region, &history);

@@ -19,10 +19,10 @@ use crate::fault::{HOUR_MS, Harm};
 use crate::time::{T0, draw_ms, ms, pick};
 
 /// The most new victims in a tick for which the deadline is promised.
-const BURST: usize = 30;
+const BURST: u8 = 30;
 
 /// One flood, through one cell.
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug)]
 pub struct Blow {
     pub cell: usize,
     /// None if only whole links show it.
@@ -33,6 +33,8 @@ pub struct Blow {
     pub fills_links: bool,
     /// How long after its onset its site first reports it.
     pub lag: Duration,
+    /// The one of its cell's judges that hears too few of its routers, and finds it calm.
+    pub blind: Option<usize>,
     /// None for one that the scenario accounts for.
     is_timed: Option<bool>,
 }
@@ -66,7 +68,7 @@ impl Script {
                 pps: 1000,
                 fills_links: true,
                 lag: ms(20 + span.start.0 % 50),
-                is_timed: None,
+                blind: None, is_timed: None,
             }));
         }
         Self { blows, wrong_clock: None }
@@ -90,8 +92,8 @@ impl Script {
                 });
                 continue;
             };
-            // Its attack may still be open.
-            let is_earlier = |other: &Blow| other.victim == blow.victim && other.span.start < blow.span.start;
+            // An attack that covers it may still be open.
+            let is_earlier = |other: &Blow| other.victim.is_some_and(|it| it.contains(&net)) && other.span.start < blow.span.start;
             truth.victims.push(Victim {
                 regions: vec![region],
                 net,
@@ -124,49 +126,58 @@ impl Plan {
         if self.weather == Weather::Storm && self.topology.members().count() >= 3 && rng.random_ratio(1, 6) {
             script.wrong_clock = Some(self.add_wrong_site(rng));
         }
-        let is_changing = matches!(self.weather, Weather::Change(_));
-        let cells = if is_changing { 1 } else { self.topology.cells().len() };
-        let window = match self.weather {
-            Weather::Bereaved => Span::new(self.run.end - ms(9000), self.run.end),
-            // Its first cell may be a region with no verdict yet.
-            _ => self.run,
-        };
         for block in 0..if self.weather == Weather::Rebound { 0 } else { rng.random_range(0..4) } {
-            let cell = rng.random_range(0..cells);
-            let (vector, start) =
-                (pick(rng, &[Vector::Syn, Vector::Udp, Vector::Ntp]), window.length() - ms(300));
-            let start = window.start + start.mul_f64(rng.random::<f64>().powi(2));
-            let mut add = |victim, start, length, pps, rng: &mut _| {
-                let span = Span::new(start, start + length).overlap(self.run);
-                let is_hindered =
-                    trouble.as_ref().is_some_and(|it| {
-                        span.end.seconds_from(T0) > it.start && span.start.seconds_from(T0) < it.end
-                    }) || script.wrong_clock.is_some_and(|(wrong, _)| wrong.extended(TICK).overlaps(span));
-                let (lag, fills_links) = (draw_ms(rng, 10..60), Option::is_none(&victim));
-                let blow =
-                    Blow { cell, victim, span, vector, pps, fills_links, lag, is_timed: Some(!is_hindered) };
+            for blow in self.draw_blows(block, rng) {
+                let span = blow.span.overlap(self.run);
+                let meets = |it: &Range<f64>| span.end.seconds_from(T0) > it.start && span.start.seconds_from(T0) < it.end;
+                let is_hindered = trouble.as_ref().is_some_and(meets)
+                    || script.wrong_clock.is_some_and(|(wrong, _)| wrong.extended(TICK).overlaps(span));
+                let blow = Blow { span, is_timed: blow.is_timed.map(|is| is && !is_hindered), ..blow };
                 script.blows.extend(Some(blow).filter(|_| span.length() >= ms(250)));
-            };
-            let host = |k: usize| {
-                Some(IpNet::new_assert(Ipv4Addr::new(10, block, (k / 250) as u8, (k % 250) as u8).into(), 32))
-            };
-            let length = draw_ms(rng, 300..1200);
-            match rng.random_range(0..12) {
-                0 => add(None, start, length, 1000, rng),
-                // Its verdicts need several datagrams, and its checkpoints the stream.
-                1 if block == 0 => {
-                    (0..rng.random_range(5..BURST)).for_each(|k| add(host(k), start, length, 1000, rng))
-                }
-                // It comes back after its attack may have ended.
-                2..5 => {
-                    add(host(1), start, ms(300), 1000, rng);
-                    add(host(1), start + draw_ms(rng, 2000..3500), length, 1000, rng);
-                }
-                5 | 6 => add(host(1), start, draw_ms(rng, 1500..4000), 5000, rng),
-                _ => add(host(1), start, length, 1000, rng),
             }
         }
         self.script = Some(script);
+    }
+
+    /// One story, on the addresses of 10.`block`.0.0/16.
+    fn draw_blows(&self, block: u8, rng: &mut impl Rng) -> Vec<Blow> {
+        // The last cell may come or go.
+        let cells = if matches!(self.weather, Weather::Change(_)) { 1 } else { self.topology.cells().len() };
+        let window = self.run.length().min(ms(9000));
+        let start = self.run.end - window + (window - ms(300)).mul_f64(rng.random::<f64>().powi(2));
+        let net = |k: u8, length| Some(IpNet::new_assert(Ipv4Addr::new(10, block, 0, k).into(), length));
+        let lasting = |start, length| Span::new(start, start + length);
+        let blow = Blow {
+            cell: rng.random_range(0..cells),
+            victim: net(1, 32),
+            span: lasting(start, draw_ms(rng, 300..1200)),
+            vector: pick(rng, &[Vector::Syn, Vector::Udp, Vector::Ntp]),
+            pps: 1000,
+            fills_links: false,
+            lag: draw_ms(rng, 10..60),
+            blind: None,
+            is_timed: Some(true),
+        };
+        let long = Blow { span: lasting(start, draw_ms(rng, 1500..4500)), ..blow };
+        let burst = |count: u8| (0..count).map(|k| Blow { victim: net(k, 32), is_timed: Some(count < BURST), ..blow }).collect();
+        match rng.random_range(0..16) {
+            0 => vec![Blow { victim: None, fills_links: true, ..blow }],
+            // Its verdicts need several datagrams, and its checkpoints the stream.
+            1 if block == 0 => burst(if rng.random_ratio(1, 10) { 150 } else { rng.random_range(5..BURST) }),
+            // It comes back as its attack may be ending.
+            2..5 => {
+                let again = lasting(start + draw_ms(rng, 2000..3500), blow.span.length());
+                vec![Blow { span: lasting(start, ms(300)), ..blow }, Blow { span: again, ..blow }]
+            }
+            5 | 6 => vec![Blow { pps: 5000, ..long }],
+            // A carpet narrows to one host.
+            7 | 8 => vec![Blow { victim: net(0, 24), ..blow }, Blow { span: Span { start: start + ms(100), ..long.span }, ..long }],
+            // Two judges see it, so that one does whichever server fails.
+            9..12 if self.weather == Weather::Fair && self.fewest_members() >= 3 => {
+                vec![Blow { blind: Some(rng.random_range(0..3)), ..long }]
+            }
+            _ => vec![blow],
+        }
     }
 
     /// A server at the site shares its clock. All other clocks stay right.

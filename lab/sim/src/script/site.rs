@@ -1,6 +1,5 @@
 //! What all of a cell's senders say at one moment, as one datagram.
 
-use std::rc::Rc;
 use std::time::Duration;
 
 use floodwatch_audit::UnixUs;
@@ -36,8 +35,8 @@ pub struct Claim {
     pub latest: Duration,
 }
 
-pub fn report(script: &Script, (place, cell): (usize, &CellName), at: UnixUs, skew_ms: i64) -> Rc<Report> {
-    let blows = || script.blows.iter().filter(|blow| blow.cell == place && at >= blow.span.start + blow.lag);
+pub fn report(script: &Script, (place, cell): (usize, &CellName), judge: usize, at: UnixUs, skew_ms: i64) -> Report {
+    let blows = || script.blows.iter().filter(|blow| blow.cell == place && blow.blind != Some(judge) && at >= blow.span.start + blow.lag);
     let axis = |blow: &Blow| match blow.vector {
         Vector::Syn => Axis::Syn,
         Vector::Udp => Axis::SmallUdp,
@@ -49,10 +48,10 @@ pub fn report(script: &Script, (place, cell): (usize, &CellName), at: UnixUs, sk
         Some(Claim { victim: blow.victim?, vector: blow.vector, pps, first, latest })
     };
     let wrong_ms = script.wrong_clock.filter(|(span, _)| span.contains(at)).map_or(0, |(_, ms)| ms);
-    Rc::new(Report {
+    Report {
         cell: cell.clone(),
         stamp: wall(at, skew_ms + wrong_ms),
         axis: blows().find(|blow| blow.fills_links && at < blow.span.end).map(axis),
         claims: blows().filter_map(claim).filter(|claim| claim.latest < CALM_BEFORE_CLEAR).collect(),
-    })
+    }
 }
