@@ -67,9 +67,7 @@ impl Sites {
                             let cell = (place, &plan.topology.cells()[place].name);
                             let report = script::report(script, cell, rank, at, *skew_ms);
                             let leaves = hindrance(plan, at, rng).map(|delay| at + delay);
-                            sent.extend(
-                                leaves.map(|leaves| (leaves, judge, Report::Scripted(report))),
-                            );
+                            sent.extend(leaves.map(|leaves| (leaves, judge, Report::Scripted(report))));
                         }
                     }
                     *tick = *tick + TICK * u32::from(is_due);

@@ -169,7 +169,7 @@ fn flaw(
     place: usize,
     own: &[&Victim],
     slack: Duration,
- is_plain: bool,
+    is_plain: bool,
 ) -> Option<(Promise, &'static str)> {
     let (attack, earlier) = (&attacks[place], &attacks[..place]);
     let floods: Vec<_> = own.iter().map(|flood| flood.span).collect();

@@ -21,7 +21,7 @@ pub use self::members::Command;
 use self::members::Move;
 pub use self::victims::{Blow, Script};
 use crate::Detector;
-use crate::fault::{self, Fault, Harm, REJOIN};
+use crate::fault::{self, Fault, Harm, REJOIN, YOUNGEST_SNAPSHOT};
 use crate::time::{T0, draw_ms, ms, pick};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -142,6 +142,9 @@ impl Plan {
             Weather::Rebound => {}
         }
         plan.add_victims(trouble, rng);
+        if weather == Weather::Storm && plan.script.is_some() && rng.random_ratio(1, 8) {
+            plan.add_relapse(rng);
+        }
         plan.slots_per_checkpoint = pick(rng, &[1, 2, 4, u64::MAX]);
         plan
     }
@@ -216,6 +219,21 @@ impl Plan {
         if rng.random() {
             self.add_to_all(rough, self.storm);
         }
+    }
+
+    /// An alarm is shown without one member. Then a second goes back to a snapshot, and is left alone with the first.
+    fn add_relapse(&mut self, rng: &mut impl Rng) {
+        let members = self.topology.members().count();
+        let onset = self.world.floods().map(|flood| Span::of(flood.spell, T0).start).max().expect("a flood");
+        let (absent, turn) = (rng.random_range(0..members), onset + draw_ms(rng, 200..400));
+        let [restored, witness] = [1, 2].map(|after| (absent + after) % members);
+        let faults = [
+            (absent, Harm::SPLIT, Span::new(onset, turn)),
+            (restored, Harm::Restore(YOUNGEST_SNAPSHOT), Span::new(turn, turn + ms(1))),
+            (witness, Harm::SPLIT, Span::new(turn, turn + draw_ms(rng, 300..1500))),
+        ];
+        let faults = faults.map(|(server, harm, span)| self.fault(server, harm, span));
+        self.faults.extend(faults.into_iter().filter(|_| turn < self.run.end));
     }
 
     fn add_to_all(&mut self, harm: Harm, span: Span) {

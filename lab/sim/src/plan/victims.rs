@@ -68,7 +68,8 @@ impl Script {
                 pps: 1000,
                 fills_links: true,
                 lag: ms(20 + span.start.0 % 50),
-                blind: None, is_timed: None,
+                blind: None,
+                is_timed: None,
             }));
         }
         Self { blows, wrong_clock: None }
@@ -93,7 +94,9 @@ impl Script {
                 continue;
             };
             // An attack that covers it may still be open.
-            let is_earlier = |other: &Blow| other.victim.is_some_and(|it| it.contains(&net)) && other.span.start < blow.span.start;
+            let is_earlier = |other: &Blow| {
+                other.victim.is_some_and(|it| it.contains(&net)) && other.span.start < blow.span.start
+            };
             truth.victims.push(Victim {
                 regions: vec![region],
                 net,
@@ -129,7 +132,9 @@ impl Plan {
         for block in 0..if self.weather == Weather::Rebound { 0 } else { rng.random_range(0..4) } {
             for blow in self.draw_blows(block, rng) {
                 let span = blow.span.overlap(self.run);
-                let meets = |it: &Range<f64>| span.end.seconds_from(T0) > it.start && span.start.seconds_from(T0) < it.end;
+                let meets = |it: &Range<f64>| {
+                    span.end.seconds_from(T0) > it.start && span.start.seconds_from(T0) < it.end
+                };
                 let is_hindered = trouble.as_ref().is_some_and(meets)
                     || script.wrong_clock.is_some_and(|(wrong, _)| wrong.extended(TICK).overlaps(span));
                 let blow = Blow { span, is_timed: blow.is_timed.map(|is| is && !is_hindered), ..blow };
@@ -159,7 +164,9 @@ impl Plan {
             is_timed: Some(true),
         };
         let long = Blow { span: lasting(start, draw_ms(rng, 1500..4500)), ..blow };
-        let burst = |count: u8| (0..count).map(|k| Blow { victim: net(k, 32), is_timed: Some(count < BURST), ..blow }).collect();
+        let burst = |count: u8| {
+            (0..count).map(|k| Blow { victim: net(k, 32), is_timed: Some(count < BURST), ..blow }).collect()
+        };
         match rng.random_range(0..16) {
             0 => vec![Blow { victim: None, fills_links: true, ..blow }],
             // Its verdicts need several datagrams, and its checkpoints the stream.
@@ -171,7 +178,10 @@ impl Plan {
             }
             5 | 6 => vec![Blow { pps: 5000, ..long }],
             // A carpet narrows to one host.
-            7 | 8 => vec![Blow { victim: net(0, 24), ..blow }, Blow { span: Span { start: start + ms(100), ..long.span }, ..long }],
+            7 | 8 => vec![
+                Blow { victim: net(0, 24), ..blow },
+                Blow { span: Span { start: start + ms(100), ..long.span }, ..long },
+            ],
             // Two judges see it, so that one does whichever server fails.
             9..12 if self.weather == Weather::Fair && self.fewest_members() >= 3 => {
                 vec![Blow { blind: Some(rng.random_range(0..3)), ..long }]

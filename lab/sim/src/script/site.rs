@@ -35,8 +35,18 @@ pub struct Claim {
     pub latest: Duration,
 }
 
-pub fn report(script: &Script, (place, cell): (usize, &CellName), judge: usize, at: UnixUs, skew_ms: i64) -> Report {
-    let blows = || script.blows.iter().filter(|blow| blow.cell == place && blow.blind != Some(judge) && at >= blow.span.start + blow.lag);
+pub fn report(
+    script: &Script,
+    (place, cell): (usize, &CellName),
+    judge: usize,
+    at: UnixUs,
+    skew_ms: i64,
+) -> Report {
+    let blows = || {
+        script.blows.iter().filter(|blow| {
+            blow.cell == place && blow.blind != Some(judge) && at >= blow.span.start + blow.lag
+        })
+    };
     let axis = |blow: &Blow| match blow.vector {
         Vector::Syn => Axis::Syn,
         Vector::Udp => Axis::SmallUdp,
