@@ -202,8 +202,9 @@ impl Assessor<'_> {
                     combine(&mut finding, found);
                 }
                 if window == 0 && found.is_none_or(|found| !found.is_confirmed) {
-                    self.unripe_ms
-                        .set([self.unripe_ms.get(), case.unripe_ms(&table)].into_iter().flatten().min());
+                    self.unripe_ms.set(
+                        [self.unripe_ms.get(), case.unripe_ms(&table, is_spread)].into_iter().flatten().min(),
+                    );
                 }
                 if is_spread && case.is_promising(&table, view.part / 2.0) {
                     first_ms[window] = table

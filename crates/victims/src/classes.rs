@@ -45,7 +45,7 @@ impl Care {
         };
         Self {
             thinning: thinning.map(|(up_to, factor)| (up_to * fineness, factor)),
-            seconds: seconds * fineness,
+            seconds: seconds * fineness * part.max(0.125),
             samples,
             length,
             least_rise: least_rise * part.max(0.25),
@@ -68,7 +68,10 @@ impl Care {
         let (times, more) = if is_host { (1.0, 0.0) } else { (2.5, 2.0) };
         let share = floor_seconds(weight, length) / (self.seconds * times);
         // Where samples are fine, fewer of them will do, so that a modest flood is not picked late.
-        least(most(share, least(4.0 * share, 1.0 / 32.0)), 1.0 / (self.samples + more))
+        least(
+            most(share, least(4.0 * share, 0.25 / (self.samples + 2.0 * more + 0.5))),
+            1.0 / (self.samples + more),
+        )
     }
 
     pub fn usual_share(&self, weight: f32, is_host: bool) -> f32 {

@@ -34,11 +34,11 @@ impl Item {
     }
 
     /// The lower the more urgent, and when it is due.
-    fn turn(&self, now: Millis) -> (u8, Millis) {
+    fn turn(&self, now: Millis, refresh_ms: u64) -> (u8, Millis) {
         let has_tables = self.claim.parts.iter().any(|part| !part.tables.is_empty());
         let (rank, pause) = match (self.is_confirmed(), now < self.news_until) {
             _ if self.is_unsent_news => (0, 0),
-            _ if self.is_answered => (2, REFRESH_EVERY_MS),
+            _ if self.is_answered => (2, refresh_ms),
             (true, true) => (1, NEWS_EVERY_MS),
             (true, false) => (1, UNANSWERED_EVERY_MS),
             (false, true) if has_tables => (1, NEWS_EVERY_MS.max((now + NEWS_MS - self.news_until) / 3)),
@@ -48,8 +48,9 @@ impl Item {
     }
 }
 
-#[derive(Default)]
 pub struct Outbox {
+    /// How often a few open attacks are refreshed.
+    refresh_ms: u64,
     items: FxHashMap<Key, Item>,
     /// The keys that are due, the most urgent last.
     queue: Vec<Key>,
@@ -59,6 +60,12 @@ pub struct Outbox {
 }
 
 impl Outbox {
+    /// An end waits for a collector's word, but only for some of the lone vantages'. So the more routers a sender
+    /// has, the more often it repeats itself against loss.
+    pub fn new(routers: usize) -> Self {
+        let refresh_ms = (REFRESH_EVERY_MS / routers.isqrt().max(1) as u64).max(25);
+        Self { refresh_ms, items: FxHashMap::default(), queue: Vec::new(), next_draw: 0, has_news: false }
+    }
     pub fn put(&mut self, now: Millis, key: Key, claim: Claim, is_news: bool, is_answered: bool) {
         let held = self.items.remove(&key);
         let (news_until, was_news, sent) =
@@ -111,10 +118,11 @@ impl Outbox {
 
     fn draw(&mut self, now: Millis) {
         let mut due = Vec::new();
+        let refresh_ms = (self.refresh_ms * self.items.len().div_ceil(8) as u64).min(REFRESH_EVERY_MS);
         // Drawing costs some 100 ns an item, so it is done less often when there are thousands.
         self.next_draw = now + (self.items.len() as u64 / 200).max(NEWS_EVERY_MS / 4);
         for (&key, item) in &self.items {
-            let (rank, at) = item.turn(now);
+            let (rank, at) = item.turn(now, refresh_ms);
             if at <= now {
                 due.push((rank, 0, at, key));
             }

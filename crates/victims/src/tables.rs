@@ -13,8 +13,8 @@ use crate::watch::{Entry, Normal, Watch};
 
 /// Each router has this many votes on which length or port is the commonest.
 const VOTES: usize = 8;
-/// Twice as many as any shape demands.
-const SOURCES: usize = 32;
+/// Enough for any shape, even if a third are calm.
+const SOURCES: usize = 64;
 /// Enough addresses to see whether both halves of a block are hit.
 const HOSTS: usize = 96;
 /// Voice, games and queries are often of one length. They are longer than the least frame, and shorter than this.
@@ -242,6 +242,7 @@ impl View<'_> {
     /// Fills in the rest of a table whose figures are promising.
     pub fn complete(&self, table: &mut Table) {
         let (sieve, mut shaped, rows) = (self.sieve(table.shape), Vec::new(), &mut table.rows);
+        let shared = table.normal / rows.iter().filter(|row| row.samples > 0).count() as f32;
         let mut strands = self.strands.iter();
 
         for row in rows.iter_mut().filter(|row| row.samples > 0) {
@@ -250,28 +251,30 @@ impl View<'_> {
             shaped.clear();
             shaped.extend(strand.entries.iter().filter(|entry| sieve.passes(entry)));
 
-            self.describe(row, &shaped);
+            self.describe(row, &shaped, shared);
             if Demand::of(table.shape).is_connected {
                 row.explained = row.explained.max(connections(row, &shaped));
             }
         }
-        share_out(&mut rows.iter_mut().map(|row| &mut row.sources).collect::<Vec<_>>());
-        shorten(rows, |row| &mut row.sources, SOURCES, self.liars);
+
+        let enough = |most: usize| (most as f32 * self.part.max(0.4)) as usize;
+        shorten(rows, |row| &mut row.sources, enough(SOURCES), self.liars);
         if !self.watch.key.is_host() {
             let mut distinct: Vec<_> = rows.iter().map(|row| row.hosts.clone()).collect();
             share_out(&mut distinct.iter_mut().collect::<Vec<_>>());
             rows.iter_mut().zip(distinct).for_each(|(row, distinct)| row.spread = distinct.len() as u32);
-            shorten(rows, |row| &mut row.hosts, (HOSTS as f32 * self.part.max(0.3)) as usize, self.liars);
+            shorten(rows, |row| &mut row.hosts, enough(HOSTS), self.liars);
         }
     }
 
-    /// Fills in when the samples came, from where, and to whom.
-    fn describe(&self, row: &mut Row, shaped: &[&Entry]) {
-        let strays = strays(row.samples as f32, row.normal) as usize;
+    /// Fills in when the samples came, from where, and to whom. `shared` is its part of the normal of no row.
+    fn describe(&self, row: &mut Row, shaped: &[&Entry], shared: f32) {
+        // Only the first few are sent. Steps of a large prime spread those over the window.
+        let scattered = || (0..shaped.len()).map(|at| shaped[at * 1_000_003 % shaped.len()]);
+        let strays = strays(row.samples as f32, row.normal + shared) as usize;
         let (early, mut late) = (shaped[shaped.len() - 1 - strays], shaped[strays]);
         if !self.watch.key.is_host() {
-            // Only the first few are sent. Steps of a large prime spread those over the window.
-            row.hosts = (0..shaped.len()).map(|at| shaped[at * 1_000_003 % shaped.len()].host).collect();
+            row.hosts = scattered().map(|entry| entry.host).collect();
             // A carpet that has narrowed to a few hosts is over.
             let mut distinct = Vec::new();
             let wanted = (shaped.len() / 32).min(8);
@@ -286,7 +289,7 @@ impl View<'_> {
         row.first_ms = early.age(self.now) as u16;
         row.latest_ms = late.age(self.now) as u16;
         row.last_ms = row.latest_ms.saturating_add(late.span_ms);
-        row.sources = shaped.iter().take(4 * SOURCES).map(|entry| entry.source).collect();
+        row.sources = scattered().take(SOURCES).map(|entry| entry.source).collect();
         if !shaped.iter().any(|entry| matches!(entry.class, Amplified | Service)) {
             return;
         }

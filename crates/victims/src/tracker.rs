@@ -81,7 +81,8 @@ impl Tracker {
         seed: u64,
     ) -> Self {
         let intake = Intake::new(routers, cell_roster, tolerance.liars(cell_roster), prefixes, seed);
-        let (rising, outbox, now, started, polled, next_second, next_look, next_round) = Default::default();
+        let outbox = Outbox::new(routers.len());
+        let (rising, now, started, polled, next_second, next_look, next_round) = Default::default();
         Self {
             intake,
             cell_roster,

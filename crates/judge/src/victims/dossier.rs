@@ -9,11 +9,17 @@ use ipnet::IpNet;
 
 use super::ends::Trace;
 use super::groups::{Groups, Owner};
-use super::words::{FRESH, Sighting, Word};
+use super::words::{self, FRESH, Sighting, Word};
 
 /// How often a recorded flood's size is told.
 const FLOOD_EVERY: Duration = Duration::from_millis(450);
 const CALM_EVERY: Duration = Duration::from_millis(240);
+/// An end follows 2 s of calm, so evidence that is less than this much newer is of the flood that ended.
+const RETURN: Duration = Duration::from_millis(1500);
+const WEIGH_EVERY: Duration = Duration::from_millis(200);
+const STIRRED_FOR: Duration = Duration::from_millis(400);
+/// Some five times what a row takes to weigh.
+const ROW_REST: Duration = Duration::from_micros(4);
 /// Senders repeat their calm on thousands of open attacks in turn.
 const CALM_WORD_LIFE: Duration = Duration::from_secs(10);
 
@@ -29,8 +35,10 @@ pub struct Dossier {
     pub words: BTreeMap<u64, Word>,
     /// Whether a word has come or lapsed since they were added up.
     pub is_stale: bool,
-    /// When they may next be added up. That costs time, and a thousand lone vantages speak at once.
-    pub rested: Mono,
+    /// When they were, and how many rows of tables that took.
+    weighed: (Mono, u32),
+    /// When a sender last joined them, or began to confirm the flood.
+    stirred: Mono,
     sighting: Option<Sighting>,
     /// The latest confirmed one, for an attack that is recorded after its flood.
     trace: Option<(Mono, Trace)>,
@@ -42,27 +50,62 @@ pub struct Dossier {
 
 impl Dossier {
     pub fn new(owner: Owner) -> Self {
-        let (words, rested, sighting, trace, told, open, ended) = Default::default();
-        Self { owner, words, is_stale: false, rested, sighting, trace, told, open, ended }
+        let (words, weighed, stirred, sighting, trace, told, open, ended) = Default::default();
+        Self { owner, words, is_stale: false, weighed, stirred, sighting, trace, told, open, ended }
     }
 
-    pub fn weigh(&mut self, now: Mono, key: IpNet, groups: &Groups) {
+    /// Whether the sender had no word here.
+    pub fn insert(&mut self, sender: u64, word: Word) -> bool {
+        let standing = |word: &Word| {
+            word.claim.parts.iter().map(|it| it.finding.as_ref().map(|it| it.is_confirmed)).max()
+        };
+        let (arrived, stands) = (word.arrived, standing(&word));
+        let held = self.words.insert(sender, word);
+        if stands > held.as_ref().and_then(standing) {
+            self.stirred = arrived;
+        }
+        held.is_none()
+    }
+
+    /// Adds up the words. False if that must wait.
+    ///
+    /// A thousand lone vantages can speak at once, and liars never stop. So only a flood that may be about to be
+    /// confirmed is weighed at once, and even that takes no more than a fifth of the time.
+    pub fn weigh(&mut self, now: Mono, key: IpNet, groups: &Groups) -> bool {
+        let (since, rows) = (now.since(self.weighed.0), self.weighed.1);
+        let is_leisurely = since >= WEIGH_EVERY;
+        let is_urgent = rows == 0 || now.since(self.stirred) < STIRRED_FOR && self.confirmed().is_none();
+        if !(is_leisurely || is_urgent && since >= ROW_REST * rows) {
+            return false;
+        }
         let is_fresh = |word: &&Word| now.since(word.arrived) < FRESH && !word.claim.parts.is_empty();
         let words: Vec<_> = self.words.values().filter(is_fresh).collect();
         let all = groups.of(self.owner, words.iter().filter_map(|word| word.routers.first().copied()));
+        if !is_leisurely && rows > 0 && !all.iter().any(|members| words::outnumber_liars(&words, members)) {
+            self.stirred = Mono::default();
+            return false;
+        }
         let limits = groups.limits(self.owner);
         self.sighting = Sighting::of(key, &limits, &words, &all).filter(|_| !limits.is_exempt);
         self.is_stale = false;
-        self.rested = now + Duration::from_micros(10) * words.len().saturating_sub(8) as u32;
+        let tables = words.iter().flat_map(|word| &word.claim.parts).flat_map(|part| &part.tables);
+        self.weighed = (now, (tables.map(|table| table.rows.len()).sum::<usize>() + words.len() / 8) as u32);
         let Some(sighting) = self.sighting.as_ref().filter(|sighting| sighting.finding.is_confirmed) else {
-            return;
+            return true;
         };
         let victim = sighting.finding.victim;
         for open in self.open.iter_mut().filter(|open| victim.contains(&open.trace.victim)) {
             open.trace.renew(sighting);
             open.told_calm = None;
         }
-        self.trace = Some((now, Trace::seen(victim, sighting)));
+        match &mut self.trace {
+            Some((at, trace)) if trace.victim == victim => {
+                trace.renew(sighting);
+                *at = now;
+            }
+            other => *other = Some((now, Trace::seen(victim, sighting))),
+        }
+        true
     }
 
     /// Drops what has lapsed, and tells which senders' words those were. False if nothing is left.
@@ -114,7 +157,9 @@ impl Dossier {
         };
         let ago = |ms: u16| sighting.stamp - Duration::from_millis(ms.into());
         let ended = self.ended.filter(|ended| ended.0.contains(&finding.victim)).map(|ended| ended.1);
-        if self.told.as_ref().is_some_and(was_told) || Some(ago(finding.latest_ms)) <= ended {
+        if self.told.as_ref().is_some_and(was_told)
+            || ended.is_some_and(|ended| ago(finding.latest_ms) < ended + RETURN)
+        {
             return None;
         }
         self.told = Some((now, finding.victim, finding.vectors.clone()));
@@ -138,11 +183,12 @@ impl Dossier {
         let flooded = self.confirmed().map(|sighting| sighting.finding.victim);
         for open in &mut self.open {
             let was_told = open.told_calm.is_some_and(|told| now.since(told) < CALM_EVERY);
-            if was_told || self.is_stale || flooded.is_some_and(|victim| victim.contains(&open.trace.victim))
-            {
+            if was_told || flooded.is_some_and(|victim| victim.contains(&open.trace.victim)) {
                 continue;
             }
-            let words: Vec<_> = self.words.values().collect();
+            // What has not been added up yet may show the flood.
+            let is_weighed = |word: &&Word| word.claim.parts.is_empty() || !self.is_stale;
+            let words: Vec<_> = self.words.values().filter(is_weighed).collect();
             let live = self.sighting.as_ref().map_or(&[][..], |sighting| &sighting.entrances);
             if let Some(calm) = open.trace.calm(now, &words, live, groups, self.owner) {
                 open.told_calm = Some(now);

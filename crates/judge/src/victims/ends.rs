@@ -7,7 +7,7 @@ use floodwatch_model::claim::Group;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{Mono, UnixMs};
 use ipnet::IpNet;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::groups::{Groups, Members, Owner};
 use super::rule::hold_ms;
@@ -15,6 +15,7 @@ use super::words::{self, FRESH, Sighting, Word};
 
 /// A router that falls silent keeps its last figures for this long.
 const KEPT: Duration = Duration::from_secs(600);
+const LISTED: Duration = Duration::from_secs(4);
 /// Few routers sample more coarsely. It bounds how seldom a recorded flood was sampled.
 const COARSEST: f32 = 32_768.0;
 
@@ -26,10 +27,14 @@ pub struct Trace {
     stamp: Option<UnixMs>,
     hold: Duration,
     witnesses: Vec<Entrance>,
+    /// When each of those was last listed.
+    listed: Vec<Mono>,
     /// Whether more routers saw it than are listed.
     is_cut: bool,
     /// The routers that have since been heard, for long enough.
     heard: FxHashSet<VantageId>,
+    /// The witnesses among those that still saw the flood when they were last heard.
+    seeing: FxHashSet<VantageId>,
 }
 
 impl Trace {
@@ -41,14 +46,30 @@ impl Trace {
             stamp: Some(sighting.stamp - ago),
             hold: Duration::from_millis(sighting.finding.hold_ms.min(hold_ms(0.0, 0.0)).into()),
             witnesses: sighting.entrances.clone(),
+            listed: vec![sighting.at; sighting.entrances.len()],
             is_cut: sighting.routers as usize > sighting.entrances.len(),
             heard: FxHashSet::default(),
+            seeing: FxHashSet::default(),
         }
     }
 
     /// As a flood slides out of the windows, they show it older and thinner than it was.
     pub fn renew(&mut self, sighting: &Sighting) {
-        let next = Self::seen(self.victim, sighting);
+        let mut next = Self::seen(self.victim, sighting);
+        // A router that falls silent leaves the list of entrances before it leaves the longest window.
+        let places: FxHashMap<_, _> = next.witnesses.iter().map(|witness| witness.vantage).zip(0..).collect();
+        for (&witness, &listed) in self.witnesses.iter().zip(&self.listed) {
+            match places.get(&witness.vantage) {
+                Some(&place) => {
+                    next.witnesses[place] = std::cmp::max_by_key(witness, next.witnesses[place], |it| it.pps)
+                }
+                None if sighting.at.since(listed) < LISTED => {
+                    next.witnesses.push(witness);
+                    next.listed.push(listed);
+                }
+                None => {}
+            }
+        }
         match (self.seen, next.seen) {
             (Some(seen), Some(again))
                 if self.stamp.is_some() && again < seen + Duration::from_secs(1) && next.hold > self.hold => {
@@ -56,6 +77,7 @@ impl Trace {
             _ => *self = Self { seen: self.seen.max(next.seen), stamp: self.stamp.max(next.stamp), ..next },
         }
         self.heard.clear();
+        self.seeing.clear();
     }
 
     pub fn recorded(victim: IpNet, flood: &Flood) -> Self {
@@ -65,8 +87,10 @@ impl Trace {
             stamp: None,
             hold: Duration::from_millis(hold_ms(flood.rate.pps as f32 / COARSEST, 0.0).into()),
             witnesses: flood.entrances.clone(),
+            listed: Vec::new(),
             is_cut: flood.routers as usize > flood.entrances.len(),
             heard: FxHashSet::default(),
+            seeing: FxHashSet::default(),
         }
     }
 
@@ -87,18 +111,26 @@ impl Trace {
                 && (word.claim.parts.is_empty() || now.since(word.arrived) < FRESH)
         };
         let words: Vec<_> = words.iter().copied().filter(is_calm).collect();
+        let mut heard = FxHashSet::default();
         for word in &words {
             let is_heard =
                 |vantage: &&VantageId| word.unheard.iter().all(|run| !(run.0..=run.1).contains(vantage));
-            self.heard.extend(word.routers.iter().filter(is_heard));
+            heard.extend(word.routers.iter().filter(is_heard));
         }
+        let is_live =
+            |was: &&Entrance| live.iter().any(|is| is.vantage == was.vantage && is.pps >= was.pps / 4);
+        self.seeing.retain(|vantage| !heard.contains(vantage));
+        let live: FxHashSet<_> =
+            self.witnesses.iter().filter(is_live).map(|witness| witness.vantage).collect();
+        self.seeing.extend(&live);
+        self.heard.extend(heard);
         let is_kept = now.since(seen) < KEPT;
         // Once the figures have lapsed, or if the roster has lost all who saw it, any cell will do.
         let mut all = groups.of(owner, self.witnesses.iter().map(|witness| witness.vantage));
         if !is_kept || all.iter().all(|members| members.group != Group::Cell) {
             all = groups.of(owner, self.heard.iter().copied());
         }
-        if is_kept && all.iter().any(|members| self.is_held(members, live)) {
+        if is_kept && all.iter().any(|members| self.is_held(members, &live)) {
             return None;
         }
         let quorum = all.iter().find(|members| self.is_quorum(members))?;
@@ -113,18 +145,19 @@ impl Trace {
     }
 
     /// Whether the silent witnesses, with those that still see it, are more than the liars can be.
-    fn is_held(&self, members: &Members, live: &[Entrance]) -> bool {
+    fn is_held(&self, members: &Members, live: &FxHashSet<VantageId>) -> bool {
         let listed = || {
             self.witnesses
                 .iter()
                 .filter(|witness| members.has(witness.vantage) && !members.out.contains(&witness.vantage))
         };
-        let is_silent = |vantage: &VantageId| !self.heard.contains(vantage);
+        let is_silent = |vantage: &VantageId| {
+            !self.heard.contains(vantage) || self.seeing.contains(vantage) && !live.contains(vantage)
+        };
         if self.is_cut && members.group == Group::Cell && (1..=members.liars).contains(&listed().count()) {
             return members.serving().filter(|vantage| is_silent(vantage)).count() > members.liars;
         }
-        let is_live =
-            |was: &&Entrance| live.iter().any(|is| is.vantage == was.vantage && is.pps >= was.pps / 4);
+        let is_live = |witness: &&Entrance| live.contains(&witness.vantage);
         let (silent, heard): (Vec<_>, Vec<_>) = listed().partition(|witness| is_silent(&witness.vantage));
         !silent.is_empty() && silent.len() + heard.into_iter().filter(is_live).count() > members.liars
     }

@@ -112,7 +112,7 @@ impl Judge {
                 stamp,
                 claim,
             };
-            from.words += usize::from(dossier.words.insert(sender, word).is_none());
+            from.words += usize::from(dossier.insert(sender, word));
             if !std::mem::replace(&mut dossier.is_stale, true) {
                 self.stale.push(key);
             }
@@ -149,10 +149,9 @@ impl Judge {
             keys = self.dossiers.keys().copied().collect();
         }
         for &key in &keys {
-            match self.dossiers.get_mut(&key).filter(|dossier| dossier.is_stale) {
-                Some(dossier) if now < dossier.rested => self.stale.push(key),
-                Some(dossier) => dossier.weigh(now, key, &self.groups),
-                None => {}
+            let dossier = self.dossiers.get_mut(&key).filter(|dossier| dossier.is_stale);
+            if dossier.is_some_and(|dossier| !dossier.weigh(now, key, &self.groups)) {
+                self.stale.push(key);
             }
         }
         let (mut floods, mut calms) = (Vec::new(), Vec::new());

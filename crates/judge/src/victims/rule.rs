@@ -8,13 +8,16 @@ use floodwatch_model::groups::Limits;
 use ipnet::IpNet;
 
 use super::carpet;
-use super::tiers::{self, Demand};
+use super::tiers::{self, Demand, times};
 use super::trim::{excess, share_out, trimmed};
 
 /// Traffic that spans no more than this is one burst: 50 ms, and a little for jitter in its delivery.
 pub const BURST_MS: u16 = 54;
 /// A long window remembers a flood that is over. Only this long after its last samples does it still count.
 pub const RECENT_MS: u16 = 2000;
+
+/// A flood that only just passes will fail now and then. It ends after this much calm, or more.
+const MARGINAL_HOLD_MS: u16 = 6000;
 
 /// The rises that are tested for, as multiples of the normal. The first breaks even at three times the normal;
 /// the others need fewer samples where the normal is near nothing.
@@ -58,8 +61,9 @@ impl Case<'_> {
     }
 
     /// How much longer the traffic must last, if that may be all that it lacks to be confirmed.
-    pub fn unripe_ms(&self, table: &Table) -> Option<u16> {
-        let timing = self.stands(self.liars, table).and_then(|_| Timing::of(table, self.liars))?;
+    pub fn unripe_ms(&self, table: &Table, is_spread: bool) -> Option<u16> {
+        let loudest = if is_spread { 0 } else { self.liars };
+        let timing = self.stands(loudest, table).and_then(|_| Timing::of(table, loudest))?;
         timing.last.saturating_add(BURST_MS + 1).checked_sub(timing.first).filter(|&wait| wait > 0)
     }
 
@@ -84,19 +88,30 @@ impl Case<'_> {
         let is_host = self.key.prefix_len() == self.key.max_prefix_len();
         let victim = if is_host { self.key } else { carpet::name(self.key, table, loudest)? };
         let reaches = |limit| timing.reaches(limit, table, loudest);
-        // Only its rate tells a service from a flood, so that must be beyond the noise of sampling.
-        let doubt = if tiers::is_service(table.shape) { 1.0 + 4.0 / samples.sqrt() } else { 1.0 };
-        if !reaches(times(tiers::limit(table.shape, victim, self.limits), doubt)) {
+        // The rate must be beyond the noise of sampling, and most of all where nothing else marks a flood.
+        let doubt = 1.0 + if tiers::is_service(table.shape) { 4.0 } else { 2.0 } / samples.sqrt();
+        let limit = times(tiers::limit(table.shape, victim, self.limits), doubt);
+        if !reaches(limit) {
             return None;
         }
+        let normal = table.normal + trimmed(table.rows.iter().map(|row| row.normal.max(0.0)), loudest);
         let is_large = reaches(tiers::ceiling(victim, self.limits));
         let needed = if is_large { demand.samples } else { demand.samples_if_small };
         // Scans and tests come from a few sources. They stay far below the ceiling.
         let needs_sources = !(demand.is_certain && is_host && is_large);
-        if unexplained < needed || needs_sources && sources(table, loudest) < demand.sources {
+        if unexplained < needed || needs_sources && sources(table, loudest, normal / samples) < demand.sources
+        {
             return None;
         }
         let (vectors, source_ports) = vectors(table, loudest)?;
+        // The windows that pass are the lucky ones, so their rate is taken at its lower bound.
+        let surely = (unexplained.min(samples) - 2.0 * samples.sqrt()).max(0.0);
+        let hold_ms = hold_ms(
+            surely * 1e3 / f32::from(timing.lasted.saturating_sub(timing.last).max(BURST_MS)),
+            needed,
+        );
+        let is_marginal =
+            samples < 6.0 * normal || 3.0 * unexplained < samples || !reaches(times(limit, 1.5));
         Some(Finding {
             victim,
             is_confirmed: loudest == self.liars,
@@ -104,7 +119,7 @@ impl Case<'_> {
             source_ports,
             first_ms: timing.first,
             latest_ms: timing.latest,
-            hold_ms: hold_ms(unexplained.min(samples) * 1e3 / f32::from(timing.first - timing.last), needed),
+            hold_ms: if is_marginal { hold_ms.max(MARGINAL_HOLD_MS) } else { hold_ms },
         })
     }
 
@@ -136,7 +151,7 @@ pub fn hold_ms(samples_per_s: f32, samples: f32) -> u16 {
 
 /// How many of a flood's earliest or latest samples may be strays, given the calm traffic among them.
 pub fn strays(samples: f32, normal: f32) -> f32 {
-    (samples / 32.0 + normal + 2.0 * normal.sqrt()).min(samples / 2.0 - 0.5).floor().max(0.0)
+    (samples / 32.0 + normal + 3.0 * normal.sqrt()).min(samples / 2.0 - 0.5).floor().max(0.0)
 }
 
 /// A flood's ages, as in a [`Row`], that the loudest routers cannot stretch.
@@ -189,14 +204,12 @@ impl Timing {
     }
 }
 
-fn times(size: Size, factor: f32) -> Size {
-    Size { pps: size.pps * factor, bps: size.bps * factor }
-}
-
-fn sources(table: &Table, loudest: usize) -> f32 {
+/// The distinct sources of the rise. Calm traffic of the same shape has many, so its share is taken off.
+fn sources(table: &Table, loudest: usize, calm_share: f32) -> f32 {
     let mut sources: Vec<_> = table.rows.iter().map(|row| row.sources.clone()).collect();
+    let calm = calm_share * trimmed(sources.iter().map(|sources| sources.len() as f32), loudest);
     share_out(&mut sources.iter_mut().collect::<Vec<_>>());
-    trimmed(sources.iter().map(|sources| sources.len() as f32), loudest)
+    trimmed(sources.iter().map(|sources| sources.len() as f32), loudest) - (calm + 3.0 * calm.sqrt()).floor()
 }
 
 /// None for later fragments that follow no amplifier's answer.

@@ -111,9 +111,11 @@ pub fn is_service(shape: Shape) -> bool {
 pub fn presumed(shape: Shape, victim: IpNet, limits: &Limits) -> Size {
     match (shape, Demand::of(shape)) {
         (Shape::Volume, _) | (_, Demand { is_certain: true, .. }) => Size::default(),
-        (Shape::Only(Gre), _) | (_, Demand { is_connected: true, .. }) => UNLIMITED,
-        _ if is_service(shape) => UNLIMITED,
-        _ => ceiling(victim, limits),
+        (_, demand) if !(demand.is_connected || is_service(shape) || shape == Shape::Only(Gre)) => {
+            ceiling(victim, limits)
+        }
+        _ if victim.prefix_len() == victim.max_prefix_len() => times(ceiling(victim, limits), 16.0),
+        _ => UNLIMITED,
     }
 }
 
@@ -145,8 +147,12 @@ fn breadth(victim: IpNet) -> f32 {
     1.0 + f32::from((victim.max_prefix_len() - victim.prefix_len()).min(16)) / 8.0
 }
 
-fn or(pps: Option<u64>, bps: Option<u64>, default: Size, times: f32) -> Size {
-    let figure = |own: Option<u64>, default| own.map_or(default, |own| own as f32) * times;
+pub(super) fn times(size: Size, factor: f32) -> Size {
+    Size { pps: size.pps * factor, bps: size.bps * factor }
+}
+
+fn or(pps: Option<u64>, bps: Option<u64>, default: Size, factor: f32) -> Size {
+    let figure = |own: Option<u64>, default| own.map_or(default, |own| own as f32) * factor;
     Size { pps: figure(pps, default.pps), bps: figure(bps, default.bps) }
 }
 

@@ -175,6 +175,12 @@ pub fn stamp<'a>(
         .or_else(|| words.map(read).min())
 }
 
+/// Whether more of the group's members show something than may lie.
+pub fn outnumber_liars(words: &[&Word], members: &Members) -> bool {
+    words.iter().filter_map(|word| Voice::of(word, members)).map(|voice| voice.members).sum::<usize>()
+        > members.liars
+}
+
 /// What one word says for one group.
 struct Voice<'a> {
     word: &'a Word,

@@ -129,7 +129,7 @@ pub struct Row {
     pub latest_ms: u16,
     /// A bit for each of [`crate::attack::REFLECTORS`] that it comes from.
     pub reflectors: u32,
-    /// Digests of some of its sources.
+    /// The sources of some of its samples, as digests.
     pub sources: Vec<u16>,
     /// For a block: how many addresses it hits that no other row counts.
     pub spread: u32,

@@ -1,0 +1,210 @@
+//! One cell of routers, with traffic that each test writes out, in virtual time.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwatch_judge::victims::Judge;
+use floodwatch_model::attack::{Flood, Recorded, Unconfirmed};
+use floodwatch_model::groups::{Listing, PrefixList, Tolerance};
+use floodwatch_model::names::VantageId;
+use floodwatch_model::sample::{Delivery, Sample};
+use floodwatch_model::time::Mono;
+use floodwatch_model::topology::{Cell, Seat};
+use floodwatch_replay::fleet::Layout;
+use floodwatch_replay::{Event, Region};
+use floodwatch_victims::{Prefixes, Tracker};
+use ipnet::IpNet;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::Poisson;
+
+use crate::packets::Packet;
+
+const STEP_MS: u64 = 5;
+/// By then every normal is warm.
+pub const WARM: f64 = 30.0;
+pub const ALWAYS: Range<f64> = 0.0..f64::MAX;
+
+pub fn net(text: &str) -> IpNet {
+    text.parse().unwrap_or_else(|_| text.parse::<std::net::IpAddr>().unwrap().into())
+}
+
+/// Packets that some routers share evenly.
+#[derive(Clone, Debug)]
+pub struct Stream {
+    pub packet: Packet,
+    pub to: IpNet,
+    pub pps: f64,
+    pub routers: Range<usize>,
+    pub when: Range<f64>,
+    /// In place of the bench's.
+    pub weight: Option<u32>,
+    pub is_cached: bool,
+}
+
+pub fn stream(packet: Packet, to: &str, pps: f64, routers: Range<usize>, when: Range<f64>) -> Stream {
+    Stream { packet, to: net(to), pps, routers, when, weight: None, is_cached: false }
+}
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub routers: usize,
+    pub liars: u32,
+    /// How many trackers share the routers, in turn.
+    pub senders: usize,
+    pub weight: u32,
+    pub listings: Vec<Listing>,
+    pub seed: u64,
+}
+
+impl Default for Setup {
+    fn default() -> Self {
+        Self { routers: 8, liars: 1, senders: 1, weight: 1024, listings: Vec::new(), seed: 1 }
+    }
+}
+
+/// The same cell behind one collector, spread over two, and as lone vantages.
+pub fn layouts() -> [Setup; 3] {
+    [1, 2, 8].map(|senders| Setup { senders, ..Setup::default() })
+}
+
+#[derive(Clone, Debug)]
+pub struct Attack {
+    pub began: f64,
+    pub ended: Option<f64>,
+    /// Once it has ended, with its peak and all its vectors.
+    pub flood: Flood,
+}
+
+pub struct Bench {
+    pub region: Region,
+    pub streams: Vec<Stream>,
+    /// These routers deliver nothing.
+    pub silent: Range<usize>,
+    pub attacks: Vec<Attack>,
+    pub unconfirmed: Vec<Unconfirmed>,
+    setup: Setup,
+    cell: Cell,
+    list: Arc<PrefixList>,
+    millis: u64,
+    rng: SmallRng,
+}
+
+impl Bench {
+    pub fn new(setup: Setup, streams: impl IntoIterator<Item = Stream>) -> Self {
+        let ids = || (0..setup.routers as u32).map(VantageId);
+        let (name, region) = ("c".parse().unwrap(), "r".parse().unwrap());
+        let cell = Cell { name, region, roster: ids().map(Seat::new).collect(), judges: Vec::new() };
+        let trackers =
+            (0..setup.senders).map(|first| ids().skip(first).step_by(setup.senders).collect()).collect();
+        let list = Arc::new(PrefixList::new(setup.listings.clone()).unwrap());
+        let layout = Layout { cell: cell.clone(), trackers };
+        Self {
+            region: Region::new(&[layout], tolerance(&setup), &list, &Arc::new(Prefixes::new(&list))),
+            streams: streams.into_iter().collect(),
+            silent: 0..0,
+            attacks: Vec::new(),
+            unconfirmed: Vec::new(),
+            rng: SmallRng::seed_from_u64(setup.seed),
+            setup,
+            cell,
+            list,
+            millis: 0,
+        }
+    }
+
+    pub fn now(&self) -> Mono {
+        Mono(Duration::from_millis(self.millis))
+    }
+
+    pub fn run(&mut self, until_s: f64) -> &mut Self {
+        while (self.millis as f64) < until_s * 1e3 {
+            let (from, at) = (self.now(), self.millis as f64 / 1e3);
+            self.millis += STEP_MS;
+            for router in
+                (0..self.setup.routers).filter(|router| !self.silent.contains(router)).collect::<Vec<_>>()
+            {
+                self.deliver(router, from, at);
+            }
+            self.region.poll(self.now(), |event| match event {
+                Event::Began(flood) => self.attacks.push(Attack { began: at + 0.005, ended: None, flood }),
+                Event::Ended(flood) => {
+                    let attack = self.attacks.iter_mut().rfind(|it| it.flood.victim == flood.victim).unwrap();
+                    (attack.ended, attack.flood) = (Some(at), flood);
+                }
+                Event::Unconfirmed(list) => self.unconfirmed.extend(list),
+            });
+        }
+        self
+    }
+
+    fn deliver(&mut self, router: usize, from: Mono, at: f64) {
+        let (mut samples, to) = (Vec::new(), self.now());
+        // A flow cache exports every 10 s what has passed since.
+        let is_slow = self.streams.iter().any(|stream| stream.is_cached);
+        let (from, seconds) =
+            if is_slow { (Mono(to.0.saturating_sub(Duration::from_secs(10))), 10.0) } else { (from, 0.005) };
+        if is_slow && !(self.millis + 1000 * router as u64).is_multiple_of(10_000) {
+            return;
+        }
+        for stream in self.streams.iter().filter(|stream| stream.routers.contains(&router)) {
+            let lasted = (at + 0.005).min(stream.when.end) - (at + 0.005 - seconds).max(stream.when.start);
+            let weight = stream.weight.unwrap_or(self.setup.weight);
+            let mean = stream.pps * lasted / stream.routers.len() as f64 / f64::from(weight);
+            let count = Poisson::new(mean).map_or(0.0, |poisson| self.rng.sample(poisson));
+            let (first, last) =
+                (Sample::destination_of(stream.to.network()), Sample::destination_of(stream.to.broadcast()));
+            for _ in 0..count as usize {
+                let destination = self.rng.random_range(first..=last);
+                samples.push(Sample { destination, weight, ..(stream.packet)(&mut self.rng) });
+            }
+        }
+        let (senders, delivery) = (self.setup.senders, Delivery { from, to, samples: &samples, is_slow });
+        self.region.on_delivery(router % senders, router / senders, &delivery);
+    }
+
+    /// Starts every tracker anew, with or without its normals.
+    pub fn restart(&mut self, has_state: bool) -> &mut Self {
+        let (now, prefixes) = (self.now(), Arc::new(Prefixes::new(&self.list)));
+        for (routers, tracker) in &mut self.region.trackers {
+            let saved = tracker.save();
+            *tracker = Tracker::new(routers, self.setup.routers, tolerance(&self.setup), prefixes.clone(), 7);
+            if has_state {
+                tracker.restore(now, &saved).unwrap();
+            }
+        }
+        self
+    }
+
+    pub fn restart_judge(&mut self) -> &mut Self {
+        let mut judge =
+            Judge::new(self.cell.region.clone(), &[&self.cell], tolerance(&self.setup), self.list.clone());
+        self.region.open().for_each(|flood| judge.on_recorded(&Recorded::Open(flood.clone())));
+        self.region.judge = judge;
+        self
+    }
+
+    pub fn victims(&self) -> Vec<IpNet> {
+        self.attacks.iter().filter_map(|attack| attack.flood.victim).collect()
+    }
+
+    #[track_caller]
+    pub fn assert_calm(&self) {
+        assert!(self.attacks.is_empty(), "{:?}: {:?}", self.setup, self.attacks);
+    }
+
+    /// There was one attack, on `victim`, which began and ended within these times.
+    #[track_caller]
+    pub fn assert_one(&self, victim: &str, began: Range<f64>, ended: Range<f64>) -> &Flood {
+        let is_right =
+            |it: &Attack| began.contains(&it.began) && it.ended.is_some_and(|at| ended.contains(&at));
+        let is_right = self.victims() == [net(victim)] && is_right(&self.attacks[0]);
+        assert!(is_right, "{:?}: {:#?}", self.setup, &self.attacks[..self.attacks.len().min(3)]);
+        &self.attacks[0].flood
+    }
+}
+
+fn tolerance(setup: &Setup) -> Tolerance {
+    Tolerance { share: 0.25, most: Some(setup.liars) }
+}

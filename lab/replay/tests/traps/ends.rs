@@ -1,0 +1,43 @@
+//! Silence is not calm, and a flood is never normal.
+
+use crate::bench::{Bench, WARM, layouts, stream};
+use crate::packets::{ICMP, SYN};
+
+const HOST: &str = "10.1.2.3";
+
+#[test]
+fn a_flood_of_twenty_minutes_is_not_learned_and_its_return_is_found() {
+    for setup in layouts().into_iter().take(2) {
+        let flood = |when| stream(ICMP, HOST, 2e5, 0..8, when);
+        let mut bench = Bench::new(setup, [flood(WARM..1200.0), flood(1230.0..1240.0)]);
+        bench.run(1225.0).assert_one(HOST, WARM..31.0, 1202.0..1203.0);
+        assert_eq!(bench.run(1231.0).attacks.len(), 2);
+    }
+}
+
+#[test]
+fn witnesses_that_fall_silent_keep_an_attack_open_until_they_are_heard_calm() {
+    for setup in layouts() {
+        let mut bench = Bench::new(setup, [stream(SYN, HOST, 2e6, 1..3, WARM..50.0)]);
+        bench.run(33.0).silent = 2..3;
+        bench.run(40.0).silent = 1..3;
+        bench.run(60.0).silent = 0..0;
+        bench.run(70.0).assert_one(HOST, WARM..30.1, 62.0..63.5);
+    }
+}
+
+#[test]
+fn silent_witnesses_are_given_up_after_ten_minutes() {
+    let mut bench = Bench::new(layouts()[0].clone(), [stream(SYN, HOST, 2e6, 1..3, WARM..50.0)]);
+    bench.run(33.0).silent = 1..3;
+    bench.run(640.0).assert_one(HOST, WARM..30.1, 632.0..635.0);
+}
+
+#[test]
+fn a_silent_liar_holds_nothing_open() {
+    for setup in layouts() {
+        let mut bench = Bench::new(setup, [stream(SYN, HOST, 4e6, 0..8, WARM..34.0)]);
+        bench.run(33.0).silent = 0..1;
+        bench.run(40.0).assert_one(HOST, WARM..30.1, 36.0..37.0);
+    }
+}

@@ -1,0 +1,156 @@
+//! What is named, and how soon.
+
+use floodwatch_model::attack::{Basis, Vector};
+use floodwatch_model::groups::{Limits, Listing};
+use floodwatch_model::names::VantageId;
+
+use crate::bench::{ALWAYS, Bench, Setup, Stream, WARM, layouts, net, stream};
+use crate::packets::{DOWNLOADS, FLOODS, GAME, NTP, SPRAY, SYN, WEB};
+
+const HOST: &str = "10.1.2.3";
+
+#[test]
+fn each_shape_is_named_within_100_ms_sized_and_ended() {
+    for setup in layouts() {
+        for (packet, vector) in FLOODS {
+            let mut bench = Bench::new(setup.clone(), [stream(packet, HOST, 5e6, 0..8, WARM..34.0)]);
+            let flood = bench.run(40.0).assert_one(HOST, WARM..30.1, 36.0..37.0);
+            assert_eq!(flood.vectors, [vector]);
+            assert!((4e6..6.25e6).contains(&(flood.rate.pps as f64)), "{flood:?}");
+            assert!((29_950..30_050).contains(&flood.since.0), "{flood:?}");
+            assert_eq!(flood.entrances.len(), 8);
+        }
+    }
+}
+
+#[test]
+fn one_burst_of_50_ms_raises_nothing() {
+    for setup in layouts() {
+        for (place, (packet, _)) in FLOODS.into_iter().enumerate() {
+            // A little of the same before and after must not pass for its start or its end.
+            let trickle = stream(packet, HOST, 2e3, 0..8, ALWAYS);
+            let burst = stream(packet, HOST, 5e7, 0..8, WARM..30.05);
+            let streams = [burst].into_iter().chain((place % 2 == 0).then_some(trickle));
+            Bench::new(setup.clone(), streams).run(42.0).assert_calm();
+        }
+    }
+}
+
+#[test]
+fn a_flood_that_no_router_samples_twice_a_second_is_found() {
+    let setup = Setup { routers: 64, weight: 16_384, ..Setup::default() };
+    let mut bench = Bench::new(setup, [stream(NTP, HOST, 50e3, 0..64, 60.0..90.0)]);
+    bench.run(110.0).assert_one(HOST, 60.0..66.0, 102.0..106.0);
+}
+
+#[test]
+fn a_mix_is_named_by_each_part_even_on_a_busy_host() {
+    let flood = |packet| stream(packet, HOST, 2e6, 0..8, WARM..34.0);
+    let streams = [stream(WEB, HOST, 3e5, 0..8, ALWAYS), flood(SYN), flood(NTP), flood(SPRAY)];
+    let mut bench = Bench::new(Setup::default(), streams);
+    let flood = bench.run(44.0).assert_one(HOST, WARM..30.1, 36.0..41.0);
+    assert_eq!(
+        (&flood.vectors[..], &flood.source_ports[..]),
+        (&[Vector::Syn, Vector::Udp, Vector::Ntp][..], &[123][..])
+    );
+}
+
+#[test]
+fn a_carpet_gets_its_narrowest_name() {
+    for setup in layouts() {
+        for carpet in
+            ["10.1.2.64/26", "10.1.2.0/24", "10.1.4.0/22", "10.1.16.0/20", "10.1.0.0/16", "2001:db8:5::/48"]
+        {
+            let streams = [
+                stream(DOWNLOADS, "10.1.0.0/16", 2e6, 0..8, ALWAYS),
+                stream(NTP, carpet, 2e6, 0..8, WARM..34.0),
+            ];
+            Bench::new(setup.clone(), streams).run(40.0).assert_one(carpet, WARM..30.3, 36.0..37.0);
+        }
+    }
+}
+
+#[test]
+fn many_flooded_hosts_are_not_a_carpet() {
+    let hosts: Vec<_> = (0..40).map(|at| format!("10.1.{}.{}", at * 37 % 256, 1 + at * 53 % 250)).collect();
+    let floods = hosts.iter().map(|host| stream(SYN, host, 2e6, 0..8, WARM..32.0));
+    let mut victims = Bench::new(Setup::default(), floods).run(36.0).victims();
+    victims.sort();
+    let mut hosts: Vec<_> = hosts.iter().map(|host| net(host)).collect();
+    hosts.sort();
+    assert_eq!(victims, hosts);
+}
+
+#[test]
+fn a_carpet_hides_no_flood_beside_it_and_what_is_left_of_it_begins_anew() {
+    for setup in layouts() {
+        let streams = [
+            stream(NTP, "10.1.4.0/22", 4e6, 0..8, WARM..34.0),
+            stream(SYN, "10.1.9.9", 2e6, 0..8, 31.0..33.0),
+            stream(NTP, "10.1.5.5", 1e6, 0..8, 33.0..50.0),
+        ];
+        let mut bench = Bench::new(setup, streams);
+        assert_eq!(bench.run(55.0).victims(), ["10.1.4.0/22", "10.1.9.9", "10.1.5.5"].map(net));
+        assert!(bench.attacks[1].began < 31.15, "{:#?}", bench.attacks);
+        let gap = bench.attacks[2].began - bench.attacks[0].ended.unwrap();
+        assert!(gap < 0.5 && bench.attacks[2].ended > Some(50.0), "{:#?}", bench.attacks);
+    }
+}
+
+#[test]
+fn a_guard_confirms_what_its_cell_cannot_and_only_for_its_own_addresses() {
+    let listing = |prefix, guard: &[u32]| Listing {
+        net: net(prefix),
+        customer: Some("acme".into()),
+        guards: vec![guard.iter().copied().map(VantageId).collect()],
+        ..Listing::default()
+    };
+    for setup in layouts() {
+        let setup =
+            Setup { listings: vec![listing("10.1.0.0/16", &[5]), listing("10.1.7.0/24", &[])], ..setup };
+        let flood = |host| stream(SYN, host, 2e6, 5..6, WARM..33.0);
+        let mut bench = Bench::new(setup, [flood(HOST), flood("10.1.7.7"), flood("10.2.0.1")]);
+        let flood = bench.run(38.0).assert_one(HOST, WARM..30.1, 35.0..36.0);
+        assert_eq!((flood.basis, flood.customer.as_deref()), (Basis::Guard, Some("acme")));
+        assert!(
+            !bench.unconfirmed.is_empty() && bench.unconfirmed.iter().all(|it| it.victim == net("10.1.7.7"))
+        );
+    }
+}
+
+#[test]
+fn a_customers_limits_replace_the_defaults() {
+    let limits = Limits::default();
+    for (limits, packet, pps, is_attack) in [
+        (limits, SYN, 8e3, false),
+        (Limits { floor_pps: Some(2000), ..limits }, SYN, 8e3, true),
+        (Limits { floor_pps: Some(1_000_000), floor_bps: Some(1 << 40), ..limits }, SYN, 5e5, false),
+        (Limits { is_exempt: true, ..limits }, SYN, 5e6, false),
+        (limits, GAME, 2e6, true),
+        (Limits { ceiling_pps: Some(5_000_000), ..limits }, GAME, 2e6, false),
+        (limits, DOWNLOADS, 1e5, false),
+        (Limits { ceiling_bps: Some(300_000_000), ..limits }, DOWNLOADS, 1e5, true),
+    ] {
+        let listings = vec![Listing { net: net("10.1.0.0/16"), limits, ..Listing::default() }];
+        let mut bench =
+            Bench::new(Setup { listings, ..Setup::default() }, [stream(packet, HOST, pps, 0..8, WARM..45.0)]);
+        assert_eq!(bench.run(45.0).victims(), [net(HOST)][..usize::from(is_attack)], "{limits:?} at {pps}");
+    }
+}
+
+#[test]
+fn unsampled_capture_is_enough() {
+    let setup = Setup { routers: 1, liars: 0, weight: 1, ..Setup::default() };
+    let mut bench = Bench::new(setup, [stream(SYN, HOST, 2e5, 0..1, WARM..32.0)]);
+    bench.run(36.0).assert_one(HOST, WARM..30.3, 34.0..35.0);
+}
+
+#[test]
+fn cached_flows_show_one_steady_attack_of_its_true_size() {
+    let cached = |stream: Stream| Stream { is_cached: true, ..stream };
+    let streams =
+        [stream(GAME, HOST, 2e5, 0..8, ALWAYS), stream(NTP, HOST, 1e6, 0..8, 120.0..180.0)].map(cached);
+    let mut bench = Bench::new(Setup::default(), streams);
+    let flood = bench.run(220.0).assert_one(HOST, 120.0..126.0, 180.0..215.0);
+    assert!(flood.is_slow && (8e5..1.3e6).contains(&(flood.rate.pps as f64)), "{flood:?}");
+}

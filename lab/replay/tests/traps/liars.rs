@@ -1,0 +1,231 @@
+//! What one liar tries: first each known trap, then lies drawn at random.
+//!
+//! `LIAR_SEEDS=2000` searches for longer.
+
+use std::time::Duration;
+
+use floodwatch_model::attack::Vector;
+use floodwatch_model::claim::{
+    Claim, Class, Finding, Group, MAX_PAGE, Part, Row, Shape, Size, Table, Writer,
+};
+use floodwatch_model::names::VantageId;
+use floodwatch_model::time::{Now, UnixMs};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::bench::{ALWAYS, Bench, Setup, Stream, WARM, layouts, net, stream};
+use crate::packets::{ACK, DOWNLOADS, FLOODS, GRE_HUB, ICMP, NTP, SERVICES, SYN, WEB};
+
+const HOST: &str = "10.1.2.3";
+const LIAR: std::ops::Range<usize> = 0..1;
+
+fn heavy(stream: Stream) -> Stream {
+    Stream { weight: Some(1 << 30), pps: 200.0 * f64::from(1 << 30), ..stream }
+}
+
+#[test]
+fn a_forged_flood_is_only_unconfirmed() {
+    for setup in layouts() {
+        let mut bench = Bench::new(setup, [stream(NTP, HOST, 1e7, LIAR, WARM..34.0)]);
+        bench.run(40.0).assert_calm();
+        assert!(bench.unconfirmed.iter().any(|it| it.victim == net(HOST) && it.vantages == 1));
+    }
+}
+
+#[test]
+fn echoing_a_busy_router_raises_nothing() {
+    for setup in layouts() {
+        let streams =
+            [stream(GRE_HUB, HOST, 5e5, 1..2, ALWAYS), stream(GRE_HUB, HOST, 2e6, LIAR, WARM..50.0)];
+        Bench::new(setup, streams).run(50.0).assert_calm();
+    }
+}
+
+#[test]
+fn framing_a_service_as_it_fails_over_raises_nothing() {
+    for setup in layouts() {
+        let moved = [stream(WEB, HOST, 3e5, 1..2, 0.0..40.0), stream(WEB, HOST, 3e5, 2..3, 40.0..60.0)];
+        let framed = [ACK, SYN].map(|packet| stream(packet, HOST, 4e6, LIAR, 40.0..60.0));
+        Bench::new(setup, moved.into_iter().chain(framed)).run(55.0).assert_calm();
+    }
+}
+
+#[test]
+fn no_known_trap_hides_widens_inflates_or_holds_a_flood() {
+    let lies = [
+        stream(DOWNLOADS, HOST, 2e7, LIAR, ALWAYS),
+        stream(WEB, HOST, 2e7, LIAR, 60.0..70.0),
+        heavy(stream(WEB, HOST, 0.0, LIAR, 60.0..70.0)),
+        heavy(stream(ICMP, HOST, 0.0, LIAR, 60.0..70.0)),
+        stream(ICMP, HOST, 1e7, LIAR, 0.0..60.0),
+        stream(ICMP, "10.1.0.0/16", 2e7, LIAR, 60.0..70.0),
+        stream(ICMP, "10.1.2.0/24", 2e7, LIAR, 59.0..70.0),
+        stream(ICMP, HOST, 1e7, LIAR, 63.0..99.0),
+        stream(NTP, HOST, 1e7, LIAR, 60.0..70.0),
+        Stream { weight: Some(1), ..stream(ICMP, HOST, 2e4, LIAR, 50.0..70.0) },
+    ];
+    for setup in layouts() {
+        for lie in &lies {
+            let mut bench =
+                Bench::new(setup.clone(), [stream(ICMP, HOST, 3e6, 1..8, 60.0..64.0), lie.clone()]);
+            let flood = bench.run(70.0).assert_one(HOST, 60.0..60.15, 66.0..67.0);
+            assert!(
+                flood.vectors == [Vector::Icmp] && (2.4e6..4.2e6).contains(&(flood.rate.pps as f64)),
+                "{lie:?}: {flood:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn decoys_crowd_out_no_victim() {
+    let decoys = Stream {
+        weight: Some(1 << 20),
+        ..stream(NTP, "10.128.0.0/9", 2e4 * f64::from(1 << 20), LIAR, 20.0..40.0)
+    };
+    let mut bench = Bench::new(Setup::default(), [decoys, stream(NTP, HOST, 1e5, 1..8, WARM..36.0)]);
+    bench.run(40.0).assert_one(HOST, WARM..30.4, 38.0..39.0);
+}
+
+fn seeds() -> std::ops::Range<u64> {
+    0..std::env::var("LIAR_SEEDS").map_or(24, |count| count.parse().unwrap())
+}
+
+/// Either a flood or a service that starts, on the honest routers. Returns whether it is a flood.
+fn draw_truth(rng: &mut SmallRng, liars: usize, routers: usize) -> (Stream, bool) {
+    let honest = liars..rng.random_range(2 * liars + 2..=routers);
+    match rng.random() {
+        true => (stream(FLOODS.choose(rng).unwrap().0, HOST, 5e6, honest, WARM..34.0), true),
+        false => (stream(*SERVICES.choose(rng).unwrap(), HOST, 1.5e5, honest, WARM..40.0), false),
+    }
+}
+
+#[track_caller]
+fn assert_truth(bench: &Bench, is_flood: bool) {
+    if is_flood {
+        bench.assert_one(HOST, WARM..30.3, 36.0..41.0);
+    } else {
+        bench.assert_calm();
+    }
+}
+
+#[test]
+fn liars_that_forge_samples_at_random_change_nothing() {
+    for seed in seeds() {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let (liars, senders) = (rng.random_range(1..=3), *[1, 1, 2, 12].choose(rng).unwrap());
+        let (truth, is_flood) = draw_truth(rng, liars, 12);
+        let mut streams = vec![truth.clone()];
+        for _ in 0..rng.random_range(1..6) {
+            let packets = [truth.packet, FLOODS.choose(rng).unwrap().0, *SERVICES.choose(rng).unwrap()];
+            let to = [HOST, HOST, HOST, "10.1.2.0/24", "10.1.0.0/16"].choose(rng).unwrap();
+            let (weight, start) =
+                (1 << rng.random_range(0..30), *[0.0, 20.0, 29.9, WARM, 33.0].choose(rng).unwrap());
+            let pps = f64::from(weight) * 10f64.powf(rng.random_range(0.0..3.7));
+            let (routers, end) =
+                (rng.random_range(0..liars)..liars, *[WARM, 34.0, 99.0].choose(rng).unwrap());
+            streams.push(Stream {
+                weight: Some(weight),
+                ..stream(*packets.choose(rng).unwrap(), to, pps, routers, start..end)
+            });
+        }
+        let mut bench = Bench::new(
+            Setup { routers: 12, liars: liars as u32, senders, seed, ..Setup::default() },
+            streams,
+        );
+        assert_truth(bench.run(42.0), is_flood);
+    }
+}
+
+#[test]
+fn lone_liars_that_write_any_claim_change_nothing() {
+    for seed in seeds() {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let liars = rng.random_range(1..=3);
+        let (truth, is_flood) = draw_truth(rng, liars, 12);
+        let mut bench = Bench::new(
+            Setup { routers: 12, liars: liars as u32, senders: 12, seed, ..Setup::default() },
+            [truth],
+        );
+        for step in 0..650 {
+            let mono = bench.run(29.0 + f64::from(step) * 0.02).now();
+            for liar in 0..liars as u32 {
+                let (mut page, wall) = ([0; MAX_PAGE], UnixMs(0) + mono.0);
+                let mut writer = Writer::new(&mut page, &[]).unwrap();
+                writer.push(&draw_claim(rng, liar));
+                let (length, stamp) =
+                    (writer.written(), wall + Duration::from_secs(rng.random_range(0..2) << 20));
+                let (judge, sender) = (&mut bench.region.judge, u64::from(liar));
+                judge
+                    .on_page(Now { wall, mono }, sender, &[VantageId(liar)], stamp, &page[..length])
+                    .unwrap();
+            }
+        }
+        assert_truth(&bench, is_flood);
+        assert!(
+            bench.attacks.iter().all(|it| it.flood.seen.0 < 36_000 && it.flood.rate.pps < 20_000_000),
+            "{seed}: {:?}",
+            bench.attacks
+        );
+    }
+}
+
+fn draw_claim(rng: &mut SmallRng, liar: u32) -> Claim {
+    let figure = |rng: &mut SmallRng| {
+        *[0.0, 0.0, 1.0, 1e3, 1e12, -1e3, -1e12, f32::NAN, f32::INFINITY].choose(rng).unwrap()
+    };
+    let age = |rng: &mut SmallRng| *[0, 10, 140, 2000, u16::MAX].choose(rng).unwrap();
+    let vantage =
+        |rng: &mut SmallRng| VantageId(if rng.random_ratio(3, 4) { liar } else { rng.random_range(0..12) });
+    let size = |rng: &mut SmallRng| Size { pps: figure(rng), bps: figure(rng) };
+    let list = |rng: &mut SmallRng| (0..rng.random_range(0..24)).map(|_| rng.random()).collect();
+    let row = |rng: &mut SmallRng| Row {
+        vantage: vantage(rng),
+        samples: *[0, 1, 100, u32::MAX].choose(rng).unwrap(),
+        normal: figure(rng),
+        explained: figure(rng),
+        packets: figure(rng),
+        bits: figure(rng),
+        first_ms: age(rng),
+        last_ms: age(rng),
+        latest_ms: age(rng),
+        reflectors: rng.random(),
+        sources: list(rng),
+        spread: rng.random(),
+        hosts: list(rng),
+    };
+    let table = |rng: &mut SmallRng| {
+        let class = *Class::ALL.choose(rng).unwrap();
+        let shapes =
+            [Shape::Only(class), Shape::Only(Class::Syn), Shape::Amplified, Shape::Surge, Shape::Volume];
+        let sized = [
+            Shape::OneSize(Class::Ack, 70),
+            Shape::OneSize(Class::Udp, 1450),
+            Shape::OneSize(Class::Udp, 1490),
+        ];
+        let shape = *[&shapes[..], &sized].concat().choose(rng).unwrap();
+        let rows = (0..rng.random_range(1..3)).map(|_| row(rng)).collect();
+        Table { shape, window: rng.random_range(0..4), rows, normal: figure(rng), explained: figure(rng) }
+    };
+    let key = net([HOST, HOST, HOST, "10.1.2.0/24", "10.1.0.0/16", "0.0.0.0/0"].choose(rng).unwrap());
+    let finding = Finding {
+        victim: *[key, net("10.0.0.0/8")].choose(rng).unwrap(),
+        is_confirmed: true,
+        vectors: vec![Vector::Memcached],
+        source_ports: vec![443],
+        first_ms: age(rng),
+        latest_ms: age(rng),
+        hold_ms: age(rng),
+    };
+    let part = Part {
+        group: Group::Cell,
+        finding: rng.random::<bool>().then_some(finding),
+        tables: (0..rng.random_range(0..5)).map(|_| table(rng)).collect(),
+        size: size(rng),
+        routers: rng.random(),
+        entrances: (0..3).map(|_| (vantage(rng), size(rng))).collect(),
+        is_slow: rng.random(),
+    };
+    Claim { key, calm_ms: rng.random(), parts: rng.random_ratio(7, 8).then_some(part).into_iter().collect() }
+}

@@ -1,0 +1,64 @@
+//! A restart may cost time, never a right answer.
+
+use crate::bench::{ALWAYS, Bench, Setup, WARM, layouts, stream};
+use crate::packets::{GAME, GRE_HUB, ICMP, NTP, SYN, WEB};
+
+const HOST: &str = "10.1.2.3";
+
+#[test]
+fn a_restart_in_mid_attack_neither_ends_it_nor_holds_it() {
+    for setup in layouts() {
+        for (packet, has_state) in [(SYN, true), (SYN, false), (ICMP, true), (ICMP, false), (GAME, false)] {
+            let streams = [stream(WEB, HOST, 5e4, 0..8, ALWAYS), stream(packet, HOST, 2e6, 0..8, WARM..80.0)];
+            let mut bench = Bench::new(setup.clone(), streams);
+            bench.run(35.0).restart(has_state).run(60.0).restart_judge();
+            bench.run(90.0).assert_one(HOST, WARM..30.3, 82.0..87.0);
+        }
+    }
+}
+
+#[test]
+fn a_restarted_judge_ends_an_attack_once_it_has_heard_calm() {
+    let mut bench = Bench::new(Setup::default(), [stream(SYN, HOST, 2e6, 0..8, WARM..33.0)]);
+    bench.run(34.9).restart_judge().silent = 0..8;
+    bench.run(50.0).silent = 0..0;
+    bench.run(60.0).assert_one(HOST, WARM..30.1, 52.0..53.0);
+}
+
+#[test]
+fn saved_normals_tell_a_new_flood_from_a_standing_service_at_once() {
+    let streams = [stream(GRE_HUB, "10.1.9.9", 2e5, 0..8, ALWAYS), stream(GAME, HOST, 4e6, 0..8, 41.0..44.0)];
+    let mut bench = Bench::new(Setup::default(), streams);
+    bench.run(40.0).restart(true).run(70.0).assert_one(HOST, 41.0..41.15, 46.0..47.0);
+}
+
+#[test]
+fn a_flood_that_is_there_from_a_cold_start_is_found() {
+    for setup in layouts() {
+        for (packet, pps) in [(SYN, 2e5), (NTP, 1e5), (ICMP, 8e6), (GAME, 1e8)] {
+            let mut bench = Bench::new(
+                Setup { weight: (pps / 400.0) as u32, ..setup.clone() },
+                [stream(packet, HOST, pps, 0..8, 0.0..60.0)],
+            );
+            bench.run(70.0).assert_one(HOST, 0.0..1.0, 62.0..63.0);
+        }
+    }
+}
+
+#[test]
+fn damaged_normals_are_refused() {
+    let mut bench = Bench::new(Setup::default(), [stream(WEB, HOST, 2e5, 0..8, ALWAYS)]);
+    let saved = bench.run(WARM).region.trackers[0].1.save();
+    for place in 0..saved.len() {
+        let (now, tracker) = (bench.now(), &mut bench.restart(false).region.trackers[0].1);
+        assert!(tracker.restore(now, &saved[..place]).is_err());
+        let mut damaged = saved.clone();
+        damaged[place] ^= 0xff;
+        // It may still be a valid file. Then it must be safe to run on.
+        if tracker.restore(now, &damaged).is_ok() {
+            let until = bench.now().0.as_secs_f64() + 0.05;
+            bench.run(until);
+        }
+    }
+    bench.assert_calm();
+}

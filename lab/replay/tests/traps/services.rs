@@ -1,0 +1,51 @@
+//! What is only new.
+
+use crate::bench::{ALWAYS, Bench, Setup, WARM, layouts, stream};
+use crate::packets::{GRE_HUB, SCAN, SERVICES, SYN, WEB};
+
+const HOST: &str = "10.1.2.3";
+
+#[test]
+fn a_service_that_starts_is_neither_an_attack_nor_unconfirmed() {
+    for setup in layouts() {
+        for (place, packet) in SERVICES.into_iter().enumerate() {
+            let mut bench = Bench::new(setup.clone(), [stream(packet, HOST, 2e5, 0..8, WARM..50.0)]);
+            bench.run(55.0).assert_calm();
+            assert_eq!(bench.unconfirmed, [], "service {place}, {setup:?}");
+        }
+    }
+}
+
+#[test]
+fn a_service_that_fails_over_is_no_attack() {
+    for packet in SERVICES {
+        let streams =
+            [stream(packet, HOST, 2e5, 1..2, 0.0..40.0), stream(packet, HOST, 2e5, 2..8, 40.0..60.0)];
+        Bench::new(Setup::default(), streams).run(55.0).assert_calm();
+    }
+}
+
+#[test]
+fn a_standing_service_of_any_shape_is_normal_from_a_cold_start() {
+    for setup in layouts() {
+        let streams =
+            [stream(GRE_HUB, HOST, 1e6, 0..8, ALWAYS), stream(WEB, "10.1.9.0/24", 2e6, 0..8, ALWAYS)];
+        Bench::new(setup, streams).run(60.0).assert_calm();
+    }
+}
+
+#[test]
+fn a_scan_does_not_borrow_the_sources_of_calm_traffic() {
+    let streams =
+        [stream(SYN, "10.1.0.0/16", 3e4, 0..8, ALWAYS), stream(SCAN, "10.1.0.0/16", 2e5, 0..8, WARM..60.0)];
+    Bench::new(Setup { liars: 0, ..Setup::default() }, streams).run(60.0).assert_calm();
+}
+
+#[test]
+fn calm_traffic_costs_no_pages() {
+    let streams = SERVICES
+        .into_iter()
+        .zip(0..)
+        .map(|(packet, at)| stream(packet, &format!("10.1.{at}.1"), 1e5, 0..8, ALWAYS));
+    assert_eq!(Bench::new(Setup::default(), streams).run(60.0).region.traffic.pages, 0);
+}
