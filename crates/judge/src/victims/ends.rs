@@ -111,7 +111,7 @@ impl Trace {
                 && (word.claim.parts.is_empty() || now.since(word.arrived) < FRESH)
         };
         let words: Vec<_> = words.iter().copied().filter(is_calm).collect();
-        let mut heard = FxHashSet::default();
+        let mut heard = FxHashSet::<VantageId>::default();
         for word in &words {
             let is_heard =
                 |vantage: &&VantageId| word.unheard.iter().all(|run| !(run.0..=run.1).contains(vantage));
