@@ -55,8 +55,8 @@ pub(crate) enum Item {
     Unconfirmed(RegionName, Vec<Unconfirmed>),
     /// A flood that is owed a verdict, from any server that knows of it.
     Pending(RegionName, Episode),
-    /// The sender's word that these attacks may end.
-    Word(RegionName, Vec<Key>),
+    /// The sender's word that these attacks may end, and how many ticks ago each flood was last seen.
+    Word(RegionName, Vec<(Key, u32)>),
     View(CellView),
     /// One of the equal parts of a cell's roster, by its number.
     States(CellName, u32, Vec<VantageView>),

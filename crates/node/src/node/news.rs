@@ -117,7 +117,7 @@ impl Node {
             }
             Item::Word(name, keys) => {
                 if let Some(region) = self.regions.get_mut(name) {
-                    region.on_word(from, keys, said);
+                    region.on_word(self.state.region(name), time, from, keys, said);
                 }
             }
             Item::Unconfirmed(name, list) => self.views.add_unconfirmed(time.mono, from, name, list),
@@ -171,7 +171,8 @@ impl Node {
         let mut news = self.outbox.take_news(now.mono);
         let mut repeats = Vec::new();
         for (name, region) in &self.regions {
-            let word = Some(region.word()).filter(|word| !word.is_empty() && self.log.is_voting());
+            let word = Some(region.word(self.state.region(name), time.best))
+                .filter(|word| !word.is_empty() && self.log.is_voting());
             news.extend(word.map(|word| Item::Word(name.clone(), word)));
             if region.stalled_for(now.mono) >= TICK {
                 let owed = region.owed().take(REPEATED_AT_ONCE);

@@ -15,7 +15,7 @@ use floodwatch_model::attack::{Calm, Flood};
 use floodwatch_model::finding::Finding;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
-use floodwatch_model::time::{LEASE, Mono, TICK, UnixMs};
+use floodwatch_model::time::{LEASE, Mono, TICK, TICK_MS, UnixMs};
 use floodwatch_model::verdict::FloodKind;
 use floodwatch_record::{Key, Record, RegionState};
 
@@ -37,7 +37,7 @@ const FULL_VERDICT: usize = 50;
 const SWEEP_EVERY: Duration = Duration::from_millis(250);
 /// How long a member's word stands. It is repeated each tick.
 const WORD_LIFE: Duration = Duration::from_millis(250);
-/// More ends than fit a verdict, and no more than fit a message.
+/// More ends than fit a verdict, and about as many as fit a message.
 const MAX_WORD: usize = 200;
 /// How long the links' flood must go unexplained beside victims' attacks, before it is an attack of its own.
 const UNEXPLAINED_FOR: Duration = Duration::from_secs(1);
@@ -138,8 +138,21 @@ impl Region {
         }
     }
 
-    pub(crate) fn on_word(&mut self, from: &ServerName, keys: &[Key], said: UnixMs) {
-        self.words.insert(from.clone(), (keys.to_vec(), said));
+    /// The member may have heard more of a flood than this server did, and so knows better when it ended.
+    pub(crate) fn on_word(
+        &mut self,
+        state: &RegionState,
+        time: Time,
+        from: &ServerName,
+        word: &[(Key, u32)],
+        said: UnixMs,
+    ) {
+        for &(key, ticks) in word.iter().filter(|_| !time.is_future(said)) {
+            if let Some(begin) = state.open().get(&key) {
+                self.watch.on_last_seen(key, begin, said - TICK * ticks);
+            }
+        }
+        self.words.insert(from.clone(), (word.iter().map(|&(key, _)| key).collect(), said));
     }
 
     /// `state` already holds the record. Call `review` before the next proposal.
@@ -247,8 +260,10 @@ impl Region {
     }
 
     /// The attacks that this server agrees to end.
-    pub(crate) fn word(&self) -> Vec<Key> {
-        self.watch.quiet().take(MAX_WORD).collect()
+    pub(crate) fn word(&self, state: &RegionState, said: UnixMs) -> Vec<(Key, u32)> {
+        let ago_ms = |key| said.0.saturating_sub(self.watch.ended(key, &state.open()[&key]).0);
+        let ticks = |key| ago_ms(key).div_ceil(TICK_MS).try_into().unwrap_or(u32::MAX);
+        self.watch.quiet().take(MAX_WORD).map(|key| (key, ticks(key))).collect()
     }
 
     pub(crate) fn snapshot(&self, state: &RegionState) -> Vec<Open> {

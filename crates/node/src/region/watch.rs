@@ -113,6 +113,14 @@ impl Watch {
         self.update(key, begin, episode.seen, |profile| profile.merge(&episode.begin.profile));
     }
 
+    pub(super) fn on_last_seen(&mut self, key: Key, begin: &Begin, seen: UnixMs) {
+        // With no victim it may end while its flood goes on, and that must not put off our own word.
+        if begin.victim.is_some() {
+            let watched = self.entry(key, begin);
+            watched.seen = watched.seen.max(seen);
+        }
+    }
+
     pub(super) fn on_quiet(&mut self, key: Key, begin: &Begin, quiet: Quiet) {
         if quiet.until >= self.entry(key, begin).seen + VETO {
             self.on_explained(key, quiet);
@@ -215,12 +223,19 @@ impl Watch {
         Change { key, victim: begin.victim, profile: self.profile(key, begin).clone() }
     }
 
-    /// For an attack that is quiet. This server may have missed much of the flood, and its judge some.
-    pub(super) fn end(&self, key: Key, begin: &Begin) -> End {
+    /// When a quiet attack's flood was last seen. This server may have missed much of it, and its judge some.
+    pub(super) fn ended(&self, key: Key, begin: &Begin) -> UnixMs {
         let quiet = self.quiet[&key];
         let seen = self.attacks.get(&key).map_or(quiet.since, |watched| watched.seen.max(quiet.since));
-        let ended = seen.min(quiet.until).max(begin.began);
-        End { last: self.change(key, begin), ended, calm_until: quiet.until }
+        seen.min(quiet.until).max(begin.began)
+    }
+
+    pub(super) fn end(&self, key: Key, begin: &Begin) -> End {
+        End {
+            last: self.change(key, begin),
+            ended: self.ended(key, begin),
+            calm_until: self.quiet[&key].until,
+        }
     }
 
     /// Both are sorted by key, so they are walked together.

@@ -283,3 +283,21 @@ fn a_member_that_was_away_dates_the_end_by_the_judges_word() {
     cluster.run(3000);
     assert_eq!(cluster.history()[1].ended[0].ended_ms, stopped);
 }
+
+#[test]
+fn a_member_that_missed_the_whole_flood_learns_its_end_from_the_others() {
+    let mut cluster = Cluster::calm();
+    cluster.flood(3, A, 100_000);
+    cluster.find(3, "e1", Some(Ruling::Clear));
+    cluster.cut_link = Some((3, 0));
+    cluster.run(10_000);
+    cluster.stop(3, A);
+    let stopped = cluster.time();
+    // So that `s0` is the last to agree, and proposes.
+    cluster.cut_off(&[2]);
+    cluster.hosts[0].judge.is_deaf = true;
+    cluster.run(3000);
+    cluster.hosts[0].judge.is_deaf = false;
+    cluster.run(200);
+    assert!(stopped.since(cluster.history()[1].ended[0].ended_ms) <= TICK);
+}
