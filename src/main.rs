@@ -7,7 +7,7 @@ use std::panic;
 use std::process::{self, ExitCode};
 
 use clap::{CommandFactory, Parser};
-use floodwatch_daemon::log;
+use floodwatch_daemon::{log, systemd};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
 /// Tells network operators which regions are under flood attack.
@@ -35,6 +35,9 @@ enum Command {
     /// Print a shell's completion script
     #[command(after_help = "Example:\n  floodwatch completions bash > /etc/bash_completion.d/floodwatch")]
     Completions { shell: clap_complete::Shell },
+    /// Write a manual page for each command into a folder
+    #[command(hide = true)]
+    Manual { dir: std::path::PathBuf },
 }
 
 fn main() -> ExitCode {
@@ -51,7 +54,7 @@ fn main() -> ExitCode {
     }));
     let (code, last_words) = match run(command) {
         Ok(code) => (code, String::new()),
-        Err(error) => (ExitCode::from(2), format!("error: {error:#}\n")),
+        Err(error) => (systemd::exit_code(&error), format!("error: {error:#}\n")),
     };
     exit_if_pipe_closed(&last_words);
     log::finish(&last_words);
@@ -79,6 +82,10 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Controller(command) => floodwatch_controller::cli::run(command),
         Command::Repair(command) => floodwatch_repair::cli::run(command),
         Command::Evaluate(command) => floodwatch_evaluate::cli::run(command),
+        Command::Manual { dir } => {
+            clap_mangen::generate_to(Command::command(), dir)?;
+            Ok(ExitCode::SUCCESS)
+        }
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Command::command(), "floodwatch", &mut io::stdout());
             Ok(ExitCode::SUCCESS)

@@ -5,6 +5,8 @@ mod support;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpStream};
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::net::UnixDatagram;
 use std::process::Stdio;
 
 use floodwatch_config::{ClusterFile, ServerConfig};
@@ -144,11 +146,68 @@ fn sighup_loads_a_renewed_certificate_and_keeps_the_old_over_a_broken_one() {
     writeln!(file, "[api_certificate]\nchain = 'c.pem'\nkey = 'k.pem'").unwrap();
     fs::write(folder.join("c.pem"), identity.chain).unwrap();
     server.signal(Signal::SIGHUP);
-    server.until_logged("the API keeps its old certificate");
+    server.until_logged("the old secrets and certificates stay");
     assert!(old());
 
     fs::write(folder.join("k.pem"), identity.key.expose()).unwrap();
     server.signal(Signal::SIGHUP);
-    server.until_logged("has been read again");
-    assert!(new() && !old());
+    server.until_logged("have been read again");
+    wait_for("the new certificate", || new() && !old());
+}
+
+/// As systemd starts it: with a socket to notify, and the journal as standard error.
+fn as_a_unit(dir: &TempDir, arguments: &str) -> (std::process::Command, UnixDatagram) {
+    let (socket, log) = (dir.path().join("notify"), File::create(dir.path().join("log")).unwrap());
+    _ = fs::remove_file(&socket);
+    let (systemd, journal) = (UnixDatagram::bind(&socket).unwrap(), log.metadata().unwrap());
+    systemd.set_read_timeout(Some(PATIENCE)).unwrap();
+    let mut command = support::floodwatch(dir, arguments);
+    command
+        .env("NOTIFY_SOCKET", socket)
+        .env("JOURNAL_STREAM", format!("{}:{}", journal.dev(), journal.ino()))
+        .stderr(log);
+    (command, systemd)
+}
+
+fn notice(systemd: &UnixDatagram) -> String {
+    let mut buffer = [0; 512];
+    let len = systemd.recv(&mut buffer).unwrap();
+    String::from_utf8_lossy(&buffer[..len]).into()
+}
+
+#[test]
+fn systemd_hears_when_a_daemon_is_ready_and_that_it_lives() {
+    let (api, dir) = (private_address(), TempDir::new().unwrap());
+    let init = format!("init . --hosts {0},{0} --base-port 21000", api.ip());
+    assert!(support::floodwatch(&dir, &init).output().unwrap().status.success());
+    let (mut command, systemd) = as_a_unit(&dir, "server --config server-s0.toml");
+    let _first = Process::start(&mut command);
+    for waiting in [(); 2].map(|()| notice(&systemd)) {
+        assert!(waiting.contains("STATUS=starting") && !waiting.contains("READY"), "{waiting}");
+    }
+    let _second =
+        Process::start(support::floodwatch(&dir, "server --config server-s1.toml").stderr(Stdio::null()));
+    wait_for("it to be ready", || notice(&systemd).contains("READY=1"));
+    assert!(notice(&systemd).contains("WATCHDOG=1"));
+    let log = fs::read_to_string(dir.path().join("log")).unwrap();
+    assert!(
+        log.starts_with('<') && log.lines().any(|line| line.starts_with("<4>") && line.contains("not ready")),
+        "{log}"
+    );
+
+    let (mut command, systemd) = as_a_unit(&dir, &format!("vantage --config vantages/1.toml --sflow {api}"));
+    let _vantage = Process::start(&mut command);
+    wait_for("it to be ready", || notice(&systemd).contains("READY=1"));
+}
+
+#[test]
+fn only_a_bad_configuration_keeps_a_unit_from_restarting() {
+    let api = private_address();
+    let (dir, _taken) = (write("http", api), std::net::TcpListener::bind(api).unwrap());
+    let exit = |arguments: &str| as_a_unit(&dir, arguments).0.status().unwrap().code();
+    assert_eq!(exit("server --config server-s0.toml"), Some(2));
+    for daemon in ["server", "collector", "vantage"] {
+        assert_eq!(exit(&format!("{daemon} --config reader.toml")), Some(78));
+        assert!(fs::read_to_string(dir.path().join("log")).unwrap().starts_with("<3>error: "));
+    }
 }

@@ -266,7 +266,7 @@ fn new_servers_get_no_founding_token_and_take_over_one_judge_at_a_time() {
     };
     edit(&dir.path().join("cluster.toml"), |text| text + &String::from_iter((3..9).map(server)));
     let load = |k| ServerConfig::load(&dir.path().join(format!("server-s{k}.toml"))).unwrap();
-    load(0).spend_founding_token().unwrap();
+    floodwatch_config::ServerFile::spend_founding_token(&load(0).path).unwrap();
     let fewest_kept = |options: &str| {
         run(dir.path(), &format!("init . --update{options}")).unwrap();
         let kept = |cell: &Cell| cell.judges.iter().filter(|judge| judge.as_str() < "s3").count();

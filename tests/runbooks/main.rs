@@ -8,6 +8,7 @@ mod members;
 mod names;
 mod network;
 mod revisions;
+mod rotation;
 mod routers;
 mod site;
 #[path = "../support/mod.rs"]

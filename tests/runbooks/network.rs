@@ -69,8 +69,12 @@ impl Network {
         fs::write(self.site.path("roster.csv"), text).unwrap();
     }
 
-    pub fn restart_collectors(&mut self) {
+    pub fn stop_collectors(&mut self) {
         self.collectors.clear();
+    }
+
+    pub fn restart_collectors(&mut self) {
+        self.stop_collectors();
         for (k, address) in self.addresses.iter().enumerate() {
             let log = File::create(self.site.path(&format!("c{k}.log"))).unwrap();
             let arguments = format!("collector --config {}-{}.toml", address.ip(), address.port());

@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use floodwatch_config::{ClusterFile, ServerEntry, parse_toml, read_toml, write_toml};
+use floodwatch_config::{ClientFile, ClusterFile, ServerEntry, parse_toml, read_toml, write_toml};
 use floodwatch_model::status::{RegionStatus, Status, Statuses, VerdictPage};
 use floodwatch_model::verdict::Verdict;
 use floodwatch_setup::Deployment;
@@ -36,6 +36,16 @@ pub fn server(k: usize, scheme: &str) -> ServerEntry {
     parse_toml(&text).unwrap()
 }
 
+fn client(file: &ClientFile) -> Client {
+    let roots = file.ca.iter().flat_map(|ca| reqwest::Certificate::from_pem_bundle(ca.as_bytes()).unwrap());
+    roots
+        .fold(Client::builder().no_proxy().timeout(Duration::from_secs(60)), |it, ca| {
+            it.add_root_certificate(ca)
+        })
+        .build()
+        .unwrap()
+}
+
 impl Site {
     /// Three members, written but not started.
     pub fn write(scheme: &str) -> Self {
@@ -48,12 +58,8 @@ impl Site {
         let dir = tempfile::tempdir().unwrap();
         let deployment = Deployment::create(dir.path(), cluster).unwrap();
         deployment.write_all().unwrap();
-        let (admin, mut http) =
-            (deployment.admin_file(), Client::builder().no_proxy().timeout(Duration::from_secs(60)));
-        if let Some(ca) = admin.ca {
-            http = http.add_root_certificate(reqwest::Certificate::from_pem(ca.as_bytes()).unwrap());
-        }
-        let (http, token) = (http.build().unwrap(), admin.token.unwrap().expose().to_owned());
+        let admin = deployment.admin_file();
+        let (http, token) = (client(&admin), admin.token.unwrap().expose().to_owned());
         Self { vantages: Vantages::start(&deployment), running: BTreeMap::new(), http, token, dir }
     }
 
@@ -133,6 +139,10 @@ impl Site {
 
     pub fn api(&self, k: usize) -> &str {
         &self.running[&k].1
+    }
+
+    pub fn trust_admin_file(&mut self) {
+        self.http = client(&ClientFile::load(&self.path("admin.toml")).unwrap());
     }
 
     pub fn http(&self) -> Client {

@@ -6,6 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use floodwatch_config::CollectorFile;
+use floodwatch_daemon::systemd::bad_configuration;
 
 use crate::daemon::{self, Local, Role, Source};
 
@@ -60,7 +61,9 @@ pub struct Vantage {
 pub fn run(command: Command) -> Result<ExitCode> {
     match command {
         Command::Collector(Collector { config, listen, state }) => {
-            let state = state.map_or_else(|| CollectorFile::load(&config).map(|file| file.state), Ok)?;
+            let state = state
+                .map_or_else(|| CollectorFile::load(&config).map(|file| file.state), Ok)
+                .map_err(bad_configuration)?;
             daemon::run(&config, Local { role: Role::Collector { listen }, state })?;
         }
         Command::Vantage(Vantage { config, sflow, exporter, agent, interface, state }) => {

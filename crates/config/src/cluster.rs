@@ -35,6 +35,11 @@ pub struct ClusterFile {
     /// Where the network's own tunnels end, besides its routers' exporter and agent addresses.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub tunnel_ends: Vec<IpNet>,
+    /// Which generations of the fleet secret and of the cluster's own authority count: two during a rotation.
+    #[serde(default = "first_generation", skip_serializing_if = "is_first_generation")]
+    pub secret_generations: Vec<u32>,
+    /// PEM text of the company's authorities, if those issue the servers' certificates.
+    pub ca: Option<String>,
     #[serde(rename = "server")]
     pub servers: Vec<ServerEntry>,
     #[serde(rename = "token", default, skip_serializing_if = "Vec::is_empty")]
@@ -53,6 +58,14 @@ pub struct ClusterFile {
     pub routers: Vec<RouterEntry>,
     #[serde(rename = "customer", default, with = "prefixes", skip_serializing_if = "PrefixList::is_empty")]
     pub prefixes: Arc<PrefixList>,
+}
+
+fn first_generation() -> Vec<u32> {
+    vec![0]
+}
+
+fn is_first_generation(generations: &[u32]) -> bool {
+    generations == [0]
 }
 
 fn default_tolerated_liars() -> f64 {
@@ -185,6 +198,8 @@ impl ClusterFile {
             tolerated_liars: DEFAULT_TOLERATED_LIARS,
             max_liars: None,
             tunnel_ends: Vec::new(),
+            secret_generations: first_generation(),
+            ca: None,
             servers,
             tokens: Vec::new(),
             cells,
@@ -211,6 +226,12 @@ impl ClusterFile {
     pub fn topology(&self) -> Result<Topology> {
         self.check_addresses()?;
         tokens::check(&self.tokens)?;
+        let newest = self.newest_generation();
+        ensure!(
+            self.secret_generations == [newest]
+                || newest > 0 && self.secret_generations == [newest - 1, newest],
+            "secret_generations must be one number, or two in a row: `floodwatch rotate` sets it"
+        );
         let servers = self.servers.iter().map(|entry| Server {
             name: entry.name.clone(),
             domain: entry.domain.clone().unwrap_or_else(|| entry.name.to_string()),
@@ -253,6 +274,11 @@ impl ClusterFile {
     pub fn server(&self, name: &ServerName) -> Result<&ServerEntry> {
         let found = self.servers.iter().find(|entry| entry.name == *name);
         found.with_context(|| format!("the cluster has no [[server]] with name = \"{name}\""))
+    }
+
+    /// That of the secrets from which keys and certificates are issued.
+    pub fn newest_generation(&self) -> u32 {
+        self.secret_generations.last().copied().unwrap_or(0)
     }
 
     /// Whether `reader`'s or `admin`'s token in the servers' files still counts.

@@ -7,6 +7,7 @@ mod address;
 mod client;
 mod cluster;
 mod collector;
+mod credentials;
 mod durable;
 mod files;
 mod ids;
@@ -20,14 +21,13 @@ pub use address::Address;
 pub use client::ClientFile;
 pub use cluster::{CellEntry, ClusterFile, CollectorEntry, KeyEntry, RouterEntry, ServerEntry};
 pub use collector::{CollectorCell, CollectorFile, Dscp};
+pub use credentials::{CertificateFiles, Identity, NextSecrets, PeerTls, peer_tls_name};
 pub use durable::{Draft, make_private_folder, replace, replace_durably};
 pub use files::{Version, folder_of, parse_toml, read_text, read_toml, write_toml};
 pub use ids::VantageIds;
 pub use prefixes::prefixes_to_toml;
 pub use secret::Secret;
-pub use server::{
-    ApiCertificate, FoundingToken, Identity, Listen, PeerTls, ServerConfig, ServerFile, peer_tls_name,
-};
+pub use server::{FoundingToken, Listen, ServerConfig, ServerFile};
 pub use tokens::{INITIAL_ADMIN, INITIAL_READER, Role, TokenDigest, TokenEntry, TokenName};
 pub use url::Url;
 pub use vantage::VantageFile;

@@ -13,7 +13,10 @@ use floodwatch_model::topology::Topology;
 use serde::{Deserialize, Serialize};
 
 use crate::files::folder_of;
-use crate::{Address, ClusterFile, Secret, Version, read_text, read_toml};
+use crate::{
+    Address, CertificateFiles, ClusterFile, Identity, NextSecrets, PeerTls, Secret, Version, read_text,
+    read_toml,
+};
 
 const SHORTEST_TOKEN: usize = 16;
 
@@ -26,6 +29,9 @@ pub struct ServerFile {
     pub name: ServerName,
     pub cluster: PathBuf,
     pub data_dir: PathBuf,
+    /// Of `fleet_secret` and `tls`.
+    #[serde(default)]
+    pub generation: u32,
     pub fleet_secret: FleetSecret,
     pub read_token: Option<Secret>,
     pub admin_token: Secret,
@@ -39,41 +45,16 @@ pub struct ServerFile {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub peers: BTreeMap<ServerName, Address>,
     pub tls: Option<PeerTls>,
-    pub api_certificate: Option<ApiCertificate>,
+    pub next: Option<NextSecrets>,
+    /// From the authority in `cluster.toml`, in place of the cluster's own.
+    pub certificate: Option<CertificateFiles>,
+    /// For the API alone.
+    pub api_certificate: Option<CertificateFiles>,
 }
 
 /// The identity that the ledger will have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FoundingToken(#[serde(with = "hex")] pub [u8; 16]);
-
-/// PEM text. The certificate holds the server's `peer_tls_name` and its API's host.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct PeerTls {
-    pub ca: String,
-    pub identity: Identity,
-}
-
-/// PEM text.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Identity {
-    pub chain: String,
-    pub key: Secret,
-}
-
-/// PEM files that the API presents in place of the cluster's own certificate.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ApiCertificate {
-    pub chain: PathBuf,
-    pub key: PathBuf,
-}
-
-/// The DNS name by which a certificate says which server holds it.
-pub fn peer_tls_name(server: &ServerName) -> String {
-    format!("{server}.floodwatch.invalid")
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Listen {
@@ -90,6 +71,8 @@ pub struct ServerConfig {
     pub cluster: ClusterFile,
     pub data_dir: PathBuf,
     pub fleet_secret: FleetSecret,
+    /// During a rotation, keys from this one still count.
+    pub former_secret: Option<FleetSecret>,
     pub listen: Listen,
     /// Every other server.
     pub peers: BTreeMap<ServerName, Address>,
@@ -130,36 +113,41 @@ impl ServerConfig {
         })
     }
 
-    /// Turns `founding_token` in the server's file into a comment. Call it once the
-    /// ledger stands, so that empty disks never found another.
-    pub fn spend_founding_token(&self) -> Result<()> {
-        let text = read_text(&self.path)?;
-        let lines = text.split_inclusive('\n');
-        let before: usize = lines.take_while(|line| !line.starts_with("founding_token")).map(str::len).sum();
-        if before == text.len() {
-            return Ok(());
-        }
-        // In place, since the server owns its file but not the folder. One byte is written whole or not at all.
-        let strike = || {
-            let file = File::options().write(true).open(&self.path)?;
-            file.write_all_at(b"#", before as u64).and_then(|()| file.sync_all())
-        };
-        strike().with_context(|| {
-            format!("cannot write {}: remove its founding_token by hand", self.path.display())
-        })
+    /// With the secrets and certificates that its files have now.
+    pub fn with_renewed_credentials(&self) -> Result<Self> {
+        let ServerFile { name, cluster, data_dir, listen_reports, listen_peer, listen_api, peers, .. } =
+            self.file.clone();
+        let read = ServerFile::load(&self.path)?;
+        ensure!(read.name == name, "{} is now the file of {}", self.path.display(), read.name);
+        let file = ServerFile { cluster, data_dir, listen_reports, listen_peer, listen_api, peers, ..read };
+        let renewed = Self::new(&self.path, file, self.cluster.clone(), self.topology.clone())?;
+        ensure!(
+            renewed.fleet_secret == self.fleet_secret,
+            "{} is of another deployment",
+            self.path.display()
+        );
+        ensure!(
+            renewed.peer_tls.is_some() == self.peer_tls.is_some(),
+            "turning TLS on or off takes a restart"
+        );
+        Ok(Self { data_dir: self.data_dir.clone(), ..renewed })
     }
 
     fn new(path: &Path, file: ServerFile, cluster: ClusterFile, topology: Topology) -> Result<Self> {
-        let Endpoints { listen, peers, api_tls } = file.endpoints(&cluster)?;
+        let Endpoints { listen, peers, is_https } = file.endpoints(&cluster)?;
+        let (fleet_secret, former_secret) = file.fleet_secrets(&cluster)?;
+        let (peer_tls, api_tls) =
+            (file.peer_tls(&cluster)?, is_https.then(|| file.api_identity(&cluster)).transpose()?);
         Ok(Self {
             name: file.name.clone(),
             topology,
             cluster,
             data_dir: file.data_dir.clone(),
-            fleet_secret: file.fleet_secret.clone(),
+            fleet_secret,
+            former_secret,
             listen,
             peers,
-            peer_tls: file.tls.clone(),
+            peer_tls,
             api_tls,
             read_token: file.read_token.clone(),
             admin_token: file.admin_token.clone(),
@@ -172,19 +160,40 @@ impl ServerConfig {
 struct Endpoints {
     listen: Listen,
     peers: BTreeMap<ServerName, Address>,
-    api_tls: Option<Identity>,
+    is_https: bool,
 }
 
 impl ServerFile {
     /// Resolves its paths.
     pub fn load(path: &Path) -> Result<Self> {
         let mut file: Self = read_toml(path)?;
-        let certificate =
-            file.api_certificate.iter_mut().flat_map(|files| [&mut files.chain, &mut files.key]);
+        let certificate = file
+            .api_certificate
+            .iter_mut()
+            .chain(&mut file.certificate)
+            .flat_map(|files| [&mut files.chain, &mut files.key]);
         for relative in certificate.chain([&mut file.cluster, &mut file.data_dir]) {
             *relative = folder_of(path).join(&relative);
         }
         Ok(file)
+    }
+
+    /// Turns `founding_token` in the server's file into a comment. Call it once the
+    /// ledger stands, so that empty disks never found another.
+    pub fn spend_founding_token(path: &Path) -> Result<()> {
+        let text = read_text(path)?;
+        let lines = text.split_inclusive('\n');
+        let before: usize = lines.take_while(|line| !line.starts_with("founding_token")).map(str::len).sum();
+        if before == text.len() {
+            return Ok(());
+        }
+        // In place, since the server owns its file but not the folder. One byte is written whole or not at all.
+        let strike = || {
+            let file = File::options().write(true).open(path)?;
+            file.write_all_at(b"#", before as u64).and_then(|()| file.sync_all())
+        };
+        strike()
+            .with_context(|| format!("cannot write {}: remove its founding_token by hand", path.display()))
     }
 
     fn check_peers(&self, cluster: &ClusterFile) -> Result<()> {
@@ -198,22 +207,25 @@ impl ServerFile {
             peer: self.listen_peer.unwrap_or(entry.peer.listen()),
             api: self.listen_api.unwrap_or(entry.api_address()?.listen()),
         };
-        let api_tls = (entry.api.scheme() == "https").then(|| self.api_identity()).transpose()?;
+        self.fleet_secrets(cluster)?;
         let others = cluster.servers.iter().filter(|other| other.name != self.name);
         let peers =
             others.map(|s| (s.name.clone(), self.peers.get(&s.name).unwrap_or(&s.peer).clone())).collect();
-        let endpoints = Endpoints { listen, peers, api_tls };
+        let endpoints = Endpoints { listen, peers, is_https: entry.api.scheme() == "https" };
         self.check_exposure(&endpoints)?;
         Ok(endpoints)
     }
 
-    fn check_exposure(&self, Endpoints { listen, peers, api_tls }: &Endpoints) -> Result<()> {
+    fn check_exposure(&self, Endpoints { listen, peers, is_https }: &Endpoints) -> Result<()> {
         const FIX: &str =
             "give the servers their real addresses in cluster.toml, and run `floodwatch init --update`";
         let links_are_local = listen.peer.ip().is_loopback() && peers.values().all(Address::is_loopback);
-        ensure!(links_are_local || self.tls.is_some(), "links that leave loopback need [tls]: {FIX}");
         ensure!(
-            listen.api.ip().is_loopback() || (api_tls.is_some() && self.read_token.is_some()),
+            links_are_local || self.tls.is_some() || self.certificate.is_some(),
+            "links that leave loopback need [tls]: {FIX}"
+        );
+        ensure!(
+            listen.api.ip().is_loopback() || (*is_https && self.read_token.is_some()),
             "an API off loopback needs https and a read_token: {FIX}"
         );
         ensure!(
@@ -230,15 +242,5 @@ impl ServerFile {
             );
         }
         Ok(())
-    }
-
-    /// Reads the API's certificate as it is now.
-    pub fn api_identity(&self) -> Result<Identity> {
-        if let Some(ApiCertificate { chain, key }) = &self.api_certificate {
-            let key = Secret::new(read_text(key)?);
-            return Ok(Identity { chain: read_text(chain)?, key });
-        }
-        let tls = self.tls.as_ref().context("an https api needs [tls]: run `floodwatch init --update`")?;
-        Ok(tls.identity.clone())
     }
 }

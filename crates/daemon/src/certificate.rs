@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use floodwatch_config::Identity;
-use rustls::client::verify_server_name;
+use floodwatch_config::{ClusterFile, Identity, PeerTls, peer_tls_name};
+use rustls::RootCertStore;
+use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use rustls::server::ParsedCertificate;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::sign::CertifiedKey;
 
 #[allow(deprecated, reason = "ring lacks post-quantum key exchange, as the threat model says")]
@@ -22,6 +23,59 @@ pub fn certificates(pem: &[u8]) -> Result<Vec<CertificateDer<'static>>> {
     let found: Vec<_> = CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>()?;
     ensure!(!found.is_empty(), "found no PEM certificate");
     Ok(found)
+}
+
+pub fn roots(pem: &str) -> Result<Arc<RootCertStore>> {
+    let mut roots = RootCertStore::empty();
+    certificates(pem.as_bytes())?
+        .into_iter()
+        .try_for_each(|certificate| Ok(roots.add(certificate)?))
+        .map(|()| roots.into())
+}
+
+/// The names by which a certificate may show that it is that server's. A company's authority issues real ones.
+pub fn peer_names(cluster: &ClusterFile, server: &floodwatch_model::names::ServerName) -> Vec<String> {
+    let host =
+        cluster.server(server).ok().filter(|_| cluster.ca.is_some()).map(|it| it.peer.host.to_string());
+    host.into_iter().chain([peer_tls_name(server)]).collect()
+}
+
+pub fn check_name(certificate: &CertificateDer, names: &[String]) -> Result<()> {
+    let parsed = ParsedCertificate::try_from(certificate)?;
+    let has = |name: &String| {
+        ServerName::try_from(name.trim_matches(['[', ']']))
+            .is_ok_and(|name| verify_server_name(&parsed, &name).is_ok())
+    };
+    ensure!(
+        names.iter().any(has),
+        "the certificate is not for {}: its subjectAltName must name it",
+        names[0]
+    );
+    Ok(())
+}
+
+/// Fails unless peers that trust the same authorities would take it, at either end of a link.
+pub fn check_for_peers(PeerTls { ca, identity }: &PeerTls, names: &[String]) -> Result<()> {
+    let (key, roots, now) = (
+        certified_key(identity)?,
+        roots(ca).context("in ca, which for a [certificate] is set by `init --update --ca FILE`")?,
+        UnixTime::now(),
+    );
+    let (own, chain) = (&key.cert[0], &key.cert[1..]);
+    check_name(own, names)?;
+    let algorithms = provider().signature_verification_algorithms.all;
+    let as_client = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider()).build()?;
+    verify_server_cert_signed_by_trust_anchor(
+        &ParsedCertificate::try_from(own)?,
+        &roots,
+        chain,
+        now,
+        algorithms,
+    )
+    .and_then(|()| as_client.verify_client_cert(own, chain, now).map(drop))
+    .context(
+        "peers would refuse it: it must be current, lead to `ca`, and allow both serverAuth and clientAuth",
+    )
 }
 
 /// Fails unless the key is that of the chain's first certificate.
@@ -41,9 +95,7 @@ pub fn certified_key(Identity { chain, key }: &Identity) -> Result<CertifiedKey>
 /// Fails unless a client that trusts it, and asks for `host`, would take it at `now`. An IPv6 address may be
 /// in brackets.
 pub fn check_fits(certificate: &CertificateDer, host: &str, now: SystemTime) -> Result<()> {
-    let name = ServerName::try_from(host.trim_matches(['[', ']']))?;
-    verify_server_name(&ParsedCertificate::try_from(certificate)?, &name)
-        .map_err(|_| anyhow!("the certificate is not for {host}: its subjectAltName must name it"))?;
+    check_name(certificate, &[host.into()])?;
     let (validity, now) = (validity(certificate)?, now.duration_since(UNIX_EPOCH)?.as_secs() as i64);
     ensure!(
         now >= validity.not_before.timestamp(),

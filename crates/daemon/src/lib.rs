@@ -6,3 +6,4 @@ pub mod dns;
 pub mod log;
 pub mod parts;
 pub mod signals;
+pub mod systemd;

@@ -6,15 +6,16 @@
 
 use std::collections::HashMap;
 use std::io::{self, IsTerminal, Write};
-use std::sync::OnceLock;
 use std::sync::mpsc::{self, Receiver, SyncSender};
-use std::thread;
+use std::sync::{LazyLock, OnceLock};
 use std::time::{Duration, Instant};
+use std::{env, thread};
 
 use nix::sys::signal::SigSet;
+use nix::sys::stat::fstat;
 use parking_lot::Mutex;
-use tracing::Metadata;
 use tracing::callsite::Identifier;
+use tracing::{Level, Metadata};
 use tracing_subscriber::fmt::MakeWriter;
 
 const QUEUE_LINES: usize = 1024;
@@ -26,16 +27,33 @@ const PACE: Duration = Duration::from_secs(1);
 const LAST_WAIT: Duration = Duration::from_secs(1);
 
 static STDERR: OnceLock<Log> = OnceLock::new();
+/// A child inherits the variable, but may write elsewhere.
+static IS_JOURNAL: LazyLock<bool> = LazyLock::new(|| {
+    let own = fstat(io::stderr()).map(|file| format!("{}:{}", file.st_dev, file.st_ino));
+    own.is_ok_and(|own| env::var("JOURNAL_STREAM") == Ok(own))
+});
 
 /// Sends `tracing`'s events to the log.
 pub fn init() {
-    tracing_subscriber::fmt().with_writer(Stderr).with_ansi(io::stderr().is_terminal()).init();
+    let format = tracing_subscriber::fmt().with_writer(Stderr).with_ansi(io::stderr().is_terminal());
+    if *IS_JOURNAL { format.without_time().with_level(false).init() } else { format.init() }
+}
+
+/// The journal keeps the time itself, and takes a line's priority from its start.
+fn prefix(level: Level) -> &'static str {
+    match level {
+        _ if !*IS_JOURNAL => "",
+        Level::ERROR => "<3>",
+        Level::WARN => "<4>",
+        _ => "<6>",
+    }
 }
 
 /// Call it before the process ends. `last_words`, which may be empty, follow the lines that are queued.
 pub fn finish(last_words: &str) {
     if !last_words.is_empty() || STDERR.get().is_some() {
-        stderr().finish(last_words);
+        let lines = last_words.split_inclusive('\n').flat_map(|line| [prefix(Level::ERROR), line]);
+        stderr().finish(&lines.collect::<String>());
     }
 }
 
@@ -109,7 +127,7 @@ fn drain(items: Receiver<Item>, mut out: impl Write) {
 struct Stderr;
 
 /// The formatter hands over each event in one write.
-struct Statement(Option<Identifier>);
+struct Statement(Option<(Identifier, Level)>);
 
 impl MakeWriter<'_> for Stderr {
     type Writer = Statement;
@@ -119,14 +137,18 @@ impl MakeWriter<'_> for Stderr {
     }
 
     fn make_writer_for(&self, metadata: &Metadata<'_>) -> Statement {
-        Statement(Some(metadata.callsite()))
+        Statement(Some((metadata.callsite(), *metadata.level())))
     }
 }
 
 impl Write for Statement {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        if let Some(statement) = self.0.clone() {
-            stderr().write(Instant::now(), statement, &String::from_utf8_lossy(line));
+        if let Some((statement, level)) = self.0.clone() {
+            stderr().write(
+                Instant::now(),
+                statement,
+                &format!("{}{}", prefix(level), String::from_utf8_lossy(line)),
+            );
         }
         Ok(line.len())
     }

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use floodwatch_config::ServerConfig;
+use floodwatch_daemon::systemd::bad_configuration;
 
 use crate::SystemHost;
 
@@ -23,7 +24,7 @@ pub enum Command {
 }
 
 pub fn run(Command::Server { config, data_dir }: Command) -> anyhow::Result<ExitCode> {
-    let mut config = ServerConfig::load(&config)?;
+    let mut config = ServerConfig::load(&config).map_err(bad_configuration)?;
     config.data_dir = data_dir.unwrap_or(config.data_dir);
     crate::run(config, SystemHost::default())?;
     Ok(ExitCode::SUCCESS)

@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use anyhow::{Error, Result};
-use floodwatch_config::ServerConfig;
+use floodwatch_config::{ServerConfig, ServerFile};
+use floodwatch_daemon::systemd::Pulse;
 use floodwatch_model::attack::VictimNews;
 use floodwatch_model::finding::Finding;
 use floodwatch_model::names::{CellName, ServerName};
@@ -95,6 +96,7 @@ pub struct Driver {
     pub feeds: watch::Sender<Option<Arc<Feed>>>,
     /// The schedule that the judges were last told of, and how many of its windows were open.
     pub maintenance: (u64, usize),
+    pub pulse: Pulse,
     pub reads: VecDeque<(Ticket, oneshot::Sender<Arc<Feed>>)>,
 }
 
@@ -199,6 +201,7 @@ impl Driver {
 
     fn publish(&mut self, feed: Arc<Feed>) {
         self.metrics.ready.set(feed.is_confirmed().into());
+        self.pulse.beat(trouble(&feed));
         let last = self.feeds.send_replace(Some(feed.clone()));
         match trouble(&feed) {
             trouble_now if last.is_some_and(|last| trouble(&last) == trouble_now) => {}
@@ -206,7 +209,9 @@ impl Driver {
             None => info!("ready"),
         }
         if let Some(config) = self.unspent.take_if(|_| feed.is_confirmed()) {
-            spawn_blocking(move || config.spend_founding_token().inspect_err(|error| warn!("{error:#}")));
+            spawn_blocking(move || {
+                ServerFile::spend_founding_token(&config.path).inspect_err(|error| warn!("{error:#}"))
+            });
         }
     }
 }

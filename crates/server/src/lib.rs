@@ -33,11 +33,12 @@ use std::sync::Arc;
 use anyhow::Result;
 use floodwatch_config::ServerConfig;
 use floodwatch_daemon::signals::{Signal, Signals};
+use floodwatch_daemon::systemd::{Pulse, bad_configuration};
 use floodwatch_log::LedgerId;
 use floodwatch_node::{Node, Start};
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
-use tracing::info;
+use tracing::{error, info};
 
 use crate::cluster_clock::ClusterClock;
 use crate::disk::Disk;
@@ -65,7 +66,7 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
     let _inside = runtime.enter();
     let (disk, stored) = Disk::open(&config, host, metrics.disk.clone(), inputs.clone())?;
     let upgrade = Arc::new(Upgrade::open(disk.store().clone())?);
-    let revisions = Arc::new(Revisions::open(config, disk.store().clone())?);
+    let revisions = Arc::new(Revisions::open(config, disk.store().clone()).map_err(bad_configuration)?);
     let (config, desk) =
         (revisions.config(), desk::desk(disk.store().clone(), revisions.clone(), upgrade.clone()));
     metrics.revision.set(config.topology.revision() as i64);
@@ -91,6 +92,16 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
         _ = requests.send(Request::Call(Box::new(|node, now| node.set_topology(now, topology)))).await;
     };
     let following = revisions.clone().follow(peers.clone(), take);
+    let reloading = revisions.clone();
+    let obey = async move {
+        while signals.next().await == Signal::Reload {
+            let revisions = reloading.clone();
+            spawn_blocking(move || match revisions.reload() {
+                Ok(()) => info!("the secrets and certificates have been read again"),
+                Err(why) => error!("the old secrets and certificates stay: {why:#}"),
+            });
+        }
+    };
     let serve = async {
         let token = config.file.founding_token.as_ref().map(|token| LedgerId(token.0));
         let start = Start {
@@ -113,6 +124,7 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
             metrics,
             feeds,
             maintenance: (0, 0),
+            pulse: Pulse::default(),
             reads,
         };
         Err(driver.run(inbox, asked).await)
@@ -121,7 +133,7 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
         tokio::select! {
             failed = serve => failed,
             never = following => never,
-            () = async { while signals.next().await != Signal::Stop {} } => Ok(()),
+            () = obey => Ok(()),
         }
     });
     // Dropping them would wait for a stuck disk or resolver.

@@ -15,12 +15,14 @@ use floodwatch_model::names::{ServerName, list};
 use floodwatch_record::Revision;
 use floodwatch_store::{RevisionFile, Store, digest_of};
 use futures_util::future::select_ok;
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tracing::{error, info, warn};
 
 use crate::peers::{Errand, Outcome, Peers};
+use crate::tls;
 
 const RETRY: Duration = Duration::from_millis(250);
 
@@ -44,6 +46,8 @@ fn configure(own: &ServerConfig, revision: &[u8]) -> Result<ServerConfig> {
 pub struct Revisions {
     store: Store,
     config: watch::Sender<Arc<ServerConfig>>,
+    /// Held while a configuration is made from the last, so that a reload and a revision lose nothing of each other.
+    changing: Mutex<()>,
     /// With the members at the log's head.
     logged: watch::Sender<(Option<Revision>, BTreeSet<ServerName>)>,
 }
@@ -61,7 +65,12 @@ impl Revisions {
             info!("revision {number} was applied, and is in force in place of {path}");
         }
         let config = applied.unwrap_or(from_files);
-        Ok(Self { store, config: watch::Sender::new(config.into()), logged: Default::default() })
+        Ok(Self {
+            store,
+            config: watch::Sender::new(config.into()),
+            changing: Mutex::default(),
+            logged: Default::default(),
+        })
     }
 
     pub fn config(&self) -> Arc<ServerConfig> {
@@ -98,9 +107,26 @@ impl Revisions {
             "it runs with another cluster.toml that also says revision {number}"
         );
         if cluster.server(&own.name).is_ok() {
-            own.with_cluster(cluster)?;
+            let needs_more = cluster.newest_generation() != own.cluster.newest_generation();
+            let needs_check = needs_more || cluster.ca != own.cluster.ca;
+            if needs_more {
+                self.reload()?;
+            }
+            let next = self.config().with_cluster(cluster)?;
+            if needs_check {
+                tls::check(&next)?;
+            }
         }
         Ok(self.store.hold_revision(number, revision)?)
+    }
+
+    /// Reads the server's secrets and certificates again. It waits for the disk.
+    pub fn reload(&self) -> Result<()> {
+        let _changing = self.changing.lock();
+        let renewed = self.config().with_renewed_credentials()?;
+        tls::check(&renewed)?;
+        self.config.send_modify(|own| *own = ServerConfig { peers: own.peers.clone(), ..renewed }.into());
+        Ok(())
     }
 
     /// It waits for the disk.
@@ -157,16 +183,26 @@ impl Revisions {
         if asked.is_empty() { None } else { select_ok(asked).await.ok().map(|(bytes, _)| bytes) }
     }
 
-    async fn adopt(&self, revision: Revision, bytes: Bytes, take: impl AsyncFn(Arc<ServerConfig>)) {
+    async fn adopt(
+        self: &Arc<Self>,
+        revision: Revision,
+        bytes: Bytes,
+        take: impl AsyncFn(Arc<ServerConfig>),
+    ) {
         let (Revision { number, digest, .. }, own, held) = (revision, self.config(), bytes.clone());
         if number < own.cluster.revision {
             return;
         }
-        let config = match spawn_blocking(move || configure(&own, &held)).await.expect("a panic aborts") {
-            Ok(config) => Arc::new(config),
+        let this = self.clone();
+        let change = move || {
+            let _changing = this.changing.lock();
+            let config = Arc::new(configure(&this.config(), &held)?);
+            anyhow::Ok((this.config.send_replace(config.clone()), config))
+        };
+        let (old, config) = match spawn_blocking(change).await.expect("a panic aborts") {
+            Ok(both) => both,
             Err(error) => return error!("this server cannot run with revision {number}: {error:#}"),
         };
-        let old = self.config.send_replace(config.clone());
         if old.listen != config.listen {
             warn!("revision {number} gives this server other addresses: restart it to listen on them");
         }

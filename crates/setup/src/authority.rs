@@ -23,8 +23,8 @@ pub struct Authority {
 }
 
 impl Authority {
-    pub fn new(cluster: &ClusterName) -> Result<Self> {
-        let (name, key) = (format!("Floodwatch {cluster}"), KeyPair::generate()?);
+    pub fn new(cluster: &ClusterName, generation: u32) -> Result<Self> {
+        let (name, key) = (format!("Floodwatch {cluster} {generation}"), KeyPair::generate()?);
         let certificate = authority_params(&name).self_signed(&key)?.pem();
         Ok(Self { name, certificate, key: Secret::new(key.serialize_pem()) })
     }
@@ -99,7 +99,7 @@ mod tests {
 
     #[test]
     fn a_stolen_key_can_sign_no_other_name_that_a_browser_takes() {
-        let authority = Authority::new(&"test".parse().unwrap()).unwrap();
+        let authority = Authority::new(&"test".parse().unwrap(), 0).unwrap();
         let hosts = ["a.test", "192.0.2.1", "2001:db8::1", "bank.test", "192.0.2.2"];
         for own in &hosts[..3] {
             let mut roots = RootCertStore::empty();

@@ -86,6 +86,13 @@ pub fn changes_of_credentials(old: &ClusterFile, new: &ClusterFile) -> Vec<Strin
             from.iter().filter(has_more).map(|it| format!("{} ({})", it.name, it.role)).collect();
         lines.extend((!names.is_empty()).then(|| format!("{verb} a token of: {}", some_of(&names))));
     }
+    for (verb, from, to) in [("retires", old, new), ("adds", new, old)] {
+        let only = from.secret_generations.iter().filter(|number| !to.secret_generations.contains(number));
+        lines.extend(
+            only.map(|number| format!("{verb} generation {number} of the fleet secret and the authority")),
+        );
+    }
+    lines.extend((old.ca != new.ca).then(|| "changes the company's authorities".into()));
     lines
 }
 

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
-use floodwatch_config::{ClusterFile, Identity, PeerTls, ServerConfig, ServerFile, peer_tls_name, read_toml};
-use floodwatch_daemon::certificate::{certificates, certified_key, check_fits};
+use floodwatch_config::{ClusterFile, ServerConfig, ServerFile, read_toml};
+use floodwatch_daemon::certificate::{certified_key, check_fits, check_for_peers, peer_names};
 use floodwatch_model::names::{ClusterName, ServerName};
 use floodwatch_model::topology::{Cell, Topology};
 use serde::de::IgnoredAny;
@@ -66,7 +66,7 @@ fn load(path: &Path) -> Result<Topology> {
     }
     if !path.is_dir() && read_toml::<Kind>(path)?.fleet_secret.is_some() {
         let config = ServerConfig::load(path)?;
-        check_certificates(path, &config.cluster)?;
+        check_certificates(path, &ServerFile::load(path)?, &config.cluster)?;
         return Ok(config.topology);
     }
     let file = if path.is_dir() { &path.join(CLUSTER) } else { path };
@@ -75,24 +75,27 @@ fn load(path: &Path) -> Result<Topology> {
     for server in cluster.servers.iter().map(|server| server_path(path, &server.name)) {
         if server.exists() {
             ServerConfig::check(&server, &cluster)?;
-            check_certificates(&server, &cluster)?;
+            // A company's certificate and its key are on the server's own machine.
+            let own = ServerFile::load(&server)?;
+            if own.certificate.as_ref().is_none_or(|files| files.key.exists()) {
+                check_certificates(&server, &own, &cluster)?;
+            }
         }
     }
     Ok(topology)
 }
 
-fn check_certificates(path: &Path, cluster: &ClusterFile) -> Result<()> {
-    let file = ServerFile::load(path)?;
-    let entry = cluster.server(&file.name)?;
-    let check = |identity: &Identity, host: &str| {
-        check_fits(&certified_key(identity)?.cert[0], host, SystemTime::now())
-    };
-    if let Some(PeerTls { ca, identity }) = &file.tls {
-        let checked = certificates(ca.as_bytes()).and_then(|_| check(identity, &peer_tls_name(&file.name)));
-        checked.with_context(|| format!("in [tls] of {}", path.display()))?;
+fn check_certificates(path: &Path, file: &ServerFile, cluster: &ClusterFile) -> Result<()> {
+    if let Some(tls) = file.peer_tls(cluster)? {
+        let table = if file.certificate.is_some() { "certificate" } else { "tls" };
+        check_for_peers(&tls, &peer_names(cluster, &file.name))
+            .with_context(|| format!("in [{table}] of {}", path.display()))?;
     }
+    let entry = cluster.server(&file.name)?;
     if entry.api.scheme() == "https" {
-        check(&file.api_identity()?, &entry.api_address()?.host.to_string())
+        let (identity, host) = (file.api_identity(cluster)?, entry.api_address()?.host.to_string());
+        certified_key(&identity)
+            .and_then(|key| check_fits(&key.cert[0], &host, SystemTime::now()))
             .with_context(|| format!("in the API's certificate of {}", path.display()))?;
     }
     Ok(())

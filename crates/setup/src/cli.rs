@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use crate::{check, init, tokens};
+use crate::{check, init, rotate, tokens};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -13,12 +13,16 @@ pub enum Command {
     /// Issue and revoke named tokens for the API
     #[command(subcommand)]
     Token(tokens::Command),
+    /// Replace the fleet secret and the cluster's own authority, with an overlap
+    #[command(subcommand)]
+    Rotate(rotate::Command),
 }
 
 pub fn run(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Init(args) => init::run(&args)?,
         Command::Check(args) => check::run(&args)?,
+        Command::Rotate(command) => rotate::run(command)?,
         Command::Token(command) => tokens::run(command)?,
     }
     Ok(ExitCode::SUCCESS)

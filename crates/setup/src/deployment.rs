@@ -5,34 +5,24 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_config::{
-    ClientFile, ClusterFile, FoundingToken, Secret, ServerEntry, ServerFile, Version, make_private_folder,
-    read_text, read_toml, replace, replace_durably, write_toml,
+    CertificateFiles, ClientFile, ClusterFile, FoundingToken, NextSecrets, Secret, ServerEntry, ServerFile,
+    Version, make_private_folder, read_text, read_toml, replace, replace_durably, write_toml,
 };
 use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::names::ServerName;
 use floodwatch_model::topology::Topology;
 use floodwatch_model::wire::budget::Budget;
 use ipnet::IpNet;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::authority::Authority;
 use crate::judges;
-use crate::tokens::random_token;
+use crate::secrets::{Generation, Secrets};
 
 pub(crate) const CLUSTER: &str = "cluster.toml";
 /// The revision from which the files were last issued, against which an edit of `cluster.toml` is read.
 const ISSUED: &str = ".issued";
-const SECRETS: &str = "secrets.toml";
-
-#[derive(Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Secrets {
-    version: Version,
-    fleet_secret: FleetSecret,
-    read_token: Secret,
-    admin_token: Secret,
-    authority: Authority,
-}
+pub(crate) const SECRETS: &str = "secrets.toml";
 
 #[derive(Debug)]
 pub struct Deployment {
@@ -56,6 +46,13 @@ pub struct Revised {
 impl Deployment {
     fn new(dir: &Path, cluster: ClusterFile, secrets: Secrets) -> Result<Self> {
         let (topology, tunnel_ends) = (cluster.topology()?, cluster.all_tunnel_ends());
+        for &number in &cluster.secret_generations {
+            let has_authority = secrets.generation(number)?.authority.is_some() || cluster.ca.is_some();
+            ensure!(
+                has_authority,
+                "there is no ca here, and no [authority] in {SECRETS}: give one with --ca"
+            );
+        }
         let deployment = Self {
             dir: dir.into(),
             budget: topology.budget(),
@@ -76,13 +73,7 @@ impl Deployment {
             "{} already holds a deployment: add --update to issue its files again, or choose another folder",
             dir.display()
         );
-        let secrets = Secrets {
-            version: Version,
-            fleet_secret: FleetSecret(rand::random()),
-            read_token: random_token(),
-            admin_token: random_token(),
-            authority: Authority::new(&cluster.name)?,
-        };
+        let secrets = Secrets::new(&cluster)?;
         let founding_token = Some(FoundingToken(rand::random()));
         let deployment = Self { founding_token, ..Self::new(dir, cluster, secrets)? };
         let text = deployment.cluster.to_toml()?;
@@ -149,7 +140,16 @@ impl Deployment {
     }
 
     pub fn fleet_secret(&self) -> &FleetSecret {
-        &self.secrets.fleet_secret
+        self.generation(self.cluster.newest_generation()).fleet_secret
+    }
+
+    fn generation(&self, number: u32) -> Generation<'_> {
+        self.secrets.generation(number).expect("`new` has checked those that count")
+    }
+
+    /// The cluster's own, oldest first.
+    fn authorities(&self) -> impl Iterator<Item = &Authority> {
+        self.cluster.secret_generations.iter().filter_map(|&number| self.generation(number).authority)
     }
 
     pub fn server_path(&self, name: &ServerName) -> PathBuf {
@@ -166,13 +166,26 @@ impl Deployment {
 
     /// With a new certificate, if the cluster needs TLS.
     pub fn server_file(&self, server: &ServerEntry) -> Result<ServerFile> {
-        let tls = self.cluster.leaves_loopback().then(|| self.secrets.authority.issue(server)).transpose()?;
+        let issue = |&number: &u32| {
+            let Generation { fleet_secret, authority } = self.generation(number);
+            let tls = authority
+                .filter(|_| self.cluster.leaves_loopback())
+                .map(|it| it.issue(server))
+                .transpose()?;
+            anyhow::Ok(NextSecrets { fleet_secret: fleet_secret.clone(), tls })
+        };
+        let generations = &self.cluster.secret_generations;
+        let (NextSecrets { fleet_secret, tls }, next) =
+            (issue(&generations[0])?, generations.get(1).map(issue).transpose()?);
+        let certificate = (self.cluster.leaves_loopback() && tls.is_none())
+            .then(|| CertificateFiles { chain: "server.pem".into(), key: "server.key".into() });
         Ok(ServerFile {
             version: Version,
             name: server.name.clone(),
             cluster: CLUSTER.into(),
             data_dir: Path::new("data").join(server.name.as_str()),
-            fleet_secret: self.secrets.fleet_secret.clone(),
+            generation: generations[0],
+            fleet_secret,
             read_token: self.reader_file().token,
             admin_token: self.secrets.admin_token.clone(),
             founding_token: self.founding_token.filter(|_| server.member),
@@ -181,6 +194,8 @@ impl Deployment {
             listen_api: None,
             peers: BTreeMap::new(),
             tls,
+            next,
+            certificate,
             api_certificate: None,
         })
     }
@@ -194,12 +209,13 @@ impl Deployment {
     }
 
     pub(crate) fn client_file(&self, token: Option<Secret>) -> ClientFile {
-        let exposed = self.cluster.leaves_loopback();
+        let authorities =
+            self.authorities().map(|own| own.certificate.as_str()).chain(self.cluster.ca.as_deref());
         ClientFile {
             version: Version,
             servers: self.cluster.servers.iter().map(|server| server.api.clone()).collect(),
             token,
-            ca: exposed.then(|| self.secrets.authority.certificate.clone()),
+            ca: self.cluster.leaves_loopback().then(|| authorities.collect::<Vec<_>>().join("\n")),
         }
     }
 
@@ -207,19 +223,35 @@ impl Deployment {
         self.client_file(Some(self.secrets.admin_token.clone()))
     }
 
-    /// Writes the servers', the reader's and the administrator's files. What an operator set in a
-    /// server's file stays.
-    pub fn write_servers_and_clients(&self) -> Result<()> {
+    /// What an operator set in a server's file stays.
+    pub(crate) fn write_servers(&self) -> Result<()> {
         for server in &self.cluster.servers {
             let (path, mut file) = (self.server_path(&server.name), self.server_file(server)?);
             if path.exists() {
-                let ServerFile { fleet_secret, read_token, admin_token, tls, .. } = file;
-                file = ServerFile { fleet_secret, read_token, admin_token, tls, ..read_toml(&path)? };
+                let ServerFile {
+                    generation,
+                    fleet_secret,
+                    read_token,
+                    admin_token,
+                    tls,
+                    next,
+                    certificate,
+                    ..
+                } = file;
+                let own: ServerFile = read_toml(&path)?;
+                file = ServerFile { generation, fleet_secret, read_token, admin_token, tls, next, ..own };
+                file.certificate = file.certificate.or(certificate);
             }
             write_toml(&path, &file)?;
         }
+        Ok(())
+    }
+
+    pub fn write_servers_and_clients(&self) -> Result<()> {
+        self.write_servers()?;
         if self.cluster.leaves_loopback() {
-            let ca = self.secrets.authority.for_browsers(&self.cluster.servers)?;
+            let own = self.authorities().map(|own| own.for_browsers(&self.cluster.servers));
+            let ca = own.chain(self.cluster.ca.clone().map(Ok)).collect::<Result<String>>()?;
             replace(&self.dir.join("ca.pem"), ca.as_bytes())?;
         }
         self.write_clients()

@@ -60,6 +60,9 @@ pub struct Args {
     /// The most routers that may lie in any cell or guard. A flood must enter through more, to be confirmed
     #[arg(long, value_name = "N")]
     max_liars: Option<u32>,
+    /// PEM certificates of your own authority, which then issues the servers' certificates
+    #[arg(long, value_name = "FILE")]
+    ca: Option<PathBuf>,
 }
 
 fn up_to(most: usize) -> clap::builder::RangedI64ValueParser<u32> {
@@ -69,7 +72,9 @@ fn up_to(most: usize) -> clap::builder::RangedI64ValueParser<u32> {
 pub fn run(args: &Args) -> Result<()> {
     let routers = args.roster.as_deref().map(|path| import(path, roster::import)).transpose()?;
     let prefixes = args.prefixes.as_deref().map(|path| import(path, prefixes::import)).transpose()?;
+    let ca = args.ca.as_deref().map(read_authorities).transpose()?;
     let change = |cluster: &mut ClusterFile| {
+        cluster.ca = ca.or(cluster.ca.take());
         routers.iter().for_each(|routers| set_roster(cluster, routers));
         cluster.prefixes = prefixes.map_or(cluster.prefixes.clone(), Arc::new);
         cluster.tolerated_liars = args.tolerated_liars.unwrap_or(cluster.tolerated_liars);
@@ -124,6 +129,17 @@ fn issue(deployment: &Deployment, out: &mut impl Write) -> Result<()> {
         writeln!(out, "Files removed, of collectors and lone vantages that are gone: {removed}")?;
     }
     Ok(())
+}
+
+fn read_authorities(path: &Path) -> Result<String> {
+    let text = read_text(path)?;
+    ensure!(
+        !text.contains("PRIVATE KEY"),
+        "{} holds a private key: give only the certificates",
+        path.display()
+    );
+    floodwatch_daemon::certificate::roots(&text).with_context(|| format!("in {}", path.display()))?;
+    Ok(text)
 }
 
 type Importer<T> = fn(&str) -> Result<(T, Vec<String>)>;

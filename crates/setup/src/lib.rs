@@ -15,6 +15,8 @@ mod judges;
 pub mod layout;
 mod prefixes;
 mod roster;
+mod rotate;
+mod secrets;
 mod senders;
 mod table;
 mod tokens;

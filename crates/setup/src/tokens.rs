@@ -6,11 +6,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_config::{
-    ClientFile, ClusterFile, INITIAL_ADMIN, INITIAL_READER, Role, Secret, TokenDigest, TokenEntry, TokenName,
+    ClientFile, ClusterFile, INITIAL_ADMIN, INITIAL_READER, Role, TokenDigest, TokenEntry, TokenName,
     make_private_folder, replace_durably, write_toml,
 };
 
 use crate::Deployment;
+use crate::secrets::random_token;
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "Examples:
@@ -79,10 +80,6 @@ pub fn run(command: Command) -> Result<()> {
     };
     deployment.write_clients()?;
     Ok(writeln!(io::stdout(), "{said} Put that in force with:\n  {}", deployment.apply_command())?)
-}
-
-pub(crate) fn random_token() -> Secret {
-    Secret::new(hex::encode(rand::random::<[u8; 24]>()))
 }
 
 /// With the two that `init` wrote, which need no table.

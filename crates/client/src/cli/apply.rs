@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use floodwatch_config::{ClusterFile, ServerConfig, ServerFile, parse_toml, read_text};
+use floodwatch_config::{ClusterFile, ServerFile, parse_toml, read_text};
 use floodwatch_model::names::{ServerName, list};
 use reqwest::Method;
 use serde::Deserialize;
@@ -79,7 +79,7 @@ async fn put(client: &Client, server: usize, text: &str, dry_run: bool) -> Resul
 fn spend_token(dir: &Path, server: &ServerName) -> Result<()> {
     let path = dir.join(format!("server-{server}.toml"));
     if ServerFile::load(&path).is_ok_and(|file| file.founding_token.is_some()) {
-        ServerConfig::load(&path)?.spend_founding_token()?;
+        ServerFile::spend_founding_token(&path)?;
     }
     Ok(())
 }

@@ -1,25 +1,40 @@
 //! What the log says about a running collector: changes only, and at a bounded rate.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
+use floodwatch_daemon::systemd::Pulse;
+use floodwatch_model::link::Abstention;
 use floodwatch_model::names::list;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
 use super::shared::Shared;
-use super::survey::Survey;
+use super::survey::{State, Survey};
 
 const CHECK_EVERY: Duration = Duration::from_millis(1500);
 /// After a line about lost datagrams, so that they add up meanwhile.
 const CHECKS_OF_REST: u32 = 6;
+/// A collector then counts as started, whatever its routers and judges do.
+const START_WITHIN: Duration = Duration::from_secs(20);
 const MOST_NAMED: usize = 5;
 
 pub(super) async fn watch(shared: &Shared) {
     let (mut last, mut logged, mut rest) = (None, BTreeMap::new(), 0_u32);
+    let (began, mut pulse, mut pages) = (Instant::now(), Pulse::default(), 0);
     loop {
         sleep(CHECK_EVERY).await;
         let survey = Survey::of(shared);
+        let uplinks = shared.revision.read().uplinks.clone();
+        let is_learning = survey.routers.iter().any(|it| it.state == State::Abstaining(Abstention::Learning));
+        let is_starting =
+            (is_learning || !uplinks.iter().any(|it| it.is_up())) && began.elapsed() < START_WITHIN;
+        // Pages leave for as long as the traffic's threads run.
+        let tried = uplinks.iter().map(|it| it.sent.load(Relaxed) + it.failed.load(Relaxed)).sum();
+        if std::mem::replace(&mut pages, tried) != tried || uplinks.is_empty() {
+            pulse.beat(is_starting.then_some("learning, or waiting for a judge"));
+        }
         let abstaining = abstaining(&survey);
         if last.as_ref() != Some(&abstaining) {
             abstaining.iter().for_each(|line| warn!("{line}"));

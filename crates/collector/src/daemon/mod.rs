@@ -26,6 +26,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use floodwatch_config::read_text;
 use floodwatch_daemon::signals::{Signal, Signals};
+use floodwatch_daemon::systemd::bad_configuration;
 use floodwatch_victims::Prefixes;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
@@ -46,7 +47,8 @@ const MOST_THREADS: usize = 8;
 /// Runs until SIGTERM or SIGINT.
 pub(crate) fn run(config: &Path, local: Local) -> Result<()> {
     let mut signals = Signals::listen()?;
-    let issued = local.role.plan(&read_text(config)?).with_context(|| format!("in {}", config.display()))?;
+    let plan = |text: String| local.role.plan(&text).with_context(|| format!("in {}", config.display()));
+    let issued = read_text(config).and_then(plan).map_err(bad_configuration)?;
     let (kept, judges) =
         (Kept::new(&local.state, &issued), issued.cells.iter().flat_map(|it| it.judges.clone()).collect());
     let plan = Arc::new(kept.load(&local, &issued).unwrap_or(issued));

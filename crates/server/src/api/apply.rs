@@ -141,7 +141,7 @@ struct Draft {
     callers: Callers,
     /// Every other server of either revision, as this one will reach it.
     servers: BTreeMap<ServerName, Address>,
-    /// Those that are new, have moved, or are to become members.
+    /// Those that must hold it: they are new, have moved, are to become members, or get new credentials.
     newcomers: BTreeSet<ServerName>,
 }
 
@@ -157,10 +157,13 @@ impl Draft {
         let wanted: BTreeSet<_> = topology.members().cloned().collect();
         let mut servers = own.peers.clone();
         let mut newcomers = &wanted - members;
+        // A server that missed new secrets or authorities could not come back by itself.
+        let needs_all =
+            cluster.newest_generation() != own.cluster.newest_generation() || cluster.ca != own.cluster.ca;
         for server in &cluster.servers {
             let address = own.file.peers.get(&server.name).unwrap_or(&server.peer);
             servers.insert(server.name.clone(), address.clone());
-            if !own.cluster.server(&server.name).is_ok_and(|old| old.peer == server.peer) {
+            if needs_all || !own.cluster.server(&server.name).is_ok_and(|old| old.peer == server.peer) {
                 newcomers.insert(server.name.clone());
             }
         }
@@ -184,6 +187,13 @@ fn check_succession(old: &ServerConfig, cluster: &ClusterFile) -> Result<()> {
          revision = {} in it",
         cluster.revision,
         number + 1
+    );
+    let generation = old.cluster.newest_generation();
+    ensure!(
+        cluster.secret_generations.contains(&generation),
+        "every collector has its key from generation {generation} of the fleet secret: first apply a revision with \
+         secret_generations = [{generation}, {}]",
+        generation + 1
     );
     // Senders learn of a revision from the judges that they have.
     let stays = |judge| {
@@ -249,7 +259,7 @@ async fn hand_out(api: &Api, me: &ServerName, draft: &Draft, members: &BTreeSet<
                 asked.push(ask(peer, RETRY));
             }
             _ => anyhow::bail!(
-                "nothing was changed, for want of {}: start new servers before you apply. {first}: {}",
+                "nothing was changed, for want of {}: start them before you apply. {first}: {}",
                 list(&needed),
                 troubles.get(first).map_or("it does not answer", String::as_str)
             ),

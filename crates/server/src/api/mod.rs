@@ -78,10 +78,10 @@ pub fn start(
     metrics: Arc<Metrics>,
 ) -> Result<Runtime> {
     let config = &*revisions.config();
-    let tls = tls::api_acceptor(config, metrics.certificate_expiry.clone())?;
     let runtime =
         Builder::new_multi_thread().worker_threads(WORKERS).thread_name("api").enable_all().build()?;
     let _inside = runtime.enter();
+    let tls = tls::api_acceptor(revisions.watch(), metrics.certificate_expiry.clone())?;
     let gate = Gate::bind(config.listen.api, serve::connection_limit()?, metrics.api_gate.clone())
         .with_context(|| format!("cannot serve the API on {}", config.listen.api))?;
     let api = Api {

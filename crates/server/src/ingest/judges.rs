@@ -47,6 +47,8 @@ pub struct Judges {
 /// The judges of one revision.
 pub struct Bench {
     authenticator: Authenticator,
+    /// While the fleet secret is rotated, with the keys of the old one.
+    outgoing: Option<Authenticator>,
     /// In the authenticator's order. None for a judge that the next revision has kept.
     regions: Vec<Option<Mutex<RegionJudge>>>,
 }
@@ -65,7 +67,10 @@ impl Bench {
         bytes: &[u8],
         answer: impl FnOnce(&[u8]),
     ) -> Result<Option<usize>, DropReason> {
-        let page = self.authenticator.open(bytes)?;
+        let page = match (self.authenticator.open(bytes), &self.outgoing) {
+            (Err(DropReason::Forged), Some(outgoing)) => outgoing.open(bytes),
+            (page, _) => page,
+        }?;
         self.region(page.region()).ok_or(DropReason::UnknownKey)?.lock().on_page(now, &page, answer)?;
         Ok(page.is_urgent().then_some(page.region()))
     }
@@ -83,10 +88,11 @@ impl Judges {
     pub fn new(config: &ServerConfig) -> Self {
         let assignments = Assignment::all(&config.topology, &config.name);
         let authenticator = Authenticator::new(&assignments, &config.fleet_secret);
+        let outgoing = config.former_secret.as_ref().map(|secret| Authenticator::new(&assignments, secret));
         let regions = assignments.into_iter().map(|it| Some(Mutex::new(RegionJudge::new(it)))).collect();
         let seats = config.topology.cells().iter().flat_map(|cell| &cell.roster);
         Self {
-            bench: Bench { authenticator, regions },
+            bench: Bench { authenticator, outgoing, regions },
             former: Vec::new(),
             vantages: seats.map(|seat| (seat.vantage, None)).collect(),
             told: HashMap::new(),

@@ -76,11 +76,13 @@ impl Parts {
             (envelope, self.catalogue.read().clone());
         let known = catalogue.generations.get(&sender).filter(|known| known.contains(&generation));
         known.ok_or(DropReason::UnknownKey)?;
-        let key = catalogue.config.fleet_secret.sender_key(sender, generation);
-        let question = Question::open(envelope, &key).ok_or(DropReason::Forged)?;
+        let secrets = [&catalogue.config.fleet_secret].into_iter().chain(&catalogue.config.former_secret);
+        let mut keys = secrets.map(|secret| secret.sender_key(sender, generation));
+        let (question, key) =
+            keys.find_map(|key| Some((Question::open(envelope, &key)?, key))).ok_or(DropReason::Forged)?;
         let mut queued = self.queued.lock();
         let queued = queued.entry(sender).or_default();
-        let asked = Asked { question, key, sequence: header.sequence, origin, catalogue };
+        let asked = Asked { question, key, sequence: header.sequence, origin, catalogue: catalogue.clone() };
         let is_queued = *queued < MOST_QUEUED_EACH && self.queue.try_send(asked).is_ok();
         is_queued.then(|| *queued += 1).ok_or(DropReason::Excess)
     }

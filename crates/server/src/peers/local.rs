@@ -8,8 +8,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use floodwatch_config::{Address, ServerConfig};
 use floodwatch_daemon::dns;
+use floodwatch_daemon::systemd::bad_configuration;
 use floodwatch_model::names::ServerName;
 use parking_lot::Mutex;
+use prometheus_client::metrics::gauge::Gauge;
 use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -28,22 +30,36 @@ const MAX_COMPLAINTS: usize = 512;
 
 pub struct Local {
     hello: watch::Sender<Hello>,
-    tls: Option<MutualTls>,
+    tls: Mutex<Option<Arc<MutualTls>>>,
+    expiry: Gauge,
     doorman: Doorman,
     complaints: Mutex<HashMap<String, Instant>>,
 }
 
 impl Local {
-    pub fn new(config: &ServerConfig) -> Result<Self> {
+    pub fn new(config: &ServerConfig, expiry: Gauge) -> Result<Self> {
+        let tls = MutualTls::new(config).context("in [tls]").map_err(bad_configuration)?;
+        expiry.set(tls.as_ref().map_or(0, |tls| tls.expiry));
         Ok(Self {
             hello: watch::Sender::new(Hello::new(config)),
-            tls: config.peer_tls.as_ref().map(MutualTls::new).transpose().context("in [tls]")?,
+            tls: tls.map(Arc::new).into(),
+            expiry,
             doorman: Doorman::default(),
             complaints: Mutex::default(),
         })
     }
 
     pub async fn reconfigure(&self, config: Arc<ServerConfig>) {
+        match MutualTls::new(&config) {
+            // Turning TLS on or off takes a restart.
+            Ok(new) => {
+                if let (Some(held), Some(new)) = (&mut *self.tls.lock(), new) {
+                    self.expiry.set(new.expiry);
+                    *held = new.into();
+                }
+            }
+            Err(why) => warn!("links keep their old certificate: {why:#}"),
+        }
         // It hashes the whole topology, which no vote should wait for.
         self.hello.send_replace(spawn_blocking(move || Hello::new(&config)).await.expect("a panic aborts"));
     }
@@ -67,8 +83,9 @@ impl Local {
         tcp.set_nodelay(true)?;
         SockRef::from(&tcp).set_tcp_user_timeout(Some(STUCK))?;
         let answered = tcp.peer_addr()?;
-        let stream = match &self.tls {
-            Some(tls) => promptly(tls.connect(peer, tcp)).await?,
+        let tls = self.tls.lock().clone();
+        let stream = match tls {
+            Some(tls) => promptly(tls.connect(peer, address, tcp)).await?,
             None => Box::new(tcp),
         };
         let (wire, theirs) = Wire::greet(stream, &ours).await?;
@@ -82,14 +99,15 @@ impl Local {
     pub async fn answer(&self, tcp: TcpStream, from: IpAddr) -> Result<(Wire, Hello)> {
         let handshake = async {
             tcp.set_nodelay(true)?;
-            let (stream, credential): (Stream, _) = match &self.tls {
+            let tls = self.tls.lock().clone();
+            let (stream, credential): (Stream, _) = match &tls {
                 Some(tls) => promptly(tls.accept(tcp)).await.map(|(stream, shown)| (stream, Some(shown)))?,
                 None => (Box::new(tcp), None),
             };
             let ours = self.hello();
             let (wire, theirs) = Wire::greet(stream, &ours).await?;
-            if let Some(credential) = credential {
-                credential.check_holder(&theirs.server)?;
+            if let Some((tls, credential)) = tls.zip(credential) {
+                tls.check_holder(&credential, &theirs.server)?;
             }
             ours.check(&theirs).with_context(|| format!("server {}", theirs.server))?;
             Ok((wire, theirs))

@@ -54,7 +54,10 @@ impl Peers {
         let config = configs.borrow_and_update().clone();
         let gate = Gate::bind(config.listen.peer, MAX_CONNECTIONS, metrics.peer_gate.clone())
             .with_context(|| format!("cannot listen for peers on {}", config.listen.peer))?;
-        let (local, socket) = (Arc::new(Local::new(&config)?), datagrams::bind(config.listen.peer));
+        let (local, socket) = (
+            Arc::new(Local::new(&config, metrics.peer_certificate_expiry.clone())?),
+            datagrams::bind(config.listen.peer),
+        );
         let links = Links::new(local.clone(), socket.clone(), metrics.clone(), config);
         let turns = Semaphore::new(TURNS).into();
         let peers = Self(Arc::new(Shared { local, links, desk: Box::new(desk), turns, inputs }));

@@ -1,0 +1,105 @@
+//! Which of a server's secrets and certificates count in a revision.
+//!
+//! A file holds one generation of the fleet secret and of the cluster's own authority, or two during a rotation.
+//! The revision says which count, so that all servers change at once. A generation is trusted from the moment
+//! that a server has it, and shown to peers only once a revision names it, so no two servers lose each other.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use floodwatch_model::keys::FleetSecret;
+use floodwatch_model::names::ServerName;
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterFile, Secret, ServerFile, read_text};
+
+/// PEM text. A certificate of the cluster's own holds the server's `peer_tls_name` and its API's host.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PeerTls {
+    pub ca: String,
+    pub identity: Identity,
+}
+
+/// PEM text.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Identity {
+    pub chain: String,
+    pub key: Secret,
+}
+
+/// PEM files on the server's own machine.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CertificateFiles {
+    pub chain: PathBuf,
+    pub key: PathBuf,
+}
+
+impl CertificateFiles {
+    fn read(&self) -> Result<Identity> {
+        Ok(Identity { key: Secret::new(read_text(&self.key)?), chain: read_text(&self.chain)? })
+    }
+}
+
+/// The secrets that a rotation brings.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NextSecrets {
+    pub fleet_secret: FleetSecret,
+    pub tls: Option<PeerTls>,
+}
+
+/// The DNS name by which a certificate of the cluster's own says which server holds it.
+pub fn peer_tls_name(server: &ServerName) -> String {
+    format!("{server}.floodwatch.invalid")
+}
+
+impl ServerFile {
+    /// Oldest first, without those that the revision has retired.
+    fn generations(
+        &self,
+        cluster: &ClusterFile,
+    ) -> impl Iterator<Item = (u32, &FleetSecret, Option<&PeerTls>)> {
+        let next = self
+            .next
+            .iter()
+            .map(|next| (self.generation.saturating_add(1), &next.fleet_secret, next.tls.as_ref()));
+        let all = [(self.generation, &self.fleet_secret, self.tls.as_ref())].into_iter().chain(next);
+        all.filter(|held| cluster.secret_generations.first().is_some_and(|&oldest| held.0 >= oldest))
+    }
+
+    fn newest(&self, cluster: &ClusterFile) -> Result<(&FleetSecret, Option<&PeerTls>)> {
+        // A start begins from `cluster.toml`, which may be far behind the revision that was last applied.
+        let newest = cluster.newest_generation().max(self.generation);
+        let found = self.generations(cluster).find(|held| held.0 == newest);
+        found.map(|held| (held.1, held.2)).with_context(|| {
+            format!("its file lacks generation {newest} of the secrets: give it the server-{}.toml that goes with revision {}", self.name, cluster.revision)
+        })
+    }
+
+    /// The one from which keys are issued, and during a rotation the one before.
+    pub(crate) fn fleet_secrets(&self, cluster: &ClusterFile) -> Result<(FleetSecret, Option<FleetSecret>)> {
+        let former = self.generations(cluster).find(|held| held.0 < cluster.newest_generation());
+        Ok((self.newest(cluster)?.0.clone(), former.map(|held| held.1.clone())))
+    }
+
+    /// Reads the certificate as it is now. Its `ca` is every authority that counts.
+    pub fn peer_tls(&self, cluster: &ClusterFile) -> Result<Option<PeerTls>> {
+        let own = self.newest(cluster)?.1.map(|tls| tls.identity.clone());
+        let identity = self.certificate.as_ref().map(CertificateFiles::read).transpose()?.or(own);
+        let authorities = self.generations(cluster).filter_map(|held| Some(held.2?.ca.as_str()));
+        let ca = authorities.chain(cluster.ca.as_deref()).collect::<Vec<_>>().join("\n");
+        Ok(identity.map(|identity| PeerTls { ca, identity }))
+    }
+
+    /// Likewise. Readers have until the end of a rotation to learn of the new authority.
+    pub fn api_identity(&self, cluster: &ClusterFile) -> Result<Identity> {
+        if let Some(files) = self.api_certificate.as_ref().or(self.certificate.as_ref()) {
+            return files.read();
+        }
+        let tls = self.generations(cluster).find_map(|held| held.2);
+        Ok(tls.context("an https api needs [tls]: run `floodwatch init --update`")?.identity.clone())
+    }
+}

@@ -1,0 +1,65 @@
+//! `floodwatch rotate`.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use floodwatch_config::{read_toml, replace_durably};
+
+use crate::Deployment;
+use crate::deployment::SECRETS;
+use crate::secrets::Secrets;
+
+#[derive(clap::Subcommand)]
+#[command(after_help = "Example:
+  floodwatch rotate start prod     # then copy each server its file, apply, and hand out the clients' files
+  floodwatch rotate finish prod    # then apply")]
+pub enum Command {
+    /// Make a new fleet secret and authority, which count beside the old
+    Start {
+        /// The deployment's folder
+        dir: PathBuf,
+    },
+    /// Retire the old ones
+    Finish {
+        /// The deployment's folder
+        dir: PathBuf,
+    },
+}
+
+pub fn run(command: Command) -> Result<()> {
+    let (Command::Start { dir } | Command::Finish { dir }) = &command;
+    let is_start = matches!(command, Command::Start { .. });
+    let revised = Deployment::revise(dir, false, |cluster| {
+        let (newest, is_under_way) = (cluster.newest_generation(), cluster.secret_generations.len() > 1);
+        if !is_start {
+            ensure!(is_under_way, "no rotation is under way: begin with `floodwatch rotate start`");
+            cluster.secret_generations = vec![newest];
+            return Ok(());
+        }
+        ensure!(!is_under_way, "a rotation is under way: end it with `floodwatch rotate finish`");
+        let mut secrets: Secrets = read_toml(&dir.join(SECRETS))?;
+        secrets.add_generation(cluster)?;
+        cluster.secret_generations.push(newest + 1);
+        replace_durably(&dir.join(SECRETS), toml::to_string(&secrets)?.as_bytes())
+    });
+    let deployment = revised?.deployment;
+    if is_start {
+        deployment.write_all()?;
+    } else {
+        // The clients' files must trust the old authority until this is applied. The next update drops it.
+        deployment.write_servers()?;
+    }
+    let (apply, dir) = (deployment.apply_command(), dir.display());
+    let steps = match is_start {
+        true => format!(
+            "Wrote new secrets beside the old. Back up secrets.toml, and then:\n\
+             1. Copy each server its server-NAME.toml, and reload it.\n\
+             2. {apply}\n\
+             3. Hand out reader.toml, ca.pem and the files in tokens/, which trust both authorities.\n\
+             4. Once every collector and vantage has run with this revision: floodwatch rotate finish {dir}"
+        ),
+        false => format!("Retired the old secrets. Put that in force with:\n  {apply}"),
+    };
+    Ok(writeln!(io::stdout(), "{steps}")?)
+}

@@ -1,0 +1,150 @@
+//! New secrets and certificates, under floods.
+
+use std::fs;
+use std::thread::sleep;
+
+use floodwatch_config::{Address, CertificateFiles, ClientFile, ServerFile, read_toml, write_toml};
+use floodwatch_model::status::Status;
+use nix::sys::signal::Signal;
+use rcgen::{
+    BasicConstraints, CertificateParams, CertifiedIssuer, ExtendedKeyUsagePurpose, IsCa, KeyPair,
+    date_time_ymd,
+};
+
+use crate::network::{Network, SETTLE};
+use crate::site::{Site, TRIO, server};
+use crate::support::{private_address, wait_for};
+
+#[test]
+fn the_fleet_secret_and_the_authority_rotate_with_no_restart() {
+    let mut network = Network::start("https");
+    let old_reader = network.site.http();
+    let old_files = TRIO.map(|k| fs::read(network.site.path(&format!("server-s{k}.toml"))).unwrap());
+    Site::copy(network.site.path("far"), network.site.path("stolen"));
+    network.flood("203.0.113.1", 101..=106);
+    network.site.run("rotate start .", 0);
+    network.site.trust_admin_file();
+    network.watch(1);
+
+    let (path, site) = (network.site.path("server-s2.toml"), &network.site);
+    let new_file = fs::read(&path).unwrap();
+    fs::write(&path, &old_files[2]).unwrap();
+    assert!(site.apply(2).contains("s2: its file lacks generation 1"));
+    fs::write(&path, new_file).unwrap();
+    network.wait_for_collectors(&site.apply(0));
+    assert!(old_reader.get(format!("{}healthz", site.api(0))).send().is_ok());
+    network.flood("203.0.113.2", 101..=106);
+
+    site.run("rotate finish .", 0);
+    network.wait_for_collectors(&site.apply(0));
+    sleep(SETTLE);
+    network.flood("203.0.113.3", 101..=106);
+    assert_eq!(network.attacks("").len(), 3);
+    network.calm();
+    network.assert_never_unknown();
+
+    network.site.start(&TRIO);
+    network.restart_collectors();
+    network.site.wait_until_reading(Status::Clear);
+    assert!(old_reader.get(format!("{}healthz", network.site.api(0))).send().is_err());
+    network.flood("203.0.113.4", 101..=106);
+
+    network.stop_collectors();
+    Site::copy(network.site.path("stolen"), network.site.path("far"));
+    network.restart_collectors();
+    let forged = r#"reports_dropped_total{reason="forged",by="server"}"#;
+    wait_for("the old keys to be refused", || network.site.metric(0, forged) > Some(100.0));
+}
+
+#[test]
+fn a_rotation_cannot_skip_its_overlap() {
+    let (site, _) = Site::with_history();
+    assert!(site.run("rotate finish .", 2).contains("no rotation is under way"));
+    site.run("rotate start .", 0);
+    site.run("rotate finish .", 0);
+    assert!(site.apply(2).contains("secret_generations = [0, 1]"));
+    site.revise(|file| file.secret_generations = vec![0, 1]);
+    assert!(site.apply(0).contains("adds generation 1"));
+}
+
+struct Company(CertifiedIssuer<'static, KeyPair>);
+
+impl Company {
+    fn new(site: &Site) -> Self {
+        let mut params = CertificateParams::default();
+        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        let issuer = CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap();
+        fs::write(site.path("company.pem"), issuer.pem()).unwrap();
+        Self(issuer)
+    }
+
+    fn issue(&self, site: &Site, k: usize, hosts: &[&str], last_year: i32) {
+        let mut params =
+            CertificateParams::new(Vec::from_iter(hosts.iter().map(|host| host.to_string()))).unwrap();
+        params.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        params.not_after = date_time_ymd(last_year, 1, 1);
+        let (key, path) = (KeyPair::generate().unwrap(), site.path(&format!("server-s{k}.toml")));
+        let files = CertificateFiles { chain: format!("s{k}.pem").into(), key: format!("s{k}.key").into() };
+        fs::write(site.path(&format!("s{k}.pem")), params.signed_by(&key, &self.0).unwrap().pem()).unwrap();
+        fs::write(site.path(&format!("s{k}.key")), key.serialize_pem()).unwrap();
+        write_toml(&path, &ServerFile { certificate: Some(files), ..read_toml(&path).unwrap() }).unwrap();
+    }
+}
+
+#[test]
+fn a_running_cluster_moves_to_a_companys_authority_and_renews_its_certificates() {
+    const YEAR_2100: f64 = 4_102_444_800.0;
+    let mut site = Site::write("https");
+    site.start(&TRIO);
+    let (past, company) = (site.alarm_after(&[]), Company::new(&site));
+    let (first, host) = (fs::read(site.path("cluster.toml")).unwrap(), private_address().ip().to_string());
+    site.run("init . --update --ca company.pem", 0);
+    site.trust_admin_file();
+    site.apply(0);
+    for k in TRIO {
+        company.issue(&site, k, &[&host], 2200);
+        site.start(&[k]);
+        site.wait_until_reading(Status::Clear);
+    }
+    let secrets = fs::read_to_string(site.path("secrets.toml")).unwrap();
+    fs::write(site.path("secrets.toml"), secrets.split("[authority]").next().unwrap()).unwrap();
+    site.run("init . --update", 0);
+    site.run("check .", 0);
+    let read = |name| fs::read_to_string(site.path(name)).unwrap();
+    assert!(!read("server-s0.toml").contains("PRIVATE KEY"));
+    assert_eq!(ClientFile::load(&site.path("reader.toml")).unwrap().ca, Some(read("company.pem")));
+    site.trust_admin_file();
+    // No server was ever given a later one.
+    let last = fs::read(site.path("cluster.toml")).unwrap();
+    fs::write(site.path("cluster.toml"), first).unwrap();
+    site.start(&TRIO);
+    let past = site.alarm_after(&past);
+    fs::write(site.path("cluster.toml"), last).unwrap();
+
+    let mut added = server(3, "https");
+    (added.member, added.peer.host) = (false, "localhost:1".parse::<Address>().unwrap().host);
+    added.peer.port = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    site.revise(|file| file.servers.push(added));
+    company.issue(&site, 3, &["localhost", &host], 2200);
+    site.start(&[3]);
+    site.apply(0);
+    site.wait_until_reading(Status::Clear);
+
+    company.issue(&site, 0, &[&host], 2100);
+    site.signal(&[0], Signal::SIGHUP);
+    for metric in ["api_certificate_expiry_seconds", "peer_certificate_expiry_seconds"] {
+        wait_for(metric, || site.metric(0, metric) == Some(YEAR_2100));
+    }
+    // Any other host of the company has such a certificate.
+    company.issue(&site, 2, &["printer.example"], 2200);
+    assert!(site.run("check server-s2.toml", 2).contains("its subjectAltName must name it"));
+    site.signal(&[2], Signal::SIGHUP);
+    site.wait_until_logged(2, "the old secrets and certificates stay");
+    site.start(&[2]);
+    site.wait_until_logged(0, "refused a link from 127.0.0.1: its certificate is not that of s2");
+    site.wait_until_logged(0, "no link to s2");
+    assert_eq!(site.metric(0, r#"link_up{peer="s2"}"#), Some(0.0));
+    site.kill(&[2]);
+    site.alarm_after(&past);
+}
