@@ -18,12 +18,18 @@ tests:
         alertname: FloodwatchAlarmOpen
         exp_alerts:
           - exp_labels: {severity: critical, region: r1}
-            exp_annotations: {summary: Region r1 has an open alarm}
+            exp_annotations:
+              summary: "Region r1 has an open alarm"
+              action: "Run `floodwatch attacks` and `floodwatch diversions`, and check that each victim is mitigated"
+              runbook_url: file:///usr/share/doc/floodwatch/docs/operations.md#during-an-attack
       - eval_time: 5m
         alertname: FloodwatchServerDown
         exp_alerts:
           - exp_labels: {severity: warning, instance: b}
-            exp_annotations: {summary: "b is stalled, cut off or still catching up"}
+            exp_annotations:
+              summary: "b is stalled, cut off or still catching up"
+              action: "Read its log, and restart no other member until it is ready"
+              runbook_url: file:///usr/share/doc/floodwatch/docs/runbooks.md#runbooks
   - name: a stale token is not a quiet network, nor a lost quorum
     interval: 1m
     input_series:
@@ -35,7 +41,9 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations:
-              summary: "No server can be scraped: see the targets' errors. With a 401, the token is stale and the cluster may be well"
+              summary: "No server can be scraped"
+              action: "Read the targets' errors. With a 401 the cluster may be well: give Prometheus a current token"
+              runbook_url: file:///usr/share/doc/floodwatch/docs/operations.md#troubleshooting
   - name: a lost quorum
     interval: 1m
     input_series:
@@ -45,7 +53,10 @@ tests:
         alertname: FloodwatchNoServerReady
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "No server that is scraped has a ledger quorum, so it can raise no alarm"}
+            exp_annotations:
+              summary: "No server that is scraped has a ledger quorum, so none can raise an alarm"
+              action: "Start the members that `floodwatch status` names, or mend their links"
+              runbook_url: file:///usr/share/doc/floodwatch/docs/runbooks.md#runbooks
   - name: a target's own region label hides no region
     interval: 1m
     input_series:
@@ -56,7 +67,10 @@ tests:
         alertname: FloodwatchRegionUnknown
         exp_alerts:
           - exp_labels: {severity: critical, region: r1}
-            exp_annotations: {summary: No server can tell whether region r1 is under attack}
+            exp_annotations:
+              summary: "No server can tell whether region r1 is under attack"
+              action: "Run `floodwatch status` for the reason. If routers are being worked on, put them in maintenance"
+              runbook_url: file:///usr/share/doc/floodwatch/docs/operations.md#troubleshooting
   - name: one deaf judge is named, though the others hear
     interval: 1m
     input_series:
@@ -67,8 +81,11 @@ tests:
         alertname: FloodwatchJudgeDeaf
         exp_alerts:
           - exp_labels: {severity: warning, instance: b, region: r0, cell: c0}
-            exp_annotations: {summary: "b hears nothing from cell c0: check the path to its reports port"}
-  - name: vantages are missing only if the best judge misses them
+            exp_annotations:
+              summary: "b hears nothing from cell c0"
+              action: "Check that the cell's collectors run, and can reach this server's reports port"
+              runbook_url: file:///usr/share/doc/floodwatch/docs/operations.md#troubleshooting
+  - name: vantages are missing only if the best judge misses them, and they are not in maintenance
     interval: 1m
     input_series:
       - {series: 'floodwatch_cell_vantages{instance="a",region="r0",cell="c0",state="calm"}', values: 100+0x10}
@@ -76,9 +93,18 @@ tests:
       - {series: 'floodwatch_cell_vantages{instance="b",region="r0",cell="c0",state="silent"}', values: 100+0x10}
       - {series: 'floodwatch_cell_vantages{instance="a",region="r1",cell="c1",state="calm"}', values: 80+0x10}
       - {series: 'floodwatch_cell_vantages{instance="a",region="r1",cell="c1",state="late"}', values: 20+0x10}
+      - {series: 'floodwatch_cell_vantages{instance="a",region="r2",cell="c2",state="calm"}', values: 60+0x10}
+      - {series: 'floodwatch_cell_vantages{instance="a",region="r2",cell="c2",state="silent"}', values: 40+0x10}
+      - {series: 'floodwatch_cell_maintenance{instance="a",cell="c0"}', values: 0+0x10}
+      - {series: 'floodwatch_cell_maintenance{instance="b",cell="c0"}', values: 0+0x10}
+      - {series: 'floodwatch_cell_maintenance{instance="a",cell="c1"}', values: 0+0x10}
+      - {series: 'floodwatch_cell_maintenance{instance="a",cell="c2"}', values: 40+0x10}
     alert_rule_test:
       - eval_time: 8m
         alertname: FloodwatchVantagesMissing
         exp_alerts:
           - exp_labels: {severity: warning, region: r1, cell: c1}
-            exp_annotations: {summary: "Over a tenth of cell c1 is unheard, so its liars could deny it a clear"}
+            exp_annotations:
+              summary: "Over a tenth of cell c1 gives no word, so floods may enter unseen"
+              action: "Run `floodwatch vantages` for the reasons. Mend those routers, or put them in maintenance"
+              runbook_url: file:///usr/share/doc/floodwatch/docs/operations.md#troubleshooting

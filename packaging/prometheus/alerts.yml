@@ -1,6 +1,8 @@
 # Alert rules for servers scraped under job="floodwatch", and collectors under job="floodwatch-collector". They
 # watch the watcher: a scrape is far too slow to act on a flood, which is the controller's job.
 #
+# Each has an `action`, and a `runbook_url`. If you publish the docs, replace the start of those.
+#
 # If a scrape target has a `region` label of its own, Prometheus renames Floodwatch's to `exported_region`.
 # Each `label_replace` puts it back.
 groups:
@@ -14,6 +16,8 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Region {{ $labels.region }} has an open alarm"
+          action: "Run `floodwatch attacks` and `floodwatch diversions`, and check that each victim is mitigated"
+          runbook_url: file:///usr/share/doc/floodwatch/docs/operations.md#during-an-attack
       - alert: FloodwatchRegionUnknown
         expr: >
           min by (region) (label_replace(
@@ -22,6 +26,8 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No server can tell whether region {{ $labels.region }} is under attack"
+          action: "Run `floodwatch status` for the reason. If routers are being worked on, put them in maintenance"
+          runbook_url: file:///usr/share/doc/floodwatch/docs/operations.md#troubleshooting
       - alert: FloodwatchUnconfirmedFlood
         expr: >
           max by (region) (label_replace(
@@ -29,75 +35,111 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "Too few routers show a flood in {{ $labels.region }} to confirm it: `floodwatch status` names the victim"
+          summary: "Too few routers show a flood in {{ $labels.region }} to confirm it"
+          action: "`floodwatch status` names the victim. If the flood is real, run `floodwatch divert`"
+          runbook_url: file:///usr/share/doc/floodwatch/docs/operations.md#during-an-attack
       - alert: FloodwatchNoServerReady
         expr: max(floodwatch_ready) == 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "No server that is scraped has a ledger quorum, so it can raise no alarm"
+          summary: "No server that is scraped has a ledger quorum, so none can raise an alarm"
+          action: "Start the members that `floodwatch status` names, or mend their links"
+          runbook_url: file:///usr/share/doc/floodwatch/docs/runbooks.md#runbooks
       - alert: FloodwatchNotScraped
         expr: absent(floodwatch_ready)
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "No server can be scraped: see the targets' errors. With a 401, the token is stale and the cluster may be well"
+          summary: "No server can be scraped"
+          action: "Read the targets' errors. With a 401 the cluster may be well: give Prometheus a current token"
+          runbook_url: file:///usr/share/doc/floodwatch/docs/operations.md#troubleshooting
       - alert: FloodwatchScrapeFails
         expr: up{job="floodwatch"} == 0
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} cannot be scraped: it is down, or Prometheus has a stale token or authority"
+          summary: "{{ $labels.instance }} cannot be scraped"
+          action: "Start the server, or give Prometheus a current token and ca.pem"
+          runbook_url: file:///usr/share/doc/floodwatch/docs/operations.md#troubleshooting
       - alert: FloodwatchJudgeDeaf
         expr: label_replace(floodwatch_cell_deaf, "region", "$1", "exported_region", "(.+)") == 1
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} hears nothing from cell {{ $labels.cell }}: check the path to its reports port"
+          summary: "{{ $labels.instance }} hears nothing from cell {{ $labels.cell }}"
+          action: "Check that the cell's collectors run, and can reach this server's reports port"
+          runbook_url: file:///usr/share/doc/floodwatch/docs/operations.md#troubleshooting
       - alert: FloodwatchCertificateExpires
-        expr: (floodwatch_api_certificate_expiry_seconds > 0) - time() < 14 * 86400
+        expr: >
+          (floodwatch_api_certificate_expiry_seconds > 0) - time() < 14 * 86400
+          or (floodwatch_peer_certificate_expiry_seconds > 0) - time() < 14 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "The API certificate of {{ $labels.instance }} has under two weeks left: renew it, and reload the server"
+          summary: "A certificate of {{ $labels.instance }} has under two weeks left"
+          action: "Renew it, and reload the server"
+          runbook_url: file:///usr/share/doc/floodwatch/docs/access.md#certificates
       - alert: FloodwatchServerDown
         expr: floodwatch_ready == 0
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is stalled, cut off or still catching up"
+          action: "Read its log, and restart no other member until it is ready"
+          runbook_url: file:///usr/share/doc/floodwatch/docs/runbooks.md#runbooks
       - alert: FloodwatchLinkDown
         expr: floodwatch_link_up == 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has no link to {{ $labels.peer }}: its log says why"
+          summary: "{{ $labels.instance }} has no link to {{ $labels.peer }}"
+          action: "Read its log. Start the peer, or open the peer port"
+          runbook_url: file:///usr/share/doc/floodwatch/docs/operations.md#troubleshooting
       - alert: FloodwatchConfigurationConflict
         expr: floodwatch_link_conflict == 1
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} and {{ $labels.peer }} refuse each other: their logs name the fix"
+          summary: "{{ $labels.instance }} and {{ $labels.peer }} refuse each other"
+          action: "Read either log, which names the difference and the fix"
+          runbook_url: file:///usr/share/doc/floodwatch/docs/operations.md#troubleshooting
       - alert: FloodwatchRevisionsDiffer
         expr: max(floodwatch_config_revision) != min(floodwatch_config_revision)
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "A rolling change of the configuration has not been finished"
+          summary: "The servers run with different revisions"
+          action: "Run `floodwatch apply`. If that does not help, read the log of the server that is behind"
+          runbook_url: file:///usr/share/doc/floodwatch/docs/operations.md#changing-the-cluster
       - alert: FloodwatchDiskFull
         expr: floodwatch_disk_full == 1
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot vote until its disk has space"
+          action: "Make space, but delete nothing in its data folder"
+          runbook_url: file:///usr/share/doc/floodwatch/docs/runbooks.md#a-full-or-failing-disk
+      - alert: FloodwatchDiskFilling
+        expr: floodwatch_disk_free_bytes < 0.1 * floodwatch_disk_size_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is over nine tenths full"
+          action: "Make space or enlarge it, but delete nothing in the data folder"
+          runbook_url: file:///usr/share/doc/floodwatch/docs/runbooks.md#a-full-or-failing-disk
       - alert: FloodwatchDiskSlow
         expr: rate(floodwatch_disk_write_seconds_sum[30m]) / rate(floodwatch_disk_write_seconds_count[30m]) > 0.02
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} takes over 20 ms to sync the ledger, which delays alarms"
+          action: "Move other work off that disk, or replace it"
+          runbook_url: file:///usr/share/doc/floodwatch/docs/runbooks.md#a-full-or-failing-disk
       - alert: FloodwatchReportsOverflow
         expr: rate(floodwatch_reports_dropped_total{reason="overflow"}[2m]) > 100
         for: 3m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} gets more datagrams than it can read"
+          action: "Filter its reports port at the edge, or give it more cores"
+          runbook_url: file:///usr/share/doc/floodwatch/docs/operations.md#troubleshooting
       - alert: FloodwatchReportsUntimely
         expr: >
           sum by (instance) (rate(floodwatch_reports_dropped_total{reason=~"late|future"}[2m]))
@@ -105,17 +147,22 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Many reports reach {{ $labels.instance }} late or early: check the clocks"
+          summary: "Many reports reach {{ $labels.instance }} late or early"
+          action: "Check the clocks of the collectors and servers"
+          runbook_url: file:///usr/share/doc/floodwatch/docs/operations.md#troubleshooting
       - alert: FloodwatchVantagesMissing
         expr: >
           min by (region, cell) (label_replace(
-            sum without (state) (floodwatch_cell_vantages{state=~"late|silent"})
+            (sum without (state) (floodwatch_cell_vantages{state=~"late|silent"})
+              - on (instance, cell) group_left floodwatch_cell_maintenance)
             / sum without (state) (floodwatch_cell_vantages),
             "region", "$1", "exported_region", "(.+)")) > 0.1
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Over a tenth of cell {{ $labels.cell }} is unheard, so its liars could deny it a clear"
+          summary: "Over a tenth of cell {{ $labels.cell }} gives no word, so floods may enter unseen"
+          action: "Run `floodwatch vantages` for the reasons. Mend those routers, or put them in maintenance"
+          runbook_url: file:///usr/share/doc/floodwatch/docs/operations.md#troubleshooting
       - alert: FloodwatchSuspectVantages
         expr: >
           max by (region, cell) (label_replace(
@@ -123,38 +170,52 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "Some vantages keep contradicting cell {{ $labels.cell }}: the page lists them"
+          summary: "Some vantages keep contradicting cell {{ $labels.cell }}"
+          action: "The page lists them. Check their traffic, and revoke one that is compromised"
+          runbook_url: file:///usr/share/doc/floodwatch/docs/operations.md#troubleshooting
       - alert: FloodwatchConnectionsRefused
         expr: increase(floodwatch_connections_refused_total[5m]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is at its limit of connections on the {{ $labels.port }} port"
+          action: "Filter that port, or add a server for the readers"
+          runbook_url: file:///usr/share/doc/floodwatch/docs/api.md#limits
       - alert: FloodwatchDiskDamaged
         expr: increase(floodwatch_disk_damage_found_total[1h]) > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has found damage in its ledger: check its disk, and see docs/runbooks.md#damage"
+          summary: "{{ $labels.instance }} has found damage in its ledger"
+          action: "It repairs itself. Check the disk's health, and replace it if this recurs"
+          runbook_url: file:///usr/share/doc/floodwatch/docs/runbooks.md#damage
       - alert: FloodwatchHistoryIncomplete
         expr: floodwatch_disk_slots_missing > 0 and delta(floodwatch_disk_slots_missing[15m]) >= 0
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} lacks history that no peer is supplying: see docs/runbooks.md#damage"
+          summary: "{{ $labels.instance }} lacks history that no peer is supplying"
+          action: "Start the servers that are down, or restore a backup"
+          runbook_url: file:///usr/share/doc/floodwatch/docs/runbooks.md#damage
       - alert: FloodwatchCollectorDown
         expr: up{job="floodwatch-collector"} == 0
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "Collector {{ $labels.instance }} cannot be scraped: if it is down, its routers rely on their other one"
+          summary: "Collector {{ $labels.instance }} cannot be scraped"
+          action: "Start it, and leave the other of its pair alone until then"
+          runbook_url: file:///usr/share/doc/floodwatch/docs/collector.md#is-it-working
       - alert: FloodwatchCollectorUnheard
         expr: floodwatch_collector_judge_up == 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Collector {{ $labels.instance }} gets no answer from the judge at {{ $labels.judge }}: its log says what to check"
+          summary: "Collector {{ $labels.instance }} gets no answer from the judge at {{ $labels.judge }}"
+          action: "Check that server, the firewall, the collector's clock and its key"
+          runbook_url: file:///usr/share/doc/floodwatch/docs/collector.md#is-it-working
       - alert: FloodwatchCollectorRefusesDatagrams
         expr: rate(floodwatch_collector_datagrams_refused_total[5m]) > 1
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "Collector {{ $labels.instance }} refuses datagrams ({{ $labels.reason }}): its log names the exporters"
+          summary: "Collector {{ $labels.instance }} refuses datagrams ({{ $labels.reason }})"
+          action: "Read its log, which names the exporters. Add them to the roster, or mend their export"
+          runbook_url: file:///usr/share/doc/floodwatch/docs/collector.md#is-it-working

@@ -1,7 +1,9 @@
 //! `docs/runbooks.md`, step by step, on real servers.
 
 mod access;
+mod alerts;
 mod damage;
+mod example;
 mod loss;
 mod maintenance;
 mod members;

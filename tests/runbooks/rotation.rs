@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::thread::sleep;
+use std::time::{Duration, UNIX_EPOCH};
 
 use floodwatch_config::{Address, CertificateFiles, ClientFile, ServerFile, read_toml, write_toml};
 use floodwatch_model::status::Status;
@@ -67,10 +68,14 @@ fn a_rotation_cannot_skip_its_overlap() {
     assert!(site.apply(0).contains("adds generation 1"));
 }
 
-struct Company(CertifiedIssuer<'static, KeyPair>);
+pub struct Company(CertifiedIssuer<'static, KeyPair>);
+
+fn today() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap().as_secs() / 86_400
+}
 
 impl Company {
-    fn new(site: &Site) -> Self {
+    pub fn new(site: &Site) -> Self {
         let mut params = CertificateParams::default();
         params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
         let issuer = CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap();
@@ -78,12 +83,12 @@ impl Company {
         Self(issuer)
     }
 
-    fn issue(&self, site: &Site, k: usize, hosts: &[&str], last_year: i32) {
+    pub fn issue(&self, site: &Site, k: usize, hosts: &[&str], days: u64) {
         let mut params =
             CertificateParams::new(Vec::from_iter(hosts.iter().map(|host| host.to_string()))).unwrap();
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        params.not_after = date_time_ymd(last_year, 1, 1);
+        params.not_after = date_time_ymd(1970, 1, 1) + Duration::from_secs((today() + days) * 86_400);
         let (key, path) = (KeyPair::generate().unwrap(), site.path(&format!("server-s{k}.toml")));
         let files = CertificateFiles { chain: format!("s{k}.pem").into(), key: format!("s{k}.key").into() };
         fs::write(site.path(&format!("s{k}.pem")), params.signed_by(&key, &self.0).unwrap().pem()).unwrap();
@@ -94,7 +99,6 @@ impl Company {
 
 #[test]
 fn a_running_cluster_moves_to_a_companys_authority_and_renews_its_certificates() {
-    const YEAR_2100: f64 = 4_102_444_800.0;
     let mut site = Site::write("https");
     site.start(&TRIO);
     let (past, company) = (site.alarm_after(&[]), Company::new(&site));
@@ -103,7 +107,7 @@ fn a_running_cluster_moves_to_a_companys_authority_and_renews_its_certificates()
     site.trust_admin_file();
     site.apply(0);
     for k in TRIO {
-        company.issue(&site, k, &[&host], 2200);
+        company.issue(&site, k, &[&host], 365);
         site.start(&[k]);
         site.wait_until_reading(Status::Clear);
     }
@@ -126,18 +130,20 @@ fn a_running_cluster_moves_to_a_companys_authority_and_renews_its_certificates()
     (added.member, added.peer.host) = (false, "localhost:1".parse::<Address>().unwrap().host);
     added.peer.port = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
     site.revise(|file| file.servers.push(added));
-    company.issue(&site, 3, &["localhost", &host], 2200);
+    company.issue(&site, 3, &["localhost", &host], 365);
     site.start(&[3]);
     site.apply(0);
     site.wait_until_reading(Status::Clear);
 
-    company.issue(&site, 0, &[&host], 2100);
+    company.issue(&site, 0, &[&host], 90);
     site.signal(&[0], Signal::SIGHUP);
     for metric in ["api_certificate_expiry_seconds", "peer_certificate_expiry_seconds"] {
-        wait_for(metric, || site.metric(0, metric) == Some(YEAR_2100));
+        wait_for(metric, || {
+            site.metric(0, metric).is_some_and(|end| (89..=90).contains(&(end as u64 / 86_400 - today())))
+        });
     }
     // Any other host of the company has such a certificate.
-    company.issue(&site, 2, &["printer.example"], 2200);
+    company.issue(&site, 2, &["printer.example"], 365);
     assert!(site.run("check server-s2.toml", 2).contains("its subjectAltName must name it"));
     site.signal(&[2], Signal::SIGHUP);
     site.wait_until_logged(2, "the old secrets and certificates stay");

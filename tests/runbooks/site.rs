@@ -97,8 +97,12 @@ impl Site {
         self.running.retain(|k, _| !servers.contains(k));
     }
 
+    pub fn pid(&self, k: usize) -> u32 {
+        self.running[&k].0.0.id()
+    }
+
     pub fn signal(&self, servers: &[usize], signal: Signal) {
-        servers.iter().for_each(|k| kill(Pid::from_raw(self.running[k].0.0.id() as i32), signal).unwrap());
+        servers.iter().for_each(|k| kill(Pid::from_raw(self.pid(*k) as i32), signal).unwrap());
     }
 
     pub fn wipe(&mut self, servers: &[usize]) {

@@ -131,7 +131,7 @@ fn every_documented_path_answers_as_documented() {
         let path = path.replace("{region}", "r0").replace("{cell}", "c0").replace("{id}", "r0-1-1");
         let (request, described) = match (methods.get("get"), methods.get("post")) {
             (Some(get), _) => (cluster.get(0, &path), get),
-            (_, Some(post)) => (cluster.admin(0, &path), post),
+            (_, Some(post)) if post.get("requestBody").is_none() => (cluster.admin(0, &path), post),
             // It takes a body, and has tests of its own.
             _ => continue,
         };
@@ -139,6 +139,10 @@ fn every_documented_path_answers_as_documented() {
         let kind = answer.headers()["content-type"].to_str().unwrap().split(';').next().unwrap();
         assert!(described["responses"][answer.status().as_str()]["content"].get(kind).is_some(), "{path}");
     }
+    let refuses =
+        |path: &str| ["401", "403"].map(|status| paths[path]["get"]["responses"].get(status).is_some());
+    assert_eq!([refuses("/v1/stream"), refuses("/healthz")], [[true; 2], [false; 2]]);
+    assert_eq!(document["components"]["schemas"]["Event"]["oneOf"].as_array().unwrap().len(), 2);
     for reference in document.to_string().split("#/components/schemas/").skip(1) {
         let name = reference.split('"').next().unwrap();
         assert!(document["components"]["schemas"].get(name).is_some(), "{name} is not defined");

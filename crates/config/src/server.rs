@@ -30,7 +30,7 @@ pub struct ServerFile {
     pub cluster: PathBuf,
     pub data_dir: PathBuf,
     /// Of `fleet_secret` and `tls`.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_zero")]
     pub generation: u32,
     pub fleet_secret: FleetSecret,
     pub read_token: Option<Secret>,
@@ -50,6 +50,10 @@ pub struct ServerFile {
     pub certificate: Option<CertificateFiles>,
     /// For the API alone.
     pub api_certificate: Option<CertificateFiles>,
+}
+
+fn is_zero(number: &u32) -> bool {
+    *number == 0
 }
 
 /// The identity that the ledger will have.

@@ -144,9 +144,7 @@ impl Driver {
         let schedule = self.node.maintenance();
         let open = (schedule.number, schedule.open(now).count());
         if std::mem::replace(&mut self.maintenance, open) != open {
-            let count = schedule.out(now).count();
-            info!("{count} vantages are in maintenance");
-            self.metrics.in_maintenance.set(count as i64);
+            info!("{} vantages are in maintenance", schedule.out(now).count());
             self.ingest.set_maintenance(schedule.out(now).collect());
         }
     }
@@ -161,7 +159,10 @@ impl Driver {
                 self.node.on_view(now, view);
             }
             Input::Message(from, message, _turn) => self.node.on_message(now, &from, message),
-            Input::States(cell, states) => self.node.on_states(now, &cell, &states),
+            Input::States(cell, states) => {
+                self.metrics.set_states(&cell, &states);
+                self.node.on_states(now, &cell, &states);
+            }
             Input::Disk(DiskEvent::Synced) => self.node.on_synced(),
             Input::Disk(DiskEvent::Loaded(to, range, slots)) => self.node.on_loaded(&to, range, slots),
             Input::Disk(DiskEvent::Damaged(gap)) => self.node.on_damaged(gap),

@@ -24,6 +24,7 @@ mod metrics;
 mod peers;
 mod priority;
 mod revisions;
+mod space;
 mod tls;
 mod upgrade;
 
@@ -65,6 +66,7 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let _inside = runtime.enter();
     let (disk, stored) = Disk::open(&config, host, metrics.disk.clone(), inputs.clone())?;
+    space::keep_measuring(config.data_dir.clone(), metrics.disk.clone())?;
     let upgrade = Arc::new(Upgrade::open(disk.store().clone())?);
     let revisions = Arc::new(Revisions::open(config, disk.store().clone()).map_err(bad_configuration)?);
     let (config, desk) =
@@ -80,9 +82,9 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
     let (name, listen) = (config.name.clone(), &config.listen);
     info!(reports = %listen.reports, peers = %listen.peer, api = %listen.api, "server {name} is listening");
 
-    let (judges, revision) = (ingest.clone(), metrics.revision.clone());
+    let (judges, gauges) = (ingest.clone(), metrics.clone());
     let take = async move |config: Arc<ServerConfig>| {
-        revision.set(config.topology.revision() as i64);
+        gauges.revision.set(config.topology.revision() as i64);
         let judges = judges.clone();
         let reconfigure = move || {
             judges.reconfigure(&config);
@@ -90,6 +92,7 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
         };
         let topology = spawn_blocking(reconfigure).await.expect("a panic aborts");
         _ = requests.send(Request::Call(Box::new(|node, now| node.set_topology(now, topology)))).await;
+        gauges.forget_cells();
     };
     let following = revisions.clone().follow(peers.clone(), take);
     let reloading = revisions.clone();

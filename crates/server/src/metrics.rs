@@ -4,9 +4,9 @@ use std::time::Instant;
 
 use floodwatch_config::ServerConfig;
 use floodwatch_model::attack::Attack;
-use floodwatch_model::names::{RegionName, ServerName};
+use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::status::{Status, Statuses};
-use floodwatch_model::view::CellView;
+use floodwatch_model::view::{CellView, VantageState, VantageView};
 use floodwatch_model::wire::DropReason;
 use parking_lot::Mutex;
 use prometheus_client::encoding::prometheus_text;
@@ -35,7 +35,6 @@ pub struct Metrics {
     pub subscribers: Gauge,
     pub ready: Gauge,
     pub access_refused: Counter,
-    pub in_maintenance: Gauge,
     pub revision: Gauge,
     ready_shown: Gauge,
     link_up: Labelled<Gauge>,
@@ -50,6 +49,7 @@ pub struct Metrics {
     cell_vantages: Labelled<Gauge>,
     deaf: Mutex<DeafCells>,
     cell_deaf: Labelled<Gauge>,
+    cell_maintenance: Labelled<Gauge>,
     cell_suspects: Labelled<Gauge>,
     cell_unconfirmed: Labelled<Gauge>,
 }
@@ -69,6 +69,8 @@ pub struct IngestMetrics {
 pub struct DiskMetrics {
     pub write_seconds: Histogram,
     pub full: Gauge,
+    pub free_bytes: Gauge,
+    pub size_bytes: Gauge,
     pub damage_found: Counter,
     pub damage_repaired: Counter,
     pub slots_missing: Gauge,
@@ -113,6 +115,8 @@ impl Metrics {
             disk: DiskMetrics {
                 write_seconds,
                 full: add(r, "disk_full", "1 while a write waits for space"),
+                free_bytes: add(r, "disk_free_bytes", "Room left on the file system of the ledger"),
+                size_bytes: add(r, "disk_size_bytes", "The size of that file system"),
                 damage_found: add(r, "disk_damage_found", "Pieces of the ledger that failed their checksum"),
                 damage_repaired: add(r, "disk_damage_repaired", "Damaged pieces that were written again"),
                 slots_missing: add(r, "disk_slots_missing", "Slots of history still to come from peers"),
@@ -130,7 +134,6 @@ impl Metrics {
             subscribers: add(r, "subscribers", "Open event streams"),
             ready: Gauge::default(),
             access_refused: add(r, "access_refused", "Requests refused for their token or role"),
-            in_maintenance: add(r, "vantages_in_maintenance", "Vantages that are out of service"),
             ready_shown: add(r, "ready", "1 if caught up and backed by a majority of the ledger"),
             link_up: add(r, "link_up", "1 if the link to the peer is up"),
             link_conflict: add(r, "link_conflict", "1 if the peer's configuration conflicts with this one"),
@@ -144,6 +147,7 @@ impl Metrics {
             cell_vantages: add(r, "cell_vantages", "Vantages in each state, by this server's judge"),
             deaf: Mutex::default(),
             cell_deaf: add(r, "cell_deaf", "1 if this judge has heard none of the cell for 10 s"),
+            cell_maintenance: add(r, "cell_maintenance", "Vantages that are out of service"),
             cell_suspects: add(r, "cell_suspects", "Vantages that persistently contradict their cell"),
             cell_unconfirmed: add(r, "cell_unconfirmed", "1 during a flood with too few witnesses"),
             revision,
@@ -198,6 +202,19 @@ impl Metrics {
                 get(&self.region_seq, &[region]).set(seq as i64);
             }
         }
+    }
+
+    /// At each revision, since this server may no longer judge them. Those that it does are back in a moment.
+    pub fn forget_cells(&self) {
+        let Self { cell_vantages, cell_deaf, cell_maintenance, cell_suspects, cell_unconfirmed, .. } = self;
+        [cell_vantages, cell_deaf, cell_maintenance, cell_suspects, cell_unconfirmed]
+            .into_iter()
+            .for_each(Family::clear);
+    }
+
+    pub fn set_states(&self, cell: &CellName, states: &[VantageView]) {
+        let out = states.iter().filter(|view| view.state == VantageState::Maintenance).count();
+        get(&self.cell_maintenance, &[("cell", cell.as_str())]).set(out as i64);
     }
 
     pub fn set_view(&self, view: &CellView) {

@@ -1,8 +1,12 @@
 //! The OpenAPI document, made from the handlers' own descriptions.
 
 use axum::Json;
-use utoipa::OpenApi;
+use floodwatch_model::status::Statuses;
+use floodwatch_model::verdict::Verdict;
+use serde::Serialize;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::openapi::{Content, Ref, ResponseBuilder};
+use utoipa::{OpenApi, ToSchema};
 
 use super::{
     admin, apply, attacks, diversions, maintenance, orders, regions, sizes, state, stream, vantages,
@@ -40,9 +44,37 @@ use super::{
 )]
 struct Document;
 
+/// One event of the stream, by its fields. `data` is JSON, and `id` is an opaque cursor.
+#[derive(Serialize, ToSchema)]
+#[serde(tag = "event", rename_all = "lowercase")]
+#[expect(dead_code, clippy::large_enum_variant, reason = "it only describes what the stream writes")]
+pub enum Event {
+    Verdict { id: Option<String>, data: Verdict },
+    Status { id: Option<String>, data: Statuses },
+}
+
 pub async fn document() -> Json<utoipa::openapi::OpenApi> {
     let mut document = Document::openapi();
     let bearer = |name| (name, SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer)));
     document.components.get_or_insert_default().add_security_schemes_from_iter(["read", "admin"].map(bearer));
+    let refusal = |why| {
+        ResponseBuilder::new()
+            .description(why)
+            .content("application/json", Content::new(Some(Ref::from_schema_name("Refusal"))))
+    };
+    let operations = document
+        .paths
+        .paths
+        .values_mut()
+        .flat_map(|path| [&mut path.get, &mut path.put, &mut path.post, &mut path.delete]);
+    let is_open = |needs: &Vec<_>| needs.contains(&Default::default());
+    for operation in operations.flatten().filter(|it| !it.security.as_ref().is_some_and(is_open)) {
+        for (status, why) in [
+            ("401", "No token, or one that is unknown or revoked"),
+            ("403", "The token's role does not allow it"),
+        ] {
+            operation.responses.responses.insert(status.into(), refusal(why).into());
+        }
+    }
     Json(document)
 }

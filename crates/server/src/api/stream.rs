@@ -41,7 +41,7 @@ pub struct Selection {
 #[utoipa::path(get, path = "/v1/stream",
     params(Selection, ("Last-Event-ID" = Option<String>, Header, description = "Resume after this event, on any server")),
     responses(
-        (status = 200, description = "The events", content_type = "text/event-stream", body = String),
+        (status = 200, description = "The events", content_type = "text/event-stream", body = super::openapi::Event),
         (status = 400, description = "A bad parameter, or not an event's id", body = Refusal),
         (status = 404, description = "No such region", body = Refusal),
         (status = 409, description = "The id is of another ledger, or ahead of this one", body = Refusal),

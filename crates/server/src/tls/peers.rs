@@ -77,7 +77,7 @@ impl MutualTls {
         // A server that a revision adds is dialled before that is in force.
         let dialled = self.takes_hosts.then(|| address.host.to_string());
         let names: Vec<_> = self.names_of(peer).into_iter().chain(dialled).collect();
-        check_name(&Credential::of(stream.get_ref().1)?.0, &names)?;
+        check_name(&Credential::of(stream.get_ref().1)?.0, &names).context("invalid peer certificate")?;
         Ok(Box::new(stream))
     }
 
