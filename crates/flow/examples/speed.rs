@@ -147,6 +147,7 @@ fn main() {
             order.shuffle(&mut rng);
             let start = Instant::now();
             for (&router, (bytes, _)) in order.iter().zip(variants.iter().cycle()) {
+                routers[router].prefetch(bytes);
                 routers[router]
                     .on_datagram(now, bytes, &mut scratch, |delivery| _ = black_box(delivery))
                     .expect("a valid datagram");
