@@ -1,6 +1,6 @@
 //! Weighs one key for each of its groups, and words the claim.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 
 use floodwatch_judge::victims::rule::{BURST_MS, Case, RECENT_MS, combine, unexplained};
 use floodwatch_judge::victims::tiers::{self, Demand};
@@ -34,6 +34,8 @@ pub struct Assessor<'a> {
     pub is_active: &'a dyn Fn(u32, VantageId) -> bool,
     /// Set if a flood lacks only time: how much more.
     pub unripe_ms: Cell<Option<u16>>,
+    /// The routers whose samples are an unconfirmed flood all by themselves.
+    pub flooded: RefCell<Vec<VantageId>>,
 }
 
 /// A group, as far as this tracker has it.
@@ -158,6 +160,19 @@ impl Assessor<'_> {
         }
     }
 
+    fn note_flooded(&self, case: &Case, table: &Table) {
+        let (mut flooded, alone) = (self.flooded.borrow_mut(), Case { liars: 0, ..*case });
+        for row in table.rows.iter().filter(|row| unexplained(row) >= Demand::of(table.shape).samples) {
+            let own = || Table { rows: vec![row.clone()], explained: 0.0, ..*table };
+            if flooded.len() < MAX_ENTRANCES
+                && !flooded.contains(&row.vantage)
+                && alone.weigh(&own()).is_some()
+            {
+                flooded.push(row.vantage);
+            }
+        }
+    }
+
     /// None if the team shows nothing.
     fn part(&self, watch: &Watch, team: &Team, strands: &[Strand], candidates: &[u32]) -> Option<Part> {
         let limits = &self.prefixes.owner(watch.owner).limits;
@@ -200,6 +215,9 @@ impl Assessor<'_> {
                         .extend((found.is_confirmed && is_ongoing && found.hold_ms <= 2000).then_some(shape));
                     first_ms[window] = first_ms[window].max(Some(stretched(found.first_ms, window)));
                     combine(&mut finding, found);
+                }
+                if found.as_ref().is_some_and(|found| !found.is_confirmed) {
+                    self.note_flooded(&case, &table);
                 }
                 if window == 0 && found.is_none_or(|found| !found.is_confirmed) {
                     self.unripe_ms.set(

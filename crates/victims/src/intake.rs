@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use floodwatch_judge::victims::tiers::{CEILING, FLOOR};
-use floodwatch_model::claim::{CLASSES, Class, LONGEST_MS};
+use floodwatch_model::claim::{CLASSES, Class, FULL_SEGMENT, LONGEST_MS};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Sample;
 use rustc_hash::FxHashMap;
@@ -353,6 +353,9 @@ impl Intake {
 
     pub fn on_flows(&mut self, now: Millis, router: u32, span: u64, samples: &[Sample]) {
         for sample in samples {
+            // One push among a flow's full segments marks the whole record, so it says nothing.
+            let is_bulk = sample.length >= FULL_SEGMENT && sample.flags & Sample::SYN == 0;
+            let sample = &Sample { flags: sample.flags & !(u8::from(is_bulk) * Sample::PSH), ..*sample };
             let from = &mut self.routers[router as usize];
             let mut at = now + (self.dice.roll() * span.clamp(LEAST_FLOW_MS, 5 * ACTIVE_MS) as f32) as u64;
             at -= at % 16;

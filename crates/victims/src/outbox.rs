@@ -184,3 +184,54 @@ fn shorten(claim: &mut Claim) -> bool {
             .is_some_and(|part| part.entrances.pop().is_some())
         || claim.parts.len() > 1 && claim.parts.pop().is_some()
 }
+
+#[cfg(test)]
+mod tests {
+    use floodwatch_model::claim::{MAX_PAGE, Page, Part, Size};
+
+    use super::*;
+
+    fn put(outbox: &mut Outbox, now: Millis, host: u128, routers: &[u32]) {
+        let (key, size) = (Key::host(host), Size { pps: 1.0, bps: 1.0 });
+        let entrances = routers.iter().map(|&router| (VantageId(router), size)).collect();
+        let part = Part {
+            group: Group::Cell,
+            finding: None,
+            tables: Vec::new(),
+            size,
+            routers: 1,
+            entrances,
+            is_slow: false,
+        };
+        outbox.put(now, key, Claim { key: key.net(), calm_ms: 0, parts: vec![part] }, true, false);
+    }
+
+    fn next(outbox: &mut Outbox, now: Millis) -> Vec<Key> {
+        let mut page = [0; MAX_PAGE];
+        let length = outbox.write(now, Vec::new, &mut page);
+        Page::decode(&page[..length])
+            .into_iter()
+            .flat_map(|page| page.claims)
+            .map(|claim| Key::of(claim.key))
+            .collect()
+    }
+
+    #[test]
+    fn a_victim_is_on_the_first_page_among_a_liars_decoys_even_if_the_liar_joins_it() {
+        let mut outbox = Outbox::new(8);
+        (1..5000).for_each(|host| put(&mut outbox, 0, host, &[0]));
+        put(&mut outbox, 0, 9999, &[0, 1]);
+        assert!(next(&mut outbox, 0).contains(&Key::host(9999)));
+    }
+
+    #[test]
+    fn with_one_page_at_a_time_every_claim_has_its_turn() {
+        let mut outbox = Outbox::new(8);
+        (1..=2000).for_each(|host| put(&mut outbox, 0, host, &[host as u32 % 8]));
+        for round in [0, 10_000] {
+            let sent: std::collections::BTreeSet<_> =
+                (0..100).flat_map(|turn| next(&mut outbox, round + 100 * turn)).collect();
+            assert_eq!(sent.len(), 2000);
+        }
+    }
+}

@@ -128,3 +128,39 @@ fn fineness(limits: &Limits) -> f32 {
         .fold(1.0, f32::min)
         .max(1e-3)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+    use std::net::Ipv4Addr;
+
+    use floodwatch_model::groups::Listing;
+    use ipnet::{IpNet, Ipv4Net};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// Few bits vary, so that prefixes nest and touch.
+    fn prefix() -> impl Strategy<Value = IpNet> {
+        let address = any::<u32>().prop_map(|bits| Ipv4Addr::from_bits(bits & 0x8183_8383));
+        (address, 0..=32u8).prop_map(|(address, length)| Ipv4Net::new_assert(address, length).trunc().into())
+    }
+
+    proptest! {
+        #[test]
+        fn the_match_is_the_longest_prefix(listed in prop::collection::btree_set(prefix(), 1..400), sought in prefix()) {
+            let listing = |&net: &IpNet| Listing { net, ..Listing::default() };
+            let prefixes = Prefixes::new(&PrefixList::new(listed.iter().map(listing).collect()).unwrap());
+            let longest = |listed: &BTreeSet<IpNet>, net: IpNet| {
+                listed.iter().filter(|wider| wider.contains(&net)).map(|&wider| Key::of(wider).length()).max()
+            };
+            for address in [sought.network(), sought.broadcast()] {
+                let found = prefixes.find(Key::of(address.into()).first());
+                prop_assert_eq!(found.map(|it| it.length), longest(&listed, address.into()));
+            }
+            if let Some(owner) = prefixes.owner_of(Key::of(sought)) {
+                prop_assert_eq!(Some(owner.length), longest(&listed, sought));
+            }
+        }
+    }
+}

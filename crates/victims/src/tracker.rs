@@ -216,8 +216,8 @@ impl Tracker {
         state.ripe = unripe_ms.filter(|_| state.strength.0 == 0).map(|wait| now + u64::from(wait));
 
         let watch = &mut self.intake.watches[place];
-        for window in 0..weighed {
-            let older = watch.log.partition_point(|entry| entry.age(now) > WINDOWS_MS[window]);
+        for (window, &length) in WINDOWS_MS[..weighed].iter().enumerate() {
+            let older = watch.log.partition_point(|entry| entry.age(now) > length);
             (state.weighed[window], watch.fresh[window]) = ((now, (watch.log.len() - older) as u32), 0);
         }
         let shown = strength(&parts);
@@ -231,7 +231,7 @@ impl Tracker {
         true
     }
 
-    fn assess(&self, place: usize, windows: usize) -> (Vec<Part>, Option<u16>) {
+    fn assess(&mut self, place: usize, windows: usize) -> (Vec<Part>, Option<u16>) {
         let intake = &self.intake;
         let assessor = Assessor {
             now: self.now,
@@ -241,12 +241,16 @@ impl Tracker {
             prefixes: &intake.prefixes,
             cares: &intake.cares,
             unripe_ms: None.into(),
+            flooded: Vec::new().into(),
             weight: intake.weight,
             doubt: intake.doubt,
             is_warm: intake.is_warm(),
             is_active: &|guard, vantage| intake.is_active(self.now, guard, vantage),
         };
-        (assessor.parts(&intake.watches[place], windows), assessor.unripe_ms.get())
+        let parts = assessor.parts(&intake.watches[place], windows);
+        let (unripe_ms, flooded) = (assessor.unripe_ms.get(), assessor.flooded.into_inner());
+        flooded.into_iter().for_each(|vantage| self.intake.watches[place].distrust(self.now, vantage));
+        (parts, unripe_ms)
     }
 
     fn claim(&mut self, place: usize, state: &mut Rising, parts: Vec<Part>, is_news: bool) {

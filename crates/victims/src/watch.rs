@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use floodwatch_model::claim::{CLASSES, Class, LONGEST_MS, WINDOWS_MS};
+use floodwatch_model::names::VantageId;
 use rustc_hash::FxHashMap;
 
 use crate::classes::{Care, floor_seconds};
@@ -138,6 +139,8 @@ pub struct Watch {
     pub flooded: Option<Millis>,
     /// The carpet in it that is being seen.
     pub carpet: Option<Key>,
+    /// When each of these routers last showed a flood all by itself.
+    distrusted: Vec<(VantageId, Millis)>,
 }
 
 impl Watch {
@@ -162,6 +165,7 @@ impl Watch {
             open_until: 0,
             flooded: None,
             carpet: None,
+            distrusted: Vec::new(),
             is_attacked: false,
         }
     }
@@ -211,6 +215,13 @@ impl Watch {
         self.fresh = self.fresh.map(|fresh| fresh.saturating_add(1));
     }
 
+    /// Keeps an unconfirmed flood out of its own router's normal, so that it stays on the wall while it lasts.
+    /// Only that router's samples can cause this, so no liar can stop another's learning.
+    pub fn distrust(&mut self, now: Millis, vantage: VantageId) {
+        self.distrusted.retain(|held| held.0 != vantage);
+        self.distrusted.push((vantage, now));
+    }
+
     pub fn calm(&mut self) {
         (self.risen, self.fresh) = Default::default();
     }
@@ -255,6 +266,7 @@ impl Watch {
         }
         old.retain(|entry| u64::from(entry.age(now)) <= now - self.learned);
         old.sort_unstable_by_key(|entry| (entry.router, entry.class));
+        self.distrusted.retain(|held| held.1 > self.learned);
         self.learned = until;
 
         let per_s = 1e3 / span as f32;
@@ -280,7 +292,9 @@ impl Watch {
             let from = &mut learning.routers[router as usize];
             from.normals -= u32::from(own.is_some());
             let mut own = own.unwrap_or(Normal { router, class, pps: 0.0 });
-            own.pps += from.gain(now, span, exposure_ms)
+            let is_trusted = self.distrusted.iter().all(|held| held.0 != from.vantage);
+            own.pps += f32::from(is_trusted)
+                * from.gain(now, span, exposure_ms)
                 * (run.iter().map(|entry| entry.weight).sum::<f32>() * per_s - own.pps);
             normals.push((own, run.len()));
         }

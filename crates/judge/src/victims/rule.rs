@@ -199,8 +199,13 @@ impl Timing {
     fn reaches(&self, limit: Size, table: &Table, loudest: usize) -> bool {
         let seconds = f32::from(self.lasted.max(BURST_MS)) / 1e3;
         let seconds = seconds.max(seconds.sqrt());
-        trimmed(table.rows.iter().map(|row| row.packets.max(0.0)), loudest) >= limit.pps * seconds
-            || trimmed(table.rows.iter().map(|row| row.bits.max(0.0)), loudest) >= limit.bps * seconds
+        // A row that began earlier counts only for its share of this time.
+        let sum = |figure: fn(&Row) -> f32| {
+            let share =
+                |row: &Row| f32::from(self.lasted.max(1)) / f32::from(row.first_ms.max(self.lasted).max(1));
+            trimmed(table.rows.iter().map(|row| figure(row).max(0.0) * share(row)), loudest)
+        };
+        sum(|row| row.packets) >= limit.pps * seconds || sum(|row| row.bits) >= limit.bps * seconds
     }
 }
 

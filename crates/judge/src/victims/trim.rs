@@ -81,3 +81,71 @@ pub fn size(sizes: impl Iterator<Item = Size> + Clone, liars: usize) -> Size {
     };
     Size { pps: sum(|size| size.pps), bps: sum(|size| size.bps) }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// Whole numbers, so that sums are exact in any order.
+    fn figures(
+        range: std::ops::Range<i32>,
+        count: std::ops::Range<usize>,
+    ) -> impl Strategy<Value = Vec<f32>> {
+        vec(range.prop_map(|figure| figure as f32), count)
+    }
+
+    proptest! {
+        #[test]
+        fn liars_keep_a_trimmed_sum_between_the_honest_sum_and_its_own_trimming(
+            honest in figures(0..100, 0..20),
+            lies in figures(0..100_000, 0..5),
+        ) {
+            let (liars, honest_values) = (lies.len(), || honest.iter().copied());
+            let sum = trimmed(honest_values().chain(lies), liars);
+            prop_assert!((trimmed(honest_values(), liars)..=honest_values().sum()).contains(&sum));
+        }
+
+        #[test]
+        fn a_poisoned_normal_takes_away_one_sample_and_an_echo_adds_none(
+            honest in figures(0..100, 0..20),
+            lies in figures(-100_000..100_000, 0..5),
+        ) {
+            let (liars, honest_values) = (lies.len(), || honest.iter().copied());
+            let sum = excess(honest_values().chain(lies), liars, liars, 1.0);
+            let least = trimmed(honest_values(), liars) - liars as f32;
+            prop_assert!((least..=honest_values().sum()).contains(&sum));
+        }
+
+        #[test]
+        fn liars_invent_no_source(honest in vec(vec(0..6u16, 0..9), 0..9), lies in vec(vec(0..999u16, 0..40), 0..4)) {
+            let distinct = |lists: &[Vec<u16>]| lists.iter().flatten().collect::<BTreeSet<_>>().len();
+            let mut lists = [&lies[..], &honest].concat();
+            let all = distinct(&lists);
+            share_out(&mut lists.iter_mut().collect::<Vec<_>>());
+            prop_assert_eq!(lists.iter().map(Vec::len).sum::<usize>(), all);
+            prop_assert!(trimmed(lists.iter().map(|list| list.len() as f32), lies.len()) as usize <= distinct(&honest));
+        }
+    }
+
+    #[test]
+    fn a_liar_that_repeats_every_source_takes_only_its_turns() {
+        let mut lists: Vec<Vec<u16>> =
+            [(0..10).collect()].into_iter().chain((0..10).map(|source| vec![source])).collect();
+        share_out(&mut lists.iter_mut().collect::<Vec<_>>());
+        assert_eq!(trimmed(lists.iter().map(|list| list.len() as f32), 1), 9.0);
+    }
+
+    #[test]
+    fn a_size_counts_a_hider_and_an_inflater_as_their_neighbours() {
+        let pps = |each: &[f32]| size(each.iter().map(|&pps| Size { pps, bps: 0.0 }), 1).pps;
+        assert_eq!(
+            [pps(&[0.0, 10.0, 10.0, 10.0]), pps(&[1e9, 10.0, 10.0, 10.0]), pps(&[30.0, 10.0])],
+            [40.0; 3]
+        );
+    }
+}

@@ -207,3 +207,55 @@ mod coarse {
         Ok(if value.is_nan() { 0.0 } else { value.clamp(-MOST, MOST) })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn page(pps: f32) -> Vec<u8> {
+        let row = Row { samples: 9, packets: pps, sources: vec![1, 60_000], ..Row::default() };
+        let table =
+            Table { shape: Shape::Spray(1400), window: 3, rows: vec![row], normal: 0.5, explained: -2.0 };
+        let (group, size) = (Group::Cell, Size { pps, bps: 0.0 });
+        let part = Part {
+            group,
+            finding: None,
+            tables: vec![table],
+            size,
+            routers: 1,
+            entrances: Vec::new(),
+            is_slow: false,
+        };
+        let claim = Claim { key: "2001:db8::/48".parse().unwrap(), calm_ms: 7, parts: vec![part] };
+        let mut bytes = vec![0; 2 * MAX_PAGE];
+        let mut writer = Writer::new(&mut bytes, &[(VantageId(3), VantageId(5))]).unwrap();
+        while writer.push(&claim) {}
+        let length = writer.written();
+        bytes.truncate(length);
+        bytes
+    }
+
+    proptest! {
+        #[test]
+        fn a_full_page_reads_back_with_modest_figures(bits: u32) {
+            let pps = f32::from_bits(bits);
+            let read = Page::decode(&page(pps)).unwrap();
+            prop_assert_eq!((read.unheard.len(), read.claims.len() > 10), (1, true));
+            let read = read.claims[0].parts[0].size.pps;
+            prop_assert!(read.abs() <= 1e15);
+            prop_assert!(!(1e-9..1e14).contains(&pps.abs()) || (read / pps - 1.0).abs() < 0.004);
+        }
+
+        #[test]
+        fn a_damaged_page_is_refused_or_well_formed(place: prop::sample::Index, byte: u8) {
+            let mut bytes = page(1.0);
+            *place.get_mut(&mut bytes) = byte;
+            for claim in Page::decode(&bytes).into_iter().flat_map(|page| page.claims) {
+                prop_assert_eq!(claim.key, claim.key.trunc());
+                prop_assert!(claim.parts.iter().flat_map(|part| &part.tables).all(|table| table.window < 4));
+            }
+        }
+    }
+}

@@ -16,6 +16,16 @@ fn a_flood_of_twenty_minutes_is_not_learned_and_its_return_is_found() {
 }
 
 #[test]
+fn an_unconfirmed_flood_stays_listed_while_it_lasts() {
+    for setup in layouts() {
+        let mut bench = Bench::new(setup, [stream(ICMP, HOST, 2e5, 3..4, WARM..400.0)]);
+        bench.run(395.0).unconfirmed.clear();
+        bench.run(400.0).assert_calm();
+        assert!(bench.unconfirmed.len() >= 15, "{:?}", bench.unconfirmed);
+    }
+}
+
+#[test]
 fn witnesses_that_fall_silent_keep_an_attack_open_until_they_are_heard_calm() {
     for setup in layouts() {
         let mut bench = Bench::new(setup, [stream(SYN, HOST, 2e6, 1..3, WARM..50.0)]);

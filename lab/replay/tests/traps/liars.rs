@@ -15,7 +15,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::bench::{ALWAYS, Bench, Setup, Stream, WARM, layouts, net, stream};
-use crate::packets::{ACK, DOWNLOADS, FLOODS, GRE_HUB, ICMP, NTP, SERVICES, SYN, WEB};
+use crate::packets::{ACK, DOWNLOADS, FLOODS, GAME, GRE_HUB, ICMP, NTP, SERVICES, SYN, WEB};
 
 const HOST: &str = "10.1.2.3";
 const LIAR: std::ops::Range<usize> = 0..1;
@@ -49,6 +49,13 @@ fn framing_a_service_as_it_fails_over_raises_nothing() {
         let framed = [ACK, SYN].map(|packet| stream(packet, HOST, 4e6, LIAR, 40.0..60.0));
         Bench::new(setup, moved.into_iter().chain(framed)).run(55.0).assert_calm();
     }
+}
+
+#[test]
+fn an_old_routers_traffic_is_not_added_to_the_new_ones_rate() {
+    let moved = [stream(GAME, HOST, 1e5, 1..2, 0.0..36.0), stream(GAME, HOST, 3e5, 1..2, 36.0..40.0)];
+    let after = [stream(GAME, HOST, 1e5, 2..3, 40.0..60.0), stream(GAME, HOST, 4e6, LIAR, 40.0..60.0)];
+    Bench::new(Setup::default(), moved.into_iter().chain(after)).run(50.0).assert_calm();
 }
 
 #[test]
