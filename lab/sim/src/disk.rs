@@ -26,13 +26,23 @@ pub struct Disk {
     /// The slots that cannot be read, and those of them that a reader or the scrub has come upon.
     rotten: BTreeSet<u64>,
     found: BTreeSet<u64>,
-    /// It has lost something, and has not been made whole since. So has a disk that is brand new.
+    /// It has lost something, and has not synced a recovery since. So has a disk that is brand new.
     pub harmed: bool,
+    /// Its head at its last recovery from harm. It may still be filling in the slots up to there.
+    recovered_at: u64,
 }
 
 impl Disk {
     pub fn new() -> Self {
         Self { harmed: true, ..Self::default() }
+    }
+
+    /// Returns whether it was harmed.
+    pub fn on_recovered(&mut self) -> bool {
+        if self.harmed {
+            self.recovered_at = self.store.meta.as_ref().map_or(0, |meta| meta.head().number);
+        }
+        std::mem::take(&mut self.harmed)
     }
 
     pub fn begin_write(&mut self, write: Write) {
@@ -117,7 +127,7 @@ impl Disk {
     pub fn vouches_for(&self, link: Link) -> bool {
         let is_mending = self.rotten.contains(&link.number) || self.is_missing(link.number);
         self.slot(link.number).is_some_and(|slot| slot.link() == link)
-            || (is_mending && self.held.contains(&link))
+            || (is_mending && (link.number <= self.recovered_at || self.held.contains(&link)))
     }
 
     pub fn page_after(&mut self, after: u64) -> Vec<Slot> {

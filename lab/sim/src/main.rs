@@ -39,7 +39,7 @@ fn main() -> ExitCode {
     let began = Instant::now();
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        println!("seed {}: panicked", SEED.get());
+        eprintln!("seed {}: panicked", SEED.get());
         report(panic);
     }));
     let tally = |seed| {

@@ -1,6 +1,5 @@
 //! Harms disks and restores machines, as far as the promises allow.
 
-use std::mem;
 use std::time::Duration;
 
 use floodwatch_log::{Members, Slot, Standing};
@@ -89,7 +88,7 @@ impl Cluster {
             machine.disk.store.meta.as_ref().is_none_or(|meta| meta.head().number < self.insider.last_shown);
         machine.is_deluded &= is_ready && (is_voter || is_behind);
         let is_sound = is_ready && !machine.is_deluded && machine.disk.store.checkpoint.is_some();
-        if is_sound && machine.disk.is_whole() && mem::take(&mut machine.disk.harmed) {
+        if is_sound && machine.disk.on_recovered() {
             self.insider.on_disks(self.now, &self.machines);
         }
     }

@@ -43,6 +43,7 @@ enum Event {
     FaultEnds(Fault),
     SiegeShifts,
     Ambushed(usize),
+    Raided,
     Input(usize, Input),
 }
 
@@ -127,6 +128,7 @@ impl Cluster {
                 Event::FaultEnds(fault) => self.end_fault(fault),
                 Event::SiegeShifts => self.shift_siege(),
                 Event::Ambushed(server) => self.rob(server),
+                Event::Raided => self.rob_holders(),
                 Event::Input(server, input) => self.deliver(server, input),
             }
         }

@@ -237,6 +237,7 @@ impl Cluster {
             let other = self.rng.random_range(0..self.machines.len());
             self.ask(shown, other, Request::statuses(shown));
             self.strike_at_verdict();
+            self.raid();
         }
     }
 }

@@ -21,7 +21,9 @@ impl Cluster {
             return self.network.open_only(|_, _| true);
         }
         let (hub, few) = (self.draw_server(), self.draw_few());
-        match self.rng.random_range(0..4) {
+        match self.rng.random_range(0..6) {
+            // A member proposes only while a majority has just answered it.
+            4 | 5 => self.hold(2, |_, _| true),
             0 => self.hold(1, |from, to| few(from) && few(to)),
             1 => self.hold(1, |from, to| few(from) && to == hub),
             2 => self.hold(1, |from, to| from == hub && few(to)),
@@ -31,8 +33,7 @@ impl Cluster {
 
     /// Called when `server` has synced, and before it says so. Then only a few hear it.
     pub(super) fn ambush(&mut self, server: usize) {
-        let besieged = self.plan.weather == Weather::Siege && self.plan.run.contains(self.now);
-        if besieged && self.machines[server].disk.has_open_vote() && self.rng.random() {
+        if self.is_besieged() && self.machines[server].disk.has_open_vote() && self.rng.random() {
             let few = self.draw_few();
             self.network.open_only(|from, to| from == server && few(to));
             self.agenda.add(self.now, Event::Ambushed(server));
@@ -41,11 +42,34 @@ impl Cluster {
 
     /// The server loses its disk, and recovers from some of the others. One more may listen to all.
     pub(super) fn rob(&mut self, server: usize) {
+        self.crash_and_rob(server);
+        let (left_out, listener) = (self.draw_server(), self.draw_server());
+        self.hold(4, |from, to| to == listener || ([from, to].contains(&server) && from != left_out));
+    }
+
+    /// Called when a slot is first shown. Those who hold it lose their disks if they may, and are cut off if not.
+    pub(super) fn raid(&mut self) {
+        if self.is_besieged() && self.rng.random_ratio(1, 6) {
+            self.agenda.add(self.now, Event::Raided);
+        }
+    }
+
+    pub(super) fn rob_holders(&mut self) {
+        let mut holders = 0_u8;
+        for server in 0..self.machines.len() {
+            let holds = |cluster: &Self| cluster.machines[server].disk.slot(cluster.insider.last_shown).is_some();
+            if holds(self) {
+                self.crash_and_rob(server);
+            }
+            holders |= u8::from(holds(self)) << server;
+        }
+        self.hold(8, |from, to| (holders >> from | holders >> to) & 1 == 0);
+    }
+
+    fn crash_and_rob(&mut self, server: usize) {
         let damage = if self.rng.random() { Damage::Emptied } else { Damage::RolledBack };
         let span = Span::new(self.now, self.now + draw_ms(&mut self.rng, 1..5));
         self.start_fault(self.plan.fault(server, Harm::Crash(damage), span));
-        let (left_out, listener) = (self.draw_server(), self.draw_server());
-        self.hold(4, |from, to| to == listener || ([from, to].contains(&server) && from != left_out));
     }
 
     fn hold(&mut self, round_trips: u32, is_open: impl Fn(usize, usize) -> bool) {
@@ -53,6 +77,10 @@ impl Cluster {
         let span = 2 * round_trips * self.plan.delay() + draw_ms(&mut self.rng, 10..100);
         self.siege_shifts = self.plan.run.end.min(self.now + span);
         self.agenda.add(self.siege_shifts, Event::SiegeShifts);
+    }
+
+    fn is_besieged(&self) -> bool {
+        self.plan.weather == Weather::Siege && self.plan.run.contains(self.now)
     }
 
     fn draw_server(&mut self) -> usize {

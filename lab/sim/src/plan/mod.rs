@@ -142,7 +142,7 @@ impl Plan {
             Weather::Rebound => {}
         }
         plan.add_victims(trouble, rng);
-        if weather == Weather::Storm && plan.script.is_some() && rng.random_ratio(1, 8) {
+        if weather == Weather::Storm && plan.script.is_some() && rng.random_ratio(1, 10) {
             plan.add_relapse(rng);
         }
         plan.slots_per_checkpoint = pick(rng, &[1, 2, 4, u64::MAX]);
@@ -233,6 +233,11 @@ impl Plan {
             (witness, Harm::SPLIT, Span::new(turn, turn + draw_ms(rng, 300..1500))),
         ];
         let faults = faults.map(|(server, harm, span)| self.fault(server, harm, span));
+        if rng.random_ratio(2, 3) {
+            // A storm seldom lets all three steps through. A wrong site's server keeps its clock.
+            self.faults.retain(|fault| matches!(fault.harm, Harm::ClockStep { .. }));
+            self.storm.start = turn + ms(300);
+        }
         self.faults.extend(faults.into_iter().filter(|_| turn < self.run.end));
     }
 

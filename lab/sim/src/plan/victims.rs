@@ -129,7 +129,12 @@ impl Plan {
         if self.weather == Weather::Storm && self.topology.members().count() >= 3 && rng.random_ratio(1, 6) {
             script.wrong_clock = Some(self.add_wrong_site(rng));
         }
-        for block in 0..if self.weather == Weather::Rebound { 0 } else { rng.random_range(0..4) } {
+        let blocks = match self.weather {
+            Weather::Rebound => 0,
+            Weather::Siege => 1,
+            _ => rng.random_range(0..4),
+        };
+        for block in 0..blocks {
             for blow in self.draw_blows(block, rng) {
                 let span = blow.span.overlap(self.run);
                 let meets = |it: &Range<f64>| {
@@ -168,6 +173,11 @@ impl Plan {
             (0..count).map(|k| Blow { victim: net(k, 32), is_timed: Some(count < BURST), ..blow }).collect()
         };
         match rng.random_range(0..16) {
+            // A siege needs open slots to strike at.
+            _ if self.weather == Weather::Siege && block == 0 => {
+                let at = |k: u8| lasting(T0 + ms(150) * k.into(), ms(300));
+                (0..30).map(|k| Blow { victim: net(k, 32), span: at(k), ..blow }).collect()
+            }
             0 => vec![Blow { victim: None, fills_links: true, ..blow }],
             // Its verdicts need several datagrams, and its checkpoints the stream.
             1 if block == 0 => burst(if rng.random_ratio(1, 10) { 150 } else { rng.random_range(5..BURST) }),
