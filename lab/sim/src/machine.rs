@@ -21,6 +21,7 @@ use crate::sites::Report;
 use crate::time::wall;
 
 /// What a process can be given.
+#[expect(clippy::large_enum_variant, reason = "most inputs are messages")]
 pub enum Input {
     Report(Report),
     Message {

@@ -60,5 +60,8 @@ once_failed! {
     a_slow_clock_beside_a_dead_member_dates_no_attack: 19, 1214;
     rounding_lets_no_lease_outlast_its_end: 909;
     an_empty_member_asks_a_voter_for_its_checkpoint: 295, 448, 1927;
+    a_checkpoint_lowers_no_peak: 16, 5118;
+    clocks_that_disagree_open_no_victim_twice: 7730;
+    a_member_that_was_away_dates_no_end_early: 14376, 70, 2475;
     a_restored_learner_counts_no_old_answer: 3702;
 }

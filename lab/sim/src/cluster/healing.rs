@@ -21,10 +21,15 @@ use crate::time::{T0, ms};
 const READY_WITHIN: Duration = ms(2000);
 
 impl Cluster {
-    /// The revision that the log names, or else the one that every server was restarted into.
+    /// The revision that must be in force at the end. Of commands in any order, the log decides.
     fn in_force(&self) -> &Arc<Topology> {
-        let is_restarted = matches!(self.plan.weather, Weather::Change(_));
-        &self.plan.revisions[self.logged_revision().unwrap_or(usize::from(is_restarted))]
+        match self.plan.weather {
+            Weather::Change(_) => &self.plan.revisions[1],
+            Weather::Members(_) if self.now >= self.plan.run.end => {
+                &self.plan.revisions[self.plan.revisions.len() - 1]
+            }
+            _ => &self.plan.revisions[self.logged_revision().unwrap_or(0)],
+        }
     }
 
     fn serving(&self) -> impl Iterator<Item = (usize, &Machine)> {

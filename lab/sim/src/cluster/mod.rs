@@ -34,6 +34,7 @@ const SHORTEST_HEALING: Duration = ms(500);
 /// take up to 2 s, and the calm before a clear 2 s more.
 const LONGEST_HEALING: Duration = ms(5000);
 
+#[expect(clippy::large_enum_variant, reason = "most events are messages")]
 enum Event {
     StepSites,
     /// Readers reconnect, poll and look at their screens, and the machines do their chores.

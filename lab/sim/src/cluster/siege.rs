@@ -57,7 +57,8 @@ impl Cluster {
     pub(super) fn rob_holders(&mut self) {
         let mut holders = 0_u8;
         for server in 0..self.machines.len() {
-            let holds = |cluster: &Self| cluster.machines[server].disk.slot(cluster.insider.last_shown).is_some();
+            let holds =
+                |cluster: &Self| cluster.machines[server].disk.slot(cluster.insider.last_shown).is_some();
             if holds(self) {
                 self.crash_and_rob(server);
             }
