@@ -206,8 +206,8 @@ fn only_a_bad_configuration_keeps_a_unit_from_restarting() {
     let (dir, _taken) = (write("http", api), std::net::TcpListener::bind(api).unwrap());
     let exit = |arguments: &str| as_a_unit(&dir, arguments).0.status().unwrap().code();
     assert_eq!(exit("server --config server-s0.toml"), Some(2));
-    for daemon in ["server", "collector", "vantage"] {
-        assert_eq!(exit(&format!("{daemon} --config reader.toml")), Some(78));
+    for daemon in ["server", "collector", "vantage", "controller --dry-run"] {
+        assert_eq!(exit(&format!("{daemon} --config cluster.toml")), Some(78));
         assert!(fs::read_to_string(dir.path().join("log")).unwrap().starts_with("<3>error: "));
     }
 }

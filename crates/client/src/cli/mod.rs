@@ -75,7 +75,7 @@ Examples:
     Maintenance(maintenance::Command),
     #[command(flatten)]
     Orders(orders::Command),
-    /// Tell a cell's vantages that their present traffic is normal (needs the admin token)
+    /// Tell a cell's vantages that their present traffic is normal (needs an operator's token)
     #[command(after_help = "\
 Use it after a lasting, legitimate change, such as a rerouted link. A flood in progress is learned too.
 

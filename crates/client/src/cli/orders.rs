@@ -19,7 +19,7 @@ const OBEYED_WITHIN: Duration = Duration::from_millis(1_200);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Order every controller to divert a prefix (needs the admin token)
+    /// Order every controller to divert a prefix (needs an operator's token)
     #[command(after_help = "\
 It exits 0 once the order is durable, and shows what the controllers have done.
 
@@ -39,7 +39,7 @@ Examples:
         #[command(flatten)]
         giver: Giver,
     },
-    /// Order every controller to withdraw a prefix's routes and rules (needs the admin token)
+    /// Order every controller to withdraw a prefix's routes and rules (needs an operator's token)
     #[command(after_help = "\
 A later attack on the prefix is mitigated as usual. So is one that is still open when the order expires.
 
@@ -59,10 +59,10 @@ Examples:
         #[command(flatten)]
         giver: Giver,
     },
-    /// Let policies act again after `release --all` (needs the admin token)
+    /// Let policies act again after `release --all` (needs an operator's token)
     #[command(after_help = "Example:\n  floodwatch resume --config admin.toml")]
     Resume(Giver),
-    /// Carry out what a policy proposes for an attack (needs the admin token)
+    /// Carry out what a policy proposes for an attack (needs an operator's token)
     #[command(after_help = "Example:\n  floodwatch confirm --config admin.toml r3-8-1")]
     Confirm {
         /// An open attack's id
@@ -70,7 +70,7 @@ Examples:
         #[command(flatten)]
         giver: Giver,
     },
-    /// Tell the floor that you are looking at an attack (needs the admin token)
+    /// Tell the floor that you are looking at an attack (needs an operator's token)
     #[command(
         after_help = "Example:\n  floodwatch acknowledge --config admin.toml r3-8-1 --note 'calling acme'"
     )]

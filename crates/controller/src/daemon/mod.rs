@@ -17,6 +17,7 @@ use floodwatch_client::cli::ClusterArgs;
 use floodwatch_client::clock;
 use floodwatch_config::folder_of;
 use floodwatch_daemon::signals::{Signal, Signals};
+use floodwatch_daemon::systemd::{Pulse, bad_configuration};
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -77,8 +78,9 @@ pub async fn run(settings: Settings) -> Result<()> {
     let mut signals = Signals::listen()?;
     let folder = settings.rules.as_deref().map_or(Path::new("."), folder_of).to_owned();
     let prints = if let Mode::DryRun { json, .. } = settings.mode { Some(json) } else { None };
-    let (client, mut outputs) = (settings.cluster.client()?, Outputs::new(folder, prints));
-    settings.load(&outputs)?;
+    let (client, mut outputs) =
+        (settings.cluster.client().map_err(bad_configuration)?, Outputs::new(folder, prints));
+    settings.load(&outputs).map_err(bad_configuration)?;
     let status = watch::Sender::new(Status::default());
     if let Some(address) = settings.listen {
         http::start(address, status.subscribe()).await?;
@@ -139,7 +141,7 @@ impl Controller {
     async fn run(&mut self, signals: &mut Signals) -> Result<()> {
         let lasts = if let Mode::DryRun { lasts, .. } = self.settings.mode { lasts } else { None };
         let mut end = std::pin::pin!(sleep(lasts.unwrap_or(Duration::MAX)));
-        let (mut wake, mut tick) = (Instant::now(), Instant::now());
+        let (mut wake, mut tick, mut pulse) = (Instant::now(), Instant::now(), Pulse::default());
         loop {
             let (mut input, mut outcome, mut signal) = (None, None, None);
             tokio::select! {
@@ -168,6 +170,7 @@ impl Controller {
             if Instant::now() >= tick {
                 tick = Instant::now() + TICK;
                 self.publish();
+                pulse.beat(None);
             }
             let due = self.plan.next_timer().map(|due| Instant::now() + due.since(clock::now().mono));
             wake = if has_more { Instant::now() - TICK } else { due.map_or(tick, |due| due.min(tick)) };
