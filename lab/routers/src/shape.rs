@@ -138,7 +138,7 @@ impl Target {
                 let bits = rng.next_u64();
                 let octave = 6 + (bits >> 32) % 10;
                 let rank = (1 << octave) | (bits & ((1 << octave) - 1));
-                address_in(prefixes[usize::from(rank % 5 == 0)], hash(key, rank))
+                address_in(prefixes[usize::from(rank.is_multiple_of(5))], hash(key, rank))
             }
             Self::Transit => Ipv4Addr::from_bits(public_address(rng.next_u32())).into(),
         }

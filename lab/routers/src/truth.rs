@@ -58,6 +58,8 @@ pub struct TrueAttack {
     pub cell_samples: f64,
     /// The same for its guard.
     pub guard_samples: f64,
+    /// The least part of it that a group on its path has without its f loudest, which are not believed.
+    pub believed: f64,
     /// Whether it keeps one size, and every router on its path tells of it at once.
     pub is_steady: bool,
     /// How many routers of one group misstate it, at most.
@@ -106,7 +108,11 @@ fn victim(event: &Event, carrier: &Carrier, t0: UnixUs) -> Option<Victim> {
     // Only sFlow tells of the samples that a router drops.
     let is_counted = carrier.table.formats == [Format::Sflow];
     let cache = Duration::from_secs_f64(carrier.cache_s());
-    let least = if has_peaked && is_counted && attack.liars == 0 { event.pps / SIZE_FACTOR } else { 0.0 };
+    let least = if has_peaked && is_counted && attack.liars == 0 {
+        event.pps * attack.believed / SIZE_FACTOR
+    } else {
+        0.0
+    };
     // A liar can count as much as the loudest honest router.
     let most = event.pps * SIZE_FACTOR * (1 + attack.liars) as f64;
     let within = attack.within_ms.map(|ms| Duration::from_secs_f64(ms / 1e3));

@@ -15,13 +15,13 @@ const COUNTERS_EVERY_S: f64 = 20.0;
 /// "Discarded by an access list", in an output port's top bits and value.
 const DISCARDED: (u32, u32) = (1, 258);
 
-/// How a router owns up to the samples that it drops at its limit. Real ones differ.
+/// Where a router shows the samples that it drops at its limit. Real ones differ.
 #[derive(Clone, Copy, PartialEq)]
 enum Losses {
-    InDropsAndPool,
+    Both,
     /// Its pool is only its samples times its rate.
-    InDrops,
-    InPool,
+    Drops,
+    Pool,
 }
 
 /// A port that samples.
@@ -59,7 +59,7 @@ impl Agent {
             address,
             sampling,
             flush_s,
-            losses: [Losses::InDropsAndPool, Losses::InDrops, Losses::InPool][rng.random_range(0..3)],
+            losses: [Losses::Both, Losses::Drops, Losses::Pool][rng.random_range(0..3)],
             is_expanded: rng.random_bool(0.3),
             vlan: rng.random_bool(0.3).then(|| rng.random_range(2..4000)),
             booted_s: -rng.random_range(1e3..4e6),
@@ -76,13 +76,13 @@ impl Agent {
     pub fn on_drop(&mut self, rng: &mut SmallRng) {
         let (port, skipped) = self.pick(self.sampling, rng);
         let source = &mut self.sources[port];
-        source.pool = source.pool.wrapping_add(if self.losses == Losses::InDrops { 0 } else { skipped });
-        source.drops = source.drops.wrapping_add(u32::from(self.losses != Losses::InPool));
+        source.pool = source.pool.wrapping_add(if self.losses == Losses::Drops { 0 } else { skipped });
+        source.drops = source.drops.wrapping_add(u32::from(self.losses != Losses::Pool));
     }
 
     /// The port that sampled, and how many packets it has seen since it last did.
     fn pick(&self, sampling: u32, rng: &mut SmallRng) -> (usize, u32) {
-        let is_counted = self.losses != Losses::InDrops;
+        let is_counted = self.losses != Losses::Drops;
         let skipped = if is_counted { rng.random_range(1..sampling.saturating_mul(2)) } else { sampling };
         (rng.random_range(0..self.sources.len()), skipped)
     }

@@ -87,6 +87,11 @@ impl Writer<'_> {
             entrances: entrances.iter().map(|&(k, _)| k).collect(),
             cell_samples: carrier.cells[region].iter().map(in_cell).fold(0.0, f64::max),
             guard_samples: samples(guard, guard.len()),
+            believed: [(entrances, carrier.entrances(region).len()), (guard, guard.len())]
+                .into_iter()
+                .filter(|(parts, _)| !parts.is_empty())
+                .map(|(parts, roster)| self.without_loudest(parts.iter().map(|it| it.1), roster))
+                .fold(1.0, f64::min),
             is_steady: table.pulse_s.is_none() && !is_mitigated && carrier.cache_s() == 0.0,
             liars: table.lie.map_or(0, |_| {
                 lying(&mut carrier.entrances(region)).max(lying(&mut guard.iter().map(|it| it.0)))
@@ -137,14 +142,17 @@ impl Writer<'_> {
     /// The samples a second that a group's honest routers take of `pps`, without their own f loudest.
     fn trimmed(&self, parts: &[(usize, f64)], roster: usize, pps: f64) -> f64 {
         let honest = parts.iter().map(|&(k, part)| (&self.carrier.routers[k], part)).filter(|it| !it.0.lies);
-        let mut samples: Vec<_> = honest
-            .map(|(router, part)| {
-                let [flood, usual] = [pps * part, router.pps].map(|pps| pps / f64::from(router.sampling));
-                flood * (self.carrier.table.limit / (flood + usual)).min(1.0)
-            })
-            .collect();
-        samples.sort_by(|a, b| b.total_cmp(a));
-        samples.iter().skip(self.carrier.tolerance.liars(roster)).fold(0.0, |sum, samples| sum + samples)
+        let samples = honest.map(|(router, part)| {
+            let [flood, usual] = [pps * part, router.pps].map(|pps| pps / f64::from(router.sampling));
+            flood * (self.carrier.table.limit / (flood + usual)).min(1.0)
+        });
+        self.without_loudest(samples, roster)
+    }
+
+    fn without_loudest(&self, figures: impl Iterator<Item = f64>, roster: usize) -> f64 {
+        let mut figures: Vec<_> = figures.collect();
+        figures.sort_by(|a, b| b.total_cmp(a));
+        figures.iter().skip(self.carrier.tolerance.liars(roster)).fold(0.0, |sum, figure| sum + figure)
     }
 }
 

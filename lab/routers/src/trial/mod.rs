@@ -71,7 +71,8 @@ impl Trial {
         Some(Self { script, t0, attacks, flaws: review.flaws, outcomes, known })
     }
 
-    /// The event that most likely led to an attack: the latest on its addresses, or else in its region.
+    /// The event that most likely led to an attack: the latest on its very victim, or else near it. For
+    /// whole links that is a reroute.
     pub fn cause(&self, attack: &Attack) -> Option<&Event> {
         let is_recent = |event: &&Event| {
             Span::of(event.spell, self.t0)
@@ -83,7 +84,8 @@ impl Trial {
             (Some(_), None) => false,
             (None, _) => floodwatch_synth::World::region_name(event.region) == attack.region,
         };
-        self.script.events.iter().filter(is_recent).rfind(is_near)
+        let near = || self.script.events.iter().filter(is_recent).filter(is_near);
+        near().rfind(|event| event.target == attack.victim).or_else(|| near().next_back())
     }
 }
 
