@@ -31,12 +31,15 @@ fn demands(sampling: u32) -> Vec<Demand> {
     let few = few.map(|(kind, targets)| (kind, targets.replace('\'', ""), targets.to_owned()));
     let demand = |(kind, name, targets): (&'static str, String, String)| {
         let what = sampled(&format!("{kind} on {name}"), sampling);
+        // A small cell has too few samples to show each /16 or /32 of these, so they need only frame nobody.
+        let is_vast = name.ends_with("/12") || name.ends_with("/29");
+        let measure = if is_vast { Measure::Slowest } else { Measure::Evidence };
         let cases = move |case: Case| {
             let keys = format!("targets = [{targets}]; at_s = 1.021; for_s = 3");
             let case = case.sampled(sampling).lasting(6.0).flood(kind, 4.0, keys);
             ["search steer", "suppress"].map(|strategy| case.clone().liars(strategy)).into()
         };
-        Demand { measure: Measure::Evidence, ..Demand::new(what, 2000.0, cases) }
+        Demand { measure, ..Demand::new(what, 2000.0, cases) }
     };
     few.into_iter().chain(many).map(demand).collect()
 }
