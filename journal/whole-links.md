@@ -43,10 +43,10 @@ of the routers claiming a flood. Floods are with a quarter hiding them.
 | no least drain | 0 | 33 | 88 | 1 / 1 | 86 | it matters only at a few samples a second, which neither plays |
 | no floor for the cell | 0 | 3 | 93 | 1 / 1 | 86 | in a cell of four links of 0.2 Gbit/s, 2 / 2 false of 47, against 0 / 1 |
 
-The scores' gain then went from 0.15 to 0.2, which was 22% faster on the sparsest dump. The floor looks costly here, but what it misses is small enough to have a victim.
+The table is from a threshold of 2.6 times, a share of 30% for short UDP, and no wait for a victim. The scores' gain then went from 0.15 to 0.2, which was 22% faster on the sparsest dump. The floor looks costly here, but what it misses is small enough to have a victim.
 On the generator's own harmless workload, four seeds of 47 events raised nothing, with or without liars.
 
-Gone, and not tried again: the slow view's ranks, the levels, the habit of spiking, the plateau and its budget, the remnant, the scaled hold, and all evidence of kind and target.
+Gone without being switched off one by one, since the scorer was written anew: the slow view's ranks, the levels, the habit of spiking, the plateau and its budget, the remnant, and all evidence of kind and target.
 Most served floods near a threshold that is now far above them.
 
 ## Never learning a flood
@@ -61,9 +61,9 @@ A vantage cannot know that it is looking at a flood, least of all with no normal
 ## Wrong guesses
 
 - **I scored the lowest of three blocks, and set the median's threshold at the limit.** That missed every flood of exactly 3x: each link is a coin toss there, and the median needs two thirds of the honest.
-  Scores are now averages, and the threshold is 2.6 times. Lowering the witnesses' own limit was not tried: a doubled link's sampled witnesses would join the liars.
+  Scores are now averages, and the threshold is 2.7 times: at 2.6, a cell of 12 alarmed on both of its rises of 2.5 times. That made a flood of 3x flap, so an open alarm holds down to 85%. Lowering the witnesses' own limit was not tried: a doubled link's sampled witnesses would join the liars.
 - **I kept Minsker's bound as the threshold.** With a third lying it came to 3.1 times. Asking for q + e + 1 long vectors gives the same guarantee directly, so the threshold is one constant.
-- **Short UDP had the same share as SYNs.** A time service with a fifth of a cell's packets then alarmed beside liars. It has 30%.
+- **Short UDP had the same share as SYNs.** A time service with a fifth of a cell's packets then alarmed beside liars. It has 25%; 30% lost sampled carpets of +50%.
 - **An attack was dated by its (f + 1)-th newest witness.** That stops liars from making it later, but not earlier. With 95% lost their old reports dated 8 of 10 floods before the onset.
   Stamps cannot pass the judge's clock, so the newest witness is safe both ways.
 - **With no alarm open, I let witnesses learn at full speed.** A flood that reached a tenth of the cell every 36 minutes was then learned link by link, and never flagged.

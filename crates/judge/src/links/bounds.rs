@@ -3,8 +3,8 @@
 use floodwatch_model::groups::Tolerance;
 
 /// The length that the geometric median must pass. Tripled packets score 11, and the rest is room for
-/// noise and for liars' pull: this is 2.6 times.
-const DISTANCE: f32 = 9.0;
+/// noise and for liars' pull: this is 2.7 times.
+const DISTANCE: f32 = 9.5;
 
 /// What one roster tolerates and needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -36,6 +36,8 @@ pub const MAX_CLOCK_SKEW: Duration = Duration::from_millis(100);
 const VICTIM_WAIT: Duration = Duration::from_millis(40);
 /// A flood that may have the normal mix often has no victim, and its test is the slower one.
 const VOLUME_WAIT: Duration = Duration::from_millis(20);
+/// An open alarm stays open down to this part of the distance, so that a flood at the threshold does not flap.
+const HOLD: f32 = 0.85;
 
 /// An unbroken series of findings with one ruling.
 #[derive(Clone, Copy, Debug)]
@@ -210,10 +212,11 @@ impl Judge {
     fn ground(&mut self, now: Now) -> Option<Ground> {
         let Self { count, bounds, .. } = *self;
         let (class, witnesses) = count.loudest_class();
+        let part = if self.alarm(now) == Alarm::Closed { 1.0 } else { HOLD };
         if witnesses >= bounds.witnesses_needed {
             Some(Ground::Witnesses(class))
         } else if count.outlying >= bounds.witnesses_needed
-            && bounds.distance_threshold(count.heard()).is_some_and(|most| self.distance(now) > most)
+            && bounds.distance_threshold(count.heard()).is_some_and(|most| self.distance(now) > most * part)
         {
             Some(Ground::Distance)
         } else {
