@@ -219,3 +219,15 @@ groups:
           summary: "Collector {{ $labels.instance }} refuses datagrams ({{ $labels.reason }})"
           action: "Read its log, which names the exporters. Add them to the roster, or mend their export"
           runbook_url: file:///usr/share/doc/floodwatch/docs/collector.md#is-it-working
+      - alert: FloodwatchControllerNotReady
+        expr: up{job="floodwatch-controller"} == 0 or floodwatch_controller_ready == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Controller {{ $labels.instance }} may not be mitigating: `floodwatch diversions` or its /readyz says why"
+      - alert: FloodwatchControllerBudgetFull
+        expr: floodwatch_controller_diversions{state="queued"} > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Victims wait at controller {{ $labels.instance }}, since an output is at its max_routes or max_rules"

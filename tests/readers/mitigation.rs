@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use crate::controller::{LOGGER, routes, with_logger};
 use crate::fake_cluster::Mode;
 use crate::harness::{A, B, Bench, signal};
-use crate::support::{FLOODWATCH, PATIENCE, private_address, run};
+use crate::support::{FLOODWATCH, PATIENCE, Process, private_address, run};
 
 const C: &str = "192.0.2.0/24";
 const CONTROLLER: &str = "controller --rules rules.toml --state-dir state";
@@ -261,4 +261,13 @@ fn syslog_hears_of_attacks_and_of_what_other_outputs_did() {
         "{heard}"
     );
     assert!(heard.contains(" divert - divert 203.0.113.0/24") && !heard.contains('\u{1b}'), "{heard}");
+}
+
+#[test]
+fn a_log_that_nobody_reads_stops_neither_the_controller_nor_a_talkative_command() {
+    let (bench, (_unread, pipe)) = (with_logger(""), std::io::pipe().unwrap());
+    bench.script("log.sh", "seq 100000 >&2; cat >> events");
+    let _controller = Process::start(bench.command(FLOODWATCH, CONTROLLER).stderr(pipe));
+    bench.cluster.attack("r0", &[A]);
+    bench.until("A is diverted", || routes(&bench) == [A]);
 }

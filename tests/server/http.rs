@@ -163,6 +163,9 @@ fn the_docs_and_the_alert_rules_name_real_metrics() {
     for name in words(rules).filter(|word| word.starts_with("floodwatch_")) {
         let is_served = match name.strip_prefix("floodwatch_collector_") {
             Some(name) => words(include_str!("../../docs/collector.md")).any(|word| word == name),
+            None if let Some(name) = name.strip_prefix("floodwatch_controller_") => {
+                words(include_str!("../../docs/controller.md")).any(|word| word == name)
+            }
             None => text.contains(name),
         };
         assert!(is_served, "the rules use {name}, which is not served");

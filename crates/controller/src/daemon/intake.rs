@@ -30,6 +30,7 @@ const TRIES_FOR_A_TOKEN: u32 = 10;
 pub enum Input {
     Feed(AttackUpdate),
     Orders(Result<OrderPage, Error>),
+    PastOrders(OrderPage),
     Sizes(Vec<Attack>),
     History((RegionName, u64), Vec<Verdict>),
     /// A client with a new token, or None if the old one works after all.
@@ -112,12 +113,15 @@ impl Intake {
                 match answer {
                     Ok(page) => {
                         plan.on_orders(page.orders);
-                        self.orders_read = Some(Instant::now());
+                        if self.orders_read.replace(Instant::now()).is_none() {
+                            self.read_past_orders();
+                        }
                     }
                     Err(error) => self.check_access(&error),
                 }
                 self.read_orders(ORDERS_EVERY);
             }
+            Input::PastOrders(page) => plan.on_past_orders(&page.orders),
             Input::Sizes(attacks) => {
                 self.is_sizing = false;
                 plan.on_sizes(&attacks);
@@ -174,6 +178,18 @@ impl Intake {
         self.tasks.spawn(async move {
             sleep(pause).await;
             Input::Orders(client.fetch("/v1/orders").await)
+        });
+    }
+
+    fn read_past_orders(&mut self) {
+        let client = self.client.clone();
+        self.tasks.spawn(async move {
+            loop {
+                match client.fetch("/v1/orders?all=true").await {
+                    Ok(page) => return Input::PastOrders(page),
+                    Err(_) => sleep(PAUSE_AFTER_FAILED_READ).await,
+                }
+            }
         });
     }
 

@@ -6,13 +6,17 @@ use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_client::cli::TOKEN_VARIABLE;
+use floodwatch_client::words::printable;
 use floodwatch_model::verdict::Ruling;
 use nix::sys::signal::{Signal, killpg};
 use nix::unistd::{AccessFlags, Pid, access};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::unix::pipe;
 use tokio::process::Child;
 
 use crate::event::{Event, News};
+
+const MAX_LINE_BYTES: u64 = 1_000;
 
 pub struct Command {
     program: PathBuf,
@@ -38,15 +42,18 @@ impl Command {
                 (news.name(), route.target.prefix.to_string())
             }
         };
+        let (said, says) = io::pipe()?;
         let child = tokio::process::Command::new(&self.program)
             .args(&self.args)
             .args([verb, &subject])
             .env_remove(TOKEN_VARIABLE)
             .stdin(Stdio::piped())
-            .stdout(io::stderr())
+            .stdout(says.try_clone()?)
+            .stderr(says)
             .process_group(0)
             .spawn();
         let mut group = Group(child.with_context(|| format!("cannot run {}", self.program.display()))?);
+        tokio::spawn(log(pipe::Receiver::from_owned_fd(said.into())?));
         let mut stdin = group.0.stdin.take().expect("it was piped");
         // A program may go by its arguments alone, and exit without reading.
         _ = stdin.write_all(format!("{}\n", serde_json::to_string(event)?).as_bytes()).await;
@@ -54,6 +61,15 @@ impl Command {
         let status = group.0.wait().await?;
         ensure!(status.success(), "{} ended with {status}", self.program.display());
         Ok(())
+    }
+}
+
+/// A program that wrote to the controller's own standard error would hang whenever nobody reads that.
+async fn log(said: pipe::Receiver) {
+    let (mut said, mut line) = (BufReader::new(said), Vec::new());
+    while (&mut said).take(MAX_LINE_BYTES).read_until(b'\n', &mut line).await.is_ok_and(|length| length > 0) {
+        tracing::info!("the command says: {}", printable(String::from_utf8_lossy(&line).trim_end()));
+        line.clear();
     }
 }
 

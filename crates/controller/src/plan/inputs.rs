@@ -37,7 +37,7 @@ impl Plan {
         };
         let gone = self.claims.iter().filter(|(victim, claim)| is_gone(victim, claim));
         for victim in gone.map(|(victim, _)| victim.clone()).collect::<Vec<_>>() {
-            self.end(&victim, Rate::default());
+            self.end(&victim, None);
         }
         for (victim, attack) in open {
             // The verdict that began it is not at hand, but the region's newest names it too.
@@ -51,9 +51,9 @@ impl Plan {
     pub fn on_sizes(&mut self, attacks: &[Attack]) {
         for attack in attacks {
             let peak = Rate { pps: attack.peak_pps.max(attack.pps), bps: attack.peak_bps.max(attack.bps) };
-            // Sizes come each second, so only a step that matters is saved.
             let Some((victim, claim)) = self.open_claim(&attack.id, attack.victim) else { continue };
             let (peak, routers) = (larger(peak, claim.peak), attack.routers.max(claim.routers));
+            // Sizes come each second, so only a step that matters is saved.
             if self.small.contains(&victim)
                 || peak.bps > claim.peak.bps + claim.peak.bps / 8
                 || routers > claim.routers
@@ -73,7 +73,7 @@ impl Plan {
         self.take_changes(&verdict);
         for ended in &verdict.ended {
             if let Some((victim, _)) = self.open_claim(&ended.id, ended.victim) {
-                self.end(&victim, Rate { pps: ended.peak_pps, bps: ended.peak_bps });
+                self.end(&victim, Some(Rate { pps: ended.peak_pps, bps: ended.peak_bps }));
             }
         }
         let verdict = Arc::new(verdict);
@@ -118,6 +118,7 @@ impl Plan {
 
     /// The orders that stand.
     pub fn on_orders(&mut self, mut orders: Vec<Order>) {
+        self.note_orders(&orders);
         orders.retain(|order| order.kind != OrderKind::Acknowledge);
         if orders == self.orders {
             return;
@@ -151,6 +152,17 @@ impl Plan {
             self.set_claim(&victim, Some(Claim { confirmed, ..claim }), "");
             self.decide(&victim, "");
         }
+    }
+
+    /// All the recent orders, once after a start. Those that came and went unseen are treated as missed floods are.
+    pub fn on_past_orders(&mut self, orders: &[Order]) {
+        let (after, now) = (self.unswept_after.take().unwrap_or(u64::MAX), self.effects.now.wall);
+        let is_over =
+            |order: &Order| order.ended_by.is_some() || order.expires_ms.is_some_and(|end| end <= now);
+        for order in orders.iter().filter(|order| order.id > after && is_over(order)) {
+            self.withdraw_unless_wanted(decide::for_order(order, &self.rules));
+        }
+        self.note_orders(orders);
     }
 
     /// Takes in one verdict that came while the controller was away, and returns whether there was one. Its floods
@@ -237,33 +249,50 @@ impl Plan {
         }
     }
 
-    fn end(&mut self, victim: &Victim, peak: Rate) {
+    /// With no `peak`, the verdict that ended it was not seen.
+    fn end(&mut self, victim: &Victim, peak: Option<Rate>) {
+        let (ended_unseen, peak) = (peak.is_none(), peak.unwrap_or_default());
         let phase = Phase::Held(self.claims.clock(&victim.region));
-        let claim =
-            self.claims.get(victim).map(|old| Claim { phase, peak: larger(peak, old.peak), ..old.clone() });
+        let claim = self.claims.get(victim).map(|old| Claim {
+            phase,
+            ended_unseen,
+            peak: larger(peak, old.peak),
+            ..old.clone()
+        });
         self.set_claim(victim, claim, "");
     }
 
     fn end_phase(&mut self, victim: &Victim) {
         let Some(claim) = self.claims.get(victim).cloned() else { return };
-        if let Phase::Missed(_) = claim.phase {
+        if matches!((claim.phase, claim.ended_unseen), (Phase::Missed(_), _) | (Phase::Held(_), true)) {
             // Whatever any size or person would have brought about.
             let (peak, confirmed) = (Rate { pps: u64::MAX, bps: u64::MAX }, Some((0, "".into())));
             let decision =
                 decide::for_claim(victim, &Claim { peak, confirmed, ..claim.clone() }, &self.rules, &[]);
-            for ((output, target), want) in decision.wants {
-                let (attacks, customer) = (want.attack.into_iter().collect(), want.customer);
-                let route =
-                    Route { target, measure: want.measure, cause: want.cause, attacks, customer, by: None };
-                self.outlets
-                    .get_mut(&output)
-                    .into_iter()
-                    .for_each(|own| own.table.sweep(route.clone(), &mut self.effects));
-            }
+            self.withdraw_unless_wanted(decision);
         }
         let phase = Phase::Released(self.claims.clock(&victim.region));
         let next = matches!(claim.phase, Phase::Held(_)).then_some(Claim { phase, ..claim });
         self.set_claim(victim, next, "its hold has ended");
+    }
+
+    fn withdraw_unless_wanted(&mut self, decision: Decision) {
+        for ((output, target), want) in decision.wants {
+            let (attacks, customer) = (want.attack.into_iter().collect(), want.customer);
+            let route =
+                Route { target, measure: want.measure, cause: want.cause, attacks, customer, by: None };
+            if let Some(outlet) = self.outlets.get_mut(&output) {
+                outlet.table.sweep(route, &mut self.effects);
+            }
+        }
+    }
+
+    fn note_orders(&mut self, orders: &[Order]) {
+        let last = orders.iter().map(|order| order.id).max().unwrap_or(0);
+        if self.last_order < Some(last) {
+            self.last_order = Some(last);
+            self.effects.facts.push(Fact::LastOrder(last));
+        }
     }
 
     /// Only a policy that asks for them makes a claim of these.
@@ -279,7 +308,7 @@ impl Plan {
                 victim.region == status.region && status.status != Status::Unknown && !lists(victim)
             };
             for victim in self.unconfirmed.iter().filter(is_over).cloned().collect::<Vec<_>>() {
-                self.end(&victim, Rate::default());
+                self.end(&victim, Some(Rate::default()));
             }
             for flood in &status.unconfirmed {
                 let (region, began_ms) = (status.region.clone(), self.effects.now.wall);

@@ -15,13 +15,15 @@ mod table;
 mod trail;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use floodwatch_client::Seen;
-use floodwatch_model::mitigation::{Diversion, DiversionState, Order, OutputStatus};
+use floodwatch_model::mitigation::{Action, Diversion, DiversionState, Order, OutputStatus};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Mono, Now};
+use ipnet::IpNet;
 use smol_str::SmolStr;
 
 use self::claims::Claims;
@@ -43,6 +45,9 @@ pub struct Plan {
     rules: Rules,
     claims: Claims,
     orders: Vec<Order>,
+    last_order: Option<u64>,
+    /// The orders after this one may have come and gone while the controller was away.
+    unswept_after: Option<u64>,
     /// What each claim and order has asked of the outputs.
     asked: BTreeMap<Source, Asked>,
     /// The open attacks that a policy would act on if they were larger.
@@ -64,9 +69,9 @@ struct Asked {
 
 impl Plan {
     pub fn new(now: Now, controller: SmolStr, rules: Rules, state: State) -> Result<Self> {
-        let State { claims, calms, routes, marks, orders, past } = state;
+        let State { claims, calms, routes, marks, orders, last_order, past } = state;
         let placed = routes.iter().filter(|(_, sent)| sent.since_ms.is_some());
-        check_no_orphans(&rules, placed.map(|((output, _), _)| output))?;
+        check_no_orphans(&rules, placed.map(|((output, _), sent)| (output, sent.neighbor)))?;
         let outlets = rules.profiles.iter().map(|(name, profile)| {
             (SmolStr::from(name), Outlet::new(name.into(), profile.clone(), rules.repeat))
         });
@@ -75,6 +80,8 @@ impl Plan {
             rules,
             claims: Claims::default(),
             orders,
+            last_order,
+            unswept_after: last_order,
             asked: BTreeMap::new(),
             small: BTreeSet::new(),
             unconfirmed: BTreeSet::new(),
@@ -119,7 +126,7 @@ impl Plan {
     pub fn set_rules(&mut self, rules: Rules) -> Result<()> {
         let in_use = self.outlets.iter().flat_map(|(name, outlet)| {
             let (routes, rules, _) = outlet.table.load();
-            std::iter::repeat_n(name, routes + rules)
+            std::iter::repeat_n((name, outlet.profile.neighbor), routes + rules)
         });
         check_no_orphans(&rules, in_use)?;
         self.outlets.retain(|name, _| rules.profiles.contains_key(name.as_str()));
@@ -300,10 +307,10 @@ impl Plan {
         }
     }
 
-    fn blank(&self, prefix: ipnet::IpNet) -> Diversion {
+    fn blank(&self, prefix: IpNet) -> Diversion {
         Diversion {
             prefix,
-            action: floodwatch_model::mitigation::Action::Divert,
+            action: Action::Divert,
             rule: None,
             state: DiversionState::Refused,
             reason: None,
@@ -318,13 +325,20 @@ impl Plan {
     }
 }
 
-/// Renaming or removing an output must not strand its routes. `in_use` has an output's name for each.
-fn check_no_orphans<'a>(rules: &Rules, in_use: impl Iterator<Item = &'a SmolStr>) -> Result<()> {
-    let orphans: Vec<_> = in_use.filter(|output| !rules.profiles.contains_key(output.as_str())).collect();
+/// Removing an output, or pointing it at another neighbor, must not strand its routes. `in_use` has the
+/// output's name and neighbor for each.
+fn check_no_orphans<'a>(
+    rules: &Rules,
+    in_use: impl Iterator<Item = (&'a SmolStr, Option<IpAddr>)>,
+) -> Result<()> {
+    let is_kept = |&(output, neighbor): &(&SmolStr, _)| {
+        rules.profiles.get(output.as_str()).is_some_and(|profile| profile.neighbor == neighbor)
+    };
+    let orphans: Vec<_> = in_use.filter(|route| !is_kept(route)).map(|(output, _)| output).collect();
     if let Some(&output) = orphans.first() {
         bail!(
-            "the state lists {} diverted prefixes, but no output has that name: put output.{output} back, and give \
-             it `actions = []` until they are withdrawn",
+            "the state lists {} diverted prefixes, but no output has that name and neighbor: put output.{output} \
+             back as it was, with `actions = []` until they are withdrawn",
             orphans.iter().filter(|&&other| other == output).count()
         );
     }

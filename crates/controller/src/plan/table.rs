@@ -9,6 +9,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,6 +36,7 @@ pub struct Table {
     output: SmolStr,
     repeat: Duration,
     replaces: bool,
+    neighbor: Option<IpAddr>,
     entries: BTreeMap<Target, (Entry, Filed)>,
     jobs: BTreeMap<Urgency, BTreeSet<Job>>,
     /// For routes, and for Flowspec rules.
@@ -75,7 +77,7 @@ impl Table {
 
     pub fn configure(&mut self, profile: &Profile, repeat: Duration) {
         (self.budgets[0].most, self.budgets[1].most) = (profile.max_routes, profile.max_rules);
-        (self.repeat, self.replaces) = (repeat, profile.replaces);
+        (self.repeat, self.replaces, self.neighbor) = (repeat, profile.replaces, profile.neighbor);
     }
 
     /// What was sent before a restart. Call it after that entry's wants are set.
@@ -99,7 +101,7 @@ impl Table {
         let has_room = self.entries.len() < MOST_ENTRIES_TO_SWEEP;
         self.change(route.target, effects, |entry| match &mut entry.sent {
             Some(sent) => sent.route.cause = route.cause.max(sent.route.cause.clone()),
-            None => entry.sent = has_room.then_some(Sent { route, since_ms: None }),
+            None => entry.sent = has_room.then_some(Sent { route, since_ms: None, neighbor: None }),
         });
     }
 
@@ -126,12 +128,12 @@ impl Table {
     }
 
     fn admit_one(&mut self, kind: usize, effects: &mut Effects) -> bool {
-        let (budget, since_ms) = (&self.budgets[kind], Some(effects.now.wall));
+        let (budget, since_ms, neighbor) = (&self.budgets[kind], Some(effects.now.wall), self.neighbor);
         let (first, last) = (budget.queued.last().copied(), budget.placed.first().copied());
         let is_over = budget.placed.len() > budget.most;
         if let Some((_, Reverse(target))) = first.filter(|_| budget.used() < budget.most) {
             self.change(target, effects, |entry| {
-                entry.sent = entry.route(target).map(|route| Sent { route, since_ms });
+                entry.sent = entry.route(target).map(|route| Sent { route, since_ms, neighbor });
                 (entry.is_new, entry.told, entry.retry) = (true, None, None);
             });
         } else if let Some((rank, target)) = last

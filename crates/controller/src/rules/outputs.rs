@@ -119,6 +119,8 @@ pub struct Profile {
     pub overlaps: bool,
     /// Whether announcing a prefix again replaces what was announced for it.
     pub replaces: bool,
+    /// The one BGP neighbor that it speaks to.
+    pub neighbor: Option<IpAddr>,
 }
 
 impl Profile {
@@ -135,6 +137,7 @@ impl Profile {
             max_parallel: PARALLEL,
             overlaps: false,
             replaces: false,
+            neighbor: None,
         }
     }
 
@@ -197,6 +200,7 @@ impl OutputEntry {
                     Profile { kind: "exabgp", verdicts, pace, max_parallel: 1, replaces: true, ..profile };
                 let attributes = self.take_actions(&mut profile, bounds)?;
                 let (socket, neighbor) = (needed("socket", &mut self.socket)?, self.neighbor.take());
+                profile.neighbor = neighbor;
                 Destination::ExaBgp(Peering { socket, neighbor, attributes })
             }
             Kind::Syslog => {

@@ -1,6 +1,7 @@
 //! What the controller remembers through a crash, as facts of which the last word counts.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,6 +41,9 @@ pub struct Claim {
     pub phase: Phase,
     /// How many times running the flood has come back once its routes were gone.
     pub returns: u8,
+    /// Whether the controller was away when it ended, and so cannot be sure what was done for it.
+    #[serde(default)]
+    pub ended_unseen: bool,
     /// The order that confirmed it, and who gave that.
     pub confirmed: Option<(u64, SmolStr)>,
 }
@@ -62,6 +66,7 @@ impl Claim {
             cause,
             phase,
             returns,
+            ended_unseen: false,
             confirmed,
         }
     }
@@ -93,6 +98,7 @@ pub struct Sent {
     pub route: Route,
     /// None for a route that only another controller can have announced.
     pub since_ms: Option<UnixMs>,
+    pub neighbor: Option<IpAddr>,
 }
 
 /// How far a reader has got in a region's history.
@@ -114,6 +120,8 @@ pub enum Fact {
     /// By the output's name, or with none the plan's own.
     Mark(Option<SmolStr>, RegionName, Option<Mark>),
     Orders(Vec<Order>),
+    /// The highest `id` of an order that has been read.
+    LastOrder(u64),
     Past(Arc<Diversion>),
 }
 
@@ -124,6 +132,7 @@ pub struct State {
     pub routes: BTreeMap<(SmolStr, Target), Sent>,
     pub marks: BTreeMap<(Option<SmolStr>, RegionName), Mark>,
     pub orders: Vec<Order>,
+    pub last_order: Option<u64>,
     pub past: std::collections::VecDeque<Arc<Diversion>>,
 }
 
@@ -141,6 +150,7 @@ impl State {
             Fact::Route(output, target, sent) => set(&mut self.routes, (output, target), sent),
             Fact::Mark(reader, region, mark) => set(&mut self.marks, (reader, region), mark),
             Fact::Orders(orders) => self.orders = orders,
+            Fact::LastOrder(id) => self.last_order = Some(id),
             Fact::Past(diversion) => {
                 self.past.push_back(diversion);
                 self.past.drain(..self.past.len().saturating_sub(MOST_PAST));
@@ -161,6 +171,7 @@ impl State {
                 self.marks.into_iter().map(|((reader, region), mark)| Fact::Mark(reader, region, Some(mark))),
             )
             .chain([Fact::Orders(self.orders)])
+            .chain(self.last_order.map(Fact::LastOrder))
             .chain(self.past.into_iter().map(Fact::Past))
     }
 }

@@ -115,7 +115,8 @@ mod tests {
 
     #[test]
     fn opens_version_2_with_every_kind_of_fact() {
-        let State { claims, calms, routes, marks, orders, past } = load(FILE, VERSION_2.as_bytes()).unwrap();
+        let State { claims, calms, routes, marks, orders, past, .. } =
+            load(FILE, VERSION_2.as_bytes()).unwrap();
         let counts = [claims.len(), calms.len(), routes.len(), marks.len(), orders.len(), past.len()];
         assert!(!counts.contains(&0), "{counts:?}");
         assert!(load(FILE, VERSION_2.replacen("claim", "clam", 1).as_bytes()).is_err());

@@ -61,7 +61,9 @@ pub fn migrate(state: &mut State, output: &str, action: Action, text: &str) -> R
         if diverted {
             let (target, measure) = (Target { prefix, filter: None }, Measure { action, rate_bps: None });
             let route = Route { target, measure, cause, attacks: Vec::new(), customer: None, by: None };
-            state.routes.insert((output.into(), target), Sent { route, since_ms: Some(began_ms) });
+            state
+                .routes
+                .insert((output.into(), target), Sent { route, since_ms: Some(began_ms), neighbor: None });
         }
     }
     Ok(())

@@ -54,6 +54,10 @@ fn new_rules_take_effect_at_once_and_never_strand_a_route() {
     let renamed = "[output.out]\nkind = 'command'\nprogram = 'x'".replace("output.out", "output.other");
     let error = rig.plan.set_rules(crate::rules::Rules::parse(&renamed).unwrap()).unwrap_err();
     assert!(error.to_string().contains("3 diverted prefixes"));
+    let elsewhere =
+        "[output.out]\nkind = 'exabgp'\nsocket = 's'\nnext_hop_v4 = '192.0.2.66'\nneighbor = '192.0.2.1'";
+    assert!(rig.plan.set_rules(rules(elsewhere)).is_err());
+    assert!(crate::plan::Plan::new(rig.now, "test".into(), rules(elsewhere), rig.saved.clone()).is_err());
     for (more, expected) in [
         ("max_routes = 2".into(), &[B, C][..]),
         ("never = ['10.0.3.0/24']".into(), &[A, B]),

@@ -1,5 +1,7 @@
+use floodwatch_model::mitigation::{Order, OrderKind};
+
 use super::rig::Rig;
-use super::{A, B};
+use super::{A, B, C};
 
 #[test]
 fn pulses_inside_the_hold_do_not_flap_the_route() {
@@ -121,16 +123,22 @@ fn a_flood_that_came_and_went_is_reported_and_released_but_not_diverted() {
 }
 
 #[test]
-fn what_was_diverted_on_a_full_disk_is_released_after_a_crash() {
-    let mut rig = Rig::new("");
+fn all_that_was_diverted_on_a_full_disk_is_released_after_a_crash() {
+    let mut rig = Rig::new("[[policy]]\n[[policy]]\nprefixes = ['10.0.2.0/24']\nconfirm = true");
+    let earlier = rig.begin("10.0.2.7");
     rig.is_disk_full = true;
-    let attack = rig.begin("10.0.1.7");
+    let later = rig.begin("10.0.1.7");
+    rig.order(OrderKind::Confirm, &earlier.to_string());
+    rig.order(OrderKind::Divert, C);
+    rig.has(&[A, B, C]);
     rig.is_up = false;
-    rig.end(&attack);
+    [earlier, later].iter().for_each(|attack| rig.end(attack));
+    let ended: Vec<_> = rig.orders.drain(..).map(|order| Order { ended_by: Some(9), ..order }).collect();
     rig.restart();
+    rig.plan.on_past_orders(&ended);
     rig.wait(9);
-    rig.has(&[A]);
+    rig.has(&[A, B]);
     rig.wait(2);
     rig.has(&[]);
-    assert!(rig.saved.routes.is_empty() && rig.saved.claims.is_empty());
+    assert!(rig.saved.routes.is_empty());
 }
