@@ -1,5 +1,5 @@
-# Alert rules for servers scraped under job="floodwatch", and collectors under job="floodwatch-collector". They
-# watch the watcher: a scrape is far too slow to act on a flood, which is the controller's job.
+# Alert rules for servers scraped under job="floodwatch", collectors under job="floodwatch-collector" and
+# controllers under job="floodwatch-controller". They watch the watcher: a scrape is far too slow to act on a flood.
 #
 # Each has an `action`, and a `runbook_url`. If you publish the docs, replace the start of those.
 #
@@ -224,10 +224,14 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Controller {{ $labels.instance }} may not be mitigating: `floodwatch diversions` or its /readyz says why"
+          summary: "Controller {{ $labels.instance }} may not be mitigating"
+          action: "Start it, or mend what its /readyz or `floodwatch diversions` names"
+          runbook_url: file:///usr/share/doc/floodwatch/docs/controller.md#health-and-metrics
       - alert: FloodwatchControllerBudgetFull
         expr: floodwatch_controller_diversions{state="queued"} > 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "Victims wait at controller {{ $labels.instance }}, since an output is at its max_routes or max_rules"
+          action: "See who waits with `floodwatch diversions`. Release another, or raise the budget if the peer allows it"
+          runbook_url: file:///usr/share/doc/floodwatch/docs/controller.md#budgets-and-pace

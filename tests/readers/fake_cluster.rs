@@ -1,6 +1,6 @@
 //! Servers that speak the HTTP API from a ledger that the test writes.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
@@ -108,7 +108,7 @@ impl FakeCluster {
 }
 
 impl World {
-    pub fn record(&mut self, region: &str, status: Ruling, evidence: Evidence) {
+    pub fn record(&mut self, region: &str, status: Ruling, mut evidence: Evidence) {
         let seq = self
             .ledger
             .iter()
@@ -136,6 +136,8 @@ impl World {
             json!({"id": id, "victim": victim, "ended_ms": epoch.start(), "peak_pps": pps, "peak_bps": bps})
         });
         let (began, ended) = (from_value(began.collect()).unwrap(), from_value(ended.collect()).unwrap());
+        let targets = BTreeSet::from_iter(evidence.targets.iter().copied().map(floodwatch_record::target_of));
+        evidence.targets = targets.into_iter().collect();
         self.ledger.push(Verdict {
             began,
             ended,

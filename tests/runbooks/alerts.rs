@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::Write;
 use std::net::{SocketAddr, TcpStream, UdpSocket};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ use crate::damage::flip;
 use crate::network::Network;
 use crate::rotation::Company;
 use crate::site::{Site, TRIO};
-use crate::support::{Process, private_address, run, wait_for};
+use crate::support::{Process, floodwatch, private_address, run, wait_for};
 
 const RULES: &str = include_str!("../../packaging/prometheus/alerts.yml");
 
@@ -31,7 +31,7 @@ struct Prometheus {
 }
 
 impl Prometheus {
-    fn start(site: &Site) -> Self {
+    fn start(site: &Site, controller: SocketAddr) -> Self {
         let cut = |line: &str| match line.split_once("for: ") {
             Some((indent, _)) if indent.trim().is_empty() => format!("{indent}for: 2s\n"),
             _ => ["[2m]", "[5m]", "[15m]", "[30m]", "[1h]"]
@@ -50,6 +50,7 @@ impl Prometheus {
                 {"job_name": "floodwatch", "scheme": "https", "tls_config": {"ca_file": "ca.pem"},
                  "authorization": {"credentials": token}, "static_configs": [{"targets": servers}]},
                 {"job_name": "floodwatch-collector", "static_configs": [{"targets": collectors}]},
+                {"job_name": "floodwatch-controller", "static_configs": [{"targets": [controller]}]},
             ],
         });
         fs::write(site.path("prometheus.yml"), config.to_string()).unwrap();
@@ -62,7 +63,7 @@ impl Prometheus {
         ]);
         let prometheus = Self { _process: Process::start(&mut command), address, seen: BTreeSet::new() };
         let count = || prometheus.get("query?query=sum(up)")["result"][0]["value"][1].clone();
-        wait_for("every target to be scraped", || count() == "5");
+        wait_for("every target to be scraped", || count() == "6");
         prometheus
     }
 
@@ -133,9 +134,20 @@ fn every_alert_fires_for_its_failure() {
     }
     network.site.start(&TRIO);
     network.restart_collectors();
-    let mut prometheus = Prometheus::start(&network.site);
+    let rules =
+        "allow = ['192.0.2.0/24']\nmax_routes = 1\n[output.o]\nkind = 'command'\nprogram = '/bin/true'";
+    fs::write(network.site.path("rules.toml"), rules).unwrap();
+    let metrics = private_address();
+    let args =
+        format!("controller --config reader.toml --rules rules.toml --state-dir state --metrics {metrics}");
+    let controller = Process::start(floodwatch(network.site.path(""), &args).stderr(Stdio::null()));
+    let mut prometheus = Prometheus::start(&network.site, metrics);
     wait_for("a well cluster to fire nothing", || prometheus.get("alerts")["alerts"] == json!([]));
 
+    prometheus.expect("ControllerBudgetFull", || {
+        [1, 2].map(|host| network.site.run(&format!("divert 192.0.2.{host} --config admin.toml"), 0))
+    });
+    prometheus.expect("ControllerNotReady", || drop(controller));
     floods(&network, &mut prometheus);
     load(&network.site, &mut prometheus);
     disks(&network, &mut prometheus);
