@@ -176,8 +176,13 @@ impl Assessor<'_> {
     /// None if the team shows nothing.
     fn part(&self, watch: &Watch, team: &Team, strands: &[Strand], candidates: &[u32]) -> Option<Part> {
         let limits = &self.prefixes.owner(watch.owner).limits;
-        let case =
-            Case { key: watch.key.net(), limits, liars: self.tolerance.liars(team.roster), selection: 0.0 };
+        let case = Case {
+            key: watch.key.net(),
+            limits,
+            liars: self.tolerance.liars(team.roster),
+            selection: 0.0,
+            is_ongoing: watch.is_attacked,
+        };
         let is_limited = watch.key.is_host() && watch.owner.has_ceiling;
         // Tables are of use only if all the senders' rows together can outnumber the liars.
         let is_spread = team.here < team.roster && team.roster.div_ceil(team.here) * ROWS > case.liars;

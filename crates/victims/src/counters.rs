@@ -1,9 +1,10 @@
 //! Counters by destination and class, shared by all the routers, which pick the keys worth following.
 //!
 //! A key is picked by a fixed count: never by rank or against a normal, which a liar could raise to hide a flood.
-//! Collisions and liars can only add, so they can only get more keys picked.
+//! Collisions and liars can only add, so they can only get more keys picked. Each class has its own table, so that
+//! the rare ones, in which a few samples are a flood, are not blurred by the common ones.
 
-use floodwatch_model::claim::Class;
+use floodwatch_model::claim::{CLASSES, Class};
 
 /// The count that picks a key.
 const PICK: u16 = 256;
@@ -12,9 +13,10 @@ pub const LEAST_SHARE: f32 = 1.0 / 32.0;
 pub const RECENT_S: f32 = 8.0;
 /// The lasting count loses a 32nd at every eighth second.
 const LASTING_S: f32 = 256.0;
-/// With this many counters for each sample a second, a quiet key's is seldom another's too.
-const ROOM: usize = 64;
-const MOST: usize = 1 << 18;
+/// With this many counters for each count a second, collisions add 3% of the rate that picks a key.
+const ROOM: usize = 256;
+const LEAST: usize = 16;
+const MOST: usize = 1 << 17;
 
 #[derive(Clone, Copy, Default)]
 struct Counter {
@@ -22,35 +24,45 @@ struct Counter {
     lasting: u16,
 }
 
-pub struct Counters {
-    all: Vec<Counter>,
+/// It grows with its traffic.
+struct Table {
+    counters: Vec<Counter>,
     /// In this second.
     added: usize,
+}
+
+pub struct Counters {
+    tables: [Table; CLASSES],
     seconds: u32,
     /// What [`Self::unseen_ms`] was before a restart.
     inherited_ms: u64,
 }
 
-impl Counters {
-    pub fn new(routers: usize) -> Self {
-        let len = (4 * routers * ROOM).next_power_of_two().min(MOST);
-        Self { all: vec![Counter::default(); len], added: 0, seconds: 0, inherited_ms: 0 }
+impl Default for Counters {
+    fn default() -> Self {
+        let table = |_| Table { counters: vec![Counter::default(); LEAST], added: 0 };
+        Self { tables: std::array::from_fn(table), seconds: 0, inherited_ms: 0 }
     }
+}
 
+impl Table {
     #[inline]
-    fn place(&self, key: u64, class: Class) -> usize {
-        (key as usize).wrapping_add(class as usize) & (self.all.len() - 1)
+    fn place(&self, key: u64) -> usize {
+        key as usize & (self.counters.len() - 1)
     }
+}
 
+impl Counters {
     /// Whether the key is now above the count.
     #[inline]
     pub fn add(&mut self, key: u64, class: Class, share: f32) -> bool {
-        self.added += usize::from(share > 0.0);
-        if self.added * ROOM > self.all.len() && self.all.len() < MOST {
-            self.all.extend_from_within(..);
+        let (table, amount) = (&mut self.tables[class as usize], (share * f32::from(PICK)) as u16);
+        table.added += usize::from(amount);
+        while table.added * ROOM > table.counters.len() * usize::from(PICK) && table.counters.len() < MOST {
+            table.counters.extend_from_within(..);
         }
-        let (place, amount) = (self.place(key, class), (share * f32::from(PICK)) as u16);
-        let counter = &mut self.all[place];
+        let place = table.place(key);
+        let counter = &mut table.counters[place];
         counter.recent = counter.recent.saturating_add(amount).min(2 * PICK);
         counter.lasting = counter.lasting.saturating_add(amount);
         counter.recent >= PICK
@@ -60,16 +72,18 @@ impl Counters {
     ///
     /// At any higher rate than the bound here it would have been picked before, so a liar can raise it no further.
     pub fn prior(&self, key: u64, class: Class, share: f32) -> f32 {
-        let counter = self.all[self.place(key, class)];
+        let table = &self.tables[class as usize];
+        let counter = table.counters[table.place(key)];
         let counts = f32::from(counter.lasting.saturating_sub(counter.recent)) / f32::from(PICK);
-        let rate = counts / self.watched_s() / share;
-        rate.min(1.0 / RECENT_S / share)
+        (counts / self.watched_s()).min(1.0 / RECENT_S) / share
     }
 
     /// Takes back the normal of a key that is no longer followed, in counts a second.
     pub fn remember(&mut self, key: u64, class: Class, rate: f32) {
-        let (place, amount) = (self.place(key, class), (rate * self.watched_s() * f32::from(PICK)) as u16);
-        self.all[place].lasting = self.all[place].lasting.max(amount);
+        let amount = (rate * self.watched_s() * f32::from(PICK)) as u16;
+        let table = &mut self.tables[class as usize];
+        let place = table.place(key);
+        table.counters[place].lasting = table.counters[place].lasting.max(amount);
     }
 
     /// For how long a key that is picked now is known to have stayed under the count.
@@ -87,11 +101,14 @@ impl Counters {
     }
 
     pub fn on_second(&mut self) {
-        (self.seconds, self.added) = (self.seconds.saturating_add(1), 0);
+        self.seconds = self.seconds.saturating_add(1);
         let is_due = u16::from(self.seconds.is_multiple_of(8));
-        for counter in &mut self.all {
-            counter.recent -= (counter.recent + 7) >> 3;
-            counter.lasting -= is_due * ((counter.lasting >> 5) + u16::from(counter.lasting != 0));
+        for table in &mut self.tables {
+            table.added = 0;
+            for counter in &mut table.counters {
+                counter.recent -= (counter.recent + 7) >> 3;
+                counter.lasting -= is_due * ((counter.lasting >> 5) + u16::from(counter.lasting != 0));
+            }
         }
     }
 }

@@ -95,7 +95,7 @@ impl Intake {
                 .map(|class| Care::of(class, prefixes.fineness(), routers.len() as f32 / roster as f32)),
             prefixes,
             former_lists: Vec::new(),
-            counters: Counters::new(routers.len()),
+            counters: Counters::default(),
             watches: Vec::new(),
             places: FxHashMap::default(),
             seed,

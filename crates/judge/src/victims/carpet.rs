@@ -12,9 +12,7 @@ use super::trim::trimmed;
 
 /// Fewer addresses than this are hosts.
 const LEAST_BITS: u8 = 3;
-/// A carpet hits at least this share of the addresses that as many samples of an even one would,
-const EVENNESS: f32 = 0.7;
-/// or this share of all its addresses.
+/// A flood on this share of a prefix is a carpet, however loud each host is.
 const DENSITY: f32 = 0.25;
 /// Each half must stand without this many of the prefix's sixteenths, the loudest.
 const LOUD_PARTS: usize = 2;
@@ -43,7 +41,8 @@ pub fn key_of(victim: IpNet, listed: u8) -> IpNet {
     IpNet::new(victim.addr(), length).map_or(victim, |key| key.trunc())
 }
 
-pub(super) fn name(key: IpNet, table: &Table, loudest: usize) -> Option<IpNet> {
+/// `floors` is how many hosts the flood could hold at their floor.
+pub(super) fn name(key: IpNet, table: &Table, loudest: usize, floors: f32) -> Option<IpNet> {
     let count = |is_in: &dyn Fn(u16) -> bool| {
         let each = table.rows.iter().map(|row| row.hosts.iter().filter(|&&host| is_in(host)).count() as f32);
         trimmed(each, loudest)
@@ -74,12 +73,21 @@ pub(super) fn name(key: IpNet, table: &Table, loudest: usize) -> Option<IpNet> {
         parts.sort_unstable_by(|a, b| b.0.total_cmp(&a.0));
         let is_quiet = |host| parts[..LOUD_PARTS].iter().all(|part| part.1 != part_of(host));
         let is_wide = [0, 1].map(|side| count(&|host| half_of(host) == 2 * path + side && is_quiet(host)));
-        let addresses = (1u32 << (bits - depth)) as f32;
-        let even = -addresses * (-samples / addresses).exp_m1();
-        let is_spread = spread >= (EVENNESS * even).min(DENSITY * addresses + normal);
+        let is_spread = is_spread(samples, normal, spread, (1u32 << (bits - depth)) as f32, floors);
         return (is_spread && is_wide.into_iter().all(stands)).then(|| within(key, path, depth))?;
     }
     None
+}
+
+/// Whether the flood hits more hosts than could each be named, or else a good share of all `addresses`.
+///
+/// A few samples are all for different hosts either way. By the birthday problem, 4 √k samples of k hosts repeat
+/// one eight times, so that many are waited for.
+fn is_spread(samples: f32, normal: f32, spread: f32, addresses: f32, floors: f32) -> bool {
+    let hit = |samples: f32, hosts: f32| -hosts * (-samples / hosts).exp_m1();
+    let (hosts, rise) = ((2.0 * floors).max(8.0).min(DENSITY * addresses), samples - normal);
+    // Calm traffic can be spread too, until the addresses run out.
+    rise >= 4.0 * hosts.sqrt() && spread >= (hit(rise, hosts) + normal).min(hit(samples, addresses * 0.6))
 }
 
 /// The prefix whose next `depth` bits after `key` are `path`.

@@ -9,6 +9,7 @@ use ipnet::IpNet;
 
 use super::ends::Trace;
 use super::groups::{Groups, Owner};
+use super::rule::Case;
 use super::words::{self, FRESH, Sighting, Word};
 
 /// How often a recorded flood's size is told.
@@ -86,7 +87,8 @@ impl Dossier {
             return false;
         }
         let limits = groups.limits(self.owner);
-        self.sighting = Sighting::of(key, &limits, &words, &all).filter(|_| !limits.is_exempt);
+        let case = Case { key, limits: &limits, liars: 0, selection: 0.0, is_ongoing: self.is_open() };
+        self.sighting = Sighting::of(case, &words, &all).filter(|_| !limits.is_exempt);
         self.is_stale = false;
         let tables = words.iter().flat_map(|word| &word.claim.parts).flat_map(|part| &part.tables);
         self.weighed = (now, (tables.map(|table| table.rows.len()).sum::<usize>() + words.len() / 8) as u32);

@@ -16,8 +16,8 @@ pub const BURST_MS: u16 = 54;
 /// A long window remembers a flood that is over. Only this long after its last samples does it still count.
 pub const RECENT_MS: u16 = 2000;
 
-/// A flood that only just passes will fail now and then. It ends after this much calm, or more.
-const MARGINAL_HOLD_MS: u16 = 6000;
+/// A flood goes on while it has this share of the rate that began it. Otherwise one at the limit would flap.
+const LASTING_SHARE: f32 = 0.75;
 
 /// The rises that are tested for, as multiples of the normal. The first breaks even at three times the normal;
 /// the others need fewer samples where the normal is near nothing.
@@ -37,13 +37,17 @@ pub struct Case<'a> {
     pub liars: usize,
     /// The nats that the rows gained because only senders with a rise sent theirs.
     pub selection: f32,
+    /// Whether a flood on the key is confirmed already.
+    pub is_ongoing: bool,
 }
 
 impl Case<'_> {
     /// A confirmed flood, or else one that is there only with the loudest routers.
     pub fn weigh(&self, table: &Table) -> Option<Finding> {
         let confirmed = self.weigh_without(self.liars, table);
-        confirmed.or_else(|| self.weigh_without(0, table).filter(|_| self.liars > 0))
+        // With the loudest rows kept, forgiving hundreds of the lowest would leave only the noise.
+        let trusting = Self { liars: self.liars.min(1 + table.rows.len() / 32), ..*self };
+        confirmed.or_else(|| (self.liars > 0).then(|| trusting.weigh_without(0, table)).flatten())
     }
 
     /// Whether the table could be `share` of a flood. It ignores what other traffic explains: if only the
@@ -86,12 +90,13 @@ impl Case<'_> {
         let timing = Timing::of(table, loudest)
             .filter(|timing| timing.first > timing.last.saturating_add(BURST_MS))?;
         let is_host = self.key.prefix_len() == self.key.max_prefix_len();
-        let victim = if is_host { self.key } else { carpet::name(self.key, table, loudest)? };
+        let floors = || timing.multiple_of(tiers::floor(self.key.addr().into(), self.limits), table, loudest);
+        let victim = if is_host { self.key } else { carpet::name(self.key, table, loudest, floors())? };
         let reaches = |limit| timing.reaches(limit, table, loudest);
         // The rate must be beyond the noise of sampling, and most of all where nothing else marks a flood.
         let doubt = 1.0 + if tiers::is_service(table.shape) { 4.0 } else { 2.0 } / samples.sqrt();
-        let limit = times(tiers::limit(table.shape, victim, self.limits), doubt);
-        if !reaches(limit) {
+        let share = if self.is_ongoing { LASTING_SHARE } else { doubt };
+        if !reaches(times(tiers::limit(table.shape, victim, self.limits), share)) {
             return None;
         }
         let normal = table.normal + trimmed(table.rows.iter().map(|row| row.normal.max(0.0)), loudest);
@@ -110,8 +115,7 @@ impl Case<'_> {
             surely * 1e3 / f32::from(timing.lasted.saturating_sub(timing.last).max(BURST_MS)),
             needed,
         );
-        let is_marginal =
-            samples < 6.0 * normal || 3.0 * unexplained < samples || !reaches(times(limit, 1.5));
+
         Some(Finding {
             victim,
             is_confirmed: loudest == self.liars,
@@ -119,7 +123,7 @@ impl Case<'_> {
             source_ports,
             first_ms: timing.first,
             latest_ms: timing.latest,
-            hold_ms: if is_marginal { hold_ms.max(MARGINAL_HOLD_MS) } else { hold_ms },
+            hold_ms,
         })
     }
 
@@ -197,15 +201,22 @@ impl Timing {
 
     /// What has lasted under a second needs a higher rate, by the root of how short it is.
     fn reaches(&self, limit: Size, table: &Table, loudest: usize) -> bool {
-        let seconds = f32::from(self.lasted.max(BURST_MS)) / 1e3;
-        let seconds = seconds.max(seconds.sqrt());
+        self.multiple_of(limit, table, loudest) * self.seconds().sqrt().min(1.0) >= 1.0
+    }
+
+    fn seconds(&self) -> f32 {
+        f32::from(self.lasted.max(BURST_MS)) / 1e3
+    }
+
+    /// How many times `limit` the rate is, in packets or in bits.
+    fn multiple_of(&self, limit: Size, table: &Table, loudest: usize) -> f32 {
         // A row that began earlier counts only for its share of this time.
         let sum = |figure: fn(&Row) -> f32| {
             let share =
                 |row: &Row| f32::from(self.lasted.max(1)) / f32::from(row.first_ms.max(self.lasted).max(1));
             trimmed(table.rows.iter().map(|row| figure(row).max(0.0) * share(row)), loudest)
         };
-        sum(|row| row.packets) >= limit.pps * seconds || sum(|row| row.bits) >= limit.bps * seconds
+        (sum(|row| row.packets) / limit.pps).max(sum(|row| row.bits) / limit.bps) / self.seconds()
     }
 }
 

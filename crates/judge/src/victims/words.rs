@@ -9,10 +9,9 @@ use std::time::Duration;
 
 use floodwatch_model::attack::{Basis, Entrance};
 use floodwatch_model::claim::{Claim, Finding, Group, Part, Row, Run, Size, Table};
-use floodwatch_model::groups::Limits;
+
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{Mono, UnixMs};
-use ipnet::IpNet;
 
 use super::groups::Members;
 use super::rule::{Case, combine};
@@ -59,10 +58,9 @@ pub struct Sighting {
 }
 
 impl Sighting {
-    /// None unless some group shows a flood, confirmed or not. No group overrules another.
-    pub fn of(key: IpNet, limits: &Limits, words: &[&Word], groups: &[Members]) -> Option<Self> {
-        let mut each: Vec<_> =
-            groups.iter().filter_map(|members| Self::by(members, key, limits, words)).collect();
+    /// None unless some group shows a flood, confirmed or not. No group overrules another, and each has its own f.
+    pub fn of(case: Case, words: &[&Word], groups: &[Members]) -> Option<Self> {
+        let mut each: Vec<_> = groups.iter().filter_map(|members| Self::by(members, case, words)).collect();
         each.sort_by_key(|one| (!one.finding.is_confirmed, one.basis, std::cmp::Reverse(one.routers)));
         let mut each = each.into_iter();
         let mut all = each.next()?;
@@ -94,7 +92,8 @@ impl Sighting {
         self.finding = found.expect("combining keeps a finding");
     }
 
-    fn by(members: &Members, key: IpNet, limits: &Limits, words: &[&Word]) -> Option<Self> {
+    fn by(members: &Members, case: Case, words: &[&Word]) -> Option<Self> {
+        let key = case.key;
         let voices: Vec<_> = words.iter().filter_map(|word| Voice::of(word, members)).collect();
         let at = voices.iter().map(|voice| voice.word.arrived).max()?;
         let mut found = None;
@@ -117,7 +116,7 @@ impl Sighting {
         }
         for tables in tables.into_values() {
             let (table, selection) = merge(&tables, members, at);
-            let finding = Case { key, limits, liars: members.liars, selection }.weigh(&table);
+            let finding = Case { liars: members.liars, selection, ..case }.weigh(&table);
             finding.into_iter().for_each(|finding| combine(&mut found, finding));
         }
         let mut finding = found?;

@@ -41,10 +41,12 @@ pub struct Stream {
     /// In place of the bench's.
     pub weight: Option<u32>,
     pub is_cached: bool,
+    /// Only every so-manieth address of the prefix is hit.
+    pub stride: u128,
 }
 
 pub fn stream(packet: Packet, to: &str, pps: f64, routers: Range<usize>, when: Range<f64>) -> Stream {
-    Stream { packet, to: net(to), pps, routers, when, weight: None, is_cached: false }
+    Stream { packet, to: net(to), pps, routers, when, weight: None, is_cached: false, stride: 1 }
 }
 
 #[derive(Clone, Debug)]
@@ -156,7 +158,8 @@ impl Bench {
             let (first, last) =
                 (Sample::destination_of(stream.to.network()), Sample::destination_of(stream.to.broadcast()));
             for _ in 0..count as usize {
-                let destination = self.rng.random_range(first..=last);
+                let destination =
+                    first + self.rng.random_range(0..=(last - first) / stream.stride) * stream.stride;
                 samples.push(Sample { destination, weight, ..(stream.packet)(&mut self.rng) });
             }
         }

@@ -1,7 +1,7 @@
 //! Silence is not calm, and a flood is never normal.
 
-use crate::bench::{Bench, WARM, layouts, stream};
-use crate::packets::{ICMP, SYN};
+use crate::bench::{Bench, Setup, Stream, WARM, layouts, net, stream};
+use crate::packets::{GAME, ICMP, SYN};
 
 const HOST: &str = "10.1.2.3";
 
@@ -13,6 +13,22 @@ fn a_flood_of_twenty_minutes_is_not_learned_and_its_return_is_found() {
         bench.run(1225.0).assert_one(HOST, WARM..31.0, 1202.0..1203.0);
         assert_eq!(bench.run(1231.0).attacks.len(), 2);
     }
+}
+
+#[test]
+fn a_flood_that_only_just_passes_is_one_attack() {
+    let setup = Setup { weight: 4096, ..Setup::default() };
+    let mut bench = Bench::new(setup, [stream(GAME, HOST, 5.15e5, 0..8, WARM..150.0)]);
+    bench.run(170.0).assert_one(HOST, WARM..45.0, 145.0..160.0);
+}
+
+#[test]
+fn a_hosts_flood_does_not_become_the_normal_of_its_prefix() {
+    let calm = stream(SYN, "10.1.2.0/24", 1e4, 0..8, 0.0..70.0);
+    let huge = Stream { weight: Some(1 << 18), ..stream(SYN, HOST, 1e9, 0..8, WARM..31.0) };
+    let mut bench =
+        Bench::new(Setup::default(), [calm, huge, stream(SYN, "10.1.2.0/24", 3e5, 0..8, 60.0..65.0)]);
+    assert_eq!(bench.run(62.0).victims(), [HOST, "10.1.2.0/24"].map(net));
 }
 
 #[test]

@@ -3,9 +3,11 @@
 use floodwatch_model::attack::{Basis, Vector};
 use floodwatch_model::groups::{Limits, Listing};
 use floodwatch_model::names::VantageId;
+use floodwatch_model::sample::Sample;
+use rand::Rng;
 
 use crate::bench::{ALWAYS, Bench, Setup, Stream, WARM, layouts, net, stream};
-use crate::packets::{DOWNLOADS, FLOODS, GAME, NTP, SPRAY, SYN, WEB};
+use crate::packets::{ACK, DOWNLOADS, FLOODS, GAME, NTP, Packet, SPRAY, SYN, WEB};
 
 const HOST: &str = "10.1.2.3";
 
@@ -71,6 +73,35 @@ fn a_carpet_gets_its_narrowest_name() {
 }
 
 #[test]
+fn a_drowning_routers_calm_samples_do_not_make_a_carpet() {
+    let drowned = |stream| Stream { weight: Some(1 << 22), ..stream };
+    let calm = |when| stream(SYN, "10.1.0.0/16", 1e5, 0..1, when);
+    let streams =
+        [calm(0.0..60.0), drowned(calm(60.0..70.0)), drowned(stream(SYN, HOST, 1e8, 0..1, 60.0..70.0))];
+    for seed in 0..10 {
+        let setup = Setup { routers: 1, liars: 0, weight: 32_768, seed, ..Setup::default() };
+        assert_eq!(Bench::new(setup, streams.clone()).run(65.0).victims(), [net(HOST)]);
+    }
+}
+
+#[test]
+fn two_carpets_do_not_make_the_prefix_around_them_one() {
+    let carpets = ["10.1.2.0/24", "10.1.200.0/24"];
+    let mut bench =
+        Bench::new(Setup::default(), carpets.map(|carpet| stream(NTP, carpet, 1e5, 0..8, WARM..40.0)));
+    let mut victims = bench.run(40.0).victims();
+    victims.sort();
+    assert_eq!(victims, carpets.map(net));
+}
+
+#[test]
+fn acknowledgements_of_mixed_sizes_are_a_flood_if_nothing_else_comes() {
+    let packet: Packet = |rng| Sample { length: rng.random_range(64..100), ..ACK(rng) };
+    let mut bench = Bench::new(Setup::default(), [stream(packet, HOST, 5e6, 0..8, WARM..34.0)]);
+    bench.run(40.0).assert_one(HOST, WARM..30.4, 36.0..37.0);
+}
+
+#[test]
 fn many_flooded_hosts_are_not_a_carpet() {
     let hosts: Vec<_> = (0..40).map(|at| format!("10.1.{}.{}", at * 37 % 256, 1 + at * 53 % 250)).collect();
     let floods = hosts.iter().map(|host| stream(SYN, host, 2e6, 0..8, WARM..32.0));
@@ -79,6 +110,18 @@ fn many_flooded_hosts_are_not_a_carpet() {
     let mut hosts: Vec<_> = hosts.iter().map(|host| net(host)).collect();
     hosts.sort();
     assert_eq!(victims, hosts);
+}
+
+#[test]
+fn thousands_of_hosts_that_are_hit_at_once_are_each_named_and_delay_no_new_victim() {
+    let setup = Setup { routers: 32, weight: 4096, ..Setup::default() };
+    let many = Stream { stride: 3355, ..stream(SYN, "10.0.0.0/8", 5001.0 * 1.5e5, 0..32, WARM..33.0) };
+    let mut bench = Bench::new(setup, [many, stream(NTP, "11.1.2.3", 4e6, 0..32, 32.0..33.0)]);
+    let victims = bench.run(34.5).victims();
+    assert_eq!(victims.iter().filter(|victim| victim.prefix_len() < 32).collect::<Vec<_>>(), [&net(HOST); 0]);
+    assert_eq!((victims.len(), victims.last()), (5002, Some(&net("11.1.2.3"))));
+    assert!(bench.attacks[5001].began < 32.1, "{:?}", bench.attacks[5001]);
+    assert!(bench.attacks.iter().all(|attack| attack.ended.is_none()));
 }
 
 #[test]
@@ -91,7 +134,11 @@ fn a_carpet_hides_no_flood_beside_it_and_what_is_left_of_it_begins_anew() {
         ];
         let mut bench = Bench::new(setup, streams);
         assert_eq!(bench.run(55.0).victims(), ["10.1.4.0/22", "10.1.9.9", "10.1.5.5"].map(net));
-        assert!(bench.attacks[1].began < 31.15, "{:#?}", bench.attacks);
+        assert!(
+            bench.attacks[1].began < 31.15 && bench.attacks[0].ended < Some(37.5),
+            "{:#?}",
+            bench.attacks
+        );
         let gap = bench.attacks[2].began - bench.attacks[0].ended.unwrap();
         assert!(gap < 0.5 && bench.attacks[2].ended > Some(50.0), "{:#?}", bench.attacks);
     }

@@ -8,7 +8,9 @@ use floodwatch_model::attack::Vector;
 use floodwatch_model::claim::{
     Claim, Class, Finding, Group, MAX_PAGE, Part, Row, Shape, Size, Table, Writer,
 };
+use floodwatch_model::groups::Listing;
 use floodwatch_model::names::VantageId;
+use floodwatch_model::sample::Sample;
 use floodwatch_model::time::{Now, UnixMs};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -66,6 +68,7 @@ fn no_known_trap_hides_widens_inflates_or_holds_a_flood() {
         heavy(stream(WEB, HOST, 0.0, LIAR, 60.0..70.0)),
         heavy(stream(ICMP, HOST, 0.0, LIAR, 60.0..70.0)),
         stream(ICMP, HOST, 1e7, LIAR, 0.0..60.0),
+        stream(|rng| Sample { source: 1, ..ICMP(rng) }, HOST, 1e7, LIAR, 0.0..60.0),
         stream(ICMP, "10.1.0.0/16", 2e7, LIAR, 60.0..70.0),
         stream(ICMP, "10.1.2.0/24", 2e7, LIAR, 59.0..70.0),
         stream(ICMP, HOST, 1e7, LIAR, 63.0..99.0),
@@ -82,6 +85,21 @@ fn no_known_trap_hides_widens_inflates_or_holds_a_flood() {
                 "{lie:?}: {flood:?}"
             );
         }
+    }
+}
+
+#[test]
+fn a_guards_size_counts_a_member_that_hides_the_flood_but_not_a_standby() {
+    let guards = vec![(0..4).map(VantageId).collect()];
+    let listings = vec![Listing { net: net("10.1.0.0/16"), guards, ..Listing::default() }];
+    for (carrying, pps) in [(0..4, 4e6), (1..4, 3e6)] {
+        let streams = [
+            stream(DOWNLOADS, "10.1.0.0/16", 1e6, carrying, ALWAYS),
+            stream(SYN, HOST, 3e6, 1..4, WARM..34.0),
+        ];
+        let mut bench = Bench::new(Setup { listings: listings.clone(), ..Setup::default() }, streams);
+        let flood = bench.run(40.0).assert_one(HOST, WARM..30.1, 36.0..37.0);
+        assert!((flood.rate.pps as f64 / pps - 1.0).abs() < 0.15, "{flood:?}");
     }
 }
 

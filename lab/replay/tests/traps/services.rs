@@ -42,6 +42,18 @@ fn a_scan_does_not_borrow_the_sources_of_calm_traffic() {
 }
 
 #[test]
+fn clients_that_reconnect_at_once_may_send_only_syns_for_a_round_trip() {
+    let streams = [stream(WEB, HOST, 3e4, 0..8, ALWAYS), stream(SYN, HOST, 5e4, 0..8, WARM..30.12)];
+    Bench::new(Setup { weight: 64, ..Setup::default() }, streams).run(35.0).assert_calm();
+}
+
+#[test]
+fn the_luckiest_of_many_lone_vantages_do_not_add_up_to_a_rise() {
+    let setup = Setup { routers: 400, senders: 400, weight: 32_768, ..Setup::default() };
+    Bench::new(setup, [stream(GRE_HUB, HOST, 4e6, 0..400, ALWAYS)]).run(90.0).assert_calm();
+}
+
+#[test]
 fn calm_traffic_costs_no_pages() {
     let streams = SERVICES
         .into_iter()
