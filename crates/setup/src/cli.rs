@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use crate::{check, init, rotate, tokens};
+use crate::{check, guards, init, rotate, tokens};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -10,6 +10,8 @@ pub enum Command {
     Init(init::Args),
     /// Validate a configuration, and print what each cell tolerates
     Check(check::Args),
+    /// Propose a prefix list from a BGP table, or show how a list has drifted from it
+    Guards(guards::Args),
     /// Issue and revoke named tokens for the API
     #[command(subcommand)]
     Token(tokens::Command),
@@ -23,6 +25,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Init(args) => init::run(&args)?,
         Command::Check(args) => check::run(&args)?,
         Command::Rotate(command) => rotate::run(command)?,
+        Command::Guards(args) => return guards::run(&args),
         Command::Token(command) => tokens::run(command)?,
     }
     Ok(ExitCode::SUCCESS)

@@ -144,7 +144,7 @@ fn read_authorities(path: &Path) -> Result<String> {
 
 type Importer<T> = fn(&str) -> Result<(T, Vec<String>)>;
 
-fn import<T>(path: &Path, read: Importer<T>) -> Result<T> {
+pub(crate) fn import<T>(path: &Path, read: Importer<T>) -> Result<T> {
     let (imported, ignored) = read(&read_text(path)?).with_context(|| format!("in {}", path.display()))?;
     if !ignored.is_empty() {
         let ignored = list(ignored.iter().map(|name| format!("{name:?}")));

@@ -9,6 +9,7 @@ mod changes;
 mod check;
 pub mod cli;
 mod deployment;
+mod guards;
 mod init;
 mod issuer;
 mod judges;
