@@ -1,7 +1,12 @@
 // What every view shows at its top: the regions' statuses, the servers, and what is wrong with mitigation.
 
+import { now } from "./clock.js";
 import { byId, el, show } from "./dom.js";
 import * as words from "./words.js";
+
+/** While a region is unknown the page keeps trading one stream for another, which is no fault. */
+const TRADE_MS = 2000;
+let bothLiveAt = -Infinity;
 
 /**
  * @param {Reading[]} readings
@@ -27,7 +32,8 @@ export function showCluster(view, followed) {
     const title = `${name}: ${state}${member ? ", ledger member" : ""}${followed.includes(name) ? ", followed by this page" : ""}`;
     return el("li", { class: state === "up" ? "up" : "down", title }, `${sign} ${name}`, state !== "up" && ` ${state}`);
   });
-  const warning = ["No live stream", "One live stream"][followed.length];
+  if (followed.length > 1) bothLiveAt = now().mono;
+  const warning = followed.length ? now().mono - bothLiveAt > TRADE_MS && "One live stream" : "No live stream";
   show(byId("servers"), warning && el("li", { class: "down" }, warning), ...(chips ?? []));
 }
 

@@ -44,7 +44,7 @@ function tile(reading, open, { attacks, mitigation, routers }, selected) {
     el("span", { class: region.length > 12 ? "name long" : "name" }, region),
     el("span", { class: "state" }, words.state(reading)),
     status === "unknown" && alarmOpen && el("span", { class: "badge attack" }, "▲ alarm open"),
-    reason && el("span", { class: "note reason" }, reason),
+    reason && el("span", { class: "note reason", title: reason }, reason),
     largest && el("span", { class: "note" }, `${words.count(open.length, "attack")}${size}`),
     largest && el("span", { class: "note" }, `${words.vectors(largest)} on ${words.victim(largest)}`),
     largest && isControlled && el("span", { class: "note" }, `${mitigated ? `${words.number(mitigated)} of ${words.number(open.length)}` : "not"} mitigated`),

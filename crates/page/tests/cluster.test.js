@@ -9,9 +9,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { launch, reads, readsNow, tile } from "./browser.js";
-
-const BINARY = process.env.FLOODWATCH ?? join(import.meta.dirname, "../../../target/debug/floodwatch");
+import { BINARY, launch, reads, readsNow, tile } from "./browser.js";
 
 const limit = { timeout: 300_000 };
 

@@ -6,7 +6,7 @@ import { readFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { draw, launch, readsNow, tile } from "./browser.js";
+import { assertFitsAPhone, draw, launch, readsNow, tile } from "./browser.js";
 
 const TYPES = { js: "text/javascript", css: "text/css", svg: "image/svg+xml", html: "text/html" };
 const SERVER_TIME = 1_800_000_000_000;
@@ -17,7 +17,7 @@ after(() => browser.close());
 async function open(t, { token, host = "127.0.0.1", browserTime = SERVER_TIME } = {}) {
   const streams = [];
   let serverTime = SERVER_TIME;
-  const world = { attacks: [], vantages: [], historyFails: false };
+  const world = { attacks: [], vantages: [], coverage: {}, diversions: [], waiting: [], orders: [], controllers: [], historyFails: false };
   const servers = [0, 1].map((index) =>
     createServer(async (request, response) => {
       response.setHeader("Access-Control-Allow-Origin", "*").setHeader("Access-Control-Allow-Headers", "Authorization");
@@ -180,7 +180,7 @@ test("shows each open attack, and no bare clear beside an unconfirmed flood", li
   Object.assign(world, { attacks: [{ ...began, region: "eu", bps: 3e9, peak_bps: 4e9 }], vantages: [{ vantage: 7, name: "edge7.ams" }] });
   await say(0, "attack", 2, { verdict: { region: "eu", seq: 2, status: "attack", began: [began] } });
   assert.match(await tile(page, "eu").innerText(), /1 attack.*\s+DNS \+ NTP on 203\.0\.113\.7/);
-  const row = "203.0.113.7|<b>acme|DNS + NTP|3 Gbit/s, 2 Mpps|4 Gbit/s|1 min|eu|edge7.ams, #8";
+  const row = "203.0.113.7|<b>acme|DNS + NTP|3 Gbit/s, 2 Mpps|4 Gbit/s|1 min|no controller|Acknowledge|eu|edge7.ams, #8";
   await until(async () => (await page.locator("#attacks td").allInnerTexts()).join("|") === row);
 });
 
@@ -203,4 +203,34 @@ test("does not call a history empty that it cannot fetch", limit, async (t) => {
   await tile(page, "eu").click();
   await until(async () => (await page.innerText("#history")).includes("cannot be fetched"));
   assert.doesNotMatch(await page.innerText("#history"), /None yet/);
+});
+
+test("with 600 attacks open, the keyboard stays on its attack, and a route that was ordered counts", limit, async (t) => {
+  const { page, world, say, until, connected } = await open(t);
+  await connected();
+  const flood = { region: "eu", customer: "a".repeat(128), vectors: ["syn"], began_ms: SERVER_TIME, pps: 1, bps: 1, routers: 1, entrances: [1] };
+  world.attacks = Array.from({ length: 600 }, (_, k) => ({ ...flood, id: `eu-1-${k}`, victim: `2001:db8:${k.toString(16)}::1/128`, peak_bps: 1e9 - k }));
+  const route = { action: "divert", controller: "ams", attacks: [], by: null };
+  world.controllers = [{ name: "ams", up: true, outputs: [] }];
+  world.diversions = [{ ...route, prefix: "2001:db8:2::/47", state: "announced", by: "noc" }];
+  world.waiting = [{ ...route, prefix: "2001:db8:257::/48", state: "proposed", attacks: ["eu-1-599"] }];
+  await say(0, "attack", 1);
+  const rows = (text = "") => page.locator("#attacks tr[data-key]", { hasText: text }).evaluateAll((rows) => rows.map(({ dataset }) => dataset.key));
+  await until(async () => (await rows())[0] === "eu-1-599");
+  assert.deepEqual([(await rows()).length, await rows("diverted")], [100, ["eu-1-2", "eu-1-3"]]);
+
+  await page.getByRole("button", { name: "Acknowledge 2001:db8:32::1" }).focus();
+  world.attacks[50].peak_bps = 2e9;
+  world.attacks.shift();
+  await until(async () => (await rows())[1] === "eu-1-50");
+  await page.keyboard.press("Enter");
+  assert.match(await page.innerText("#order-title"), /eu-1-50 on 2001:db8:32::1/);
+  await page.keyboard.press("Escape");
+
+  await page.setViewportSize({ width: 390, height: 844 });
+  await assertFitsAPhone(page);
+  for (const count of [400, 599]) {
+    await page.locator("#more-attacks").dispatchEvent("click");
+    await until(async () => (await rows()).length === count);
+  }
 });

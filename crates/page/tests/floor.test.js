@@ -1,0 +1,112 @@
+// An operator's shift on a real deployment: by keyboard, on a phone's screen, and behind a proxy.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { assertFitsAPhone, reads, tile } from "./browser.js";
+import { startSite } from "./site.js";
+
+const CUSTOMER = "<img src=x> & Co";
+const RULES = `allow = ["10.0.0.0/15"]
+hold_s = 600
+
+[[policy]]
+action = "divert"
+confirm = true
+
+[output.scrubber]
+kind = "command"
+program = "/bin/true"
+`;
+
+const shows = (page, selector, text) => page.locator(selector, { hasText: text }).first().waitFor();
+
+/** Tabs to what has that name, and presses Enter. */
+async function press(page, role, name) {
+  const target = page.getByRole(role, { name }).first();
+  await target.waitFor();
+  for (let tabs = 0; !(await target.evaluate((element) => element === document.activeElement)); tabs++) {
+    assert.ok(tabs < 100, `the keyboard cannot reach ${name}`);
+    await page.keyboard.press("Tab");
+  }
+  await page.keyboard.press("Enter");
+}
+
+test("a flood is acknowledged, confirmed, released and looked up afterwards", { timeout: 600_000 }, async (t) => {
+  const site = await startSite((stop) => t.after(stop), { regions: ["ams", "fra"], size: 8, customers: [CUSTOMER], rules: RULES });
+  const errors = [];
+  async function open(url, viewport) {
+    const page = await site.browser.newPage({ viewport });
+    page.setDefaultTimeout(90_000);
+    page.on("pageerror", (error) => errors.push(error));
+    while (!(await page.goto(url).then((answer) => answer.ok(), () => false))) await page.waitForTimeout(200);
+    await page.fill("#token", site.readToken);
+    await page.keyboard.press("Enter");
+    return page;
+  }
+  const desk = await open(site.direct, { width: 1600, height: 900 });
+  const phone = await open(site.proxied, { width: 390, height: 844 });
+  await reads(desk, "ams", "clear");
+  // The proxy may be all that a phone reaches.
+  await phone.route("https://**", (route) => route.abort());
+  await phone.reload();
+  await reads(phone, "ams", "clear");
+
+  const flood = { vector: "ntp", victim: "10.0.0.77", routers: site.routers.slice(0, 3), samples: 300 };
+  site.floods.add(flood);
+  site.routers.at(-1).isSilent = true;
+  await shows(phone, "#attacks tr", /10\.0\.0\.77.*<img src=x> & Co.*NTP.*divert proposed/);
+  await shows(desk, "#alerts", "1 proposal to confirm");
+  await shows(desk, ".tile", /fra.*1 of 8 unheard/);
+  await assertFitsAPhone(phone);
+
+  await press(desk, "button", "Acknowledge 10.0.0.77");
+  for (const text of ["<b>Kim", "ticket 4711"]) await desk.keyboard.type(text).then(() => desk.keyboard.press("Tab"));
+  await desk.keyboard.type(`${site.readToken}\n`);
+  await shows(desk, "#order-error", "may not give orders");
+  await desk.keyboard.type(`${site.adminToken}\n`);
+  await shows(phone, "#attacks tr", "✓ <b>Kim");
+
+  await phone.getByRole("button", { name: "Confirm" }).click();
+  await assertFitsAPhone(phone);
+  await phone.getByLabel("Your name").fill("Noor");
+  await phone.getByLabel("token that may").fill(site.adminToken);
+  await phone.click("#order-give");
+  await shows(desk, "#attacks tr", "diverted");
+  assert.match(await tile(desk, "ams").innerText(), /1 of 1 mitigated/);
+
+  await press(desk, "link", /^10.0.0.77$/);
+  await press(desk, "button", /^Divert/);
+  await desk.keyboard.press("ControlOrMeta+a");
+  await desk.keyboard.type("10.0.9.1/24\n");
+  await shows(desk, "#order-error", "did you mean 10.0.9.0/24?");
+  await desk.keyboard.press("Escape");
+  await press(desk, "button", /^Release/);
+  await desk.keyboard.press("Enter");
+  await shows(desk, "#timeline", "Withdrawn from scrubber");
+  site.floods.delete(flood);
+  await shows(desk, "#view .badge", "ended");
+
+  await phone.getByRole("link", { name: "Search" }).click();
+  await phone.getByLabel("Prefix or address").fill("10.0.0.0/8");
+  await phone.getByLabel("Customer").fill(CUSTOMER);
+  await phone.getByLabel("From").fill("2020-01-01T00:00");
+  await phone.getByRole("button", { name: "Search" }).click();
+  await shows(phone, "#view tr", "10.0.0.77");
+  await assertFitsAPhone(phone);
+  await phone.getByRole("link", { name: "10.0.0.77" }).last().click();
+  await phone.reload();
+  await shows(phone, "#timeline", /began.*Acknowledged.*ticket 4711.*<b>Kim.*Confirmed.*Noor.*Sent to scrubber.*Noor.*release.*<b>Kim.*Withdrawn/);
+  await shows(phone, "#entrances tr", /edge1\.ams.*bit\/s/);
+  await phone.getByRole("img", { name: /Bits a second, up to [\d.]+ Gbit/ }).waitFor();
+  assert.match(await phone.innerText("dl"), /Ended.*UTC.*Peak\s+[\d.]+ Gbit.*Source ports\s+123/s);
+  await assertFitsAPhone(phone);
+
+  await phone.getByRole("link", { name: "Routers" }).click();
+  await shows(phone, "#view li", "edge8.fra");
+  await assertFitsAPhone(phone);
+  site.controller.kill("SIGKILL");
+  await phone.getByRole("link", { name: "Controller ams-1 is down" }).click();
+  await shows(phone, "#view tr", /ams-1.*down for/);
+  await assertFitsAPhone(phone);
+  assert.deepEqual([errors, await phone.locator("main img, main b b").count()], [[], 0]);
+});

@@ -1,0 +1,63 @@
+// A deployment as the docs set one up, on loopback: three servers with TLS, a collector, a controller and nginx.
+
+import { execFileSync, spawn } from "node:child_process";
+import { randomInt } from "node:crypto";
+import { once } from "node:events";
+import { mkdirSync, mkdtempSync, openSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { BINARY, launch } from "./browser.js";
+import { play } from "./sflow.js";
+
+/** The first `location` in the manual, so that what it says is what is tested. */
+const LOCATION = /```nginx\n(.*?)```/s.exec(readFileSync(new URL("../../../docs/page.md", import.meta.url), "utf8"))[1];
+
+/** Region k has `size` routers and the addresses 10.k.0.0/16. `customers` name the first /24s of each. */
+export async function startSite(after, { regions, size, customers, rules }) {
+  const dir = mkdtempSync(join(tmpdir(), "floodwatch-page-"));
+  const net = `127.${randomInt(128, 255)}.${randomInt(256)}`;
+  const [children, stops] = [[], []];
+  after(async () => {
+    await Promise.all(stops.map((stop) => stop()));
+    await Promise.all(children.map(({ child, ended }) => (child.kill("SIGKILL"), ended)));
+    rmSync(dir, { recursive: true, maxRetries: 5 });
+  });
+  const read = (name) => readFileSync(join(dir, name), "utf8");
+  const write = (name, text) => writeFileSync(join(dir, name), text);
+  const run = (program, line) => execFileSync(program, line.split(" "), { cwd: dir, encoding: "utf8" });
+  function start(program, line) {
+    const child = spawn(program, line.split(" "), { cwd: dir, stdio: ["ignore", "ignore", openSync(join(dir, "log"), "a")] });
+    children.push({ child, ended: once(child, "exit") });
+    return child;
+  }
+
+  const routers = regions.flatMap((region, k) =>
+    Array.from({ length: size }, (_, n) => ({ region, name: `edge${n + 1}.${region}`, agent: `172.16.${k}.${n + 1}`, hosts: `10.${k}` })),
+  );
+  const roster = routers.map(({ region, name, agent }, n) => `${n + 1},${region},${name},${net}.8,${agent},${net}.9:6343\n`);
+  write("roster.csv", `vantage,region,name,exporter,agent,collectors\n${roster.join("")}`);
+  const prefixes = regions.flatMap((_, k) => [`10.${k}.0.0/16,\n`, ...customers.map((name, n) => `10.${k}.${n}.0/24,${name}\n`)]);
+  write("prefixes.csv", `prefix,customer\n${prefixes.join("")}`);
+  run(BINARY, `init site --name example --hosts ${net}.1,${net}.2,${net}.3 --roster roster.csv --prefixes prefixes.csv --max-liars 1`);
+  write("site/cluster.toml", read("site/cluster.toml").replaceAll("http://", "https://"));
+  run(BINARY, "init site --update");
+  const servers = [0, 1, 2].map((k) => start(BINARY, `server --config site/server-s${k}.toml`));
+  start(BINARY, `collector --config site/collectors/${readdirSync(join(dir, "site/collectors")).find((name) => name.endsWith(".toml"))}`);
+  write("rules.toml", rules);
+  const controller = start(BINARY, "controller --config site/reader.toml --rules rules.toml --state-dir controller --name ams-1");
+  const { floods, stop } = play(routers, `${net}.8`, [`${net}.9`, 6343]);
+  stops.push(stop);
+
+  const location = LOCATION.replaceAll("192.0.2.", `${net}.`).replace(/\/\S*ca\.pem/, "site/ca.pem");
+  const folders = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map((kind) => `${kind}_temp_path .;`).join(" ");
+  write("nginx.conf", `daemon off; master_process off; pid nginx.pid; events {} http { access_log off; ${folders} server { listen ${net}.9:8080; ${location} } }`);
+  start("nginx", `-p ${dir} -e stderr -c nginx.conf`);
+
+  mkdirSync(join(dir, ".pki/nssdb"), { recursive: true });
+  run("certutil", "-d sql:.pki/nssdb -N --empty-password");
+  run("certutil", "-d sql:.pki/nssdb -A -t C,, -n floodwatch -i site/ca.pem");
+  const browser = await launch({ ...process.env, HOME: dir });
+  stops.push(() => browser.close());
+  const [readToken, adminToken] = ["reader", "admin"].map((name) => /^token = "(.*)"/m.exec(read(`site/${name}.toml`))[1]);
+  return { dir, browser, servers, controller, routers, floods, readToken, adminToken, direct: `https://${net}.1:7401/`, proxied: `http://${net}.9:8080/floodwatch/` };
+}
