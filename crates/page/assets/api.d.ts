@@ -88,6 +88,10 @@ interface Vantage {
   cell: string;
   state: string;
   suspect: boolean;
+  reason: string | null;
+  exporter: string | null;
+  agent: string | null;
+  maintenance_until_ms: number | null;
 }
 
 type Coverage = Record<"roster" | "late" | "silent" | "abstaining" | "maintenance" | "suspect", number>;

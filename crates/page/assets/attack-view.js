@@ -108,8 +108,8 @@ export class AttackView {
       ["Began", `${words.date(began_ms)} UTC`],
       ["Ended", ended_ms !== null && `${words.date(ended_ms)} UTC`],
       [ended_ms === null ? "Open for" : "Lasted", words.age((ended_ms ?? this.#floor.time()) - began_ms, true)],
-      ["Now", ended_ms === null && victim && (this.#error ? "?" : words.sizeNow(attack))],
-      ["Peak", victim && words.size(attack.peak_bps, attack.peak_pps)],
+      ["Now", ended_ms === null && victim && (this.#error ? "?" : unbroken(words.sizeNow(attack)))],
+      ["Peak", victim && unbroken(words.size(attack.peak_bps, attack.peak_pps))],
       ["Vectors", words.vectors(attack)],
       ["Source ports", source_ports.join(", ") || "No reflector's"],
       ["Confirmed by", `${BASES[attack.basis]}${attack.slow ? ", from cached flows: the times are coarse" : ""}`],
@@ -150,6 +150,9 @@ export class AttackView {
     return [rows.length > 0 && table(["router", "its peak", "now"].slice(0, columns), rows), more];
   }
 }
+
+/** @param {string} size whose line may break only between its figures */
+const unbroken = (size) => el("div", {}, ...size.split(/(?<=,) /).flatMap((figure) => [el("span", {}, figure), " "]));
 
 /**
  * @param {Attack} attack

@@ -30,6 +30,8 @@ const floor = { attacks, mitigation: new Mitigation(), routers: new Routers(), t
 let panel;
 let newestSeq = 0;
 let restores = 0;
+/** @type {HTMLElement | undefined} where the keyboard last was on the wall */
+let place;
 
 function askForToken() {
   if (login.open) return;
@@ -48,7 +50,8 @@ function chosenView() {
   return name === "mitigation" ? new MitigationView(floor) : undefined;
 }
 
-async function turn() {
+/** @param {boolean} movesFocus */
+async function turn(movesFocus) {
   const view = (floor.view = chosenView());
   [byId("floor").hidden, byId("view").hidden, byId("search").hidden] = [Boolean(view), !view, !(view instanceof SearchView)];
   for (const link of byId("views").querySelectorAll("a")) {
@@ -57,7 +60,7 @@ async function turn() {
   byId("view-body").replaceChildren();
   draw();
   drawLists();
-  if (view && !byId("search").contains(document.activeElement)) byId("view-title").focus();
+  if (movesFocus && !(view instanceof SearchView && byId("search").contains(document.activeElement))) (view ? byId("view-title") : panel ? byId("region") : place)?.focus();
   while (view?.poll && floor.view === view) await Promise.all([view.poll(cluster).catch(reportError), sleep(100)]);
 }
 
@@ -76,7 +79,7 @@ function draw() {
   if (!floor.view) showWall(readings, floor, selected?.region ?? "");
   showSummary(readings, floor.view?.title);
   showCluster(cluster.view, cluster.followed);
-  if (isRestored) turn();
+  if (isRestored) turn(false);
 }
 
 function drawLists() {
@@ -113,11 +116,12 @@ document.addEventListener("keydown", ({ key, target }) => {
   if (key === "Escape" && location.hash) location.hash = "";
 });
 document.addEventListener("visibilitychange", draw);
-addEventListener("hashchange", turn);
+byId("floor").addEventListener("focusin", ({ target }) => (place = /** @type {HTMLElement} */ (target)));
+addEventListener("hashchange", () => turn(true));
 takeOrders(cluster);
 setInterval(draw, DRAW_MS);
 setInterval(drawLists, 250);
-turn();
+turn(true);
 
 every(1000, () => cluster.refreshView());
 every(2000, () => cluster.checkLedger());

@@ -73,7 +73,10 @@ function names([trouble, title, meaning], all) {
   const vantages = all.filter(({ state, suspect }) => (trouble === "suspect" ? suspect : state === trouble));
   const cells = [...Map.groupBy(vantages, ({ region, cell }) => (region === cell ? cell : `${region}, cell ${cell}`))];
   /** @param {Vantage} router */
-  const item = ({ vantage, name }) => el("li", {}, name && `${name} `, el("span", { class: name ? "quiet" : "" }, `#${vantage}`));
+  const item = ({ vantage, name, agent, exporter, reason, maintenance_until_ms: until }) => {
+    const details = [name && `#${vantage}`, agent ?? exporter, until ? `until ${words.date(until)}` : reason?.replaceAll(/[-_]/g, " ")];
+    return el("li", {}, `${name ?? `#${vantage}`} `, el("span", { class: "quiet" }, details.filter(Boolean).join(", ")));
+  };
   const lists = cells.flatMap(([cell, own]) => [el("h4", {}, cell), el("ul", { class: "names" }, ...own.map(item))]);
   const heading = el("h3", {}, `${title} (${words.number(vantages.length)}) `, el("span", { class: "quiet" }, meaning));
   return vantages.length > 0 && el("section", { id: `routers-${trouble}`, "data-key": trouble }, heading, ...lists);

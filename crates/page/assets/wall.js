@@ -46,7 +46,7 @@ function tile(reading, open, { attacks, mitigation, routers }, selected) {
     status === "unknown" && alarmOpen && el("span", { class: "badge attack" }, "▲ alarm open"),
     reason && el("span", { class: "note reason", title: reason }, reason),
     largest && el("span", { class: "note" }, `${words.count(open.length, "attack")}${size}`),
-    largest && el("span", { class: "note" }, `${words.vectors(largest)} on ${words.victim(largest)}`),
+    largest && el("span", { class: "note largest" }, `${words.vectors(largest)} on ${words.victim(largest)}`),
     largest && isControlled && el("span", { class: "note" }, `${mitigated ? `${words.number(mitigated)} of ${words.number(open.length)}` : "not"} mitigated`),
     doubts && el("span", { class: "note doubt" }, look === "unconfirmed" ? `flood on ${doubts}` : `⚠ unconfirmed: ${doubts}`),
     coverage &&

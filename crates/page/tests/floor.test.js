@@ -1,7 +1,9 @@
 // An operator's shift on a real deployment: by keyboard, on a phone's screen, and behind a proxy.
 
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { assertFitsAPhone, reads, tile } from "./browser.js";
 import { startSite } from "./site.js";
 
@@ -29,6 +31,19 @@ async function press(page, role, name) {
     await page.keyboard.press("Tab");
   }
   await page.keyboard.press("Enter");
+}
+
+/** Every query of the Grafana dashboard finds a series. */
+async function assertTheDashboardIsFilled(site) {
+  const { panels } = JSON.parse(readFileSync(new URL("../../../packaging/grafana/floodwatch.json", import.meta.url), "utf8"));
+  for (const { expr } of panels.flatMap(({ targets }) => targets)) {
+    // Nothing need have been dropped.
+    const query = expr.replaceAll("$region", ".*").replaceAll("$__rate_interval", "1m").replace(/ > 0$/, "");
+    for (let tries = 0; !(await site.query(query)).data?.result.length; tries++) {
+      assert.ok(tries < 60, query);
+      await sleep(500);
+    }
+  }
 }
 
 test("a flood is acknowledged, confirmed, released and looked up afterwards", { timeout: 600_000 }, async (t) => {
@@ -73,6 +88,7 @@ test("a flood is acknowledged, confirmed, released and looked up afterwards", { 
   await phone.click("#order-give");
   await shows(desk, "#attacks tr", "diverted");
   assert.match(await tile(desk, "ams").innerText(), /1 of 1 mitigated/);
+  await assertTheDashboardIsFilled(site);
 
   await press(desk, "link", /^10.0.0.77$/);
   await press(desk, "button", /^Divert/);
@@ -85,6 +101,11 @@ test("a flood is acknowledged, confirmed, released and looked up afterwards", { 
   await shows(desk, "#timeline", "Withdrawn from scrubber");
   site.floods.delete(flood);
   await shows(desk, "#view .badge", "ended");
+  await desk.keyboard.press("Escape");
+  await press(desk, "link", /^fra/);
+  await shows(desk, "#region:focus", "1 abstaining: edge8.fra");
+  await desk.keyboard.press("Escape");
+  await shows(desk, ".tile:focus", "fra");
 
   await phone.getByRole("link", { name: "Search" }).click();
   await phone.getByLabel("Prefix or address").fill("10.0.0.0/8");

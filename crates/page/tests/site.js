@@ -1,4 +1,4 @@
-// A deployment as the docs set one up, on loopback: three servers with TLS, a collector, a controller and nginx.
+// A deployment as the docs set one up, on loopback: three servers with TLS, a collector, a controller, nginx and Prometheus.
 
 import { execFileSync, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
@@ -39,12 +39,12 @@ export async function startSite(after, { regions, size, customers, rules }) {
   const prefixes = regions.flatMap((_, k) => [`10.${k}.0.0/16,\n`, ...customers.map((name, n) => `10.${k}.${n}.0/24,${name}\n`)]);
   write("prefixes.csv", `prefix,customer\n${prefixes.join("")}`);
   run(BINARY, `init site --name example --hosts ${net}.1,${net}.2,${net}.3 --roster roster.csv --prefixes prefixes.csv --max-liars 1`);
-  write("site/cluster.toml", read("site/cluster.toml").replaceAll("http://", "https://"));
+  write("site/cluster.toml", read("site/cluster.toml").replaceAll("http://", "https://").replace("[[collector]]", `$&\nmetrics = "${net}.9:7410"`));
   run(BINARY, "init site --update");
   const servers = [0, 1, 2].map((k) => start(BINARY, `server --config site/server-s${k}.toml`));
   start(BINARY, `collector --config site/collectors/${readdirSync(join(dir, "site/collectors")).find((name) => name.endsWith(".toml"))}`);
   write("rules.toml", rules);
-  const controller = start(BINARY, "controller --config site/reader.toml --rules rules.toml --state-dir controller --name ams-1");
+  const controller = start(BINARY, `controller --config site/reader.toml --rules rules.toml --state-dir controller --name ams-1 --metrics ${net}.9:7411`);
   const { floods, stop } = play(routers, `${net}.8`, [`${net}.9`, 6343]);
   stops.push(stop);
 
@@ -59,5 +59,12 @@ export async function startSite(after, { regions, size, customers, rules }) {
   const browser = await launch({ ...process.env, HOME: dir });
   stops.push(() => browser.close());
   const [readToken, adminToken] = ["reader", "admin"].map((name) => /^token = "(.*)"/m.exec(read(`site/${name}.toml`))[1]);
-  return { dir, browser, servers, controller, routers, floods, readToken, adminToken, direct: `https://${net}.1:7401/`, proxied: `http://${net}.9:8080/floodwatch/` };
+  const scrape_configs = [
+    { job_name: "floodwatch", scheme: "https", tls_config: { ca_file: "site/ca.pem" }, authorization: { credentials: readToken }, static_configs: [{ targets: [1, 2, 3].map((k) => `${net}.${k}:7401`) }] },
+    { job_name: "others", static_configs: [{ targets: [`${net}.9:7410`, `${net}.9:7411`] }] },
+  ];
+  write("prometheus.yml", JSON.stringify({ global: { scrape_interval: "1s" }, scrape_configs }));
+  start("prometheus", `--config.file prometheus.yml --storage.tsdb.path tsdb --web.listen-address ${net}.9:9090`);
+  const query = async (query) => (await fetch(`http://${net}.9:9090/api/v1/query?${new URLSearchParams({ query })}`)).json();
+  return { dir, query, browser, servers, controller, routers, floods, readToken, adminToken, direct: `https://${net}.1:7401/`, proxied: `http://${net}.9:8080/floodwatch/` };
 }
