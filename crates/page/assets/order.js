@@ -79,16 +79,16 @@ export function takeOrders(cluster) {
     const given = (name) => (!field(name).disabled && field(name).value.trim()) || undefined;
     const prefix = given("prefix")?.replace(/^[^/]*$/, (host) => `${host}/${host.includes(":") ? 128 : 32}`);
     const order = { ...draft, prefix, for_s: Number(given("for")) || undefined, by: given("by"), note: given("note") };
-    const shown = given("token") ?? token;
+    const shown = given("token") ?? (token || cluster.token);
     localStorage.setItem("name", order.by ?? "");
     field("give").ariaDisabled = "true";
     show(byId("order-error"));
     try {
       /** @type {Order} */
-      const { id } = await cluster.ask("/v1/admin/orders", { token: shown, body: JSON.stringify(order) });
+      const { id, by } = await cluster.ask("/v1/admin/orders", { token: shown, body: JSON.stringify(order) });
       token = shown;
       dialog.close();
-      const notice = el("span", {}, `Order ${id} is recorded.`);
+      const notice = el("span", {}, `Order ${id} is recorded, from ${by}.`);
       byId("notice").replaceChildren(notice);
       setTimeout(() => notice.remove(), 6000);
     } catch (error) {

@@ -76,15 +76,14 @@ test("a flood is acknowledged, confirmed, released and looked up afterwards", { 
 
   await press(desk, "button", "Acknowledge 10.0.0.77");
   for (const text of ["<b>Kim", "ticket 4711"]) await desk.keyboard.type(text).then(() => desk.keyboard.press("Tab"));
-  await desk.keyboard.type(`${site.readToken}\n`);
+  await desk.keyboard.press("Enter");
   await shows(desk, "#order-error", "may not give orders");
   await desk.keyboard.type(`${site.adminToken}\n`);
   await shows(phone, "#attacks tr", "✓ <b>Kim");
 
   await phone.getByRole("button", { name: "Confirm" }).click();
   await assertFitsAPhone(phone);
-  await phone.getByLabel("Your name").fill("Noor");
-  await phone.getByLabel("token that may").fill(site.adminToken);
+  await phone.getByLabel("An operator's token").fill(site.noorsToken);
   await phone.click("#order-give");
   await shows(desk, "#attacks tr", "diverted");
   assert.match(await tile(desk, "ams").innerText(), /1 of 1 mitigated/);
@@ -116,7 +115,7 @@ test("a flood is acknowledged, confirmed, released and looked up afterwards", { 
   await assertFitsAPhone(phone);
   await phone.getByRole("link", { name: "10.0.0.77" }).last().click();
   await phone.reload();
-  await shows(phone, "#timeline", /began.*Acknowledged.*ticket 4711.*<b>Kim.*Confirmed.*Noor.*Sent to scrubber.*Noor.*release.*<b>Kim.*Withdrawn/);
+  await shows(phone, "#timeline", /began.*Acknowledged.*ticket 4711.*<b>Kim.*Confirmed.*noor.*Sent to scrubber.*noor.*release.*<b>Kim.*Withdrawn/);
   await shows(phone, "#entrances tr", /edge1\.ams.*bit\/s/);
   await phone.getByRole("img", { name: /Bits a second, up to [\d.]+ Gbit/ }).waitFor();
   assert.match(await phone.innerText("dl"), /Ended.*UTC.*Peak\s+[\d.]+ Gbit.*Source ports\s+123/s);

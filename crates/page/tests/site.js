@@ -41,6 +41,7 @@ export async function startSite(after, { regions, size, customers, rules }) {
   run(BINARY, `init site --name example --hosts ${net}.1,${net}.2,${net}.3 --roster roster.csv --prefixes prefixes.csv --max-liars 1`);
   write("site/cluster.toml", read("site/cluster.toml").replaceAll("http://", "https://").replace("[[collector]]", `$&\nmetrics = "${net}.9:7410"`));
   run(BINARY, "init site --update");
+  run(BINARY, "token add site noor --role operator");
   const servers = [0, 1, 2].map((k) => start(BINARY, `server --config site/server-s${k}.toml`));
   start(BINARY, `collector --config site/collectors/${readdirSync(join(dir, "site/collectors")).find((name) => name.endsWith(".toml"))}`);
   write("rules.toml", rules);
@@ -58,7 +59,7 @@ export async function startSite(after, { regions, size, customers, rules }) {
   run("certutil", "-d sql:.pki/nssdb -A -t C,, -n floodwatch -i site/ca.pem");
   const browser = await launch({ ...process.env, HOME: dir });
   stops.push(() => browser.close());
-  const [readToken, adminToken] = ["reader", "admin"].map((name) => /^token = "(.*)"/m.exec(read(`site/${name}.toml`))[1]);
+  const [readToken, adminToken, noorsToken] = ["reader", "admin", "tokens/noor"].map((name) => /^token = "(.*)"/m.exec(read(`site/${name}.toml`))[1]);
   const scrape_configs = [
     { job_name: "floodwatch", scheme: "https", tls_config: { ca_file: "site/ca.pem" }, authorization: { credentials: readToken }, static_configs: [{ targets: [1, 2, 3].map((k) => `${net}.${k}:7401`) }] },
     { job_name: "others", static_configs: [{ targets: [`${net}.9:7410`, `${net}.9:7411`] }] },
@@ -66,5 +67,5 @@ export async function startSite(after, { regions, size, customers, rules }) {
   write("prometheus.yml", JSON.stringify({ global: { scrape_interval: "1s" }, scrape_configs }));
   start("prometheus", `--config.file prometheus.yml --storage.tsdb.path tsdb --web.listen-address ${net}.9:9090`);
   const query = async (query) => (await fetch(`http://${net}.9:9090/api/v1/query?${new URLSearchParams({ query })}`)).json();
-  return { dir, query, browser, servers, controller, routers, floods, readToken, adminToken, direct: `https://${net}.1:7401/`, proxied: `http://${net}.9:8080/floodwatch/` };
+  return { dir, query, browser, servers, controller, routers, floods, readToken, adminToken, noorsToken, direct: `https://${net}.1:7401/`, proxied: `http://${net}.9:8080/floodwatch/` };
 }
