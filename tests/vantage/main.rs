@@ -2,6 +2,7 @@
 
 mod capture;
 mod daemon;
+mod forward;
 mod pmacct;
 #[path = "../support/mod.rs"]
 mod support;

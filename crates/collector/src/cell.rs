@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_flow::{Router, Scratch, TunnelEnds, prefetch};
+use floodwatch_flow::{Refused, Router, Scratch, TunnelEnds, prefetch};
 use floodwatch_model::link::{Abstention, LinkReport};
 use floodwatch_model::sample::Delivery;
 use floodwatch_model::time::{Mono, Now};
@@ -51,6 +51,7 @@ impl Cell {
     }
 
     /// `router` is a place in the setup's routers. What cannot be read is counted there.
+    /// False for a copy of an earlier datagram, and for one beyond the router's share.
     pub fn on_datagram(
         &mut self,
         now: Mono,
@@ -58,16 +59,17 @@ impl Cell {
         router: usize,
         bytes: &[u8],
         scratch: &mut Scratch,
-    ) {
+    ) -> bool {
         let exporter = &mut self.exporters[router];
         if exporter.share.has_more_than(0, arrived) {
             exporter.share.spend(arrived);
         } else if now.since(arrived) > BEHIND {
             // The decoder takes these for lost, and scales up the rest.
-            return exporter.over_share += 1;
+            exporter.over_share += 1;
+            return false;
         }
         let deliver = |delivery: Delivery| self.reporter.on_delivery(router, &delivery);
-        _ = exporter.router.on_datagram(arrived, bytes, scratch, deliver);
+        exporter.router.on_datagram(arrived, bytes, scratch, deliver) != Err(Refused::Duplicate)
     }
 
     /// Takes a router's decoder and link from a cell of the revision before.

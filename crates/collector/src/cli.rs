@@ -8,7 +8,7 @@ use anyhow::Result;
 use floodwatch_config::CollectorFile;
 use floodwatch_daemon::systemd::bad_configuration;
 
-use crate::daemon::{self, Local, Role, Source};
+use crate::daemon::{self, Forwarding, Local, Role, Source};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -33,6 +33,8 @@ pub struct Collector {
     /// Where to keep what is normal [default: as the file says]
     #[arg(long, value_name = "FILE", env = "FLOODWATCH_STATE")]
     state: Option<PathBuf>,
+    #[command(flatten)]
+    forwarding: Forwarding,
 }
 
 #[derive(clap::Args)]
@@ -60,16 +62,23 @@ pub struct Vantage {
 
 pub fn run(command: Command) -> Result<ExitCode> {
     match command {
-        Command::Collector(Collector { config, listen, state }) => {
+        Command::Collector(Collector { config, listen, state, forwarding }) => {
             let state = state
                 .map_or_else(|| CollectorFile::load(&config).map(|file| file.state), Ok)
                 .map_err(bad_configuration)?;
-            daemon::run(&config, Local { role: Role::Collector { listen }, state })?;
+            daemon::run(&config, Local { role: Role::Collector { listen }, state, forwarding })?;
         }
         Command::Vantage(Vantage { config, sflow, exporter, agent, interface, state }) => {
             let source = interface.map_or(Source::Port(sflow), Source::Interface);
             let state = state.unwrap_or_else(|| config.with_extension("baseline"));
-            daemon::run(&config, Local { role: Role::Vantage { source, exporter, agent }, state })?;
+            daemon::run(
+                &config,
+                Local {
+                    role: Role::Vantage { source, exporter, agent },
+                    state,
+                    forwarding: Forwarding::default(),
+                },
+            )?;
         }
     }
     Ok(ExitCode::SUCCESS)

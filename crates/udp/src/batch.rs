@@ -9,7 +9,7 @@ use nix::libc::in6_pktinfo;
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, MultiHeaders, RecvMsg, SockaddrStorage, recvmmsg};
 use nix::sys::time::TimeSpec;
 
-use crate::origin::{Local, Origin};
+use crate::origin::Origin;
 
 pub(crate) const BATCH: usize = 64;
 
@@ -88,8 +88,10 @@ fn describe(datagram: &mut Datagram, message: &RecvMsg<SockaddrStorage>) {
     for control in message.cmsgs().into_iter().flatten() {
         let local = &mut datagram.origin.local;
         match control {
-            ControlMessageOwned::Ipv4PacketInfo(info) => *local = Some(Local::V4(info.ipi_spec_dst)),
-            ControlMessageOwned::Ipv6PacketInfo(info) => *local = Some(Local::V6(info.ipi6_addr)),
+            ControlMessageOwned::Ipv4PacketInfo(info) => {
+                *local = Some(info.ipi_spec_dst.s_addr.to_ne_bytes().into())
+            }
+            ControlMessageOwned::Ipv6PacketInfo(info) => *local = Some(info.ipi6_addr.s6_addr.into()),
             ControlMessageOwned::ScmTimestampns(time) => {
                 datagram.arrived = SystemTime::UNIX_EPOCH.checked_add(time.into());
             }

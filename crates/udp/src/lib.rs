@@ -6,6 +6,6 @@ mod port;
 mod readers;
 
 pub use batch::Datagram;
-pub use origin::Origin;
+pub use origin::{Origin, send_from};
 pub use port::Port;
 pub use readers::{Reader, Rhythm, start};

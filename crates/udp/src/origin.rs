@@ -13,16 +13,8 @@ use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg};
 #[derive(Clone, Copy)]
 pub struct Origin {
     pub(crate) sender: SocketAddr,
-    /// Only from a port that listens on every address.
-    pub(crate) local: Option<Local>,
-}
-
-/// The address to which a datagram came. The routes still choose the interface for the answer.
-#[derive(Clone, Copy)]
-pub(crate) enum Local {
-    V4(in_addr),
-    /// On `[::]`, an IPv4 address comes in this form too.
-    V6(in6_addr),
+    /// The address to which it came. Only from a port that listens on every address.
+    pub(crate) local: Option<IpAddr>,
 }
 
 impl Origin {
@@ -30,20 +22,28 @@ impl Origin {
     pub fn ip(&self) -> IpAddr {
         self.sender.ip().to_canonical()
     }
+}
 
-    pub(crate) fn answer(&self, socket: &UdpSocket, bytes: &[u8]) -> nix::Result<usize> {
-        let from = match self.local {
-            Some(Local::V4(local)) => Some(ControlMessage::Ipv4PacketInfo(&in_pktinfo {
-                ipi_ifindex: 0,
-                ipi_spec_dst: local,
-                ipi_addr: local,
-            })),
-            Some(Local::V6(local)) => {
-                Some(ControlMessage::Ipv6PacketInfo(&in6_pktinfo { ipi6_ifindex: 0, ipi6_addr: local }))
-            }
-            None => None,
-        };
-        let to = SockaddrStorage::from(self.sender);
-        sendmsg(socket.as_raw_fd(), &[IoSlice::new(bytes)], from.as_slice(), MsgFlags::empty(), Some(&to))
-    }
+/// The routes still choose the interface. `from` must be of the same family as `to`.
+pub fn send_from(
+    socket: &UdpSocket,
+    from: Option<IpAddr>,
+    to: SocketAddr,
+    bytes: &[u8],
+) -> nix::Result<usize> {
+    let from = match from {
+        Some(from) if from.is_ipv4() != to.is_ipv4() => return Err(nix::Error::EAFNOSUPPORT),
+        Some(IpAddr::V4(from)) => Some(ControlMessage::Ipv4PacketInfo(&in_pktinfo {
+            ipi_ifindex: 0,
+            ipi_spec_dst: in_addr { s_addr: from.to_bits().to_be() },
+            ipi_addr: in_addr { s_addr: 0 },
+        })),
+        Some(IpAddr::V6(from)) => Some(ControlMessage::Ipv6PacketInfo(&in6_pktinfo {
+            ipi6_ifindex: 0,
+            ipi6_addr: in6_addr { s6_addr: from.octets() },
+        })),
+        None => None,
+    };
+    let to = SockaddrStorage::from(to);
+    sendmsg(socket.as_raw_fd(), &[IoSlice::new(bytes)], from.as_slice(), MsgFlags::empty(), Some(&to))
 }

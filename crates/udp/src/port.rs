@@ -12,7 +12,7 @@ use nix::libc::{self, sock_filter, sock_fprog};
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Domain, SockFilter, Socket, Type};
 
-use crate::Origin;
+use crate::{Origin, send_from};
 
 pub struct Port {
     address: SocketAddr,
@@ -64,7 +64,8 @@ impl Port {
     /// Never blocks. Says whether the answer left.
     pub fn answer(&self, to: &Origin, bytes: &[u8]) -> bool {
         // Lanes take turns, since each has its own small buffer for sending.
-        to.answer(&self.lanes[usize::from(to.sender.port()) % self.lanes.len()], bytes).is_ok()
+        let lane = &self.lanes[usize::from(to.sender.port()) % self.lanes.len()];
+        send_from(lane, to.local, to.sender, bytes).is_ok()
     }
 }
 

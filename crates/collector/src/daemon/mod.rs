@@ -5,6 +5,7 @@
 mod clock;
 mod fetch;
 mod follow;
+mod forward;
 mod health;
 mod http;
 mod interface;
@@ -33,6 +34,7 @@ use tokio::task::JoinSet;
 use tracing::{info, warn};
 
 use self::follow::Follower;
+pub(crate) use self::forward::Forwarding;
 use self::kept::Kept;
 pub(crate) use self::plan::{Local, Role, Source};
 use self::revision::Revision;
@@ -59,7 +61,7 @@ pub(crate) fn run(config: &Path, local: Local) -> Result<()> {
     if let Some(saved) = Saved::load(&local.state, plan.key.sender)? {
         saved.restore(&revision, clock::read().now);
     }
-    let shared = Arc::new(Shared::new(revision));
+    let shared = Arc::new(Shared::new(revision, local.forwarding.start()?));
     let (saving, path) = (shared.clone(), local.state.clone());
     let save = move || {
         let saved = Saved::of(&saving.revision.read(), clock::read().now.wall);

@@ -13,6 +13,8 @@ use floodwatch_model::wire::CellTag;
 use floodwatch_model::wire::budget::Budget;
 use ipnet::IpNet;
 
+use super::Forwarding;
+
 pub(crate) struct Plan {
     pub(super) revision: u64,
     pub(super) source: Source,
@@ -43,6 +45,7 @@ pub(super) struct CellPlan {
 pub(crate) struct Local {
     pub(crate) role: Role,
     pub(crate) state: PathBuf,
+    pub(crate) forwarding: Forwarding,
 }
 
 pub(crate) enum Role {

@@ -68,7 +68,7 @@ impl floodwatch_udp::Reader for Reader {
             }
         }
         sorted.sort_unstable_by_key(|&(place, index)| (place.cell, index));
-        let clock = clock::read();
+        let (clock, mut to_forward) = (clock::read(), Vec::new());
         for run in sorted.chunk_by(|a, b| a.0.cell == b.0.cell) {
             let cell = run[0].0.cell as usize;
             let mut state = revision.cells[cell].state.lock();
@@ -78,16 +78,23 @@ impl floodwatch_udp::Reader for Reader {
             run.iter().take(AHEAD).for_each(|next| prefetch(&state, next));
             for (turn, &(place, index)) in run.iter().enumerate() {
                 run.get(turn + AHEAD).into_iter().for_each(|next| prefetch(&state, next));
-                let Datagram { bytes, arrived, .. } = datagrams[index];
-                state.on_datagram(
+                let Datagram { bytes, arrived, origin } = datagrams[index];
+                let is_new = state.on_datagram(
                     clock.now.mono,
                     clock.arrival(arrived),
                     place.router as usize,
                     bytes,
                     scratch,
                 );
+                // Copies are left out, so that collectors that forward to each other make no loop.
+                to_forward
+                    .extend((is_new && shared.forwarder.is_some()).then(|| (origin.ip(), bytes.to_vec())));
             }
             is_touched[cell] = true;
+        }
+        let count = to_forward.len() as u64;
+        if shared.forwarder.as_ref().is_some_and(|forwarder| forwarder.try_send(to_forward).is_err()) {
+            shared.unforwarded.fetch_add(count, Relaxed);
         }
     }
 

@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::SyncSender;
 
 use parking_lot::{Mutex, RwLock};
 
+use super::forward::Batch;
 use super::revision::Revision;
 
 const MOST_STRANGERS: usize = 256;
@@ -19,12 +21,15 @@ pub(super) struct Shared {
     pub(super) strange_datagrams: AtomicU64,
     /// Datagrams, or captured packets, that found the socket full.
     pub(super) overflowed: AtomicU64,
+    pub(super) forwarder: Option<SyncSender<Batch>>,
+    /// Datagrams that found the forwarder behind.
+    pub(super) unforwarded: AtomicU64,
 }
 
 impl Shared {
-    pub(super) fn new(revision: Revision) -> Self {
-        let (strangers, strange_datagrams, overflowed) = Default::default();
-        Self { revision: revision.into(), strangers, strange_datagrams, overflowed }
+    pub(super) fn new(revision: Revision, forwarder: Option<SyncSender<Batch>>) -> Self {
+        let (strangers, strange_datagrams, overflowed, unforwarded) = Default::default();
+        Self { revision: revision.into(), strangers, strange_datagrams, overflowed, forwarder, unforwarded }
     }
 
     pub(super) fn count_stranger(&self, exporter: IpAddr, datagram: &[u8]) {

@@ -55,8 +55,11 @@ impl Survey {
             }
         }
         let load = |count: &std::sync::atomic::AtomicU64| count.load(std::sync::atomic::Ordering::Relaxed);
-        let unread =
-            [("unknown_exporter", load(&shared.strange_datagrams)), ("overflow", load(&shared.overflowed))];
+        let unread = [
+            ("unknown_exporter", load(&shared.strange_datagrams)),
+            ("overflow", load(&shared.overflowed)),
+            ("not_forwarded", load(&shared.unforwarded)),
+        ];
         survey.refused.extend(unread);
         survey
     }
