@@ -68,6 +68,8 @@ A vantage cannot know that it is looking at a flood, least of all with no normal
   Stamps cannot pass the judge's clock, so the newest witness is safe both ways.
 - **With no alarm open, I let witnesses learn at full speed.** A flood that reached a tenth of the cell every 36 minutes was then learned link by link, and never flagged.
   Traffic near its limit is now followed at 0.24% a minute, and other traffic at 1.2%, not 2.4%. Never following would let reroutes use up the clear quorum for good.
+- **I took the median of those heard.** In a month of generated calm, a dozen reroutes alarmed: up to half of the entrances handed over all their traffic and fell silent, and most of
+  the rest had tripled. Those not heard now count as normal. The price is that a flood with the normal mix reads unknown, not attack, when half of the roster lies or drowns.
 - **A restarted link voted calm at once,** before it could have confirmed anything. It now watches for 32 samples first.
 - **Being first is not a gain.** This test beat the one for victims by a tick at a single router, and its verdict named nobody. It now waits 40 ms, so alone it takes 113 ms and not 73. (On lone routers it came first in 6 of 16 floods with no wait, and in 0 of 28 with 30 ms.)
   At first the normal mix waited as long, which cost sampled look-alikes their deadline. They wait 20 ms.

@@ -99,6 +99,12 @@ fn the_normal_mix_must_move_most_of_the_cell() {
 }
 
 #[test]
+fn traffic_that_moves_to_half_of_the_links_is_no_flood() {
+    let mut court = Court::of_100();
+    assert_eq!(court.hear(0..45, witness(Axis::Packets)).hear(45..55, CALM).ruling(), None);
+}
+
+#[test]
 fn classes_that_are_each_under_their_limit_add_up() {
     let mixed = LinkReport::Voting { anomalous: 0, scores: pack_scores([5, 6, 0, 0, 6, 0, 0, 0]) };
     let finding = Court::of_100().hear(0..25, CALM).hear(25..100, mixed).after(TICK).unwrap();

@@ -6,6 +6,8 @@ use super::seat::Word;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Count {
+    /// The roster, less those set aside.
+    pub serving: usize,
     pub calm: usize,
     /// Witnesses on any axis.
     pub anomalous: usize,

@@ -187,7 +187,7 @@ impl Judge {
         *news > 0
             && self.ruling() != Some(Ruling::Attack)
             && (count.loudest_class().1 + news >= bounds.witnesses_needed
-                || count.outlying + news >= bounds.witnesses_needed.max(count.heard() / 2))
+                || count.outlying + news >= bounds.witnesses_needed.max(count.serving / 2))
     }
 
     fn recount(&mut self, now: UnixMs) {
@@ -206,6 +206,7 @@ impl Judge {
             }
             serving += 1;
         }
+        self.count.serving = serving;
         self.bounds = Bounds::in_service(self.seats.len(), serving, self.tolerance);
     }
 
@@ -224,10 +225,12 @@ impl Judge {
         }
     }
 
-    /// The length of the geometric median.
+    /// The length of the geometric median. Those not heard count as normal: when routers hand their
+    /// traffic to others and fall silent, most of the rest can triple while the cell's sum stays the same.
     fn distance(&mut self, now: Now) -> f32 {
         self.scratch.clear();
         self.scratch.extend(self.words.iter().map(|word| word.scores));
+        self.scratch.resize(self.count.serving, 0);
         let distance = length(geometric_median(&mut self.scratch));
         self.gauges.on_distance(now.mono, distance);
         distance
