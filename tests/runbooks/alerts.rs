@@ -169,10 +169,9 @@ fn every_alert_fires_for_its_failure() {
         network.site.kill(&[1, 2])
     });
     prometheus.expect("NotScraped", || network.site.kill(&[0]));
-    prometheus.expect("DiskDamaged HistoryIncomplete", || {
-        TRIO.iter().for_each(|&k| flip(&network.site, k, 0));
-        network.site.start(&TRIO);
-    });
+    network.site.start(&TRIO);
+    network.site.wait_until_reading(Status::Clear);
+    prometheus.expect("DiskDamaged HistoryIncomplete", || TRIO.map(|k| flip(&network.site, k, 0)));
     prometheus.expect("CollectorDown JudgeDeaf", || network.stop_collectors());
 
     let all = RULES.lines().filter_map(|line| Some(line.split_once("- alert: Floodwatch")?.1.into()));
