@@ -3,11 +3,13 @@
 use std::fs;
 use std::thread::sleep;
 
+use floodwatch_config::KeyEntry;
+use floodwatch_model::names::VantageId;
 use floodwatch_model::status::Status;
 
 use crate::network::{Network, SETTLE, WARM_UP};
-use crate::site::server;
-use crate::support::wait_for;
+use crate::site::{Site, server};
+use crate::support::{Process, floodwatch, wait_for};
 
 #[test]
 fn routers_are_added_moved_and_removed() {
@@ -97,4 +99,32 @@ fn a_revision_whose_judges_are_out_of_reach_can_be_taken_back() {
     network.site.edit(|file| file.cells[0].judges = vec!["s0".parse().unwrap()]);
     network.change("");
     network.site.wait_until_reading(Status::Clear);
+}
+
+#[test]
+fn a_lone_vantage_with_a_file_of_0_3_0_takes_a_new_key_and_a_new_judge() {
+    let (site, _) = Site::with_history();
+    site.revise(|file| {
+        file.cells[0].vantages = "1-21".parse().unwrap();
+        file.cells[0].judges = vec!["s0".parse().unwrap()];
+    });
+    site.apply(0);
+    let issued = fs::read_to_string(site.path("vantages/21.toml")).unwrap();
+    let is_old = |line: &&str| {
+        !["revision", "roster", "budget", "[tolerance]", "share"].iter().any(|key| line.starts_with(key))
+    };
+    fs::write(site.path("old.toml"), issued.lines().filter(is_old).collect::<Vec<_>>().join("\n")).unwrap();
+    let _vantage =
+        Process::start(&mut floodwatch(site.path(""), "vantage --config old.toml --sflow 127.0.0.1:0"));
+    for (revision, generations) in [(3, vec![0, 1]), (4, vec![1])] {
+        site.revise(|file| {
+            file.keys = vec![KeyEntry { vantage: VantageId(21), generations, retired: false }];
+            file.cells[0].judges = vec!["s1".parse().unwrap()];
+        });
+        site.apply(0);
+        let kept = || fs::read_to_string(site.path("old.baseline.part")).unwrap_or_default();
+        wait_for("it to keep its part", || kept().contains(&format!("revision = {revision}")));
+    }
+    sleep(SETTLE);
+    wait_for("it to be heard", || site.run("vantages --config reader.toml", 0).contains("source is silent"));
 }
