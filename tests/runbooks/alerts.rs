@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::process::{Command, Stdio};
+use std::os::unix::fs::FileExt;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -16,7 +17,6 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
-use crate::damage::flip;
 use crate::network::Network;
 use crate::rotation::Company;
 use crate::site::{Site, TRIO};
@@ -171,13 +171,23 @@ fn every_alert_fires_for_its_failure() {
     prometheus.expect("NotScraped", || network.site.kill(&[0]));
     network.site.start(&TRIO);
     network.site.wait_until_reading(Status::Clear);
-    prometheus.expect("DiskDamaged HistoryIncomplete", || TRIO.map(|k| flip(&network.site, k, 0)));
+    prometheus
+        .expect("DiskDamaged HistoryIncomplete", || TRIO.map(|k| spoil(&network.site, k, [203, 0, 113, 3])));
     prometheus.expect("CollectorDown JudgeDeaf", || network.stop_collectors());
 
     let all = RULES.lines().filter_map(|line| Some(line.split_once("- alert: Floodwatch")?.1.into()));
     assert_eq!(prometheus.seen, all.collect());
     network.site.kill(&TRIO);
     TRIO.iter().for_each(|&k| run("umount", network.site.data(k).to_str().unwrap()));
+}
+
+/// Flips a bit in every copy of the slots that name this victim.
+fn spoil(site: &Site, k: usize, victim: [u8; 4]) {
+    let path = site.data(k).join("log/slots");
+    let (bytes, file) = (fs::read(&path).unwrap(), File::options().write(true).open(&path).unwrap());
+    let places: Vec<_> = (0..bytes.len()).filter(|&at| bytes[at..].starts_with(&victim)).collect();
+    assert!(!places.is_empty());
+    places.into_iter().for_each(|at| file.write_all_at(&[victim[0] ^ 1], at as u64).unwrap());
 }
 
 fn floods(network: &Network, prometheus: &mut Prometheus) {

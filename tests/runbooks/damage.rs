@@ -23,7 +23,7 @@ fn settled() -> (Site, Vec<floodwatch_model::verdict::Verdict>) {
 }
 
 /// In the first verdict that begins or ends an attack, or the second.
-pub fn flip(site: &Site, k: usize, verdict: usize) {
+fn flip(site: &Site, k: usize, verdict: usize) {
     edit(site, k, "log/slots", |bytes| {
         let at = (0..bytes.len()).filter(|&at| bytes[at..].starts_with(b"\x02r0")).nth(verdict).unwrap();
         bytes[at + 5] ^= 1;

@@ -47,7 +47,7 @@ struct Document;
 /// One event of the stream, by its fields. `data` is JSON, and `id` is an opaque cursor.
 #[derive(Serialize, ToSchema)]
 #[serde(tag = "event", rename_all = "lowercase")]
-#[expect(dead_code, clippy::large_enum_variant, reason = "it only describes what the stream writes")]
+#[expect(dead_code, reason = "it only describes what the stream writes")]
 pub enum Event {
     Verdict { id: Option<String>, data: Verdict },
     Status { id: Option<String>, data: Statuses },
