@@ -30,8 +30,8 @@ shows it to readers only when the old is retired. `apply` needs every server for
 
 ## Alerts
 
-One test causes each of the 25 failures on real processes, and waits for the rule to fire in Prometheus 2.42, with only `for` and the ranges shortened. The disks are small
-tmpfs mounts, and `strace` delays the syncs. A bit that was flipped while all servers were stopped raised nothing in 90 s, and was not logged; a start writes the newest slots again from the
-journal, which I take to be why. The test flips it under running servers.
+One test causes each rule's failure on real processes, and waits for the rule to fire in Prometheus 2.42, with only `for` and the ranges shortened. The disks are small
+tmpfs mounts, and `strace` delays the syncs. My first flipped bit raised nothing in 90 s, which looked like a fault of the scrub. It had hit a dead copy: a start appends the
+journal's newest slots again. The test now spoils every copy.
 
 The units pass `systemd-analyze verify`, and the daemons' notices are tested against a socket that stands in for systemd's. They were not run under systemd itself.
