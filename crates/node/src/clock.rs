@@ -28,8 +28,9 @@ const ROUNDING_MS: i64 = 3;
 const DRIFT_ONE_IN: i64 = 1000;
 /// A wall clock that moves this far against the monotonic one has been stepped.
 const STEP_MS: i64 = 100;
-/// How long a silent member's clock still counts. It outlasts any lease that the member helped to give.
-const REMEMBERED_MS: i64 = 5000;
+/// How long a silent member's clock still counts. It outlasts any lease that the member helped to give, and no more:
+/// a wrong clock that lingered could make a majority with the next to go wrong.
+const REMEMBERED_MS: i64 = 1000;
 
 /// One reading of the estimate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -75,7 +75,7 @@ impl<'a> Draft<'a> {
 
     /// Floods that go on come before those that are over, which no one can act on. Those go oldest first, or
     /// the horizon of the remembered ends could pass some that still wait.
-    pub(super) fn add_begins(&mut self, pending: &Pending) {
+    pub(super) fn add_begins(&mut self, pending: &Pending, has_heard_all: bool) {
         let time = self.time;
         let owed = pending.with(Standing::Owed);
         let is_named = |episode: &Episode| {
@@ -89,8 +89,12 @@ impl<'a> Draft<'a> {
             .partition(|own| own.is_live(time) && !pending.is_superseded(own));
         live.sort_by_key(|own| Reverse(own.begin.profile.peak.bps));
         over.sort_by_key(|own| (own.begin.began, Reverse(own.begin.profile.peak.bps)));
-        // While the clocks disagree, silence does not show that a flood is over.
-        over.retain(|own| time.is_known() || pending.is_superseded(own));
+        // Silence does not show that a flood is over while the clocks disagree, or others have yet to tell of it.
+        let is_followed = |own: &Episode| live.iter().any(|next| next.begin.victim == own.begin.victim);
+        over.retain(|own| match pending.is_superseded(own) {
+            true => has_heard_all || is_followed(own),
+            false => has_heard_all && time.is_known(),
+        });
         self.add_all(live, true, BEGINS_BYTES);
         self.add_all(over, false, BEGINS_BYTES);
     }

@@ -34,6 +34,8 @@ const RECORDING_GRACE: Duration = Duration::from_millis(500);
 /// The least time between a verdict and one that begins nothing, unless so many ends and changes wait.
 const REST: Duration = Duration::from_millis(500);
 const FULL_VERDICT: usize = 50;
+/// How long after an outage the other servers have to say that a kept flood still goes on.
+const HEARING: Duration = Duration::from_millis(250);
 const SWEEP_EVERY: Duration = Duration::from_millis(250);
 /// How long a member's word stands. It is repeated each tick.
 const WORD_LIFE: Duration = Duration::from_millis(250);
@@ -68,6 +70,8 @@ pub(crate) struct Region {
     recorded: Option<Mono>,
     /// Since when some flood has been owed a verdict, with none recorded.
     owed_since: Option<Mono>,
+    /// Since when a majority has answered without a break.
+    in_touch_since: Option<Mono>,
     unexplained_since: Option<(Mono, UnixMs)>,
     /// When a judge last told of a flood, or the region last had cells.
     last_alive: Mono,
@@ -85,6 +89,7 @@ impl Region {
             words: BTreeMap::new(),
             recorded: None,
             owed_since: None,
+            in_touch_since: None,
             unexplained_since: None,
             last_alive: now,
             next_sweep: now,
@@ -174,6 +179,7 @@ impl Region {
     /// Holds the pending floods against the ledger and the time.
     pub(crate) fn review(&mut self, state: &RegionState, time: Time, is_in_touch: bool) {
         self.pending.is_in_touch = is_in_touch;
+        self.in_touch_since = is_in_touch.then(|| self.in_touch_since.unwrap_or(time.mono));
         self.orphans.drain(..).for_each(|episode| _ = self.pending.add(episode, state, time));
         self.pending.review(state, time, |episode| {
             if let Some(key) = state.key_of(episode.begin.victim).filter(|_| !time.is_future(episode.seen)) {
@@ -292,7 +298,8 @@ impl Region {
         if self.next_turn(state, time) > time.mono || (self.owed_since.is_none() && !is_rested) {
             return None;
         }
-        draft.add_begins(&self.pending);
+        let has_heard_all = self.in_touch_since.is_some_and(|since| time.mono.since(since) >= HEARING);
+        draft.add_begins(&self.pending, has_heard_all);
         if draft.is_empty() && !is_rested {
             return None;
         }

@@ -48,6 +48,8 @@ pub(super) enum Standing {
 
 impl Episode {
     pub(super) fn of(flood: &Flood, said: UnixMs) -> Self {
+        // A server whose clock is slow may have passed it on.
+        let said = said.max(flood.seen);
         Self { begin: Begin::of(flood), seen: flood.seen, said, is_unexplained: false }
     }
 

@@ -161,3 +161,33 @@ fn a_flood_that_returns_for_a_moment_as_its_end_is_decided_begins_again() {
     cluster.run(2000);
     assert_eq!(cluster.story(), story(&["+A", "-A clear", "+A -A clear"]));
 }
+
+#[test]
+fn a_member_that_heard_only_the_start_of_a_flood_does_not_record_it_as_over() {
+    let mut cluster = Cluster::calm();
+    cluster.cut_off(&[0, 2]);
+    cluster.run(1000);
+    cluster.flood(3, A, 100_000);
+    cluster.run(300);
+    cluster.cut_off(&[0, 2, 3]);
+    cluster.run(4000);
+    cluster.cut_off(&[3]);
+    cluster.run(150);
+    cluster.cut_off(&[]);
+    cluster.run(1000);
+    assert_eq!(cluster.story(), story(&["+A"]));
+}
+
+#[test]
+fn a_flood_that_a_slow_clock_passes_on_is_not_taken_for_over() {
+    let mut cluster = Cluster::calm();
+    cluster.cut_off(&[1, 2]);
+    cluster.cut_link = Some((0, 3));
+    cluster.hosts[3].clock_error_ms = -60_000;
+    cluster.restart(3);
+    cluster.run(6000);
+    cluster.flood(3, A, 100_000);
+    cluster.cut_off(&[3]);
+    cluster.run(1000);
+    assert_eq!(cluster.story(), story(&["+A"]));
+}

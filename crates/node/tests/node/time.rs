@@ -229,3 +229,15 @@ fn two_floods_on_one_victim_are_never_open_together_whatever_the_clocks_say() {
     cluster.run(1000);
     assert_eq!(cluster.story(), story(&["+A +A -A"]));
 }
+
+#[test]
+fn a_dead_members_wrong_clock_makes_no_majority_with_the_next() {
+    let mut cluster = Cluster::calm();
+    cluster.hosts[2].clock_error_ms = -60_000;
+    cluster.run(500);
+    cluster.cut_off(&[2]);
+    cluster.run(1500);
+    cluster.hosts[1].clock_error_ms = -60_000;
+    cluster.run(500);
+    assert!(is_right(cluster.read(0).statuses().now_ms, cluster.time()));
+}
