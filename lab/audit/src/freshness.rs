@@ -26,7 +26,8 @@ pub(crate) fn check(case: &Case, report: &mut Report) {
         }
         if status.status == Status::Clear && until > seen.asked {
             let within = |span: &Span| span.contains(seen.asked) && span.contains(seen.at);
-            if barred[region].iter().any(within) {
+            // A vantage's clock that is ahead stretches its lease by as much.
+            if barred[region].iter().any(within) && until > seen.asked + truth.vantage_skew {
                 breach("clear while it was flooded or blind");
             } else if spans_of(&truth.cut_off, &seen.server)
                 .any(|span| within(&span.without_first(lease + TICK)))

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use floodwatch_audit::{Promise, Span, UnixUs, Victim};
+use floodwatch_audit::{Promise, Span, Truth, UnixUs, Victim};
 use floodwatch_judge::Output;
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::names::RegionName;
@@ -58,8 +58,9 @@ impl Insider {
             told,
             seen: UnixUs::from(seen),
         };
-        // Nothing is owed for a stamp from the future.
-        self.sightings.extend(floods.into_iter().map(sighting).filter(|it| it.seen < told + TICK));
+        // Nothing is owed for a stamp from the future, or from when the time was lost.
+        let owed = self.time_lost..told + TICK;
+        self.sightings.extend(floods.into_iter().map(sighting).filter(|it| owed.contains(&it.seen)));
     }
 
     /// The server has lost its memory, and its disk too unless that `was_sound` up to some time.
@@ -68,9 +69,9 @@ impl Insider {
             .retain(|it| it.server != server || was_sound.is_some_and(|until| it.told + KEPT_WITHIN < until));
     }
 
-    pub fn on_time_lost(&mut self) {
+    pub fn on_time_lost(&mut self, at: UnixUs) {
         self.sightings.clear();
-        self.was_time_lost = true;
+        self.time_lost = at;
     }
 
     /// `slack` is how far a date may be from the truth, unless its flood was seen while the sites' clocks were wrong.
@@ -79,15 +80,16 @@ impl Insider {
         at: UnixUs,
         region: &RegionName,
         history: &[Verdict],
-        floods: &[Victim],
+        truth: &Truth,
         slack: Duration,
         script: Option<&Script>,
     ) {
         let attacks = read(history);
         let misdated = script.and_then(|script| script.wrong_clock).unwrap_or_default().0;
+        let floods = truth.all_victims();
         let floods: Vec<_> = floods.iter().filter(|flood| flood.regions.contains(region)).collect();
         let mut flaws = Vec::new();
-        for (place, attack) in attacks.iter().enumerate().filter(|_| !self.was_time_lost) {
+        for (place, attack) in attacks.iter().enumerate().filter(|_| self.time_lost == UnixUs(0)) {
             let own = floods.iter().filter(|flood| attack.victim.is_none_or(|net| fits(&net, &flood.net)));
             let own: Vec<_> = own.copied().collect();
             let mut blows = script.iter().flat_map(|script| &script.blows);
@@ -112,10 +114,12 @@ impl Insider {
                 sighting.victim.is_none() || attack.victim.zip(sighting.victim).is_some_and(meets)
             };
             // A victim's attack stands for a flood on whole links, or on a part of it, for as long as it is open.
+            // So it does for what was seen in an outage, which those who date its end may not have heard.
+            let is_unheard = truth.outages.iter().any(|outage| outage.contains(sighting.told));
             let until = |attack: &Attack| {
                 attack
                     .closed
-                    .filter(|_| sighting.victim != attack.victim || attack.victim.is_none())
+                    .filter(|_| is_unheard || sighting.victim != attack.victim || attack.victim.is_none())
                     .unwrap_or_default()
             };
             let reach = |attack: &Attack| {
@@ -173,7 +177,8 @@ fn flaw(
 ) -> Option<(Promise, &'static str)> {
     let (attack, earlier) = (&attacks[place], &attacks[..place]);
     let floods: Vec<_> = own.iter().map(|flood| flood.span).collect();
-    let flood_at = |time| floods.iter().find(|flood| widened(**flood, slack).contains(time));
+    let flood_at =
+        |time| floods.iter().filter(|flood| widened(**flood, slack).contains(time)).min_by_key(|it| it.end);
     let Some(first) = flood_at(attack.span.start) else {
         return Some((Promise::NoFalseAlarm, "is dated to a time with no flood"));
     };

@@ -24,6 +24,13 @@ use crate::time::{T0, ms, unix_ms};
 /// About 16 KB of begins, changes and ends, and the targets.
 const MAX_VERDICT_BYTES: usize = 24 << 10;
 
+/// How long a screen may show each status past its lease. None if nothing can tell the reader the time.
+#[derive(Clone, Copy)]
+pub struct Doubt {
+    pub clear: Option<Duration>,
+    pub attack: Option<Duration>,
+}
+
 #[derive(Default)]
 pub struct Insider {
     pub breaches: Vec<Breach>,
@@ -35,8 +42,8 @@ pub struct Insider {
     chosen: BTreeMap<u64, Slot>,
     /// The floods that judges have told of, and that their servers have no excuse to forget.
     sightings: Vec<Sighting>,
-    /// Whether most clocks were ever wrong together. No date is then promised.
-    was_time_lost: bool,
+    /// Until when most clocks were last wrong together. No date before that is promised.
+    pub time_lost: UnixUs,
     /// The highest seq that each reader's board has shown.
     boards: BTreeMap<(usize, RegionName), Option<u64>>,
 }
@@ -73,14 +80,12 @@ impl Insider {
     }
 
     /// What a reader's screen shows must not step back, nor outlast its lease by more than the `doubt`
-    /// that its own clock leaves about the time. Whatever the clocks say, it ends one lease after the last event.
-    /// With most servers' clocks wrong there is no `doubt` to give: a clear then gets a lease's grace, and an alarm that
-    /// slow clocks have dated may be shown.
-    pub fn on_screen(&mut self, at: UnixUs, number: usize, reader: &Reader, doubt: Option<Duration>) {
+    /// that wrong clocks leave about the time. Whatever the clocks say, it ends one lease after the last event.
+    pub fn on_screen(&mut self, at: UnixUs, number: usize, reader: &Reader, doubt: Doubt) {
         for status in reader.board.statuses(reader.now(at)) {
             // The board's clock runs a little slow on purpose, and counts in milliseconds.
             let unheard = status.valid_until_ms.is_some() && at > reader.heard + LEASE + ms(1);
-            let doubt = doubt.or((status.status == Status::Clear).then_some(LEASE));
+            let doubt = if status.status == Status::Clear { doubt.clear } else { doubt.attack };
             if unheard || doubt.is_some_and(|doubt| has_run_out(&status, unix_ms(at - doubt))) {
                 self.breach(
                     Promise::NoFalseClear,

@@ -87,7 +87,10 @@ impl Cluster {
         let is_behind =
             machine.disk.store.meta.as_ref().is_none_or(|meta| meta.head().number < self.insider.last_shown);
         machine.is_deluded &= is_ready && (is_voter || is_behind);
-        let is_sound = is_ready && !machine.is_deluded && machine.disk.store.checkpoint.is_some();
+        let is_sound = is_ready
+            && !machine.is_deluded
+            && (is_voter || !is_behind)
+            && machine.disk.store.checkpoint.is_some();
         if is_sound && machine.disk.on_recovered() {
             self.insider.on_disks(self.now, &self.machines);
         }

@@ -51,6 +51,9 @@ impl Cluster {
     /// Sets a new or restored process going.
     pub(super) fn resume(&mut self, server: usize) {
         let (life, is_writing) = (self.machines[server].life, self.machines[server].disk.is_writing());
+        if let Some(revision) = self.node(server).and_then(|node| node.revision().cloned()) {
+            self.on_revision(server, &revision);
+        }
         for own in is_writing.then_some(Own::Synced).into_iter().chain([Own::Timer]) {
             self.deliver(server, Input::Own(life, own));
         }
@@ -95,7 +98,7 @@ impl Cluster {
         self.faults.push(fault);
         self.agenda.add(span.end.max(self.now), Event::FaultEnds(fault));
         if !self.most_clocks_are_right() {
-            self.insider.on_time_lost();
+            self.insider.on_time_lost(self.now);
         }
         if harm.stops_the_process() {
             self.crash(server);

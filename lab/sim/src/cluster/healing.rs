@@ -22,7 +22,7 @@ const READY_WITHIN: Duration = ms(2000);
 
 impl Cluster {
     /// The revision that must be in force at the end. Of commands in any order, the log decides.
-    fn in_force(&self) -> &Arc<Topology> {
+    pub(super) fn in_force(&self) -> &Arc<Topology> {
         match self.plan.weather {
             Weather::Change(_) => &self.plan.revisions[1],
             Weather::Members(_) if self.now >= self.plan.run.end => {
@@ -30,6 +30,14 @@ impl Cluster {
             }
             _ => &self.plan.revisions[self.logged_revision().unwrap_or(0)],
         }
+    }
+
+    /// Newcomers that were started for a revision that was never applied, and so know the wrong servers.
+    pub(super) fn with_stray_files(&self) -> impl Iterator<Item = usize> {
+        let in_force = self.in_force().revision();
+        let is_stray =
+            move |it: &Machine| self.plan.weather == Weather::Orders && it.config.revision() > in_force;
+        self.serving().filter(move |(_, machine)| is_stray(machine)).map(|(server, _)| server)
     }
 
     fn serving(&self) -> impl Iterator<Item = (usize, &Machine)> {
@@ -42,7 +50,9 @@ impl Cluster {
 
     pub(super) fn check_readiness(&mut self) {
         let last_fault = self.faults.iter().map(|fault| fault.span.end).max().unwrap_or(T0);
-        if self.now < last_fault.max(self.commanded) + READY_WITHIN {
+        if self.now < last_fault.max(self.commanded) + READY_WITHIN
+            || self.with_stray_files().next().is_some()
+        {
             return;
         }
         let is_ready =
@@ -57,9 +67,6 @@ impl Cluster {
     /// it on disk, and has told every stream.
     pub(super) fn unhealed(&self) -> Option<String> {
         let wanted: BTreeSet<_> = self.in_force().members().cloned().collect();
-        // A newcomer keeps the later file that it was started with, though that was never applied.
-        let is_outdated =
-            |own: &Arc<Topology>| own != self.in_force() && own.revision() <= self.in_force().revision();
         let ailment = |machine: &Machine| {
             let Some((process, feed)) = machine.process.as_ref().and_then(|it| Some((it, it.feed.as_ref()?)))
             else {
@@ -71,7 +78,7 @@ impl Cluster {
                     "does not read clear",
                 ),
                 (process.node.members().is_none_or(|members| members.voters != wanted), "has other members"),
-                (is_outdated(process.node.topology()), "has another revision"),
+                (process.node.topology() != self.in_force(), "has another revision"),
                 (
                     machine.disk.store.slots.len() as u64 != feed.last_slot() || !machine.disk.is_whole(),
                     "lacks slots",
@@ -84,7 +91,7 @@ impl Cluster {
     }
 
     pub(super) fn read_histories(&mut self, truth: &Truth) {
-        let (floods, slack) = (truth.all_victims(), self.slack_of_dates());
+        let slack = self.slack_of_dates();
         let servers: Vec<_> = self.serving().map(|(server, _)| server).collect();
         for region in self.in_force().clone().regions() {
             let read = |slots: &mut dyn Iterator<Item = &Slot>| -> Vec<Verdict> {
@@ -93,7 +100,7 @@ impl Cluster {
                 records.filter(|record| record.region == *region).map(|record| record.to_verdict()).collect()
             };
             let history = read(&mut self.insider.chosen());
-            self.insider.on_attacks(self.now, region, &history, &floods, slack, self.plan.script.as_ref());
+            self.insider.on_attacks(self.now, region, &history, truth, slack, self.plan.script.as_ref());
             for &server in &servers {
                 let history = read(&mut self.machines[server].disk.store.slots.values());
                 self.insider.on_history(self.now, region, &history);

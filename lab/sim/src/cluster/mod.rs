@@ -9,14 +9,14 @@ mod siege;
 
 use std::time::Duration;
 
-use floodwatch_audit::{Promise, UnixUs, audit};
-use floodwatch_model::time::TICK;
+use floodwatch_audit::{Expect, Promise, UnixUs, audit};
+use floodwatch_model::time::{LEASE, TICK};
 use floodwatch_node::Node;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use tracing::debug;
 
-use crate::checks::Insider;
+use crate::checks::{Doubt, Insider};
 use crate::fault::Fault;
 use crate::machine::{Input, Machine};
 use crate::network::Network;
@@ -133,7 +133,11 @@ impl Cluster {
                 Event::Input(server, input) => self.deliver(server, input),
             }
         }
-        let truth = self.plan.truth(&self.faults);
+        let mut truth = self.plan.truth(&self.faults);
+        // While most clocks are wrong, a flood may be misdated, or taken for over.
+        let lost = self.insider.time_lost;
+        truth.floods.iter_mut().filter(|it| it.span.start < lost).for_each(|it| it.expect = Expect::NotClear);
+        truth.victims.iter_mut().filter(|it| it.span.start < lost).for_each(|it| it.is_plain = false);
         self.read_histories(&truth);
         let report = audit(&self.readers.record, &truth);
         let audited =
@@ -171,14 +175,22 @@ impl Cluster {
         // Boards are told of events as they are sent, so they run one network delay ahead.
         let at = self.now + self.plan.delay();
         let servers_know_the_time = self.most_clocks_are_right();
+        let has_woken = (0..self.machines.len()).any(|server| self.stops(server).next().is_some());
         for (number, reader) in self.readers.readers.iter().enumerate() {
-            let doubt = match (servers_know_the_time, number) {
+            let clear = match (servers_know_the_time, number) {
                 (true, 0) => Some(Duration::ZERO),
                 (true, _) => Some(2 * self.plan.delay() + TICK),
+                (false, 0) => Some(LEASE),
                 (false, _) => None,
             };
-            self.insider.on_screen(at, number, reader, doubt);
+            // A board shows an alarm on its server's word alone, even if that server's clock is behind.
+            let attack = clear.filter(|_| servers_know_the_time && !has_woken);
+            self.insider.on_screen(at, number, reader, Doubt { clear, attack });
         }
+        if !servers_know_the_time {
+            self.insider.on_time_lost(self.now);
+        }
+        self.withdraw_files();
         (0..self.machines.len()).for_each(|server| self.tend_disk(server));
         self.check_readiness();
         self.agenda.add(self.now + draw_ms(&mut self.rng, 50..150), Event::Look);

@@ -76,6 +76,16 @@ impl Cluster {
         Some(())
     }
 
+    /// In the end the operator takes back the files that were never applied.
+    pub(super) fn withdraw_files(&mut self) {
+        if self.now >= self.plan.run.end {
+            for server in self.with_stray_files().collect::<Vec<_>>() {
+                (self.machines[server].config, self.commanded) = (self.in_force().clone(), self.now);
+                self.restart(server);
+            }
+        }
+    }
+
     fn restart(&mut self, server: usize) {
         if self.machines[server].process.is_some() {
             self.crash(server);
