@@ -75,7 +75,8 @@ fn a_carpet_gets_its_narrowest_name() {
 #[test]
 fn a_drowning_routers_calm_samples_do_not_make_a_carpet() {
     let drowned = |stream| Stream { weight: Some(1 << 22), ..stream };
-    let calm = |when| stream(SYN, "10.1.0.0/16", 1e5, 0..1, when);
+    let mix: Packet = |rng| if rng.random_ratio(1, 20) { SYN(rng) } else { DOWNLOADS(rng) };
+    let calm = |when| stream(mix, "10.1.0.0/16", 2e6, 0..1, when);
     let streams =
         [calm(0.0..60.0), drowned(calm(60.0..70.0)), drowned(stream(SYN, HOST, 1e8, 0..1, 60.0..70.0))];
     for seed in 0..10 {
@@ -110,6 +111,17 @@ fn many_flooded_hosts_are_not_a_carpet() {
     let mut hosts: Vec<_> = hosts.iter().map(|host| net(host)).collect();
     hosts.sort();
     assert_eq!(victims, hosts);
+}
+
+#[test]
+fn a_few_samples_of_many_flooded_hosts_are_not_a_carpet_either() {
+    let many = Stream { stride: 1021, ..stream(NTP, "10.0.0.0/12", 1027.0 * 2e4, 0..8, WARM..36.0) };
+    let victims = Bench::new(Setup { weight: 4096, ..Setup::default() }, [many]).run(36.0).victims();
+    assert!(
+        victims.len() > 1000 && victims.iter().all(|victim| victim.prefix_len() == 32),
+        "{:?}",
+        &victims[..9]
+    );
 }
 
 #[test]

@@ -1,6 +1,10 @@
 //! What is only new.
 
-use crate::bench::{ALWAYS, Bench, Setup, WARM, layouts, stream};
+use floodwatch_model::claim::{Claim, Class, Group, MAX_PAGE, Part, Row, Shape, Size, Table, Writer};
+use floodwatch_model::names::VantageId;
+use floodwatch_model::time::{Now, UnixMs};
+
+use crate::bench::{ALWAYS, Bench, Setup, WARM, layouts, net, stream};
 use crate::packets::{GRE_HUB, SCAN, SERVICES, SYN, WEB};
 
 const HOST: &str = "10.1.2.3";
@@ -49,8 +53,39 @@ fn clients_that_reconnect_at_once_may_send_only_syns_for_a_round_trip() {
 
 #[test]
 fn the_luckiest_of_many_lone_vantages_do_not_add_up_to_a_rise() {
-    let setup = Setup { routers: 400, senders: 400, weight: 32_768, ..Setup::default() };
-    Bench::new(setup, [stream(GRE_HUB, HOST, 4e6, 0..400, ALWAYS)]).run(90.0).assert_calm();
+    // One router in ten thousand windows has such luck. Four of 400 can have it at once, but not sixteen.
+    for (speakers, is_attack) in [(4, false), (16, true)] {
+        let mut bench = Bench::new(Setup { routers: 400, senders: 400, ..Setup::default() }, []);
+        let now = Now { wall: UnixMs(10_000), mono: bench.run(0.1).now() };
+        for vantage in (0..speakers).map(VantageId) {
+            let (sources, first_ms) = ((0..9).map(|at| at + 9 * vantage.0 as u16).collect(), 9000);
+            let row =
+                Row { vantage, samples: 9, normal: 1.5, packets: 1e6, first_ms, sources, ..Row::default() };
+            let tables = vec![Table {
+                shape: Shape::Only(Class::Gre),
+                window: 3,
+                rows: vec![row],
+                normal: 0.0,
+                explained: 0.0,
+            }];
+            let (size, entrances) = (Size::default(), vec![(vantage, Size { pps: 1e5, bps: 1e8 })]);
+            let part = Part {
+                group: Group::Cell,
+                finding: None,
+                tables,
+                size,
+                routers: 1,
+                entrances,
+                is_slow: false,
+            };
+            let mut page = [0; MAX_PAGE];
+            let mut writer = Writer::new(&mut page, &[]).unwrap();
+            assert!(writer.push(&Claim { key: net(HOST), calm_ms: 0, parts: vec![part] }));
+            let length = writer.written();
+            bench.region.judge.on_page(now, vantage.0.into(), &[vantage], now.wall, &page[..length]).unwrap();
+        }
+        assert_eq!(bench.run(0.5).attacks.len(), usize::from(is_attack));
+    }
 }
 
 #[test]
