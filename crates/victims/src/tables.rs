@@ -46,6 +46,8 @@ struct Sieve {
     served: Option<u16>,
     /// How much of the normal counts.
     seconds: f32,
+    /// The least normal, as a share of what the normal of other traffic explains.
+    rare: f32,
 }
 
 impl Sieve {
@@ -158,6 +160,7 @@ impl View<'_> {
                 false => credit += self.shared(class) * scale * sieve.explains[class as usize],
             }
         }
+        normal += sieve.rare * credit;
         // Nearly all tables end here, on bounds that leave out what a liar could add against a flood.
         let (mut rise, mut left) = (-3.0 * normal, credit - normal);
         for row in
@@ -196,6 +199,8 @@ impl View<'_> {
             served: matches!(shape, Shape::Spray(_))
                 .then(|| self.commonest(Udp, |entry| entry.port.into()))
                 .flatten(),
+            // A resolver has a few large answers, even if none has been sampled yet.
+            rare: if shape == Shape::Amplified { 1.0 / 32.0 } else { 0.0 },
             // An operator's ceiling is on all traffic, not on its rise.
             seconds: if is_volume { 0.0 } else { self.seconds() },
         }
@@ -203,7 +208,7 @@ impl View<'_> {
 
     fn row(&self, strand: &Strand, sieve: &Sieve) -> Row {
         let (mut samples, mut packets, mut bits, mut explained, mut normal) = (0, 0.0, 0.0, 0.0, 0.0);
-        let mut chance = 0.0;
+        let (mut chance, mut usual) = (0.0, 0.0);
         for entry in strand.entries {
             if sieve.passes(entry) {
                 samples += 1;
@@ -218,9 +223,10 @@ impl View<'_> {
         for own in strand.normals.iter().filter(|_| strand.router.is_warm() && self.is_warm) {
             match sieve.is_of[own.class as usize] {
                 true => normal += own.pps * sieve.seconds,
-                false => explained -= own.pps * sieve.seconds * sieve.explains[own.class as usize],
+                false => usual += own.pps * sieve.seconds * sieve.explains[own.class as usize],
             }
         }
+        let (normal, explained) = (f32::max(normal, sieve.rare * usual), explained - usual);
         let weight = if samples == 0 {
             self.thinned(sieve.class, strand.router.weight)
         } else {

@@ -94,7 +94,7 @@ impl Case<'_> {
         let victim = if is_host { self.key } else { carpet::name(self.key, table, loudest, floors())? };
         let reaches = |limit| timing.reaches(limit, table, loudest);
         // The rate must be beyond the noise of sampling, and most of all where nothing else marks a flood.
-        let doubt = 1.0 + if tiers::is_service(table.shape) { 4.0 } else { 2.0 } / samples.sqrt();
+        let doubt = 1.0 + if tiers::is_service(table.shape) { 4.0 } else { 2.0 } * noise(table, loudest);
         let share = if self.is_ongoing { LASTING_SHARE } else { doubt };
         if !reaches(times(tiers::limit(table.shape, victim, self.limits), share)) {
             return None;
@@ -218,6 +218,14 @@ impl Timing {
         };
         (sum(|row| row.packets) / limit.pps).max(sum(|row| row.bits) / limit.bps) / self.seconds()
     }
+}
+
+/// The relative deviation of a rate. A few samples of a coarse router can outweigh all those of the fine ones.
+fn noise(table: &Table, loudest: usize) -> f32 {
+    let packets = trimmed(table.rows.iter().map(|row| row.packets.max(0.0)), loudest).max(1.0);
+    let each =
+        table.rows.iter().map(|row| (row.packets.max(0.0) / packets).powi(2) / row.samples.max(1) as f32);
+    trimmed(each, loudest).sqrt()
 }
 
 /// The distinct sources of the rise. Calm traffic of the same shape has many, so its share is taken off.

@@ -4,8 +4,8 @@ use floodwatch_model::claim::{Claim, Class, Group, MAX_PAGE, Part, Row, Shape, S
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{Now, UnixMs};
 
-use crate::bench::{ALWAYS, Bench, Setup, WARM, layouts, net, stream};
-use crate::packets::{GRE_HUB, SCAN, SERVICES, SYN, WEB};
+use crate::bench::{ALWAYS, Bench, Setup, Stream, WARM, layouts, net, stream};
+use crate::packets::{GAME, GRE_HUB, SCAN, SERVICES, SYN, WEB};
 
 const HOST: &str = "10.1.2.3";
 
@@ -86,6 +86,13 @@ fn the_luckiest_of_many_lone_vantages_do_not_add_up_to_a_rise() {
         }
         assert_eq!(bench.run(0.5).attacks.len(), usize::from(is_attack));
     }
+}
+
+#[test]
+fn a_few_coarse_samples_do_not_lift_a_service_over_the_ceiling() {
+    let coarse = Stream { weight: Some(1 << 18), ..stream(GAME, HOST, 1.2e5, 1..8, WARM..90.0) };
+    let streams = [coarse, stream(GAME, HOST, 1.2e5, 0..1, WARM..90.0)];
+    Bench::new(Setup { liars: 0, ..Setup::default() }, streams).run(90.0).assert_calm();
 }
 
 #[test]
