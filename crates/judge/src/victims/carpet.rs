@@ -13,7 +13,7 @@ use super::trim::trimmed;
 /// Fewer addresses than this are hosts.
 const LEAST_BITS: u8 = 3;
 /// A flood on this share of a prefix is a carpet, however loud each host is.
-const DENSITY: f32 = 0.25;
+const DENSITY: f32 = 0.125;
 /// Each half must stand without this many of the prefix's sixteenths, the loudest.
 const LOUD_PARTS: usize = 2;
 

@@ -190,7 +190,9 @@ impl Timing {
         };
         let first = rank(|row| -i32::from(row.first_ms))?;
         let counted = samples + loudest as f32 * most as f32;
-        let lasted = (f32::from(first) * counted / (counted - skipped).max(1.0)) as u32;
+        // A start that is dated late raises the rate, and for a service the rate is all there is to go by.
+        let share = if tiers::is_service(table.shape) { 0.0 } else { 1.0 - skipped / counted };
+        let lasted = (f32::from(first.max(1)) / share.max(0.0)) as u32;
         Some(Self {
             first,
             lasted: lasted.min(WINDOWS_MS[usize::from(table.window)]) as u16,
