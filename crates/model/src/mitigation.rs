@@ -17,6 +17,8 @@ use crate::time::UnixMs;
 /// A controller reports every second, so one that is silent for this long is down.
 pub const DOWN_AFTER: Duration = Duration::from_secs(5);
 
+pub const MAX_REPORT_BYTES: usize = 8 << 20;
+
 /// A controller's name goes into URLs and tables as it is.
 pub fn is_controller_name(name: &str) -> bool {
     let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte));

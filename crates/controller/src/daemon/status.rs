@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_client::{Client, Error};
-use floodwatch_model::mitigation::{ControllerReport, Diversion, OutputStatus};
+use floodwatch_model::mitigation::{ControllerReport, Diversion, MAX_REPORT_BYTES, OutputStatus};
 use smol_str::SmolStr;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
@@ -46,9 +46,12 @@ async fn report(client: Client, server: usize, name: String, mut statuses: watch
         }
         let began = *tried.insert(Instant::now());
         let encode = move || {
-            let diversions = is_new.then(|| diversions.to_vec());
-            serde_json::to_vec(&ControllerReport { trouble, outputs, revision, diversions })
-                .expect("it is plain data")
+            encode(ControllerReport {
+                trouble,
+                outputs,
+                revision,
+                diversions: is_new.then(|| diversions.to_vec()),
+            })
         };
         let Ok(body) = spawn_blocking(encode).await else { return };
         let outcome = client.report(server, &name, body.into()).await;
@@ -66,4 +69,33 @@ async fn report(client: Client, server: usize, name: String, mut statuses: watch
             }
         }
     }
+}
+
+/// A list that no server would take is cut short, and keeps what is in force for longest.
+fn encode(mut report: ControllerReport) -> Vec<u8> {
+    loop {
+        let body = serde_json::to_vec(&report).expect("it is plain data");
+        match &mut report.diversions {
+            Some(list) if body.len() > MAX_REPORT_BYTES && !list.is_empty() => {
+                list.sort_by_key(|diversion| diversion.state);
+                list.truncate(list.len() * (MAX_REPORT_BYTES / 10 * 9) / body.len());
+            }
+            _ => return body,
+        }
+    }
+}
+
+#[cfg(test)]
+#[test]
+fn a_report_of_any_size_fits_a_server() {
+    use floodwatch_model::mitigation::DiversionState;
+
+    let entry = |state| {
+        let json = serde_json::json!({"prefix": "10.0.0.0/24", "action": "divert", "state": state, "controller": "c", "attacks": []});
+        Arc::new(serde_json::from_value(json).unwrap())
+    };
+    let diversions = Some([vec![entry("queued"); 100_000], vec![entry("announced")]].concat());
+    let body = encode(ControllerReport { trouble: None, outputs: Vec::new(), revision: 1, diversions });
+    let sent: ControllerReport = serde_json::from_slice(&body).unwrap();
+    assert!(body.len() <= MAX_REPORT_BYTES && sent.diversions.unwrap()[0].state == DiversionState::Announced);
 }

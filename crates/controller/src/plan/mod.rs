@@ -37,9 +37,6 @@ use crate::event::Target;
 use crate::rules::Rules;
 use crate::state::{Claim, Fact, Phase, State, Victim};
 
-/// A server takes a report of 8 MiB, and an entry has some 300 bytes.
-const MOST_SHOWN: usize = 16_000;
-
 #[derive(Debug)]
 pub struct Plan {
     rules: Rules,
@@ -201,17 +198,10 @@ impl Plan {
         self.effects.revision
     }
 
-    /// If there are too many, those in force come first.
     pub fn diversions(&self) -> Vec<Arc<Diversion>> {
         let routes = self.outlets.values().flat_map(|outlet| outlet.table.shown());
         let notes = self.asked.values().flat_map(|asked| &asked.notes);
-        let mut all: Vec<_> = routes.chain(notes).cloned().collect();
-        if all.len() > MOST_SHOWN {
-            all.sort_by_key(|diversion| diversion.state);
-            all.truncate(MOST_SHOWN);
-        }
-        all.extend(self.effects.past.iter().cloned());
-        all
+        routes.chain(notes).chain(&self.effects.past).cloned().collect()
     }
 
     /// Whether a person's word would have something done for the victim.

@@ -13,8 +13,8 @@ use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use floodwatch_model::attack::{Attack, AttackId};
 use floodwatch_model::mitigation::{
-    ControllerReport, ControllerStatus, DOWN_AFTER, Diversion, DiversionPage, DiversionState, Order,
-    OrderKind, is_controller_name,
+    ControllerReport, ControllerStatus, DOWN_AFTER, Diversion, DiversionPage, DiversionState,
+    MAX_REPORT_BYTES, Order, OrderKind, is_controller_name,
 };
 use floodwatch_model::time::UnixMs;
 use parking_lot::Mutex;
@@ -28,7 +28,6 @@ use super::error::{Answer, Refusal};
 
 pub const REPORTS: &str = "/v1/controllers/";
 const MAX_CONTROLLERS: usize = 16;
-const MAX_REPORT_BYTES: usize = 8 << 20;
 const REPORTS_AT_ONCE: usize = 3;
 const REPORT_TIMEOUT: Duration = Duration::from_secs(20);
 

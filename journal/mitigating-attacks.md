@@ -1,0 +1,81 @@
+# Planning on attacks
+
+## The problem
+
+The controller of 0.3 planned on each region's last verdict, and chose every event by a review of all regions and all prefixes. Seven
+faults were reported against it. They had three roots:
+
+- **A prefix had no life of its own.** Its hold ran only while its region's verdict spared it, a missing region counted as calm, and a full
+  budget knew nothing of which floods were over.
+- **Every step cost as much as all that was open.** 5,000 victims took 1.9 s to plan (reported, not measured again), and each diversion rewrote the whole state file.
+- **One delivery at a time, from the stream's beginning.** A hung command, a lost acknowledgement or an hour's history stood before the live flood.
+
+Policies, Flowspec and orders would each have multiplied that review, so the planning was written anew. What
+[controller-reconciliation](controller-reconciliation.md) decided about deriving events from what should be in force still holds.
+
+## The shape
+
+A victim has a **claim**: open, held, released. Rules and orders turn a claim into **wants**, each for one target at one output. An output's **table** files each
+target in ordered sets: queued and placed by rank, and due by urgency. One function changes an entry, and refiles it, journals it and reports it. So an input
+costs a few look-ups, whatever is open. Only a snapshot, a reload and an order look at every claim.
+
+| choice | other option | why |
+|---|---|---|
+| One feed and one plan | A worker for each output, as before | N snapshots of 5,000 attacks, and no one place for orders or the report. Outputs still cannot hold each other up, since the plan never waits. |
+| A place is taken from before the announcement until the withdrawal's acknowledgement | Count what is wanted | The peer's limit is about what the peer holds. The price: a displaced route must go first, and if that fails another goes, up to 8. |
+| Rank by peak, and displace an open attack only at over twice its size | Rank by live size | Mitigation shrinks the live size of just those that have a place, so two floods would swap for ever. Argued, not run. |
+| A clock for each region that runs only while it is known, saved every 200 ms | A counter for each hold | One write however many are held, and holds end in the order of a sorted set. |
+| A missing region is unknown for an hour | For ever | A region that was really removed would keep its routes. |
+| One run of a command at a time, unless it takes over 250 ms | Always side by side; never | Scripts were promised solitude, and quick ones keep it. Cutting a slow run short would fail slow scripts for ever. |
+| New words for new actions (`blackhole`, `filter`) | `divert` with a field | An old script would divert a /32, and take a filter's end for a diversion's. |
+
+## The disk
+
+Verdict to the relay's socket with 5,000 open, 200 floods, `examples/verdict_to_route.rs`, on a shared VM at a load of 50 to 150:
+
+| | median | p99 |
+|---|---|---|
+| state in memory (tmpfs), which is about what not waiting would give | 0.55 ms | 6.7 ms |
+| **append, and wait up to 2 ms for the sync** | 3.1 ms | 8.2 ms |
+| one `fdatasync` of 900 bytes by itself, on that disk | 0.5 ms | 5.3 ms |
+
+So nearly all of the median is the wait, and the tail is the scheduler's. Waiting without a limit was not built: a route can queue behind the sync in flight, which
+doubles the tail, and a disk that hangs would stop all mitigation. Not waiting at all is nearly safe, because the ledger is itself a log of intent: after a crash
+the controller reads the verdicts and orders after its saved mark, and withdraws whatever they could have caused. The same sweep makes a full disk harmless. It
+cannot see rules that changed meanwhile, nor unconfirmed floods, so a healthy disk gets its 2 ms.
+
+A command misses 10 ms at p99 on that machine (20 ms), and also with nothing open (14 ms): that is the start of a process.
+
+## A flood that its route hides
+
+With a hold of 3 s and 2 s to see the end, an unbroken flood was released 7 times in 40 s. Doubling the hold at each return would release it at 5, 13 and 27 s
+(computed). Four times gives 5, 19 and 69 s, and a test holds those. A floor of a minute after the first return would give one release, but overrules an operator
+who chose a short hold. No rule gives none: only a release can tell a hidden flood from one that has ended.
+
+A new attack within the hold inherits the old one's vectors, peak and confirmation. Otherwise an attacker who adds a vector would lift the rule that hides the first.
+
+## Flowspec that spares the victim
+
+Only a reflector's port, with a least length for DNS and NTP, and UDP fragments count as narrow. Lengths come from the protocols, not from traffic. A SYN flood gets no rule
+unless the policy asks, since even a rate limit drops good SYNs in the flood's proportion. The fragment rule does take a victim's own fragmented UDP: later fragments have nothing else to match.
+
+## What ExaBGP really does
+
+Tried with 4.2.21 and 5.0.15 against BIRD 2.0.12, with validation on.
+
+| found | so |
+|---|---|
+| Both take `announce flow route destination … discard` without braces | The relay still passes no semicolon. |
+| Both answer `show neighbor summary` with each session's age; 4.2 leaves out one that is down | The relay asks each second, and hangs up on the controllers when a session is new. `neighbor-changes` would need an edit of every ExaBGP's file, and repeating all routes would be churn. |
+| An answer does not name its line, and with `api.ack` off there is none | After 500 ms of silence the relay stops waiting, until an answer comes again. |
+| A rule reaches BIRD in 2 to 3 ms, and 1,000 routes are acknowledged in 0.6 to 0.8 s | I had expected its reactor to cost a tick. One line in flight is enough. |
+| BIRD validates only against a table with `trie on` | The test's router has it. |
+
+A relay of 0.3 lives until ExaBGP restarts, so plain routes keep their line. Upgrading a real 0.3.0 controller under its own relay left BIRD's table unchanged, times included.
+
+## What I got wrong
+
+- I first let the sweep cover only attacks that began after the saved mark. Writing the manual's row on a full disk showed two more cases: an earlier attack that
+  was confirmed later, and an order.
+- The test for bystanders passed on 0.3.0. Its fake ledger gave victims as `targets`, where a real one gives /24s. Each new test of a reported fault in `tests/readers` was run against that binary, and fails there now.
+- A command wrote to the controller's standard error, so a log that nobody read hung it, though the controller's own logging never blocks.
