@@ -182,4 +182,4 @@ votes as well. If the peer is heard and has no backing, the slow clock still win
 
 Seeds 60,000,000 to 60,699,999 on 735ea31 played 6,286,872 faults, 809,766 timed floods and 2,798,880 verdicts. None was lost, changed, false or late.
 Seed 60484568 fails: a reader showed unknown for 70 ms that the audit finds no cause for, in a storm that left it almost no unexcused time. One member is paused at the
-start, and another is wiped 0.18 s later. The cause is not known, and the audit is unchanged.
+start, and another is wiped 0.18 s later. The cause was found later: see [the second simulator](simulating-attacks.md#seed-60484568).

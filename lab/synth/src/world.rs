@@ -158,8 +158,13 @@ impl World {
 
     /// The sum of a cell's vantages' normal packet rates.
     pub fn normal_pps(&self, cell: usize) -> f64 {
+        self.normal_rates(cell).sum()
+    }
+
+    /// Each one's.
+    pub fn normal_rates(&self, cell: usize) -> impl Iterator<Item = f64> {
         let site = &self.sites[cell];
-        site.vantages.clone().map(|k| Link::new(&self.scenario, site, k).normal_pps()).sum()
+        site.vantages.clone().map(|k| Link::new(&self.scenario, site, k).normal_pps())
     }
 
     /// The vantages of a cell that are lying at `at_s`.

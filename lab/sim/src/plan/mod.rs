@@ -182,7 +182,10 @@ impl Plan {
         let mut truth = Truth::of(&self.world, T0);
         truth.handover = if faults.is_empty() { Duration::ZERO } else { 2 * self.delay() + TICK };
         fault::add_to_truth(faults, self.fewest_members(), &mut truth);
-        self.script.iter().for_each(|script| script.add_to_truth(&self.topology, &mut truth));
+        match &self.script {
+            Some(script) => script.add_to_truth(&self.topology, &mut truth),
+            None => traffic::add_to_truth(&self.world, &mut truth),
+        }
         match self.weather {
             Weather::Change(change) => change.add_to_truth(self, &mut truth),
             Weather::Members(_) | Weather::Orders | Weather::Bereaved => {

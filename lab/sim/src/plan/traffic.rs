@@ -2,6 +2,12 @@
 
 use std::ops::Range;
 
+use floodwatch_audit::Truth;
+use floodwatch_judge::victims::tiers;
+use floodwatch_model::groups::Limits;
+use floodwatch_synth::World;
+use floodwatch_synth::scenario::Kind;
+use ipnet::IpNet;
 use rand::Rng;
 
 use super::change::{Change, STEP};
@@ -39,6 +45,25 @@ pub(super) fn draw(shape: Shape, weather: Weather, rng: &mut impl Rng) -> (Strin
         add_flood(&mut text, shape, weather, trouble.clone(), rng);
     }
     (text, trouble)
+}
+
+/// Short UDP packets of one length could be voice, so the real detector names their victim only above its ceiling.
+/// That must be plain without the liars and the loudest.
+pub(super) fn add_to_truth(world: &World, truth: &mut Truth) {
+    for (flood, owed) in world.floods().zip(&mut truth.floods) {
+        let victim = match flood.kind {
+            Kind::Udp => IpNet::from(flood.targets[0].addr()),
+            Kind::Carpet => flood.targets[0],
+            _ => continue,
+        };
+        let cell =
+            world.cells().iter().position(|cell| cell.name == flood.cells[0]).expect("a cell of this world");
+        let mut rates: Vec<_> = world.normal_rates(cell).collect();
+        rates.sort_by(f64::total_cmp);
+        let quiet: f64 = rates[..rates.len() - 2 * (rates.len() / 4)].iter().sum();
+        let ceiling = f64::from(tiers::ceiling(victim, &Limits::default()).pps);
+        owed.aimed &= quiet * flood.intensity / flood.targets.len() as f64 > 2.0 * ceiling;
+    }
 }
 
 /// The second onset is spread over the times at which the first flood's clear may be proposed. The target

@@ -1,0 +1,60 @@
+# Simulating attacks, members and machines
+
+The [first simulator](simulator.md) passed millions of seeds, and 0.3.0 still lost verdicts: to operators' commands, damaged pages and restored
+machines, none of which it played. It also knew only alarms, where the ledger now records attacks with dates. Seeds below are those of the code at the time.
+
+## Choices
+
+**Script the detector in most seeds.** I expected the real collectors to be too slow: they need 16 s of warm-up, for 5 s of run. In the end a real seed costs
+about 52 ms and a scripted one about 45, in a debug build on a busy machine, since the detector was made ten times cheaper meanwhile and the servers' own messages dominate. The script
+stayed for what it can do. Its judges can be copied, so a machine can be restored with its memory. It can play a judge that hears too few routers, a carpet that narrows, and a site whose clock is a year ahead. And its dates are exact, so they are checked to
+150 ms rather than 1.1 s. The judge of whole links is the real one in both. Real seeds keep the plans that they had in 0.3.0, so the named seeds still mean what they did.
+
+**Check attacks by their own dates.** The audit goes by when a verdict was shown, and so must excuse whatever an outage delays. In a storm that is nearly everything. The new checks hold
+each attack's dates against the true floods, and each flood that a judge told of against the ledger. They found five of the bugs below.
+
+**Aim, or planted bugs go unseen.** Random faults were not enough:
+
+| planted bug | seeds in 1,000, as first ported | after | what it took |
+|---|---|---|---|
+| `NoClockCheck` | 0 | 6 | Three steps in order, with the storm held off until they are done. Inside a storm: still 0. |
+| `NoPurge` | 0 | 7 of the sieges | A member now proposes only while a majority answers, so a siege opened hardly any slots. It now opens all links now and then, and has a new victim every 150 ms. |
+| `IncarnationFromDisk` | 0 | 0.7 of the sieges | The same. |
+| `StartersVouch` | 0 | 3 of the sieges | Robbing all holders of a slot as it is first shown. |
+
+## Bugs found
+
+No seed lost or changed a shown verdict.
+
+| seeds | rate | where | bug |
+|---|---|---|---|
+| 295, 448 | 1 in 180 | log | Only voters give out checkpoints, but a wiped member asked every server in turn, with waits of up to 0.8 s. Healing took over 2 s. It now asks a voter each time. |
+| model check | 1 in 40,000 | log | A voter far behind, whose fellows had all left, got no checkpoint at all, and the new voters waited for it for good. After 0.7 s with no voter at work, anyone's will do. |
+| 3702 | 1 in 5,000 | log | Only members noticed that they were restored. A learner counted an answer to a read of its former life, and then lost its quorum until its own numbers caught up. |
+| 1310 | 1 in 3,000 | node | A server that had missed an attack's end took a new flood for the old one, and dropped it on catching up. |
+| 19, 1214 | 1 in 300 | node | With a member down, one slow clock dated a begin. |
+| 909 | 1 in 3,000 | node | Stamps are cut to milliseconds, so the late end of the time could be 2 ms early. |
+| 16 | 1 in 3,000 | node | After a jump to a checkpoint, an end lowered the recorded peak. |
+| 7730 | 1 in 10,000 | node | While clocks disagreed, one verdict opened two attacks on one victim. |
+| 14376, 70 | 1 in 2,000 | node | A member that had been away dated an end by the last that it had heard, even by the flood's start. |
+| 110266 | under 1 in 25,000 | node | A flood that was passed on by a server with a slow clock was recorded as over, and then again. |
+| 152754 | under 1 in 25,000 | node | Just after an outage, a member that had heard only a flood's start recorded it as over, before the judges' word reached it. Floods that are over now wait 250 ms. |
+| 132254 | 1 in 50,000 | node | A dead member's wrong clock was remembered for 5 s, and made a majority with the next to go wrong. It now counts for one lease. |
+
+## Seed 60484568
+
+On 0.3.0 it showed 70 ms of unknown with no cause. The trace on that release gives the cause. One member is wiped at 0.18 s, and needs both others to start. The second is paused, and
+from then on hears nobody until the run ends at 4.437 s. So two of three are out all along. But the simulator counted a restart as over 600 ms after the process came up, and so saw one fault where there were two.
+Its excuse for the first overlap ran out at 4.369 s, and the last 68 ms were blamed.
+
+The product kept its promise, which counts a restarted server as failed until it is ready. It behaves the same today, until a member has been dead for a minute. The count of faults was wrong: a restart now lasts
+through any unbroken run of its peers' faults. So that nothing hides there, every server must be ready 2 s after the last fault. That check found the first bug above. The schedule is a test.
+
+## Checks that were wrong
+
+| the check said | why it changed |
+|---|---|
+| A screen showed a lease that had run out. | With all clocks wrong, the reader's too, nothing can tell the time, and only the limit of one lease after the last event holds. An alarm is shown on its server's word alone, by design, so after a pause of that machine it can outlast its lease by under a second. A clear cannot. |
+| An attack was misdated, or ended in mid-flood. | Most clocks were wrong together. Two of three that jump ahead can still record a live flood as over, and then again. |
+| A region was clear while blind. | Reports came 1,001 ms late from a clock that was 10 ms ahead, and the lease was 5 ms long. |
+| No alarm named a target. | Short UDP packets of one length could be voice, so the detector names their victim only above its ceiling. They still raise an attack on whole links in time. I first took this for a fault in naming carpets. |
