@@ -49,7 +49,10 @@ fn attacks_vantages_and_history_name_victims_and_routers() {
         "{row}"
     );
     assert_eq!(serde_json::from_str::<Value>(&bench.run("attacks --json").out).unwrap()["cursor"], "0.4");
-    assert_eq!(words("vantages"), ["VANTAGE NAME CELL STATE", "1 edge1 ams silent", "2 - ams silent"]);
+    assert_eq!(
+        words("vantages"),
+        ["VANTAGE NAME ADDRESS CELL STATE WHY", "1 edge1 - ams silent", "2 - - ams silent"]
+    );
     let history = Vec::from_iter(
         words("history r1 --last 1").iter().map(|line| line.split_once(' ').unwrap().1.to_owned()),
     );

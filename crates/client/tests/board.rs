@@ -60,7 +60,8 @@ fn read(board: &Board, now: Now) -> RegionStatus {
 #[test]
 fn the_table_shows_no_bare_clear_beside_an_unconfirmed_flood() {
     let (mut board, mut said) = (Board::default(), statuses(0, 1, 0));
-    let flood = |host: &str, vantages| Unconfirmed { victim: host.parse().unwrap(), vantages, bps: 52_000_000_000 };
+    let flood =
+        |host: &str, vantages| Unconfirmed { victim: host.parse().unwrap(), vantages, bps: 52_000_000_000 };
     said.regions[0].unconfirmed = vec![flood("192.0.2.1/32", 1), flood("192.0.2.9/32", 16)];
     board.on_statuses(at(0, 0), 0, &said);
     assert_eq!(

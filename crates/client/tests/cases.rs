@@ -76,7 +76,13 @@ fn the_board_passes_every_shared_case() {
                 let [region, ruling, seq] = Vec::from_iter(text.split(' '))[..] else { panic!("{context}") };
                 let (seq, ruling) = (seq.parse().unwrap(), from_value(ruling.into()).unwrap());
                 if board.follows(server("server").unwrap()) {
-                    board.on_verdict(&Verdict::plain(region.parse().unwrap(), seq, Epoch(seq), ruling, Default::default()));
+                    board.on_verdict(&Verdict::plain(
+                        region.parse().unwrap(),
+                        seq,
+                        Epoch(seq),
+                        ruling,
+                        Default::default(),
+                    ));
                 }
             } else {
                 check(&board, now, &step["reads"], &context);

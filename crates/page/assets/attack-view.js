@@ -127,7 +127,7 @@ export class AttackView {
     const sizes = this.#sizes;
     if (!attack.victim || !sizes) return [];
     if (!sizes.pps.length) {
-      const why = attack.ended_ms === null ? "The chart starts in a moment." : "No server holds this attack's chart. Its times and peak are kept for good.";
+      const why = attack.ended_ms === null ? "The chart starts in a moment." : "No server in reach holds this attack's chart. Its times and peak are kept for good.";
       return [el("p", { class: "quiet" }, why)];
     }
     // The calm that it took to end the attack is no part of it.
@@ -165,7 +165,7 @@ function timeline({ began_ms, ended_ms }, { diversions, past, orders }) {
   for (const { action, prefix, rule, output, controller, by, reason, since_ms, withdrawn_ms } of [...past, ...diversions]) {
     const what = `${action} ${prefix}${rule ? ` (${rule})` : ""}`;
     events.push([since_ms, `Sent to ${output} by ${controller}: ${what}`, by ?? "policy"]);
-    events.push([withdrawn_ms, `Withdrawn from ${output} by ${controller}: ${what}${reason ? `, since ${reason}` : ""}`, null]);
+    events.push([withdrawn_ms, `Withdrawn from ${output} by ${controller}: ${what}${reason ? `; ${reason}` : ""}`, null]);
   }
   const dated = events.flatMap(([at, what, by]) => (at === null ? [] : { at, what, by }));
   return dated.sort((a, b) => a.at - b.at).map(({ at, what, by }) => [el("time", {}, words.date(at, true)), what, by]);

@@ -62,9 +62,10 @@ test("a flood is acknowledged, confirmed, released and looked up afterwards", { 
   const phone = await open(site.proxied, { width: 390, height: 844 });
   await reads(desk, "ams", "clear");
   // The proxy may be all that a phone reaches.
-  await phone.route("https://**", (route) => route.abort());
+  await phone.route(/^https:/, (route) => route.abort());
   await phone.reload();
   await reads(phone, "ams", "clear");
+  await shows(phone, "#servers", "One live stream");
 
   const flood = { vector: "ntp", victim: "10.0.0.77", routers: site.routers.slice(0, 3), samples: 300 };
   site.floods.add(flood);
@@ -121,6 +122,7 @@ test("a flood is acknowledged, confirmed, released and looked up afterwards", { 
   assert.match(await phone.innerText("dl"), /Ended.*UTC.*Peak\s+[\d.]+ Gbit.*Source ports\s+123/s);
   await assertFitsAPhone(phone);
 
+  const link = new URL(phone.url()).hash;
   await phone.getByRole("link", { name: "Routers" }).click();
   await shows(phone, "#view li", "edge8.fra");
   await assertFitsAPhone(phone);
@@ -128,5 +130,11 @@ test("a flood is acknowledged, confirmed, released and looked up afterwards", { 
   await phone.getByRole("link", { name: "Controller ams-1 is down" }).click();
   await shows(phone, "#view tr", /ams-1.*down for/);
   await assertFitsAPhone(phone);
+
+  // The server that both pages came from forgets the chart, and the others do not.
+  await site.restartServer(0);
+  for (const page of [desk, phone]) await page.evaluate((link) => (location.hash = link), link);
+  await desk.getByRole("img", { name: /Bits a second/ }).waitFor();
+  await shows(phone, "#view", /Peak.*No server in reach holds this attack's chart/);
   assert.deepEqual([errors, await phone.locator("main img, main b b").count()], [[], 0]);
 });

@@ -42,7 +42,13 @@ export async function startSite(after, { regions, size, customers, rules }) {
   write("site/cluster.toml", read("site/cluster.toml").replaceAll("http://", "https://").replace("[[collector]]", `$&\nmetrics = "${net}.9:7410"`));
   run(BINARY, "init site --update");
   run(BINARY, "token add site noor --role operator");
-  const servers = [0, 1, 2].map((k) => start(BINARY, `server --config site/server-s${k}.toml`));
+  const startServer = (k) => start(BINARY, `server --config site/server-s${k}.toml`);
+  const servers = [0, 1, 2].map(startServer);
+  async function restartServer(k) {
+    servers[k].kill("SIGKILL");
+    await once(servers[k], "exit");
+    servers[k] = startServer(k);
+  }
   start(BINARY, `collector --config site/collectors/${readdirSync(join(dir, "site/collectors")).find((name) => name.endsWith(".toml"))}`);
   write("rules.toml", rules);
   const controller = start(BINARY, `controller --config site/reader.toml --rules rules.toml --state-dir controller --name ams-1 --metrics ${net}.9:7411`);
@@ -67,5 +73,5 @@ export async function startSite(after, { regions, size, customers, rules }) {
   write("prometheus.yml", JSON.stringify({ global: { scrape_interval: "1s" }, scrape_configs }));
   start("prometheus", `--config.file prometheus.yml --storage.tsdb.path tsdb --web.listen-address ${net}.9:9090`);
   const query = async (query) => (await fetch(`http://${net}.9:9090/api/v1/query?${new URLSearchParams({ query })}`)).json();
-  return { dir, query, browser, servers, controller, routers, floods, readToken, adminToken, noorsToken, direct: `https://${net}.1:7401/`, proxied: `http://${net}.9:8080/floodwatch/` };
+  return { dir, query, browser, restartServer, controller, routers, floods, readToken, adminToken, noorsToken, direct: `https://${net}.1:7401/`, proxied: `http://${net}.9:8080/floodwatch/` };
 }
