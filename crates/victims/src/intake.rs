@@ -1,23 +1,24 @@
 //! Takes in samples, picks keys, and keeps each router within its share of memory.
 
+mod flows;
 mod revise;
+mod upkeep;
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use floodwatch_judge::victims::tiers::{CEILING, FLOOR};
-use floodwatch_model::claim::{CLASSES, Class, FULL_SEGMENT, LONGEST_MS};
+use floodwatch_model::claim::{CLASSES, Class};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Sample;
 use rustc_hash::FxHashMap;
 
 use crate::classes::{Care, Dice, is_certain};
-use crate::counters::{Counters, LEAST_SHARE, RECENT_S};
+use crate::counters::{Counters, LEAST_SHARE};
 use crate::key::Key;
 use crate::prefixes::{Match, Prefixes};
 use crate::routers::{Millis, Router};
-use crate::watch::{Entry, FOLD_MS, Learning, Watch};
+use crate::watch::{Entry, Watch};
 
 /// The samples that each router may have kept before those of its busiest keys are thinned,
 const ENTRIES_EACH: usize = 8192;
@@ -25,13 +26,9 @@ const ENTRIES_EACH: usize = 8192;
 const ENTRIES_SHARED: usize = 1 << 17;
 /// A key with fewer is thinned only when a router has four times its share.
 const BUSY_KEY: usize = 512;
-const WATCHES_EACH: usize = 32;
-const WATCHES_SHARED: usize = 16_384;
 
 /// A guard's member that has sampled none of its prefixes for this long stands by.
 const ACTIVE_MS: u64 = 60_000;
-/// Flow caches are swept about once a second, so their records come in lumps.
-const LEAST_FLOW_MS: u64 = 2000;
 
 /// How many samples are counted together.
 const BATCH: usize = 128;
@@ -294,150 +291,5 @@ impl Intake {
         self.watches[place].shared[entry.class as usize].prior =
             self.counters.prior(digest, entry.class, share);
         Some(place)
-    }
-
-    /// Follows a key that is not followed yet. None if all the room is taken by attacks.
-    pub fn watch(&mut self, now: Millis, key: Key, owner: Match) -> Option<usize> {
-        if self.watches.len() >= WATCHES_SHARED + WATCHES_EACH * self.routers.len() {
-            let weakest = self.weakest(now)?;
-            self.remove(weakest);
-        }
-        let mut watch = Watch::new(key, owner, now, self.unseen_ms(now, key));
-        for (class, shared) in Class::ALL.into_iter().zip(&mut watch.shared) {
-            shared.prior = self.counters.prior(key.digest(self.seed), class, self.usual_share(key, class));
-        }
-        self.places.insert(key.digest(self.seed), self.watches.len() as u32);
-        self.watches.push(watch);
-        Some(self.watches.len() - 1)
-    }
-
-    fn usual_share(&self, key: Key, class: Class) -> f32 {
-        let care = &self.cares[class as usize];
-        care.usual_share(care.thinned(self.weight, key.is_host()), key.is_host())
-    }
-
-    /// Of a few keys at random, the one that the fewest routers see. A liar's decoys go first.
-    fn weakest(&mut self, now: Millis) -> Option<usize> {
-        let places: [_; 8] = std::array::from_fn(|_| (self.dice.roll() * self.watches.len() as f32) as usize);
-        let support = |watch: &Watch| {
-            let routers = watch.log.iter().rev().take(32).map(|entry| entry.router);
-            let mut routers: Vec<_> =
-                routers.chain(watch.normals.iter().take(32).map(|own| own.router)).collect();
-            routers.sort_unstable();
-            routers.dedup();
-            let burden = routers.iter().map(|&router| self.routers[router as usize].entries).min();
-            (routers.len(), Reverse(burden))
-        };
-        let free = places
-            .into_iter()
-            .filter(|&place| self.watches.get(place).is_some_and(|watch| now >= watch.open_until));
-        free.min_by_key(|&place| support(&self.watches[place]))
-    }
-
-    fn remove(&mut self, place: usize) {
-        let watch = self.watches.swap_remove(place);
-        self.places.remove(&watch.key.digest(self.seed));
-        if let Some(moved) = self.watches.get(place) {
-            self.places.insert(moved.key.digest(self.seed), place as u32);
-        }
-        for class in Class::ALL {
-            let normal = watch.drain(class) + watch.shared[class as usize].prior;
-            self.counters.remember(
-                watch.key.digest(self.seed),
-                class,
-                normal * self.usual_share(watch.key, class),
-            );
-        }
-        watch.release(&mut self.routers);
-    }
-
-    pub fn on_flows(&mut self, now: Millis, router: u32, span: u64, samples: &[Sample]) {
-        for sample in samples {
-            // One push among a flow's full segments marks the whole record, so it says nothing.
-            let is_bulk = sample.length >= FULL_SEGMENT && sample.flags & Sample::SYN == 0;
-            let sample = &Sample { flags: sample.flags & !(u8::from(is_bulk) * Sample::PSH), ..*sample };
-            let from = &mut self.routers[router as usize];
-            let mut at = now + (self.dice.roll() * span.clamp(LEAST_FLOW_MS, 5 * ACTIVE_MS) as f32) as u64;
-            at -= at % 16;
-            // Beyond its share, a router's flows count at once.
-            if from.flows >= 4 * self.share {
-                self.on_samples(router, now.saturating_sub(span), now, &[*sample]);
-                continue;
-            }
-            from.flows += 1;
-            self.flows.entry(at).or_default().push((router, *sample));
-        }
-    }
-
-    pub fn play_flows(&mut self, now: Millis) {
-        while let Some(due) = self.flows.first_entry().filter(|first| *first.key() <= now) {
-            for (router, sample) in due.remove() {
-                self.routers[router as usize].flows -= 1;
-                self.on_samples(router, now, now, &[sample]);
-            }
-        }
-    }
-
-    pub fn on_second(&mut self, now: Millis) {
-        self.counters.on_second();
-        self.doubt = 2.0 / (self.counters.watched_s() - LONGEST_MS as f32 / 1e3).max(2.0);
-        let mut weights: Vec<_> =
-            self.routers.iter().map(|router| router.weight).filter(|&weight| weight > 0.0).collect();
-        weights.sort_unstable_by(f32::total_cmp);
-        self.weight = weights.get(weights.len() / 2).copied().unwrap_or(0.0);
-        let eldest = (0..self.routers.len())
-            .max_by_key(|&at| (self.routers[at].is_heard(now), self.routers[at].heard_ms));
-        self.eldest = eldest.unwrap_or(0);
-    }
-
-    /// Folds the keys whose turn it is, after `elapsed`. Each is looked at several times in a period.
-    pub fn fold(&mut self, now: Millis, elapsed: u64) {
-        let count = (self.watches.len() as u64 * elapsed.min(FOLD_MS / 4)).div_ceil(FOLD_MS / 4);
-        for _ in 0..count {
-            self.turn = if self.turn + 1 < self.watches.len() { self.turn + 1 } else { 0 };
-            let Some(watch) = self.watches.get(self.turn).filter(|watch| now >= watch.next_fold) else {
-                continue;
-            };
-            let is_frozen = watch.is_attacked || self.is_covered(watch.key, watch.owner);
-
-            if is_frozen {
-                self.watches[self.turn].learned = now;
-            } else if now >= watch.open_until && self.is_idle(watch) {
-                self.remove(self.turn);
-                continue;
-            }
-            self.learn(self.turn, |watch, learning| watch.fold(now, learning));
-        }
-    }
-
-    /// Whether both its recent samples and its normal are well under the count that picks a key.
-    fn is_idle(&self, watch: &Watch) -> bool {
-        if watch.risen != 0 || watch.has_largest() || watch.log.len() > BUSY_KEY {
-            return false;
-        }
-        let mut shares = [0.0; CLASSES];
-        for entry in &watch.log {
-            shares[entry.class as usize] +=
-                self.cares[entry.class as usize].share(entry.weight, entry.length, watch.key.is_host());
-        }
-        let is_quiet =
-            |class: Class| RECENT_S * watch.drain(class) * self.usual_share(watch.key, class) < 0.5;
-        shares.iter().all(|&share| share < 0.75) && Class::ALL.into_iter().all(is_quiet)
-    }
-
-    pub fn learn(&mut self, place: usize, learn: impl FnOnce(&mut Watch, &mut Learning)) {
-        let watch = &mut self.watches[place];
-        let (is_host, guards) = (watch.key.is_host(), &self.prefixes.owner(watch.owner).guards);
-        let mut learning = Learning {
-            routers: &mut self.routers,
-            eldest: self.eldest,
-            liars: self.liars,
-            most_normals: self.share,
-            weight: &|router, class| self.cares[class as usize].thinned(router.weight, is_host),
-            is_guard: &|router| {
-                guards.iter().any(|&guard| self.prefixes.guard(guard).1.contains(&router.vantage))
-            },
-        };
-        learn(watch, &mut learning);
     }
 }

@@ -106,10 +106,10 @@ impl View<'_> {
                 Syn | SynAck | Rst | OddFlags | Icmp | Gre | Bulk => shapes.push(Shape::Only(class)),
                 // A live stream is QUIC from many caches to a whole prefix.
                 Quic => shapes.extend(self.watch.key.is_host().then_some(Shape::Only(Quic))),
-                Ack => shapes.extend(
-                    size().map(|size| Shape::OneSize(Ack, size)).into_iter().chain([Shape::Only(Ack)]),
-                ),
-                Request => shapes.extend(size().map(|size| Shape::OneSize(Request, size))),
+                Ack | Request => {
+                    shapes.push(Shape::Only(class));
+                    shapes.extend(size().map(|size| Shape::OneSize(class, size)));
+                }
                 Amplified | Tail | Head => shapes.extend([Shape::Amplified, Shape::Fragments]),
                 Service | Udp | Other => {
                     let size = size().filter(|size| !SMALL_TALK.contains(size));

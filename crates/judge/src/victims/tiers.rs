@@ -69,6 +69,8 @@ impl Demand {
             }
             // An uploader pushes once in 64 KB, or more often.
             Shape::Only(Bulk) => connected(128.0, &[(Request, 64.0), (Download, 4.0)]),
+            // Data of any length with nothing to acknowledge. Log shippers look so too, so it needs the ceiling.
+            Shape::Only(Request) => connected(128.0, &[(Ack, 16.0), (Bulk, 16.0), (Download, 4.0)]),
             // Clients' stacks differ in their options, so their acknowledgements differ in length.
             Shape::OneSize(Ack, _) => connected(64.0, &[(Ack, 8.0), (Request, 16.0), (Download, 4.0)]),
             // One program's requests can all be alike, but they seldom fill a segment.
@@ -104,7 +106,7 @@ impl Demand {
 
 /// Whether only a ceiling makes the shape an attack.
 pub fn is_service(shape: Shape) -> bool {
-    matches!(shape, Shape::Surge | Shape::Only(Quic | Other) | Shape::Volume)
+    matches!(shape, Shape::Surge | Shape::Only(Quic | Request | Other) | Shape::Volume)
 }
 
 /// The rate up to which `shape` may be a standing service, for all that a router with no normal knows.

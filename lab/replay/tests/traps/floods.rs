@@ -96,10 +96,14 @@ fn two_carpets_do_not_make_the_prefix_around_them_one() {
 }
 
 #[test]
-fn acknowledgements_of_mixed_sizes_are_a_flood_if_nothing_else_comes() {
-    let packet: Packet = |rng| Sample { length: rng.random_range(64..100), ..ACK(rng) };
-    let mut bench = Bench::new(Setup::default(), [stream(packet, HOST, 5e6, 0..8, WARM..34.0)]);
-    bench.run(40.0).assert_one(HOST, WARM..30.4, 36.0..37.0);
+fn acknowledgements_or_data_of_mixed_sizes_are_a_flood_if_nothing_else_comes() {
+    let bare: Packet = |rng| Sample { length: rng.random_range(64..100), ..ACK(rng) };
+    let pushed: Packet =
+        |rng| Sample { length: rng.random_range(100..1400), flags: Sample::ACK | Sample::PSH, ..ACK(rng) };
+    for packet in [bare, pushed] {
+        let mut bench = Bench::new(Setup::default(), [stream(packet, HOST, 5e6, 0..8, WARM..34.0)]);
+        bench.run(40.0).assert_one(HOST, WARM..30.4, 36.0..37.0);
+    }
 }
 
 #[test]
@@ -130,7 +134,7 @@ fn thousands_of_hosts_that_are_hit_at_once_are_each_named_and_delay_no_new_victi
     let many = Stream { stride: 3355, ..stream(SYN, "10.0.0.0/8", 5001.0 * 1.5e5, 0..32, WARM..33.0) };
     let mut bench = Bench::new(setup, [many, stream(NTP, "11.1.2.3", 4e6, 0..32, 32.0..33.0)]);
     let victims = bench.run(34.5).victims();
-    assert_eq!(victims.iter().filter(|victim| victim.prefix_len() < 32).collect::<Vec<_>>(), [&net(HOST); 0]);
+    assert_eq!(victims.iter().find(|victim| victim.prefix_len() < 32), None);
     assert_eq!((victims.len(), victims.last()), (5002, Some(&net("11.1.2.3"))));
     assert!(bench.attacks[5001].began < 32.1, "{:?}", bench.attacks[5001]);
     assert!(bench.attacks.iter().all(|attack| attack.ended.is_none()));

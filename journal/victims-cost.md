@@ -1,0 +1,39 @@
+# What following victims costs
+
+A carrier sends 4.8 million samples a second, and hardly any matter. We expected some tens of nanoseconds for each. The first working tracker took
+3,200 on a small cell. The figures below are from replays of one region of 1,250 routers and 270,000 samples a second, on a machine that others kept busy, so each
+figure is good to a third. They include some 30 ns of the rig.
+
+| change | ns a sample | keys followed |
+|---|---|---|
+| Gauges that wake a key only near what a shape needs | 1,400 | |
+| Batches of 128, so that cache misses overlap; tables refused on their sums before any list is built; a steady rise weighed once a window; downloads thinned 16 to 64 times | 320 to 520 | 54,000, the limit |
+| A count of a quarter of the floor, not a sixteenth | 330 | 34,000 |
+| A followed key no longer counts in the shared counters | 305 | 5,500 |
+| A hash, not a binary search, for the routers with gauges of their own | 250; 165 once warm | 5,500 |
+
+We blamed the low count for the 54,000 keys, and were mostly wrong. Busy blocks kept 4% of the counters above the count (estimated), so 4% of all hosts were picked by collision.
+
+## Structures
+
+| option | why not |
+|---|---|
+| A table for each router | 170 to 310 ns in a bare loop before any test, and a thin flood is one sample in each |
+| One log of all samples, chained by destination | 900 MB for a carrier (estimated), and a liar can flush it |
+| A sketch of normals for each router | Its noise adds up over routers, to thirty times what a thin flood needs (estimated) |
+| **Shared counters that pick, and a short log for each picked key** | Chosen. It loses the one to three samples before the pick |
+
+Only the chosen one was built in full. A log, unlike counters, lets the test ask afterwards which length or port was commonest, and which part of a block was hit.
+
+The gate that decides when to weigh must be as safe as the rule. One bucket that drains at the whole normal can be drained by a liar's poisoned normal, so the f largest normals
+drain only their own routers' buckets.
+
+## The judge
+
+With 1,000 lone liars each page had all senders of its key weighed again, which took 7 cores. Now a key is weighed at once only while it may be about to be confirmed, and otherwise five times a second.
+We did not time that case again.
+
+## What is left
+
+Most of the rest is cache misses on the counters and the logs, in a virtual machine with small pages. Coarse sampling costs more for each sample, up to 900 ns at 1 in 16,000, since nothing can be thinned; but it brings
+few samples. The first 20 s cost three times as much as later ones, because every busy key is new.
