@@ -11,7 +11,7 @@ stayed for what it can do. Its judges can be copied, so a machine can be restore
 150 ms rather than 1.1 s. The judge of whole links is the real one in both. Real seeds keep the plans that they had in 0.3.0, so the named seeds still mean what they did.
 
 **Check attacks by their own dates.** The audit goes by when a verdict was shown, and so must excuse whatever an outage delays. In a storm that is nearly everything. The new checks hold
-each attack's dates against the true floods, and each flood that a judge told of against the ledger. They found five of the bugs below.
+each attack's dates against the true floods, and each flood that a judge told of against the ledger. They found four of the bugs below.
 
 **Aim, or planted bugs go unseen.** Random faults were not enough:
 
@@ -58,3 +58,5 @@ through any unbroken run of its peers' faults. So that nothing hides there, ever
 | An attack was misdated, or ended in mid-flood. | Most clocks were wrong together. Two of three that jump ahead can still record a live flood as over, and then again. |
 | A region was clear while blind. | Reports came 1,001 ms late from a clock that was 10 ms ahead, and the lease was 5 ms long. |
 | No alarm named a target. | Short UDP packets of one length could be voice, so the detector names their victim only above its ceiling. They still raise an attack on whole links in time. I first took this for a fault in naming carpets. |
+| A real seed did not heal within 5 s. | An end may now take 15 s of calm, if the flood was seldom sampled or the judge was restarted. Real seeds with faults get that long. Scripted ones keep 5 s. |
+| A kept flood was never recorded. | The run had stopped as soon as all read clear, within the 250 ms for which such a flood waits. A healed cluster must now stay so for half a second. |

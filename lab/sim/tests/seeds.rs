@@ -63,5 +63,7 @@ once_failed! {
     a_checkpoint_lowers_no_peak: 16, 5118;
     clocks_that_disagree_open_no_victim_twice: 7730;
     a_member_that_was_away_dates_no_end_early: 14376, 70, 2475;
+    a_flood_that_goes_on_is_not_recorded_as_over: 110266, 152754;
+    a_dead_members_clock_is_soon_forgotten: 132254, 140254;
     a_restored_learner_counts_no_old_answer: 3702;
 }

@@ -86,7 +86,9 @@ impl Insider {
     ) {
         let attacks = read(history);
         let misdated = script.and_then(|script| script.wrong_clock).unwrap_or_default().0;
-        let floods = truth.all_victims();
+        let mut floods = truth.all_victims();
+        floods.sort_by_key(|flood| (flood.span, flood.net, flood.regions.clone()));
+        floods.dedup_by_key(|flood| (flood.span, flood.net, flood.regions.clone()));
         let floods: Vec<_> = floods.iter().filter(|flood| flood.regions.contains(region)).collect();
         let mut flaws = Vec::new();
         for (place, attack) in attacks.iter().enumerate().filter(|_| self.time_lost == UnixUs(0)) {

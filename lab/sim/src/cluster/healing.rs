@@ -20,7 +20,32 @@ use crate::time::{T0, ms};
 /// After the last fault, for every server.
 const READY_WITHIN: Duration = ms(2000);
 
+/// A healed cluster must stay so for this long, so that what was held up can do its harm.
+const PROBATION: Duration = ms(500);
+/// By now every region must be clear: late reports and restarted vantages take up to 2 s, and the calm before a
+/// clear 2 s more.
+const LONGEST_HEALING: Duration = ms(5000);
+
 impl Cluster {
+    pub(super) fn is_over(&mut self) -> bool {
+        if self.now < self.plan.run.end {
+            return false;
+        }
+        let Some(what) = self.unhealed() else {
+            return self.now >= *self.healed_since.get_or_insert(self.now) + PROBATION;
+        };
+        self.healed_since = None;
+        let is_late = self.now >= self.plan.run.end + LONGEST_HEALING + self.plan.longer_calm(&self.faults);
+        if is_late {
+            self.insider.breach(
+                Promise::Progress,
+                self.now,
+                format_args!("the cluster did not heal: {what}"),
+            );
+        }
+        is_late
+    }
+
     /// The revision that must be in force at the end. Of commands in any order, the log decides.
     pub(super) fn in_force(&self) -> &Arc<Topology> {
         match self.plan.weather {
@@ -65,7 +90,7 @@ impl Cluster {
 
     /// None if the members are as wanted, and every server reads every region clear at the end of the log, has all of
     /// it on disk, and has told every stream.
-    pub(super) fn unhealed(&self) -> Option<String> {
+    fn unhealed(&self) -> Option<String> {
         let wanted: BTreeSet<_> = self.in_force().members().cloned().collect();
         let ailment = |machine: &Machine| {
             let Some((process, feed)) = machine.process.as_ref().and_then(|it| Some((it, it.feed.as_ref()?)))

@@ -9,7 +9,7 @@ mod siege;
 
 use std::time::Duration;
 
-use floodwatch_audit::{Expect, Promise, UnixUs, audit};
+use floodwatch_audit::{Expect, UnixUs, audit};
 use floodwatch_model::time::{LEASE, TICK};
 use floodwatch_node::Node;
 use rand::Rng;
@@ -28,11 +28,6 @@ use crate::{Breach, Outcome, Sabotage};
 
 /// How long before t0 the servers start.
 const BOOT: Duration = ms(900);
-/// The healing lasts at least this long, so that what was held up can do its harm.
-const SHORTEST_HEALING: Duration = ms(500);
-/// By now every server must be ready and every region clear: late reports and restarted vantages
-/// take up to 2 s, and the calm before a clear 2 s more.
-const LONGEST_HEALING: Duration = ms(5000);
 
 #[expect(clippy::large_enum_variant, reason = "most events are messages")]
 enum Event {
@@ -64,6 +59,7 @@ pub struct Cluster {
     siege_shifts: UnixUs,
     /// When an operator's command was last taken.
     commanded: UnixUs,
+    healed_since: Option<UnixUs>,
 }
 
 impl Cluster {
@@ -96,6 +92,7 @@ impl Cluster {
             faults: Vec::new(),
             siege_shifts: T0,
             commanded: now,
+            healed_since: None,
             machines,
             readers,
             plan,
@@ -111,18 +108,7 @@ impl Cluster {
             self.now = at;
             match event {
                 Event::StepSites => self.step_sites(),
-                Event::Look if at >= self.plan.run.end + SHORTEST_HEALING && self.unhealed().is_none() => {
-                    break;
-                }
-                Event::Look if at >= self.plan.run.end + LONGEST_HEALING => {
-                    let what = self.unhealed().unwrap_or_default();
-                    self.insider.breach(
-                        Promise::Progress,
-                        at,
-                        format_args!("the cluster did not heal: {what}"),
-                    );
-                    break;
-                }
+                Event::Look if self.is_over() => break,
                 Event::Look => self.look(),
                 Event::Start(server) => self.start(server),
                 Event::FaultStarts(fault) => self.start_fault(fault),

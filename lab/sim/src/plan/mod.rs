@@ -177,6 +177,13 @@ impl Plan {
         if self.script.is_some() && rng.random_ratio(1, 3) { Harm::draw_rare(rng) } else { Harm::draw(rng) }
     }
 
+    /// The real judges wait up to 15 s to end a flood that they have seldom sampled, or know only from the ledger.
+    pub fn longer_calm(&self, faults: &[Fault]) -> Duration {
+        let scenario = self.world.scenario();
+        let is_plain = faults.is_empty() && scenario.drowning.is_empty() && scenario.faults.is_empty();
+        if self.script.is_some() || is_plain { Duration::ZERO } else { ms(13_000) }
+    }
+
     /// `faults` are those that were planned, and those that a storm added.
     pub fn truth(&self, faults: &[Fault]) -> Truth {
         let mut truth = Truth::of(&self.world, T0);
@@ -184,7 +191,7 @@ impl Plan {
         fault::add_to_truth(faults, self.fewest_members(), &mut truth);
         match &self.script {
             Some(script) => script.add_to_truth(&self.topology, &mut truth),
-            None => traffic::add_to_truth(&self.world, &mut truth),
+            None => traffic::add_to_truth(&self.world, self.longer_calm(faults), &mut truth),
         }
         match self.weather {
             Weather::Change(change) => change.add_to_truth(self, &mut truth),

@@ -1,8 +1,9 @@
 //! Draws the floods, liars and drowning, as the text of a scenario file.
 
 use std::ops::Range;
+use std::time::Duration;
 
-use floodwatch_audit::Truth;
+use floodwatch_audit::{Truth, Victim};
 use floodwatch_judge::victims::tiers;
 use floodwatch_model::groups::Limits;
 use floodwatch_synth::World;
@@ -49,7 +50,9 @@ pub(super) fn draw(shape: Shape, weather: Weather, rng: &mut impl Rng) -> (Strin
 
 /// Short UDP packets of one length could be voice, so the real detector names their victim only above its ceiling.
 /// That must be plain without the liars and the loudest.
-pub(super) fn add_to_truth(world: &World, truth: &mut Truth) {
+pub(super) fn add_to_truth(world: &World, longer_calm: Duration, truth: &mut Truth) {
+    let lingering = |it: Victim| Victim { linger: it.linger + longer_calm, is_plain: false, ..it };
+    truth.victims.extend(truth.all_victims().into_iter().map(lingering).filter(|_| !longer_calm.is_zero()));
     for (flood, owed) in world.floods().zip(&mut truth.floods) {
         let victim = match flood.kind {
             Kind::Udp => IpNet::from(flood.targets[0].addr()),
