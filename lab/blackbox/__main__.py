@@ -1,6 +1,6 @@
-"""Plays scenarios with every kind of client attached, and holds what they were told against the promises.
+"""Plays scenarios and operators' stories with every kind of client attached, and checks what those were told.
 
-python3 -m lab.blackbox lab/scenarios/mixed/*.toml
+python3 -m lab.blackbox lab/scenarios/mixed/*.toml members damage
 """
 
 import argparse
@@ -11,10 +11,20 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from . import clients
-from .checks import CHECKS, judge
+from . import drills, shift
 from .corrupt import caught
+from .facts import CHECKS, Facts
 from .record import Record
+from .stories import STORIES
+
+
+def play(binary: str, folder: Path, loss: int | None, source: Path) -> Record:
+    if str(source) in STORIES:
+        return shift.play(binary, folder, *STORIES[str(source)])
+    shutil.copy(source, folder / "scenario.toml")
+    record = drills.play(binary, folder) if loss is None else drills.play_apart(binary, folder, loss)
+    shutil.rmtree(folder / "run/deployment/data")
+    return record
 
 
 def examine(binary: str, out: Path, loss: int | None, source: Path) -> tuple[str, dict[str, list[str]], set[str]]:
@@ -23,20 +33,21 @@ def examine(binary: str, out: Path, loss: int | None, source: Path) -> tuple[str
         record = Record.load(source)
     else:
         folder = Path(tempfile.mkdtemp(prefix=f"{source.stem}-", dir=out))
-        shutil.copy(source, folder / "scenario.toml")
         try:
-            record = clients.record(binary, folder) if loss is None else clients.record_apart(binary, folder, loss)
+            record = play(binary, folder, loss, source)
         except RuntimeError as error:
             return str(folder), {"drill": [str(error)]}, set()
         record.save(folder)
-        shutil.rmtree(folder / "run/deployment/data")
         source = folder
-    return f"{source}: {len(record.entries)} entries", judge(record), caught(record)
+    facts = Facts(record)
+    breaches = {promise.__name__: found for promise in CHECKS if (found := list(promise(facts)))}
+    return f"{source}: {len(record.entries)} entries, {len(facts.attacks)} attacks", breaches, caught(record)
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python3 -m lab.blackbox", description=__doc__)
-    parser.add_argument("scenarios", nargs="+", type=Path, help="a file to play, or a run's folder to judge again")
+    what = f"a file to play, a run's folder to judge again, or one of the stories {', '.join(STORIES)}"
+    parser.add_argument("scenarios", nargs="+", type=Path, help=what)
     parser.add_argument("--binary", default="target/release/floodwatch")
     parser.add_argument("--out", type=Path, default=Path("target/blackbox"), help="where each run's folder goes")
     parser.add_argument("--jobs", type=int, default=1, help="drills at once; allow two cores for each")
@@ -44,9 +55,9 @@ def main() -> int:
     args = parser.parse_args()
     args.out.mkdir(parents=True, exist_ok=True)
     failures, proven = 0, set[str]()
-    play = partial(examine, args.binary, args.out.resolve(), args.peer_loss)
+    each = partial(examine, str(Path(args.binary).resolve()), args.out.resolve(), args.peer_loss)
     with ProcessPoolExecutor(args.jobs) as pool:
-        for summary, breaches, noticed in pool.map(play, args.scenarios):
+        for summary, breaches, noticed in pool.map(each, args.scenarios):
             print("BROKEN" if breaches else "held  ", summary, flush=True)
             for promise, cases in breaches.items():
                 print(f"    {promise} ({len(cases)}): {'; '.join(cases[:4])}", flush=True)

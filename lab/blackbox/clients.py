@@ -1,4 +1,4 @@
-"""Runs every kind of client against a drill's cluster, and writes down what each is told."""
+"""Runs every kind of client against a cluster, and writes down what each is told."""
 
 import json
 import random
@@ -11,19 +11,13 @@ import tomllib
 import urllib.error
 import urllib.request
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from functools import partial
 from http.client import HTTPException
 from pathlib import Path
 from typing import Any
 
-from . import apart
-from .record import ALLOW, HOLD_S, SETTLE_S, Entry, Json, Record
-
-# Logs the time and the event. Until the Unix time in $2, it refuses about one delivery in three.
-HOOK = """event=$(cat); [ "$(date +%s)" -lt "$2" ] && [ $((1$(date +%N) % 3)) = 0 ] && exit 1
-echo "$(date +%s.%N) $1 $3 $4 $event" >> "$0" """
+from .record import SETTLE_S, Entry, Json, Record
 
 
 @contextmanager
@@ -49,7 +43,7 @@ class Clients:
         self.headers = {"Authorization": f"Bearer {run['token']}"} if run["token"] else {}
         self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), *trust(folder, self.apis[0]))
         self.record = Record(scenario, run["t0_unix_ms"] / 1000, [])
-        self.duration = float(scenario["duration_s"])
+        self.admin_token = tomllib.loads((folder / "run/deployment/admin.toml").read_text())["token"]
         self.newest: dict[str, int] = {}
         self.first_cursor: str | None = None
         self.done = threading.Event()
@@ -63,10 +57,17 @@ class Clients:
     def command(self, *words: str, config: str = "reader") -> list[str]:
         return [self.binary, *words, "--config", str(self.folder / f"run/deployment/{config}.toml")]
 
-    def get(self, server: int, path: str) -> tuple[int, bytes]:
+    def until(self, after_end_s: float) -> None:
+        """Waits for a time after the scenario's end, which an operator's story only sets when it gets there."""
+        while self.now() < self.record.duration + after_end_s and not self.done.wait(0.02):
+            pass
+
+    def get(self, server: int, path: str, post: Json | None = None) -> tuple[int, bytes]:
         """The HTTP status and body; 0 for no answer."""
+        headers = {"Authorization": f"Bearer {self.admin_token}"} if post else self.headers
         try:
-            request = urllib.request.Request(self.apis[server] + path, headers=self.headers)
+            body = json.dumps(post).encode() if post else None
+            request = urllib.request.Request(self.apis[server] + path, body, headers)
             with self.opener.open(request, timeout=3) as reply:
                 return reply.status, reply.read()
         except urllib.error.HTTPError as refusal:
@@ -111,6 +112,8 @@ class Clients:
                             break
         except urllib.error.HTTPError as refusal:
             self.note(client, "refused", asked, {"code": refusal.code})
+            if refusal.code == 409:
+                return None
         except (OSError, HTTPException):
             pass
         return cursor
@@ -139,14 +142,43 @@ class Clients:
 
     def come_back(self, server: int) -> None:
         """Resumes, once all is over, from the run's first cursor."""
-        self.done.wait(self.duration + SETTLE_S - 3 - self.now())
-        self.stream(f"late/{server}", server, self.first_cursor, float("inf"))
+        self.until(SETTLE_S - 3)
+        if self.stream(f"late/{server}", server, self.first_cursor, float("inf")) is None:
+            self.stream(f"late/{server}", server, None, float("inf"))
+
+    def list_attacks(self) -> None:
+        """Takes the open attacks from one server, and follows their cursor on another."""
+        while not self.done.wait(0.1):
+            asked = self.now()
+            code, body = self.get(random.randrange(len(self.apis)), "/v1/attacks?open=true")
+            if code == 200:
+                client, answer = f"lister/{asked:.3f}", json.loads(body)
+                self.note(client, "open", asked, answer)
+                self.stream(client, random.randrange(len(self.apis)), answer["cursor"], 2)
+
+    def take_stock(self, server: int) -> None:
+        """Once all is over, reads every attack since t0, page by page, and all orders and diversions."""
+        self.until(SETTLE_S - 1.5)
+        asked, attacks, before = self.now(), list[Json](), ""
+        while (reply := self.get(server, f"/v1/attacks?since={self.record.t0 * 1000:.0f}&limit=7{before}"))[0] == 200:
+            page = json.loads(reply[1])
+            attacks += page["attacks"]
+            if page["next"] is None:
+                self.note(f"stock/{server}", "attacks", asked, {"attacks": attacks})
+                break
+            before = f"&before={page['next']}"
+        for kind, path in (("orders", "/v1/orders?all=true"), ("diversions", "/v1/diversions")):
+            code, body = self.get(server, path)
+            if code == 200:
+                self.note(f"stock/{server}", kind, asked, json.loads(body))
 
     def watch(self, client: str, sleeps: bool) -> None:
-        with running(self.command("watch", "--json"), stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
+        # In its own session, since a stopped process is hung up on if its group loses its shell.
+        command = self.command("watch", "--json")
+        with running(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, start_new_session=True) as process:
             reader = threading.Thread(target=self.read_watch, args=(client, process))
             reader.start()
-            while sleeps and not self.done.wait(random.uniform(3, 5)) and self.now() < self.duration:
+            while sleeps and not self.done.wait(random.uniform(3, 5)) and self.now() < self.record.duration:
                 process.send_signal(signal.SIGSTOP)
                 time.sleep(random.uniform(0.5, 4))
                 process.send_signal(signal.SIGCONT)
@@ -160,7 +192,7 @@ class Clients:
         for line in process.stdout or ():
             body = json.loads(line)
             kind = body.pop("event")
-            self.note(client, kind, started, body if kind == "verdict" else {"regions": [body]})
+            self.note(client, kind, started, {"regions": [body]} if kind == "status" else body)
 
     def run(self, command: list[str]) -> tuple[float, int, list[Json]]:
         asked = self.now()
@@ -173,57 +205,22 @@ class Clients:
             self.note("status", "status", asked, {"regions": [], "exit": code} | (lines[0] if lines else {}))
 
     def history(self) -> None:
-        while not self.done.wait(0.4) and self.now() < self.duration + SETTLE_S - 2:
+        while not self.done.wait(0.4) and self.now() < self.record.duration + SETTLE_S - 2:
             asked, code, lines = self.run(self.command("history", "--json", "--last", "3"))
             self.note("history", "page", asked, {"exit": code, "verdicts": lines})
 
     def backup(self) -> None:
         """Keeps the last few verdicts of each region from each backup."""
         path = self.folder / "ledger.backup"
-        while not self.done.wait(5) and self.now() < self.duration:
+        while not self.done.wait(5) and self.now() < self.record.duration:
             asked, code, _ = self.run(self.command("backup", str(path), config="admin"))
             tails: dict[str, list[Json]] = {}
             # Line by line, since splitting a long backup at once holds up every other client.
             with suppress(FileNotFoundError), path.open() as lines:
-                for verdict in (row for row in map(json.loads, lines) if "seq" in row):
+                for verdict in (row for row in map(json.loads, lines) if "region" in row):
                     tails[verdict["region"]] = [*tails.get(verdict["region"], [])[-2:], verdict]
             self.note("backup", "page", asked, {"exit": code, "verdicts": [v for t in tails.values() for v in t]})
             path.unlink(missing_ok=True)
-
-    def control(self) -> None:
-        """Kills the controller again and again: sometimes a standby takes over, sometimes none is left."""
-        log, rules = self.folder / "actions.log", self.folder / "rules.toml"
-        log.write_text("")
-        outputs = [
-            f'[output.{name}]\nkind = "command"\nprogram = "/bin/sh"\nargs = '
-            + json.dumps(["-c", HOOK, str(log), name, f"{refuses_until:.0f}"])
-            for name, refuses_until in (("steady", 0), ("flaky", self.record.t0 + self.duration))
-        ]
-        rules.write_text("\n".join([f"allow = {json.dumps(ALLOW)}", f"hold_s = {HOLD_S}", *outputs]))
-        command = self.command("controller", "--rules", str(rules), "--state-dir", str(self.folder / "state"))
-        with (self.folder / "controller.log").open("w") as errors:
-            while not self.done.is_set():
-                started = self.now()
-                with running(command, stderr=errors) as first:
-                    self.done.wait(random.uniform(2, 4))
-                    with running(command, stderr=errors) as standby:
-                        self.done.wait(random.uniform(0.2, 2))
-                        self.note("controller", "exit", started, {"early": first.poll()})
-                        first.kill()
-                        started = self.now()
-                        last = self.now() > self.duration - 8
-                        self.done.wait(None if last else random.uniform(0.05, 4))
-                        self.note("controller", "exit", started, {"early": standby.poll()})
-                self.done.wait(random.uniform(0, 4))
-        self.read_actions(log)
-
-    def read_actions(self, log: Path) -> None:
-        for line in log.read_text().splitlines():
-            at, output, verb, subject, event = line.split(" ", 4)
-            if event:  # empty if the controller was killed between starting the program and writing to it
-                got, body = float(at) - self.record.t0, json.loads(event)
-                action = body | {"argv": [verb, subject]}
-                self.record.entries.append(Entry(f"output/{output}", "action", got, got, action))
 
     def notice_stalls(self) -> None:
         """Notes when this process was itself held up, which the cluster is not to blame for."""
@@ -241,52 +238,23 @@ class Clients:
             self.note("recorder", "exit", 0, {"early": repr(error)})
             raise
 
-    def play(self) -> Record:
-        jobs: list[Callable[[], None]] = [self.hop, self.drop_in, self.status, self.history, self.backup, self.control]
+    def play(self, *others: Callable[[], None]) -> Record:
+        jobs = [*others, self.hop, self.drop_in, self.list_attacks, self.status, self.history, self.backup]
         jobs += [
             self.notice_stalls,
             partial(self.watch, "watch", sleeps=False),
             partial(self.watch, "sleeper", sleeps=True),
         ]
-        for job in (self.poll, self.page, self.follow, self.come_back):
+        for job in (self.poll, self.page, self.follow, self.come_back, self.take_stock):
             jobs += [partial(job, server) for server in range(len(self.apis))]
         threads = [threading.Thread(target=self.guard, args=(job,)) for job in jobs]
         for thread in threads:
             thread.start()
         try:
-            time.sleep(self.duration + SETTLE_S - self.now())
+            self.until(SETTLE_S)
         finally:
             self.done.set()
             for thread in threads:
                 thread.join()
         self.record.entries.sort(key=lambda entry: entry.got)
         return self.record
-
-
-def record(binary: str, folder: Path) -> Record:
-    """Plays the folder's scenario.toml. The drill's own result becomes one more entry."""
-    scenario = folder / "scenario.toml"
-    command = [binary, "drill", str(scenario), "--run-dir", str(folder / "run"), "--linger-s", f"{SETTLE_S + 1:.0f}"]
-    with (folder / "drill.log").open("w") as log, running(command, stdout=log, stderr=log) as drill:
-        while not (folder / "run/run.json").exists():
-            with suppress(subprocess.TimeoutExpired):
-                raise RuntimeError(f"the drill exited {drill.wait(0.02)} before it began")
-        clients = Clients(binary, folder, tomllib.loads(scenario.read_text()))
-        clients.play()
-        clients.note("drill", "exit", 0, {"early": drill.wait(60) or None})
-        return clients.record
-
-
-def record_apart(binary: str, folder: Path, loss_percent: int) -> Record:
-    """The same with TLS and tokens, and with loss between the servers."""
-    with (folder / "drill.log").open("w") as log, ThreadPoolExecutor(1) as pool:
-        drill = apart.Drill(binary, folder, log)
-        drill.prepare(loss_percent)
-        result = pool.submit(drill.play)
-        while not (folder / "run/run.json").exists():
-            with suppress(TimeoutError):
-                raise RuntimeError(f"the drill ended with {result.result(0.02)} before it began")
-        clients = Clients(binary, folder, drill.plan.scenario)
-        clients.play()
-        clients.note("drill", "exit", 0, {"early": result.result() or None})
-        return clients.record

@@ -32,6 +32,21 @@ def flood(rng: Random, region: int) -> Json:
     }
 
 
+def attack(rng: Random, region: int, bout: int) -> Json:
+    """Through real routers, on a host of the region's first customer. It may outlast the next bout's onset."""
+    return {
+        "regions": [f"r{region}"],
+        "victim": f"10.{4 * region}.{200 + bout}.77",
+        "vectors": [rng.choice(["syn", "ntp", "dns", "ack"])],
+        "gbps": 20,
+        "entrances": 12,
+        "lie": "hide",
+        "within_ms": 1000,
+        "at_s": round(bout * BOUT_S + rng.uniform(1, 4), 3),
+        "for_s": rng.choice([1.5, 4, 12]),
+    }
+
+
 def fault(rng: Random, action: str, victims: list[int], servers: int, at_s: float) -> Json:
     table = {"action": action, "servers": victims, "at_s": round(at_s, 3), "for_s": rng.choice([0.05, 0.3, 1, 2])}
     peers = [server for server in range(servers) if [server] != victims]
@@ -79,6 +94,26 @@ def scenario(seed: int, power_cuts: bool) -> Json:
     }
 
 
+def through_routers(seed: int, power_cuts: bool) -> Json:
+    """The same sort of cluster and faults, with real sFlow, and a collector that fails in each bout."""
+    rng, drawn = Random(seed), scenario(seed, power_cuts)
+    fleet = drawn["fleet"] | {"regions": 4, "vantages": 64, "max_liars": 1}
+    bouts = [[attack(rng, region, k) for region in range(4)] for k in range(BOUTS)]
+    faults = []
+    for onsets in ([table["at_s"] for table in tables] for tables in bouts):
+        collector = {"action": rng.choice(["kill", "pause"]), "collectors": [rng.randrange(2)]}
+        faults += [*bout(rng, fleet, onsets, power_cuts), collector | {"at_s": rng.choice(onsets), "for_s": 1.5}]
+    return {
+        "seed": seed,
+        "duration_s": BOUTS * BOUT_S + 8,
+        "fleet": fleet,
+        "network": drawn["network"],
+        "routers": {"guards": 4, "liars": 0.25, "warm_up_s": 20},
+        "attack": [table for tables in bouts for table in tables],
+        "fault": faults,
+    }
+
+
 def toml(value: object) -> str:
     if isinstance(value, dict):
         return "{ " + ", ".join(f"{key} = {toml(item)}" for key, item in value.items()) + " }"
@@ -93,11 +128,13 @@ def main() -> None:
     parser.add_argument("--first", type=int, default=0, help="the first seed")
     parser.add_argument("--count", type=int, default=10)
     parser.add_argument("--power-cuts", action="store_true", help="playing these needs root")
+    parser.add_argument("--routers", action="store_true", help="with real sFlow and collectors, in place of counters")
     args = parser.parse_args()
     args.folder.mkdir(parents=True, exist_ok=True)
+    draw, name = (through_routers, "routers") if args.routers else (scenario, "drawn")
     for seed in range(args.first, args.first + args.count):
-        lines = (f"{key} = {toml(value)}\n" for key, value in scenario(seed, args.power_cuts).items())
-        (args.folder / f"drawn-{seed}.toml").write_text("".join(lines))
+        lines = (f"{key} = {toml(value)}\n" for key, value in draw(seed, args.power_cuts).items())
+        (args.folder / f"{name}-{seed}.toml").write_text("".join(lines))
 
 
 if __name__ == "__main__":

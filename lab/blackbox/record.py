@@ -1,7 +1,6 @@
 """What clients were told, and the scenario that they were told it in."""
 
 import json
-import tomllib
 from collections.abc import Iterator
 from dataclasses import asdict, dataclass
 from pathlib import Path
@@ -11,9 +10,10 @@ Json = dict[str, Any]
 
 # The controller's rules, which the checks must know too.
 HOLD_S = 1.5
+MAX_HOLD_S = 3.0
 ALLOW = ["0.0.0.0/1", "128.0.0.0/2", "192.0.0.0/5", "200.0.0.0/5", "2000::/3"]
 # After the scenario: time for the cluster to heal, the last alarm to close and its hold to pass.
-SETTLE_S = 9.0
+SETTLE_S = 12.0
 # A client leaves a server that is silent or confirms nothing for a second, once its last lease has ended.
 MOVE_S = 2.0
 
@@ -51,11 +51,10 @@ class Record:
     @classmethod
     def load(cls, folder: Path) -> "Record":
         head, *lines = (folder / "record.jsonl").read_text().splitlines()
-        scenario = tomllib.loads((folder / "scenario.toml").read_text())
-        return cls(scenario, json.loads(head)["t0"], [Entry(**json.loads(line)) for line in lines])
+        return cls(**json.loads(head), entries=[Entry(**json.loads(line)) for line in lines])
 
     def save(self, folder: Path) -> None:
-        rows = [{"t0": self.t0}, *map(asdict, self.entries)]
+        rows = [{"t0": self.t0, "scenario": self.scenario}, *map(asdict, self.entries)]
         (folder / "record.jsonl").write_text("".join(json.dumps(row) + "\n" for row in rows))
 
     def of(self, kind: str, *roles: str) -> list[Entry]:
@@ -65,10 +64,11 @@ class Record:
         return ((e, status) for e in self.of("status", *roles) for status in e.body["regions"])
 
     def verdicts(self) -> Iterator[tuple[Entry, Json]]:
-        """Every copy of every verdict, however it was read."""
+        """Every copy of every verdict, however it was read, less the readable time that the commands add."""
         for e in self.entries:
             if e.kind in ("verdict", "page"):
-                yield from ((e, v) for v in e.body.get("verdicts", [e.body]))
+                for verdict in e.body.get("verdicts", [e.body]):
+                    yield e, {key: value for key, value in verdict.items() if key != "decided_at"}
 
     def awake(self, start: float, end: float) -> float:
         """The time from start to end, less the recorder's own stalls."""
@@ -81,7 +81,7 @@ class Record:
         return self.since_t0(verdict["epoch"] * 50)
 
     def spans(self, table: str, region: str | None = None) -> list[Span]:
-        end = self.scenario["duration_s"]
+        end = self.duration
         return [
             Span(start, min(start + row["for_s"], end), row)
             for row in self.scenario.get(table, [])
@@ -89,6 +89,33 @@ class Record:
             for n in range(row.get("repeat", 1))
             if (start := row["at_s"] + n * row.get("every_s", 0)) < end
         ]
+
+    def floods(self, region: str) -> list[Span]:
+        """Those on counters and those through routers."""
+        return self.spans("flood", region) + self.spans("attack", region)
+
+    def is_blind(self, region: str, start: float, end: float) -> bool:
+        """Whether the region's reports may be lost or withheld, counting 3 s of recovery or a collector's warm-up."""
+        lost = self.spans("drowning", region) + self.spans("fault", region)
+        if any(s.start <= end and start <= s.end + 3 for s in lost):
+            return True
+        warm_up_s = self.scenario.get("routers", {}).get("warm_up_s", 30)
+        out = {
+            collector
+            for s in self.spans("fault")
+            for collector in s.table.get("collectors", [])
+            if s.start <= end and start <= s.end + 3 + (warm_up_s if s.table["action"] == "wipe" else 0)
+        }
+        return len(out) > 1
+
+    def present(self) -> list[int]:
+        """The servers that belong to the cluster at the end."""
+        gone = [s for s in self.spans("fault") if s.table["action"] == "absent" and s.end >= self.duration]
+        return [n for n in range(self.servers) if not any(n in s.table["servers"] for s in gone)]
+
+    def is_refounded(self, before: float) -> bool:
+        """Whether an operator has founded a new ledger, which voids every cursor."""
+        return any(s.table["action"] == "refound" and s.start < before for s in self.spans("fault"))
 
     def faults(self, start: float, end: float) -> list[Span]:
         """The servers' faults that touch a stretch of time, counting 3 s of recovery."""
@@ -102,7 +129,7 @@ class Record:
 
     def faulty(self, start: float, end: float) -> int:
         """The most servers that may be faulty or recovering. Each turn of "busiest" may be another server."""
-        hit = [s.table["servers"] for s in self.faults(start, end)]
+        hit = [s.table["servers"] for s in self.faults(start, end) if s.table["action"] != "absent"]
         listed = {server for servers in hit if isinstance(servers, list) for server in servers}
         return self.servers if "all" in hit else len(listed) + hit.count("busiest")
 
@@ -113,6 +140,10 @@ class Record:
     def delay_s(self, start: float, end: float) -> float:
         """The network's delay, and the time to move on if both of a client's servers may have failed."""
         return self.network_s + (MOVE_S if self.faulty(start, end) > 1 else 0)
+
+    @property
+    def duration(self) -> float:
+        return float(self.scenario["duration_s"])
 
     @property
     def servers(self) -> int:
