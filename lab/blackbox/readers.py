@@ -174,10 +174,14 @@ def one_failure_is_not_felt(facts: Facts) -> Breaches:
         lingering = entry.got < record.duration + SETTLE_S
         if failed and lingering and record.working(entry.asked, entry.got):
             yield f"{where(entry)}: no confirmed answer"
+    # `watch` knows only the servers that there were when it started.
+    later = {n for s in record.faults(0, 0.1) if s.table["action"] == "absent" for n in record.victims(s)}
+    known = set(range(record.servers)) - later
     for entry in record.of("verdict", "watch"):
         first = facts.shown_at[entry.body["region"], entry.body["seq"]]
         late = record.awake(first, entry.got) > record.delay_s(first, entry.got) + LAG_S
-        if first > 0 and late and record.working(first, entry.got):
+        reachable = known - {n for s in record.faults(first, entry.got) for n in record.victims(s)}
+        if first > 0 and late and (reachable or not later) and record.working(first, entry.got):
             yield f"{where(entry, entry.body['region'])}: {entry.got - first:.3f} s late"
 
 
