@@ -71,6 +71,24 @@ def no_attack_is_false(facts: Facts) -> Breaches:
                 yield f"{name}: {attack.began['vectors']} on {attack.victim}"
 
 
+@check
+def kinds_and_sizes_are_right(facts: Facts) -> Breaches:
+    """A verdict's kind is that of a flood behind it. A peak is within a factor of two, where the truth is known."""
+    record = facts.record
+    alike = {"mimic": ["volume"], "carpet": ["carpet", "udp"]}
+    for _, verdict in facts.news():
+        region, kind = verdict["region"], verdict["evidence"]["kind"]
+        causes = [facts.attacks[name] for name in facts.open_at(region, verdict["seq"])]
+        kinds = [s.table["kind"] for attack in causes for s in floods_behind(record, attack) if "kind" in s.table]
+        if kind and kinds and not any(kind in alike.get(true, [true]) for true in kinds):
+            yield f"{region} #{verdict['seq']}: {kinds} called {kind}"
+    for name, attack in facts.attacks.items():
+        for flood in (s for s in floods_behind(record, attack) if "pps" in s.table and is_plain(s.table)):
+            heard = not record.is_blind(attack.region, flood.start, flood.end) and not is_unheard(record, flood)
+            if attack.victim and attack.ended and heard and not 0.5 < attack.ended["peak_pps"] / flood.table["pps"] < 2:
+                yield f"{name}: a peak of {attack.ended['peak_pps']} for {flood.table['pps']}"
+
+
 def is_unheard(record: Record, flood: Span) -> bool:
     """Whether every server may have been deaf to it, or have lost its disk before the flood could be recorded."""
     faults = [s for s in record.faults(flood.start, flood.end + 10) if s.table["action"] != "absent"]
@@ -124,7 +142,11 @@ def attacks_end_with_their_floods(facts: Facts) -> Breaches:
             held = any(s.table.get("lie") == "hold" for s in floods) or record.scenario.get("liars")
             if ended > end + (TAIL_S if attack.victim and not held else 3) and plain:
                 yield f"{name}: dated {ended:.3f}, long after {end:.3f}"
-            if attack.closed > end + (10 if plain else 23) and not hindered:
+            if own and attack.closed < max(s.end for s in own if s.start < ended + 1) + 1.8 and not hindered:
+                yield f"{name}: ended at {attack.closed:.3f}, too soon after {end:.3f}"
+            # Counters carry few samples, and an attack that was seldom sampled is held for longer.
+            longest = 23 if not plain else 3 + LAG_S + record.network_s if own else 5
+            if attack.closed > end + longest and not hindered:
                 yield f"{name}: open until {attack.closed:.3f}, long after {end:.3f}"
 
 

@@ -41,6 +41,7 @@ class Shift:
             table: Json = {"regions": [f"r{region}"], "victim": victim, "vectors": [vector], "gbps": None}
             # Half the samples that the promised 150 ms need, and a tick of the generator.
             table |= {"at_s": self.clients.now(), "for_s": for_s} | ({"within_ms": 300} if is_owed else {})
+            table["pps"] = len(through) * routers.FLOOD_SAMPLES_PER_S * routers.SAMPLING
             self.scenario["attack"].append(table)
             self.generator.send(routers.Flood(victim, vector, through, time.time() + for_s))
         return victim

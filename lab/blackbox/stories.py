@@ -261,6 +261,9 @@ def recovery(shift: Shift) -> None:
         shift.expect(not site.is_ready(best, 2), f"{lost} lost disks stop the cluster")
         for name in names:
             site.stop(name, signal.SIGKILL)
+        if lost == 3:
+            shift.ledger(best, "restore", backup, exits=REFUSED)  # its own cluster.toml is a revision behind
+            site.install(best)
         for _ in range(2):
             shift.ledger(best, *(["recover", "--accept-risk"] if lost == 2 else ["restore", str(backup)]))
         for name in (name for name in names if name != best):
