@@ -140,6 +140,7 @@ impl Trace {
         Some(Calm {
             victim: self.victim,
             since: self.stamp.unwrap_or(stamp - at.since(seen)).min(stamp),
+            was_seen: self.stamp.is_some(),
             seen: stamp,
         })
     }

@@ -62,7 +62,7 @@ pub(crate) struct Region {
     links: Links,
     pending: Pending,
     watch: Watch,
-    /// Floods that were taken for part of an attack that has since ended, until the next review.
+    /// Floods that were taken for part of an attack that has ended since, or may have, until the next review.
     orphans: Vec<Episode>,
     /// The other servers' words, sorted, and when each was said.
     words: BTreeMap<ServerName, (Vec<Key>, UnixMs)>,
@@ -135,6 +135,9 @@ impl Region {
 
     pub(crate) fn on_calm(&mut self, state: &RegionState, time: Time, calm: &Calm, said: UnixMs) {
         if let Some(key) = state.key_of(Some(calm.victim)).filter(|_| !time.is_future(calm.seen.max(said))) {
+            if calm.was_seen {
+                self.watch.on_last_seen(key, &state.open()[&key], calm.since);
+            }
             self.watch.on_quiet(
                 key,
                 &state.open()[&key],
@@ -178,6 +181,10 @@ impl Region {
 
     /// Holds the pending floods against the ledger and the time.
     pub(crate) fn review(&mut self, state: &RegionState, time: Time, is_in_touch: bool) {
+        if self.pending.is_in_touch && !is_in_touch {
+            // So that they are kept, and their ends are dated rightly even if every server restarts.
+            self.orphans.extend(self.watch.last_words());
+        }
         self.pending.is_in_touch = is_in_touch;
         self.in_touch_since = is_in_touch.then(|| self.in_touch_since.unwrap_or(time.mono));
         self.orphans.drain(..).for_each(|episode| _ = self.pending.add(episode, state, time));
@@ -267,7 +274,7 @@ impl Region {
 
     /// The attacks that this server agrees to end.
     pub(crate) fn word(&self, state: &RegionState, said: UnixMs) -> Vec<(Key, u32)> {
-        let ago_ms = |key| said.0.saturating_sub(self.watch.ended(key, &state.open()[&key]).0);
+        let ago_ms = |key| said.0.saturating_sub(self.watch.last_seen(key, &state.open()[&key]).0);
         let ticks = |key| ago_ms(key).div_ceil(TICK_MS).try_into().unwrap_or(u32::MAX);
         self.watch.quiet().take(MAX_WORD).map(|key| (key, ticks(key))).collect()
     }

@@ -134,8 +134,13 @@ impl Pending {
         let is_crowded = floods.len() >= MAX_PER_VICTIM;
         let same = floods.iter().position(|(own, _)| own.touches(&episode));
         if let Some(place) = same.or(is_crowded.then(|| floods.len() - 1)) {
+            floods[place].0.merge(&episode);
+            // It may have bridged the gap to the next.
+            while floods.get(place + 1).is_some_and(|(next, _)| next.touches(&floods[place].0)) {
+                let (next, _) = floods.remove(place + 1);
+                floods[place].0.merge(&next);
+            }
             let (own, own_standing) = &mut floods[place];
-            own.merge(&episode);
             *own_standing = own.standing(state, time, self.is_in_touch);
             return false;
         }

@@ -223,11 +223,24 @@ impl Watch {
         Change { key, victim: begin.victim, profile: self.profile(key, begin).clone() }
     }
 
-    /// When a quiet attack's flood was last seen. This server may have missed much of it, and its judge some.
-    pub(super) fn ended(&self, key: Key, begin: &Begin) -> UnixMs {
-        let quiet = self.quiet[&key];
-        let seen = self.attacks.get(&key).map_or(quiet.since, |watched| watched.seen.max(quiet.since));
-        seen.min(quiet.until).max(begin.began)
+    /// By this server, its judges or the members. It is the attack's begin if none has seen more.
+    pub(super) fn last_seen(&self, key: Key, begin: &Begin) -> UnixMs {
+        self.attacks.get(&key).map_or(begin.began, |watched| watched.seen)
+    }
+
+    /// A restarted judge's calm dates from its start, so it dates an end only if nobody remembers the flood.
+    fn ended(&self, key: Key, begin: &Begin) -> UnixMs {
+        let (quiet, seen) = (self.quiet[&key], self.last_seen(key, begin));
+        let is_remembered = begin.victim.is_some() && seen > begin.began;
+        (if is_remembered { seen } else { seen.max(quiet.since) }).min(quiet.until).max(begin.began)
+    }
+
+    /// On each open attack's flood that this server has been told of.
+    pub(super) fn last_words(&self) -> impl Iterator<Item = Episode> {
+        self.attacks.values().filter(|watched| watched.was_seen).filter_map(|watched| {
+            let (flood, said) = watched.flood.as_ref()?;
+            Some(Episode::of(&Flood { seen: watched.seen, ..Flood::clone(flood) }, *said))
+        })
     }
 
     pub(super) fn end(&self, key: Key, begin: &Begin) -> End {

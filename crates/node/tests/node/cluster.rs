@@ -118,7 +118,7 @@ impl Cluster {
         let Host { name, node, store, kept, judge, answer, .. } = &mut self.hosts[host];
         let start = Start { stored: store.stored(), kept: kept.clone(), token: None, nonce };
         *node = Node::new(self.topology.clone(), name.clone(), start, now);
-        (judge.open, *answer) = Default::default();
+        (judge.open, judge.seen, *answer) = Default::default();
     }
 
     pub fn time(&self) -> UnixMs {

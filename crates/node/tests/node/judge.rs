@@ -1,6 +1,6 @@
 //! Stands in for one server's judges. Region `east` has the cells `e1` and `e2`, and `west` has `w1`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodwatch_model::attack::{Basis, Calm, Entrance, Flood, Rate, Recorded, Vector, VictimNews};
 use floodwatch_model::finding::Finding;
@@ -50,6 +50,8 @@ pub struct Judge {
     pub floods: BTreeMap<IpNet, Flood>,
     /// The open attacks, and when it last saw each one's flood.
     pub open: BTreeMap<IpNet, UnixMs>,
+    /// The victims whose floods it has seen since its start.
+    pub seen: BTreeSet<IpNet>,
     pub alarm: Option<Alarm>,
     /// Whether it hears too little to find any victim calm.
     pub is_deaf: bool,
@@ -79,6 +81,7 @@ impl Judge {
         let mut news =
             VictimNews { region: east(), floods: Vec::new(), calms: Vec::new(), unconfirmed: None };
         for (victim, flood) in &self.floods {
+            self.seen.insert(*victim);
             let is_open = self.open.get_mut(victim).map(|seen| *seen = now).is_some();
             if !is_open || tick.is_multiple_of(10) {
                 news.floods.push(Flood { seen: now, since: flood.since.min(now), ..flood.clone() });
@@ -87,7 +90,12 @@ impl Judge {
         for (&victim, since) in &mut self.open {
             *since = now.min(*since);
             if !self.is_deaf && now >= *since + CALM_BEFORE_CLEAR {
-                news.calms.push(Calm { victim, since: *since, seen: now });
+                news.calms.push(Calm {
+                    victim,
+                    since: *since,
+                    was_seen: self.seen.contains(&victim),
+                    seen: now,
+                });
             }
         }
         news

@@ -191,3 +191,43 @@ fn a_flood_that_a_slow_clock_passes_on_is_not_taken_for_over() {
     cluster.run(1000);
     assert_eq!(cluster.story(), story(&["+A"]));
 }
+
+#[test]
+fn an_end_is_dated_by_the_last_sighting_though_every_server_has_restarted_since() {
+    for stops_before_the_outage in [true, false] {
+        let mut cluster = Cluster::calm();
+        cluster.flood(0, A, 100_000);
+        cluster.run(2000);
+        if !stops_before_the_outage {
+            cluster.cut_off(&[1, 2]);
+            cluster.run(2000);
+        }
+        cluster.stop(0, A);
+        let last_seen = cluster.time();
+        cluster.cut_off(&[1, 2]);
+        cluster.run(20_000);
+        (0..4).for_each(|host| cluster.restart(host));
+        cluster.cut_off(&[]);
+        cluster.run(4000);
+        assert_eq!(cluster.story(), story(&["+A", "-A clear"]));
+        let ended = cluster.history()[1].ended[0].ended_ms;
+        assert!((last_seen - ms(500)..=last_seen).contains(&ended), "{ended:?} for {last_seen:?}");
+    }
+}
+
+#[test]
+fn two_parts_of_a_flood_are_one_once_its_middle_is_heard() {
+    let mut cluster = Cluster::calm();
+    cluster.cut_off(&[1, 2, 3]);
+    cluster.run(1000);
+    cluster.flood(3, A, 100_000);
+    for _ in 0..2 {
+        cluster.pulse(0, A, 300);
+    }
+    cluster.flood(0, A, 100_000);
+    cluster.cut_off(&[1, 2]);
+    cluster.run(500);
+    cluster.cut_off(&[]);
+    cluster.run(1000);
+    assert_eq!(cluster.story(), story(&["+A"]));
+}

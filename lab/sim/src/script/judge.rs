@@ -33,6 +33,7 @@ struct Dossier {
     open: Option<Flood>,
     /// When it was last seen here, by both clocks. A restarted judge counts from its first report.
     seen: Option<(Mono, UnixMs)>,
+    was_seen: bool,
     next_word: Mono,
     ended: UnixMs,
 }
@@ -119,6 +120,7 @@ impl Judges {
 impl Dossier {
     fn on_claim(&mut self, now: Mono, stamp: UnixMs, cell: &Cell, claim: &Claim) -> Option<Flood> {
         let seen = stamp - claim.latest;
+        self.was_seen = true;
         let is_back = self.seen.replace((now, seen)).is_none_or(|(last, _)| now.since(last) > FLOOD_EVERY);
         if (now < self.next_word && !is_back) || seen <= self.ended {
             return None;
@@ -145,7 +147,7 @@ impl Dossier {
         let (heard, since) = *self.seen.get_or_insert((now, stamp));
         (now >= self.next_word.max(heard + CALM_BEFORE_CLEAR)).then(|| {
             self.next_word = now + CALM_EVERY;
-            Calm { victim, since: since.min(stamp), seen: stamp }
+            Calm { victim, since: since.min(stamp), was_seen: self.was_seen, seen: stamp }
         })
     }
 }
