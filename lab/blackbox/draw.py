@@ -36,7 +36,7 @@ def attack(rng: Random, region: int, bout: int) -> Json:
     """Through real routers, on a host of the region's first customer. It may outlast the next bout's onset."""
     return {
         "regions": [f"r{region}"],
-        "victim": f"10.{4 * region}.{200 + bout}.77",
+        "victim": f"10.{4 * region}.{200 + bout}.77/32",
         "vectors": [rng.choice(["syn", "ntp", "dns", "ack"])],
         "gbps": 20,
         "entrances": 12,

@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import shutil
 from collections.abc import Callable
 from functools import partial
 from itertools import count
@@ -42,6 +43,9 @@ def control(clients: Clients, env: dict[str, str]) -> None:
     command = clients.command("controller", "--rules", str(rules), "--state-dir", str(folder / "state"))
     with (folder / "controller.log").open("w") as errors:
         while not done.is_set():
+            if (folder / "state.restored").exists():  # a story has left a snapshot to start from
+                shutil.rmtree(folder / "state")
+                (folder / "state.restored").rename(folder / "state")
             started = clients.now()
             with running(command, stderr=errors, env=os.environ | env) as first:
                 done.wait(random.uniform(2, 4))

@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from threading import Timer
 from time import sleep
@@ -113,6 +114,65 @@ def members(shift: Shift) -> None:
         sleep(REST_S)
         with shift.stopped(name):
             sleep(1)
+
+
+@story(servers=5)
+def ghosts(shift: Shift) -> None:
+    """Two administrators apply at once. Two members are replaced, and both boot again from snapshots, as members."""
+    site = shift.site
+    shift.flood(2, 40)
+    snapshots = {name: copy(site.machine(name), f"{name}-snapshot") for name in ("s0", "s1")}
+    rival = copy(site.dir, "rival")
+    shift.run("init", rival, "--update", *site.lists(customers=5))
+    revise(shift, *site.lists(customers=9))
+    with ThreadPoolExecutor() as pool:
+        said = list(pool.map(lambda folder: shift.admin("apply", folder, exits=(0, 2)), (site.dir, rival)))
+    shift.expect(sum("is in force" in text for text in said) == 1, "one of two rival revisions wins", said)
+    edit_cluster(shift, "revision = 2", "revision = 3")
+    for old, new in ((0, 3), (1, 4)):
+        shift.stop(f"s{old}")
+        edit_cluster(shift, site.server_table(old), site.server_table(new))
+        revise(shift)
+        site.install(f"s{new}")
+        site.start(f"s{new}")
+        apply(shift)
+        shift.expect(site.is_ready(f"s{new}"), f"s{new} gets ready")
+        shift.end(shift.down.pop(f"s{new}"))
+        shift.end(shift.down[f"s{old}"])
+        shift.begin_on("absent", f"s{old}")
+        sleep(REST_S)
+    for name, snapshot in snapshots.items():
+        put_back(snapshot, site.machine(name))
+        site.start(name)
+    sleep(REST_S)
+    with shift.stopped("s2", "wipe"):  # the one member that they know has the first cluster.toml, and no disk
+        shutil.rmtree(site.data("s2"))
+    for name in snapshots:
+        shift.expect(not site.is_ready(name, 3), "a replaced member is not ready")
+        site.stop(name, signal.SIGKILL)
+
+
+@story()
+def losses(shift: Shift) -> None:
+    """Deletes single files of a stopped server, and puts back old ones among the new, and the controller's old state."""
+    site = shift.site
+    shift.flood(2, 55)
+    shift.admin("divert", "100.65.0.0/24")
+    shift.soon("it is diverted", lambda: is_diverted(shift, "100.65.0.0/24"), 7)
+    state = copy(site.folder / "state", "state.old")
+    shift.admin("release", "100.65.0.0/24")
+    old = {name: copy(site.data(name) / "log", "old") for name in ("s0", "s1", "s2")}
+    for turn, files in enumerate(["slots", "journal-*", "checkpoint", "index*", "places", "journal-a", "kept"] * 2):
+        name = f"s{turn % 3}"
+        with shift.stopped(name, "rollback"):
+            for path in (site.data(name) / "log").glob(files):
+                path.unlink()
+            for path in old[name].glob(files) if turn >= 7 else ():
+                shutil.copy(path, site.data(name) / "log")
+            shift.expect(True, f"{'old' if turn >= 7 else 'no'} {files} on {name}")
+        if turn == 7:
+            state.rename(site.folder / "state.restored")
+        sleep(REST_S)
 
 
 @story()
