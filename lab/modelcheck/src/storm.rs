@@ -332,7 +332,9 @@ impl Storm {
             .any(|slot| slot.members().is_some());
         few.iter().for_each(|&member| cluster.apply(member, Input::Withdraw));
         cluster.open_only(calm(), |from, to| few.contains(&from) && few.contains(&to));
-        let mut went_on = cluster.run_until(HEALING, |c| c.servers[proposer].seq() + 1 >= target);
+        // A restored proposer may yet have to recover, which withdraws its proposal.
+        let is_set = |server: &Server| server.seq() + 1 >= target && server.ledger.has_recovered();
+        let mut went_on = cluster.run_until(HEALING, |c| is_set(&c.servers[proposer]));
         cluster.apply(proposer, Input::Propose(0));
         went_on &= cluster.run_until(HEALING, |c| few.iter().all(|&k| c.servers[k].seq() >= target));
         cluster.apply(proposer, Input::Read);

@@ -469,3 +469,27 @@ fn a_restored_learner_counts_no_answer_to_its_former_reads() {
     assert!(cluster.run_until(SECOND, |c| !c.promises.is_reading(1)));
     assert_eq!(cluster.promises.breach, None);
 }
+
+#[test]
+fn a_machine_restored_in_mid_vote_shows_nothing_on_the_votes_that_it_remembers() {
+    let mut cluster = ready(Shape::new(3, 0));
+    cut_off(&mut cluster, &[0]);
+    cluster.disks[2] = Pace::new(20 * MS, Duration::ZERO);
+    cluster.apply(2, Input::Propose(1));
+    cluster.run_for(30 * MS);
+    // Member 1 has voted, and member 2 is syncing its vote. Both votes are lost, and another slot is chosen.
+    let machine = cluster.snapshot(2);
+    assert_eq!(cluster.promises.seq(), 0);
+    restart(&mut cluster, 2, None);
+    wipe(&mut cluster, 1);
+    cluster.disks[2] = Pace::default();
+    cut_off(&mut cluster, &[]);
+    cluster.run_for(2 * SECOND);
+    assert!(commits(&mut cluster, 0, SECOND));
+    cut_off(&mut cluster, &[2]);
+    cluster.restore(2, &machine);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.servers[2].seq(), 0);
+    cut_off(&mut cluster, &[]);
+    assert!(commits(&mut cluster, 2, 2 * SECOND));
+}

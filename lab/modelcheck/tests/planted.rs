@@ -224,7 +224,7 @@ fn a_vote_for_a_readmission_already_ends_the_pairs_shortcut() {
         let disk = script.0.servers[0].disk.clone();
         // Member 1 votes for the readmission, and never hears that it was chosen.
         script.force(0, Change::Add(2));
-        script.tell(&[(0, 1), (1, 0)]);
+        script.tell(&[(0, 1), (1, 0), (1, 0)]);
         script.meet(&[0, 2]);
         script.propose(0, 1);
         script.meet(&[0, 2]);
@@ -295,7 +295,7 @@ fn a_restored_machine_has_forgotten_its_vote() {
     only_the_bug_breaks(3, Bug::NoClockCheck, Breach::Changed, |script| {
         commit_and_restore(script);
         script.propose(2, 9);
-        script.tell(&[(2, 1), (1, 2)]);
+        script.tell(&[(2, 1), (1, 2), (1, 2)]);
     });
 }
 

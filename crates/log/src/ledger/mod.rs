@@ -104,6 +104,9 @@ struct OpenSlot {
     /// The body of our own ballot, which learners get from us alone.
     authored: Option<Hash>,
     ticks_to_hold: u32,
+    /// No voter has been heard since our vote was synced. If the machine was restored in between, that vote and the
+    /// others that it remembers were never on disks together, so it does not count ours yet.
+    is_vote_unwitnessed: bool,
     /// How often each peer was sent the pieces of each body.
     sent: BTreeMap<(ServerName, Hash), u32>,
     #[cfg(feature = "planted")]

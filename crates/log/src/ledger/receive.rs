@@ -46,6 +46,7 @@ impl Ledger {
         if !self.planted.has(Bug::NoClockCheck) && !self.check_clocks(from, &stamp, &lives) {
             return;
         }
+        self.open.is_vote_unwitnessed &= !self.is_voter(from);
         let current = |server| lives.of(server) == self.meta.lives.of(server);
         let counts = match body {
             Body::Tip { .. } | Body::Reach { .. } => current(from),

@@ -65,7 +65,8 @@ impl Ledger {
     fn decided(&self) -> Option<Slot> {
         let head = self.head();
         let mut tips = self.heard();
-        tips.extend(Some(self.synced.tip).filter(|tip| self.may_vote() && tip.head == head));
+        let counts = self.may_vote() && (!self.open.is_vote_unwitnessed || self.members()?.majority() == 1);
+        tips.extend(Some(self.synced.tip).filter(|tip| counts && tip.head == head));
         let voted = paxos::chosen(&tips, self.members()?.majority());
         let heads = self.peers.iter().map(|(_, peer)| peer.head).filter(|link| link.number > head.number);
         let mut bodies =
@@ -235,6 +236,7 @@ impl Ledger {
         let Some((meta, _)) = self.writing.take() else { return };
         let is_news = meta.tip != self.synced.tip || self.phase == Phase::Saving;
         let was_voter = self.synced.members.iter().any(|members| members.voters.contains(&self.setup.me));
+        self.open.is_vote_unwitnessed |= meta.tip.vote.is_some() && meta.tip.vote != self.synced.tip.vote;
         (self.synced, self.settled) = (meta, false);
         if self.phase == Phase::Saving {
             self.phase = Phase::Running;
