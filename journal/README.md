@@ -1,62 +1,97 @@
 # Journal
 
-One file for each key decision: the problem, the options and their numbers, and what went wrong. Figures here are as they
-were measured at the time. The current ones are in [docs/](../docs).
+One file for each key decision: the problem, the options and their numbers, and what went wrong. Figures, file names and words are as they
+were at the time. [The manual](../README.md) has the present ones.
 
-| detection | decision |
-|---|---|
-| [aggregator](aggregator.md) | Count witnesses against the roster, beside a geometric median |
-| [confirmation-rule](confirmation-rule.md) | Slots of 10 ms, and a report the moment that they confirm |
-| [baseline](baseline.md) | What a vantage learns as normal, and when it may relearn |
-| [shared-spikes](shared-spikes.md) | False alarms from noise that a whole region shares |
-| [holding-an-alarm](holding-an-alarm.md) | Holding an alarm near the threshold, and letting it go |
-| [evidence](evidence.md) | Kind, targets and rates that liars cannot steer |
-| [kinds](kinds.md) | A right kind, or none |
-| [fan-in](fan-in.md) | Steady reports to one judge in turn |
-| [repetition](repetition.md) | Getting reports through a flooded link |
-| [traffic-model](traffic-model.md) | What the generator makes |
-| [generator-cost](generator-cost.md) | Playing 100,000 vantages on one machine |
-| [searching-liar](searching-liar.md) | The adversary that optimises, and what the evaluation found |
+Where 0.4 replaced an entry's mechanism, the last column names its successor. The old entry stays for its measurements and mistakes.
 
-| real traffic | decision |
-|---|---|
-| [sflow-decoder](sflow-decoder.md) | Our own decoder, and counting in constant memory |
-| [lumpy-exporters](lumpy-exporters.md) | When a sampled packet passed |
-| [real-traffic](real-traffic.md) | The scorer on real TCP |
+| routers and collectors | decision | replaced in 0.4 by |
+|---|---|---|
+| [routers-habits](routers-habits.md) | Weighing and placing samples as they arrive | |
+| [netflow-decoder](netflow-decoder.md) | Reading IPFIX and NetFlow, and the speed of every format | |
+| [following-a-revision](following-a-revision.md) | How collectors take a revision, and maintenance | |
+| [sflow-decoder](sflow-decoder.md) | Our own decoder, and counting in constant memory | its meter: routers-habits |
+| [lumpy-exporters](lumpy-exporters.md) | When a sampled packet passed | routers-habits |
+| [fan-in](fan-in.md) | Steady reports to one judge in turn | [a fixed budget](../docs/reports.md#the-budget) |
+| [repetition](repetition.md) | Getting reports through a flooded link | the same |
 
-| the ledger | decision |
-|---|---|
-| [ledger](ledger.md) | Paxos with no proposer |
-| [ledger-against-raft](ledger-against-raft.md) | Why not openraft |
-| [ledger-recovery](ledger-recovery.md) | Old and empty disks, and the operator's commands |
-| [catching-up](catching-up.md) | Copying a long history quickly |
-| [ledger-store](ledger-store.md) | The file on disk |
-| [leases-and-statuses](leases-and-statuses.md) | From findings to verdicts, without trusting a server's clock |
+| detection | decision | replaced in 0.4 by |
+|---|---|---|
+| [victims-rule](victims-rule.md) | One rule for floods by victim, and what each part earns | |
+| [victims-cost](victims-cost.md) | What following victims costs | |
+| [whole-links](whole-links.md) | One rule for whole links, and what each mechanism earns | |
+| [aggregator](aggregator.md) | Count witnesses against the roster, beside a geometric median | its thresholds: whole-links |
+| [confirmation-rule](confirmation-rule.md) | Slots of 10 ms, and a report the moment that they confirm | whole-links |
+| [baseline](baseline.md) | What a vantage learns as normal, and when it may relearn | whole-links |
+| [shared-spikes](shared-spikes.md) | False alarms from noise that a whole region shares | whole-links |
+| [holding-an-alarm](holding-an-alarm.md) | Holding an alarm near the threshold, and letting it go | whole-links |
+| [real-traffic](real-traffic.md) | The scorer on real TCP | whole-links |
+| [evidence](evidence.md) | Kind, targets and rates that liars cannot steer | victims-rule |
+| [kinds](kinds.md) | A right kind, or none | victims-rule |
 
-| servers and readers | decision |
+| the ledger | decision | replaced in 0.4 by |
+|---|---|---|
+| [one-log](one-log.md) | One log for everything, its members, and checkpoints | |
+| [attack-records](attack-records.md) | How attacks begin, change and end in verdicts | |
+| [one-time](one-time.md) | One estimate of the time, from a majority's clocks | |
+| [restored-machines](restored-machines.md) | Noticing a machine restored from a snapshot | |
+| [ledger-format-2](ledger-format-2.md) | A store that starts at once and survives damage | |
+| [upgrading-the-ledger](upgrading-the-ledger.md) | From format 1 to 2 | |
+| [apply](apply.md) | Changing the members with no stop | |
+| [ledger-against-raft](ledger-against-raft.md) | Why not openraft | |
+| [ledger](ledger.md) | Paxos with no proposer | its log for each region: one-log |
+| [ledger-recovery](ledger-recovery.md) | Old and empty disks, and the operator's commands | its commands: apply |
+| [catching-up](catching-up.md) | Copying a long history quickly | one-log |
+| [ledger-store](ledger-store.md) | The file on disk | ledger-format-2 |
+| [leases-and-statuses](leases-and-statuses.md) | From findings to verdicts, without trusting a server's clock | in part: attack-records, one-time |
+
+| servers | decision | replaced in 0.4 by |
+|---|---|---|
+| [links-between-servers](links-between-servers.md) | Datagrams first, and why not QUIC | |
+| [daemons](daemons.md) | A log, a name lookup and a crowd that cannot stop a daemon | |
+| [junk](junk.md) | Junk on the report port | |
+| [memory](memory.md) | Why a server's size crept up | |
+| [ingest](ingest.md) | Taking in reports cheaply | a datagram for each vantage: [pages](../docs/reports.md) |
+| [peer-links](peer-links.md) | TCP links between servers | in part: links-between-servers |
+| [full-links](full-links.md) | Datagrams beside TCP when a server's link is full | links-between-servers |
+| [overload](overload.md) | Notes, repeats and backlogs that kept a full host full | its notes and repeats: [a fixed budget](../docs/reports.md#the-budget) |
+
+| readers and the controller | decision | replaced in 0.4 by |
+|---|---|---|
+| [mitigating-attacks](mitigating-attacks.md) | Planning routes and rules on attacks | |
+| [operators-orders](operators-orders.md) | Orders in the ledger | |
+| [one-cursor](one-cursor.md) | One cursor, and what a stream costs | |
+| [readers-and-attacks](readers-and-attacks.md) | One set of rules for readers, and the open attacks | |
+| [searching-attacks](searching-attacks.md) | Searching attacks, and where their sizes are kept | |
+| [stream](stream.md) | Serving a thousand subscribers | in part: one-cursor |
+| [merging-two-streams](merging-two-streams.md) | Readers with no failover gap | in part: readers-and-attacks |
+| [page-leases](page-leases.md) | Leases in a browser | in part: readers-and-attacks |
+| [controller-reconciliation](controller-reconciliation.md) | No orphaned diversion, and no missed one | its plan: mitigating-attacks |
+
+| configuration | decision |
 |---|---|
-| [ingest](ingest.md) | Taking in reports cheaply |
-| [junk](junk.md) | Junk on the report port |
-| [peer-links](peer-links.md) | Links between servers |
-| [full-links](full-links.md) | Datagrams beside TCP when a server's link is full |
-| [overload](overload.md) | Notes, repeats and backlogs that kept a full host full |
-| [memory](memory.md) | Why a server's size crept up |
-| [stream](stream.md) | Serving a thousand subscribers |
-| [merging-two-streams](merging-two-streams.md) | Readers with no failover gap |
-| [page-leases](page-leases.md) | Leases in a browser |
-| [controller-reconciliation](controller-reconciliation.md) | No orphaned diversion, and no missed one |
 | [configuration](configuration.md) | One edited file, derived keys, and placement |
+| [lists-and-collectors](lists-and-collectors.md) | The two lists, collectors' ids, kept judges and the authority |
+| [guards-from-routes](guards-from-routes.md) | Proposing guards from a BGP table |
+| [credentials](credentials.md) | Tokens, rotation, units and alerts |
 
-| checks and measurements | subject |
-|---|---|
-| [ledger-checking](ledger-checking.md) | The model check, and the ledger's bugs |
-| [simulator](simulator.md) | The whole cluster in virtual time, and its finds |
-| [drill](drill.md) | Faults on real processes, and the audit |
-| [five-members-and-power-cuts](five-members-and-power-cuts.md) | Five members, one-way cuts and lost unsynced writes, on real processes |
-| [real-machines](real-machines.md) | Power loss, partitions and scale on separate machines |
-| [independent-check](independent-check.md) | Every promise, checked from outside |
-| [assumptions](assumptions.md) | The code against the specifications that it relies on |
-| [second-review](second-review.md) | A review of the code, the defaults and the checks that were changed |
-| [first-use](first-use.md) | A deployment from the docs alone |
-| [baseline-commit](baseline-commit.md) | The commit that speed is measured against |
-| [speed](speed.md) | That comparison, and the profiles behind each miss |
+| checks and measurements | subject | of release |
+|---|---|---|
+| [routers-generator](routers-generator.md) | A generator of routers, and what it found | 0.4 |
+| [packed-fleet](packed-fleet.md) | Playing counters through collectors | 0.4 |
+| [simulating-attacks](simulating-attacks.md) | Simulating attacks, members and machines, and what that found | 0.4 |
+| [upgrade-rehearsal](upgrade-rehearsal.md) | An upgrade in mid-flood, and a deployment from the docs | 0.4 |
+| [traffic-model](traffic-model.md) | What the generator of counters makes | 0.1 to 0.3 |
+| [generator-cost](generator-cost.md) | Playing 100,000 vantages on one machine | 0.1 to 0.3 |
+| [searching-liar](searching-liar.md) | The adversary that optimises, and what the evaluation found | 0.1 to 0.3 |
+| [ledger-checking](ledger-checking.md) | The model check, and the ledger's bugs | 0.1 to 0.3 |
+| [simulator](simulator.md) | The whole cluster in virtual time, and its finds | 0.1 to 0.3 |
+| [drill](drill.md) | Faults on real processes, and the audit | 0.1 to 0.3 |
+| [five-members-and-power-cuts](five-members-and-power-cuts.md) | Five members, one-way cuts and lost unsynced writes, on real processes | 0.1 to 0.3 |
+| [real-machines](real-machines.md) | Power loss, partitions and scale on separate machines | 0.1 to 0.3 |
+| [independent-check](independent-check.md) | Every promise, checked from outside | 0.1 to 0.3 |
+| [assumptions](assumptions.md) | The code against the specifications that it relies on | 0.1 to 0.3 |
+| [second-review](second-review.md) | A review of the code, the defaults and the checks that were changed | 0.1 to 0.3 |
+| [first-use](first-use.md) | A deployment from the docs alone | 0.1 to 0.3 |
+| [baseline-commit](baseline-commit.md) | The commit that speed is measured against | 0.1 to 0.3 |
+| [speed](speed.md) | That comparison, and the profiles behind each miss | 0.1 to 0.3 |
