@@ -96,6 +96,15 @@ fn a_few_coarse_samples_do_not_lift_a_service_over_the_ceiling() {
 }
 
 #[test]
+fn a_standing_service_does_not_rise_when_its_router_drowns() {
+    let drowned = Stream { weight: Some(1 << 17), ..stream(GRE_HUB, HOST, 1e5, 0..1, 60.0..70.0) };
+    for seed in 0..20 {
+        let setup = Setup { routers: 1, liars: 0, seed, ..Setup::default() };
+        Bench::new(setup, [stream(GRE_HUB, HOST, 1e5, 0..1, 0.0..60.0), drowned.clone()]).run(70.0).assert_calm();
+    }
+}
+
+#[test]
 fn calm_traffic_costs_no_pages() {
     let streams = SERVICES
         .into_iter()
