@@ -1,16 +1,18 @@
 //! Weighs one key for each of its groups, and words the claim.
 
+mod gather;
+
 use std::cell::{Cell, RefCell};
 
-use floodwatch_judge::victims::rule::{BURST_MS, Case, RECENT_MS, combine, unexplained};
+use floodwatch_judge::victims::rule::{BURST_MS, Case, combine, unexplained};
 use floodwatch_judge::victims::tiers::{self, Demand};
 use floodwatch_judge::victims::trim::excess;
 use floodwatch_model::attack::MAX_ENTRANCES;
-use floodwatch_model::claim::{CLASSES, Class, Finding, Group, Part, Size, Table, WINDOWS_MS};
+use floodwatch_model::claim::{Finding, Group, Part, Size, Table, WINDOWS_MS};
 use floodwatch_model::groups::Tolerance;
 use floodwatch_model::names::VantageId;
 
-use crate::classes::{Care, floor_seconds};
+use crate::classes::Care;
 use crate::prefixes::Prefixes;
 use crate::routers::{Millis, Router};
 use crate::tables::{Strand, View};
@@ -30,6 +32,8 @@ pub struct Assessor<'a> {
     pub weight: f32,
     pub doubt: f32,
     pub is_warm: bool,
+    /// Whether only a confirmed flood would be news.
+    pub is_probing: bool,
     /// Whether a router has lately carried traffic for a guard's prefixes.
     pub is_active: &'a dyn Fn(u32, VantageId) -> bool,
     /// Set if a flood lacks only time: how much more.
@@ -48,36 +52,6 @@ struct Team<'a> {
 }
 
 impl Assessor<'_> {
-    /// For each window, the risen classes whose plain totals could be a flood. Liars can only add to those.
-    fn candidates(&self, watch: &Watch, windows: usize) -> [u32; WINDOWS_MS.len()] {
-        let (mut log, mut totals) = (watch.log.iter().rev().peekable(), [(0.0, 0.0); CLASSES]);
-        let mut recent = 0;
-        std::array::from_fn(|window| {
-            let seconds = WINDOWS_MS[window] as f32 / 1e3;
-            let is_worth = window < windows && (window + 1 < WINDOWS_MS.len() || watch.risen & recent != 0);
-            while let Some(entry) = log.next_if(|entry| is_worth && entry.age(self.now) <= WINDOWS_MS[window])
-            {
-                recent |= u32::from(entry.age(self.now) <= RECENT_MS.into()) << entry.class as u32;
-                let total = &mut totals[entry.class as usize];
-                *total = (total.0 + 1.0, total.1 + floor_seconds(entry.weight, entry.length));
-            }
-            let could_be = |&class: &Class| {
-                let (mut samples, mut volume) = totals[class as usize];
-                if matches!(class, Class::Amplified | Class::Head) {
-                    (samples, volume) =
-                        (samples + totals[Class::Tail as usize].0, volume + totals[Class::Tail as usize].1);
-                }
-                let (care, normal) =
-                    (&self.cares[class as usize], watch.drain(class) * f32::from(self.is_warm(watch)));
-                samples >= care.least_rise + 2.0 * (normal + self.doubt) * seconds
-                    && volume >= care.least_floor / 2.0
-            };
-            let risen =
-                Class::ALL.into_iter().filter(|&class| (watch.risen & recent) >> class as u32 & 1 == 1);
-            risen.filter(could_be).fold(0, |bits, class| bits | 1 << class as u32)
-        })
-    }
-
     fn is_warm(&self, watch: &Watch) -> bool {
         self.is_warm && watch.is_warm()
     }
@@ -89,11 +63,6 @@ impl Assessor<'_> {
         if !is_limited && candidates[..windows].iter().all(|&classes| classes == 0) {
             return Vec::new();
         }
-        let recent =
-            watch.log.iter().rev().take_while(|entry| entry.age(self.now) <= WINDOWS_MS[windows - 1]);
-        let mut entries: Vec<Entry> = recent.copied().collect();
-        entries.sort_by_key(|entry| entry.router);
-        let strands = self.strands(watch, &entries);
 
         let is_here = |vantage: &&VantageId| {
             self.routers.binary_search_by_key(vantage, |router| &router.vantage).is_ok()
@@ -109,6 +78,18 @@ impl Assessor<'_> {
         };
         let guards = self.prefixes.owner(watch.owner).guards.iter().map(guard);
         let mut teams: Vec<_> = guards.filter(|team| team.here > 0).collect();
+        let rosters = teams.iter().map(|team| team.roster).chain([self.cell_roster]);
+        let is_spread =
+            self.routers.len() < self.cell_roster || teams.iter().any(|team| team.here < team.roster);
+        let liars = rosters
+            .map(|roster| self.tolerance.liars(roster))
+            .min()
+            .filter(|_| self.is_probing && !is_spread);
+        let is_guard = |router: usize| teams.iter().any(|team| team.has(self.routers[router].vantage));
+        let Some(entries) = self.gather(watch, windows, liars.unwrap_or(0), &is_guard) else {
+            return Vec::new();
+        };
+        let strands = self.strands(watch, &entries);
         // A cell can add nothing to a guard that has all its samples, and no more liars.
         let is_covered = |team: &Team| {
             team.roster <= self.cell_roster
@@ -208,7 +189,7 @@ impl Assessor<'_> {
                 let Some(mut table) = view.table(shape, least, unexplained, presumed) else {
                     continue;
                 };
-                if !is_spread && !case.could_stand(&table) {
+                if !is_spread && !case.could_stand(&table, self.is_probing) {
                     continue;
                 }
                 view.complete(&mut table);

@@ -208,11 +208,11 @@ impl View<'_> {
 
     fn row(&self, strand: &Strand, sieve: &Sieve) -> Row {
         let (mut samples, mut packets, mut bits, mut explained, mut normal) = (0, 0.0, 0.0, 0.0, 0.0);
-        let (mut chance, mut usual) = (0.0, 0.0);
+        let mut usual = 0.0;
         for entry in strand.entries {
             if sieve.passes(entry) {
                 samples += 1;
-                chance += 1.0 / entry.weight;
+
                 packets += entry.weight;
                 bits += entry.weight * 8.0 * f32::from(entry.length);
             } else {
@@ -236,8 +236,7 @@ impl View<'_> {
         Row {
             vantage: strand.router.vantage,
             samples,
-            // A drowning router raises its weights. Its calm samples from before were taken at the old ones.
-            normal: normal * if samples == 0 { 1.0 / weight } else { chance / samples as f32 },
+            normal: normal / weight,
             explained: explained / weight,
             packets: packets * above,
             bits: bits * above,

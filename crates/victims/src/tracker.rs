@@ -189,10 +189,15 @@ impl Tracker {
             let ((at, samples), fresh, length) =
                 (state.weighed[window], watch.fresh[window], WINDOWS_MS[window]);
             let is_young = now < state.since + 2 * u64::from(length) + REFRESH_MS;
-            let is_keen = !watch.is_attacked && (is_young || state.has_claim && window == 0);
+            let is_keen = !watch.is_attacked && (is_young || state.has_claim);
             let growth = if is_keen && samples < FEW { samples / 8 } else { samples };
             let is_ripe = window == 0 && state.ripe.is_some_and(|ripe| now >= ripe);
-            let patience = u64::from(length) / if is_keen { 6 } else { 1 };
+            let patience = u64::from(length)
+                / match (is_keen, is_young || window == 0) {
+                    (true, true) => 6,
+                    (true, false) => 3,
+                    (false, _) => 1,
+                };
             fresh > 0 && (fresh > growth && state.ripe.is_none() || now >= at + patience || is_ripe)
         };
         let is_stale = (state.has_claim || is_open) && now >= state.claimed + REFRESH_MS;
@@ -209,10 +214,16 @@ impl Tracker {
         // A heavy flood is refreshed from a short window alone.
         let enough =
             (1..WINDOWS).find(|&window| state.weighed[window].1 >= MANY).map_or(WINDOWS, |window| window + 1);
-        let is_short = is_stale && state.strength.0 > 0 && enough < WINDOWS && !is_due(&(WINDOWS - 1));
-        let short = is_short.then(|| self.assess(place, enough)).filter(|short| strength(&short.0).0 > 0);
+        let was = (state.strength.0 > 0, state.strength.1 > 0);
+        let is_short =
+            is_stale && was != (false, false) && enough < WINDOWS && !(was.0 && is_due(&(WINDOWS - 1)));
+        let is_as_before = |parts: &[Part]| strength(parts).0 > 0 || !was.0 && strength(parts).1 > 0;
+        let short =
+            is_short.then(|| self.assess(place, enough, false)).filter(|short| is_as_before(&short.0));
+        // Between refreshes, an unconfirmed flood is only asked whether it has become confirmed.
+        let is_probing = !is_stale && was == (false, true);
         let weighed = if short.is_some() { enough } else { windows };
-        let (parts, unripe_ms) = short.unwrap_or_else(|| self.assess(place, windows));
+        let (parts, unripe_ms) = short.unwrap_or_else(|| self.assess(place, windows, is_probing));
         state.ripe = unripe_ms.filter(|_| state.strength.0 == 0).map(|wait| now + u64::from(wait));
 
         let watch = &mut self.intake.watches[place];
@@ -222,7 +233,7 @@ impl Tracker {
         }
         let shown = strength(&parts);
         let is_news = shown > state.strength;
-        if is_news || windows == WINDOWS {
+        if is_news || windows == WINDOWS && !is_probing {
             // A claim that wavers at a threshold is not news each time.
             let is_wavering = shown.0 > 0 || shown.0 == state.strength.0 && !parts.is_empty();
             state.strength = if is_wavering { state.strength.max(shown) } else { shown };
@@ -231,7 +242,7 @@ impl Tracker {
         true
     }
 
-    fn assess(&mut self, place: usize, windows: usize) -> (Vec<Part>, Option<u16>) {
+    fn assess(&mut self, place: usize, windows: usize, is_probing: bool) -> (Vec<Part>, Option<u16>) {
         let intake = &self.intake;
         let assessor = Assessor {
             now: self.now,
@@ -245,6 +256,7 @@ impl Tracker {
             weight: intake.weight,
             doubt: intake.doubt,
             is_warm: intake.is_warm(),
+            is_probing,
             is_active: &|guard, vantage| intake.is_active(self.now, guard, vantage),
         };
         let parts = assessor.parts(&intake.watches[place], windows);

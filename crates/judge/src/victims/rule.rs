@@ -59,9 +59,10 @@ impl Case<'_> {
     }
 
     /// Whether it is worth working out a table's times, sources and hosts.
-    pub fn could_stand(&self, table: &Table) -> bool {
+    pub fn could_stand(&self, table: &Table, must_confirm: bool) -> bool {
         let limit = tiers::limit(table.shape, IpNet::from(self.key.addr()), self.limits);
-        Timing::default().reaches(limit, table, 0) && self.stands(0, table).is_some()
+        Timing::default().reaches(limit, table, 0)
+            && self.stands(if must_confirm { self.liars } else { 0 }, table).is_some()
     }
 
     /// How much longer the traffic must last, if that may be all that it lacks to be confirmed.

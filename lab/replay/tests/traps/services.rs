@@ -100,7 +100,9 @@ fn a_standing_service_does_not_rise_when_its_router_drowns() {
     let drowned = Stream { weight: Some(1 << 17), ..stream(GRE_HUB, HOST, 1e5, 0..1, 60.0..70.0) };
     for seed in 0..20 {
         let setup = Setup { routers: 1, liars: 0, seed, ..Setup::default() };
-        Bench::new(setup, [stream(GRE_HUB, HOST, 1e5, 0..1, 0.0..60.0), drowned.clone()]).run(70.0).assert_calm();
+        Bench::new(setup, [stream(GRE_HUB, HOST, 1e5, 0..1, 0.0..60.0), drowned.clone()])
+            .run(70.0)
+            .assert_calm();
     }
 }
 
