@@ -7,6 +7,7 @@ use floodwatch_model::status::Status;
 use floodwatch_model::verdict::Verdict;
 
 use crate::site::{Site, TRIO};
+use crate::support::wait_for;
 
 #[test]
 fn lost_disks_need_no_command_one_at_a_time() {
@@ -110,6 +111,39 @@ fn a_backup_is_exported_and_brings_back_a_cluster_that_lost_everything() {
     assert!(site.ledger(0, "restore b", 0).contains("Founded a new ledger"));
     site.start(&TRIO);
     site.alarm_after(&past);
+}
+
+#[test]
+fn a_restore_beside_a_stale_cluster_file_brings_back_no_revoked_token() {
+    let (mut site, past) = Site::with_history();
+    site.run("token add . leaver --role admin", 0);
+    site.apply(0);
+    let leaver = fs::read(site.path("tokens/leaver.toml")).unwrap();
+    let stale = fs::read(site.path("cluster.toml")).unwrap();
+    site.run("token revoke . leaver", 0);
+    site.apply(0);
+    site.run("backup --config admin.toml b", 0);
+    site.wipe(&TRIO);
+    let current = fs::read(site.path("cluster.toml")).unwrap();
+
+    fs::write(site.path("cluster.toml"), &stale).unwrap();
+    let advice = site.ledger(0, "restore b", 2);
+    assert!(
+        advice.contains("older revision 2. Copy cluster.toml here from the deployment's folder"),
+        "{advice}"
+    );
+    fs::write(site.path("cluster.toml"), current).unwrap();
+    assert!(site.ledger(0, "restore b", 0).contains("with revision 3"));
+
+    // The other machines keep their stale copies.
+    fs::write(site.path("cluster.toml"), stale).unwrap();
+    site.start(&TRIO);
+    site.alarm_after(&past);
+    for k in TRIO {
+        wait_for("the last revision", || site.metric(k, "config_revision") == Some(3.0));
+    }
+    fs::write(site.path("leaver.toml"), leaver).unwrap();
+    assert!(site.run("backup --config leaver.toml c", 2).contains("token"));
 }
 
 #[test]

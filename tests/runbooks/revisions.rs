@@ -30,7 +30,9 @@ fn a_revision_reaches_a_server_that_was_down_and_outlasts_a_restart_on_the_old_f
     assert!(site.apply(0).starts_with("revision 2 is in force"), "it can be repeated");
 
     fs::write(site.path("cluster.toml"), old).unwrap();
-    assert!(site.apply(2).contains("revision 2 is in force, and this is another file"));
+    assert!(
+        site.apply(2).contains("revision 2 is in force, and this is another file with the older revision 1")
+    );
     for restarted in [&[2][..], &TRIO] {
         site.start(restarted);
         for k in TRIO {
@@ -69,14 +71,14 @@ fn keys_are_rotated_by_apply_or_by_restarting_one_server_at_a_time() {
 fn an_edit_without_a_new_revision_is_refused_by_apply_and_by_both_ends_of_a_link() {
     let (mut site, _) = Site::with_history();
     site.edit(|file| file.tolerated_liars = 0.2);
-    assert!(site.apply(2).contains("set revision = 2"));
+    assert!(site.apply(2).contains("init --update"));
     site.start(&[2]);
     TRIO.iter()
         .for_each(|&k| site.wait_until_logged(k, "differs from this server's, but both say revision 1"));
     wait_for("the metric", || site.metric(0, r#"link_conflict{peer="s2"}"#) == Some(1.0));
     assert_eq!(site.status(2).unwrap().status, Status::Unknown);
 
-    site.edit(|file| file.revision = 2);
+    site.run("init . --update", 0);
     site.start(&[2]);
     site.wait_until_reading(Status::Clear);
     assert!(site.run("apply . --config reader.toml", 2).contains("admin token"));

@@ -14,7 +14,8 @@ use floodwatch_store::{Founding, RevisionFile, Store, StoreError, Upkeep, digest
 use crate::disk::{Disk, Holds};
 use crate::history::{open_backup, print_heads, print_old_heads};
 
-const NEXT: &str = "Empty the data folder of every other server, and then start all the members.";
+const NEXT: &str = "Empty the data folder of every other server, and then start all the members. If the \
+                    deployment's folder has a later revision, apply it at once.";
 
 pub fn start_without(config: &ServerConfig, dead: BTreeSet<ServerName>, accepted: bool) -> Result<ExitCode> {
     let disk = if accepted { Disk::write(config) } else { Disk::read(config) }?;
@@ -123,12 +124,21 @@ fn found(config: &ServerConfig, store: &Store, mut founding: Founding) -> Result
     let members = config.topology.members().cloned().collect();
     let own = Revision { number: config.cluster.revision, digest: digest_of(&file), members };
     let last = founding.state().revision().cloned().filter(|last| last.number >= own.number);
+    let path = config.file.cluster.display();
     let revision = match last {
         Some(last) if store.revision(last.number, &last.digest).is_some() => last,
-        Some(last) if last != own => bail!(
-            "the history names revision {0}, which this disk lacks: set revision = {1} in cluster.toml",
+        Some(last) if last.number > own.number => bail!(
+            "the history ends under revision {}, and {path} is the older revision {}. Copy cluster.toml here \
+             from the deployment's folder. Never renumber this copy: that would bring back old rosters, and \
+             revoked tokens and keys",
             last.number,
-            last.number + 1
+            own.number
+        ),
+        // The hash also covers the members that a revision dropped, so even the right file may not match it.
+        Some(last) if last != own => bail!(
+            "{path} does not match the revision {} that the history names. In the deployment's folder, and \
+             nowhere else, raise `revision` in cluster.toml, and copy that file here",
+            last.number
         ),
         _ => {
             store.hold_revision(own.number, &file)?;
@@ -136,11 +146,13 @@ fn found(config: &ServerConfig, store: &Store, mut founding: Founding) -> Result
             own
         }
     };
-    let (me, members) = (&config.name, list(&revision.members));
+    let (me, number, members) = (&config.name, revision.number, list(&revision.members));
     ensure!(revision.members.contains(me), "{me} is not a ledger member: do this on one of {members}");
     founding.finish(revision.members)?;
     Upkeep::finish(store)?;
-    println!("Founded a new ledger on this history, with the members {members}. {NEXT}");
+    println!(
+        "Founded a new ledger on this history, with revision {number} and the members {members}. {NEXT}"
+    );
     Ok(ExitCode::SUCCESS)
 }
 

@@ -182,11 +182,15 @@ fn check_succession(old: &ServerConfig, cluster: &ClusterFile) -> Result<()> {
     let (name, number) = (&old.cluster.name, old.cluster.revision);
     ensure!(cluster.name == *name, "this file is of cluster {}, and these servers are {name}", cluster.name);
     ensure!(
+        cluster.revision >= number,
+        "revision {number} is in force, and this is another file with the older revision {}: make your change \
+         in the folder from which {number} was applied. Renumbering this file would undo all changes since",
+        cluster.revision
+    );
+    ensure!(
         cluster.revision > number || *cluster == old.cluster,
-        "revision {number} is in force, and this is another file with revision {}: if it is the newer, set \
-         revision = {} in it",
-        cluster.revision,
-        number + 1
+        "revision {number} is in force, and this is another file with that number: make your change in the \
+         folder from which {number} was applied, and run `floodwatch init --update` there"
     );
     let generation = old.cluster.newest_generation();
     ensure!(

@@ -50,7 +50,7 @@ pub enum Conflict {
     WrongServer { wanted: ServerName, found: ServerName },
     #[error(
         "its cluster.toml differs from this server's, but both say revision {0}: \
-         copy one over the other, or raise `revision` in the newer"
+         run `floodwatch init --update` in the deployment's folder, and copy its cluster.toml to both"
     )]
     Topology(u64),
     #[error("its fleet_secret differs from this server's: write both files from one deployment folder")]
