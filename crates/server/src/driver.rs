@@ -31,6 +31,10 @@ pub const QUEUE: usize = 4096;
 const BURST: usize = 64;
 
 /// From the judges, the peers and the disk.
+#[expect(
+    clippy::large_enum_variant,
+    reason = "most inputs are messages, so a box would only add an allocation"
+)]
 pub enum Input {
     Finding(Finding),
     Victims(VictimNews),
