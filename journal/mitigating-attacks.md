@@ -56,8 +56,12 @@ A new attack within the hold inherits the old one's vectors, peak and confirmati
 
 ## Flowspec that spares the victim
 
-Only a reflector's port, with a least length for DNS and NTP, and UDP fragments count as narrow. Lengths come from the protocols, not from traffic. A SYN flood gets no rule
-unless the policy asks, since even a rate limit drops good SYNs in the flood's proportion. The fragment rule does take a victim's own fragmented UDP: later fragments have nothing else to match.
+Only a reflector's port, with a least length for DNS and NTP, and long UDP fragments count as narrow. Lengths come from the protocols, not from traffic. A SYN flood gets no rule
+unless the policy asks, since even a rate limit drops good SYNs in the flood's proportion.
+
+The first fragment rule took all later fragments, and so cut every tunnel of the victim that overflows the MTU. With no such rule, about two thirds of a 4,096-byte DNS answer
+would pass. The rule now takes later fragments over 900 bytes: a tunnel's second fragment is shorter, even when the sender cuts even halves. At most one short
+fragment of each answer passes. These figures are arithmetic, not measured.
 
 ## What ExaBGP really does
 

@@ -206,9 +206,9 @@ fn flowspec_rules_pass_validation_and_match_the_vectors() {
     lab.bench.cluster.attack("r0", &["203.0.113.7/32", "2001:db8:7::7/128"]);
     lab.until_the_rules_are(&[
         "dst 203.0.113.7/32; proto 17; sport 123; length > 300",
-        "dst 203.0.113.7/32; proto 17; fragment !!is_fragment",
+        "dst 203.0.113.7/32; proto 17; length > 900; fragment !!is_fragment",
         "dst 2001:db8:7::7/128; next header 17; sport 123; length > 300",
-        "dst 2001:db8:7::7/128; next header 17; fragment !!is_fragment",
+        "dst 2001:db8:7::7/128; next header 17; length > 900; fragment !!is_fragment",
     ]);
     for attribute in ["(generic, 0x80060000, 0x0)", "(64500,20)", "(4200000000, 1, 3)"] {
         assert_eq!(lab.table().matches(attribute).count(), 4, "{}", lab.table());

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 const LONGEST_ORDINARY_DNS: u16 = 1_280;
 /// Time is told in 76 bytes, or in some 280 with NTS. An answer to `monlist` has 468.
 const LONGEST_ORDINARY_NTP: u16 = 300;
+/// A tunnel that overflows the MTU makes two fragments, and even halves have under 850 bytes each.
+const LONGEST_ORDINARY_LATER_FRAGMENT: u16 = 900;
 
 /// What a packet to the victim must be, besides.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -42,34 +44,38 @@ pub enum TcpFlags {
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Cover {
     pub matches: BTreeSet<Match>,
-    /// The vectors that those leave alone.
+    /// The vectors that those may not stop.
     pub missed: Vec<Vector>,
 }
 
 /// Unless `is_broad`, it takes only the rules that leave a victim's ordinary traffic alone.
 pub fn cover(vectors: &[Vector], source_ports: &[u16], is_broad: bool) -> Cover {
     let mut cover = Cover::default();
+    let fragments =
+        Match { longer_than: (!is_broad).then_some(LONGEST_ORDINARY_LATER_FRAGMENT), ..udp_fragments() };
     for &vector in vectors {
-        let mut matches = narrow(vector);
+        let mut matches = narrow(vector, fragments);
         if matches.is_empty() && is_broad {
             matches = broad(vector, source_ports);
         }
-        cover.missed.extend(matches.is_empty().then_some(vector));
+        // An attacker who sends bare fragments chooses their length.
+        let is_missed = matches.is_empty() || (vector == Vector::Fragment && !is_broad);
+        cover.missed.extend(is_missed.then_some(vector));
         cover.matches.extend(matches);
     }
     cover
 }
 
-fn narrow(vector: Vector) -> Vec<Match> {
+fn narrow(vector: Vector, fragments: Match) -> Vec<Match> {
     let longer_than = match vector {
-        Vector::Fragment => return vec![udp_fragments()],
+        Vector::Fragment => return vec![fragments],
         Vector::Dns => Some(LONGEST_ORDINARY_DNS),
         Vector::Ntp => Some(LONGEST_ORDINARY_NTP),
         _ => None,
     };
     let port = REFLECTORS.iter().find(|(_, reflector)| *reflector == vector).map(|&(port, _)| port);
     // Only a datagram's first fragment has its ports.
-    port.map(|port| vec![Match { longer_than, ..udp_from(port) }, udp_fragments()]).unwrap_or_default()
+    port.map(|port| vec![Match { longer_than, ..udp_from(port) }, fragments]).unwrap_or_default()
 }
 
 fn broad(vector: Vector, source_ports: &[u16]) -> Vec<Match> {
@@ -112,8 +118,8 @@ impl fmt::Display for Match {
             self.protocol.as_ref().map(word),
             self.tcp_flags.as_ref().map(word),
             self.source_port.map(|port| format!("from port {port}")),
-            self.longer_than.map(|bytes| format!("over {bytes} bytes")),
             self.fragment.then(|| "fragments".into()),
+            self.longer_than.map(|bytes| format!("over {bytes} bytes")),
         ];
         f.write_str(&words.into_iter().flatten().collect::<Vec<_>>().join(" "))
     }
@@ -132,8 +138,16 @@ mod tests {
 
     #[test]
     fn amplification_gets_a_rule_for_each_port_and_one_for_later_fragments() {
-        let rules = ["udp fragments", "udp from port 53 over 1280 bytes", "udp from port 11211"];
+        let rules =
+            ["udp fragments over 900 bytes", "udp from port 53 over 1280 bytes", "udp from port 11211"];
         assert_eq!(words(&[Dns, Memcached], false), (rules.map(String::from).into(), vec![]));
+    }
+
+    #[test]
+    fn the_short_fragments_of_a_victims_own_tunnels_are_taken_only_if_asked_for() {
+        assert_eq!(words(&[Fragment], false), (vec!["udp fragments over 900 bytes".into()], vec![Fragment]));
+        assert_eq!(words(&[Fragment], true), (vec!["udp fragments".into()], vec![]));
+        assert_eq!(words(&[Cldap], true).0, ["udp fragments", "udp from port 389"]);
     }
 
     #[test]

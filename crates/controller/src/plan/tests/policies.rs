@@ -7,7 +7,7 @@ use super::rig::{Rig, net};
 use super::{A, B};
 
 const BLACKHOLE: &str = "[[policy]]\naction = 'blackhole'\n";
-const FRAGMENTS: &str = "10.0.1.7/32 discard udp fragments";
+const FRAGMENTS: &str = "10.0.1.7/32 discard udp fragments over 900 bytes";
 const NTP: &str = "10.0.1.7/32 discard udp from port 123 over 300 bytes";
 
 #[test]
