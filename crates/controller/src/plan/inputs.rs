@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use floodwatch_client::begun;
 use floodwatch_model::attack::{Attack, AttackId, Rate};
@@ -24,6 +25,10 @@ use crate::state::{Claim, Fact, Phase, Victim};
 
 /// Of the floods that came and went unseen, at most so many wait out their hold. The history keeps the rest.
 const MOST_MISSED: usize = 20_000;
+/// A verdict that is older than this on arrival was held up, and its floods may be over.
+const HELD_UP_AFTER: Duration = Duration::from_secs(2);
+/// If they are, their ends follow within this.
+const WAIT_FOR_END: Duration = Duration::from_secs(3);
 
 impl Plan {
     /// All the open attacks. Any other has ended.
@@ -65,8 +70,14 @@ impl Plan {
 
     /// A verdict as it happens.
     pub fn on_verdict(&mut self, verdict: Verdict) {
+        let now = self.effects.now;
+        let is_late = verdict.epoch.start() + HELD_UP_AFTER < now.wall;
         for began in verdict.began.iter().filter(|began| !ends(&verdict, &began.id)) {
             if let Some(victim) = victim_of(&began.id, began.victim) {
+                // What is in force for the victim stays so.
+                if is_late && !self.claims.get(&victim).is_some_and(Claim::is_live) {
+                    self.held_up.insert(victim.clone(), now.mono + WAIT_FOR_END);
+                }
                 self.begin(&victim, claim_of(&begun(began.clone()), (verdict.seq, verdict.epoch)));
             }
         }
@@ -110,6 +121,9 @@ impl Plan {
         let statuses = if is_current { statuses } else { &[] };
         self.take_unconfirmed(statuses);
         let now = self.effects.now.mono;
+        for (victim, _) in self.held_up.extract_if(.., |_, until| *until <= now).collect::<Vec<_>>() {
+            self.decide(&victim, "");
+        }
         let passed = self.reviewed.replace(now).map(|then| now.since(then).min(LEASE)).unwrap_or_default();
         for victim in self.claims.run_holds(statuses, passed, &mut self.effects) {
             self.end_phase(&victim);
@@ -252,7 +266,9 @@ impl Plan {
     /// With no `peak`, the verdict that ended it was not seen.
     fn end(&mut self, victim: &Victim, peak: Option<Rate>) {
         let (ended_unseen, peak) = (peak.is_none(), peak.unwrap_or_default());
-        let phase = Phase::Held(self.claims.clock(&victim.region));
+        let since = self.claims.clock(&victim.region);
+        let phase =
+            if self.held_up.remove(victim).is_some() { Phase::Missed(since) } else { Phase::Held(since) };
         let claim = self.claims.get(victim).map(|old| Claim {
             phase,
             ended_unseen,

@@ -50,6 +50,8 @@ pub struct Plan {
     /// The open attacks that a policy would act on if they were larger.
     small: BTreeSet<Victim>,
     unconfirmed: BTreeSet<Victim>,
+    /// The attacks that were recorded late and may be over, with when to act on each all the same.
+    held_up: BTreeMap<Victim, Mono>,
     outlets: BTreeMap<SmolStr, Outlet>,
     /// Through the verdicts that came while the controller was away.
     sweep: Trail,
@@ -82,6 +84,7 @@ impl Plan {
             asked: BTreeMap::new(),
             small: BTreeSet::new(),
             unconfirmed: BTreeSet::new(),
+            held_up: BTreeMap::new(),
             sweep: Trail::new(None, Start::Next),
             reviewed: None,
             tickets: 0,
@@ -236,7 +239,7 @@ impl Plan {
 
     fn decide(&mut self, victim: &Victim, reason: &str) {
         let claim =
-            self.claims.get(victim).filter(|claim| matches!(claim.phase, Phase::Open | Phase::Held(_)));
+            self.claims.get(victim).filter(|claim| claim.is_live() && !self.held_up.contains_key(victim));
         let decided = claim.map(|claim| decide::for_claim(victim, claim, &self.rules, &self.orders));
         let (mut decision, open) =
             (decided.unwrap_or_default(), claim.filter(|claim| claim.phase == Phase::Open));

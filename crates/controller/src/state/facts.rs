@@ -70,6 +70,11 @@ impl Claim {
             confirmed,
         }
     }
+
+    /// Whether its attack is open, or its hold runs.
+    pub fn is_live(&self) -> bool {
+        matches!(self.phase, Phase::Open | Phase::Held(_))
+    }
 }
 
 /// Each time is a reading of the region's [`Calm`].

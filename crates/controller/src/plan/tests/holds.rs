@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use floodwatch_model::mitigation::{Order, OrderKind};
 
 use super::rig::Rig;
@@ -141,4 +143,35 @@ fn all_that_was_diverted_on_a_full_disk_is_released_after_a_crash() {
     rig.wait(2);
     rig.has(&[]);
     assert!(rig.saved.routes.is_empty());
+}
+
+#[test]
+fn an_attack_that_was_recorded_late_is_diverted_only_if_it_goes_on() {
+    let mut rig = Rig::new("");
+    rig.lateness = Duration::from_secs(60);
+    let over = rig.begin("10.0.1.7");
+    rig.begin("10.0.2.7");
+    rig.lateness = Duration::ZERO;
+    rig.wait(2);
+    rig.end(&over);
+    rig.has(&[]);
+    rig.wait(1);
+    rig.has(&[B]);
+    rig.wait(20);
+    assert_eq!(rig.count("divert"), 1);
+    rig.begin("10.0.1.7");
+    rig.has(&[A, B]);
+}
+
+#[test]
+fn a_late_attack_within_a_hold_keeps_the_route() {
+    let mut rig = Rig::new("");
+    let first = rig.begin("10.0.1.7");
+    rig.end(&first);
+    rig.wait(9);
+    rig.lateness = Duration::from_secs(5);
+    rig.begin("10.0.1.7");
+    rig.wait(5);
+    rig.has(&[A]);
+    assert_eq!(rig.count("release"), 0);
 }

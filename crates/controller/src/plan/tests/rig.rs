@@ -27,6 +27,8 @@ pub struct Rig {
     pub is_disk_full: bool,
     /// Whether the plan hears of verdicts.
     pub is_up: bool,
+    /// How long verdicts wait for a quorum.
+    pub lateness: Duration,
     pub ledger: Vec<Verdict>,
     pub open: BTreeMap<AttackId, Attack>,
     pub orders: Vec<Order>,
@@ -70,6 +72,7 @@ impl Rig {
             saved,
             is_disk_full,
             is_up: true,
+            lateness: Duration::ZERO,
             ledger,
             open,
             orders,
@@ -128,8 +131,11 @@ impl Rig {
 
     pub fn record(&mut self, region: RegionName, fill: impl FnOnce(&mut Verdict)) {
         let seq = self.head(&region).map_or(1, |head| head.seq + 1);
-        let epoch =
-            self.ledger.last().map_or(Epoch(0), |last| Epoch(last.epoch.0 + 1)).max(self.now.wall.epoch());
+        let epoch = self
+            .ledger
+            .last()
+            .map_or(Epoch(0), |last| Epoch(last.epoch.0 + 1))
+            .max((self.now.wall - self.lateness).epoch());
         let status =
             if self.open.keys().any(|id| id.region == region) { Ruling::Attack } else { Ruling::Clear };
         let mut verdict = Verdict::plain(region, seq, epoch, status, Evidence::default());
