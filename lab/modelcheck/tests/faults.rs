@@ -493,3 +493,19 @@ fn a_machine_restored_in_mid_vote_shows_nothing_on_the_votes_that_it_remembers()
     cut_off(&mut cluster, &[]);
     assert!(commits(&mut cluster, 2, 2 * SECOND));
 }
+
+#[test]
+fn one_member_on_another_history_does_not_stop_the_rest() {
+    let mut cluster = ready(Shape::new(3, 0));
+    let mut other = cluster.clone();
+    commit(&mut cluster, 0, 3);
+    commit(&mut other, 1, 1);
+    assert!(commits(&mut other, 2, SECOND));
+    other.run_for(cluster.now.saturating_sub(other.now));
+    cluster.run_for(other.now.saturating_sub(cluster.now));
+    cluster.servers[2] = other.servers[2].clone();
+    cluster.run_for(SECOND);
+    assert!(commits(&mut cluster, 0, SECOND));
+    assert!(cluster.servers[..2].iter().all(Server::is_ready));
+    assert!(matches!(cluster.servers[2].standing(), Standing::Diverged(_)));
+}

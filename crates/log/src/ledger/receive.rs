@@ -9,7 +9,9 @@ use crate::bodies::{MAX_WANTED, Piece};
 use crate::clocks::Stamp;
 use crate::durable::Checkpoint;
 use crate::incarnations::Incarnations;
+use crate::members::Members;
 use crate::message::{Body, Message};
+use crate::peers::Peer;
 use crate::planted::Bug;
 use crate::slot::{Hash, Link, Slot};
 
@@ -181,15 +183,21 @@ impl Ledger {
         true
     }
 
-    /// More disks were rolled back than the ledger can bear. A voter at work outweighs us, and anyone else is ignored.
+    /// More disks were rolled back than the ledger can bear. That peer is ignored. We stop only if so many of our own
+    /// voters are at work on another history that no majority is left for ours.
     fn on_contradiction(&mut self, from: &ServerName, number: u64) {
         let peer = self.peers.entry(from);
-        (peer.has_diverged, peer.tip, peer.head) = (true, None, Link::default());
-        if peer.beat.as_ref().is_some_and(|(_, beat)| beat.voting) {
+        (peer.tip, peer.head) = (None, Link::default());
+        // Without a heartbeat we cannot tell yet who it is.
+        peer.has_diverged = peer.beat.is_some();
+        let is_against =
+            |peer: &&Peer| peer.has_diverged && peer.beat.as_ref().is_some_and(|(_, beat)| beat.voting);
+        let is_outvoted = |members: &Members| {
+            members.voters.iter().filter_map(|voter| self.peers.get(voter)).filter(is_against).count()
+                >= members.overlap()
+        };
+        if self.members().is_some_and(is_outvoted) {
             self.phase = Phase::Diverged(number);
-        } else if peer.beat.is_none() {
-            // We cannot tell yet who it is.
-            peer.has_diverged = false;
         }
         self.forget(from);
     }
