@@ -65,5 +65,7 @@ once_failed! {
     a_member_that_was_away_dates_no_end_early: 14376, 70, 2475;
     a_flood_that_goes_on_is_not_recorded_as_over: 110266, 152754;
     a_dead_members_clock_is_soon_forgotten: 132254, 140254;
+    a_flood_whose_middle_is_heard_last_is_one: 703571;
+    an_attack_with_stamps_from_the_future_ends: 359085, 442241;
     a_restored_learner_counts_no_old_answer: 3702;
 }

@@ -135,7 +135,8 @@ impl Region {
 
     pub(crate) fn on_calm(&mut self, state: &RegionState, time: Time, calm: &Calm, said: UnixMs) {
         if let Some(key) = state.key_of(Some(calm.victim)).filter(|_| !time.is_future(calm.seen.max(said))) {
-            if calm.was_seen {
+            // A sighting that a wrong clock stamped ahead is given as now, again and again.
+            if calm.was_seen && calm.since < calm.seen {
                 self.watch.on_last_seen(key, &state.open()[&key], calm.since);
             }
             self.watch.on_quiet(

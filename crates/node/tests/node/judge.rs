@@ -55,6 +55,8 @@ pub struct Judge {
     pub alarm: Option<Alarm>,
     /// Whether it hears too little to find any victim calm.
     pub is_deaf: bool,
+    /// Whether it keeps a sighting that is stamped ahead, as the real one does.
+    pub holds_stamps: bool,
 }
 
 impl Judge {
@@ -88,6 +90,10 @@ impl Judge {
             }
         }
         for (&victim, since) in &mut self.open {
+            if *since > now && self.holds_stamps {
+                news.calms.push(Calm { victim, since: now, was_seen: true, seen: now });
+                continue;
+            }
             *since = now.min(*since);
             if !self.is_deaf && now >= *since + CALM_BEFORE_CLEAR {
                 news.calms.push(Calm {

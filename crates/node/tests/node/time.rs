@@ -241,3 +241,16 @@ fn a_dead_members_wrong_clock_makes_no_majority_with_the_next() {
     cluster.run(500);
     assert!(is_right(cluster.read(0).statuses().now_ms, cluster.time()));
 }
+
+#[test]
+fn an_attack_ends_though_its_last_sighting_was_stamped_far_ahead() {
+    let mut cluster = Cluster::calm();
+    cluster.flood(0, A, 100_000);
+    cluster.run(500);
+    cluster.hosts[0].stamp_error_ms = 3_600_000;
+    cluster.run(100);
+    cluster.stop(0, A);
+    (cluster.hosts[0].stamp_error_ms, cluster.hosts[0].judge.holds_stamps) = (0, true);
+    cluster.run(3000);
+    assert_eq!(cluster.story(), story(&["+A", "-A clear"]));
+}

@@ -97,8 +97,12 @@ impl Insider {
             let mut blows = script.iter().flat_map(|script| &script.blows);
             let is_plain = !blows.any(|blow| blow.victim == attack.victim && blow.blind.is_some());
             if own.iter().any(|flood| flood.span.overlaps(misdated)) {
+                // A step of the stamps in mid-flood cuts it in two.
+                let steps = [misdated.start, misdated.end];
+                let cuts =
+                    steps.iter().filter(|&&step| own.iter().any(|flood| flood.span.contains(step))).count();
                 let is_named = |other: &&Attack| other.victim.is_some() && other.victim == attack.victim;
-                let is_repeated = attacks.iter().filter(is_named).count() > own.len();
+                let is_repeated = attacks.iter().filter(is_named).count() > own.len() + cuts;
                 flaws.extend(
                     is_repeated
                         .then(|| (Promise::NoFalseAlarm, format!("{} records a flood again", attack.id))),
@@ -128,7 +132,15 @@ impl Insider {
                 let reach = widened(attack.span, CALM_BEFORE_CLEAR + slack);
                 Span::new(reach.start.min(attack.opened), reach.end.max(until(attack) + slack))
             };
-            attacks.iter().filter(names).any(|attack| reach(attack).contains(sighting.seen))
+            // An attack that begins just after a flood has stopped stands for both.
+            let own =
+                floods.iter().filter(|it| Some(it.net) == sighting.victim && it.span.contains(sighting.seen));
+            let last = own.map(|flood| flood.span.end).fold(sighting.seen, UnixUs::max);
+            attacks
+                .iter()
+                .filter(names)
+                .map(reach)
+                .any(|reach| reach.start <= last && sighting.seen < reach.end)
         };
         if let Some(it) = self.sightings.iter().find(|it| it.region == *region && !is_recorded(it)) {
             let what = format!(

@@ -49,7 +49,7 @@ pub(super) fn draw(shape: Shape, weather: Weather, rng: &mut impl Rng) -> (Strin
 }
 
 /// Short UDP packets of one length could be voice, so the real detector names their victim only above its ceiling.
-/// That must be plain without the liars and the loudest.
+/// That must be plain within 0.3 s, without the liars and the loudest.
 pub(super) fn add_to_truth(world: &World, longer_calm: Duration, truth: &mut Truth) {
     let lingering = |it: Victim| Victim { linger: it.linger + longer_calm, is_plain: false, ..it };
     truth.victims.extend(truth.all_victims().into_iter().map(lingering).filter(|_| !longer_calm.is_zero()));
@@ -65,7 +65,7 @@ pub(super) fn add_to_truth(world: &World, longer_calm: Duration, truth: &mut Tru
         rates.sort_by(f64::total_cmp);
         let quiet: f64 = rates[..rates.len() - 2 * (rates.len() / 4)].iter().sum();
         let ceiling = f64::from(tiers::ceiling(victim, &Limits::default()).pps);
-        owed.aimed &= quiet * flood.intensity / flood.targets.len() as f64 > 2.0 * ceiling;
+        owed.aimed &= quiet * flood.intensity / flood.targets.len() as f64 > 4.0 * ceiling;
     }
 }
 

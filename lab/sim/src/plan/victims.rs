@@ -135,7 +135,7 @@ impl Plan {
             _ => rng.random_range(0..4),
         };
         for block in 0..blocks {
-            for blow in self.draw_blows(block, rng) {
+            for blow in self.draw_blows(block, trouble.is_none(), rng) {
                 let span = blow.span.overlap(self.run);
                 let meets = |it: &Range<f64>| {
                     span.end.seconds_from(T0) > it.start && span.start.seconds_from(T0) < it.end
@@ -150,7 +150,7 @@ impl Plan {
     }
 
     /// One story, on the addresses of 10.`block`.0.0/16.
-    fn draw_blows(&self, block: u8, rng: &mut impl Rng) -> Vec<Blow> {
+    fn draw_blows(&self, block: u8, is_heard: bool, rng: &mut impl Rng) -> Vec<Blow> {
         // The last cell may come or go.
         let cells = if matches!(self.weather, Weather::Change(_)) { 1 } else { self.topology.cells().len() };
         let window = self.run.length().min(ms(9000));
@@ -192,8 +192,9 @@ impl Plan {
                 Blow { victim: net(0, 24), ..blow },
                 Blow { span: Span { start: start + ms(100), ..long.span }, ..long },
             ],
-            // Two judges see it, so that one does whichever server fails.
-            9..12 if self.weather == Weather::Fair && self.fewest_members() >= 3 => {
+            // Two judges see it, so that one does whichever server fails. After a silence a real judge would wait for
+            // the routers that it lacks, which the stand-in cannot know of.
+            9..12 if is_heard && self.weather == Weather::Fair && self.fewest_members() >= 3 => {
                 vec![Blow { blind: Some(rng.random_range(0..3)), ..long }]
             }
             _ => vec![blow],
