@@ -26,6 +26,7 @@ impl UnixMs {
     }
 
     /// Zero if `earlier` is later.
+    #[inline]
     pub fn since(self, earlier: Self) -> Duration {
         Duration::from_millis(self.0.saturating_sub(earlier.0))
     }
@@ -40,6 +41,7 @@ impl From<SystemTime> for UnixMs {
 impl Add<Duration> for UnixMs {
     type Output = Self;
 
+    #[inline]
     fn add(self, span: Duration) -> Self {
         Self(self.0.saturating_add(span.as_millis() as u64))
     }
@@ -48,6 +50,7 @@ impl Add<Duration> for UnixMs {
 impl Sub<Duration> for UnixMs {
     type Output = Self;
 
+    #[inline]
     fn sub(self, span: Duration) -> Self {
         Self(self.0.saturating_sub(span.as_millis() as u64))
     }
@@ -71,6 +74,7 @@ pub struct Mono(pub Duration);
 
 impl Mono {
     /// Zero if `earlier` is later.
+    #[inline]
     pub fn since(self, earlier: Self) -> Duration {
         self.0.saturating_sub(earlier.0)
     }
@@ -79,6 +83,7 @@ impl Mono {
 impl Add<Duration> for Mono {
     type Output = Self;
 
+    #[inline]
     fn add(self, span: Duration) -> Self {
         Self(self.0 + span)
     }
@@ -94,6 +99,7 @@ pub struct Now {
 impl Add<Duration> for Now {
     type Output = Self;
 
+    #[inline]
     fn add(self, span: Duration) -> Self {
         Self { wall: self.wall + span, mono: self.mono + span }
     }
