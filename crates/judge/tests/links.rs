@@ -105,6 +105,18 @@ fn traffic_that_moves_to_half_of_the_links_is_no_flood() {
 }
 
 #[test]
+fn links_that_have_handed_their_traffic_over_stay_part_of_the_cell() {
+    for why in [Abstention::Sparse, Abstention::Vanished, Abstention::NoSamples] {
+        for (axis, takers) in [(Axis::Packets, 45), (Axis::SmallUdp, 30)] {
+            let mut court = Court::of_100();
+            court.hear(0..100, CALM).hear(0..takers, witness(axis));
+            let ruling = court.hear(takers..2 * takers, LinkReport::Abstaining(why)).ruling();
+            assert_eq!(ruling, None, "{why:?} on {axis:?}");
+        }
+    }
+}
+
+#[test]
 fn classes_that_are_each_under_their_limit_add_up() {
     let mixed = LinkReport::Voting { anomalous: 0, scores: pack_scores([5, 6, 0, 0, 6, 0, 0, 0]) };
     let finding = Court::of_100().hear(0..25, CALM).hear(25..100, mixed).after(TICK).unwrap();

@@ -6,7 +6,7 @@ use super::seat::Word;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Count {
-    /// The roster, less those set aside.
+    /// The roster, less those that cannot show a flood.
     pub serving: usize,
     pub calm: usize,
     /// Witnesses on any axis.

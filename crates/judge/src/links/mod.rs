@@ -193,21 +193,26 @@ impl Judge {
     fn recount(&mut self, now: UnixMs) {
         (self.count, self.news) = (Count::default(), 0);
         self.words.clear();
-        let mut serving = 0;
+        let (mut serving, mut sparse) = (0, 0);
         for (place, seat) in self.seats.iter().enumerate().filter(|&(place, _)| self.is_serving[place]) {
             if let Some(word) = seat.word(now) {
                 self.count.add(&word);
                 self.words.push(word);
-            } else if matches!(seat.abstention(now), Some(Abstention::Slow | Abstention::Sparse))
+            } else if seat.abstention(now) == Some(Abstention::Slow)
                 || self.joining.binary_search_by_key(&place, |&(place, _)| place).is_ok()
             {
                 // It cannot vote, so it is set aside as in maintenance. A liar gains no more than by claiming calm.
                 continue;
+            } else {
+                sparse += usize::from(seat.abstention(now) == Some(Abstention::Sparse));
             }
             serving += 1;
         }
         self.count.serving = serving;
-        self.bounds = Bounds::in_service(self.seats.len(), serving, self.tolerance);
+        // A sparse router cannot show calm, but a flood would make it a witness. It may well be sparse because
+        // its traffic has moved to the others, so it leaves only the quorum.
+        let bounds = |serving| Bounds::in_service(self.seats.len(), serving, self.tolerance);
+        self.bounds = Bounds { clear_quorum: bounds(serving - sparse).clear_quorum, ..bounds(serving) };
     }
 
     fn ground(&mut self, now: Now) -> Option<Ground> {
