@@ -162,7 +162,7 @@ fn links_clocks_and_syncs_fail_with_no_wrong_verdict() {
         Folder::with_scenario(&format!("duration_s = 12\n{SMALL_FLEET}[network]\nrtt_ms = 6\n{tables}"));
     let summary = folder.start("drill scenario.toml --json --per-process 20").summary();
     assert_right(&summary, 4);
-    assert_eq!((&summary["generator"]["processes"], &summary["junk"]["planned"]), (&4.into(), &5000.into()));
+    assert_eq!((&summary["generator"]["processes"], &summary["junk"]["planned"]), (&2.into(), &5000.into()));
 }
 
 const ROUTERS: &str = "[fleet]\nregions = 2\nvantages = 24\nreaders = 2\nmax_liars = 1\n\
@@ -332,7 +332,7 @@ fn not_even_a_paused_server_outlives_a_killed_drill() {
     eventually("a paused server", || {
         folder.processes().iter().find(|process| process.state == 'T').map(drop)
     });
-    assert_eq!(folder.processes().len(), 1 + 3 + 12 + 1);
+    assert_eq!(folder.processes().len(), 1 + 3 + 1 + 1);
     drop(drill);
     eventually("no process left", || folder.processes().is_empty().then_some(()));
 }

@@ -29,8 +29,6 @@ use crate::wire::{Wire, report_addresses};
 
 /// The default. One thread plays this many with most of its time to spare.
 pub const A_PROCESS: NonZeroUsize = NonZeroUsize::new(1250).expect("not zero");
-/// A lone vantage costs as much more as this many behind a collector.
-const LONE_COST: usize = 12;
 /// On one host, where each takes about 1.3 MB and 0.2% of a core.
 const MOST_PROCESSES: usize = 20_000;
 /// A process sends from this many ports, each sender from one of them.
@@ -41,6 +39,21 @@ const AHEAD: Duration = Duration::from_millis(3);
 /// way to them. The lag that this causes still counts in the time to alarm.
 const LARGE_FLEET: usize = 50_000;
 
+/// Cuts `vantages` between senders, into shares that cost at most `most` or hold a single sender. So no
+/// collector waits for another's work, unless both are small.
+fn shares(workloads: &BTreeMap<usize, usize>, vantages: Range<usize>, most: usize) -> Vec<Range<usize>> {
+    let (mut shares, mut start, mut load) = (Vec::new(), vantages.start, 0);
+    for (&first, &cost) in workloads.range(vantages.clone()) {
+        if load > 0 && load + cost > most {
+            shares.push(start..first);
+            (start, load) = (first, 0);
+        }
+        load += cost;
+    }
+    shares.push(start..vantages.end);
+    shares
+}
+
 /// Starts a process for about each `per_process` of `vantages`, or for fewer where some are lone.
 pub fn start(
     shared: &Shared,
@@ -49,9 +62,7 @@ pub fn start(
     linger: Duration,
 ) -> Result<Vec<Child>> {
     let world = Stage::open(&shared.dir)?.world;
-    let all = world.scenario().fleet.vantages;
-    let per_process = (per_process * all / (all + LONE_COST * world.lone_count())).max(1);
-    let shares: Vec<_> = children::shares(vantages, per_process).collect();
+    let shares = shares(&world.workloads(), vantages, per_process);
     let count = shares.len();
     ensure!(
         count <= MOST_PROCESSES,
@@ -61,7 +72,7 @@ pub fn start(
         let mut command = shared.command("vantages");
         command.arg(format!("--range={}-{}", range.start, range.end - 1));
         command
-            .arg(format!("--per-process={per_process}"))
+            .arg(format!("--per-process={}", range.len()))
             .arg(format!("--linger-s={}", linger.as_secs_f64()));
         Child::start(format!("the process of vantage {}", range.start), &mut command)
     };
@@ -204,5 +215,18 @@ impl Player {
                 _ = self.lag_us.record(clock::now().since(due.into()).as_micros() as u64);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_collectors_never_share_a_process_and_small_senders_do() {
+        let workloads =
+            BTreeMap::from([(0, 900), (900, 1100), (2000, 200), (2001, 12), (2002, 12), (2202, 1300)]);
+        assert_eq!(shares(&workloads, 0..3502, 1250), [0..900, 900..2000, 2000..2202, 2202..3502]);
+        assert_eq!(shares(&workloads, 1..2002, 1), [1..2000, 2000..2001, 2001..2002]);
     }
 }

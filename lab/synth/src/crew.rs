@@ -61,14 +61,7 @@ impl Crew {
     pub fn new(common: &Common, site: &Site, cell: &Cell, wanted: &Range<usize>) -> Option<Self> {
         let Common { world, topology, .. } = common;
         let (script, seed) = (Script::new(world, site), world.scenario().seed);
-        let is_wanted = |post: &Post| {
-            let first = match post {
-                _ if script.has_search() => 0,
-                Post::Pack { seats, .. } => seats[0],
-                Post::Lone(seat) => *seat,
-            };
-            wanted.contains(&(site.vantages.start + first))
-        };
+        let is_wanted = |post: &Post| wanted.contains(&(site.vantages.start + post.first(&script)));
         let posts = layout::posts(site, &script).into_iter().filter(is_wanted);
         let stations: Vec<_> = posts.map(|post| Station::new(common, site, cell, post)).collect();
         let index = |name: &ServerName| topology.servers().iter().position(|server| server.name == *name);

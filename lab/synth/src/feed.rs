@@ -11,7 +11,6 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 
 use crate::scenario::Drowning;
-use crate::traffic::SLOT;
 
 /// After this long without a slot, a feed is dead.
 const DEAD: Duration = Duration::from_secs(3);
@@ -28,11 +27,12 @@ pub(crate) fn delay<'a>(
     })
 }
 
-/// One slot of a router's traffic.
+/// One slot of a router's traffic, or a few in a row.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Slot {
     pub router: usize,
     pub end: Mono,
+    pub span: Duration,
     pub counts: Counts,
     pub samples: Vec<Sample>,
 }
@@ -50,10 +50,12 @@ impl Feed {
         if self.known.is_some_and(|known| slot.end <= known) {
             return;
         }
-        let from =
-            self.known.filter(|&known| slot.end.since(known) <= LEASE).unwrap_or(Mono(slot.end.0 - SLOT));
-        if slot.end.since(from) > SLOT {
-            let slots = slot.end.since(from).div_duration_f32(SLOT);
+        let from = self
+            .known
+            .filter(|&known| slot.end.since(known) <= LEASE)
+            .unwrap_or(Mono(slot.end.0 - slot.span));
+        if slot.end.since(from) > slot.span {
+            let slots = slot.end.since(from).div_duration_f32(slot.span);
             slot.counts.packets = slot.counts.packets.map(|packets| packets * slots);
             slot.samples.iter_mut().for_each(|sample| sample.weight = (sample.weight as f32 * slots) as u32);
         }

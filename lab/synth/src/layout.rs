@@ -1,5 +1,6 @@
 //! Who sends for whom. Vantages are packed behind pairs of collectors, but for the liars that need a key.
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 
 use floodwatch_config::{ClusterFile, CollectorEntry, RouterEntry};
@@ -12,11 +13,24 @@ use crate::world::{Site, World};
 
 /// The most vantages behind one pair of collectors. One thread plays this many with most of its time to spare.
 pub(crate) const PACK: usize = 1250;
+/// A lone vantage costs as much as this many behind a collector.
+const LONE_COST: usize = 12;
 
 /// The seats of one cell that one sender speaks for, in order.
 pub(crate) enum Post {
     Pack { collectors: [CollectorId; 2], seats: Vec<usize> },
     Lone(usize),
+}
+
+impl Post {
+    /// The seat that decides which fleet plays it. Searching liars overhear their whole cell, so that is not split.
+    pub fn first(&self, script: &Script) -> usize {
+        match self {
+            _ if script.has_search() => 0,
+            Self::Pack { seats, .. } => seats[0],
+            Self::Lone(seat) => *seat,
+        }
+    }
 }
 
 /// The address stands only in the configuration: no packet comes from it.
@@ -55,10 +69,19 @@ impl World {
         all
     }
 
-    /// The vantages that send for themselves.
-    pub fn lone_count(&self) -> usize {
-        self.scenario().fleet.vantages
-            - self.collectors().iter().map(|it| it.vantages.len()).sum::<usize>() / 2
+    /// What a fleet cannot split, by its first vantage, with what it costs to play in vantages behind a collector.
+    pub fn workloads(&self) -> BTreeMap<usize, usize> {
+        let mut all = BTreeMap::new();
+        for site in &self.sites {
+            let script = Script::new(self, site);
+            for post in posts(site, &script) {
+                *all.entry(site.vantages.start + post.first(&script)).or_default() += match &post {
+                    Post::Pack { seats, .. } => seats.len(),
+                    Post::Lone(_) => LONE_COST,
+                };
+            }
+        }
+        all
     }
 
     /// Adds the collectors, and the routers' addresses, to a configuration that has this world's cells.

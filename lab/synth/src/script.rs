@@ -8,6 +8,9 @@ use crate::schedule::{Schedule, Spell};
 use crate::traffic::{Attack, SLOT};
 use crate::world::{Site, World};
 
+/// From this many vantages, one machine cannot play every slot of each.
+const HUGE_FLEET: usize = 20_000;
+
 /// Vantages are named by their seat: their place in the cell's roster. [`Self::cue`] works out what
 /// is in force once for all of them, and the other methods answer for that time.
 #[derive(Clone, Debug)]
@@ -21,6 +24,10 @@ pub(crate) struct Script {
     /// Whether a flood is on anywhere in the cell, or is a slot away. Liars know, so they can change
     /// their story in time for its first packet.
     pub flooded: bool,
+    /// Whether the cell may be played a tick at a time: in a huge fleet, while no flood, surge or drowning is
+    /// on or a slot away.
+    pub is_restful: bool,
+    is_huge: bool,
     pub down: bool,
     pub at_s: f64,
     /// The table of the flood that was on last.
@@ -198,6 +205,8 @@ impl Script {
             lies,
             liar_ranks,
             flooded: false,
+            is_restful: false,
+            is_huge: scenario.fleet.vantages >= HUGE_FLEET,
             down: false,
             at_s: 0.0,
             last_flood: None,
@@ -212,6 +221,12 @@ impl Script {
         self.lies.iter_mut().for_each(|lie| lie.cue(at_s));
         self.drowning.iter_mut().for_each(|undertow| undertow.on = undertow.schedule.is_on(at_s));
         self.flooded = self.floods.iter().any(|(_, load)| load.schedule.during(next).next().is_some());
+        let is_near =
+            |schedule: &Schedule| schedule.during(Spell { end_s: next.end_s, ..slot }).next().is_some();
+        let mut loads = self.floods.iter().map(|(_, load)| load).chain(&self.surges);
+        self.is_restful = self.is_huge
+            && !loads.any(|load| load.on || is_near(&load.schedule))
+            && !self.drowning.iter().any(|undertow| is_near(&undertow.schedule));
         self.last_flood = self.floods.iter().position(|(_, load)| load.on).or(self.last_flood);
         self.at_s = at_s;
         self.down = self.restarts.iter().any(|schedule| schedule.is_on(at_s));

@@ -168,6 +168,9 @@ impl Station {
             }
         }
         for Router { place, seat, link } in &mut self.routers[(time.0 % SLOT_MS) as usize] {
+            if script.is_restful && link.put_off() {
+                continue;
+            }
             attacks.clear();
             let surge = match script.lie(*seat) {
                 Some((Strategy::Silent, _)) => continue,
@@ -183,7 +186,7 @@ impl Station {
                     script.surge(*seat)
                 }
             };
-            (slot.router, slot.end) = (*place, now);
+            (slot.router, slot.end, slot.span) = (*place, now, link.span());
             slot.samples.clear();
             slot.counts = link.slot(scene.weather, &Load { surge, attacks: &attacks }, &mut slot.samples);
             if !scene.describes_packets {

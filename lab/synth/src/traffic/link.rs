@@ -1,5 +1,7 @@
 //! The traffic that one vantage watches.
 
+use std::time::Duration;
+
 use floodwatch_model::link::{AXES, Axis};
 use floodwatch_model::sample::Sample;
 use floodwatch_model::time::TICK_MS;
@@ -27,10 +29,13 @@ const MOST_PACKETS: f32 = 1e12;
 /// The packets a second that a calm fleet describes, and the bounds on one vantage's part of those.
 const DESCRIBED_IN_ALL: f32 = 400_000.0;
 const DESCRIBED: [f32; 2] = [8.0, 250.0];
-/// Like a router with a limit on samples, a vantage describes no more than this many times its usual
-/// packets, once it has used up the room that it saves in this many slots.
+/// Like a router with a limit on samples, a vantage can describe this many times its usual packets for
+/// good, and saves the room that it does not use, up to this many slots.
 const DESCRIBED_LIMIT: f32 = 1.5;
 const SAVED_SLOTS: f32 = 60.0;
+/// With no room left it backs off to its part of this many a second, within the limit's bounds. So an
+/// onset is described in full, and floods and forgeries that last cost little.
+const OVERLOADED_IN_ALL: f32 = 150_000.0;
 
 /// What a link carries on top of its normal traffic, in multiples of that.
 pub(crate) struct Load<'a> {
@@ -59,8 +64,12 @@ pub(crate) struct Link {
     until_next: f32,
     /// Under its limit, in slots of its usual packets.
     room: f32,
+    /// What it describes with no room left, in multiples of its usual packets.
+    backed_off: f32,
     held: Wander,
     slots_held: u8,
+    /// Slots that have been put off.
+    owed: u8,
     rng: SmallRng,
     popular: Box<Popular>,
 }
@@ -80,6 +89,7 @@ impl Link {
             Block::any_customer(if rng.random_bool(0.6) { &mut shared } else { &mut rng })
         });
         let described = (DESCRIBED_IN_ALL / scenario.fleet.vantages as f32).clamp(DESCRIBED[0], DESCRIBED[1]);
+        let [least, most] = [DESCRIBED[0], described].map(|usual| usual * DESCRIBED_LIMIT);
         Self {
             packets: pps * SLOT.as_secs_f32(),
             udp: rng.random_range(0.08..0.55),
@@ -93,6 +103,8 @@ impl Link {
             stride: (pps / described).max(traffic.sampling as f32).ceil(),
             until_next: rng.sample(Exp1),
             room: 0.0,
+            backed_off: (OVERLOADED_IN_ALL / scenario.fleet.vantages as f32).clamp(least, most) / described,
+            owed: 0,
             held: Wander::from_fn(|| 1.0),
             slots_held: rng.random_range(0..SLOTS_PER_TICK),
             popular: Box::new(Popular(popular, rng.between(0.03, 0.4))),
@@ -104,23 +116,37 @@ impl Link {
         f64::from(self.packets) / SLOT.as_secs_f64()
     }
 
-    /// The next slot's counts. The packets that it describes are added to `samples`.
+    /// Leaves the next slot to be played with the one after it, unless it is the last at this level.
+    pub fn put_off(&mut self) -> bool {
+        let can_wait = (self.slots_held + self.owed + 1) % SLOTS_PER_TICK != SLOTS_PER_TICK - 1;
+        self.owed += u8::from(can_wait);
+        can_wait
+    }
+
+    /// The time that the next counts cover.
+    pub fn span(&self) -> Duration {
+        SLOT * u32::from(self.owed + 1)
+    }
+
+    /// The counts of the next slot, and of those put off. The packets that it describes are added to `samples`.
     pub fn slot(&mut self, weather: &Weather, load: &Load, samples: &mut Vec<Sample>) -> Counts {
-        self.slots_held = (self.slots_held + 1) % SLOTS_PER_TICK;
-        if self.slots_held == 0 {
+        let count = std::mem::take(&mut self.owed) + 1;
+        let (slots, is_new_level) = (f32::from(count), self.slots_held == SLOTS_PER_TICK - 1);
+        self.slots_held = (self.slots_held + count) % SLOTS_PER_TICK;
+        if is_new_level {
             self.held = Wander::from_fn(|| 1.0 + HELD_GAIN * self.noise * self.rng.heavy());
         }
         let wander = self.held.zip(weather.now, |own, shared| own * shared);
         let mix = self.mix(&wander);
-        let normal = wander.rate * (1.0 + load.surge) * self.jitter();
+        let normal = wander.rate * (1.0 + load.surge) * self.jitter(slots) * slots;
         let (mut means, mut level) = (mix * normal, normal);
-        let flood = if load.attacks.is_empty() { 0.0 } else { weather.now.rate * self.jitter() };
+        let flood = if load.attacks.is_empty() { 0.0 } else { weather.now.rate * self.jitter(slots) * slots };
         for (attack, intensity) in load.attacks {
             means += attack.mix().unwrap_or(mix) * (flood * intensity);
             level += flood * intensity;
         }
-        let allowed = self.room.min(SAVED_SLOTS) + DESCRIBED_LIMIT;
-        let stride = self.stride * (level / allowed).max(1.0);
+        let allowed = self.room.min(SAVED_SLOTS) + DESCRIBED_LIMIT * slots;
+        let stride = self.stride * if level > allowed { level / (self.backed_off * slots) } else { 1.0 };
         self.room = (allowed - level).max(0.0);
         self.until_next -= self.packets * level / stride;
         while self.until_next < 0.0 {
@@ -146,8 +172,8 @@ impl Link {
         }
     }
 
-    fn jitter(&mut self) -> f32 {
-        (1.0 + SLOT_GAIN * self.noise * self.rng.heavy()).max(0.0)
+    fn jitter(&mut self, slots: f32) -> f32 {
+        (1.0 + SLOT_GAIN / slots.sqrt() * self.noise * self.rng.heavy()).max(0.0)
     }
 
     /// Each class's share, with the packets of no class in the place of `Axis::Packets`.
@@ -228,6 +254,50 @@ mod tests {
         assert_near(spread(&shared, 5).1, 0.02);
         let sampled = slots("size_sigma = 0, noise = 0, common_noise = 0, sampling = 1000", 0, None, 50_000);
         assert_near(spread(&sampled.0, 5).1, 0.1f64.sqrt());
+    }
+
+    fn link_of(vantages: usize) -> (Link, Weather) {
+        let text = format!(
+            "duration_s = 1\nfleet.vantages = {vantages}\ntraffic = {{size_sigma = 0, common_noise = 0}}"
+        );
+        let (scenario, site) =
+            (Scenario::parse(&text).unwrap(), Site { region: 0, number: 0, vantages: 0..12 });
+        let mut weather = Weather::new(&scenario, 0);
+        weather.move_to(UnixMs(0));
+        (Link::new(&scenario, &site, 0), weather)
+    }
+
+    #[test]
+    fn slots_that_are_put_off_add_up_to_the_same_traffic() {
+        let [fine, coarse] = [false, true].map(|puts_off| {
+            let ((mut link, weather), mut samples) = (link_of(10_000), Vec::new());
+            // Both then start at a new level.
+            while link.put_off() {}
+            link.slot(&weather, &Load { surge: 0.0, attacks: &[] }, &mut samples);
+            let slot = |_| match puts_off && link.put_off() {
+                true => Counts::default(),
+                false => link.slot(&weather, &Load { surge: 0.0, attacks: &[] }, &mut samples),
+            };
+            let slots: Vec<_> = (0..200_000).map(slot).collect();
+            let tick = |slots: &[Counts]| Counts {
+                samples: 0.0,
+                packets: [slots.iter().map(|slot| slot.on(Axis::Packets)).sum(); AXES],
+            };
+            (spread(&slots.chunks(5).map(tick).collect::<Vec<_>>(), 1), samples.len() as f64)
+        });
+        assert_near(coarse.0.0, fine.0.0);
+        assert_near(coarse.0.1, fine.0.1);
+        assert_near(coarse.1, fine.1);
+    }
+
+    #[test]
+    fn an_overloaded_vantage_describes_fewer_packets_that_stand_for_all() {
+        let ((mut link, weather), mut samples) = (link_of(10_000), Vec::new());
+        for _ in 0..50_000 {
+            link.slot(&weather, &Load { surge: 4.0, attacks: &[] }, &mut samples);
+        }
+        assert_near(samples.len() as f64 / 500.0, 15.0);
+        assert_near(f64::from(Counts::of(&samples).on(Axis::Packets)) / 500.0, 1e6);
     }
 
     #[test]
