@@ -33,8 +33,9 @@ const DESCRIBED: [f32; 2] = [8.0, 250.0];
 /// good, and saves the room that it does not use, up to this many slots.
 const DESCRIBED_LIMIT: f32 = 1.5;
 const SAVED_SLOTS: f32 = 60.0;
-/// With no room left it backs off to its part of this many a second, within the limit's bounds. So an
-/// onset is described in full, and floods and forgeries that last cost little.
+/// After this many slots at its limit it backs off to its part of this many packets a second. So floods and
+/// forgeries that last cost little.
+const PATIENT_SLOTS: u8 = 25;
 const OVERLOADED_IN_ALL: f32 = 150_000.0;
 
 /// What a link carries on top of its normal traffic, in multiples of that.
@@ -64,8 +65,9 @@ pub(crate) struct Link {
     until_next: f32,
     /// Under its limit, in slots of its usual packets.
     room: f32,
-    /// What it describes with no room left, in multiples of its usual packets.
+    /// What it describes once it has backed off, in multiples of its usual packets.
     backed_off: f32,
+    slots_at_limit: u8,
     held: Wander,
     slots_held: u8,
     /// Slots that have been put off.
@@ -104,6 +106,7 @@ impl Link {
             until_next: rng.sample(Exp1),
             room: 0.0,
             backed_off: (OVERLOADED_IN_ALL / scenario.fleet.vantages as f32).clamp(least, most) / described,
+            slots_at_limit: 0,
             owed: 0,
             held: Wander::from_fn(|| 1.0),
             slots_held: rng.random_range(0..SLOTS_PER_TICK),
@@ -146,7 +149,9 @@ impl Link {
             level += flood * intensity;
         }
         let allowed = self.room.min(SAVED_SLOTS) + DESCRIBED_LIMIT * slots;
-        let stride = self.stride * if level > allowed { level / (self.backed_off * slots) } else { 1.0 };
+        self.slots_at_limit = if level > allowed { self.slots_at_limit.saturating_add(count) } else { 0 };
+        let most = if self.slots_at_limit > PATIENT_SLOTS { self.backed_off * slots } else { allowed };
+        let stride = self.stride * (level / most).max(1.0);
         self.room = (allowed - level).max(0.0);
         self.until_next -= self.packets * level / stride;
         while self.until_next < 0.0 {
