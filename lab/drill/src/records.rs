@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow};
 use floodwatch_audit::{Record, UnixUs};
 use serde::{Deserialize, Serialize};
 
-const MAGIC: &[u8] = b"floodwatch drill record 1\n";
+const MAGIC: &[u8] = b"floodwatch drill record 2\n";
 const EXTENSION: &str = "record";
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -79,7 +79,9 @@ impl RecordFile {
     }
 
     fn decode(bytes: &[u8]) -> Result<Self> {
-        let body = bytes.strip_prefix(MAGIC).context("it is not a record of this version")?;
+        let body = bytes
+            .strip_prefix(MAGIC)
+            .context("it is not a record of this version: judge it with the program that wrote it")?;
         postcard::from_bytes(body).map_err(|error| anyhow!("it is damaged: {error}"))
     }
 }
@@ -101,13 +103,24 @@ pub fn find(path: &Path) -> Result<Vec<PathBuf>> {
 
 #[cfg(test)]
 mod tests {
-    use floodwatch_audit::{Span, Truth, audit};
+    use floodwatch_audit::{Span, StreamId, Truth, audit};
+    use floodwatch_model::time::UnixMs;
+    use floodwatch_model::verdict::{Ruling, Verdict};
     use proptest::prelude::*;
 
     use super::*;
 
-    /// One reader, and one flood in r0.
-    const READERS_V1: &[u8] = include_bytes!("../tests/fixtures/readers-v1.record");
+    /// One reader, who hears two verdicts.
+    fn encoded() -> Vec<u8> {
+        let (t0, mut record) = (UnixMs(1_800_000_000_000), Record::default());
+        for (seq, ruling) in [(1, Ruling::Attack), (2, Ruling::Clear)] {
+            let verdict = Verdict::plain("r0".parse().unwrap(), seq, t0.epoch(), ruling, Default::default());
+            let id = record.keep_verdict(verdict);
+            record.heard_verdict(StreamId::Reader { reader: 0, lane: 0 }, 0, t0.into(), id);
+        }
+        postcard::to_extend(&RecordFile { t0: t0.into(), part: Part::Readers(record) }, MAGIC.to_vec())
+            .unwrap()
+    }
 
     fn judge(bytes: &[u8]) -> Option<floodwatch_audit::Report> {
         let RecordFile { t0, part: Part::Readers(part) } = RecordFile::decode(bytes).ok()? else {
@@ -119,20 +132,19 @@ mod tests {
         record.merge(part).then(|| audit(&record, &truth))
     }
 
+    /// Version 1 has no attack records, so nothing in it could be held against the floods.
     #[test]
-    fn opens_version_1() {
-        let report = judge(READERS_V1).unwrap();
-        assert_eq!(report.verdicts, 2);
-        assert!(report.availability > 0.9);
-        let vantages = RecordFile::decode(include_bytes!("../tests/fixtures/vantages-v1.record")).unwrap();
-        assert!(matches!(vantages.part, Part::Vantages(Generated { vantages: 12, processes: 1, .. })));
+    fn opens_its_own_version_and_says_so_of_another() {
+        assert_eq!(judge(&encoded()).unwrap().verdicts, 2);
+        let error = RecordFile::decode(include_bytes!("../tests/fixtures/readers-v1.record")).unwrap_err();
+        assert!(error.to_string().contains("not a record of this version"));
     }
 
     proptest! {
         #[test]
         fn a_damaged_record_is_refused_or_judged(flips: Vec<(prop::sample::Index, u8)>, cut: prop::sample::Index) {
-            prop_assert!(judge(&READERS_V1[..cut.index(READERS_V1.len())]).is_none());
-            let mut bytes = READERS_V1.to_vec();
+            let mut bytes = encoded();
+            prop_assert!(judge(&bytes[..cut.index(bytes.len())]).is_none());
             for (place, byte) in flips.into_iter().take(3) {
                 *place.get_mut(&mut bytes) = byte;
                 prop_assert!(judge(&bytes).is_none_or(|report| !report.availability.is_infinite()));
