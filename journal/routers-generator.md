@@ -45,6 +45,7 @@ The generator's web and cache roles have more clients and more varied requests, 
 | a large UDP service that crossed the default ceiling for seconds, by chance or by being counted at both its old and new routers | 6 |
 | a busy resolver taken for reflection | 2 |
 
+After the fixes, 30 region-days of new seeds gave 9. Five were the same scans, with a liar supplying the sources: a fix tried only against honest traffic left the liar's version.
 [The evaluation](../docs/evaluation.md) has today's figures.
 
 ## Wrong guesses in the audit
