@@ -1,5 +1,6 @@
 //! Changing the members, and doing without one.
 
+use std::fs;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -34,6 +35,47 @@ fn three_members_become_five_and_three_others_under_an_open_alarm() {
     site.kill(&[0, 1, 4]);
     site.alarm_after(&past);
     wait_for("the links to those that left to go", || site.metric(3, r#"link_up{peer="s0"}"#).is_none());
+}
+
+/// Together with an empty disk and a stale file, two of them would be a whole ledger of the past.
+#[test]
+fn members_that_were_replaced_stop_for_good_once_they_hear_of_it() {
+    let (mut site, _) = Site::with_history();
+    let first = fs::read(site.path("cluster.toml")).unwrap();
+    site.kill(&TRIO);
+    let kept = |k| [site.data(k), site.path(&format!("server-s{k}.toml"))];
+    let kept: Vec<_> = [0, 1].into_iter().flat_map(kept).collect();
+    kept.iter().for_each(|path| Site::copy(path.clone(), path.with_extension("old")));
+    site.start(&TRIO);
+    site.wait_until_reading(Status::Clear);
+    site.revise(|file| _ = file.servers.splice(..2, [3, 4].map(|k| server(k, "http"))));
+    site.start(&[3, 4]);
+    site.apply(0);
+    site.kill(&[0, 1]);
+    let past = site.alarm_after(&[]);
+
+    kept.iter().for_each(|path| Site::copy(path.with_extension("old"), path.clone()));
+    fs::write(site.path("cluster.toml"), first).unwrap();
+    site.start(&[0, 1]);
+    [0, 1].into_iter().for_each(|k| site.wait_until_logged(k, "erase its data folder"));
+    site.wipe(&[2]);
+    site.start(&[0, 1]);
+    [0, 1].into_iter().for_each(|k| site.wait_until_logged(k, "erase its data folder"));
+    site.kill(&[0, 1]);
+    site.start(&[2]);
+    site.alarm_after(&past);
+}
+
+#[test]
+fn a_file_that_was_never_applied_stops_no_server() {
+    let (mut site, past) = Site::with_history();
+    let first = fs::read(site.path("cluster.toml")).unwrap();
+    site.edit(|file| (file.revision, file.servers[2]) = (2, server(3, "http")));
+    site.start(&[0]);
+    site.wait_until_logged(2, "no longer lists s2");
+    fs::write(site.path("cluster.toml"), first).unwrap();
+    site.start(&[0]);
+    site.alarm_after(&past);
 }
 
 /// Those that leave must vote for the first steps, though the revision no longer lists them.

@@ -52,8 +52,8 @@ use crate::peers::Peers;
 use crate::revisions::Revisions;
 use crate::upgrade::Upgrade;
 
-/// Serves until SIGTERM or SIGINT, or until the disk fails. The process must then exit: nothing is
-/// wound down, because a stop has to be as safe as a crash anyway.
+/// Serves until SIGTERM or SIGINT, until the disk fails, or until a revision removes this server. The process must
+/// then exit: nothing is wound down, because a stop has to be as safe as a crash anyway.
 pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
     let (host, metrics) = (Arc::new(host), Arc::new(Metrics::new(&config)));
     let mut signals = Signals::listen()?;
@@ -75,7 +75,7 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
     // Reports come first: the peers can do without their UDP port, if a configuration gives both one number.
     let ingest =
         Ingest::start(&config, cluster_clock.over(clock.clone()), metrics.ingest.clone(), inputs.clone())?;
-    let peers = Peers::start(revisions.watch(), desk, &metrics, inputs)?;
+    let peers = Peers::start(revisions.watch(), revisions.logged(), desk, &metrics, inputs)?;
     priority::wake_promptly();
     let handle = NodeHandle { requests: requests.clone(), feeds };
     let api = api::start(revisions.clone(), peers.clone(), handle, disk.archive(), metrics.clone())?;
@@ -95,7 +95,7 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
         gauges.forget_cells();
     };
     let following = revisions.clone().follow(peers.clone(), take);
-    let reloading = revisions.clone();
+    let (reloading, retiring, listening) = (revisions.clone(), revisions.clone(), peers.clone());
     let obey = async move {
         while signals.next().await == Signal::Reload {
             let revisions = reloading.clone();
@@ -136,6 +136,7 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
         tokio::select! {
             failed = serve => failed,
             never = following => never,
+            number = listening.until_removed() => Err(bad_configuration(retiring.retire(number))),
             () = obey => Ok(()),
         }
     });

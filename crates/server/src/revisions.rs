@@ -21,7 +21,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tracing::{error, info, warn};
 
-use crate::peers::{Errand, Outcome, Peers};
+use crate::peers::{Errand, Logged, Outcome, Peers};
 use crate::tls;
 
 const RETRY: Duration = Duration::from_millis(250);
@@ -43,13 +43,19 @@ fn configure(own: &ServerConfig, revision: &[u8]) -> Result<ServerConfig> {
     Ok(config)
 }
 
+fn removal(name: &ServerName, number: u64) -> anyhow::Error {
+    anyhow::anyhow!(
+        "revision {number} of cluster.toml no longer lists {name}: erase its data folder. To bring it back, add it \
+         in the deployment's folder, and give it that cluster.toml"
+    )
+}
+
 pub struct Revisions {
     store: Store,
     config: watch::Sender<Arc<ServerConfig>>,
     /// Held while a configuration is made from the last, so that a reload and a revision lose nothing of each other.
     changing: Mutex<()>,
-    /// With the members at the log's head.
-    logged: watch::Sender<(Option<Revision>, BTreeSet<ServerName>)>,
+    logged: watch::Sender<Logged>,
 }
 
 impl Revisions {
@@ -65,12 +71,24 @@ impl Revisions {
             info!("revision {number} was applied, and is in force in place of {path}");
         }
         let config = applied.unwrap_or(from_files);
+        if let Some(number) = store.removed_by().filter(|&number| number >= config.cluster.revision) {
+            return Err(removal(&config.name, number));
+        }
         Ok(Self {
             store,
             config: watch::Sender::new(config.into()),
             changing: Mutex::default(),
             logged: Default::default(),
         })
+    }
+
+    /// Keeps this server from starting again, and returns why it must stop. On old disks, members that have left
+    /// would take each other and an empty disk for the ledger, and fork it. It waits for the disk.
+    pub fn retire(&self, number: u64) -> anyhow::Error {
+        if let Err(error) = self.store.note_removal(number) {
+            warn!("cannot save that this server was removed: {error}");
+        }
+        removal(&self.config().name, number)
     }
 
     pub fn config(&self) -> Arc<ServerConfig> {
@@ -93,8 +111,7 @@ impl Revisions {
         });
     }
 
-    /// The newest revision in the log, and the members, fenced ones too.
-    pub fn logged(&self) -> watch::Receiver<(Option<Revision>, BTreeSet<ServerName>)> {
+    pub fn logged(&self) -> watch::Receiver<Logged> {
         self.logged.subscribe()
     }
 

@@ -11,6 +11,7 @@ use crate::folder::encode;
 
 pub const PREFIX: &str = "revision-";
 const IN_FORCE: &str = "revision-in-force";
+const REMOVED_BY: &str = "revision-removed-by";
 
 pub type Digest = [u8; 32];
 
@@ -59,6 +60,15 @@ impl Store {
         let is_outdated =
             |held: &String| number_of(held).is_some_and(|own| own <= number) && *held != name(number, digest);
         self.folder().names().into_iter().filter(is_outdated).try_for_each(|name| self.folder().remove(&name))
+    }
+
+    /// Durably notes that an applied revision no longer lists this server.
+    pub fn note_removal(&self, number: u64) -> Result<()> {
+        self.folder().save(REMOVED_BY, &number)
+    }
+
+    pub fn removed_by(&self) -> Option<u64> {
+        self.folder().load(REMOVED_BY)
     }
 
     pub fn revision_in_force(&self) -> Option<Vec<u8>> {

@@ -1,10 +1,16 @@
 //! What two servers tell each other first, and whether they may then talk.
 
+use std::collections::BTreeSet;
+
 use floodwatch_config::{Address, ServerConfig};
 use floodwatch_model::names::{ClusterName, ServerName};
+use floodwatch_record::Revision;
 use serde::{Deserialize, Serialize};
 
 use super::datagrams::Key;
+
+/// The newest revision in the log, and the members, fenced ones too.
+pub type Logged = (Option<Revision>, BTreeSet<ServerName>);
 
 /// Rises when the framing or the encoding of messages changes.
 const PROTOCOL: u32 = 2;
@@ -22,6 +28,9 @@ pub struct Hello {
     members: Vec<ServerName>,
     /// With the members that are leaving.
     servers: Vec<ServerName>,
+    /// The log names this revision, and has no member outside `servers`. A file alone removes nobody.
+    #[serde(default)]
+    applied: bool,
     #[serde(with = "hex")]
     topology: [u8; 32],
     /// A one-way function of the fleet secret.
@@ -70,11 +79,27 @@ impl Hello {
             address: cluster.server(name).ok().map(|own| own.peer.clone()),
             members: topology.members().cloned().collect(),
             servers: peers.keys().chain([name]).cloned().collect(),
+            applied: false,
             topology: topology.digest(),
             secret: blake3::derive_key("floodwatch fleet secret fingerprint v1", &fleet_secret.0),
             datagrams: None,
             errand: false,
         }
+    }
+
+    pub fn with_log(self, (revision, members): &Logged) -> Self {
+        let applied = revision.as_ref().is_some_and(|logged| logged.number == self.revision)
+            && !members.is_empty()
+            && members.iter().all(|member| self.servers.contains(member));
+        Self { applied, ..self }
+    }
+
+    /// Whether the peer knows that the ledger has gone on without this server.
+    pub fn is_removed_by(&self, theirs: &Self) -> bool {
+        (theirs.protocol, &theirs.cluster) == (self.protocol, &self.cluster)
+            && theirs.applied
+            && theirs.revision >= self.revision
+            && !theirs.servers.contains(&self.server)
     }
 
     pub fn with_datagrams(self, key: Key) -> Self {

@@ -14,13 +14,13 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use socket2::SockRef;
 use tokio::net::TcpStream;
-use tokio::sync::watch;
+use tokio::sync::{SetOnce, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tracing::warn;
 
 use super::doorman::Doorman;
-use super::hello::{Conflict, Hello};
+use super::hello::{Conflict, Hello, Logged};
 use super::knock::knock;
 use super::wire::{SILENCE, STUCK, Wire, promptly};
 use crate::tls::{MutualTls, Stream};
@@ -30,6 +30,8 @@ const MAX_COMPLAINTS: usize = 512;
 
 pub struct Local {
     hello: watch::Sender<Hello>,
+    logged: watch::Receiver<Logged>,
+    removed_by: SetOnce<u64>,
     tls: Mutex<Option<Arc<MutualTls>>>,
     expiry: Gauge,
     doorman: Doorman,
@@ -37,11 +39,13 @@ pub struct Local {
 }
 
 impl Local {
-    pub fn new(config: &ServerConfig, expiry: Gauge) -> Result<Self> {
+    pub fn new(config: &ServerConfig, logged: watch::Receiver<Logged>, expiry: Gauge) -> Result<Self> {
         let tls = MutualTls::new(config).context("in [tls]").map_err(bad_configuration)?;
         expiry.set(tls.as_ref().map_or(0, |tls| tls.expiry));
         Ok(Self {
             hello: watch::Sender::new(Hello::new(config)),
+            logged,
+            removed_by: SetOnce::new(),
             tls: tls.map(Arc::new).into(),
             expiry,
             doorman: Doorman::default(),
@@ -65,7 +69,18 @@ impl Local {
     }
 
     pub fn hello(&self) -> Hello {
-        self.hello.borrow().clone()
+        self.hello.borrow().clone().with_log(&self.logged.borrow())
+    }
+
+    fn check(&self, ours: &Hello, theirs: &Hello) -> Result<(), Conflict> {
+        if ours.is_removed_by(theirs) {
+            _ = self.removed_by.set(theirs.revision);
+        }
+        ours.check(theirs)
+    }
+
+    pub async fn until_removed(&self) -> u64 {
+        *self.removed_by.wait().await
     }
 
     /// With the address that answered.
@@ -89,7 +104,7 @@ impl Local {
             None => Box::new(tcp),
         };
         let (wire, theirs) = Wire::greet(stream, &ours).await?;
-        ours.check(&theirs)?;
+        self.check(&ours, &theirs)?;
         if theirs.server != *peer {
             return Err(Conflict::WrongServer { wanted: peer.clone(), found: theirs.server }.into());
         }
@@ -109,7 +124,7 @@ impl Local {
             if let Some((tls, credential)) = tls.zip(credential) {
                 tls.check_holder(&credential, &theirs.server)?;
             }
-            ours.check(&theirs).with_context(|| format!("server {}", theirs.server))?;
+            self.check(&ours, &theirs).with_context(|| format!("server {}", theirs.server))?;
             Ok((wire, theirs))
         };
         self.doorman.admit(from, handshake).await

@@ -23,6 +23,7 @@ use tokio::sync::{Semaphore, mpsc, watch};
 
 use self::errand::Answer;
 pub use self::errand::{Desk, Errand, Outcome};
+pub use self::hello::Logged;
 use self::links::Links;
 use self::local::Local;
 use crate::backlog::TURNS;
@@ -47,6 +48,7 @@ impl Peers {
     /// Starts the links' tasks on the current runtime. They follow each change of the configuration.
     pub fn start(
         mut configs: watch::Receiver<Arc<ServerConfig>>,
+        logged: watch::Receiver<Logged>,
         desk: impl Desk,
         metrics: &Arc<Metrics>,
         inputs: mpsc::Sender<Input>,
@@ -55,7 +57,7 @@ impl Peers {
         let gate = Gate::bind(config.listen.peer, MAX_CONNECTIONS, metrics.peer_gate.clone())
             .with_context(|| format!("cannot listen for peers on {}", config.listen.peer))?;
         let (local, socket) = (
-            Arc::new(Local::new(&config, metrics.peer_certificate_expiry.clone())?),
+            Arc::new(Local::new(&config, logged, metrics.peer_certificate_expiry.clone())?),
             datagrams::bind(config.listen.peer),
         );
         let links = Links::new(local.clone(), socket.clone(), metrics.clone(), config);
@@ -83,6 +85,11 @@ impl Peers {
         });
         tokio::spawn(peers.clone().keep_accepting(gate));
         Ok(peers)
+    }
+
+    /// Ends when a peer tells of an applied revision without this server, with its number.
+    pub async fn until_removed(&self) -> u64 {
+        self.0.local.until_removed().await
     }
 
     /// Never waits.
