@@ -1,6 +1,6 @@
 # How a cell's reports are merged
 
-**The problem.** A quarter of a cell may lie, and the flood itself silences honest vantages. The starting design merged score
+**The problem.** A quarter of a cell may lie, and the flood itself silences honest vantages. The first design merged score
 vectors with a geometric median and tested its distance from normal. A model made before this code showed three ways in which
 that fails. `floodwatch evaluate traps breakdown` reproduces them with the real reporters. The figures in this section come from
 that command, run by the evaluation's author on an earlier build; `docs/evaluation.md` has the current ones.

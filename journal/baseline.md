@@ -21,7 +21,7 @@ baseline's own standard error is added to every threshold, and a young baseline 
 
 ## Relearning
 
-The starting design had each judge hand out leave to relearn from a budget. That is state in a judge, three judges could each
+The first design had each judge hand out leave to relearn from a budget. That is state in a judge, three judges could each
 spend it, and a restart would refill it. So the budget is counted from the reports instead:
 
 - A vantage with a lasting rise of volume alone keeps its baseline, and says *settled*. A judge excuses a tenth of the roster, and

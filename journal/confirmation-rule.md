@@ -29,7 +29,7 @@ a 50 ms burst of 20x made; above 60 it is an alarm. `InARow(k, z)` is k slots in
 | BeyondBurst | 10 ms | staggered | on the tick | 80 / 83 | 88 / 90 | 111 / 115 | 0 | 1 |
 | BeyondBurst | 10 ms | aligned | on the tick | 85 / 108 | 87 / 111 | 108 / 131 | 0 | 1 |
 
-**The rule.** Seven slots in a row, the starting design, is perfect unsampled. Sampled, a burst supplies six slots and chance
+**The rule.** Seven slots in a row, the first design, is perfect unsampled. Sampled, a burst supplies six slots and chance
 need supply only one. With a low threshold that is an alarm (116 witnesses). With a high one, a weak flood keeps breaking its row
 (138 ms), and 30 witnesses is still 3% of the cell, too many for a margin of 1 in 12. Kept: sum the evidence, take out the best
 six adjacent slots, and ask whether the *rest* is convincing. It is a likelihood test of "a flood since some slot" against "one

@@ -1,11 +1,11 @@
 # The independent check
 
-The checker, a model, read the brief, the contract and `docs/`, and no source, test or journal. It had 45 minutes
+The checker, a model, read the requirements, the API's specification and `docs/`, and no source, test or journal. It had 45 minutes
 on a 32-core VM whose load stood between 30 and 140. A second checker, under the same rules but with this page, had an hour
 for what was promised since, at a load of up to 55. A third had 70 minutes for five members, power cuts, the runbooks and the upgrade.
 Three judges saw each scenario in `scenarios/mixed/`:
 
-- **the observer**, the HTTP-only script that came with the brief;
+- **the observer**, an HTTP-only script that was written apart from the project;
 - **the drill's** own audit;
 - **blackbox**, `tools/blackbox`, written for what the other two never run: the commands and the controller.
 
@@ -15,25 +15,25 @@ Names in code font are functions of `tools/blackbox/checks.py`.
 
 | promise | from | checked by |
 |---|---|---|
-| A shown verdict never changes and is never lost; `seq` has no gap; `epoch` rises | brief | observer; `verdicts_never_change`, over streams, pages, commands and backups |
-| No read is behind what anyone was shown | brief, contract | observer; `reads_are_never_behind`, which adds new streams and `status` |
-| A stream has each verdict once and in order, from any cursor on any server | contract | observer; `streams_lose_nothing`, with cursors from mid-burst and from the run's start |
-| A history is complete or 503; `history` and `backup` exit 0 only if whole | contract, docs | `histories_are_complete`, asked just short of the newest verdict |
-| Liars neither raise nor hide an alarm, nor choose its targets | brief | observer, under all ten strategies; `evidence_is_sound` |
-| A real attack is flagged within the deadline, with any one server out | brief | observer |
+| A shown verdict never changes and is never lost; `seq` has no gap; `epoch` rises | requirements | observer; `verdicts_never_change`, over streams, pages, commands and backups |
+| No read is behind what anyone was shown | requirements, API | observer; `reads_are_never_behind`, which adds new streams and `status` |
+| A stream has each verdict once and in order, from any cursor on any server | API | observer; `streams_lose_nothing`, with cursors from mid-burst and from the run's start |
+| A history is complete or 503; `history` and `backup` exit 0 only if whole | API, docs | `histories_are_complete`, asked just short of the newest verdict |
+| Liars neither raise nor hide an alarm, nor choose its targets | requirements | observer, under all ten strategies; `evidence_is_sound` |
+| A real attack is flagged within the deadline, with any one server out | requirements | observer |
 | With five members, so it is with two out, or cut one way | docs | observer and audit, on `five-*` and `three-one-way`; `five-full-size` has 10,000 vantages |
-| A power cut loses no verdict | brief | every check, on `root/`; `power-full-size` has 10,000 vantages |
+| A power cut loses no verdict | requirements | every check, on `root/`; `power-full-size` has 10,000 vantages |
 | A server whose clock alone jumps still passes on alarms, and soon reads as the others do | docs | `stepped_clocks_are_outvoted`; `five-clock-and-neighbour` |
 | A kind is never wrong, and a plain flood has one | docs | `kinds_are_right`; `kinds-*` and `kind-follows-kind` |
 | A faint flood is one alarm | docs | `faint-and-long`, counted by hand: 24 floods, 24 alarms |
 | Repeats and spared judges hide no flood, nor does a member that is short of CPU | docs | `spared-judges`; `starved-member`, counted by hand: 24 of 24 |
 | `backup` goes on from the next server | docs | `one_failure_is_not_felt`; `backups-cut-short`; by hand |
 | The runbooks lose no verdict, and 0.2.0 works with this release | docs | [by hand](#by-hand) |
-| No quorum or no fresh data reads unknown; a lease is at most 1 s | brief | observer; `leases_are_short`, `commands_show_nothing_stale` |
-| Unknown has a reason and hides no open alarm | contract | `statuses_match_verdicts` |
-| A read answers in 1 s; a status comes every 250 ms | contract | observer; `streams_keep_beating` (allows 500 ms) |
-| Clear comes about 2 s after a flood, and not sooner | contract | `alarms_close_on_time` (allows 1.8 to 3 s) |
-| Verdicts are not dropped, nor held back without cause | brief, docs | floods inside outages; `verdicts_are_prompt` |
+| No quorum or no fresh data reads unknown; a lease is at most 1 s | requirements | observer; `leases_are_short`, `commands_show_nothing_stale` |
+| Unknown has a reason and hides no open alarm | API | `statuses_match_verdicts` |
+| A read answers in 1 s; a status comes every 250 ms | API | observer; `streams_keep_beating` (allows 500 ms) |
+| Clear comes about 2 s after a flood, and not sooner | API | `alarms_close_on_time` (allows 1.8 to 3 s) |
+| Verdicts are not dropped, nor held back without cause | requirements, docs | floods inside outages; `verdicts_are_prompt` |
 | An open alarm's targets only grow | docs | `evidence_is_sound` |
 | They grow at most once in 500 ms, and take in a second flood's | docs | `targets_are_added_slowly`, `every_flood_is_named` (allows 2 s) |
 | `pps` is a lower bound | docs | `rates_are_lower_bounds`, where all vantages are of one size |
@@ -48,7 +48,7 @@ Names in code font are functions of `tools/blackbox/checks.py`.
 | It diverts what alarms name, within `allow`, and releases only after the hold | docs | `open_alarms_are_diverted`, `diversions_are_justified`, `releases_wait_for_the_hold` |
 | The hold stands still under unknown | docs | `holds_stand_still_under_unknown` |
 | No client dies, and no server refuses a true cursor | docs | `clients_keep_running` |
-| `run.json` is 1 s early; nothing outlives a killed drill; a bad key exits 2 with its line; HTTP refusals; `demo --for-s`; `inspect --sflow` | contract | once, by hand |
+| `run.json` is 1 s early; nothing outlives a killed drill; a bad key exits 2 with its line; HTTP refusals; `demo --for-s`; `inspect --sflow` | API | once, by hand |
 | Twelve paths answer 401 or 403 as documented, with each of four tokens; plain HTTP is refused; junk on the UDP peer port is counted, and drops no link | docs | once, by hand |
 
 Each of the 25 checks is also given a corrupted copy of a real record (`corrupt.py`), and each catches it.
@@ -169,7 +169,7 @@ shell that had started them ended. Three showed `SIGHUP`. Played again from a li
 
 ## The last full run
 
-On 735ea31, in memory, in 737 s, by a fourth checker, with ten drills at once. Beside them the lead played up to two other drills, and the checker one, for finding 26.
+On 735ea31, in memory, in 737 s, by a fourth checker, with ten drills at once. Beside them ran up to three other drills, one of them for finding 26.
 No scenario or check was changed, and no failure was played again. No verdict was lost, changed or reordered, no read went back, and no check found a wrong kind.
 
 | judge | held |

@@ -5,7 +5,7 @@ The code is `crates/node`. This is as of 0.3.0: [attack-records](attack-records.
 
 ## What is owed is a function, not a queue
 
-The starting design keeps each finding "until a recorded alarm overlaps it". Read as a queue, that means
+The first design keeps each finding "until a recorded alarm overlaps it". Read as a queue, that means
 deleting a finding when an attack verdict is learned. I dropped that on paper: a server that catches up
 passes through old attack verdicts, and would delete a later flood that only it saw.
 

@@ -12,8 +12,8 @@ judge's evidence differs a little, so rival proposals are the normal case, not t
 
 | option | cost | why not |
 |---|---|---|
-| Raft | A dead leader stopped commits for 537 to 756 ms at this round trip (from the starting design; not measured by me) | An election is longer than the deadline, and neither library stops an old disk from voting. |
-| Paxos, each member a proposer with ballots by rank (the starting design) | 2 round trips, 2.5 if outbid (on paper; not built) | The highest proposer is a leader for one slot. If it dies after its prepare, the others need a timeout of over a round trip that they do not know, and then 2 more. |
+| Raft | A dead leader stopped commits for 537 to 756 ms at this round trip (from the first design; not measured by me) | An election is longer than the deadline, and neither library stops an old disk from voting. |
+| Paxos, each member a proposer with ballots by rank (the first design) | 2 round trips, 2.5 if outbid (on paper; not built) | The highest proposer is a leader for one slot. If it dies after its prepare, the others need a timeout of over a round trip that they do not know, and then 2 more. |
 | **Ballots that name their verdict, with every step sent to all** | below | chosen |
 
 A ballot is (round, verdict). Nobody owns it, so anyone who sees a majority's promises can vote, and anyone who sees a

@@ -116,4 +116,4 @@ do it, and the baseline already has the one that costs nothing: calm reports go 
 | | seconds that the VM's cores waited for the host's, in the whole round | 107, 265, 52 | 53, 121, 227 |
 
 `large` missed the deadline in all six, and its times follow the host's load, not the commit. On a better day 5c327df had a p99 of 120 to 146 there. Calm may cost a little more; three runs
-of 8 s cannot tell. On the idle development machine a2b6acf played the given workload of 100,000 at 110/129/131 by the drill, on 8.7 cores, and at 102/141/172 by the outside checker, which is one missed deadline.
+of 8 s cannot tell. On the idle development machine a2b6acf played the workload of 100,000 at 110/129/131 by the drill, on 8.7 cores, and at 102/141/172 by the outside checker, which is one missed deadline.
