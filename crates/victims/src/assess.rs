@@ -29,6 +29,8 @@ pub struct Assessor<'a> {
     pub tolerance: Tolerance,
     pub prefixes: &'a Prefixes,
     pub cares: &'a [Care],
+    /// Whether the key may be what is left of an open attack on a prefix around it.
+    pub is_inside_attack: bool,
     pub weight: f32,
     pub doubt: f32,
     pub is_warm: bool,
@@ -181,7 +183,7 @@ impl Assessor<'_> {
                 let (least, unexplained) =
                     if is_spread { (2.0, f32::MIN) } else { (3.0, Demand::of(shape).samples - 0.5) };
                 // A cold tracker must not call an open attack calm, so it weighs that with no normal.
-                let presumed = if self.now < watch.open_until {
+                let presumed = if self.now < watch.open_until || self.is_inside_attack {
                     Size::default()
                 } else {
                     tiers::presumed(shape, case.key, limits)

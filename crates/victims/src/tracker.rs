@@ -243,7 +243,7 @@ impl Tracker {
     }
 
     fn assess(&mut self, place: usize, windows: usize, is_probing: bool) -> (Vec<Part>, Option<u16>) {
-        let intake = &self.intake;
+        let (intake, watch) = (&self.intake, &self.intake.watches[place]);
         let assessor = Assessor {
             now: self.now,
             routers: &intake.routers,
@@ -253,6 +253,7 @@ impl Tracker {
             cares: &intake.cares,
             unripe_ms: None.into(),
             flooded: Vec::new().into(),
+            is_inside_attack: intake.may_be_the_victim(self.now, watch.key, watch.owner),
             weight: intake.weight,
             doubt: intake.doubt,
             is_warm: intake.is_warm(),

@@ -1,6 +1,6 @@
 //! A restart may cost time, never a right answer.
 
-use crate::bench::{ALWAYS, Bench, Setup, WARM, layouts, stream};
+use crate::bench::{ALWAYS, Bench, Setup, WARM, layouts, net, stream};
 use crate::packets::{GAME, GRE_HUB, ICMP, NTP, SYN, WEB};
 
 const HOST: &str = "10.1.2.3";
@@ -61,4 +61,21 @@ fn damaged_normals_are_refused() {
         }
     }
     bench.assert_calm();
+}
+
+/// As after the upgrade from 0.3, which named only a victim's /24 and saved no normals for it.
+#[test]
+fn a_cold_start_finds_the_flooded_host_inside_an_open_prefix() {
+    for setup in layouts() {
+        let streams = [
+            stream(SYN, "10.1.2.0/24", 2e6, 0..8, WARM..35.0),
+            stream(GAME, HOST, 2e6, 0..8, 35.0..80.0),
+            stream(GAME, "10.1.3.3", 2e6, 0..8, ALWAYS),
+        ];
+        let mut bench = Bench::new(setup, streams);
+        bench.run(35.0).restart(false).run(90.0);
+        assert_eq!(bench.victims(), [net("10.1.2.0/24"), net(HOST)]);
+        let (prefix, host) = (&bench.attacks[0], &bench.attacks[1]);
+        assert!(host.began < prefix.ended.unwrap() + 1.0 && host.ended.unwrap() > 80.0, "{host:?}");
+    }
 }
