@@ -62,7 +62,10 @@ pub fn attacks<'a>(attacks: impl IntoIterator<Item = &'a Attack>, names: &Names,
             size(attack.peak_pps, attack.peak_bps),
             format!("{:.0}", timestamp(attack.began_ms)),
             words::age(attack.ended_ms.unwrap_or(now).since(attack.began_ms)),
-            words::some_of(entrances, attack.routers as usize, ENTRANCES_IN_A_ROW),
+            match attack.entrances.is_empty() {
+                true => count(attack.routers as usize, "router"),
+                false => words::some_of(entrances, attack.routers as usize, ENTRANCES_IN_A_ROW),
+            },
         ]
     };
     let heading = ["ID", "VICTIM", "CUSTOMER", "VECTORS", "NOW", "PEAK", "BEGAN", "FOR", "ENTRANCES"];
@@ -72,6 +75,7 @@ pub fn attacks<'a>(attacks: impl IntoIterator<Item = &'a Attack>, names: &Names,
 fn size_now(attack: &Attack) -> String {
     match attack {
         Attack { ended_ms: Some(_), .. } => "ended".into(),
+        Attack { victim: None, .. } => size(0, 0),
         Attack { pps: 0, .. } => "not seen now".into(),
         Attack { pps, bps, .. } => size(*pps, *bps),
     }

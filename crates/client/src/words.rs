@@ -13,9 +13,12 @@ pub fn timestamp(time: UnixMs) -> jiff::Timestamp {
     time.timestamp()
 }
 
-/// Such as "1.2 Mpps, 610.0 Gbit/s".
+/// Such as "1.2 Mpps, 610.0 Gbit/s". A flood on whole links has zeros, since its size is not known.
 pub fn size(pps: u64, bps: u64) -> String {
-    format!("{}pps, {}bit/s", scaled(pps), scaled(bps))
+    match (pps, bps) {
+        (0, 0) => "size unknown".into(),
+        _ => format!("{}pps, {}bit/s", scaled(pps), scaled(bps)),
+    }
 }
 
 /// Such as "dns+ntp on 203.0.113.7/32 (acme)".

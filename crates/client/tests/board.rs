@@ -83,6 +83,19 @@ fn the_table_shows_an_open_alarm_through_unknown() {
     );
 }
 
+#[test]
+fn a_flood_on_whole_links_does_not_read_as_gone_or_empty() {
+    let attack = serde_json::from_str(
+        r#"{"id": "r0-4-1", "region": "r0", "victim": null, "customer": null, "vectors": ["syn"],
+            "source_ports": [], "basis": "links", "slow": false, "began_ms": 0, "ended_ms": null, "pps": 0,
+            "bps": 0, "peak_pps": 0, "peak_bps": 0, "routers": 8, "entrances": [], "entrance_rates": []}"#,
+    );
+    assert_eq!(
+        table::attacks([&attack.unwrap()], &Default::default(), UnixMs(4000)).lines().nth(1).unwrap(),
+        "r0-4-1  whole links  -         syn      size unknown  size unknown  1970-01-01T00:00:00Z  4s   8 routers"
+    );
+}
+
 proptest! {
     #[test]
     fn never_steps_back_and_never_outlasts_a_lease(
