@@ -7,13 +7,14 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 
 | routers and collectors | decision | replaced in 0.4 by |
 |---|---|---|
+| [collectors](collectors.md) | Collectors, and a fixed budget for reports | |
 | [routers-habits](routers-habits.md) | Weighing and placing samples as they arrive | |
 | [netflow-decoder](netflow-decoder.md) | Reading IPFIX and NetFlow, and the speed of every format | |
 | [following-a-revision](following-a-revision.md) | How collectors take a revision, and maintenance | |
 | [sflow-decoder](sflow-decoder.md) | Our own decoder, and counting in constant memory | its meter: routers-habits |
 | [lumpy-exporters](lumpy-exporters.md) | When a sampled packet passed | routers-habits |
-| [fan-in](fan-in.md) | Steady reports to one judge in turn | [a fixed budget](../docs/reports.md#the-budget) |
-| [repetition](repetition.md) | Getting reports through a flooded link | the same |
+| [fan-in](fan-in.md) | Steady reports to one judge in turn | collectors |
+| [repetition](repetition.md) | Getting reports through a flooded link | collectors |
 
 | detection | decision | replaced in 0.4 by |
 |---|---|---|
@@ -51,10 +52,10 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [daemons](daemons.md) | A log, a name lookup and a crowd that cannot stop a daemon | |
 | [junk](junk.md) | Junk on the report port | |
 | [memory](memory.md) | Why a server's size crept up | |
-| [ingest](ingest.md) | Taking in reports cheaply | a datagram for each vantage: [pages](../docs/reports.md) |
+| [ingest](ingest.md) | Taking in reports cheaply | a datagram for each vantage: collectors |
 | [peer-links](peer-links.md) | TCP links between servers | in part: links-between-servers |
 | [full-links](full-links.md) | Datagrams beside TCP when a server's link is full | links-between-servers |
-| [overload](overload.md) | Notes, repeats and backlogs that kept a full host full | its notes and repeats: [a fixed budget](../docs/reports.md#the-budget) |
+| [overload](overload.md) | Notes, repeats and backlogs that kept a full host full | its notes and repeats: collectors |
 
 | readers and the controller | decision | replaced in 0.4 by |
 |---|---|---|
