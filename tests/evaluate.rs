@@ -15,7 +15,9 @@ fn evaluate(folder: &Path, arguments: &[&str]) -> (i32, String) {
 fn a_shipped_scenario_plays_clean() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR"));
     let (code, printed) = evaluate(root, &["--scenario", "lab/scenarios/laptop.toml"]);
-    assert!(code == 0 && printed.contains("2001:db8:44::/48"), "{printed}");
+    // Its SYN flood hits one host in 2001:db8:44::/48, in two regions.
+    let named = printed.lines().filter(|line| line.contains("syn 2001:db8:44:") && line.ends_with("/128 |"));
+    assert!(code == 0 && named.count() == 2, "{printed}");
 }
 
 #[test]

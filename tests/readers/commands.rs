@@ -68,7 +68,7 @@ fn attacks_vantages_and_history_name_victims_and_routers() {
 #[test]
 fn history_starts_at_a_time_and_spreadsheets_get_plain_times() {
     let bench = Bench::new();
-    (0..9).for_each(|k| _ = bench.cluster.attack("r1", &[[A, B][k % 2]]));
+    (0..9).for_each(|k| bench.cluster.attack("r1", &[[A, B][k % 2]]));
     let lines = |command: &str| Vec::from_iter(bench.run(command).out.lines().map(String::from));
     let all = lines("history r1 --json");
     let time = |line: &String| {
