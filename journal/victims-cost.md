@@ -28,10 +28,16 @@ Only the chosen one was built in full. A log, unlike counters, lets the test ask
 The gate that decides when to weigh must be as safe as the rule. One bucket that drains at the whole normal can be drained by a liar's poisoned normal, so the f largest normals
 drain only their own routers' buckets.
 
+## Stalls
+
+With 312 of 1,250 routers forging, one key held 90,000 samples and took 26 ms to weigh, and so did each of its three blocks. New floods waited behind that. Now each router's samples are thinned
+by its own count, a block is not weighed for one loud host, an unconfirmed flood is only asked whether it has become confirmed, and a poll has a limit on its work. Before the limit, eight such cells
+had gone from 3.1 cores to 1.0 with their generator, and their longest step from 90 ms to 21.
+
 ## The judge
 
 With 1,000 lone liars each page had all senders of its key weighed again, which took 7 cores. Now a key is weighed at once only while it may be about to be confirmed, and otherwise five times a second.
-We did not time that case again.
+In a profile of that case no part of it now has over 3%.
 
 ## What is left
 

@@ -38,9 +38,8 @@ in a cell of 250 (90.5% caught at the time).
 | a longer calm for floods that only just pass | nothing, and they still flapped. **Deleted** for three quarters of the limit while open |
 | ten smaller parts | nothing on either generator. Each now has a test that fails without it |
 
-Three more are kept on argument: the price of picking the luckiest lone vantages, the wait for enough samples before a carpet is named, and
-dividing a normal by the harmonic mean of the weights. Each has a test of its case, but we did not see that test fail without it. The last cured a
-wrong name on our generator.
+Two later parts also have such tests: the price of picking the luckiest lone vantages, and the wait for enough samples before a carpet is named. That wait
+made one more patch idle, a harmonic mean of the weights of a drowning router, so it was deleted too.
 
 ## Wrong answers that we found, by where they showed
 
@@ -55,11 +54,13 @@ wrong name on our generator.
 | the same | 6 services crossed the ceiling | One sample of a coarse router outweighed forty fine ones; and a start dated late raises a rate |
 | the same | 2 resolvers named | Four large answers in a row |
 | `wrk`, 800 connections | Named as an ACK flood | All requests were alike. Source ports that come back now explain them, up to 2,000 packets a second each: at 10,000, floods from bots with fixed ports were explained too |
+| ours | 20 Gbit/s of full ACK segments missed | They were thinned sixteenfold, like downloads, and bots with fixed ports passed for connections. Pushes alone now mark an upload |
+| ours | DNS floods held open for 15 s | Their answers of under 1,200 bytes explained the larger ones |
 | tests | An attack ended while its two witnesses were silent, one after the other | The first had left the list of entrances; the second had counted as heard |
 | tests | A burst passed for a flood | A trickle before it was taken for its start |
 | the page | An unconfirmed flood faded after a minute | It was learned. Now a router does not learn what is a flood on its samples alone, which no liar can cause |
 
-The first version caught 96 to 100% of the outside population. Curing these cost some four points, all among floods of a few samples a second.
+The first version caught 96 to 100% of the outside population. After these cures, three seeds that we had never run gave 93% with guards of four, 93% with guards of one, and 86% with none. Nearly all the loss is among floods of a few samples a second, and most of it in carpets.
 
 ## Where we left the plan
 

@@ -24,6 +24,8 @@ const PAIRS: usize = 512;
 const REPEAT: f32 = 32.0;
 /// The acknowledgements of a download at 50 Mbit/s.
 const CONNECTION_PPS: f32 = 2e3;
+/// 512 bytes of DNS, in IPv6 and Ethernet.
+const PLAIN_DNS: u16 = 578;
 /// A size is taken from the shortest window with this many samples, which makes it good to 6%.
 const SIZE_SAMPLES: usize = 256;
 
@@ -51,6 +53,11 @@ struct Sieve {
 }
 
 impl Sieve {
+    /// Most of a resolver's answers are short. The longer ones could as well be the smallest of an amplifier's.
+    #[inline]
+    fn is_neutral(&self, entry: &Entry) -> bool {
+        self.shape == Shape::Amplified && entry.source_port == 53 && entry.length > PLAIN_DNS
+    }
     #[inline]
     fn passes(&self, entry: &Entry) -> bool {
         self.is_of[entry.class as usize]
@@ -215,7 +222,7 @@ impl View<'_> {
 
                 packets += entry.weight;
                 bits += entry.weight * 8.0 * f32::from(entry.length);
-            } else {
+            } else if !sieve.is_neutral(entry) {
                 explained += entry.weight * sieve.explains[entry.class as usize];
             }
         }
@@ -257,7 +264,9 @@ impl View<'_> {
             shaped.extend(strand.entries.iter().filter(|entry| sieve.passes(entry)));
 
             self.describe(row, &shaped, shared);
-            if Demand::of(table.shape).is_connected {
+            // Uploads show by their pushes, but not in cached flows.
+            let is_pushed = table.shape == Shape::Only(Bulk) && !strand.router.is_slow;
+            if Demand::of(table.shape).is_connected && !is_pushed {
                 row.explained = row.explained.max(connections(row, &shaped));
             }
         }

@@ -32,6 +32,8 @@ const ROUND_MS: u64 = 50;
 /// Windows with fewer samples are cheap to weigh. Those with more are enough to size a flood.
 const FEW: u32 = 48;
 const MANY: u32 = 512;
+/// The samples that one poll weighs in longer windows. That takes a millisecond or two.
+const MOST_WORK: u32 = 16_384;
 
 /// A key that has risen, or is under attack.
 #[derive(Default)]
@@ -41,6 +43,8 @@ struct Rising {
     /// The most that its claim has lately shown.
     strength: (usize, usize, u32),
     has_claim: bool,
+    /// Since when it has been due, if it has had to wait.
+    waiting: Option<Millis>,
     /// Until then, a judge's word that the attack is open may be about the one before.
     unanswered_until: Millis,
     /// When a gauge was last full.
@@ -69,6 +73,8 @@ pub struct Tracker {
     next_second: Millis,
     next_look: Millis,
     next_round: Millis,
+    /// The samples that this poll has weighed.
+    work: u32,
 }
 
 impl Tracker {
@@ -95,6 +101,7 @@ impl Tracker {
             next_second,
             next_look,
             next_round,
+            work: 0,
         }
     }
 
@@ -146,15 +153,17 @@ impl Tracker {
             self.intake.fold(now, now - self.polled);
             self.polled = now;
         }
-        self.next_look = now + SOONEST_MS;
+        (self.next_look, self.work) = (now + SOONEST_MS, 0);
         let (mut keys, mut rising) =
             (std::mem::take(&mut self.intake.woken), std::mem::take(&mut self.rising));
         if now >= self.next_round {
             self.next_round = now + ROUND_MS;
             keys.extend(rising.keys());
         }
-        // A carpet is named before its parts.
-        keys.sort_unstable_by_key(|&key| (key.length(), key));
+        // Those that have waited go first, and a carpet before its parts.
+        keys.sort_by_cached_key(|&key| {
+            (rising.get(&key).and_then(|it| it.waiting).unwrap_or(now), key.length(), key)
+        });
         keys.dedup();
         keys.retain(|&key| {
             let place =
@@ -163,7 +172,9 @@ impl Tracker {
                 rising.remove(&key);
                 self.outbox.remove(key);
             }
-            place.is_some_and(|place| self.intake.watches[place].fresh[0] > 0)
+            place.is_some_and(|place| {
+                self.intake.watches[place].fresh[0] > 0 || rising[&key].waiting.is_some()
+            })
         });
         (self.intake.woken, self.rising) = (keys, rising);
     }
@@ -180,6 +191,7 @@ impl Tracker {
         if watch.fresh[0] > 0 {
             state.risen = now;
         }
+        let waiting = state.waiting.take().or(Some(now));
         if state.classes != watch.risen {
             (state.classes, state.since) = (watch.risen, now);
         }
@@ -211,6 +223,13 @@ impl Tracker {
             return !is_calm;
         };
 
+        // Beyond its share of this poll, only what could be an abrupt flood goes ahead.
+        state.waiting = waiting.filter(|_| self.work >= MOST_WORK && (windows > 1 || watch.is_attacked));
+        let (windows, is_stale) = match state.waiting.is_some() {
+            true if watch.is_attacked || !is_due(&0) => return true,
+            true => (1, false),
+            false => (windows, is_stale),
+        };
         // A heavy flood is refreshed from a short window alone.
         let enough =
             (1..WINDOWS).find(|&window| state.weighed[window].1 >= MANY).map_or(WINDOWS, |window| window + 1);
@@ -231,6 +250,7 @@ impl Tracker {
             let older = watch.log.partition_point(|entry| entry.age(now) > length);
             (state.weighed[window], watch.fresh[window]) = ((now, (watch.log.len() - older) as u32), 0);
         }
+        self.work += state.weighed[weighed - 1].1.min(MOST_WORK) + FEW;
         let shown = strength(&parts);
         let is_news = shown > state.strength;
         if is_news || windows == WINDOWS && !is_probing {

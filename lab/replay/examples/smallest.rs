@@ -22,7 +22,7 @@ const NAMES: [&str; 15] = [
     "RST",
     "odd TCP flags",
     "ACK",
-    "ACK with full segments",
+    "large TCP data, pushed",
     "NTP",
     "DNS, in fragments",
     "reflection from another port",

@@ -103,10 +103,10 @@ impl Case<'_> {
         let normal = table.normal + trimmed(table.rows.iter().map(|row| row.normal.max(0.0)), loudest);
         let is_large = reaches(tiers::ceiling(victim, self.limits));
         let needed = if is_large { demand.samples } else { demand.samples_if_small };
-        // Scans and tests come from a few sources. They stay far below the ceiling.
+        // Scans and tests come from a few sources. They stay far below the ceiling, and scans are of prefixes.
+        let many = if is_host { demand.sources } else { demand.sources.max(2.0 * demand.sources.min(8.0)) };
         let needs_sources = !(demand.is_certain && is_host && is_large);
-        if unexplained < needed || needs_sources && sources(table, loudest, normal / samples) < demand.sources
-        {
+        if unexplained < needed || needs_sources && sources(table, loudest, normal / samples) < many {
             return None;
         }
         let (vectors, source_ports) = vectors(table, loudest)?;

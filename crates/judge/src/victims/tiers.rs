@@ -68,7 +68,9 @@ impl Demand {
                 Self { samples_if_small: 512.0, ..connected(512.0, &[(Request, 200.0), (Download, 4.0)]) }
             }
             // An uploader pushes once in 64 KB, or more often.
-            Shape::Only(Bulk) => connected(128.0, &[(Request, 64.0), (Download, 4.0)]),
+            Shape::Only(Bulk) => {
+                Self { sources: 28.0, ..connected(128.0, &[(Request, 64.0), (Download, 4.0)]) }
+            }
             // Data of any length with nothing to acknowledge. Log shippers look so too, so it needs the ceiling.
             Shape::Only(Request) => connected(128.0, &[(Ack, 16.0), (Bulk, 16.0), (Download, 4.0)]),
             // Clients' stacks differ in their options, so their acknowledgements differ in length.

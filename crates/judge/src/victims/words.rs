@@ -51,6 +51,8 @@ pub struct Sighting {
     pub stamp: UnixMs,
     pub basis: Basis,
     pub size: Size,
+    /// Whether enough routers carry it that liars cannot inflate the size.
+    is_size_sure: bool,
     pub routers: u32,
     /// The loudest first.
     pub entrances: Vec<Entrance>,
@@ -67,7 +69,12 @@ impl Sighting {
         for other in each {
             // One packet passes an entrance and a guard, so their sizes are not added.
             if other.finding.is_confirmed == all.finding.is_confirmed {
-                all.size = larger(all.size, other.size);
+                all.size = match (all.is_size_sure, other.is_size_sure) {
+                    (true, false) => all.size,
+                    (false, true) => other.size,
+                    _ => larger(all.size, other.size),
+                };
+                all.is_size_sure |= other.is_size_sure;
                 all.is_slow &= other.is_slow;
             }
             all.routers = all.routers.max(other.routers);
@@ -142,13 +149,15 @@ impl Sighting {
         let entrances: Vec<_> =
             entrances.into_iter().map(entrance).filter(|entrance| entrance.pps > 0).collect();
         let routers = voices.iter().map(|voice| voice.part.routers.min(voice.members as u32));
+        let routers = routers.fold(entrances.len() as u32, u32::max);
         Some(Self {
             finding,
             at,
+            is_size_sure: routers as usize > 2 * members.liars,
             stamp: stamp(voices.iter().map(|voice| voice.word), at, members)?,
             basis: members.basis(),
             size: trusted().map(|voice| voice.part.size).fold(merged, larger),
-            routers: routers.fold(entrances.len() as u32, u32::max),
+            routers,
             entrances,
             is_slow: voices
                 .iter()

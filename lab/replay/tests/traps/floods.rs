@@ -107,6 +107,18 @@ fn acknowledgements_or_data_of_mixed_sizes_are_a_flood_if_nothing_else_comes() {
 }
 
 #[test]
+fn floods_that_border_on_services_are_named_and_ended_like_any_other() {
+    let segments: Packet =
+        |rng| Sample { source: rng.random_range(0..500), source_port: 40_000, length: 1458, ..ACK(rng) };
+    let answers: Packet = |rng| Sample { source_port: 53, length: rng.random_range(1000..1500), ..NTP(rng) };
+    for packet in [segments, answers] {
+        let setup = Setup { weight: 4096, ..Setup::default() };
+        let mut bench = Bench::new(setup, [stream(packet, HOST, 1.7e6, 0..8, WARM..33.0)]);
+        bench.run(40.0).assert_one(HOST, WARM..30.6, 35.0..36.0);
+    }
+}
+
+#[test]
 fn many_flooded_hosts_are_not_a_carpet() {
     let hosts: Vec<_> = (0..40).map(|at| format!("10.1.{}.{}", at * 37 % 256, 1 + at * 53 % 250)).collect();
     let floods = hosts.iter().map(|host| stream(SYN, host, 2e6, 0..8, WARM..32.0));
