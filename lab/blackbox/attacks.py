@@ -146,6 +146,8 @@ def attacks_end_with_their_floods(facts: Facts) -> Breaches:
                 yield f"{name}: ended at {attack.closed:.3f}, too soon after {end:.3f}"
             # Counters carry few samples, and an attack that was seldom sampled is held for longer.
             longest = 23 if not plain else 3 + LAG_S + record.network_s if own else 5
+            # Silence ends nothing, so a collector that fails is waited for until its last report lapses.
+            longest += any("collectors" in s.table for s in overlapping(record.spans("fault"), end, attack.closed))
             if attack.closed > end + longest and not hindered:
                 yield f"{name}: open until {attack.closed:.3f}, long after {end:.3f}"
 
