@@ -159,14 +159,14 @@ class Clients:
     def take_stock(self, server: int) -> None:
         """Once all is over, reads every attack since t0, page by page, and all orders and diversions."""
         self.until(SETTLE_S - 1.5)
-        asked, attacks, before = self.now(), list[Json](), ""
-        while (reply := self.get(server, f"/v1/attacks?since={self.record.t0 * 1000:.0f}&limit=7{before}"))[0] == 200:
+        asked, attacks, paging = self.now(), list[Json](), "limit=7"
+        while (reply := self.get(server, f"/v1/attacks?since={self.record.t0 * 1000:.0f}&{paging}"))[0] == 200:
             page = json.loads(reply[1])
             attacks += page["attacks"]
             if page["next"] is None:
                 self.note(f"stock/{server}", "attacks", asked, {"attacks": attacks})
                 break
-            before = f"&before={page['next']}"
+            paging = f"limit={20 * len(attacks) + 7}&before={page['next']}"
         for kind, path in (("orders", "/v1/orders?all=true"), ("diversions", "/v1/diversions")):
             code, body = self.get(server, path)
             if code == 200:

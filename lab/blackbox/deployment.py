@@ -23,7 +23,9 @@ SPARES = [10 * region + ROUTERS_PER_REGION + 1 for region in range(REGIONS)]
 def reserve_ports(exits: ExitStack) -> int:
     """The first of a hundred ports. Holding the last keeps other runs out of them."""
     lock = exits.enter_context(socket.socket())
-    for base in random.sample(range(30000, 32700, 100), 27):
+    # Any outgoing connection may take a port from here up, even that of a server which is down for a moment.
+    ephemeral = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0]) // 100 * 100
+    for base in random.sample(range(ephemeral - 2700, ephemeral, 100), 27):
         with suppress(OSError):
             lock.bind(("127.0.0.1", base + 99))
             return base

@@ -60,6 +60,13 @@ def states(shift: Shift) -> dict[int, str]:
     return {row["vantage"]: row["state"] for row in shift.read("vantages").get("vantages", [])}
 
 
+def expect_shut_out(shift: Shift, name: str) -> None:
+    """A server that has learned of its removal exits as for a bad configuration."""
+    shift.expect(not shift.site.is_ready(name, 1), f"{name}, which was removed, is not ready")
+    code = shift.site.stop(name, signal.SIGKILL)
+    shift.expect(code == 78, f"{name}, which was removed, has exited", code)
+
+
 @story(servers=6)
 def members(shift: Shift) -> None:
     """Grows to five, replaces a dead one, and shrinks to three. Old folders and removed servers come back."""
@@ -95,8 +102,7 @@ def members(shift: Shift) -> None:
     shift.begin_on("absent", "s0")
     site.start("s0")  # the replaced machine is repaired, and boots
     sleep(REST_S)
-    shift.expect(not site.is_ready("s0", 1), "a replaced member is not ready")
-    site.stop("s0", signal.SIGKILL)
+    expect_shut_out(shift, "s0")
 
     for server in (1, 3):
         edit_cluster(shift, site.server_table(server), "")
@@ -145,11 +151,15 @@ def ghosts(shift: Shift) -> None:
         put_back(snapshot, site.machine(name))
         site.start(name)
     sleep(REST_S)
+    for name in snapshots:
+        expect_shut_out(shift, name)
     with shift.stopped("s2", "wipe"):  # the one member that they know has the first cluster.toml, and no disk
         shutil.rmtree(site.data("s2"))
+        for name in snapshots:
+            site.start(name)  # as whatever supervises them might
+    sleep(REST_S)
     for name in snapshots:
-        shift.expect(not site.is_ready(name, 3), "a replaced member is not ready")
-        site.stop(name, signal.SIGKILL)
+        expect_shut_out(shift, name)
 
 
 @story()
