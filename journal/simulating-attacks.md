@@ -46,8 +46,8 @@ No seed of the simulator lost or changed a shown verdict. One of the model check
 | real processes | | node | After every server had restarted, an end was dated by the restart, since that is when the judges' calm began. Judges now say whether they saw the flood, and servers keep their last sightings through an outage. The simulator checks only that an end is not too early. |
 | real processes | | log | One member on another history stopped the majority for good. A server now stops only if half of its voters contradict it. |
 
-Seed 403027 still fails. With the real detector, a carpet of five times every link's rate lasts 0.3 s in a small cell with a liar. The judges find the cell neither calm nor flooded, and no attack is recorded.
-That is one of about 12,000 real seeds, and its cause is not known.
+Seed 403027 still fails. With the real detector, a carpet of five times every link's rate lasts 0.3 s in a small cell with a liar. Two of its four honest vantages never confirm the step, and their slow scores reach only 4 of 15, so three witnesses are not found and no attack is recorded.
+That is one of about 12,000 real seeds. Why they do not confirm is not known.
 
 ## Seed 60484568
 
