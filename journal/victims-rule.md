@@ -53,6 +53,7 @@ made one more patch idle, a harmonic mean of the weights of a drowning router, s
 | ours, 30 region-days | 53 scans named | They borrowed the sources of calm SYNs |
 | the same | 6 services crossed the ceiling | One sample of a coarse router outweighed forty fine ones; and a start dated late raises a rate |
 | the same | 2 resolvers named | Four large answers in a row |
+| 30 more, with fresh seeds | 5 ICMP scans that liars framed; a speed test | Eight sources were too few for a prefix; uploads did not explain acknowledgements |
 | `wrk`, 800 connections | Named as an ACK flood | All requests were alike. Source ports that come back now explain them, up to 2,000 packets a second each: at 10,000, floods from bots with fixed ports were explained too |
 | ours | 20 Gbit/s of full ACK segments missed | They were thinned sixteenfold, like downloads, and bots with fixed ports passed for connections. Pushes alone now mark an upload |
 | ours | DNS floods held open for 15 s | Their answers of under 1,200 bytes explained the larger ones |
@@ -60,7 +61,7 @@ made one more patch idle, a harmonic mean of the weights of a drowning router, s
 | tests | A burst passed for a flood | A trickle before it was taken for its start |
 | the page | An unconfirmed flood faded after a minute | It was learned. Now a router does not learn what is a flood on its samples alone, which no liar can cause |
 
-The first version caught 96 to 100% of the outside population. After these cures, three seeds that we had never run gave 93% with guards of four, 93% with guards of one, and 86% with none. Nearly all the loss is among floods of a few samples a second, and most of it in carpets.
+The first version caught 96 to 100% of the outside population. After these cures, three seeds that we had never run gave 93% with guards of four, 93% with guards of one, and 86% with none. Three more, on real processes, gave 89, 87 and 85%. Nearly all the loss is among floods of a few samples a second, and most of it in carpets.
 
 ## Where we left the plan
 

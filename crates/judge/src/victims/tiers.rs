@@ -64,17 +64,20 @@ impl Demand {
             }
             Shape::Fragments => likely(12.0, 12.0, &[(Udp, 3.0), (Service, 3.0), (Amplified, 3.0)]),
             // A video cache hears one request in fifty packets.
-            Shape::Only(Ack) => {
-                Self { samples_if_small: 512.0, ..connected(512.0, &[(Request, 200.0), (Download, 4.0)]) }
-            }
+            Shape::Only(Ack) => Self {
+                samples_if_small: 512.0,
+                ..connected(512.0, &[(Request, 200.0), (Bulk, 4.0), (Download, 4.0)])
+            },
             // An uploader pushes once in 64 KB, or more often.
             Shape::Only(Bulk) => {
-                Self { sources: 28.0, ..connected(128.0, &[(Request, 64.0), (Download, 4.0)]) }
+                Self { sources: 28.0, ..connected(128.0, &[(Request, 64.0), (Ack, 1.0), (Download, 4.0)]) }
             }
             // Data of any length with nothing to acknowledge. Log shippers look so too, so it needs the ceiling.
             Shape::Only(Request) => connected(128.0, &[(Ack, 16.0), (Bulk, 16.0), (Download, 4.0)]),
             // Clients' stacks differ in their options, so their acknowledgements differ in length.
-            Shape::OneSize(Ack, _) => connected(64.0, &[(Ack, 8.0), (Request, 16.0), (Download, 4.0)]),
+            Shape::OneSize(Ack, _) => {
+                connected(64.0, &[(Ack, 8.0), (Request, 16.0), (Bulk, 4.0), (Download, 4.0)])
+            }
             // One program's requests can all be alike, but they seldom fill a segment.
             Shape::OneSize(Request, ..FULL_SEGMENT) => {
                 connected(32.0, &[(Request, 4.0), (Bulk, 8.0), (Ack, 0.25)])

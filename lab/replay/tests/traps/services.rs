@@ -2,10 +2,11 @@
 
 use floodwatch_model::claim::{Claim, Class, Group, MAX_PAGE, Part, Row, Shape, Size, Table, Writer};
 use floodwatch_model::names::VantageId;
+use floodwatch_model::sample::Sample;
 use floodwatch_model::time::{Now, UnixMs};
 
 use crate::bench::{ALWAYS, Bench, Setup, Stream, WARM, layouts, net, stream};
-use crate::packets::{GAME, GRE_HUB, SCAN, SERVICES, SYN, WEB};
+use crate::packets::{ACK, GAME, GRE_HUB, Packet, SCAN, SERVICES, SYN, WEB};
 
 const HOST: &str = "10.1.2.3";
 
@@ -104,6 +105,13 @@ fn a_standing_service_does_not_rise_when_its_router_drowns() {
             .run(70.0)
             .assert_calm();
     }
+}
+
+#[test]
+fn a_speed_test_is_acknowledgements_and_uploads_with_hardly_a_request() {
+    let upload: Packet = |rng| Sample { length: 1518, ..ACK(rng) };
+    let streams = [ACK, upload].map(|packet| stream(packet, HOST, 8e5, 0..8, WARM..40.0));
+    Bench::new(Setup::default(), streams).run(40.0).assert_calm();
 }
 
 #[test]
