@@ -264,6 +264,11 @@ impl Reporter {
             }
             (_, Err(why)) => (Duration::ZERO, LinkReport::Abstaining(why)),
             _ if !has_had_traffic => (Duration::ZERO, LinkReport::Abstaining(Abstention::NoSamples)),
+            // Calm links renew a clear, and may reach a judge without the claim. So their calm stops where a
+            // victim's flood began, until the ledger holds it.
+            (calm @ LinkReport::Voting { .. }, Ok(_)) => {
+                (now.since(self.tracker.suspects_since().map_or(until, |since| since.min(until))), calm)
+            }
             (report, Ok(_)) => (now.since(until), report),
         }
     }

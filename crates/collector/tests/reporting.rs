@@ -5,16 +5,17 @@ use std::time::Duration;
 
 use floodwatch_collector::{Reporter, Setup};
 use floodwatch_judge::{Judges, Output};
+use floodwatch_model::attack::{Flood, Recorded};
 use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::keys::{CollectorId, FleetSecret, SenderKey};
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::{Delivery, Sample};
-use floodwatch_model::time::{Mono, Now, UnixMs};
+use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
 use floodwatch_model::topology::{Cell, Collector, Parts, Seat, Server, Topology};
 use floodwatch_model::verdict::Ruling;
 use floodwatch_model::wire::budget::Budget;
-use floodwatch_model::wire::{CellTag, DropReason};
+use floodwatch_model::wire::{CellTag, DropReason, Envelope, Kind};
 use floodwatch_victims::Prefixes;
 use rand::prelude::*;
 
@@ -30,6 +31,11 @@ struct Rig {
     rng: SmallRng,
     /// The share of datagrams that is lost, each way.
     loss: f64,
+    /// Whether every page of claims is lost too.
+    loses_claims: bool,
+    /// How many routers a flood comes through, and its TCP flags.
+    entrances: usize,
+    flags: u8,
     sent: Vec<Vec<u8>>,
     outputs: Vec<Output>,
 }
@@ -88,16 +94,20 @@ impl Rig {
             now: Now { wall: UnixMs(1_800_000_000_000), mono: Mono(Duration::from_secs(1000)) },
             rng: SmallRng::seed_from_u64(1),
             loss: 0.0,
+            loses_claims: false,
+            entrances: usize::MAX,
+            flags: Sample::SYN,
             sent: Vec::new(),
             outputs: Vec::new(),
         }
     }
 
-    /// Each router takes 200 samples a second of calm traffic, and 400 of SYNs to `victims` addresses, if any.
+    /// Each router takes 200 samples a second of calm traffic, and each entrance 400 of a flood on `victims` addresses, if any.
     fn play(&mut self, seconds: u32, victims: u32) {
         (self.sent, self.outputs) = (Vec::new(), Vec::new());
         for _ in 0..100 * seconds {
-            let Self { reporter, judges, now, rng, loss, sent, outputs } = self;
+            let Self { reporter, judges, now, rng, loss, loses_claims, entrances, flags, sent, outputs } =
+                self;
             let (from, now) = (now.mono, *now + STEP);
             for router in 0..reporter.routers().len() {
                 let sample = |index| {
@@ -107,7 +117,7 @@ impl Rig {
                             Sample::ACK,
                             rng.random_range(64..1500),
                         ),
-                        _ => (0x0a00_0001 + (rng.random_range(0..victims) << 12), Sample::SYN, 64),
+                        _ => (0x0a00_0001 + (rng.random_range(0..victims) << 12), *flags, 64),
                     };
                     let destination = Sample::destination_of(std::net::Ipv4Addr::from_bits(host).into());
                     let (source, source_port) = rng.random();
@@ -123,7 +133,8 @@ impl Rig {
                         flags,
                     }
                 };
-                let samples: Vec<_> = (0..if victims == 0 { 2 } else { 6 }).map(sample).collect();
+                let samples: Vec<_> =
+                    (0..if victims == 0 || router >= *entrances { 2 } else { 6 }).map(sample).collect();
                 reporter
                     .on_delivery(router, &Delivery { from, to: now.mono, samples: &samples, is_slow: false });
             }
@@ -131,12 +142,36 @@ impl Rig {
             reporter.poll(now, |_| Ok(now.mono), |datagram| sent.push(datagram.to_vec()));
             for datagram in &sent[first..] {
                 let [arrives, returns] = [(); 2].map(|()| !rng.random_bool(*loss));
+                let is_claim = Envelope::parse(datagram).unwrap().header.kind == Kind::Claims;
+                let arrives = arrives && !(is_claim && *loses_claims);
                 let answer = |note: &[u8]| assert!(!returns || reporter.on_note(now, note).is_ok());
                 assert!(!arrives || judges.on_datagram(now, datagram, answer).is_ok());
             }
             judges.poll(now, |output| outputs.push(output));
             self.now = now;
         }
+    }
+
+    /// How far the findings of the last play would let a clear stand.
+    fn clear_until(&self) -> Option<UnixMs> {
+        let until = |output: &Output| match output {
+            Output::Finding(finding) if finding.ruling == Ruling::Clear => Some(finding.valid_until),
+            _ => None,
+        };
+        self.outputs.iter().filter_map(until).max()
+    }
+
+    fn flood(&self) -> Option<Flood> {
+        let flood = |output: &Output| {
+            if let Output::Victims(news) = output { news.floods.first().cloned() } else { None }
+        };
+        self.outputs.iter().find_map(flood)
+    }
+
+    fn restart_judge(&mut self) {
+        let routers = self.reporter.routers().len() as u32;
+        self.judges = Judges::new(&topology(routers), &"s0".parse().unwrap(), &SECRET);
+        self.judges.regions()[0].set_alarm(Alarm::Closed);
     }
 
     fn rulings(&self) -> Vec<Ruling> {
@@ -153,9 +188,41 @@ fn calm_routers_make_a_clear_cell_and_a_flood_is_named() {
     assert_eq!(rig.rulings().last(), Some(&Ruling::Clear));
     assert!(!rig.rulings().contains(&Ruling::Attack));
     rig.play(1, 1);
-    let victim =
-        |output: &Output| if let Output::Victims(news) = output { news.floods.first()?.victim } else { None };
-    assert_eq!(rig.outputs.iter().find_map(victim), "10.0.0.1/32".parse().ok());
+    assert_eq!(rig.flood().unwrap().victim, "10.0.0.1/32".parse().ok());
+}
+
+/// A flood through 12 of 40 routers, which is too few for the test of whole links.
+fn narrow_flood() -> Rig {
+    Rig { entrances: 12, ..Rig::new(40, 40, Budget::MOST) }
+}
+
+/// Until its sender has confirmed a flood, a lease is renewed.
+const FINDING: Duration = Duration::from_millis(150);
+
+#[test]
+fn a_judge_that_misses_the_claims_finds_no_clear_in_their_flood() {
+    let mut rig = Rig { loses_claims: true, ..narrow_flood() };
+    rig.play(20, 0);
+    let onset = rig.now.wall;
+    rig.play(3, 1);
+    assert!(rig.flood().is_none() && !rig.rulings().contains(&Ruling::Attack));
+    assert!(rig.clear_until().unwrap() <= onset + LEASE + FINDING);
+    rig.play(4, 0);
+    assert!(rig.clear_until() > Some(rig.now.wall));
+}
+
+#[test]
+fn a_judge_that_starts_in_a_flood_finds_no_clear_until_the_ledger_holds_it() {
+    let mut rig = narrow_flood();
+    rig.play(20, 0);
+    rig.play(2, 1);
+    rig.restart_judge();
+    rig.play(1, 1);
+    assert_eq!(rig.clear_until(), None);
+    let recorded = Recorded::Open(rig.flood().unwrap());
+    rig.judges.regions()[0].on_recorded(&recorded);
+    rig.play(1, 1);
+    assert!(rig.clear_until() > Some(rig.now.wall), "calm links must be able to end their own attack");
 }
 
 #[test]

@@ -22,6 +22,8 @@ struct Item {
     claim: Claim,
     /// The claim's ages count back from here.
     assessed: Millis,
+    /// As the claims before it dated an unanswered flood. A refresh looks at a short window alone.
+    began: Option<Millis>,
     news_until: Millis,
     is_answered: bool,
     is_unsent_news: bool,
@@ -31,6 +33,14 @@ struct Item {
 impl Item {
     fn is_confirmed(&self) -> bool {
         self.claim.parts.iter().filter_map(|part| part.finding.as_ref()).any(|finding| finding.is_confirmed)
+    }
+
+    /// When its flood began at the latest, if that is confirmed and no judge has answered.
+    fn unanswered_since(&self) -> Option<Millis> {
+        let findings = self.claim.parts.iter().filter_map(|part| part.finding.as_ref());
+        let ages = findings.filter(|it| it.is_confirmed && !self.is_answered).map(|it| it.first_ms);
+        let began = self.assessed.saturating_sub(ages.max()?.into());
+        Some(self.began.map_or(began, |before| before.min(began)))
     }
 
     /// The lower the more urgent, and when it is due.
@@ -57,6 +67,8 @@ pub struct Outbox {
     /// When the queue may next be drawn up.
     next_draw: Millis,
     has_news: bool,
+    /// The start of the oldest confirmed flood that no judge has answered.
+    pub unanswered_since: Option<Millis>,
 }
 
 impl Outbox {
@@ -64,15 +76,26 @@ impl Outbox {
     /// has, the more often it repeats itself against loss.
     pub fn new(routers: usize) -> Self {
         let refresh_ms = (REFRESH_EVERY_MS / routers.isqrt().max(1) as u64).max(25);
-        Self { refresh_ms, items: FxHashMap::default(), queue: Vec::new(), next_draw: 0, has_news: false }
+        Self {
+            refresh_ms,
+            items: FxHashMap::default(),
+            queue: Vec::new(),
+            next_draw: 0,
+            has_news: false,
+            unanswered_since: None,
+        }
     }
+
     pub fn put(&mut self, now: Millis, key: Key, claim: Claim, is_news: bool, is_answered: bool) {
         let held = self.items.remove(&key);
+        let began = held.as_ref().and_then(Item::unanswered_since);
         let (news_until, was_news, sent) =
             held.map_or((0, false, None), |it| (it.news_until, it.is_unsent_news, it.sent));
         let news_until = if is_news { now + NEWS_MS } else { news_until };
         let is_unsent_news = is_news || was_news;
-        self.items.insert(key, Item { claim, assessed: now, news_until, is_answered, is_unsent_news, sent });
+        let item = Item { claim, assessed: now, began, news_until, is_answered, is_unsent_news, sent };
+        self.unanswered_since = self.unanswered_since.into_iter().chain(item.unanswered_since()).min();
+        self.items.insert(key, item);
         if is_news {
             (self.has_news, self.next_draw) = (true, 0);
         }
@@ -121,6 +144,7 @@ impl Outbox {
         let refresh_ms = (self.refresh_ms * self.items.len().div_ceil(8) as u64).min(REFRESH_EVERY_MS);
         // Drawing costs some 100 ns an item, so it is done less often when there are thousands.
         self.next_draw = now + (self.items.len() as u64 / 200).max(NEWS_EVERY_MS / 4);
+        self.unanswered_since = self.items.values().filter_map(Item::unanswered_since).min();
         for (&key, item) in &self.items {
             let (rank, at) = item.turn(now, refresh_ms);
             if at <= now {

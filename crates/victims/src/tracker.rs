@@ -1,6 +1,7 @@
 //! Decides when each key is weighed.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use floodwatch_judge::victims::carpet::key_of;
 use floodwatch_model::claim::{Claim, LONGEST_MS, Part, Row, Table, WINDOWS_MS};
@@ -338,6 +339,11 @@ impl Tracker {
                 intake.watches[place].forget(key, &mut intake.routers);
             }
         }
+    }
+
+    /// Since when it has seen a flood that the ledger may not hold. Its sender must vouch for no calm after that.
+    pub fn suspects_since(&self) -> Option<Mono> {
+        self.outbox.unanswered_since.map(|since| Mono(Duration::from_millis(since)))
     }
 
     /// Whether a claim should go now, and not at the next tick.
