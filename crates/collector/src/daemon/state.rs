@@ -119,7 +119,10 @@ impl Saved {
 
 #[cfg(test)]
 mod tests {
+    use floodwatch_model::groups::{PrefixList, Tolerance};
     use floodwatch_model::keys::CollectorId;
+    use floodwatch_model::time::Mono;
+    use floodwatch_victims::{Prefixes, Tracker};
 
     use super::*;
 
@@ -137,6 +140,23 @@ mod tests {
         let [(vantage, baseline)] = &saved.normals[0].1.links[..] else { panic!("{saved:?}") };
         assert_eq!(saved.sender, Sender::Vantage(*vantage));
         assert!(saved.at > UnixMs(0) && baseline.pps(floodwatch_model::link::Axis::Packets) > 0.0);
+    }
+
+    /// A collector wrote it after some 40 s of sFlow from routers 1 to 50.
+    #[test]
+    fn a_state_of_format_2_opens_whole() {
+        let file = include_bytes!("../../tests/fixtures/v2.state");
+        let saved = Saved::decode(file).unwrap();
+        assert!(file.ends_with(&postcard::to_stdvec(&saved).unwrap()));
+        let Normals { links, destinations } = &saved.normals[0].1;
+        let routers: Vec<_> = links.iter().map(|(vantage, _)| *vantage).collect();
+        assert_eq!(routers, (1..=50).map(VantageId).collect::<Vec<_>>());
+        let pps = links[0].1.pps(floodwatch_model::link::Axis::Packets);
+        assert!((150e3..250e3).contains(&pps), "{pps}");
+
+        let prefixes = Prefixes::new(&PrefixList::new(Vec::new()).unwrap()).into();
+        let mut tracker = Tracker::new(&routers, 50, Tolerance { share: 0.25, most: Some(1) }, prefixes, 0);
+        tracker.restore(Mono::default(), destinations.as_ref().unwrap()).unwrap();
     }
 
     #[test]
