@@ -36,6 +36,24 @@ fn a_miss_exits_1_and_a_bad_file_2() {
 }
 
 #[test]
+fn late_pages_begin_no_attack_for_a_flood_that_is_long_over() {
+    let folder = tempfile::tempdir().unwrap();
+    // The flood ends at 2 s. The first page that gets through takes 0.9 s.
+    for (lost_for_s, is_named) in [(1.5, true), (3.0, false)] {
+        let text = format!(
+            "duration_s = 7
+            fleet = {{regions = 1, vantages = 200}}
+            flood = [{{regions = 'all', at_s = 1, for_s = 1, kind = 'udp', intensity = 5}}]
+            drowning = [{{regions = 'all', at_s = 0.9, for_s = {lost_for_s}, fraction = 1, loss = 1}},
+                        {{regions = 'all', at_s = 2, for_s = 4, fraction = 1, delay_ms = [900, 950]}}]"
+        );
+        fs::write(folder.path().join("it.toml"), text).unwrap();
+        let (_, printed) = evaluate(folder.path(), &["--scenario", "it.toml"]);
+        assert_eq!(printed.contains("/32"), is_named, "{printed}");
+    }
+}
+
+#[test]
 fn a_study_writes_its_table_and_plot() {
     let folder = tempfile::tempdir().unwrap();
     let (code, printed) = evaluate(folder.path(), &["--quick", "loss", "--out", "results"]);

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use floodwatch_model::attack::{Calm, Flood, MAX_ENTRANCES, Rate, Unconfirmed, Vector};
-use floodwatch_model::time::{Mono, TICK, UnixMs};
+use floodwatch_model::time::{Mono, Now, TICK, UnixMs};
 use ipnet::IpNet;
 
 use super::ends::Trace;
 use super::groups::{Groups, Owner};
-use super::rule::Case;
+use super::rule::{Case, RECENT_MS};
 use super::words::{self, FRESH, Sighting, Word};
 
 /// How often a recorded flood's size is told.
@@ -147,7 +147,7 @@ impl Dossier {
     }
 
     /// The confirmed flood, if it is time to tell it.
-    pub fn flood(&mut self, now: Mono, groups: &Groups) -> Option<Flood> {
+    pub fn flood(&mut self, Now { wall, mono: now }: Now, groups: &Groups) -> Option<Flood> {
         let sighting = self.sighting.as_ref().filter(|sighting| sighting.finding.is_confirmed)?;
         let finding = &sighting.finding;
         let are_among = |known: &[Vector]| finding.vectors.iter().all(|vector| known.contains(vector));
@@ -159,7 +159,11 @@ impl Dossier {
         };
         let ago = |ms: u16| sighting.stamp - Duration::from_millis(ms.into());
         let ended = self.ended.filter(|ended| ended.0.contains(&finding.victim)).map(|ended| ended.1);
+        // A sender saw it as recent, but its page may have been long on the way, and then held here.
+        let is_over =
+            !sighting.is_slow && ago(finding.latest_ms) + Duration::from_millis(RECENT_MS.into()) < wall;
         if self.told.as_ref().is_some_and(was_told)
+            || is_over && !self.covers(finding.victim)
             || ended.is_some_and(|ended| ago(finding.latest_ms) < ended + RETURN)
         {
             return None;

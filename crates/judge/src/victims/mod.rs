@@ -137,7 +137,7 @@ impl Judge {
 
     /// Call it after each batch of pages, and at least once a tick.
     pub fn poll(&mut self, now: Now) -> Option<VictimNews> {
-        let now = now.mono;
+        let (clocks, now) = (now, now.mono);
         let is_round = now >= self.next_round;
         if !is_round && self.stale.is_empty() {
             return None;
@@ -165,7 +165,7 @@ impl Judge {
             });
             let Some(dossier) = self.dossiers.get_mut(&key) else { continue };
             if is_due {
-                floods.extend(dossier.flood(now, &self.groups));
+                floods.extend(dossier.flood(clocks, &self.groups));
             }
             if is_round {
                 dossier.calms(now, &self.groups, &mut calms);

@@ -320,14 +320,14 @@ mod tests {
         for kind in [Kind::Udp, Kind::Syn, Kind::Amplification, Kind::Carpet, Kind::Mimic] {
             let attack = Attack::new(kind, &[target], &mut SmallRng::seed_from_u64(0));
             for traffic in ["size_sigma = 0", "size_sigma = 0, sampling = 1000"] {
-                let (slots, samples) = slots(traffic, 1, Some(&attack), 5000);
+                let (slots, samples) = slots(traffic, 1, Some(&attack), 20_000);
                 assert_near(spread(&slots, 1).0, 10_000.0);
                 let aimed = samples.iter().filter(|sample| target.contains(&sample.address().unwrap()));
                 assert_near(aimed.count() as f64 / samples.len() as f64, 0.8);
                 let described = Counts::of(&samples);
                 for axis in Axis::ALL {
                     let counted: f32 = slots.iter().map(|slot| slot.on(axis)).sum();
-                    assert!((described.on(axis) - counted).abs() < 0.05 * 5e7, "{kind:?} on {axis:?}");
+                    assert!((described.on(axis) - counted).abs() < 0.05 * 2e8, "{kind:?} on {axis:?}");
                 }
             }
         }
