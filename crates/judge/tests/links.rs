@@ -90,6 +90,16 @@ fn the_last_witness_raises_the_alarm_after_the_wait_for_a_victim() {
 }
 
 #[test]
+fn no_alarm_waits_for_a_victim_that_its_senders_are_too_small_to_show() {
+    for (most, wait) in [(1, VICTIM_WAIT), (500, ms(0)), (750, VICTIM_WAIT), (1000, VICTIM_WAIT)] {
+        let mut court = Court::of(1000, QUARTER);
+        court.judge = court.judge.with_senders_of(most);
+        let finding = court.hear(0..1000, witness(Axis::Syn)).after(ms(0)).unwrap();
+        assert_eq!((finding.ruling, court.now), (Ruling::Attack, START + wait), "{most}");
+    }
+}
+
+#[test]
 fn the_normal_mix_must_move_most_of_the_cell() {
     let mut court = Court::of_100();
     assert_eq!(court.hear(0..100, CALM).hear(0..49, witness(Axis::Packets)).ruling(), None);

@@ -4,7 +4,7 @@ mod gather;
 
 use std::cell::{Cell, RefCell};
 
-use floodwatch_judge::victims::rule::{BURST_MS, Case, combine, unexplained};
+use floodwatch_judge::victims::rule::{BURST_MS, Case, ROWS, combine, tables_add_up, unexplained};
 use floodwatch_judge::victims::tiers::{self, Demand};
 use floodwatch_judge::victims::trim::excess;
 use floodwatch_model::attack::MAX_ENTRANCES;
@@ -17,9 +17,6 @@ use crate::prefixes::Prefixes;
 use crate::routers::{Millis, Router};
 use crate::tables::{Strand, View};
 use crate::watch::{Entry, Watch};
-
-/// The loudest rows of a table that are sent.
-const ROWS: usize = 24;
 
 /// What the tracker lends to an assessment.
 pub struct Assessor<'a> {
@@ -167,8 +164,7 @@ impl Assessor<'_> {
             is_ongoing: watch.is_attacked,
         };
         let is_limited = watch.key.is_host() && watch.owner.has_ceiling;
-        // Tables are of use only if all the senders' rows together can outnumber the liars.
-        let is_spread = team.here < team.roster && team.roster.div_ceil(team.here) * ROWS > case.liars;
+        let is_spread = team.here < team.roster && tables_add_up(team.here, team.roster, case.liars);
         let (mut finding, mut tables, mut settled, mut first_ms) =
             (None::<Finding>, Vec::new(), Vec::new(), [None; WINDOWS_MS.len()]);
         for (window, &risen) in candidates.iter().enumerate().filter(|&(_, &risen)| risen != 0 || is_limited)

@@ -27,7 +27,7 @@ use crate::stage::{RUN_POLL, Stage};
 use crate::usage::Usage;
 use crate::wire::{Wire, report_addresses};
 
-/// The default. One thread plays this many with most of its time to spare.
+/// The default. One thread plays this many with nearly all of its time to spare.
 pub const A_PROCESS: NonZeroUsize = NonZeroUsize::new(1250).expect("not zero");
 /// On one host, where each takes about 1.3 MB and 0.2% of a core.
 const MOST_PROCESSES: usize = 20_000;

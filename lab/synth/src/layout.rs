@@ -11,8 +11,12 @@ use floodwatch_model::topology::{Collector, Seat};
 use crate::script::Script;
 use crate::world::{Site, World};
 
-/// The most vantages behind one pair of collectors. One thread plays this many with most of its time to spare.
-pub(crate) const PACK: usize = 1250;
+/// The most vantages behind one pair of collectors. One thread plays this many, even in a flood. A cell is split
+/// only if it must be, since each part then has to outnumber the whole cell's liars.
+const PACK: usize = 4500;
+/// In a huge fleet, a larger cell than this has two pairs at least. Its samples are so thin that whole links show
+/// a flood first, and one thread would be 60 ms behind by then.
+const HALVED_ABOVE: usize = 1250;
 /// A lone vantage costs as much as this many behind a collector.
 const LONE_COST: usize = 12;
 
@@ -42,7 +46,8 @@ pub(crate) fn seat(number: usize) -> Seat {
 pub(crate) fn posts(site: &Site, script: &Script) -> Vec<Post> {
     let (lone, packed): (Vec<_>, Vec<_>) =
         (0..site.vantages.len()).partition(|&it| script.sends_for_itself(it));
-    let size = packed.len().div_ceil(packed.len().div_ceil(PACK).max(1)).max(1);
+    let least_packs = 1 + usize::from(script.is_huge && packed.len() > HALVED_ABOVE);
+    let size = packed.len().div_ceil(packed.len().div_ceil(PACK).max(least_packs)).max(1);
     let pack = |seats: &[usize]| {
         let first = (site.vantages.start + seats[0]) as u32;
         Post::Pack { collectors: [0, 1].map(|copy| CollectorId(2 * first + copy)), seats: seats.to_vec() }

@@ -27,7 +27,7 @@ pub(crate) struct Script {
     /// Whether the cell may be played a tick at a time: in a huge fleet, while no flood, surge or drowning is
     /// on or a slot away.
     pub is_restful: bool,
-    is_huge: bool,
+    pub is_huge: bool,
     pub down: bool,
     pub at_s: f64,
     /// The table of the flood that was on last.

@@ -29,6 +29,14 @@ const CERTAIN_NATS: f32 = 11.0;
 /// What a sender with only some of a group's members needs before it asks the judges to add them up.
 const PROMISING_NATS: f32 = 6.0;
 
+/// The loudest rows of a table that are sent.
+pub const ROWS: usize = 24;
+
+/// Whether the rows of senders that each have `here` of a roster can together outnumber the liars.
+pub fn tables_add_up(here: usize, roster: usize, liars: usize) -> bool {
+    roster.div_ceil(here) * ROWS > liars
+}
+
 /// Whom a table is about, and how far its routers are trusted.
 #[derive(Clone, Copy, Debug)]
 pub struct Case<'a> {
