@@ -32,6 +32,7 @@ that depends most on what the old release had not saved.
 ## What else it showed
 
 - The order matters less than we feared. The old ExaBGP relay took the new controller's routes, old files served for every daemon, and the first `init --update` can come last.
+- Going back worked as the runbook says, and cost the verdicts since the upgrade and the vantages' baselines.
 - An attack on whole links printed as "not seen now", with "0 pps", while it went on. It has no size, and now says so.
 - When the converted /24 gives way to its host, the same verdict can begin an attack on whole links, which ends half a second later. It diverts nothing, and was left.
 
