@@ -80,6 +80,10 @@ class Facts:
             self.shown_at.setdefault((region, seq), entry.got)
             if seq > self.highest(region):
                 self.rises[region].append((entry.got, seq))
+        # Outputs keep their own times, so they date a verdict truly even while the recorder is held up.
+        for entry in (e for e in record.of("action") if e.body["event"] == "verdict"):
+            key = entry.body["region"], entry.body["seq"]
+            self.shown_at[key] = min(entry.got, self.shown_at.get(key, inf))
         self.attacks: dict[str, Attack] = {}
         for _, verdict in self.news():
             region, seq = verdict["region"], verdict["seq"]
