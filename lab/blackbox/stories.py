@@ -61,10 +61,10 @@ def states(shift: Shift) -> dict[int, str]:
 
 
 def expect_shut_out(shift: Shift, name: str) -> None:
-    """A server that has learned of its removal exits as for a bad configuration."""
+    """A server that has learned of its removal exits with an error, and does so at every later start."""
     shift.expect(not shift.site.is_ready(name, 1), f"{name}, which was removed, is not ready")
     code = shift.site.stop(name, signal.SIGKILL)
-    shift.expect(code == 78, f"{name}, which was removed, has exited", code)
+    shift.expect(code == 2, f"{name}, which was removed, has exited", code)
 
 
 @story(servers=6)
