@@ -174,6 +174,15 @@ impl Rig {
         self.judges.regions()[0].set_alarm(Alarm::Closed);
     }
 
+    fn restart_collector(&mut self, has_state: bool) {
+        let (saved, routers) = (self.reporter.save(), self.reporter.routers().len() as u32);
+        self.reporter = Self::new(routers, routers, Budget::MOST).reporter;
+        self.now = self.now + 2 * LEASE;
+        if has_state {
+            self.reporter.restore(self.now.mono, &saved).unwrap();
+        }
+    }
+
     fn rulings(&self) -> Vec<Ruling> {
         let ruling =
             |output: &Output| if let Output::Finding(finding) = output { Some(finding.ruling) } else { None };
@@ -223,6 +232,45 @@ fn a_judge_that_starts_in_a_flood_finds_no_clear_until_the_ledger_holds_it() {
     rig.judges.regions()[0].on_recorded(&recorded);
     rig.play(1, 1);
     assert!(rig.clear_until() > Some(rig.now.wall), "calm links must be able to end their own attack");
+}
+
+#[test]
+fn a_collector_that_returns_in_a_flood_is_not_calm_before_it_has_looked() {
+    for is_restarted in [true, false] {
+        let mut rig = narrow_flood();
+        rig.play(20, 0);
+        for victims in [0, 1] {
+            match is_restarted {
+                true => rig.restart_collector(true),
+                false => rig.now = rig.now + 2 * LEASE,
+            }
+            rig.play(1, victims);
+            assert_eq!((rig.clear_until().is_some(), rig.flood().is_some()), (victims == 0, victims == 1));
+        }
+    }
+}
+
+#[test]
+fn a_flood_that_a_cold_collector_cannot_name_is_not_clear() {
+    let mut rig = Rig { flags: Sample::ACK, ..narrow_flood() };
+    rig.play(20, 0);
+    let onset = rig.now.wall;
+    rig.play(2, 1);
+    let when_warm = rig.clear_until().unwrap().since(onset);
+    rig.restart_collector(false);
+    rig.play(10, 0);
+    assert!(
+        rig.clear_until() > Some(rig.now.wall),
+        "calm traffic is clear as soon as the links have learned"
+    );
+    let onset = rig.now.wall;
+    rig.play(5, 1);
+    assert!(rig.flood().is_none() && !rig.rulings().contains(&Ruling::Attack));
+    let lasted = rig.clear_until().unwrap().since(onset);
+    assert!(lasted <= when_warm + FINDING, "{lasted:?}, and {when_warm:?} when warm");
+    rig.play(4, 1);
+    assert!(rig.flood().is_some());
+    assert_eq!(rig.clear_until(), None);
 }
 
 #[test]

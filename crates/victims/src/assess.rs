@@ -37,6 +37,8 @@ pub struct Assessor<'a> {
     pub is_active: &'a dyn Fn(u32, VantageId) -> bool,
     /// Set if a flood lacks only time: how much more.
     pub unripe_ms: Cell<Option<u16>>,
+    /// Set if only the lack of a normal keeps a flood from being confirmed: the shortest such window, in ms.
+    pub doubted_ms: Cell<Option<u32>>,
     /// The routers whose samples are an unconfirmed flood all by themselves.
     pub flooded: RefCell<Vec<VantageId>>,
 }
@@ -184,6 +186,14 @@ impl Assessor<'_> {
                 } else {
                     tiers::presumed(shape, case.key, limits)
                 };
+                if presumed.pps > 0.0 && !view.is_warm && self.doubted_ms.get().is_none() {
+                    let table = view.table(shape, least, unexplained, Size::default());
+                    let found = table.filter(|table| case.could_stand(table, true)).and_then(|mut table| {
+                        view.complete(&mut table);
+                        case.weigh(&table)
+                    });
+                    self.doubted_ms.set(found.filter(|found| found.is_confirmed).map(|_| WINDOWS_MS[window]));
+                }
                 let Some(mut table) = view.table(shape, least, unexplained, presumed) else {
                     continue;
                 };

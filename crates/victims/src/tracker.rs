@@ -8,7 +8,7 @@ use floodwatch_model::claim::{Claim, LONGEST_MS, Part, Row, Table, WINDOWS_MS};
 use floodwatch_model::groups::Tolerance;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Delivery;
-use floodwatch_model::time::Mono;
+use floodwatch_model::time::{LEASE, Mono};
 use ipnet::IpNet;
 use rustc_hash::FxHashMap;
 
@@ -29,6 +29,8 @@ const REFRESH_MS: u64 = 400;
 const SOONEST_MS: u64 = 2;
 /// How often the keys with no new samples are looked at.
 const ROUND_MS: u64 = 50;
+/// After a start or a stall, a flood that is already there may take this long to show.
+const WAKING_MS: u64 = WINDOWS_MS[1] as u64;
 
 /// Windows with fewer samples are cheap to weigh. Those with more are enough to size a flood.
 const FEW: u32 = 48;
@@ -56,6 +58,8 @@ struct Rising {
     /// When a flood that lacks only time will have had it.
     ripe: Option<Millis>,
     claimed: Millis,
+    /// Until then it may be flooded, for all that a tracker with no normal for it knows.
+    doubted_until: Millis,
     /// The victim that a judge last named.
     open: Option<Key>,
 }
@@ -70,6 +74,9 @@ pub struct Tracker {
     now: Millis,
     /// When the first delivery began.
     started: Option<Millis>,
+    /// Until then it cannot rule out a flood that it will soon name, and one that it has no normal for.
+    waking_until: Millis,
+    doubted_until: Millis,
     polled: Millis,
     next_second: Millis,
     next_look: Millis,
@@ -98,6 +105,8 @@ impl Tracker {
             outbox,
             now,
             started,
+            waking_until: 0,
+            doubted_until: 0,
             polled,
             next_second,
             next_look,
@@ -116,7 +125,9 @@ impl Tracker {
     pub fn on_delivery(&mut self, router: usize, delivery: &Delivery) {
         let (from, to) = (millis(delivery.from), millis(delivery.to));
         self.now = self.now.max(to);
-        self.started.get_or_insert(self.now);
+        if self.started.is_none() {
+            (self.started, self.waking_until) = (Some(self.now), self.now + WAKING_MS);
+        }
         let sender = &mut self.intake.routers[router];
         sender.is_slow = delivery.is_slow;
         if let Some(sample) = delivery.samples.first() {
@@ -150,6 +161,9 @@ impl Tracker {
             self.intake.on_second(now);
         }
 
+        if now >= self.polled + millis(Mono(LEASE)) {
+            self.waking_until = now + WAKING_MS;
+        }
         if now >= self.polled + 20 {
             self.intake.fold(now, now - self.polled);
             self.polled = now;
@@ -184,6 +198,9 @@ impl Tracker {
     fn attend(&mut self, place: usize, state: &mut Rising) -> bool {
         let (now, watch) = (self.now, &self.intake.watches[place]);
         let is_open = now < watch.open_until;
+        if now < state.doubted_until && !(self.intake.is_warm() && watch.is_warm()) {
+            self.doubted_until = now + 2 * ROUND_MS;
+        }
         // The parts of a carpet are not named while it lasts, nor afterwards for what came with it.
         if !is_open && self.intake.is_covered(watch.key, watch.owner) {
             self.intake.watches[place].clear(now, &mut self.intake.routers);
@@ -239,11 +256,11 @@ impl Tracker {
             is_stale && was != (false, false) && enough < WINDOWS && !(was.0 && is_due(&(WINDOWS - 1)));
         let is_as_before = |parts: &[Part]| strength(parts).0 > 0 || !was.0 && strength(parts).1 > 0;
         let short =
-            is_short.then(|| self.assess(place, enough, false)).filter(|short| is_as_before(&short.0));
+            is_short.then(|| self.assess(place, state, enough, false)).filter(|short| is_as_before(&short.0));
         // Between refreshes, an unconfirmed flood is only asked whether it has become confirmed.
         let is_probing = !is_stale && was == (false, true);
         let weighed = if short.is_some() { enough } else { windows };
-        let (parts, unripe_ms) = short.unwrap_or_else(|| self.assess(place, windows, is_probing));
+        let (parts, unripe_ms) = short.unwrap_or_else(|| self.assess(place, state, windows, is_probing));
         state.ripe = unripe_ms.filter(|_| state.strength.0 == 0).map(|wait| now + u64::from(wait));
 
         let watch = &mut self.intake.watches[place];
@@ -263,7 +280,13 @@ impl Tracker {
         true
     }
 
-    fn assess(&mut self, place: usize, windows: usize, is_probing: bool) -> (Vec<Part>, Option<u16>) {
+    fn assess(
+        &mut self,
+        place: usize,
+        state: &mut Rising,
+        windows: usize,
+        is_probing: bool,
+    ) -> (Vec<Part>, Option<u16>) {
         let (intake, watch) = (&self.intake, &self.intake.watches[place]);
         let assessor = Assessor {
             now: self.now,
@@ -273,6 +296,7 @@ impl Tracker {
             prefixes: &intake.prefixes,
             cares: &intake.cares,
             unripe_ms: None.into(),
+            doubted_ms: None.into(),
             flooded: Vec::new().into(),
             is_inside_attack: intake.may_be_the_victim(self.now, watch.key, watch.owner),
             weight: intake.weight,
@@ -282,6 +306,9 @@ impl Tracker {
             is_active: &|guard, vantage| intake.is_active(self.now, guard, vantage),
         };
         let parts = assessor.parts(&intake.watches[place], windows);
+        // A window that stays the same is weighed once in its length.
+        let doubted_until = assessor.doubted_ms.get().map_or(0, |ms| self.now + u64::from(ms) + REFRESH_MS);
+        state.doubted_until = state.doubted_until.max(doubted_until);
         let (unripe_ms, flooded) = (assessor.unripe_ms.get(), assessor.flooded.into_inner());
         flooded.into_iter().for_each(|vantage| self.intake.watches[place].distrust(self.now, vantage));
         (parts, unripe_ms)
@@ -341,9 +368,12 @@ impl Tracker {
         }
     }
 
-    /// Since when it has seen a flood that the ledger may not hold. Its sender must vouch for no calm after that.
+    /// Since when there may be a flood that the ledger does not hold. Its sender must vouch for no calm after that.
     pub fn suspects_since(&self) -> Option<Mono> {
-        self.outbox.unanswered_since.map(|since| Mono(Duration::from_millis(since)))
+        // A flood that was there while it was blind may be of any age.
+        let (since, blind_until) = (self.outbox.unanswered_since, self.waking_until.max(self.doubted_until));
+        let since = if since.unwrap_or(self.now) < blind_until { Some(0) } else { since };
+        since.map(|since| Mono(Duration::from_millis(since)))
     }
 
     /// Whether a claim should go now, and not at the next tick.
