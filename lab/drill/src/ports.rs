@@ -6,11 +6,12 @@
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use floodwatch_config::Listen;
 
-/// Linux hands out ports from 32,768, unless it is told otherwise.
-const BLOCKS: std::ops::Range<u16> = 10_000 / BLOCK..32_000 / BLOCK;
+/// Where the kernel says which ports it hands out.
+const HANDED_OUT: &str = "/proc/sys/net/ipv4/ip_local_port_range";
+const LOWEST: u16 = 1024;
 const BLOCK: u16 = 4;
 const TRIES: usize = 1000;
 
@@ -22,7 +23,12 @@ pub struct Ports {
 
 impl Ports {
     pub fn claim() -> Result<Self> {
-        let mut blocks = std::iter::repeat_with(|| rand::random_range(BLOCKS)).take(TRIES);
+        let range = std::fs::read_to_string(HANDED_OUT).with_context(|| format!("cannot read {HANDED_OUT}"))?;
+        let first: u16 = range.split_whitespace().next().unwrap_or_default().parse()?;
+        // The upper half of what is below has the fewest known services.
+        let below = (first / 2).max(LOWEST) / BLOCK..first / BLOCK;
+        ensure!(!below.is_empty(), "{HANDED_OUT} begins at {first}, which leaves no ports for servers");
+        let mut blocks = std::iter::repeat_with(|| rand::random_range(below.clone())).take(TRIES);
         blocks.find_map(|block| Self::at(block * BLOCK)).context("cannot find free ports on 127.0.0.1")
     }
 
