@@ -54,6 +54,25 @@ fn late_pages_begin_no_attack_for_a_flood_that_is_long_over() {
 }
 
 #[test]
+fn a_flood_that_returns_just_after_its_end_is_named_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let text = "duration_s = 12
+        fleet = {regions = 1, vantages = 100}
+        [[flood]]
+        regions = 'all'
+        targets = ['203.0.113.7/32']
+        kind = 'udp'
+        intensity = 5
+        at_s = 1
+        for_s = 0.5
+        repeat = 3
+        every_s = 3.4";
+    fs::write(folder.path().join("it.toml"), text).unwrap();
+    let (code, printed) = evaluate(folder.path(), &["--scenario", "it.toml"]);
+    assert!(code == 0 && printed.matches("203.0.113.7/32").count() == 3, "{printed}");
+}
+
+#[test]
 fn a_study_writes_its_table_and_plot() {
     let folder = tempfile::tempdir().unwrap();
     let (code, printed) = evaluate(folder.path(), &["--quick", "loss", "--out", "results"]);

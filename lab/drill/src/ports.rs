@@ -23,7 +23,8 @@ pub struct Ports {
 
 impl Ports {
     pub fn claim() -> Result<Self> {
-        let range = std::fs::read_to_string(HANDED_OUT).with_context(|| format!("cannot read {HANDED_OUT}"))?;
+        let range =
+            std::fs::read_to_string(HANDED_OUT).with_context(|| format!("cannot read {HANDED_OUT}"))?;
         let first: u16 = range.split_whitespace().next().unwrap_or_default().parse()?;
         // The upper half of what is below has the fewest known services.
         let below = (first / 2).max(LOWEST) / BLOCK..first / BLOCK;

@@ -216,7 +216,7 @@ impl Rig {
             attack.get_mut().calm.insert(server);
             if attack.get().calm.len() >= majority {
                 attack.remove().cells.into_iter().for_each(|cell| self.courts[cell].trace.on_end(self.time));
-                records.push(Recorded::Ended { victim: calm.victim, at: calm.since });
+                records.push(Recorded::Ended { victim: calm.victim, at: calm.seen });
             }
         }
         for judge in self.servers.iter_mut().filter_map(|judges| judges.region(&region)) {

@@ -103,7 +103,7 @@ impl Region {
         let Some(news) = self.judge.poll(now) else { return };
         for calm in news.calms {
             if let Some(flood) = self.open.remove(&calm.victim) {
-                self.judge.on_recorded(&Recorded::Ended { victim: calm.victim, at: calm.since });
+                self.judge.on_recorded(&Recorded::Ended { victim: calm.victim, at: calm.seen });
                 each(Event::Ended(Flood { seen: calm.since, ..flood }));
             }
         }

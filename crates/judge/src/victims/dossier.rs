@@ -15,8 +15,6 @@ use super::words::{self, FRESH, Sighting, Word};
 /// How often a recorded flood's size is told.
 const FLOOD_EVERY: Duration = Duration::from_millis(450);
 const CALM_EVERY: Duration = Duration::from_millis(240);
-/// An end follows 2 s of calm, so evidence that is less than this much newer is of the flood that ended.
-const RETURN: Duration = Duration::from_millis(1500);
 const WEIGH_EVERY: Duration = Duration::from_millis(200);
 const STIRRED_FOR: Duration = Duration::from_millis(400);
 /// Some five times what a row takes to weigh.
@@ -45,7 +43,7 @@ pub struct Dossier {
     trace: Option<(Mono, Trace)>,
     told: Option<(Mono, IpNet, Vec<Vector>)>,
     open: Vec<Open>,
-    /// The last end at these addresses.
+    /// The last end at these addresses, and how far the calm behind it reached. Only newer evidence is a new flood.
     ended: Option<(IpNet, UnixMs)>,
 }
 
@@ -164,7 +162,7 @@ impl Dossier {
             !sighting.is_slow && ago(finding.latest_ms) + Duration::from_millis(RECENT_MS.into()) < wall;
         if self.told.as_ref().is_some_and(was_told)
             || is_over && !self.covers(finding.victim)
-            || ended.is_some_and(|ended| ago(finding.latest_ms) < ended + RETURN)
+            || ended.is_some_and(|ended| ago(finding.latest_ms) <= ended)
         {
             return None;
         }
