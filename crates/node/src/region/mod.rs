@@ -346,9 +346,11 @@ impl Region {
                 Some(flooded) => flooded.max(calm.unwrap_or(flooded)),
                 None => calm.map_err(explain)?,
             }
-        } else if self.owed_since.is_some() {
-            let grace = time.earliest + RECORDING_GRACE - self.stalled_for(time.mono);
-            calm.ok().min(Some(grace)).filter(|&until| until > time.latest).ok_or(Reason::AlarmPending)?
+        } else if let Some(owed) = self.owed_since {
+            // To a server that has just come back, the flood may be as old as its absence.
+            let saw_onset = self.in_touch_since.is_some_and(|since| owed.since(since) >= LEASE);
+            let grace = saw_onset.then(|| time.earliest + RECORDING_GRACE - self.stalled_for(time.mono));
+            calm.ok().min(grace).filter(|&until| until > time.latest).ok_or(Reason::AlarmPending)?
         } else {
             calm.map_err(explain)?
         };

@@ -144,3 +144,20 @@ fn unknown_names_a_router_that_abstains_and_says_why() {
     let reason = cluster.east_on(2).reason.unwrap();
     assert!(reason.ends_with("such as vantage 1, whose samples have no credible sampling rate"), "{reason}");
 }
+
+#[test]
+fn servers_that_return_in_a_flood_read_no_clear_while_they_record_it() {
+    let mut cluster = Cluster::calm();
+    cluster.cut_off(&[0, 1, 2, 3]);
+    (0..4).for_each(|host| cluster.restart(host));
+    cluster.run(1500);
+    // The links are calm, and the flood may be as old as the outage.
+    cluster.cut_off(&[]);
+    cluster.delay = ms(30);
+    cluster.flood(0, A, 100_000);
+    for _ in 0..200 {
+        cluster.run(10);
+        assert!((0..4).all(|host| cluster.east_on(host).status != Clear));
+    }
+    assert_eq!(cluster.east_on(0).status, Attack);
+}
