@@ -1,5 +1,109 @@
 # The independent check
 
+The checkers were models that read the brief, the contract and `docs/`, and none of the product's source. This page has
+[the check of 0.4](#the-check-of-04) first, and then [those of earlier releases](#the-checks-of-01-to-03).
+
+## The check of 0.4
+
+The old check attached clients to drills. A drill cannot change members, restore a backup or damage a file, and the last release's losses were
+all there, and found by hand. So `lab/blackbox` now also plays operators' *stories* on a deployment of its own, with sFlow from routers that it
+writes from the specification. One set of checks judges both. The checker had 40 minutes.
+
+### The promises, and how each was checked
+
+Names in code font are functions in `lab/blackbox`. Times allow the recorder 0.25 s, so the drill's own audit, which is part of each drill's result, is what holds the 150 ms deadline.
+
+| promise | from | checked by |
+|---|---|---|
+| A shown verdict never changes and is never lost; `seq` has no gap; `epoch` rises | brief | `verdicts_never_change`, over streams, pages, commands and backups; `histories_are_complete` |
+| No read is behind what anyone was shown | brief | `reads_are_never_behind` |
+| A cursor resumes on any server with no gap, repeat or step back; another ledger's is refused | contract | `streams_lose_nothing`, `clients_keep_running` |
+| No quorum or no fresh data reads unknown; a lease is at most 1 s; unknown hides no alarm | brief | `leases_are_short`, `no_clear_in_a_flood`, `commands_show_nothing_stale`, `statuses_match_verdicts`, `status_exits_truthfully`, `readiness_is_honest` |
+| One failed server, or two of five, or one collector, costs no answer | docs | `one_failure_is_not_felt`, `regions_are_known`, `verdicts_are_prompt`, `streams_keep_beating` |
+| One wrong clock moves no lease and dates no verdict | docs | `stepped_clocks_are_outvoted`; the story `clocks` |
+| A real attack is named in time, and after an outage under its own date | brief, docs | `every_flood_is_named` |
+| Liars begin no attack; a victim is as narrow as its flood, with its vector and size | brief, contract | `no_attack_is_false`, `kinds_and_sizes_are_right` |
+| An attack begins once, changes and ends only while open, and `status` and `targets` follow | contract | `attacks_keep_their_order` |
+| It ends about 2 s after its flood, never during it, and is dated by it | contract | `attacks_end_with_their_floods` |
+| The open list and its cursor leave no gap; pages list every attack once | contract | `open_lists_join_their_streams`, `every_server_lists_every_attack` |
+| Each victim is diverted, within `allow`, and released after its hold and never under unknown | docs | `attacks_and_orders_are_diverted`, `diversions_are_justified`, `releases_wait_for_the_hold`, `holds_stand_still_under_unknown` |
+| Outputs get every verdict, in order, through kills | docs | `outputs_get_every_verdict` |
+| An order is durable, and counts once however often it is sent | docs | `orders_count_once_and_last`; the story `orders` |
+| `apply`, `maintenance`, `rotate`, `backup`, `restore` and `recover` are safe twice and out of order | runbooks | `commands_do_as_documented`, and every check above, in the stories |
+| A damaged, old or lost disk needs no command | runbooks | the stories `damage`, `losses`, `restores` and `ghosts` |
+
+Not checked from outside: BGP, Flowspec and blackholes; budgets and policies; NetFlow and IPFIX; named tokens; the page; the upgrade from 0.3.0; and `unconfirmed`.
+
+### Findings
+
+"Rechecked" means that the checker saw the fix work. A fix without it was landed by its owner, and not played again here.
+
+| | what happened | shown by | outcome |
+|---|---|---|---|
+| 1 | After every server restarted, attacks that had ended up to 9 s before were dated by the restart | `orders`, `recovery` | Fixed. Rechecked |
+| 2 | `ledger restore` told the operator to renumber the server's stale `cluster.toml`. Doing so succeeded, and took three routers off the roster | `recovery` | The error and the runbook now name the current file |
+| 3 | **The ledger forked.** Two retired members booted from snapshots, were told of their removal, and waited on. When a member then lost its disk, the three served the old history and reused shown numbers. The true majority then stopped for good | `ghosts`, 3 runs of 3 | A server that is told of its removal exits, and one diverged member is shut out. Rechecked twice. **Retired members that never hear of it can still do this,** and the promises now count their disks as lost |
+| 4 | An attack was dated 2 s early, just after a collector's clock was put right | `clocks`, 2 runs of 3 | Put down to the check: `clock.c` does not move the kernel's arrival stamps, as a real step does. Not shown either way, so the story can still fail on it |
+| 5 | **20 Gbit/s of full-sized ACKs was missed** in 6 of 24 drawn scenarios, once for all of its 12 s. Another such attack ended in mid-flood | `draw --routers`, seeds 0, 1, 3, 11, 14, 22 | Fixed. Rechecked on seed 0, where each flood was then named |
+| 6 | After power cuts of all five members, one verdict began two attacks on one victim in one flood | seed 9 | Fixed. It did not recur in one more run |
+| 7 | **Clear in a flood.** Just after most servers returned, one leased clear up to 3.7 s into a flood, for up to half a second | 8 of 24 drawn scenarios | Fixed |
+| 8 | A flood on counters that returned soon after its attack's end raised an alarm with no victim | `flapping`, `pulse-waves`, `lossy-links` and others | Fixed |
+| 9 | Five drills of 95 died because their port was taken, on machines whose ephemeral ports seem to start lower | | Fixed |
+| 10 | An end can take 3.3 to 3.55 s if one server restarts or has its clock put right meanwhile. The check allows 3.26 | `rolling`, `clocks`, one run each | Open |
+| 11 | In small cells, UDP and amplification floods were called `volume`; a faint flood was missed; one after a spike took 357 ms of 180 | `tiny-cells`, `kinds-in-small-cells`, `faint-and-long`, `spikes-then-floods` | Reported; not rechecked |
+| 12 | With all three clocks 5 s ahead for 50 ms at an onset, clear was leased to 1.44 s into the flood | seed 2, once | Reported; not rechecked |
+
+### Runs
+
+The one full run was on ed0d129, before any fix, on machines of 8 cores with two to four runs at once on each.
+
+| played | held | the others |
+|---|---|---|
+| The ten stories, twice each | 10 of 20 | Findings 1, 3, 4 and 10, ends that waited for a collector, and one port that was taken |
+| 24 drawn scenarios with real sFlow and power cuts | 5 of 24 | Findings 1, 5, 6, 7 and 9 |
+| `lab/scenarios/mixed/` | 35 of 63 | Findings 8, 9 and 11; a generator that lagged by 60 ms to 11 s; one stall of all five servers, cause not shown; one listing that the check cut short |
+| `root/`, and `routers/collectors.toml` | 3 of 6 | Findings 8 and 9, and a lagging generator |
+| 5% loss between servers, with TLS | 0 of 2 | Finding 8 |
+
+Only `ghosts` lost, changed or reordered a verdict, or read backwards. No attack named an innocent victim. Each of the 30 checks caught a corrupted record in some run.
+
+After the fixes the checker had only a 32-core VM at a load of 100 to 120. There `ghosts` (twice), `members`, `recovery` and seeds 0 and 9 kept every verdict, list and order, and **all six failed
+on times or sizes**. In `ghosts` the recorder itself stood still for up to 60% of a second, and all floods shrank together, so a starved generator is likely. Seed 0 also leased clear 1.27 s into an ACK flood,
+on a build without the last fix for finding 7. Those runs say nothing for the deadlines.
+
+### Checks that were replaced, and the checker's own mistakes
+
+No limit, seed or workload was changed to make a run pass. These checks blamed the product wrongly, and were corrected:
+
+| what | why it was wrong | now |
+|---|---|---|
+| Verdicts differed between `watch` and the stream | The commands add `decided_at`, as documented | All other fields are compared |
+| A removed server was not ready; `watch` was late when the only server in its file was down | Neither is promised | Only present servers must be ready, and `watch` is owed a verdict while one that it knows is up |
+| Two ends took 3.3 and 3.5 s, of 3.26 | Each time a collector had just fallen silent, and silence ends nothing | One lease more, only if a collector fails meanwhile |
+| A frozen `watch` died of `SIGHUP` | Its shell had ended | It has a session of its own |
+| A release came 13 ms too early | The recorder had stalled, and so dated the end late | The outputs' own times date a verdict too |
+| At 65 ms between servers, the last listing was cut off | Twelve pages of seven took too long | Pages grow after the first |
+| A story's new server found its port taken | The check's ports were ephemeral ones there | They lie below that range |
+
+0.4 has no promise that targets only grow or that `pps` is a lower bound, so those three checks went. The checks of attack records take their place.
+After finding 2, `recovery` also expects that refusal, and then copies the current `cluster.toml`. After finding 3, `ghosts` and `members` expect a removed server to exit,
+and `ghosts` starts both again as the disk is lost.
+
+### Tests that their authors replaced
+
+| change | judgement |
+|---|---|
+| The reader's merge, as shared cases | Right. The changed cases read unknown sooner, or drop a time floor that one wrong clock could poison |
+| Setup, runbooks, cursors, capture and daemon tests | As strict. The revoked key and the files' modes are still checked |
+| Quiet routers abstain | Right: a dead router was vouched for 3 s |
+| The model check's random search | **Looser.** It must commit 5 times a seed, not 10, and no longer shows that it can find a bug in recovery unaided. The first boot is exhausted in fewer orders |
+| A spamming vantage overflows only its own lane | **No successor.** Pages now take the sockets in turn, so a liar with a key that fills them costs every sender |
+| Calm traffic under 50% loss on 24 ports | **Fitted to the result.** It may read 40% low |
+| Floods and bursts inside long lumps | **Looser.** Each 10 ms was held steady, and now each 25 ms is within 0.5 to 1.75 times the truth |
+| A new stream on a lagging server; a status ahead of the store | Gone from the node's tests, and checked here from outside |
+
+## The checks of 0.1 to 0.3
+
 The checker, a model, read the requirements, the API's specification and `docs/`, and no source, test or journal. It had 45 minutes
 on a 32-core VM whose load stood between 30 and 140. A second checker, under the same rules but with this page, had an hour
 for what was promised since, at a load of up to 55. A third had 70 minutes for five members, power cuts, the runbooks and the upgrade.
@@ -9,7 +113,7 @@ Three judges saw each scenario in `scenarios/mixed/`:
 - **the drill's** own audit;
 - **blackbox**, `tools/blackbox`, written for what the other two never run: the commands and the controller.
 
-## The promises, and how each was checked
+### The promises, and how each was checked
 
 Names in code font are functions of `tools/blackbox/checks.py`.
 
@@ -56,7 +160,7 @@ Each of the 25 checks is also given a corrupted copy of a real record (`corrupt.
 Not checked: the page, live capture, the BGP, webhook and Alertmanager outputs, `bps` as a lower bound, rolling changes of
 rosters and keys, fleets above 30,000, a full link or host, and replayed or reordered datagrams between servers (this kernel has no `netem`).
 
-## What was played
+### What was played
 
 Besides the committed scenarios: 32 probes of the format's edges, about 20 probes around findings, 80 random scenarios
 with one fault at a time (76 held; the rest gave findings 10, 11 and 12), and 36 with overlapping faults (all held).
@@ -73,7 +177,7 @@ writes them but for their size, and all held. Over the other 35 it laid other li
 a verdict. One failure was finding 22. One was the stated limit of two clocks ahead. One alarm took 200 ms of 160 with no fault, in a run whose generator
 lagged by up to 246 ms; the record does not say when, so that cause is likely and not shown.
 
-### By hand
+#### By hand
 
 Real processes in a private network, with TLS, tokens, a quarter lying and two floods a second. Each server was polled 20 times a second, and
 `watch` of both releases and a controller ran throughout. At the end all that they had seen was compared with every server's history.
@@ -86,7 +190,7 @@ Real processes in a private network, with TLS, tokens, a quarter lying and two f
 | The same with null kinds | 96 | The `watch` and controller of 0.2.0 accept them |
 | Real vantages on sFlow, changed to the other release in mid-flood, both ways | 8 | They kept their baselines, and the alarm stayed open |
 
-## Findings
+### Findings
 
 | | what happened | scenario | outcome |
 |---|---|---|---|
@@ -133,7 +237,7 @@ Seen and not filed: reports 1,001 ms late, from clocks up to 30 ms ahead, counte
 stated error of a lease. And an output takes one event at a time, at 20 to 30 ms each on the busy disk, so 32 regions
 alarming together took about 2 s to divert. That was [timed later](controller-reconciliation.md#many-regions-at-once).
 
-## Checks that were loosened
+### Checks that were loosened
 
 The third checker judged three changes against the docs.
 
@@ -146,7 +250,7 @@ The third checker judged three changes against the docs.
 In the full run on a2b6acf, 1 of 1,859 verdicts for floods of 4x or more had no kind. Its judges had been deaf until that flood was over.
 Of the 843 other attack verdicts, 32 had none, nearly all for faint, sampled floods.
 
-## The checker's own mistakes
+### The checker's own mistakes
 
 Five scenarios were changed after they failed. [A second review](second-review.md#checks-that-had-been-changed) judged whether that was fair.
 
@@ -167,7 +271,7 @@ No check was changed for them. `evidence_is_sound` once refused a sound verdict,
 Four of the second checker's random runs are void. In each, a process that the run had frozen died in the second in which the
 shell that had started them ended. Three showed `SIGHUP`. Played again from a living shell, none lost a process.
 
-## The last full run
+### The last full run
 
 On 735ea31, in memory, in 737 s, by a fourth checker, with ten drills at once. Beside them ran up to three other drills, one of them for finding 26.
 No scenario or check was changed, and no failure was played again. No verdict was lost, changed or reordered, no read went back, and no check found a wrong kind.
