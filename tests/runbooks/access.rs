@@ -59,9 +59,7 @@ fn each_role_may_do_its_own_and_a_revoked_token_nothing() {
     assert_eq!([&reader, &grafana].map(|it| rights(&site, it)), [[true, false, false, false]; 2]);
     assert_eq!(rights(&site, &scrubber), [true, true, false, false]);
     assert_eq!(rights(&site, &alice), [true, false, true, false]);
-    assert!(
-        site.log(0).contains("refused POST /v1/admin/backup from 127.0.0.1: alice has the role operator")
-    );
+    site.wait_until_logged(0, "refused POST /v1/admin/backup from 127.0.0.1: alice has the role operator");
 
     let given = request(&site, &alice, Method::POST, "v1/admin/orders").body(ORDER).send().unwrap();
     assert!(given.text().unwrap().contains(r#""by":"alice""#));

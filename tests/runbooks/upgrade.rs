@@ -60,7 +60,7 @@ fn a_damaged_old_disk_counts_as_a_lost_one() {
     fs::write(site.data(0).join("ledger.redb"), &fs::read(fixture("s0.redb")).unwrap()[..9000]).unwrap();
     site.start(&TRIO);
     site.alarm_after(&served());
-    assert!(site.log(0).contains("is damaged"));
+    site.wait_until_logged(0, "is damaged");
 }
 
 #[test]
