@@ -19,8 +19,9 @@ each attack's dates against the true floods, and each flood that a judge told of
 |---|---|---|---|
 | `NoClockCheck` | 0 | 6 | Three steps in order, with the storm held off until they are done. Inside a storm: still 0. |
 | `NoPurge` | 0 | 7 of the sieges | A member now proposes only while a majority answers, so a siege opened hardly any slots. It now opens all links now and then, and has a new victim every 150 ms. |
-| `IncarnationFromDisk` | 0 | 0.7 of the sieges | The same. |
+| `IncarnationFromDisk` | 0 | 0.7 of the sieges, and later 0 of 600 | The same. Rolling disks back to their last start did not help. The search for it took minutes, so the test is left to the model check, which finds it at once. |
 | `StartersVouch` | 0 | 3 of the sieges | Robbing all holders of a slot as it is first shown. |
+| `LoneEnd` | 0 | 2 | A judge that hears too few routers, cut off from just the other judges. I first counted 30, which were a checker's false alarms. |
 
 ## Bugs found
 

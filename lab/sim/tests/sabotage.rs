@@ -1,7 +1,7 @@
 //! Each checker can fail: a mistake made on purpose breaks the promise that it should.
 
 use floodwatch_audit::Promise;
-use floodwatch_log::Bug::{IncarnationFromDisk, NoClockCheck, NoPurge, ShowBeforeSync, StartersVouch};
+use floodwatch_log::Bug::{NoClockCheck, NoPurge, ShowBeforeSync, StartersVouch};
 use floodwatch_node::Bug;
 use floodwatch_sim::{Detector, Sabotage, is_siege, run};
 use rayon::prelude::*;
@@ -31,7 +31,7 @@ fn showing_before_syncing_loses_a_shown_verdict() {
 
 #[test]
 fn shortcuts_in_recovery_leave_a_shown_verdict_on_too_few_disks() {
-    for bug in [IncarnationFromDisk, NoPurge, StartersVouch] {
+    for bug in [NoPurge, StartersVouch] {
         let sieges = (0..).filter(|&seed| is_siege(seed)).take(SIEGES);
         is_caught_among(sieges, Sabotage::Planted(Bug::Log(bug)), Promise::Durable);
     }

@@ -136,6 +136,9 @@ impl Plan {
         };
         for block in 0..blocks {
             for blow in self.draw_blows(block, trouble.is_none(), rng) {
+                if let Some(blind) = blow.blind.filter(|_| rng.random()) {
+                    self.cut_from_other_judges(blow.cell, blind, blow.span);
+                }
                 let span = blow.span.overlap(self.run);
                 let meets = |it: &Range<f64>| {
                     span.end.seconds_from(T0) > it.start && span.start.seconds_from(T0) < it.end
@@ -147,6 +150,14 @@ impl Plan {
             }
         }
         self.script = Some(script);
+    }
+
+    /// In place of all other faults. Only the other members' word then keeps that judge from ending the attack.
+    fn cut_from_other_judges(&mut self, cell: usize, blind: usize, span: Span) {
+        let (servers, names) = (self.topology.servers(), &self.topology.cells()[cell].judges);
+        let judges: Vec<_> = (0..servers.len()).filter(|&k| names.contains(&servers[k].name)).collect();
+        let from = judges.iter().fold(0, |set, judge| set | 1 << judge);
+        self.faults = vec![self.fault(judges[blind], Harm::Cut { to: 0, from, stalls: false }, span)];
     }
 
     /// One story, on the addresses of 10.`block`.0.0/16.
