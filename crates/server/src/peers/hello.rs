@@ -167,6 +167,20 @@ mod tests {
     }
 
     #[test]
+    fn only_a_revision_that_the_log_has_carried_out_removes_a_server() {
+        let theirs: Hello = serde_json::from_slice(FIXTURE).unwrap();
+        let is_removed = |own_revision, logged, member| {
+            let revision = Revision { number: logged, digest: [0; 32], members: BTreeSet::new() };
+            let ours = Hello { server: name("s9"), revision: own_revision, ..theirs.clone() };
+            ours.is_removed_by(&theirs.clone().with_log(&(Some(revision), [name(member)].into())))
+        };
+        assert!(is_removed(6, 7, "s0") && is_removed(7, 7, "s0"));
+        assert!(!is_removed(8, 7, "s0"), "it is being added");
+        assert!(!is_removed(6, 6, "s0"), "the peer's file was never applied");
+        assert!(!is_removed(6, 7, "s9"), "it still votes");
+    }
+
+    #[test]
     fn a_new_revision_may_change_anything() {
         assert_eq!(meet(|_| ()), Ok(()));
         let added = |h: &mut Hello| {
