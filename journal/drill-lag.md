@@ -17,7 +17,7 @@ millisecond, and worked out the lag that it would have on a core of its own. Tho
 | One pair of collectors for up to 4,500 vantages, not 1,250 | a flood named in a cell of 2,812 | 252 to 384 ms | 80 ms |
 | No wait for a victim in a split cell | the alarm in a cell of 8,862 | 110 ms | 70 ms |
 
-The first four together took the generator of 10,000 vantages from 2.6 cores and a p99 lag of 82 ms to 2.1 cores and 6 ms (different scenarios, the second with more floods).
+The first four rows together took the generator of 10,000 vantages from 2.6 cores and a p99 lag of 82 ms to 2.1 cores and 6 ms (different scenarios, the second with more floods).
 At 100,000 it went from 14 cores and 31 s behind to 9 or 10 cores. It was still seconds behind on that busy machine, where it gives way to all else.
 
 The back-off makes the drill lighter, not the product faster. A real collector whose routers forge at full rate still pays for each sample.
@@ -28,7 +28,7 @@ The back-off makes the drill lighter, not the product faster. A real collector w
 |---|---|
 | A quarter of the samples throughout | A third of the CPU, but floods were named at 92 and 154 ms, not 78 and 88. |
 | Backing off as soon as the saved room is gone | A flood of 20 times uses that up in 30 ms, and was named at 146 ms. |
-| Whole cells of 3,857 in a fleet of 100,000 | With 8 samples a second from each router, whole links show a carpet first, at 109 ms, and the thread was up to 69 ms behind. Such cells are halved, which names victims as late as 390 ms. |
+| Whole cells of 3,857 in a fleet of 100,000 | With 8 samples a second from each router, whole links show a carpet first, at 109 ms, and the thread was up to 69 ms behind. Such cells are halved, which names victims as late as 420 ms. |
 
 We expected the empty spans to be the main cost. They were about a third of it; weighing the liars' forgery was most of the rest.
 
