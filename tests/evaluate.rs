@@ -73,6 +73,25 @@ fn a_flood_that_returns_just_after_its_end_is_named_again() {
 }
 
 #[test]
+fn a_carpet_on_part_of_a_large_cell_is_named() {
+    let folder = tempfile::tempdir().unwrap();
+    let text = "duration_s = 2
+        fleet = {regions = 1, vantages = 1000}
+        liars = [{regions = 'all', fraction = 0.25, strategy = 'suppress'}]
+        [[flood]]
+        regions = 'all'
+        targets = ['198.18.16.0/20']
+        kind = 'carpet'
+        intensity = 4
+        seen_by = 0.6
+        at_s = 0.5
+        for_s = 1";
+    fs::write(folder.path().join("it.toml"), text).unwrap();
+    let (code, printed) = evaluate(folder.path(), &["--scenario", "it.toml"]);
+    assert!(code == 0 && printed.contains("198.18.16.0/20"), "{printed}");
+}
+
+#[test]
 fn a_study_writes_its_table_and_plot() {
     let folder = tempfile::tempdir().unwrap();
     let (code, printed) = evaluate(folder.path(), &["--quick", "loss", "--out", "results"]);

@@ -1,5 +1,7 @@
 //! Turns a key's samples into the tables that the rule weighs.
 
+use std::ops::RangeInclusive;
+
 use floodwatch_judge::victims::rule::{self, strays};
 use floodwatch_judge::victims::tiers::Demand;
 use floodwatch_judge::victims::trim::{self, share_out, trimmed};
@@ -17,6 +19,8 @@ const VOTES: usize = 8;
 const SOURCES: usize = 64;
 /// Enough addresses to see whether both halves of a block are hit.
 const HOSTS: usize = 96;
+/// Each half is trimmed by itself, so most rows must have an address in both, however many rows there are.
+const HOSTS_EACH: usize = 4;
 /// Voice, games and queries are often of one length. They are longer than the least frame, and shorter than this.
 const SMALL_TALK: std::ops::Range<u16> = 72..300;
 /// Among this many of a router's samples, one that repeats a source and port explains this many.
@@ -272,12 +276,12 @@ impl View<'_> {
         }
 
         let enough = |most: usize| (most as f32 * self.part.max(0.4)) as usize;
-        shorten(rows, |row| &mut row.sources, enough(SOURCES), self.liars);
+        shorten(rows, |row| &mut row.sources, 1..=enough(SOURCES), self.liars);
         if !self.watch.key.is_host() {
             let mut distinct: Vec<_> = rows.iter().map(|row| row.hosts.clone()).collect();
             share_out(&mut distinct.iter_mut().collect::<Vec<_>>());
             rows.iter_mut().zip(distinct).for_each(|(row, distinct)| row.spread = distinct.len() as u32);
-            shorten(rows, |row| &mut row.hosts, enough(HOSTS), self.liars);
+            shorten(rows, |row| &mut row.hosts, HOSTS_EACH..=enough(HOSTS), self.liars);
         }
     }
 
@@ -381,10 +385,16 @@ fn classes(shape: Shape) -> &'static [Class] {
     }
 }
 
-/// Cuts all rows' lists to one length, the least at which `enough` items outlast the trimming.
-fn shorten(rows: &mut [Row], list: fn(&mut Row) -> &mut Vec<u16>, enough: usize, liars: usize) {
+/// Cuts all rows' lists to one length, the least of `allowed` at which as many items as its end outlast the trimming.
+fn shorten(
+    rows: &mut [Row],
+    list: fn(&mut Row) -> &mut Vec<u16>,
+    allowed: RangeInclusive<usize>,
+    liars: usize,
+) {
+    let (least, enough) = allowed.into_inner();
     let lengths: Vec<_> = rows.iter_mut().map(|row| list(row).len()).filter(|&length| length > 0).collect();
     let left = |most: usize| trimmed(lengths.iter().map(|&length| length.min(most) as f32), liars) as usize;
     let most = [1, 2, 4, 8, 12, 16, 24, 32, 48, 64].into_iter().find(|&most| left(most) >= enough);
-    rows.iter_mut().for_each(|row| list(row).truncate(most.unwrap_or(enough).min(enough)));
+    rows.iter_mut().for_each(|row| list(row).truncate(most.unwrap_or(enough).clamp(least, enough)));
 }
