@@ -1,4 +1,4 @@
-# Why the counter drills were late, and three faults behind them
+# Why the counter drills were late, and four faults behind them
 
 **The problem.** In virtual time, floods on 10,000 vantages were named at 78 ms. In a drill the p99 was 215 ms, with the generator 90 to 130 ms behind
 at onsets. At 100,000 vantages it fell 27 s behind, and there was a false alarm. A quarter of the routers forged floods all the time.
@@ -29,6 +29,7 @@ The back-off makes the drill lighter, not the product faster. A real collector w
 | A quarter of the samples throughout | A third of the CPU, but floods were named at 92 and 154 ms, not 78 and 88. |
 | Backing off as soon as the saved room is gone | A flood of 20 times uses that up in 30 ms, and was named at 146 ms. |
 | Whole cells of 3,857 in a fleet of 100,000 | With 8 samples a second from each router, whole links show a carpet first, at 109 ms, and the thread was up to 69 ms behind. Such cells are halved, which names victims as late as 420 ms. |
+| A whole cell of 2,812 in a fleet of 10,000 | Named at 80 ms, but on 35% of a core. At a load of 50 to 110 that thread fell 195 ms behind, and 2 of 320 floods were late. Cells of over 2,000 are halved. |
 
 We expected the empty spans to be the main cost. They were about a third of it; weighing the liars' forgery was most of the rest.
 
@@ -41,5 +42,7 @@ Its victims are named late or never, and so weakly that they can stay open for m
   a flood that ended at 2 s was opened at 4.89 s. The judge now applies the 2 s by its own clock. We did not have the record of the drill's false alarm, so that this was its cause is an inference.
 - **A victim could not be named for 1.5 s after each end.** The node dates an end by the end of its calm. The judge took it for the flood's last moment, and added 1.5 s. Two rigs passed
   what the judge expected, so only real servers showed it: every second pulse of 0.5 s had no target.
+- **A carpet on 60% of a large cell had no name.** Rows' lists of addresses were cut to the least length that outlasts the trimming, which for hundreds of rows is one. Each half
+  of the prefix is trimmed by itself, and then had fewer rows than there are liars. With four addresses in each row it is named at 93 ms.
 - **Routers that handed their traffic over left the count.** After 11 s they abstained as sparse, and those that had taken it were then most of the cell. A flood makes a sparse router a witness, so
   it now leaves only the quorum for a clear. Six seeds that had alarmed are clean. Where most routers are sparse for good, a flood on whole links now needs some of them as witnesses.

@@ -12,11 +12,12 @@ use crate::script::Script;
 use crate::world::{Site, World};
 
 /// The most vantages behind one pair of collectors. One thread plays this many, even in a flood. A cell is split
-/// only if it must be, since each part then has to outnumber the whole cell's liars.
+/// as little as it can be, since each part then has to outnumber the whole cell's liars.
 const PACK: usize = 4500;
-/// In a huge fleet, a larger cell than this has two pairs at least. Its samples are so thin that whole links show
-/// a flood first, and one thread would be 60 ms behind by then.
-const HALVED_ABOVE: usize = 1250;
+/// A larger cell has two pairs at least, since one thread would fall behind on a busy machine.
+const HALVED_ABOVE: usize = 2000;
+/// A huge fleet's samples are so thin that whole links show a flood first, which leaves less time to spare.
+const HALVED_ABOVE_IF_HUGE: usize = 1250;
 /// A lone vantage costs as much as this many behind a collector.
 const LONE_COST: usize = 12;
 
@@ -46,7 +47,8 @@ pub(crate) fn seat(number: usize) -> Seat {
 pub(crate) fn posts(site: &Site, script: &Script) -> Vec<Post> {
     let (lone, packed): (Vec<_>, Vec<_>) =
         (0..site.vantages.len()).partition(|&it| script.sends_for_itself(it));
-    let least_packs = 1 + usize::from(script.is_huge && packed.len() > HALVED_ABOVE);
+    let most_whole = if script.is_huge { HALVED_ABOVE_IF_HUGE } else { HALVED_ABOVE };
+    let least_packs = 1 + usize::from(packed.len() > most_whole);
     let size = packed.len().div_ceil(packed.len().div_ceil(PACK).max(least_packs)).max(1);
     let pack = |seats: &[usize]| {
         let first = (site.vantages.start + seats[0]) as u32;
