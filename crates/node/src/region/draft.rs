@@ -116,8 +116,9 @@ impl<'a> Draft<'a> {
     fn add(&mut self, episode: &Episode, is_live: bool) {
         let earlier = episode.begin.victim.into_iter().flat_map(|victim| self.state.spans_at(victim));
         let after = earlier.map(|span| span.to).filter(|&to| to < episode.seen).max().unwrap_or_default();
-        let begin =
-            Begin { began: episode.begin.began.max(after).min(self.time.latest), ..episode.begin.clone() };
+        // A record that began after its evidence would not cover it, and it would be recorded in every tick.
+        let began = episode.begin.began.max(after).min(episode.seen).min(self.time.latest);
+        let begin = Begin { began, ..episode.begin.clone() };
         if is_live {
             return self.open(begin);
         }

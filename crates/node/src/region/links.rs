@@ -83,14 +83,17 @@ impl Links {
         }
     }
 
-    pub(super) fn flood_lease(&self) -> Option<UnixMs> {
-        self.floods.values().map(|flood| flood.valid_until).max()
+    pub(super) fn flood_lease(&self, time: Time) -> Option<UnixMs> {
+        self.floods.values().filter(|flood| !time.is_future(flood.seen)).map(|flood| flood.valid_until).max()
     }
 
     /// The shortest of the cells' leases, or a cell that has none.
     pub(super) fn calm_lease(&self, time: Time) -> Result<UnixMs, &CellName> {
         self.calm.iter().try_fold(UnixMs(u64::MAX), |shortest, (cell, calm)| match calm {
-            Some(calm) if calm.valid_until > time.latest => Ok(shortest.min(calm.valid_until)),
+            // The time can come back between two ticks, before `expire` has seen it.
+            Some(calm) if calm.valid_until > time.latest && !time.is_future(calm.seen) => {
+                Ok(shortest.min(calm.valid_until))
+            }
             _ => Err(cell),
         })
     }

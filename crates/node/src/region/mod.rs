@@ -107,9 +107,11 @@ impl Region {
     }
 
     pub(crate) fn on_flood(&mut self, state: &RegionState, time: Time, flood: &Flood, said: UnixMs) -> bool {
-        if time.is_future(flood.seen.max(said)) {
+        if time.is_future(flood.seen) {
             return false;
         }
+        // The server that passed it on may have a wrong clock.
+        let said = if time.is_future(said) { time.best } else { said };
         self.last_alive = time.mono;
         let mut since = flood.since;
         if let Some(key) = state.key_of(flood.victim) {
@@ -341,7 +343,8 @@ impl Region {
         }
         let calm = self.links.calm_lease(time);
         let until = if state.is_alarm_open() {
-            let flooded = self.links.flood_lease().max(Some(self.watch.seen() + LEASE));
+            let seen = Some(self.watch.seen()).filter(|&seen| !time.is_future(seen));
+            let flooded = self.links.flood_lease(time).max(seen.map(|seen| seen + LEASE));
             match flooded.filter(|&until| until > time.latest) {
                 Some(flooded) => flooded.max(calm.unwrap_or(flooded)),
                 None => calm.map_err(explain)?,

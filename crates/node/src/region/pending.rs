@@ -53,6 +53,14 @@ impl Episode {
         Self { begin: Begin::of(flood), seen: flood.seen, said, is_unexplained: false }
     }
 
+    /// `said` comes from a server's clock, which may have run ahead while it was alone. That is no reason to
+    /// doubt the evidence, which the sites stamped.
+    fn mend_said(&mut self, time: Time) {
+        if time.is_future(self.said) {
+            self.said = self.seen;
+        }
+    }
+
     /// Whether it may still be going on. One that is not is recorded as begun and ended at once.
     pub(super) fn is_live(&self, time: Time) -> bool {
         self.said + GAP > time.best
@@ -93,7 +101,7 @@ impl Episode {
                 state.spans().take(RECENT_SPANS).filter(counts).any(|span| self.is_within(span, time))
             }
         };
-        if is_forgotten || has_ended || time.is_future(self.seen.max(self.said)) {
+        if is_forgotten || has_ended || time.is_future(self.seen) {
             return Standing::Covered;
         }
         let overlaps = |begin: &Begin| is_live || begin.began <= self.seen + GAP;
@@ -124,7 +132,8 @@ pub(super) struct Pending {
 
 impl Pending {
     /// Returns whether it is owed, and was not known.
-    pub(super) fn add(&mut self, episode: Episode, state: &RegionState, time: Time) -> bool {
+    pub(super) fn add(&mut self, mut episode: Episode, state: &RegionState, time: Time) -> bool {
+        episode.mend_said(time);
         let (victim, standing) = (episode.begin.victim, episode.standing(state, time, self.is_in_touch));
         let is_full = self.floods.len() >= MAX_VICTIMS && !self.floods.contains_key(&victim);
         if standing == Standing::Covered || is_full {
@@ -152,9 +161,10 @@ impl Pending {
     /// Hands over the floods that the ledger now covers.
     pub(super) fn review(&mut self, state: &RegionState, time: Time, mut covered: impl FnMut(Episode)) {
         self.floods.retain(|_, floods| {
-            floods
-                .iter_mut()
-                .for_each(|(own, standing)| *standing = own.standing(state, time, self.is_in_touch));
+            for (own, standing) in floods.iter_mut() {
+                own.mend_said(time);
+                *standing = own.standing(state, time, self.is_in_touch);
+            }
             floods
                 .extract_if(.., |(_, standing)| *standing == Standing::Covered)
                 .for_each(|(own, _)| covered(own));

@@ -1,12 +1,13 @@
 //! Wrong clocks and paused machines.
 
 use floodwatch_log::MemoryStore;
+use floodwatch_model::attack::{Flood, VictimNews};
 use floodwatch_model::status::Status::{Attack, Clear, Unknown};
 use floodwatch_model::time::{LEASE, TICK, UnixMs};
 use floodwatch_model::verdict::Ruling;
 
 use crate::cluster::{A, B, Cluster, ms, story, topology};
-use crate::judge::CELLS;
+use crate::judge::{CELLS, east, flood, net};
 
 const YEAR_MS: i64 = 365 * 86_400_000;
 
@@ -253,4 +254,54 @@ fn an_attack_ends_though_its_last_sighting_was_stamped_far_ahead() {
     (cluster.hosts[0].stamp_error_ms, cluster.hosts[0].judge.holds_stamps) = (0, true);
     cluster.run(3000);
     assert_eq!(cluster.story(), story(&["+A", "-A clear"]));
+}
+
+#[test]
+fn a_flood_that_a_lone_server_heard_by_a_fast_clock_is_still_recorded() {
+    for clock_error_ms in [5000, 3_600_000] {
+        let mut cluster = Cluster::calm();
+        cluster.cut_off(&[0]);
+        cluster.run(1500);
+        cluster.hosts[0].clock_error_ms = clock_error_ms;
+        let onset = cluster.time();
+        cluster.pulse(0, A, 300);
+        cluster.cut_off(&[]);
+        cluster.run(2000);
+        assert_eq!(cluster.story(), story(&["+A -A clear"]));
+        assert_eq!(cluster.history()[0].began[0].began_ms, onset);
+    }
+}
+
+#[test]
+fn a_flood_whose_onset_was_stamped_ahead_of_its_evidence_is_recorded_once() {
+    let mut cluster = Cluster::calm();
+    cluster.cut_off(&[0]);
+    cluster.run(1500);
+    let flood = Flood { since: cluster.time() + ms(8000), ..flood(net(A), 100_000, cluster.time()) };
+    let news = VictimNews { region: east(), floods: vec![flood], calms: Vec::new(), unconfirmed: None };
+    let now = cluster.now(0);
+    cluster.hosts[0].node.on_victims(now, news);
+    cluster.run(5000);
+    cluster.cut_off(&[]);
+    cluster.run(4000);
+    assert_eq!(cluster.story(), story(&["+A -A clear"]));
+}
+
+#[test]
+fn calm_that_was_stamped_ahead_gives_no_lease_when_the_time_comes_back() {
+    for delay in [0, 10, 20, 30, 40] {
+        let mut cluster = Cluster::calm();
+        cluster.cut_off(&[0]);
+        cluster.run(1500);
+        set_site(&mut cluster, 0, YEAR_MS);
+        cluster.run(200);
+        CELLS.iter().for_each(|cell| cluster.find(0, cell, None));
+        set_site(&mut cluster, 0, 0);
+        cluster.run(2000);
+        cluster.delay = ms(delay);
+        cluster.cut_off(&[]);
+        for _ in 0..10 {
+            assert_eq!(cluster.read(0).statuses().regions[0].status, Unknown);
+        }
+    }
 }
