@@ -54,6 +54,7 @@ struct SourceState {
     most_per_second: u32,
     /// The last victim that a note told it of.
     told: Option<IpNet>,
+    has_maintenance: bool,
 }
 
 impl RegionJudge {
@@ -65,6 +66,7 @@ impl RegionJudge {
                 * Budget::MOST.per_second()
                 * wire::links::pages(&source.vantages).len() as u32,
             told: None,
+            has_maintenance: false,
         };
         let links = |(place, cell)| {
             let senders = sources.iter().filter(|source| source.cell == place);
@@ -148,7 +150,8 @@ impl RegionJudge {
         let cell = self.assignment.sources[source].cell;
         let relearn =
             self.orders[cell].filter(|(_, at)| now.mono.since(*at) < ORDER_LASTS).map(|(ordered, _)| ordered);
-        Note { alarm: self.alarm.map(|alarm| alarm.max(self.links[cell].alarm(now))), relearn, victims }
+        let alarm = self.alarm.map(|alarm| alarm.max(self.links[cell].alarm(now)));
+        Note { alarm, relearn, victims, has_maintenance: self.sources[source].has_maintenance }
     }
 
     /// Call it after each batch of pages, and at least every 10 ms.
@@ -179,6 +182,9 @@ impl RegionJudge {
     pub fn set_maintenance(&mut self, out: &Arc<BTreeSet<VantageId>>) {
         self.links.iter_mut().for_each(|judge| judge.set_maintenance(|vantage| out.contains(&vantage)));
         self.victims.set_maintenance(out.clone());
+        for (state, source) in self.sources.iter_mut().zip(&self.assignment.sources) {
+            state.has_maintenance = source.vantages.iter().any(|vantage| out.contains(vantage));
+        }
     }
 
     /// As [`links::Judge::set_joining`].

@@ -65,6 +65,7 @@ fn a_report_of_an_earlier_release_is_refused_by_its_version() {
 #[test]
 fn the_fullest_note_fits() {
     let note = Note {
+        has_maintenance: true,
         alarm: Some(Alarm::Volume),
         relearn: Some(Relearn { at: UnixMs(u64::MAX), is_forced: true }),
         victims: vec!["ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff/128".parse().unwrap(); MAX_VICTIMS],

@@ -77,6 +77,7 @@ pub struct Tracker {
     /// Until then it cannot rule out a flood that it will soon name, and one that it has no normal for.
     waking_until: Millis,
     doubted_until: Millis,
+    has_maintenance: bool,
     polled: Millis,
     next_second: Millis,
     next_look: Millis,
@@ -107,6 +108,7 @@ impl Tracker {
             started,
             waking_until: 0,
             doubted_until: 0,
+            has_maintenance: false,
             polled,
             next_second,
             next_look,
@@ -368,10 +370,18 @@ impl Tracker {
         }
     }
 
+    /// Whether judges leave some of its routers out. They may then never answer a flood that it has confirmed.
+    pub fn set_maintenance(&mut self, has_maintenance: bool) {
+        self.has_maintenance = has_maintenance;
+    }
+
     /// Since when there may be a flood that the ledger does not hold. Its sender must vouch for no calm after that.
     pub fn suspects_since(&self) -> Option<Mono> {
         // A flood that was there while it was blind may be of any age.
-        let (since, blind_until) = (self.outbox.unanswered_since, self.waking_until.max(self.doubted_until));
+        let (since, blind_until) = (
+            self.outbox.unanswered_since.filter(|_| !self.has_maintenance),
+            self.waking_until.max(self.doubted_until),
+        );
         let since = if since.unwrap_or(self.now) < blind_until { Some(0) } else { since };
         since.map(|since| Mono(Duration::from_millis(since)))
     }

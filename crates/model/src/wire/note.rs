@@ -18,6 +18,8 @@ pub struct Note {
     pub relearn: Option<Relearn>,
     /// Victims of open attacks, in turn.
     pub victims: Vec<IpNet>,
+    /// Some of the sender's vantages are in maintenance, so judges may not confirm a flood that it confirms.
+    pub has_maintenance: bool,
 }
 
 /// An operator's order to take the links' present traffic as normal.
