@@ -78,7 +78,12 @@ impl Backfill {
         self.pages.is_empty()
     }
 
+    fn patience(&self) -> Duration {
+        PATIENCE.max(4 * self.latest)
+    }
+
     pub fn on_page(&mut self, from: &ServerName, last: u64, mut slots: Vec<Slot>, now: Mono) {
+        let patience = self.patience();
         let Some(page) = self.pages.get_mut(&last) else { return };
         let State::Asked(source, asked) = &page.state else { return };
         slots.retain(|slot| slot.number() >= page.first);
@@ -91,7 +96,8 @@ impl Backfill {
         }
         let bytes: usize = slots.iter().map(|slot| slot.bytes().len()).sum();
         self.slot_bytes = bytes / slots.len();
-        if source == from {
+        // Only a pause, at either end, lets a request outlast our patience. Such a time says nothing about the link.
+        if source == from && now.since(*asked) <= patience {
             self.latest = now.since(*asked);
             let quickest = self.quickest.entry(from.clone()).or_insert(self.latest);
             *quickest = self.latest.min(*quickest);
@@ -161,8 +167,7 @@ impl Backfill {
                     let first = gap.first.max(below.max(last.saturating_sub(span)) + 1);
                     Page { first, turn: self.turn, failures: 0, state: State::Unasked(now) }
                 });
-                if matches!(page.state, State::Asked(_, at) if now.since(at) > PATIENCE.max(4 * self.latest))
-                {
+                if matches!(page.state, State::Asked(_, at) if now.since(at) > self.patience()) {
                     page.fail(now);
                     self.window = MIN_WINDOW.max(self.window / 2);
                 }
@@ -196,5 +201,26 @@ impl Backfill {
 impl Page {
     fn fail(&mut self, now: Mono) {
         (self.failures, self.state) = (self.failures + 1, State::Unasked(now));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_page_that_waited_out_a_pause_delays_no_retry() {
+        let (source, at) = ("a".parse::<ServerName>().unwrap(), |s| Mono(Duration::from_secs(s)));
+        let first = Slot::after(Link::default(), None, &[]);
+        let second = Slot::after(first.link(), None, &[]);
+        let (mut backfill, mut gaps) = (Backfill::default(), Gaps::default());
+        gaps.add(Gap { first: 1, last: second.link() });
+        assert_eq!(backfill.take_requests(gaps.as_slice(), vec![(0, &source)], at(0)).len(), 1);
+        backfill.on_page(&source, 2, vec![second], at(3600));
+        assert!(backfill.take_slots(&mut gaps, at(3600)).is_ok_and(|slots| slots.len() == 1));
+        // The request for the first slot is lost.
+        let asked = [3600, 3602, 3603]
+            .map(|s| backfill.take_requests(gaps.as_slice(), vec![(0, &source)], at(s)).len());
+        assert_eq!(asked, [1, 0, 1]);
     }
 }

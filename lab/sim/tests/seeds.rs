@@ -68,4 +68,5 @@ once_failed! {
     a_flood_whose_middle_is_heard_last_is_one: 703571;
     an_attack_with_stamps_from_the_future_ends: 359085, 442241;
     a_restored_learner_counts_no_old_answer: 3702;
+    a_paused_source_delays_no_copy: 1109384;
 }
