@@ -26,8 +26,8 @@ use crate::sites::{self, Sites};
 use crate::time::{Agenda, T0, draw_ms, ms};
 use crate::{Breach, Outcome, Sabotage};
 
-/// How long before t0 the servers start.
-const BOOT: Duration = ms(900);
+/// How long before t0 the servers start. They need a lease in touch with each other before they give a flood any grace.
+const BOOT: Duration = ms(1500);
 
 #[expect(clippy::large_enum_variant, reason = "most events are messages")]
 enum Event {
