@@ -52,8 +52,13 @@ fn an_alarm_outlives_every_server_and_silence_reads_unknown() {
         let view: RegionView = cluster.get(1, "/v1/regions/r0").send().unwrap().json().unwrap();
         view.cells.first().is_some_and(|cell| cell.witnesses == 20)
     });
-    let refusal: Value = cluster.admin(0, "/v1/admin/cells/c0/relearn").send().unwrap().json().unwrap();
-    assert_eq!(refusal["code"], "alarm-open");
+    // The links' finding waits a moment for the victim's, and no view shows when that is over.
+    let refuses = |k| {
+        let answer: Value = cluster.admin(k, "/v1/admin/cells/c0/relearn").send().unwrap().json().unwrap();
+        answer["code"] == "alarm-open"
+    };
+    SERVERS.for_each(|k| wait_for("the links' finding", || refuses(k)));
+    assert!(SERVERS.into_iter().all(refuses));
     drop(fleet);
     SERVERS.for_each(|k| cluster.kill(k));
     let cluster = cluster.started();
