@@ -167,6 +167,8 @@ impl Dossier {
             return None;
         }
         self.told = Some((now, finding.victim, finding.vectors.clone()));
+        // A long window can reach back to the flood that ended, and then says nothing of this one's start.
+        let first = ago(finding.first_ms.max(finding.latest_ms));
         Some(Flood {
             victim: Some(finding.victim),
             customer: groups.prefix(self.owner).and_then(|prefix| prefix.customer.clone()),
@@ -177,7 +179,7 @@ impl Dossier {
             entrances: sighting.entrances.iter().take(MAX_ENTRANCES).copied().collect(),
             rate: Rate { pps: sighting.size.pps as u64, bps: sighting.size.bps as u64 },
             is_slow: sighting.is_slow,
-            since: ago(finding.first_ms.max(finding.latest_ms)).max(ended.unwrap_or_default()),
+            since: if ended.is_some_and(|ended| first <= ended) { ago(finding.latest_ms) } else { first },
             seen: ago(finding.latest_ms),
         })
     }
