@@ -25,7 +25,7 @@ each attack's dates against the true floods, and each flood that a judge told of
 
 ## Bugs found
 
-No seed of the simulator lost or changed a shown verdict. One of the model check did show a slot that was never chosen.
+Until [the million](#a-million-seeds), no seed of the simulator lost or changed a shown verdict. One of the model check did show a slot that was never chosen.
 
 | seeds | rate | where | bug |
 |---|---|---|---|
@@ -50,6 +50,54 @@ No seed of the simulator lost or changed a shown verdict. One of the model check
 Seed 403027 still fails. With the real detector, a carpet of five times every link's rate lasts 0.3 s in a small cell with a liar. Two of its four honest vantages never confirm the step, and their slow scores reach only 4 of 15, so three witnesses are not found and no attack is recorded.
 That is one of about 12,000 real seeds. Why they do not confirm is not known.
 
+## A million seeds
+
+At `bcb4e3b`, 58 of 1,007,000 seeds failed. [Testing](../docs/testing.md#the-last-large-sweep) counts them by promise. These concern the log.
+
+### A pause hides a restore: not fixed
+
+Seed 1323410 showed one verdict in two forms. It has three members.
+
+| time, s | event |
+|---|---|
+| 0.27 | s0's machine is paused, clocks and all. |
+| 0.32 | s1's machine is saved. |
+| 0.95 | s1 and s2 choose slot 4, and show it. |
+| 1.92 | s1 goes back to its snapshot, memory and disk. s2 is restarting, and so has lost its figures for the others' clocks. |
+| 1.98 | s0 and s1 go on, 1.71 s and 1.66 s behind. |
+| 2.04 | They choose another slot 4. At 2.11 s, s2 sees the contradiction and stops. |
+
+A restored machine learns what it is only from a peer whose clock has gone further. These two clocks differ by 51 ms, under the slack of 100. Seed 1502446 is alike, with lags of 1.72 and 1.64 s, and gave a stale read.
+
+Only one disk was old, which the promises allow. The plan does break their assumption that a majority of the members have right clocks. But they name wrong time as the only price of that, and say that a
+shown verdict lasts however many servers stall. So I count it as a broken promise, and the checker stays as it is.
+
+No rule among the members can cure it while two of three may commit. What s0 and s1 hold and hear is exactly what they would if s2 had died at 0.32 s and no time had been lost. The cure needs a witness outside the machine:
+
+| witness | what it gives |
+|---|---|
+| The hypervisor's generation ID, which changes at a restore. Read it before each vote is sent, and recover if it has changed. | It closes the hole, where the hypervisor has one. |
+| The collectors' stamps, which leap by the time that was lost. | It narrows the hole only, since a vote can come before the first report. |
+
+Neither is built. Until then, restore a member's disk and boot it, rather than resume its memory: every start is a recovery.
+
+### A pause delayed the copy of history: fixed
+
+Seed 1109384 said that a verdict was gone. The only member had it all along, but a learner had not copied it back within 5 s. One page had waited out the member's pause of 1.65 s, and was taken for the link's round trip.
+A lost request is repeated after four of those, so a pause of an hour would have cost four. A page that comes later than we would have waited is no longer measured.
+
+### A leaving member with a stray file: not fixed
+
+In seeds 1262041, 1323113, 1434937, 1440345, 1523433 and 1620345 a new member never became ready. Two voters were left, and one of them was to leave. It had been restarted with a later file that was never applied, and that does not list the newcomer.
+A server lets in a stranger only if that has a newer revision than its own, so the newcomer never got its second welcome. No verdict is lost.
+
+The cure is to let in a peer that runs the revision that the log names. With that rule in the simulator's links, all six pass. The real links do not have it, so the simulator's do not either.
+
+### A start that was too late
+
+A server now gives a flood no grace in its first second in touch. The simulated ones started 0.9 s before the traffic, so 27 of 3,000 seeds showed some 50 ms of unknown at an early flood. They now start 1.5 s before it.
+That shifts every run: most of the 58 seeds then pass, fixed or not, and a named seed may no longer meet its bug.
+
 ## Seed 60484568
 
 On 0.3.0 it showed 70 ms of unknown with no cause. The trace on that release gives the cause. One member is wiped at 0.18 s, and needs both others to start. The second is paused, and
@@ -71,3 +119,4 @@ through any unbroken run of its peers' faults. So that nothing hides there, ever
 | A kept flood was never recorded. | The run had stopped as soon as all read clear, within the 250 ms for which such a flood waits. A healed cluster must now stay so for half a second. |
 | A flood was recorded twice, or not at all. | A step of a site's stamps in mid-flood cuts it in two. And an attack that begins within 2 s of a flood's end stands for both. |
 | An attack was ended without calm. | My stand-in for a judge that hears too few routers found calm at once after a silence, which the real one does not. It is no longer drawn together with lost reports. |
+| A flood was never recorded. | Its only witness had been removed from the cluster before it saw the flood. A real server exits then, and the simulated one runs on. |

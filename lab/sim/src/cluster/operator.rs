@@ -112,6 +112,15 @@ impl Cluster {
         }
     }
 
+    /// Whether the ledger has gone on without it. A real server then exits. Here it runs on, to harm the others if it can.
+    pub(super) fn is_removed(&self, server: usize) -> bool {
+        let name = &self.machines[server].name;
+        let members = || self.insider.chosen().rev().find_map(Slot::members);
+        self.logged_revision()
+            .is_some_and(|place| self.plan.revisions[place].servers().iter().all(|it| it.name != *name))
+            && members().is_some_and(|members| members.all().all(|member| member != name))
+    }
+
     /// Its place in the plan.
     pub(super) fn logged_revision(&self) -> Option<usize> {
         if self.plan.commands.is_empty() {

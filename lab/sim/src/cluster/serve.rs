@@ -113,7 +113,7 @@ impl Cluster {
 
     fn poll_judges(&mut self, server: usize, now: Now) -> Option<()> {
         let stamp = tracing::enabled!(tracing::Level::TRACE).then(|| self.stamp(server));
-        let is_owed = self.most_clocks_are_right();
+        let is_owed = self.most_clocks_are_right() && !self.is_removed(server);
         let process = self.machines[server].process.as_mut()?;
         if let (Some(Sabotage::SilenceIsCalm), Bench::Scripted(judges)) = (self.sabotage, &mut process.bench)
         {
