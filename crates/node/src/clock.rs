@@ -7,7 +7,8 @@
 //! is Marzullo's rule, with a member that is not heard counted as a wrong one.
 //!
 //! A peer whose monotonic clock passes its upper bound shows that ours stood still: this machine was paused,
-//! or restored from a snapshot.
+//! or restored from a snapshot. That misses a short pause, and one after which only a restarted peer is heard,
+//! so a read is answered by upper bounds that were taken after it began.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -96,6 +97,8 @@ struct Peer {
     high: Option<i64>,
     /// When the bounds were last widened for drift.
     aged: i64,
+    /// The last of our stamps that it has echoed, and the `high` of that exchange alone.
+    last_exchange: Option<(i64, i64)>,
 }
 
 #[derive(Clone, Debug)]
@@ -124,6 +127,12 @@ impl Peer {
         (base + self.low - ROUNDING_MS, self.high.map(|high| base + high + ROUNDING_MS))
     }
 
+    /// The same, by what no pause before `since` can have spoiled.
+    fn wall_since(&self, now: i64, since: i64) -> (i64, Option<i64>) {
+        let exchange = self.last_exchange.filter(|&(sent, _)| sent >= since);
+        Self { high: exchange.map(|(_, high)| high.max(self.low)), ..*self }.wall(now)
+    }
+
     /// Whether its clock ran on further than ours allows. Across a restart only its wall clock can tell.
     fn is_overtaken_by(&self, next: &Self, now: i64) -> bool {
         match self.newest.life == next.newest.life {
@@ -140,7 +149,8 @@ impl Peer {
             *self = next;
         } else {
             let newer = if next.newest.mono >= self.newest.mono { next } else { *self };
-            *self = Self { low, high, aged: self.aged, ..newer };
+            let last_exchange = self.last_exchange.max(next.last_exchange);
+            *self = Self { low, high, aged: self.aged, last_exchange, ..newer };
         }
     }
 }
@@ -163,7 +173,8 @@ impl Clock {
         let now = millis(now);
         let echo = stamp.echo.filter(|echo| echo.life == self.life);
         let high = echo.map(|echo| stamp.mono - echo.held - echo.mono + echo.held / DRIFT_ONE_IN);
-        let mut next = Peer { newest: stamp, arrived: now, low: stamp.mono - now, high, aged: now };
+        let (low, last_exchange) = (stamp.mono - now, echo.map(|echo| echo.mono).zip(high));
+        let mut next = Peer { newest: stamp, arrived: now, low, high, aged: now, last_exchange };
         let round_trip = high.map(|high| high - next.low);
         next.high = high.map(|high| high.max(next.low));
         let is_overtaken = self.peers.get_mut(from).is_some_and(|peer| {
@@ -175,7 +186,7 @@ impl Clock {
             // A restored machine repeats itself, so the new life comes from what the peer said.
             self.life = self.life.wrapping_add(stamp.mono as u32 | 1);
             self.peers.clear();
-            next.high = None;
+            (next.high, next.last_exchange) = (None, None);
         }
         self.peers.entry(from.clone()).and_modify(|peer| peer.update(next)).or_insert(next);
         was_paused
@@ -186,8 +197,48 @@ impl Clock {
         self.offset.map(|last| offset - last).filter(|step| step.abs() >= STEP_MS).unwrap_or(0)
     }
 
-    /// When the clocks disagree, they are asked again without their recent steps. That settles a tie
-    /// between two in favour of the one that ran steadily.
+    /// The interval, and whether the clocks agree as they stand. When they do not, they are asked again without
+    /// their recent steps. That settles a tie between two in favour of the one that ran steadily.
+    fn interval<'a>(
+        &self,
+        now: Now,
+        me: &ServerName,
+        members: impl Iterator<Item = &'a ServerName> + Clone,
+        bounds: impl Fn(&Peer) -> (i64, Option<i64>),
+    ) -> ((i64, i64), bool) {
+        let wall = now.wall.0 as i64;
+        let interval = |undo: i64| {
+            majority(members.clone().map(|member| {
+                let peer = self.heard(now.mono, member).map(|peer| (bounds(peer), peer.newest.stepped));
+                let own = (member == me).then_some(((wall, Some(wall)), self.stepped));
+                let ((low, high), stepped) = own.or(peer)?;
+                Some((low - undo * stepped, high.map(|high| high - undo * stepped)))
+            }))
+        };
+        let plain = interval(0);
+        let steady = || Some(interval(1)).filter(is_narrow);
+        (Some(plain).filter(is_narrow).or_else(steady).unwrap_or(plain), is_narrow(&plain))
+    }
+
+    fn heard(&self, now: Mono, member: &ServerName) -> Option<&Peer> {
+        self.peers.get(member).filter(|peer| millis(now) - peer.arrived < REMEMBERED_MS)
+    }
+
+    /// The late end of the time even if this machine stood still before `since`, and whether a member that
+    /// has yet to answer could bring it down. Call it just after `read`.
+    pub(crate) fn latest_since<'a>(
+        &self,
+        now: Now,
+        me: &ServerName,
+        mut members: impl Iterator<Item = &'a ServerName> + Clone,
+        since: Mono,
+    ) -> (UnixMs, bool) {
+        let bounds = |peer: &Peer| peer.wall_since(millis(now.mono), millis(since));
+        let ((_, high), _) = self.interval(now, me, members.clone(), bounds);
+        let is_awaited = |member| self.heard(now.mono, member).is_some_and(|peer| bounds(peer).1.is_none());
+        (UnixMs(high.max(0) as u64), members.any(is_awaited))
+    }
+
     pub(crate) fn read<'a>(
         &mut self,
         now: Now,
@@ -197,20 +248,8 @@ impl Clock {
         let (mono, wall) = (millis(now.mono), now.wall.0 as i64);
         self.stepped += self.step(wall - mono);
         self.offset = Some(wall - mono);
-        let interval = |undo: i64| {
-            majority(members.clone().map(|member| {
-                let heard = self.peers.get(member).filter(|peer| mono - peer.arrived < REMEMBERED_MS);
-                let peer = heard.map(|peer| (peer.wall(mono), peer.newest.stepped));
-                let own = (member == me).then_some(((wall, Some(wall)), self.stepped));
-                let ((low, high), stepped) = own.or(peer)?;
-                Some((low - undo * stepped, high.map(|high| high - undo * stepped)))
-            }))
-        };
-        let is_narrow = |&(low, high): &(i64, i64)| high - low <= MAX_WIDTH_MS;
-        let plain = interval(0);
-        let steady = || Some(interval(1)).filter(is_narrow);
-        let (low, high) = Some(plain).filter(is_narrow).or_else(steady).unwrap_or(plain);
-        if is_narrow(&plain) && (low - STEP_MS..=high + STEP_MS).contains(&wall) {
+        let ((low, high), do_agree) = self.interval(now, me, members, |peer| peer.wall(mono));
+        if do_agree && (low - STEP_MS..=high + STEP_MS).contains(&wall) {
             self.stepped = 0;
         }
         let best = match is_narrow(&(low, high)) {
@@ -221,6 +260,10 @@ impl Clock {
         let [earliest, latest, best] = [low, high, best].map(|ms| UnixMs(ms.max(0) as u64));
         Time { mono: now.mono, earliest, latest, best }
     }
+}
+
+fn is_narrow(&(low, high): &(i64, i64)) -> bool {
+    high - low <= MAX_WIDTH_MS
 }
 
 /// The ends that a majority of the members' intervals allow. None stands for a member that is not heard.

@@ -29,9 +29,20 @@ struct Read {
     ticket: Option<Ticket>,
 }
 
+/// Reads that the ledger has confirmed, and that have not been answered.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Done {
+    pub up_to: Ticket,
+    /// When the last of them began.
+    pub began: Mono,
+    /// When the first can wait no longer.
+    pub due: Mono,
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Quorum {
     reads: VecDeque<Read>,
+    pub done: Option<Done>,
     last_ticket: Ticket,
     lease_ends: Mono,
     last_done: Mono,
@@ -48,14 +59,14 @@ impl Quorum {
         self.last_ticket
     }
 
-    /// Returns the last ticket that can now be answered.
-    pub(crate) fn on_done(&mut self, id: ReadId, now: Mono) -> Option<Ticket> {
-        let mut answered = None;
+    pub(crate) fn on_done(&mut self, id: ReadId, now: Mono) {
         while let Some(read) = self.reads.pop_front_if(|read| read.id <= id) {
             (self.lease_ends, self.last_done) = (read.began + QUORUM_LEASE, now);
-            answered = read.ticket.or(answered);
+            if let Some(up_to) = read.ticket {
+                let due = self.done.map_or(read.began + READ_TIMEOUT, |done| done.due);
+                self.done = Some(Done { up_to, began: read.began, due });
+            }
         }
-        answered
     }
 
     /// Returns the last ticket that has waited too long. The lease ends with it: it is older than that
@@ -65,13 +76,14 @@ impl Quorum {
         while let Some(read) = self.reads.pop_front_if(|read| now.since(read.began) >= READ_TIMEOUT) {
             failed = read.ticket.or(failed);
         }
-        failed.inspect(|_| self.lease_ends = Mono::default())
+        failed.inspect(|_| (self.lease_ends, self.done) = (Mono::default(), None))
     }
 
     /// Ends the lease, and fails every read that is under way. Returns the last of their tickets.
     pub(crate) fn void(&mut self) -> Option<Ticket> {
         self.lease_ends = Mono::default();
-        self.reads.drain(..).filter_map(|read| read.ticket).next_back()
+        let done = self.done.take().map(|done| done.up_to);
+        self.reads.drain(..).filter_map(|read| read.ticket).next_back().or(done)
     }
 
     /// Whether a majority has answered just now.

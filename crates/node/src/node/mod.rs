@@ -202,6 +202,7 @@ impl Node {
             Body::Log(message) => self.log.on_message(now.mono, from, message),
             Body::News(page) | Body::Urgent(page) | Body::Order(page) => self.on_page(now, from, &page),
         }
+        self.answer_done(now);
     }
 
     /// The last [`Action::Write`] is durable.

@@ -1,6 +1,7 @@
 //! What readers are told: feeds, the open attacks, and the gauges.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use floodwatch_log::{ReadId, Standing};
 use floodwatch_model::attack::Unconfirmed;
@@ -18,6 +19,9 @@ use crate::cursor::{Cursor, Place};
 use crate::feed::Feed;
 use crate::quorum::Ticket;
 use crate::status::{self, Reason};
+
+/// A read waits for another member's clock, rather than lose more of its leases than this.
+const WORTH_A_WAIT: Duration = Duration::from_millis(250);
 
 impl Node {
     /// Starts a linearizable read. It is answered within 750 ms, with an unconfirmed feed if need be.
@@ -81,11 +85,27 @@ impl Node {
             (self.proposal_due, self.is_feed_due) = (Some(now.mono), true);
             self.unreviewed.extend(self.regions.keys().cloned());
         }
-        let up_to = self.quorum.on_done(id, now.mono);
-        self.answer(now, up_to);
+        self.quorum.on_done(id, now.mono);
+        self.answer_done(now);
+    }
+
+    /// If the members that have answered put the time well past our estimate, either one of their clocks is
+    /// fast or this machine stood still. The next member's answer tells which.
+    pub(super) fn answer_done(&mut self, now: Now) {
+        let Some(done) = self.quorum.done else { return };
+        let time = self.time(now);
+        let members = self.log.members().into_iter().flat_map(|members| &members.voters);
+        let (latest, is_awaiting) = self.clock.latest_since(now, &self.me, members, done.began);
+        if time.is_known() && latest > time.latest + WORTH_A_WAIT && is_awaiting && now.mono < done.due {
+            return;
+        }
+        self.quorum.done = None;
+        let feed = Arc::new(self.feed(now, Time { latest: time.latest.max(latest), ..time }));
+        self.actions.push_back(Action::Answer { up_to: done.up_to, feed });
     }
 
     pub(super) fn time_out_reads(&mut self, now: Now) {
+        self.answer_done(now);
         let up_to = self.quorum.time_out(now.mono);
         self.answer(now, up_to);
     }
@@ -99,19 +119,20 @@ impl Node {
 
     fn answer(&mut self, now: Now, up_to: Option<Ticket>) {
         if let Some(up_to) = up_to {
-            let feed = Arc::new(self.feed(now));
+            let time = self.time(now);
+            let feed = Arc::new(self.feed(now, time));
             self.actions.push_back(Action::Answer { up_to, feed });
         }
     }
 
     pub(super) fn publish(&mut self, now: Now) -> Option<Arc<Feed>> {
-        let feed = std::mem::take(&mut self.is_feed_due).then(|| self.feed(now))?;
+        let time = std::mem::take(&mut self.is_feed_due).then(|| self.time(now))?;
+        let feed = self.feed(now, time);
         self.publisher.admit(feed)
     }
 
-    fn feed(&mut self, now: Now) -> Feed {
+    fn feed(&mut self, now: Now, time: Time) -> Feed {
         self.review(now);
-        let time = self.time(now);
         let regions = self.topology.regions().iter().map(|name| self.status(time, name)).collect();
         // Readers end leases by it, so it errs on the late side.
         let now_ms = if time.is_known() { time.latest } else { time.best };

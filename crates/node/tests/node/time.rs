@@ -305,3 +305,33 @@ fn calm_that_was_stamped_ahead_gives_no_lease_when_the_time_comes_back() {
         }
     }
 }
+
+#[test]
+fn a_pause_too_short_to_notice_makes_no_answer_early() {
+    for pause_ms in [50, 200] {
+        let mut cluster = Cluster::calm();
+        // Between ticks: stamps cannot order an exchange and a read in one millisecond.
+        cluster.run(10);
+        cluster.hosts[1].is_paused = true;
+        cluster.run(pause_ms);
+        cluster.cut_off(&[2]);
+        cluster.hosts[1].is_paused = false;
+        let feed = cluster.read(1);
+        assert_eq!(feed.statuses().regions[0].status, Clear);
+        assert!(is_right(feed.statuses().now_ms, cluster.time()));
+    }
+}
+
+#[test]
+fn a_clock_that_was_fast_from_its_start_costs_no_read_though_it_answers_first() {
+    let mut cluster = Cluster::calm();
+    cluster.hosts[0].clock_error_ms = 5000;
+    cluster.restart(0);
+    CELLS.iter().for_each(|cell| cluster.find(3, cell, Some(Ruling::Clear)));
+    cluster.run(2000);
+    for host in 0..4 {
+        let feed = cluster.read(host);
+        assert_eq!(feed.statuses().regions[0].status, Clear);
+        assert!(is_right(feed.statuses().now_ms, cluster.time()));
+    }
+}
