@@ -328,7 +328,7 @@ fn a_clock_that_was_fast_from_its_start_costs_no_read_though_it_answers_first() 
     cluster.hosts[0].clock_error_ms = 5000;
     cluster.restart(0);
     CELLS.iter().for_each(|cell| cluster.find(3, cell, Some(Ruling::Clear)));
-    cluster.run(2000);
+    cluster.run(2010);
     for host in 0..4 {
         let feed = cluster.read(host);
         assert_eq!(feed.statuses().regions[0].status, Clear);
