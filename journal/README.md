@@ -35,6 +35,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [one-log](one-log.md) | One log for everything, its members, and checkpoints | |
 | [attack-records](attack-records.md) | How attacks begin, change and end in verdicts | |
 | [one-time](one-time.md) | One estimate of the time, from a majority's clocks | |
+| [rare-seeds](rare-seeds.md) | Leases, kept floods and dates under rare faults, and what is still open | |
 | [restored-machines](restored-machines.md) | Noticing a machine restored from a snapshot | |
 | [ledger-format-2](ledger-format-2.md) | A store that starts at once and survives damage | |
 | [upgrading-the-ledger](upgrading-the-ledger.md) | From format 1 to 2 | |
