@@ -61,6 +61,7 @@ fn program() -> [sock_filter; 19] {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
     use std::net::UdpSocket;
     use std::sync::{Arc, mpsc};
     use std::time::Duration;
@@ -106,5 +107,45 @@ mod tests {
         let mut both = [(); 2].map(|()| taken.recv_timeout(hour / 60).unwrap());
         both.sort();
         assert_eq!(both, [lookalike(0), lookalike(URGENT)]);
+    }
+
+    /// Nothing is read until all is sent, so no thread's speed matters. Spam that takes the lanes in turn
+    /// fills them all, and only the readers' speed stands against that.
+    #[test]
+    fn spam_that_fills_a_lane_costs_each_sender_only_its_pages_in_that_lane() {
+        const SPAM: usize = 8000;
+        let page = |sender: u8, flags, sequence| {
+            let mut page = lookalike(flags);
+            (page[8], page[SEQUENCE_AT]) = (sender, sequence);
+            page
+        };
+        let turns = || [0, URGENT].into_iter().flat_map(|flags| (0..LANES as u8).map(move |it| (flags, it)));
+        for aim in turns() {
+            let port = Arc::new(bind("127.0.0.1:0".parse().unwrap()).unwrap());
+            let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+            let send = |datagram: &[u8]| _ = socket.send_to(datagram, port.address()).unwrap();
+            // It is long, so that no lane can hold it, and it bears the number of an honest sender.
+            let spam = [page(0, aim.0, aim.1), vec![0; 1000]].concat();
+            (0..SPAM).for_each(|_| send(&spam));
+            let mut owed = BTreeSet::new();
+            for (sender, turn) in (0..100).flat_map(|sender| turns().map(move |turn| (sender, turn))) {
+                let page = page(sender, turn.0, turn.1);
+                send(&page);
+                owed.extend((turn != aim).then_some(page));
+            }
+
+            let (forward, taken) = mpsc::channel();
+            let step = Duration::from_secs(3600);
+            let rhythm = Rhythm { waking_lanes: 2 * LANES, gather: Duration::ZERO, step, longest: 1400 };
+            floodwatch_udp::start(&port, rhythm, vec![Forward(forward)]).unwrap();
+            let (mut read, mut spam_read) = (0, 0);
+            while read + (port.overflowed() as usize) < SPAM + 100 * 2 * LANES {
+                let datagram = taken.recv_timeout(step / 60).expect("each is read or counted as lost");
+                owed.remove(&datagram);
+                (read, spam_read) = (read + 1, spam_read + usize::from(datagram == spam));
+            }
+            assert!(spam_read < SPAM, "the spam at {aim:?} filled no lane");
+            assert_eq!(owed.len(), 0, "the spam at {aim:?} crowded out pages of other lanes");
+        }
     }
 }
