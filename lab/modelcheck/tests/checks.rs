@@ -28,12 +28,14 @@ fn the_exhaustive_check_finds_a_planted_bug_unaided() {
 
 #[test]
 fn random_runs_are_safe_and_heal() {
-    for members in [1, 2, 3, 4, 5] {
+    // A run of five members shows only about nine slots, so it takes more runs to cover as many.
+    for (members, seeds) in [(1, 300), (2, 300), (3, 300), (4, 300), (5, 400)] {
         let shape = Shape::new(members, 2);
         let run = |seed| {
             search::wander(shape, seed).unwrap_or_else(|breach| panic!("{breach:?}: {shape:?}, seed {seed}"))
         };
-        assert!((0..200).map(run).sum::<usize>() > 1000, "too few slots for the runs to mean much");
+        let slots: usize = (0..seeds).map(run).sum();
+        assert!(slots > 3000, "{slots} slots of {members} members are too few for the runs to mean much");
     }
 }
 
