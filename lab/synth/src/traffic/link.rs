@@ -121,9 +121,12 @@ impl Link {
 
     /// Leaves the next slot to be played with the one after it, unless it is the last at this level.
     pub fn put_off(&mut self) -> bool {
-        let can_wait = (self.slots_held + self.owed + 1) % SLOTS_PER_TICK != SLOTS_PER_TICK - 1;
-        self.owed += u8::from(can_wait);
-        can_wait
+        // Rust 1.95 miscompiles this as `owed += u8::from(can_wait)`: see journal/miscompiled-comparison.md.
+        if (self.slots_held + self.owed + 1) % SLOTS_PER_TICK == SLOTS_PER_TICK - 1 {
+            return false;
+        }
+        self.owed += 1;
+        true
     }
 
     /// The time that the next counts cover.
