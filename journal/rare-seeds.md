@@ -1,8 +1,8 @@
 # Rare seeds: leases, kept floods and dates
 
-The code is in `crates/node`. Of the [million seeds](simulating-attacks.md#a-million-seeds), 45 broke "no false clear" or "no false alarm", or lost a flood.
-Seeds here are those of the old start, 900 ms before time 0. Any change to the messages shifts a run, so a seed that passes proves little. Each fix has a test in
-`crates/node/tests/node/time.rs` that fails without it.
+The code is in `crates/node` and `crates/judge`. Of the [million seeds](simulating-attacks.md#a-million-seeds), 45 broke "no false clear" or "no false alarm", or lost a flood.
+Seeds here are those of the old start, 900 ms before time 0. Any change to the messages shifts a run, so a seed that passes proves little. Each fix has a test, most in
+`crates/node/tests/node/time.rs`, that fails without it.
 
 ## Fixed
 
@@ -10,6 +10,7 @@ Seeds here are those of the old start, 900 ms before time 0. Any change to the m
 |---|---|---|
 | about 12, such as 1118437 | A server that was alone with a fast clock noted by that clock when a flood was told. Once the time came back that lay in the future, and the flood was dropped. I traced none of these to the end: all had a stepped clock, and pass now. | Only the sites' stamp can disqualify a flood. |
 | 9, such as 1819106 | A paused machine answered a read from its old time. Its bounds on a silent peer were as stale as its own clock, and the two outvoted the peer that answered. It notices only a pause of over 250 ms, and only beside a peer that it has bounds on. | See below. One seed still fails. |
+| 1063762, 1565527, 1836890 | **An attack ended in mid-flood.** A judge knew only its own cells. It took witnesses in another cell for routers that had left the roster, and called the attack calm. Only the right judges' veto hid that. | A judge knows the region's whole roster (`crates/judge/tests/ends.rs`). The price: a change to any cell's roster now starts all of the region's judges afresh. |
 | 1590172 | Calm that was stamped a year ahead was taken in while the server was alone. It gave a lease from the quorum's return until the next tick. | A lease checks the stamp itself. |
 | 1390461 | A flood was dated after its own evidence, so its record did not cover it. It was recorded again **in every tick**, without end. | No attack begins after its evidence. The seed still records it twice. |
 
@@ -28,7 +29,6 @@ machine stood still, and the read waits for the next member. Without the wait, o
 
 | seeds | what happens | cause |
 |---|---|---|
-| 1063762, 1565527, 1836890 | **An attack ends in mid-flood.** | A judge knows only its own cells. It takes witnesses in another cell for routers that left the roster (`victims/ends.rs`), and calls the attack calm. Only the right judges' veto hides that. |
 | 1660646, and three that shifted | **A reader with a right clock shows a `clear` that ran out over a second ago,** after most members' machines were paused. | The reader believes reports that are newer than its stream's first stamp (`corroborates`). Reports that queued during the pause are, though they are stale. |
 | 1806268, 1378173 | A reader with a wrong clock briefly shows a stale `clear` from a machine that has just woken. | The machine publishes before it has heard a peer, and the reader's slow clock agrees with it. Read from the traces, not confirmed. |
 | 1522624 | An answer names an `attack` 36 ms past its end, after a pause of 154 ms. | Not confirmed. Stamps cannot order an exchange and a read within one millisecond. |

@@ -1,6 +1,6 @@
 //! What one server judges of one region, and who reports on it.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use floodwatch_model::groups::{PrefixList, Tolerance};
@@ -12,6 +12,8 @@ use floodwatch_model::topology::{Cell, Topology};
 pub struct Assignment {
     pub region: RegionName,
     pub(crate) cells: Vec<Cell>,
+    /// The vantages of the region's other cells.
+    pub(crate) elsewhere: BTreeSet<VantageId>,
     pub(crate) sources: Vec<Source>,
     pub(crate) tolerance: Tolerance,
     pub(crate) prefixes: Arc<PrefixList>,
@@ -41,8 +43,17 @@ impl Assignment {
             let cells: Vec<_> = cells.cloned().collect();
             let sources =
                 cells.iter().enumerate().flat_map(|cell| sources(topology, &collectors, cell)).collect();
+            let others = topology.cells_of(region).filter(|cell| !cell.judges.contains(server));
+            let elsewhere = others.flat_map(|cell| &cell.roster).map(|seat| seat.vantage).collect();
             let (tolerance, prefixes) = (topology.tolerance(), topology.prefixes().clone());
-            (!cells.is_empty()).then(|| Self { region: region.clone(), cells, sources, tolerance, prefixes })
+            (!cells.is_empty()).then(|| Self {
+                region: region.clone(),
+                cells,
+                elsewhere,
+                sources,
+                tolerance,
+                prefixes,
+            })
         };
         topology.regions().iter().filter_map(assignment).collect()
     }

@@ -59,7 +59,7 @@ struct SourceState {
 
 impl RegionJudge {
     pub fn new(assignment: Assignment) -> Self {
-        let Assignment { region, cells, sources, tolerance, prefixes } = &assignment;
+        let Assignment { region, cells, elsewhere, sources, tolerance, prefixes } = &assignment;
         let state = |source: &Source| SourceState {
             window: Window::default(),
             most_per_second: 2
@@ -77,7 +77,8 @@ impl RegionJudge {
         Self {
             links: cells.iter().enumerate().map(links).collect(),
             orders: vec![None; cells.len()],
-            victims: victims::Judge::new(region.clone(), &by_reference, *tolerance, prefixes.clone()),
+            victims: victims::Judge::new(region.clone(), &by_reference, *tolerance, prefixes.clone())
+                .beside(elsewhere.clone()),
             sources: sources.iter().map(state).collect(),
             alarm: None,
             open: BTreeSet::new(),

@@ -127,7 +127,8 @@ impl Trace {
         let is_kept = now.since(seen) < KEPT;
         // Once the figures have lapsed, or if the roster has lost all who saw it, any cell will do.
         let mut all = groups.of(owner, self.witnesses.iter().map(|witness| witness.vantage));
-        if !is_kept || all.iter().all(|members| members.group != Group::Cell) {
+        let is_elsewhere = self.witnesses.iter().any(|witness| groups.elsewhere.contains(&witness.vantage));
+        if !is_kept || (!is_elsewhere && all.iter().all(|members| members.group != Group::Cell)) {
             all = groups.of(owner, self.heard.iter().copied());
         }
         if is_kept && all.iter().any(|members| self.is_held(members, &live)) {

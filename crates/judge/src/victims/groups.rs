@@ -14,6 +14,8 @@ use rustc_hash::FxHashMap;
 pub struct Groups {
     cells: Vec<Vec<VantageId>>,
     cell_of: FxHashMap<VantageId, usize>,
+    /// On the region's roster, in cells that other servers judge.
+    pub elsewhere: BTreeSet<VantageId>,
     tolerance: Tolerance,
     list: Arc<PrefixList>,
     /// In maintenance. They neither confirm a flood nor hold one open, and the liars stay those of the whole group.
@@ -53,7 +55,14 @@ impl Groups {
         let cells: Vec<Vec<_>> = cells.iter().map(roster).collect();
         let seats =
             cells.iter().enumerate().flat_map(|(cell, roster)| roster.iter().map(move |&id| (id, cell)));
-        Self { cell_of: seats.collect(), cells, tolerance, list, out: Arc::default() }
+        Self {
+            cell_of: seats.collect(),
+            cells,
+            elsewhere: BTreeSet::new(),
+            tolerance,
+            list,
+            out: Arc::default(),
+        }
     }
 
     /// None if the list leaves `net` out.

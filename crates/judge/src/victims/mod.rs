@@ -13,7 +13,7 @@ pub mod trim;
 mod words;
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -70,6 +70,12 @@ impl Judge {
             has_unconfirmed: false,
             witnesses,
         }
+    }
+
+    /// Names the vantages of the region's other cells, whose floods this judge cannot find calm.
+    pub fn beside(mut self, elsewhere: BTreeSet<VantageId>) -> Self {
+        self.groups.elsewhere = elsewhere;
+        self
     }
 
     /// `sender` stands for one tracker, and `speaks_for` is its routers: sorted, and all of one cell.
