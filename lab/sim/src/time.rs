@@ -12,6 +12,8 @@ use rand::seq::IndexedRandom;
 
 /// When every scenario starts. Onsets and boots are drawn to the microsecond, so no phase is favoured.
 pub const T0: UnixUs = UnixUs(1_800_000_000_000_000);
+/// How long before t0 the servers start.
+pub const BOOT: Duration = ms(900);
 
 pub const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)

@@ -23,11 +23,8 @@ use crate::network::Network;
 use crate::plan::{Plan, Weather};
 use crate::readers::{Readers, Request};
 use crate::sites::{self, Sites};
-use crate::time::{Agenda, T0, draw_ms, ms};
+use crate::time::{Agenda, BOOT, T0, draw_ms, ms};
 use crate::{Breach, Outcome, Sabotage};
-
-/// How long before t0 the servers start. They need a lease in touch with each other before they give a flood any grace.
-const BOOT: Duration = ms(1500);
 
 #[expect(clippy::large_enum_variant, reason = "most events are messages")]
 enum Event {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_audit::{Span, Truth, UnixUs};
-use floodwatch_model::time::TICK;
+use floodwatch_model::time::{LEASE, TICK};
 use floodwatch_model::topology::{Parts, Topology};
 use floodwatch_synth::{Scenario, World};
 use rand::Rng;
@@ -22,7 +22,7 @@ use self::members::Move;
 pub use self::victims::{Blow, Script};
 use crate::Detector;
 use crate::fault::{self, Fault, Harm, REJOIN, YOUNGEST_SNAPSHOT};
-use crate::time::{T0, draw_ms, ms, pick};
+use crate::time::{BOOT, T0, draw_ms, ms, pick};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Weather {
@@ -200,6 +200,12 @@ impl Plan {
             }
             _ => {}
         }
+        // Servers give a flood no grace in their first lease in touch, so its region may read unknown.
+        let young = Span::new(T0 - BOOT, T0 + LEASE / 2);
+        let floods = truth.floods.iter().map(|flood| (&flood.region, flood.span));
+        let victims = truth.victims.iter().flat_map(|it| it.regions.iter().map(|region| (region, it.span)));
+        let early = floods.chain(victims).filter(|(_, span)| young.contains(span.start));
+        truth.hindered.extend(early.map(|(region, _)| (region.clone(), Span::new(young.start, young.start))));
         truth
     }
 
