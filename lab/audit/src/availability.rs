@@ -37,7 +37,7 @@ fn regions_are_known(case: &Case, report: &mut Report) {
         let faint =
             truth.floods_in(name).filter(|flood| flood.expect != Expect::Deadline).map(|flood| flood.span);
         let hindered = spans_of(&truth.hindered, name).chain(faint).map(|span| span.extended(RECOVERY));
-        let excuses = union(hindered.chain(truth.excuses()));
+        let excuses = union(hindered.chain(truth.excuses()).chain(spans_of(&truth.graceless, name)));
         unknown_s += length(&union(gaps));
         owed_s += length(&[truth.run]) - length(&excuses);
         let blamed = union(unstranded).into_iter().filter(|gap| gap.length() > truth.handover);

@@ -81,6 +81,8 @@ pub struct Truth {
     pub handover: Duration,
     /// A region's reports are hindered, so it may read unknown.
     pub hindered: Vec<(RegionName, Span)>,
+    /// A region may read unknown for exactly this long, since servers that have just started give its flood no grace.
+    pub graceless: Vec<(RegionName, Span)>,
     /// Too few of a region's reports get through for a quorum, so it must not read clear.
     pub blind: Vec<(RegionName, Span)>,
     /// A server cannot reach a majority of the ledger, so it must not say clear.

@@ -200,12 +200,13 @@ impl Plan {
             }
             _ => {}
         }
-        // Servers give a flood no grace in their first lease in touch, so its region may read unknown.
-        let young = Span::new(T0 - BOOT, T0 + LEASE / 2);
+        // Servers give a flood no grace in their first lease in touch, so its region may read unknown until it is recorded.
+        let young = Span::new(T0 - BOOT, T0 - BOOT + LEASE + ms(300) + 8 * self.delay());
         let floods = truth.floods.iter().map(|flood| (&flood.region, flood.span));
         let victims = truth.victims.iter().flat_map(|it| it.regions.iter().map(|region| (region, it.span)));
         let early = floods.chain(victims).filter(|(_, span)| young.contains(span.start));
-        truth.hindered.extend(early.map(|(region, _)| (region.clone(), Span::new(young.start, young.start))));
+        truth.graceless =
+            early.map(|(region, it)| (region.clone(), Span::new(it.start, it.start + ms(500)))).collect();
         truth
     }
 
