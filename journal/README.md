@@ -35,6 +35,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [one-log](one-log.md) | One log for everything, its members, and checkpoints | |
 | [attack-records](attack-records.md) | How attacks begin, change and end in verdicts | |
 | [one-time](one-time.md) | One estimate of the time, from a majority's clocks | |
+| [clear-in-a-flood](clear-in-a-flood.md) | Why calm links must wait for a flood to be recorded | |
 | [rare-seeds](rare-seeds.md) | Leases, kept floods and dates under rare faults, and what is still open | |
 | [restored-machines](restored-machines.md) | Noticing a machine restored from a snapshot | |
 | [ledger-format-2](ledger-format-2.md) | A store that starts at once and survives damage | |
@@ -84,6 +85,8 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [simulating-attacks](simulating-attacks.md) | Simulating attacks, members and machines, and what that found | 0.4 |
 | [upgrade-rehearsal](upgrade-rehearsal.md) | An upgrade in mid-flood, and a deployment from the docs | 0.4 |
 | [traffic-model](traffic-model.md) | What the generator of counters makes | 0.1 to 0.3 |
+| [drill-lag](drill-lag.md) | Why the counter drills were late, and four faults behind them | 0.4 |
+| [miscompiled-comparison](miscompiled-comparison.md) | A release build that never read clear | 0.4 |
 | [generator-cost](generator-cost.md) | Playing 100,000 vantages on one machine | 0.1 to 0.3 |
 | [searching-liar](searching-liar.md) | The adversary that optimises, and what the evaluation found | 0.1 to 0.3 |
 | [ledger-checking](ledger-checking.md) | The model check, and the ledger's bugs | 0.1 to 0.3 |

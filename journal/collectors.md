@@ -43,6 +43,14 @@ themselves. Pairs ran on the same VM unless the row says otherwise.
 
 After the third, a third of the time was the kernel's, 18% the tracker's shared counters, 9% decoding, and about a fifth first touches of a router's state, which is what the prefetch went after.
 
+On the whole carrier, 10,000 routers, in three alternating runs on one VM of 32 cores, all these changes together:
+
+| | 1a8113d | 387ee6c |
+|---|---|---|
+| cores in all | 10.6, 10.4, 10.5 | 4.4, 3.9, 3.8 |
+| p99 | 1,927, 1,664, 1,927 ms | 115, 114, 113 ms |
+| availability | 0, 7, 5% | 100% |
+
 ## Smaller decisions
 
 - **Arrival times come from the kernel.** A collector that was paused for 5 s would otherwise take its queue for fresh traffic, and for a burst. It costs a control message for each datagram.

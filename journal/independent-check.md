@@ -71,6 +71,22 @@ After the fixes the checker had only a 32-core VM at a load of 100 to 120. There
 on times or sizes**. In `ghosts` the recorder itself stood still for up to 60% of a second, and all floods shrank together, so a starved generator is likely. Seed 0 also leased clear 1.27 s into an ACK flood,
 on a build without the last fix for finding 7. Those runs say nothing for the deadlines.
 
+### The repeat on the final code
+
+The same jobs and checks on 11f9ee8, started by someone other than the checker, held in 82 of 115. No verdict was lost, changed or reordered, and no read went back.
+Slightly earlier code, e134ecb, had held in 92 on the same machines, and many of the late runs differ between the two, so load is part of it. None of the failures was played again, or traced.
+
+| what broke | runs | what is known |
+|---|---|---|
+| An alarm or a victim's name was late, or readers were not served | about 18 | In `full-size`, alarms were 4.7 s late, and the drill's audit also counted a false alarm and a false clear. An overloaded generator is likely, and not shown. The earlier run of it had ended an attack in mid-flood |
+| Clear was leased into a flood | 6 | Of those read, each was granted in the flood's first half second or so. The one that was traced before was an ACK flood that takes 0.45 s to name |
+| An end was late, or dated late, by 3.4 to 7 s | 9 | Finding 10, and **finding 1 again,** in `recovery` and `orders` |
+| An attack was not diverted in time | 5 | Two are in `clocks`, with the controller's clock wrong. Its new wait of 3 s for late verdicts is the likely cause |
+| An attack was false | 1 | In `clocks`; probably finding 4 |
+| Amplification was called `volume` | 1 | Finding 11 |
+
+A run can be in several rows.
+
 ### Checks that were replaced, and the checker's own mistakes
 
 No limit, seed or workload was changed to make a run pass. These checks blamed the product wrongly, and were corrected:
@@ -96,10 +112,12 @@ and `ghosts` starts both again as the disk is lost.
 | The reader's merge, as shared cases | Right. The changed cases read unknown sooner, or drop a time floor that one wrong clock could poison |
 | Setup, runbooks, cursors, capture and daemon tests | As strict. The revoked key and the files' modes are still checked |
 | Quiet routers abstain | Right: a dead router was vouched for 3 s |
-| The model check's random search | **Looser.** It must commit 5 times a seed, not 10, and no longer shows that it can find a bug in recovery unaided. The first boot is exhausted in fewer orders |
-| A spamming vantage overflows only its own lane | **No successor.** Pages now take the sockets in turn, so a liar with a key that fills them costs every sender |
+| The model check's random search | **Looser.** Its floor of 3,000 slots is back, but five members take 400 seeds to reach it, not 300. It no longer shows that it can find a bug in recovery unaided. The first boot is exhausted in fewer orders |
+| A spamming vantage overflows only its own lane | **A weaker successor:** spam in one lane spares the others. Pages now take the sockets in turn, so a liar with a key that fills them costs every sender |
 | Calm traffic under 50% loss on 24 ports | **Fitted to the result.** It may read 40% low |
 | Floods and bursts inside long lumps | **Looser.** Each 10 ms was held steady, and now each 25 ms is within 0.5 to 1.75 times the truth |
+| The simulator owes UDP and carpet victims only above four times the ceiling, does not check expiry dates after a machine stops, and lost one sabotage | **Looser** |
+| Ten pinned seeds for votes that cross in flight | **Looser.** 3,000 arbitrary seeds stand for them |
 | A new stream on a lagging server; a status ahead of the store | Gone from the node's tests, and checked here from outside |
 
 ## The checks of 0.1 to 0.3

@@ -47,6 +47,7 @@ the first moments of a link. The probes replaced the reading of `TCP_INFO`, whic
 
 With datagrams between the servers, 10% loss and one server dead, a reader on a server's own host had each alarm by p50 220 ms and at most 333 ms. Readers 20 and 45 ms away, on one
 stream each, had p50 290 ms and at most 860, and the slowest of 41 had p50 480 and 1,115. So the rest of the delay was in the readers' streams, as suspected.
+Those machines' clocks were later found up to 200 ms apart, so trust the differences here only between readers on one host. The manual's figures were taken again with the clocks set.
 
 A mock of the stream tried the cures that a server can apply alone: a status every 140 ms, half of them behind a verdict, over 45 ms with 10% lost each way; 20 connections and about 3,200 verdicts for each row. The
 figures are the delay beyond the least seen.

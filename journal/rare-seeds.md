@@ -1,7 +1,7 @@
 # Rare seeds: leases, kept floods and dates
 
 The code is in `crates/node` and `crates/judge`. Of the [million seeds](simulating-attacks.md#a-million-seeds), 45 broke "no false clear" or "no false alarm", or lost a flood.
-Seeds here are those of the old start, 900 ms before time 0. Any change to the messages shifts a run, so a seed that passes proves little. Each fix has a test, most in
+Any change to the messages shifts a run, so a seed that passes proves little. Each fix has a test, most in
 `crates/node/tests/node/time.rs`, that fails without it.
 
 ## Fixed
@@ -34,7 +34,7 @@ machine stood still, and the read waits for the next member. Without the wait, o
 | 1522624 | An answer names an `attack` 36 ms past its end, after a pause of 154 ms. | Not confirmed. Stamps cannot order an exchange and a read within one millisecond. |
 | 1880578 | A flood is lost when the sites' clocks jump ahead in it, during an outage. | Probably it is merged with its own future-stamped rest, and dropped whole. |
 | 1359269, 1411037 | A second flood on a victim is dated 0.6 s early. | Its date is the last attack's end of calm. Probably a judge that missed that end dated it by the old flood. |
-| 15022, with the new start | An end's `epoch` is 0.6 s early, so the checker finds it hasty. The calm was long enough. | Probably one member's wrong clock inside a wide interval. |
+| 15022, with a start of 1.5 s; perhaps 3098822 | An end's `epoch` is 0.6 s early, so the checker finds it hasty. The calm was long enough. | Probably one member's wrong clock inside a wide interval. |
 | 1297656, 1581672 | Under 0.1 s of `unknown` when a member restarts with a fast clock. | Probably its peers take that for their own pause. |
 
 Eight seeds were the checker's mistake: the flood was seen only by a server that had been removed. In 1279984 a victim's attack that began 2.3 s later stood for a

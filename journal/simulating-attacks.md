@@ -95,8 +95,9 @@ The cure is to let in a peer that runs the revision that the log names. With tha
 
 ### A start that was too late
 
-A server now gives a flood no grace in its first second in touch. The simulated ones started 0.9 s before the traffic, so 27 of 3,000 seeds showed some 50 ms of unknown at an early flood. They now start 1.5 s before it.
-That shifts every run: most of the 58 seeds then pass, fixed or not, and a named seed may no longer meet its bug.
+A server now gives a flood no grace in its first second in touch. The simulated ones started 0.9 s before the traffic, so 27 of 3,000 seeds showed some 50 ms of unknown at an early flood. We first started them 1.5 s before it.
+That shifted every run, so most of the 58 seeds then passed, fixed or not, and a reviewer rightly refused it: it changed a fault test's timing to make it pass.
+The start is 0.9 s again. The checker now excuses what the promise withdraws: 500 ms of unknown from the onset of a flood in the first lease. A second reviewer had found our first such excuse, of 2.1 s, too wide.
 
 ## Seed 60484568
 
