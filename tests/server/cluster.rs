@@ -7,7 +7,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use floodwatch_config::{ClusterFile, ServerFile, parse_toml, read_toml, write_toml};
-use floodwatch_log::LedgerId;
+use floodwatch_ledger::LedgerId;
 use floodwatch_model::attack::Basis;
 use floodwatch_model::status::{RegionStatus, Status, Statuses};
 use floodwatch_model::time::Epoch;

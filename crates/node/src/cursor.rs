@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use floodwatch_log::LedgerId;
+use floodwatch_ledger::LedgerId;
 
 /// A place between two entries of the log: before entry `entry` of slot `slot`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
-use floodwatch_log::LedgerId;
+use floodwatch_ledger::LedgerId;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::Statuses;
 use floodwatch_model::time::Mono;

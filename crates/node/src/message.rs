@@ -34,7 +34,7 @@ pub(crate) enum Body {
     Urgent(Page),
     /// An operator's order.
     Order(Page),
-    Log(floodwatch_log::Message),
+    Log(floodwatch_ledger::Message),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

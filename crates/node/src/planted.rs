@@ -8,7 +8,7 @@ use floodwatch_model::verdict::Ruling;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bug {
-    Log(floodwatch_log::Bug),
+    Log(floodwatch_ledger::Bug),
     /// A clear finding's lease never runs out.
     EndlessLease,
     /// One member's word ends an attack.

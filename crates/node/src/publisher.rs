@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_log::LedgerId;
+use floodwatch_ledger::LedgerId;
 use floodwatch_model::status::{RegionStatus, Statuses};
 use floodwatch_model::time::{Mono, UnixMs};
 

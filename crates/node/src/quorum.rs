@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use floodwatch_log::ReadId;
+use floodwatch_ledger::ReadId;
 use floodwatch_model::time::Mono;
 
 /// Short of a second by more than the vantages' clocks may be ahead.

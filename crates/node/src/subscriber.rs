@@ -8,7 +8,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use floodwatch_log::Slot;
+use floodwatch_ledger::Slot;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::Statuses;
 use floodwatch_model::time::{Mono, TICK};

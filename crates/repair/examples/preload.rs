@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Parser;
 use floodwatch_config::ServerConfig;
-use floodwatch_log::LedgerId;
+use floodwatch_ledger::LedgerId;
 use floodwatch_model::attack::{Basis, Rate, Vector};
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::time::Epoch;

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use floodwatch_config::ServerConfig;
-use floodwatch_log::Stored;
+use floodwatch_ledger::Stored;
 use floodwatch_store::format1::OldLedger;
 use floodwatch_store::{Folder, Store, StoreError};
 

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
 use floodwatch_config::ServerConfig;
-use floodwatch_log::Write;
+use floodwatch_ledger::Write;
 use floodwatch_model::names::{ServerName, list};
 use floodwatch_record::{Entry, Revision};
 use floodwatch_store::{Founding, RevisionFile, Store, StoreError, Upkeep, digest_of};

@@ -35,7 +35,7 @@ use anyhow::Result;
 use floodwatch_config::ServerConfig;
 use floodwatch_daemon::signals::{Signal, Signals};
 use floodwatch_daemon::systemd::{Pulse, bad_configuration};
-use floodwatch_log::LedgerId;
+use floodwatch_ledger::LedgerId;
 use floodwatch_node::{Node, Start};
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;

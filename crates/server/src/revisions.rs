@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use floodwatch_config::{Address, ClusterFile, ServerConfig, parse_toml};
-use floodwatch_log::Members;
+use floodwatch_ledger::Members;
 use floodwatch_model::names::{ServerName, list};
 use floodwatch_record::Revision;
 use floodwatch_store::{RevisionFile, Store, digest_of};

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use floodwatch_config::ServerConfig;
-use floodwatch_log::Stored;
+use floodwatch_ledger::Stored;
 use floodwatch_model::names::{RegionName, ServerName, list};
 use floodwatch_store::format1::{self, OldLedger, Plan, Summary, Verdict};
 use floodwatch_store::{Founding, Store, StoreError, Upkeep};

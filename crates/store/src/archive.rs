@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use floodwatch_log::{PAGE_BYTES, Slot};
+use floodwatch_ledger::{PAGE_BYTES, Slot};
 use parking_lot::Mutex;
 
 use crate::error::Result;

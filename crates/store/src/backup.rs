@@ -8,7 +8,7 @@ use std::io::{BufRead, BufReader, BufWriter, Read, Seek, Write};
 use std::path::Path;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use floodwatch_log::{LedgerId, Slot};
+use floodwatch_ledger::{LedgerId, Slot};
 use floodwatch_model::names::ClusterName;
 use floodwatch_model::verdict::Verdict;
 use serde::de::DeserializeOwned;

@@ -3,7 +3,7 @@
 use std::mem;
 
 use bytes::Bytes;
-use floodwatch_log::{Gap, LedgerId, Link, Slot, Stored, Write};
+use floodwatch_ledger::{Gap, LedgerId, Link, Slot, Stored, Write};
 use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_record::{Entry, Record, State};
 

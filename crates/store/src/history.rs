@@ -3,7 +3,7 @@
 
 use std::ops::RangeInclusive;
 
-use floodwatch_log::{Gap, Link, PAGE_BYTES, Slot};
+use floodwatch_ledger::{Gap, Link, PAGE_BYTES, Slot};
 
 use crate::Store;
 use crate::archive::Reading;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
-use floodwatch_log::{Link, Slot};
+use floodwatch_ledger::{Link, Slot};
 use floodwatch_model::names::RegionName;
 use floodwatch_record::{Entry, Key, Record};
 use parking_lot::Mutex;

@@ -4,7 +4,7 @@
 //! no length and allocates nothing, and the file system has no commit of its own to wait for. A record starts
 //! on a fresh page, so a torn write cannot harm the one before.
 
-use floodwatch_log::Write;
+use floodwatch_ledger::Write;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Result, StoreError};
@@ -26,7 +26,8 @@ pub struct Record<Meta, Checkpoint, Slots> {
     pub slots: Slots,
 }
 
-pub type Found = Record<floodwatch_log::Meta, Option<floodwatch_log::Checkpoint>, Vec<floodwatch_log::Slot>>;
+pub type Found =
+    Record<floodwatch_ledger::Meta, Option<floodwatch_ledger::Checkpoint>, Vec<floodwatch_ledger::Slot>>;
 
 pub struct Journal {
     files: [Blocks; 2],

@@ -1,6 +1,6 @@
 //! What readers ask of the history.
 
-use floodwatch_log::{PAGE_BYTES, Slot};
+use floodwatch_ledger::{PAGE_BYTES, Slot};
 use floodwatch_model::attack::{Attack, AttackId};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::verdict::Verdict;

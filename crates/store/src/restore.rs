@@ -1,6 +1,6 @@
 //! Takes what a stopped server lacks from a backup. Nothing that it holds is ever changed.
 
-use floodwatch_log::Slot;
+use floodwatch_ledger::Slot;
 
 use crate::archive::Reading;
 use crate::error::{Result, StoreError};

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
-use floodwatch_log::{Checkpoint, LedgerId, Meta, Slot, Stored, Write};
+use floodwatch_ledger::{Checkpoint, LedgerId, Meta, Slot, Stored, Write};
 use floodwatch_model::names::ClusterName;
 use parking_lot::Mutex;
 

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use floodwatch_log::Link;
+use floodwatch_ledger::Link;
 
 use crate::Store;
 use crate::error::{Result, StoreError};

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use floodwatch_log::{Action, Ledger, LedgerId, MemoryStore, Message, Proposal, Setup};
+use floodwatch_ledger::{Action, Ledger, LedgerId, MemoryStore, Message, Proposal, Setup};
 use floodwatch_model::names::ServerName;
 use floodwatch_model::time::Mono;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_config::{CellEntry, ClusterFile, RouterEntry, ServerConfig, read_text, replace};
-use floodwatch_log::LedgerId;
+use floodwatch_ledger::LedgerId;
 use floodwatch_model::time::{Epoch, UnixMs};
 use floodwatch_model::verdict::{Evidence, FloodKind, Ruling, Verdict};
 use floodwatch_record::{Entry, Record};

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use clap::{Args, Parser};
-use floodwatch_log::Bug;
+use floodwatch_ledger::Bug;
 use floodwatch_modelcheck::busy::{Load, entry_times};
 use floodwatch_modelcheck::latency::{Trouble, commit_times};
 use floodwatch_modelcheck::promises::Breach;

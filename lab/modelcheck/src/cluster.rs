@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use floodwatch_log::Message;
+use floodwatch_ledger::Message;
 use floodwatch_model::time::TICK;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

@@ -9,7 +9,7 @@ use std::mem;
 use std::time::Duration;
 
 use dashmap::DashMap;
-use floodwatch_log::{Bug, MemoryStore};
+use floodwatch_ledger::{Bug, MemoryStore};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::bounds::{Bounds, Event};

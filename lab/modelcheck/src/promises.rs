@@ -1,6 +1,6 @@
 //! The log's promises, judged only from what its callers are told, and the harm that it promises to bear.
 
-use floodwatch_log::{Members, ReadId, Slot};
+use floodwatch_ledger::{Members, ReadId, Slot};
 
 use crate::server::{Effects, Server, Shape, index, name};
 

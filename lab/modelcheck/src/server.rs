@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use floodwatch_log::{
+use floodwatch_ledger::{
     Action, Bug, Gap, Ledger, LedgerId, Link, Members, MemoryStore, Message, Meta, Proposal, ReadId, Setup,
     Slot, Standing, Write,
 };

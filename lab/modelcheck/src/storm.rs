@@ -5,7 +5,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::rc::Rc;
 use std::time::Duration;
 
-use floodwatch_log::{Gap, Link, MemoryStore, Meta, Slot, Standing};
+use floodwatch_ledger::{Gap, Link, MemoryStore, Meta, Slot, Standing};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use floodwatch_log::Bug;
+use floodwatch_ledger::Bug;
 use floodwatch_modelcheck::bounds::{Bounds, Event};
 use floodwatch_modelcheck::busy::{Load, entry_times};
 use floodwatch_modelcheck::latency::{Trouble, commit_times};

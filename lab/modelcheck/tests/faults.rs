@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use floodwatch_log::{Gap, Hash, LedgerId, Link, MemoryStore, Slot, Standing, Write};
+use floodwatch_ledger::{Gap, Hash, LedgerId, Link, MemoryStore, Slot, Standing, Write};
 use floodwatch_modelcheck::cluster::{Cluster, Pace, Traffic};
 use floodwatch_modelcheck::server::{Input, Server, Shape, TOKEN, name};
 

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use floodwatch_log::{Bug, MemoryStore, Standing};
+use floodwatch_ledger::{Bug, MemoryStore, Standing};
 use floodwatch_modelcheck::cluster::{Cluster, Pace};
 use floodwatch_modelcheck::promises::Breach;
 use floodwatch_modelcheck::server::{Change, Input, Shape};

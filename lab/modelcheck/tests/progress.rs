@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use floodwatch_log::Standing;
+use floodwatch_ledger::Standing;
 use floodwatch_modelcheck::cluster::{Cluster, Pace};
 use floodwatch_modelcheck::server::{Input, Shape};
 

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use floodwatch_log::{Gap, Link, MemoryStore, Meta, Slot, Write};
+use floodwatch_ledger::{Gap, Link, MemoryStore, Meta, Slot, Write};
 use floodwatch_model::names::ServerName;
 use rand::Rng;
 

@@ -1,7 +1,7 @@
 //! Each checker can fail: a mistake made on purpose breaks the promise that it should.
 
 use floodwatch_audit::Promise;
-use floodwatch_log::Bug::{NoClockCheck, NoPurge, ShowBeforeSync, StartersVouch};
+use floodwatch_ledger::Bug::{NoClockCheck, NoPurge, ShowBeforeSync, StartersVouch};
 use floodwatch_node::Bug;
 use floodwatch_sim::{Detector, Sabotage, is_siege, run};
 use rayon::prelude::*;

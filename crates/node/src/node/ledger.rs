@@ -1,7 +1,7 @@
 //! The node's side of the log: it applies what is chosen, and proposes what is owed.
 
 use bytes::Bytes;
-use floodwatch_log::{self as log, Checkpoint, ENTRY_OVERHEAD, MAX_BATCH, Proposal, Slot};
+use floodwatch_ledger::{self as log, Checkpoint, ENTRY_OVERHEAD, MAX_BATCH, Proposal, Slot};
 use floodwatch_model::attack::Recorded;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Mono, Now};

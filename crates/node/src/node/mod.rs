@@ -12,7 +12,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use floodwatch_log::{Gap, Ledger, LedgerId, Link, Members, Setup, Slot, Standing, Stored};
+use floodwatch_ledger::{Gap, Ledger, LedgerId, Link, Members, Setup, Slot, Standing, Stored};
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::time::{Mono, Now, TICK};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_log::{ReadId, Standing};
+use floodwatch_ledger::{ReadId, Standing};
 use floodwatch_model::attack::Unconfirmed;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::status::{RegionStatus, Statuses};

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use floodwatch_log::{Link, MemoryStore, Slot, Write};
+use floodwatch_ledger::{Link, MemoryStore, Slot, Write};
 use floodwatch_model::attack::{Unconfirmed, Vector, VictimNews};
 use floodwatch_model::status::Status;
 use floodwatch_model::time::TICK;

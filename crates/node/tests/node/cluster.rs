@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use floodwatch_log::{LedgerId, MemoryStore};
+use floodwatch_ledger::{LedgerId, MemoryStore};
 use floodwatch_model::names::{ServerName, VantageId};
 use floodwatch_model::status::RegionStatus;
 use floodwatch_model::time::{Mono, Now, TICK, UnixMs};

@@ -1,6 +1,6 @@
 //! Wrong clocks and paused machines.
 
-use floodwatch_log::MemoryStore;
+use floodwatch_ledger::MemoryStore;
 use floodwatch_model::attack::{Flood, VictimNews};
 use floodwatch_model::status::Status::{Attack, Clear, Unknown};
 use floodwatch_model::time::{LEASE, TICK, UnixMs};

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Error, Result};
 use bytes::Bytes;
 use floodwatch_config::ServerConfig;
-use floodwatch_log::{Gap, Slot, Stored, Write};
+use floodwatch_ledger::{Gap, Slot, Stored, Write};
 use floodwatch_model::names::ServerName;
 use floodwatch_store::{Folder, Store, StoreError, Upkeep};
 use parking_lot::Mutex;

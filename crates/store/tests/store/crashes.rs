@@ -137,7 +137,7 @@ fn a_write_that_finds_the_disk_full_can_be_repeated_and_history_is_read_meanwhil
     let (source, dir) = (tempdir().unwrap(), tempdir().unwrap());
     drop(Server::with(source.path(), 9));
     let (source, stored) = open(source.path());
-    let write = floodwatch_log::Write {
+    let write = floodwatch_ledger::Write {
         meta: stored.meta.unwrap(),
         checkpoint: stored.checkpoint,
         slots: source.slots(0).unwrap(),

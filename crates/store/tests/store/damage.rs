@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use floodwatch_log::{Meta, Write};
+use floodwatch_ledger::{Meta, Write};
 use floodwatch_store::{Founding, Store, StoreError};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use floodwatch_log::{Gap, LedgerId, Link, Slot, Write};
+use floodwatch_ledger::{Gap, LedgerId, Link, Slot, Write};
 use floodwatch_model::attack::AttackId;
 use floodwatch_record::Entry;
 use floodwatch_store::{Folder, Founding, Store, StoreError, Upkeep};

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use floodwatch_log::{Action, Ledger, LedgerId, Proposal, Setup, Standing, Stored};
+use floodwatch_ledger::{Action, Ledger, LedgerId, Proposal, Setup, Standing, Stored};
 use floodwatch_model::attack::{Basis, Rate, Vector};
 use floodwatch_model::names::{ClusterName, RegionName, ServerName};
 use floodwatch_model::time::{Epoch, Mono, TICK, UnixMs};

@@ -1,7 +1,7 @@
 //! There is one chain of slots, and each that was shown is on enough disks.
 
 use floodwatch_audit::{Promise, UnixUs};
-use floodwatch_log::{Members, Slot, Write};
+use floodwatch_ledger::{Members, Slot, Write};
 
 use super::Insider;
 use crate::machine::Machine;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_audit::{Promise, UnixUs};
-use floodwatch_log::Slot;
+use floodwatch_ledger::Slot;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{RegionStatus, Status};
 use floodwatch_model::time::{LEASE, UnixMs};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use floodwatch_log::{Members, Slot, Standing};
+use floodwatch_ledger::{Members, Slot, Standing};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use tracing::debug;

@@ -4,7 +4,7 @@ use std::mem;
 use std::time::Duration;
 
 use floodwatch_audit::Span;
-use floodwatch_log::LedgerId;
+use floodwatch_ledger::LedgerId;
 use floodwatch_model::time::LEASE;
 use floodwatch_node::{Node, Start};
 use rand::Rng;

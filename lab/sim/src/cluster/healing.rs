@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_audit::{Promise, Truth};
-use floodwatch_log::Slot;
+use floodwatch_ledger::Slot;
 use floodwatch_model::status::Status;
 use floodwatch_model::time::LEASE;
 use floodwatch_model::topology::Topology;

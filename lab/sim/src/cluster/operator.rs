@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use floodwatch_audit::Span;
-use floodwatch_log::Slot;
+use floodwatch_ledger::Slot;
 use floodwatch_model::names::ServerName;
 use floodwatch_model::time::Now;
 use floodwatch_record::{Entry, Revision};

@@ -1,7 +1,7 @@
 //! Hashes depend on a slot's bytes, so those never change. `lab/modelcheck` tests the log's behaviour.
 
 use bytes::Bytes;
-use floodwatch_log::{BadSlot, Hash, LedgerId, Link, Slot, Write};
+use floodwatch_ledger::{BadSlot, Hash, LedgerId, Link, Slot, Write};
 
 #[test]
 fn a_slot_is_encoded_as_it_always_was() {
