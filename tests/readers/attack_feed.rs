@@ -119,3 +119,33 @@ fn a_link_too_slow_for_the_stream_still_brings_the_last_region() {
     reader.cluster.world().modes = [Mode::Up; 3];
     reader.until_open(&[B]);
 }
+
+#[test]
+fn a_verdicts_age_does_not_depend_on_the_readers_clock() {
+    let cluster = FakeCluster::start();
+    let mut world = cluster.world();
+    (world.readers_ahead, world.last_epoch) = (Duration::from_hours(1), 0);
+    world.ledger.iter_mut().zip(1..).for_each(|(verdict, epoch)| verdict.epoch.0 = epoch);
+    drop(world);
+    let mut reader = Reader::new(cluster);
+    let age = loop {
+        reader.cluster.attack("r0", &[A]);
+        reader.until_open(&[A]);
+        reader.cluster.clear("r0");
+        // On a stalled machine the verdict may come as part of a replay, which has no age.
+        let ended = async {
+            loop {
+                match reader.feed.next().await {
+                    AttackUpdate::Verdict { age, .. } => return Some(age),
+                    AttackUpdate::Replaced => return None,
+                    _ => {}
+                }
+            }
+        };
+        if let Some(age) = reader.cluster.runtime.block_on(async { timeout(PATIENCE, ended).await }).unwrap()
+        {
+            break age;
+        }
+    };
+    assert!(age < PATIENCE, "{age:?}");
+}

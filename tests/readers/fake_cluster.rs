@@ -61,6 +61,8 @@ pub struct World {
     /// Those of the attacks to come. With none, they are SYN floods.
     pub vectors: Vec<&'static str>,
     pub orders: Vec<Value>,
+    /// How far its readers' clocks are ahead of the cluster's.
+    pub readers_ahead: Duration,
 }
 
 type Server = (usize, Arc<Mutex<World>>);
@@ -114,7 +116,7 @@ impl World {
             .iter()
             .rfind(|verdict| verdict.region.as_str() == region)
             .map_or(1, |last| last.seq + 1);
-        self.last_epoch = UnixMs::from(SystemTime::now()).epoch().0.max(self.last_epoch + 1);
+        self.last_epoch = self.now().epoch().0.max(self.last_epoch + 1);
         let (epoch, open) = (Epoch(self.last_epoch), self.open());
         let open: Vec<_> = open.iter().filter(|attack| attack.region.as_str() == region).collect();
         let new = evidence
@@ -160,12 +162,16 @@ impl World {
         began.rev().map(attack).collect()
     }
 
+    fn now(&self) -> UnixMs {
+        UnixMs::from(SystemTime::now() - self.readers_ahead)
+    }
+
     fn cursor(&self, position: usize) -> String {
         format!("{}.{position}", self.identity)
     }
 
     fn statuses(&self, server: usize) -> Statuses {
-        let now_ms = UnixMs::from(SystemTime::now());
+        let now_ms = self.now();
         let confirmed = self.modes[server] != Mode::CutOff;
         let known = confirmed && !self.drowning && self.modes[server] != Mode::Unsure;
         let heads: BTreeMap<_, _> = self.ledger.iter().map(|verdict| (&verdict.region, verdict)).collect();

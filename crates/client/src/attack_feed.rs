@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use floodwatch_model::attack::{Attack, AttackId};
 use floodwatch_model::names::RegionName;
-use floodwatch_model::time::{LEASE, Mono};
+use floodwatch_model::time::{LEASE, Mono, UnixMs};
 use floodwatch_model::verdict::{Began, Verdict};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -34,7 +34,8 @@ pub enum AttackUpdate {
     /// Anything in `open` may have changed: at the start, after a replay, and after a restore.
     Replaced,
     /// A live verdict, which `open` already reflects. An attack in both `began` and `ended` was never open.
-    Verdict(Verdict),
+    /// Its `age` is by the cluster's clock, so the reader's own may be wrong.
+    Verdict { verdict: Verdict, age: Duration },
     /// The board may read differently.
     Statuses,
     /// A stream or a snapshot failed, and will be tried again.
@@ -62,7 +63,9 @@ pub struct AttackFeed {
 struct Stream {
     /// The regions that its last statuses confirmed. A server confirms none that has verdicts still to come.
     live: BTreeSet<RegionName>,
+    /// When those arrived, and the cluster's time in them.
     heard: Mono,
+    stamp: UnixMs,
     /// Its news of the other regions.
     held: Vec<Verdict>,
 }
@@ -168,6 +171,7 @@ impl AttackFeed {
                 None
             }
             Event::Statuses(statuses) => {
+                self.streams[lane].stamp = statuses.now_ms;
                 let live: BTreeSet<_> =
                     statuses.regions.into_iter().filter(is_confirmed).map(|s| s.region).collect();
                 let due: Vec<_> =
@@ -180,11 +184,13 @@ impl AttackFeed {
             Event::Verdict(verdict) => {
                 let stream = &mut self.streams[lane];
                 // After a silence, such as a pause of this process, it may have waited in a buffer.
-                if at.mono.since(stream.heard) >= LEASE {
+                let silence = at.mono.since(stream.heard);
+                if silence >= LEASE {
                     stream.live.clear();
                 }
                 let update = if stream.live.contains(&verdict.region) {
-                    self.apply(&verdict).then_some(AttackUpdate::Verdict(verdict))
+                    let age = (stream.stamp + silence).since(verdict.epoch.start());
+                    self.apply(&verdict).then_some(AttackUpdate::Verdict { verdict, age })
                 } else {
                     stream.held.push(verdict);
                     None

@@ -89,10 +89,10 @@ impl Intake {
     /// Returns whether `client` has changed.
     pub fn take(&mut self, input: Input, plan: &mut Plan) -> Result<bool> {
         match input {
-            Input::Feed(AttackUpdate::Verdict(verdict)) if self.behind_since.is_none() => {
-                plan.on_verdict(verdict)
+            Input::Feed(AttackUpdate::Verdict { verdict, age }) if self.behind_since.is_none() => {
+                plan.on_verdict(verdict, age)
             }
-            Input::Feed(AttackUpdate::Verdict(_) | AttackUpdate::Statuses) => {}
+            Input::Feed(AttackUpdate::Verdict { .. } | AttackUpdate::Statuses) => {}
             Input::Feed(AttackUpdate::Replaced) => _ = self.behind_since.get_or_insert_with(Instant::now),
             Input::Feed(AttackUpdate::Trouble(error)) => {
                 tracing::warn!("{error}");

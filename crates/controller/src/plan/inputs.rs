@@ -68,10 +68,9 @@ impl Plan {
         }
     }
 
-    /// A verdict as it happens.
-    pub fn on_verdict(&mut self, verdict: Verdict) {
-        let now = self.effects.now;
-        let is_late = verdict.epoch.start() + HELD_UP_AFTER < now.wall;
+    /// A verdict as it happens, `age` after its decision.
+    pub fn on_verdict(&mut self, verdict: Verdict, age: Duration) {
+        let (now, is_late) = (self.effects.now, age > HELD_UP_AFTER);
         for began in verdict.began.iter().filter(|began| !ends(&verdict, &began.id)) {
             if let Some(victim) = victim_of(&began.id, began.victim) {
                 // What is in force for the victim stays so.
@@ -170,9 +169,12 @@ impl Plan {
 
     /// All the recent orders, once after a start. Those that came and went unseen are treated as missed floods are.
     pub fn on_past_orders(&mut self, orders: &[Order]) {
-        let (after, now) = (self.unswept_after.take().unwrap_or(u64::MAX), self.effects.now.wall);
-        let is_over =
-            |order: &Order| order.ended_by.is_some() || order.expires_ms.is_some_and(|end| end <= now);
+        let after = self.unswept_after.take().unwrap_or(u64::MAX);
+        // The servers' clocks say which have expired, and ours may be wrong.
+        let standing = self.orders.clone();
+        let is_over = |order: &Order| {
+            order.ended_by.is_some() || order.expires_ms.is_some() && !standing.contains(order)
+        };
         for order in orders.iter().filter(|order| order.id > after && is_over(order)) {
             self.withdraw_unless_wanted(decide::for_order(order, &self.rules));
         }
@@ -327,7 +329,9 @@ impl Plan {
                 self.end(&victim, Some(Rate::default()));
             }
             for flood in &status.unconfirmed {
-                let (region, began_ms) = (status.region.clone(), self.effects.now.wall);
+                // A lease dates it by the cluster's clock, as attacks and orders are dated.
+                let began_ms = status.valid_until_ms.map_or(self.effects.now.wall, |until| until - LEASE);
+                let region = status.region.clone();
                 let victim =
                     Victim { region: region.clone(), net: flood.victim.trunc(), is_confirmed: false };
                 let claim = Claim {

@@ -142,7 +142,7 @@ impl Rig {
         fill(&mut verdict);
         self.ledger.push(verdict.clone());
         if self.is_up {
-            self.plan.on_verdict(verdict);
+            self.plan.on_verdict(verdict, self.now.wall.since(epoch.start()));
             self.settle();
         }
     }
