@@ -87,9 +87,10 @@ impl Assessor<'_> {
             .min()
             .filter(|_| self.is_probing && !is_spread);
         let is_guard = |router: usize| teams.iter().any(|team| team.has(self.routers[router].vantage));
-        let Some(entries) = self.gather(watch, windows, liars.unwrap_or(0), &is_guard) else {
+        let Some(mut entries) = self.gather(watch, windows, liars.unwrap_or(0), &is_guard) else {
             return Vec::new();
         };
+        self.backdate(&mut entries);
         let strands = self.strands(watch, &entries);
         // A cell can add nothing to a guard that has all its samples, and no more liars.
         let is_covered = |team: &Team| {
@@ -105,6 +106,17 @@ impl Assessor<'_> {
             });
         }
         teams.iter().filter_map(|team| self.part(watch, team, &strands, &candidates[..windows])).collect()
+    }
+
+    /// A log is in the order of arrival. A cached flow's sample belongs at the start of its span.
+    fn backdate(&self, entries: &mut [Entry]) {
+        let routers = entries.chunk_by_mut(|a, b| a.router == b.router);
+        for own in routers.filter(|own| self.routers[own[0].router as usize].sweeps.is_recent(self.now)) {
+            for entry in own.iter_mut() {
+                entry.at = entry.at.wrapping_sub(std::mem::take(&mut entry.span_ms).into());
+            }
+            own.sort_unstable_by_key(|entry| entry.age(self.now));
+        }
     }
 
     fn strands<'a>(&'a self, watch: &'a Watch, entries: &'a [Entry]) -> Vec<Strand<'a>> {

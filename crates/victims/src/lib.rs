@@ -12,6 +12,7 @@ mod outbox;
 mod prefixes;
 mod routers;
 mod saved;
+mod sweeps;
 mod tables;
 mod tracker;
 mod watch;

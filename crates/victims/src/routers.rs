@@ -3,6 +3,7 @@
 use floodwatch_model::claim::{LONGEST_MS, Run};
 use floodwatch_model::names::VantageId;
 
+use crate::sweeps::Sweeps;
 use crate::watch::FOLD_MS;
 
 /// Milliseconds of [`floodwatch_model::time::Mono`].
@@ -25,6 +26,7 @@ pub struct Router {
     /// Its latest samples' usual weight.
     pub weight: f32,
     pub is_slow: bool,
+    pub sweeps: Sweeps,
     /// How many of its samples and normals are held.
     pub entries: u32,
     pub normals: u32,
@@ -41,6 +43,7 @@ impl Router {
             vantage,
             weight: 0.0,
             is_slow: false,
+            sweeps: Sweeps::default(),
             entries: 0,
             normals: 0,
             flows: 0,

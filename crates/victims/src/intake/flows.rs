@@ -1,5 +1,8 @@
-//! Cached flows. A record tells of up to minutes at once, so its samples are played over as long as they took.
+//! Cached flows. A record tells of up to minutes at once, so its samples are spread over as long as they took.
 //! Then the windows see the true rate, and not a spike at each export.
+//!
+//! The first seconds of that time are laid in the past, and so count at once. The rest is played as it comes due,
+//! which bridges the time until a long flow's next record.
 
 use floodwatch_model::claim::FULL_SEGMENT;
 use floodwatch_model::sample::Sample;
@@ -7,26 +10,29 @@ use floodwatch_model::sample::Sample;
 use super::Intake;
 use crate::routers::Millis;
 
-/// Flow caches are swept about once a second, so their records come in lumps.
-const LEAST_FLOW_MS: u64 = 2000;
+/// A long flow leaves a gap of this length before its next record, which must not pass for the end of a flood.
+const BACKDATED_MS: u64 = 2000;
 const MOST_FLOW_MS: u64 = 300_000;
 
 impl Intake {
     pub fn on_flows(&mut self, now: Millis, router: u32, span: u64, samples: &[Sample]) {
+        let sweep_ms = self.routers[router as usize].sweeps.on_records(now);
+        let span = span.max(sweep_ms).min(MOST_FLOW_MS);
         for sample in samples {
             // One push among a flow's full segments marks the whole record, so it says nothing.
             let is_bulk = sample.length >= FULL_SEGMENT && sample.flags & Sample::SYN == 0;
-            let sample = &Sample { flags: sample.flags & !(u8::from(is_bulk) * Sample::PSH), ..*sample };
+            let sample = Sample { flags: sample.flags & !(u8::from(is_bulk) * Sample::PSH), ..*sample };
+            let at = (now + (self.dice.roll() * span as f32) as u64).saturating_sub(span.min(BACKDATED_MS));
             let from = &mut self.routers[router as usize];
-            let mut at = now + (self.dice.roll() * span.clamp(LEAST_FLOW_MS, MOST_FLOW_MS) as f32) as u64;
-            at -= at % 16;
-            // Beyond its share, a router's flows count at once.
-            if from.flows >= 4 * self.share {
-                self.on_samples(router, now.saturating_sub(span), now, &[*sample]);
-                continue;
+            if at <= now {
+                self.on_samples(router, at, now, &[sample]);
+            } else if from.flows >= 4 * self.share {
+                // Beyond its share, a router's flows are laid in the past altogether.
+                self.on_samples(router, at.saturating_sub(span - BACKDATED_MS), now, &[sample]);
+            } else {
+                from.flows += 1;
+                self.flows.entry(at - at % 16).or_default().push((router, sample));
             }
-            from.flows += 1;
-            self.flows.entry(at).or_default().push((router, *sample));
         }
     }
 

@@ -40,13 +40,12 @@ pub struct Stream {
     pub when: Range<f64>,
     /// In place of the bench's.
     pub weight: Option<u32>,
-    pub is_cached: bool,
     /// Only every so-manieth address of the prefix is hit.
     pub stride: u128,
 }
 
 pub fn stream(packet: Packet, to: &str, pps: f64, routers: Range<usize>, when: Range<f64>) -> Stream {
-    Stream { packet, to: net(to), pps, routers, when, weight: None, is_cached: false, stride: 1 }
+    Stream { packet, to: net(to), pps, routers, when, weight: None, stride: 1 }
 }
 
 #[derive(Clone, Debug)]
@@ -58,11 +57,20 @@ pub struct Setup {
     pub weight: u32,
     pub listings: Vec<Listing>,
     pub seed: u64,
+    pub cache: Option<Cache>,
+}
+
+/// Routers export, every so many milliseconds, what has passed since.
+#[derive(Clone, Copy, Debug)]
+pub struct Cache {
+    pub sweep_ms: u64,
+    /// Whether its flows lasted all that time. If not, each is one packet.
+    pub has_long_flows: bool,
 }
 
 impl Default for Setup {
     fn default() -> Self {
-        Self { routers: 8, liars: 1, senders: 1, weight: 1024, listings: Vec::new(), seed: 1 }
+        Self { routers: 8, liars: 1, senders: 1, weight: 1024, listings: Vec::new(), seed: 1, cache: None }
     }
 }
 
@@ -143,12 +151,14 @@ impl Bench {
 
     fn deliver(&mut self, router: usize, from: Mono, at: f64) {
         let (mut samples, to) = (Vec::new(), self.now());
-        // A flow cache exports every 10 s what has passed since.
-        let is_slow = self.streams.iter().any(|stream| stream.is_cached);
-        let (from, seconds) =
-            if is_slow { (Mono(to.0.saturating_sub(Duration::from_secs(10))), 10.0) } else { (from, 0.005) };
-        if is_slow && !(self.millis + 1000 * router as u64).is_multiple_of(10_000) {
-            return;
+        let (is_slow, (mut from, mut seconds)) = (self.setup.cache.is_some(), (from, 0.005));
+        if let Some(Cache { sweep_ms, has_long_flows }) = self.setup.cache {
+            let apart_ms = if has_long_flows { 1000 } else { 100 };
+            if !(self.millis + apart_ms * router as u64).is_multiple_of(sweep_ms) {
+                return;
+            }
+            let sweep = Duration::from_millis(sweep_ms);
+            (from, seconds) = (Mono(to.0.saturating_sub(sweep * has_long_flows.into())), sweep.as_secs_f64());
         }
         for stream in self.streams.iter().filter(|stream| stream.routers.contains(&router)) {
             let lasted = (at + 0.005).min(stream.when.end) - (at + 0.005 - seconds).max(stream.when.start);

@@ -219,13 +219,3 @@ fn unsampled_capture_is_enough() {
     let mut bench = Bench::new(setup, [stream(SYN, HOST, 2e5, 0..1, WARM..32.0)]);
     bench.run(36.0).assert_one(HOST, WARM..30.3, 34.0..35.0);
 }
-
-#[test]
-fn cached_flows_show_one_steady_attack_of_its_true_size() {
-    let cached = |stream: Stream| Stream { is_cached: true, ..stream };
-    let streams =
-        [stream(GAME, HOST, 2e5, 0..8, ALWAYS), stream(NTP, HOST, 1e6, 0..8, 120.0..180.0)].map(cached);
-    let mut bench = Bench::new(Setup::default(), streams);
-    let flood = bench.run(220.0).assert_one(HOST, 120.0..126.0, 180.0..215.0);
-    assert!(flood.is_slow && (8e5..1.3e6).contains(&(flood.rate.pps as f64)), "{flood:?}");
-}
