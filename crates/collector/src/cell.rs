@@ -13,6 +13,16 @@ use crate::{Reporter, Setup};
 
 /// A datagram that waited this long shows that the collector is behind. Only then is a router held to its share.
 const BEHIND: Duration = Duration::from_millis(20);
+/// A router's state is fetched from memory while this many datagrams before its own are read.
+const AHEAD: usize = 2;
+
+/// A datagram, when it arrived, and its router's place in the setup.
+#[derive(Clone, Copy, Default)]
+pub struct Arrival<'a> {
+    pub router: usize,
+    pub at: Mono,
+    pub bytes: &'a [u8],
+}
 
 pub struct Cell {
     pub reporter: Reporter,
@@ -42,8 +52,24 @@ impl Cell {
         }
     }
 
-    /// Asks for the state that this datagram will need. Call it a datagram or two ahead.
-    pub fn prefetch(&self, router: usize, bytes: &[u8]) {
+    /// As [`Self::on_datagram`] for each, but faster. `on_new` is given the places of those that counted.
+    pub fn on_datagrams(
+        &mut self,
+        now: Mono,
+        arrivals: &[Arrival],
+        scratch: &mut Scratch,
+        mut on_new: impl FnMut(usize),
+    ) {
+        arrivals.iter().take(AHEAD).for_each(|next| self.prefetch(next));
+        for (turn, &Arrival { router, at, bytes }) in arrivals.iter().enumerate() {
+            arrivals.get(turn + AHEAD).into_iter().for_each(|next| self.prefetch(next));
+            if self.on_datagram(now, at, router, bytes, scratch) {
+                on_new(turn);
+            }
+        }
+    }
+
+    fn prefetch(&self, &Arrival { router, bytes, .. }: &Arrival) {
         let exporter = &self.exporters[router];
         prefetch(&exporter.share);
         exporter.router.prefetch(bytes);

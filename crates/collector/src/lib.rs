@@ -12,5 +12,5 @@ mod daemon;
 mod directory;
 mod reporter;
 
-pub use cell::Cell;
+pub use cell::{Arrival, Cell};
 pub use reporter::{Normals, Reporter, Setup};

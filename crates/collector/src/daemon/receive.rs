@@ -11,13 +11,11 @@ use floodwatch_udp::{Datagram, Port, Rhythm};
 
 use super::clock;
 use super::shared::Shared;
-use crate::Cell;
+use crate::Arrival;
 use crate::directory::Place;
 
 /// Holds some tens of milliseconds of a carrier's datagrams.
 const LANE_BYTES: usize = 4 << 20;
-/// A router's state is fetched from memory while this many datagrams before its own are read.
-const AHEAD: usize = 2;
 
 /// There is a lane for each thread, and the kernel keeps each router to one.
 pub(super) fn start(shared: &Arc<Shared>, address: SocketAddr, threads: usize) -> io::Result<SocketAddr> {
@@ -69,27 +67,21 @@ impl floodwatch_udp::Reader for Reader {
         }
         sorted.sort_unstable_by_key(|&(place, index)| (place.cell, index));
         let (clock, mut to_forward) = (clock::read(), Vec::new());
+        let arrival = |&(place, index): &(Place, usize)| {
+            let Datagram { bytes, arrived, .. } = datagrams[index];
+            Arrival { router: place.router as usize, at: clock.arrival(arrived), bytes }
+        };
+        let mut arrivals = Vec::with_capacity(sorted.len());
         for run in sorted.chunk_by(|a, b| a.0.cell == b.0.cell) {
             let cell = run[0].0.cell as usize;
-            let mut state = revision.cells[cell].state.lock();
-            let prefetch = |state: &Cell, &(place, index): &(Place, usize)| {
-                state.prefetch(place.router as usize, datagrams[index].bytes);
+            arrivals.clear();
+            arrivals.extend(run.iter().map(arrival));
+            // Copies are left out, so that collectors that forward to each other make no loop.
+            let on_new = |turn: usize| {
+                let Datagram { bytes, origin, .. } = &datagrams[run[turn].1];
+                to_forward.extend(shared.forwarder.is_some().then(|| (origin.ip(), bytes.to_vec())));
             };
-            run.iter().take(AHEAD).for_each(|next| prefetch(&state, next));
-            for (turn, &(place, index)) in run.iter().enumerate() {
-                run.get(turn + AHEAD).into_iter().for_each(|next| prefetch(&state, next));
-                let Datagram { bytes, arrived, origin } = datagrams[index];
-                let is_new = state.on_datagram(
-                    clock.now.mono,
-                    clock.arrival(arrived),
-                    place.router as usize,
-                    bytes,
-                    scratch,
-                );
-                // Copies are left out, so that collectors that forward to each other make no loop.
-                to_forward
-                    .extend((is_new && shared.forwarder.is_some()).then(|| (origin.ip(), bytes.to_vec())));
-            }
+            revision.cells[cell].state.lock().on_datagrams(clock.now.mono, &arrivals, scratch, on_new);
             is_touched[cell] = true;
         }
         let count = to_forward.len() as u64;
