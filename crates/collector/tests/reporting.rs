@@ -36,6 +36,9 @@ struct Rig {
     /// How many routers a flood comes through, and its TCP flags.
     entrances: usize,
     flags: u8,
+    /// Its protocol, and the packets that each of its samples stands for.
+    protocol: u8,
+    flood_weight: u32,
     sent: Vec<Vec<u8>>,
     outputs: Vec<Output>,
 }
@@ -97,6 +100,8 @@ impl Rig {
             loses_claims: false,
             entrances: usize::MAX,
             flags: Sample::SYN,
+            protocol: Sample::TCP,
+            flood_weight: 1000,
             sent: Vec::new(),
             outputs: Vec::new(),
         }
@@ -106,8 +111,9 @@ impl Rig {
     fn play(&mut self, seconds: u32, victims: u32) {
         (self.sent, self.outputs) = (Vec::new(), Vec::new());
         for _ in 0..100 * seconds {
-            let Self { reporter, judges, now, rng, loss, loses_claims, entrances, flags, sent, outputs } =
-                self;
+            let Self {
+                reporter, judges, now, rng, loss, loses_claims, entrances, flags, sent, outputs, ..
+            } = self;
             let (from, now) = (now.mono, *now + STEP);
             for router in 0..reporter.routers().len() {
                 let sample = |index| {
@@ -121,14 +127,15 @@ impl Rig {
                     };
                     let destination = Sample::destination_of(std::net::Ipv4Addr::from_bits(host).into());
                     let (source, source_port) = rng.random();
-                    let (protocol, destination_port) = (Sample::TCP, 443);
+                    let (protocol, weight) =
+                        if index < 2 { (Sample::TCP, 1000) } else { (self.protocol, self.flood_weight) };
                     Sample {
                         destination,
                         source,
-                        weight: 1000,
+                        weight,
                         length,
                         source_port,
-                        destination_port,
+                        destination_port: 443,
                         protocol,
                         flags,
                     }
@@ -221,6 +228,21 @@ fn a_judge_that_misses_the_claims_finds_no_clear_in_their_flood() {
 }
 
 #[test]
+fn maintenance_lets_a_flood_read_clear_only_if_judges_would_not_confirm_it() {
+    // A quarter of 160 may lie, and more are out than one note lists.
+    for (out, is_clear) in [(159..160, false), (43..90, false), (5..45, true)] {
+        let mut rig = Rig { entrances: 46, ..Rig::new(160, 160, Budget::MOST) };
+        rig.judges.regions()[0].set_maintenance(&Arc::new(out.map(VantageId).collect()));
+        rig.play(5, 0);
+        let onset = rig.now.wall;
+        rig.loses_claims = !is_clear;
+        rig.play(3, 1);
+        assert!(rig.flood().is_none());
+        assert_eq!(rig.clear_until().unwrap() > onset + LEASE + FINDING, is_clear);
+    }
+}
+
+#[test]
 fn a_judge_that_starts_in_a_flood_finds_no_clear_until_the_ledger_holds_it() {
     let mut rig = narrow_flood();
     rig.play(20, 0);
@@ -271,6 +293,18 @@ fn a_flood_that_a_cold_collector_cannot_name_is_not_clear() {
     rig.play(4, 1);
     assert!(rig.flood().is_some());
     assert_eq!(rig.clear_until(), None);
+}
+
+#[test]
+fn a_flood_just_above_the_floor_is_not_clear_at_a_cold_collector() {
+    for seconds_calm in [20, 5] {
+        let mut rig = Rig { protocol: Sample::ICMP, flood_weight: 16, entrances: 16, ..narrow_flood() };
+        rig.play(seconds_calm, 0);
+        let onset = rig.now.wall;
+        rig.play(4, 1);
+        assert_eq!(rig.flood().is_some(), seconds_calm == 20);
+        assert!(rig.clear_until().unwrap() <= onset + 2 * LEASE, "after {seconds_calm} s");
+    }
 }
 
 #[test]

@@ -12,7 +12,7 @@ use floodwatch_model::names::{CellName, VantageId};
 use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
 use floodwatch_model::view::{CellView, VantageState, VantageView};
 use floodwatch_model::wire::budget::Budget;
-use floodwatch_model::wire::note::{MAX_VICTIMS, Note, Relearn};
+use floodwatch_model::wire::note::{MAX_OUT, MAX_VICTIMS, Maintenance, Note, Relearn};
 use floodwatch_model::wire::{self, DropReason, Header, Kind};
 use ipnet::IpNet;
 
@@ -54,7 +54,9 @@ struct SourceState {
     most_per_second: u32,
     /// The last victim that a note told it of.
     told: Option<IpNet>,
-    has_maintenance: bool,
+    /// Its vantages that are in maintenance, and where the next note starts among them.
+    out: BTreeSet<VantageId>,
+    out_from: VantageId,
 }
 
 impl RegionJudge {
@@ -66,7 +68,8 @@ impl RegionJudge {
                 * Budget::MOST.per_second()
                 * wire::links::pages(&source.vantages).len() as u32,
             told: None,
-            has_maintenance: false,
+            out: BTreeSet::new(),
+            out_from: VantageId::default(),
         };
         let links = |(place, cell)| {
             let senders = sources.iter().filter(|source| source.cell == place);
@@ -152,7 +155,11 @@ impl RegionJudge {
         let relearn =
             self.orders[cell].filter(|(_, at)| now.mono.since(*at) < ORDER_LASTS).map(|(ordered, _)| ordered);
         let alarm = self.alarm.map(|alarm| alarm.max(self.links[cell].alarm(now)));
-        Note { alarm, relearn, victims, has_maintenance: self.sources[source].has_maintenance }
+        let SourceState { out, out_from, .. } = &mut self.sources[source];
+        let out = out.range(*out_from..).take(MAX_OUT).copied().collect();
+        let maintenance = Maintenance { from: *out_from, out };
+        *out_from = maintenance.next().unwrap_or_default();
+        Note { alarm, relearn, victims, maintenance }
     }
 
     /// Call it after each batch of pages, and at least every 10 ms.
@@ -184,7 +191,7 @@ impl RegionJudge {
         self.links.iter_mut().for_each(|judge| judge.set_maintenance(|vantage| out.contains(&vantage)));
         self.victims.set_maintenance(out.clone());
         for (state, source) in self.sources.iter_mut().zip(&self.assignment.sources) {
-            state.has_maintenance = source.vantages.iter().any(|vantage| out.contains(vantage));
+            state.out = source.vantages.iter().filter(|vantage| out.contains(vantage)).copied().collect();
         }
     }
 

@@ -7,7 +7,7 @@ use floodwatch_model::link::{Abstention, Alarm, LinkReport};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_model::wire::budget::{Budget, SERVER_DATAGRAMS_PER_S};
-use floodwatch_model::wire::note::{MAX_VICTIMS, Note, Relearn};
+use floodwatch_model::wire::note::{MAX_OUT, MAX_VICTIMS, Maintenance, Note, Relearn};
 use floodwatch_model::wire::{self, CellTag, DropReason, Envelope, Header, Kind, links};
 use proptest::prelude::*;
 
@@ -65,7 +65,7 @@ fn a_report_of_an_earlier_release_is_refused_by_its_version() {
 #[test]
 fn the_fullest_note_fits() {
     let note = Note {
-        has_maintenance: true,
+        maintenance: Maintenance { from: VantageId(u32::MAX), out: vec![VantageId(u32::MAX); MAX_OUT] },
         alarm: Some(Alarm::Volume),
         relearn: Some(Relearn { at: UnixMs(u64::MAX), is_forced: true }),
         victims: vec!["ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff/128".parse().unwrap(); MAX_VICTIMS],

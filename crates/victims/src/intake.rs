@@ -261,8 +261,10 @@ impl Intake {
         }
         router.entries += 1;
         // Without a normal, all traffic is a rise. Most shapes then count only from the ceiling.
-        let is_known =
-            router.is_warm() && watch.is_warm() || is_certain(entry.class) || now < watch.open_until;
+        let is_known = key.is_host()
+            || router.is_warm() && watch.is_warm()
+            || is_certain(entry.class)
+            || now < watch.open_until;
         let floors = if is_known { 1.0 } else { CEILING.pps / FLOOR.pps };
         let mut has_risen = watch.push(entry, &self.cares[entry.class as usize], self.doubt, floors);
         if watch.owner.has_ceiling {

@@ -18,6 +18,15 @@ const NEWS_EVERY_MS: u64 = 8;
 const UNANSWERED_EVERY_MS: u64 = 50;
 const REFRESH_EVERY_MS: u64 = 400;
 
+/// The judges' word that a claim's attack is open.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Answer {
+    Given,
+    Due,
+    /// For all that this sender knows, they will record nothing.
+    NotDue,
+}
+
 struct Item {
     claim: Claim,
     /// The claim's ages count back from here.
@@ -25,7 +34,7 @@ struct Item {
     /// As the claims before it dated an unanswered flood. A refresh looks at a short window alone.
     began: Option<Millis>,
     news_until: Millis,
-    is_answered: bool,
+    answer: Answer,
     is_unsent_news: bool,
     sent: Option<Millis>,
 }
@@ -38,7 +47,7 @@ impl Item {
     /// When its flood began at the latest, if that is confirmed and no judge has answered.
     fn unanswered_since(&self) -> Option<Millis> {
         let findings = self.claim.parts.iter().filter_map(|part| part.finding.as_ref());
-        let ages = findings.filter(|it| it.is_confirmed && !self.is_answered).map(|it| it.first_ms);
+        let ages = findings.filter(|it| it.is_confirmed && self.answer == Answer::Due).map(|it| it.first_ms);
         let began = self.assessed.saturating_sub(ages.max()?.into());
         Some(self.began.map_or(began, |before| before.min(began)))
     }
@@ -48,7 +57,7 @@ impl Item {
         let has_tables = self.claim.parts.iter().any(|part| !part.tables.is_empty());
         let (rank, pause) = match (self.is_confirmed(), now < self.news_until) {
             _ if self.is_unsent_news => (0, 0),
-            _ if self.is_answered => (2, refresh_ms),
+            _ if self.answer == Answer::Given => (2, refresh_ms),
             (true, true) => (1, NEWS_EVERY_MS),
             (true, false) => (1, UNANSWERED_EVERY_MS),
             (false, true) if has_tables => (1, NEWS_EVERY_MS.max((now + NEWS_MS - self.news_until) / 3)),
@@ -86,14 +95,14 @@ impl Outbox {
         }
     }
 
-    pub fn put(&mut self, now: Millis, key: Key, claim: Claim, is_news: bool, is_answered: bool) {
+    pub fn put(&mut self, now: Millis, key: Key, claim: Claim, is_news: bool, answer: Answer) {
         let held = self.items.remove(&key);
         let began = held.as_ref().and_then(Item::unanswered_since);
         let (news_until, was_news, sent) =
             held.map_or((0, false, None), |it| (it.news_until, it.is_unsent_news, it.sent));
         let news_until = if is_news { now + NEWS_MS } else { news_until };
         let is_unsent_news = is_news || was_news;
-        let item = Item { claim, assessed: now, began, news_until, is_answered, is_unsent_news, sent };
+        let item = Item { claim, assessed: now, began, news_until, answer, is_unsent_news, sent };
         self.unanswered_since = self.unanswered_since.into_iter().chain(item.unanswered_since()).min();
         self.items.insert(key, item);
         if is_news {
@@ -102,7 +111,7 @@ impl Outbox {
     }
 
     pub fn on_answered(&mut self, key: Key) {
-        self.items.entry(key).and_modify(|item| item.is_answered = true);
+        self.items.entry(key).and_modify(|item| item.answer = Answer::Given);
     }
 
     pub fn remove(&mut self, key: Key) {
@@ -227,7 +236,7 @@ mod tests {
             entrances,
             is_slow: false,
         };
-        outbox.put(now, key, Claim { key: key.net(), calm_ms: 0, parts: vec![part] }, true, false);
+        outbox.put(now, key, Claim { key: key.net(), calm_ms: 0, parts: vec![part] }, true, Answer::NotDue);
     }
 
     fn next(outbox: &mut Outbox, now: Millis) -> Vec<Key> {

@@ -1,5 +1,6 @@
 //! Decides when each key is weighed.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use rustc_hash::FxHashMap;
 use crate::assess::{Assessor, strength};
 use crate::intake::Intake;
 use crate::key::Key;
-use crate::outbox::Outbox;
+use crate::outbox::{Answer, Outbox};
 use crate::prefixes::Prefixes;
 use crate::routers::{self, Millis};
 use crate::saved::{self, Unreadable};
@@ -77,7 +78,8 @@ pub struct Tracker {
     /// Until then it cannot rule out a flood that it will soon name, and one that it has no normal for.
     waking_until: Millis,
     doubted_until: Millis,
-    has_maintenance: bool,
+    /// Its routers that the judges leave out.
+    pub in_maintenance: BTreeSet<VantageId>,
     polled: Millis,
     next_second: Millis,
     next_look: Millis,
@@ -108,7 +110,7 @@ impl Tracker {
             started,
             waking_until: 0,
             doubted_until: 0,
-            has_maintenance: false,
+            in_maintenance: BTreeSet::new(),
             polled,
             next_second,
             next_look,
@@ -351,7 +353,12 @@ impl Tracker {
         }
         (state.has_claim, state.claimed) = (!parts.is_empty(), now);
         if state.has_claim || is_open {
-            self.outbox.put(now, key, Claim { key: key.net(), calm_ms, parts }, is_news, is_answered);
+            let answer = match is_answered {
+                true => Answer::Given,
+                false if parts.iter().any(|part| self.is_recordable(place, part)) => Answer::Due,
+                false => Answer::NotDue,
+            };
+            self.outbox.put(now, key, Claim { key: key.net(), calm_ms, parts }, is_news, answer);
         } else {
             self.outbox.remove(key);
         }
@@ -370,18 +377,21 @@ impl Tracker {
         }
     }
 
-    /// Whether judges leave some of its routers out. They may then never answer a flood that it has confirmed.
-    pub fn set_maintenance(&mut self, has_maintenance: bool) {
-        self.has_maintenance = has_maintenance;
+    /// Whether judges will confirm its flood too. That needs more routers in service than may lie.
+    fn is_recordable(&self, place: usize, part: &Part) -> bool {
+        let Intake { prefixes, watches, .. } = &self.intake;
+        let mut guards = prefixes.owner(watches[place].owner).guards.iter().map(|&it| prefixes.guard(it));
+        let roster = guards.find(|guard| guard.0 == part.group).map_or(self.cell_roster, |it| it.1.len());
+        let out = part.entrances.iter().filter(|it| self.in_maintenance.contains(&it.0)).count();
+        let serving = (part.routers as usize).max(part.entrances.len()) - out;
+        part.finding.as_ref().is_some_and(|finding| finding.is_confirmed)
+            && (out == 0 || serving > self.tolerance.liars(roster))
     }
 
     /// Since when there may be a flood that the ledger does not hold. Its sender must vouch for no calm after that.
     pub fn suspects_since(&self) -> Option<Mono> {
         // A flood that was there while it was blind may be of any age.
-        let (since, blind_until) = (
-            self.outbox.unanswered_since.filter(|_| !self.has_maintenance),
-            self.waking_until.max(self.doubted_until),
-        );
+        let (since, blind_until) = (self.outbox.unanswered_since, self.waking_until.max(self.doubted_until));
         let since = if since.unwrap_or(self.now) < blind_until { Some(0) } else { since };
         since.map(|since| Mono(Duration::from_millis(since)))
     }

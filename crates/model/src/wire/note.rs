@@ -1,14 +1,19 @@
 //! The thin way back: what a judge answers when a page asks. No note makes a sender send more.
 
+use std::collections::BTreeSet;
+
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use super::DropReason;
 use crate::link::Alarm;
+use crate::names::VantageId;
 use crate::time::UnixMs;
 
 /// So many IPv6 prefixes fit in a datagram.
 pub const MAX_VICTIMS: usize = 64;
+/// And so many vantages beside them.
+pub const MAX_OUT: usize = 32;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Note {
@@ -18,8 +23,28 @@ pub struct Note {
     pub relearn: Option<Relearn>,
     /// Victims of open attacks, in turn.
     pub victims: Vec<IpNet>,
-    /// Some of the sender's vantages are in maintenance, so judges may not confirm a flood that it confirms.
-    pub has_maintenance: bool,
+    pub maintenance: Maintenance,
+}
+
+/// The sender's vantages that are in maintenance, in turn. Judges confirm no flood that needs one of those.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Maintenance {
+    pub from: VantageId,
+    /// The first [`MAX_OUT`] from there on, in order.
+    pub out: Vec<VantageId>,
+}
+
+impl Maintenance {
+    /// Where the next part starts, unless this is the last.
+    pub fn next(&self) -> Option<VantageId> {
+        self.out.get(MAX_OUT - 1).and_then(|last| last.0.checked_add(1)).map(VantageId)
+    }
+
+    /// Brings the part of `known` that it tells of up to date.
+    pub fn update(&self, known: &mut BTreeSet<VantageId>) {
+        known.retain(|&vantage| vantage < self.from || self.next().is_some_and(|next| vantage >= next));
+        known.extend(&self.out);
+    }
 }
 
 /// An operator's order to take the links' present traffic as normal.
