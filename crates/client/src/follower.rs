@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
+use floodwatch_copies::{HEADER, Key, merged};
 use floodwatch_model::time::{LEASE, Mono, Now};
 use futures_util::stream::BoxStream;
 use futures_util::{Stream, StreamExt};
@@ -99,14 +100,21 @@ impl Follower {
     async fn connect(&mut self) -> Result<RawEvent, Error> {
         sleep(self.pause).await;
         self.pause = (2 * self.pause).clamp(FIRST_PAUSE, LONGEST_PAUSE);
-        let mut request = self.client.request(self.server, Method::GET, "/v1/stream");
+        let mut request = self.client.request(self.server, Method::GET, "/v1/stream").header(HEADER, "?1");
         if let Some(cursor) = &self.cursor {
             request = request.header("Last-Event-ID", cursor);
         }
         let asked = clock::now().mono;
         let response = timeout(CONNECT_TIMEOUT, self.client.send(self.server, request)).await;
         let response = response.map_err(|_| self.unavailable(anyhow!("no answer")))??;
-        self.connection = Some(Connection::new(response.bytes_stream()));
+        let key = response.headers().get(HEADER).and_then(|key| Key::parse(key.as_bytes()));
+        let (copies, body) = (key.zip(response.remote_addr()), response.bytes_stream());
+        self.connection = Some(match copies {
+            Some((key, server)) => {
+                Connection::new(merged(body, key, server).await.map_err(|why| self.unavailable(why.into()))?)
+            }
+            None => Connection::new(body),
+        });
         Ok(RawEvent::Connected(asked))
     }
 }

@@ -5,6 +5,7 @@ mod admin;
 mod apply;
 mod attacks;
 mod callers;
+mod copies;
 mod diversions;
 mod error;
 mod maintenance;
@@ -96,7 +97,7 @@ pub fn start(
     };
     let api = Arc::new(api);
     runtime.spawn(sizes::sample(api.clone()));
-    runtime.spawn(serve::serve(gate, tls, router(api)));
+    runtime.spawn(serve::serve(gate, copies::Copies::bind(config.listen.api), tls, router(api)));
     Ok(runtime)
 }
 

@@ -23,6 +23,7 @@ use tokio_rustls::TlsAcceptor;
 use tracing::warn;
 
 use super::access::Source;
+use super::copies::Copies;
 use super::error::Refusal;
 use super::metered::{Metered, charged};
 use super::room::{Place, Room};
@@ -62,16 +63,17 @@ pub fn connection_limit() -> io::Result<usize> {
     Ok(limit)
 }
 
-pub async fn serve(gate: Gate, tls: Option<TlsAcceptor>, router: Router) {
+pub async fn serve(gate: Gate, copies: Copies, tls: Option<TlsAcceptor>, router: Router) {
     let room = Room::new(gate.most(), gate.refused());
     loop {
         let (tcp, pass) = gate.accept_any().await;
         let (tls, router, place) = (tls.clone(), router.clone(), room.enter(pass.source()));
         let from = Source(pass.from.ip().to_canonical());
+        let copies = copies.for_connection(&tcp);
         tokio::spawn(async move {
             tokio::select! {
                 // A client that hangs up or talks nonsense is its own affair, and must not fill the log.
-                _ = converse(tcp, from, tls, router, &place) => {}
+                _ = converse(tcp, from, copies, tls, router, &place) => {}
                 () = place.closed() => {}
             }
             place.leave();
@@ -85,10 +87,14 @@ pub async fn serve(gate: Gate, tls: Option<TlsAcceptor>, router: Router) {
 async fn answer(
     router: Router,
     place: Arc<Place>,
-    request: Request<Incoming>,
+    from: Source,
+    copies: Copies,
+    mut request: Request<Incoming>,
 ) -> Result<Response, Infallible> {
     place.on_request();
+    request.extensions_mut().insert(from);
     let is_controller = request.headers().get(ROLE).is_some_and(|role| role == "controller");
+    let copies = copies.for_request(request.headers());
     let mut response = TowerToHyperService::new(router).call(request).await?;
     let is_stream =
         response.headers().get(header::CONTENT_TYPE).is_some_and(|kind| kind == "text/event-stream");
@@ -96,6 +102,8 @@ async fn answer(
         response = Refusal::unavailable("this server has all the streams that it can take: ask another")
             .into_response();
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+    } else if is_stream {
+        response = copies.of(response, from.0);
     }
     Ok(response.map(|body| charged(body, place)))
 }
@@ -103,6 +111,7 @@ async fn answer(
 async fn converse(
     tcp: TcpStream,
     from: Source,
+    copies: Copies,
     tls: Option<TlsAcceptor>,
     router: Router,
     place: &Arc<Place>,
@@ -129,10 +138,7 @@ async fn converse(
         .max_buf_size(MAX_HEAD_BYTES)
         .serve_connection(
             TokioIo::new(stream),
-            service_fn(|mut request: Request<Incoming>| {
-                request.extensions_mut().insert(from);
-                answer(router.clone(), place.clone(), request)
-            }),
+            service_fn(|request| answer(router.clone(), place.clone(), from, copies.clone(), request)),
         )
         .await
         .map_err(io::Error::other)
