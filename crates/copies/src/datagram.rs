@@ -1,12 +1,12 @@
 //! The two datagrams. Numbers are big-endian.
 //!
 //! ```text
-//! piece:           stream (8) | offset of its first byte (8) | ChaCha20-Poly1305 of its LZ4 block | tag (16)
+//! piece:           stream (8) | offset of its first byte (8) | sealed: LZ4 block, 1 if it ends a chunk | tag (16)
 //! acknowledgement: stream (8) | bytes held so far (8)        | tag (16)
 //! ```
 //!
-//! The nonce is the direction and the offset. A key serves one stream, which has one piece at an offset, so no nonce
-//! is used for two texts. A new layout needs a new header name.
+//! The seal is ChaCha20-Poly1305, and its nonce the direction and the offset. A key serves one stream, which has one
+//! piece at an offset, so no nonce is used for two texts. A new layout needs a new header name.
 
 use std::fmt;
 
@@ -16,7 +16,7 @@ use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundK
 /// The most that crosses any path that carries IPv6.
 pub const MAX_DATAGRAM_BYTES: usize = 1232;
 const HEADER_BYTES: usize = 16;
-const MAX_BLOCK_BYTES: usize = MAX_DATAGRAM_BYTES - HEADER_BYTES - 16;
+const MAX_BLOCK_BYTES: usize = MAX_DATAGRAM_BYTES - HEADER_BYTES - 1 - 16;
 /// Before compression. The statuses of 64 regions fit.
 const MAX_PIECE_BYTES: usize = 16 << 10;
 
@@ -52,6 +52,20 @@ enum Kind {
     Acknowledgement,
 }
 
+/// Some of a stream's bytes.
+#[derive(Debug, PartialEq)]
+pub struct Stretch {
+    pub offset: u64,
+    pub bytes: Bytes,
+    pub ends_chunk: bool,
+}
+
+impl Stretch {
+    pub fn end(&self) -> u64 {
+        self.offset.saturating_add(self.bytes.len() as u64)
+    }
+}
+
 pub struct Cipher {
     pub stream: StreamId,
     key: LessSafeKey,
@@ -64,23 +78,28 @@ impl Cipher {
         Self { stream, key: LessSafeKey::new(key) }
     }
 
-    /// Hands over each datagram with the offset at which it ends. JSON shrinks to about a fifth, so most chunks
-    /// make one, and all their copies together take about what TCP does.
-    pub fn seal_pieces(&self, offset: u64, bytes: &[u8], take: &mut impl FnMut(u64, Vec<u8>)) {
-        let block = (bytes.len() <= MAX_PIECE_BYTES).then(|| lz4_flex::block::compress(bytes));
-        if let Some(block) = block.filter(|block| block.len() <= MAX_BLOCK_BYTES) {
-            return take(offset + bytes.len() as u64, self.seal(Kind::Piece, offset, block));
+    /// Hands over each datagram with the offset at which it ends. The events' JSON shrinks so well that most chunks
+    /// make one.
+    pub fn seal_chunk(&self, offset: u64, chunk: &[u8], mut take: impl FnMut(u64, Vec<u8>)) {
+        let (mut offset, mut parts) = (offset, vec![chunk]);
+        while let Some(part) = parts.pop() {
+            let block = (part.len() <= MAX_PIECE_BYTES).then(|| lz4_flex::block::compress(part));
+            if let Some(mut block) = block.filter(|block| block.len() <= MAX_BLOCK_BYTES) {
+                block.push(parts.is_empty().into());
+                take(offset + part.len() as u64, self.seal(Kind::Piece, offset, block));
+                offset += part.len() as u64;
+            } else {
+                let (first, second) = part.split_at(part.len() / 2);
+                parts.extend([second, first]);
+            }
         }
-        let (first, second) = bytes.split_at(bytes.len() / 2);
-        self.seal_pieces(offset, first, take);
-        self.seal_pieces(offset + first.len() as u64, second, take);
     }
 
-    pub fn open_piece(&self, datagram: &mut [u8]) -> Option<(u64, Bytes)> {
-        let (offset, block) = self.open(Kind::Piece, datagram)?;
-        let mut piece = [0; MAX_PIECE_BYTES];
-        let len = lz4_flex::block::decompress_into(block, &mut piece).ok()?;
-        Some((offset, Bytes::copy_from_slice(&piece[..len])))
+    pub fn open_piece(&self, datagram: &mut [u8]) -> Option<Stretch> {
+        let (offset, body) = self.open(Kind::Piece, datagram)?;
+        let ((&last, block), mut bytes) = (body.split_last()?, [0; MAX_PIECE_BYTES]);
+        let len = lz4_flex::block::decompress_into(block, &mut bytes).ok()?;
+        Some(Stretch { offset, bytes: Bytes::copy_from_slice(&bytes[..len]), ends_chunk: last == 1 })
     }
 
     pub fn seal_acknowledgement(&self, held: u64) -> Vec<u8> {
@@ -119,7 +138,7 @@ mod tests {
 
     fn pieces(cipher: &Cipher, bytes: &[u8]) -> Vec<(u64, Vec<u8>)> {
         let mut pieces = Vec::new();
-        cipher.seal_pieces(7, bytes, &mut |end, datagram| pieces.push((end, datagram)));
+        cipher.seal_chunk(7, bytes, |end, datagram| pieces.push((end, datagram)));
         pieces
     }
 
@@ -130,9 +149,10 @@ mod tests {
             let theirs = Cipher::new(&Key::parse(key.to_string().as_bytes()).unwrap());
             for (end, mut datagram) in pieces(&Cipher::new(&key), &bytes) {
                 prop_assert!(datagram.len() <= MAX_DATAGRAM_BYTES);
-                let (offset, piece) = theirs.open_piece(&mut datagram).unwrap();
-                prop_assert_eq!((offset, end), (7 + joined.len() as u64, offset + piece.len() as u64));
-                joined.extend(piece);
+                let piece = theirs.open_piece(&mut datagram).unwrap();
+                prop_assert_eq!((piece.offset, piece.end()), (7 + joined.len() as u64, end));
+                joined.extend(piece.bytes);
+                prop_assert_eq!(piece.ends_chunk, joined.len() == bytes.len());
             }
             prop_assert_eq!(joined, bytes);
         }

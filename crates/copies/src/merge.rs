@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures_util::{Stream, StreamExt, stream};
 use tokio::net::UdpSocket;
 
-use crate::datagram::{Cipher, Key, MAX_DATAGRAM_BYTES};
+use crate::datagram::{Cipher, Key, MAX_DATAGRAM_BYTES, Stretch};
 use crate::outbox::MAX_PIECES;
 
 /// The bytes of `body`, each as soon as it or a copy has come. `server` is the address that `body` comes from.
@@ -48,13 +48,14 @@ impl<E, B: Stream<Item = Result<Bytes, E>> + Unpin> Merge<B> {
                     .try_send_to(&self.cipher.seal_acknowledgement(self.joiner.given), self.server);
                 return Some(Ok(bytes));
             }
-            let (offset, bytes) = tokio::select! {
+            let stretch = tokio::select! {
                 // So that no junk on the port can hold up TCP.
                 biased;
                 chunk = self.body.next() => match chunk? {
-                    Ok(chunk) => {
-                        self.from_body += chunk.len() as u64;
-                        (self.from_body - chunk.len() as u64, chunk)
+                    Ok(bytes) => {
+                        let stretch = Stretch { offset: self.from_body, bytes, ends_chunk: true };
+                        self.from_body = stretch.end();
+                        stretch
                     }
                     failed => return Some(failed),
                 },
@@ -63,56 +64,84 @@ impl<E, B: Stream<Item = Result<Bytes, E>> + Unpin> Merge<B> {
                     piece
                 }
             };
-            self.joiner.push(offset, bytes);
+            self.joiner.push(stretch);
         }
     }
 }
 
-/// Puts overlapping stretches of one stream in order. Pop all that it has after each push.
+/// Puts overlapping stretches of one stream in order. Pop after each push.
 #[derive(Default)]
 struct Joiner {
     given: u64,
-    waiting: BTreeMap<u64, Bytes>,
+    waiting: BTreeMap<u64, Stretch>,
 }
 
 impl Joiner {
     /// TCP's stretches never lie beyond `given`, so they are never the ones to be dropped.
-    fn push(&mut self, offset: u64, bytes: Bytes) {
-        self.waiting.insert(offset, bytes);
+    fn push(&mut self, stretch: Stretch) {
+        if stretch.end() > self.given {
+            self.waiting.insert(stretch.offset, stretch);
+        }
         if self.waiting.len() > MAX_PIECES {
             self.waiting.pop_last();
         }
     }
 
+    /// Only whole chunks, since a reader must show unknown between a verdict and the status that goes with it.
     fn pop(&mut self) -> Option<Bytes> {
-        loop {
-            let (offset, bytes) =
-                self.waiting.first_entry().filter(|it| *it.key() <= self.given)?.remove_entry();
-            let known = self.given - offset;
-            if known < bytes.len() as u64 {
-                self.given = offset + bytes.len() as u64;
-                return Some(bytes.slice(known as usize..));
+        let (mut joined, mut whole) = (Vec::new(), 0);
+        for stretch in self.waiting.values() {
+            let Some(known) = (self.given + joined.len() as u64).checked_sub(stretch.offset) else { break };
+            joined.extend_from_slice(stretch.bytes.get(known as usize..).unwrap_or_default());
+            if stretch.ends_chunk {
+                whole = whole.max((stretch.end() - self.given) as usize);
             }
         }
+        joined.truncate(whole);
+        self.given += whole as u64;
+        self.waiting.retain(|_, stretch| stretch.end() > self.given);
+        Some(joined.into()).filter(|_| whole > 0)
     }
 }
 
 #[cfg(test)]
-proptest::proptest! {
-    #[test]
-    fn whatever_copies_come_the_bytes_are_those_of_tcp_and_never_later(
-        steps in proptest::collection::vec((0..4_u8, 0..2000_usize, 0..60_usize), 0..400),
-    ) {
-        let whole = Bytes::from_iter((0..30_000_u32).map(|k| (k % 251) as u8));
-        let (mut joiner, mut from_tcp, mut given) = (Joiner::default(), 0, Vec::new());
-        for (way, offset, len) in steps {
-            let offset = if way == 0 { from_tcp } else { offset };
-            from_tcp += if way == 0 { len } else { 0 };
-            joiner.push(offset as u64, whole.slice(offset..offset + len));
-            let least = if offset <= given.len() { offset + len } else { 0 };
-            given.extend(std::iter::from_fn(|| joiner.pop()).flatten());
-            proptest::prop_assert!(given.len() >= from_tcp.max(least) && joiner.waiting.len() <= MAX_PIECES);
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn stretch(offset: usize, len: usize, ends_chunk: bool) -> Stretch {
+        Stretch {
+            offset: offset as u64,
+            bytes: (offset..offset + len).map(|k| (k % 251) as u8).collect(),
+            ends_chunk,
         }
-        proptest::prop_assert_eq!(&given[..], &whole[..given.len()]);
+    }
+
+    #[test]
+    fn a_chunk_waits_for_all_its_pieces_and_for_the_chunks_before_it() {
+        let mut joiner = Joiner::default();
+        let given = [(0, false), (30, true), (20, true), (10, false)].map(|(offset, ends_chunk)| {
+            joiner.push(stretch(offset, 10, ends_chunk));
+            joiner.pop()
+        });
+        assert_eq!(given, [None, None, None, Some(stretch(0, 40, true).bytes)]);
+    }
+
+    proptest! {
+        #[test]
+        fn whatever_copies_come_the_bytes_are_those_of_tcp_and_never_later(
+            steps in vec((0..5_u8, 0..2000_usize, 0..60_usize), 0..400),
+        ) {
+            let (mut joiner, mut from_tcp, mut given) = (Joiner::default(), 0, Vec::new());
+            for (way, offset, len) in steps {
+                joiner.push(stretch(if way == 0 { from_tcp } else { offset }, len, way < 3));
+                from_tcp += if way == 0 { len } else { 0 };
+                given.extend(joiner.pop().unwrap_or_default());
+                prop_assert!(given.len() >= from_tcp && joiner.waiting.len() <= MAX_PIECES);
+            }
+            prop_assert_eq!(stretch(0, given.len(), true).bytes, given);
+        }
     }
 }

@@ -52,7 +52,7 @@ impl Outbox {
     pub fn on_chunk(&mut self, now: Instant, cipher: &Cipher, offset: u64, chunk: &[u8]) {
         let is_heard = self.reader.as_ref().is_some_and(|reader| now < reader.heard + MAX_SILENCE);
         if is_heard && self.pieces.len() < MAX_PIECES {
-            cipher.seal_pieces(offset, chunk, &mut |end, datagram| {
+            cipher.seal_chunk(offset, chunk, |end, datagram| {
                 self.pieces.push_back(Piece { end, datagram, made: now, copies: 0 });
             });
             self.pieces.truncate(MAX_PIECES);
