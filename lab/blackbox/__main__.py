@@ -11,7 +11,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from . import drills, shift
+from . import drills, features, shift  # noqa: F401, for its stories
 from .corrupt import caught
 from .facts import CHECKS, Facts
 from .record import Record
@@ -25,6 +25,13 @@ def play(binary: str, folder: Path, loss: int | None, source: Path) -> Record:
     record = drills.play(binary, folder) if loss is None else drills.play_apart(binary, folder, loss)
     shutil.rmtree(folder / "run/deployment/data")
     return record
+
+
+def strain(record: Record) -> str:
+    """How short of CPU the recorder's machine was."""
+    loads, stalls = [e.body for e in record.of("load")], [e.got - e.asked for e in record.of("stall")]
+    idle, stolen = min((load["idle"] for load in loads), default=1), max((load["stolen"] for load in loads), default=0)
+    return f"at worst {idle:.0%} idle, {stolen:.0%} stolen, and a stall of {max(stalls, default=0):.2f} s"
 
 
 def examine(binary: str, out: Path, loss: int | None, source: Path) -> tuple[str, dict[str, list[str]], set[str]]:
@@ -41,7 +48,8 @@ def examine(binary: str, out: Path, loss: int | None, source: Path) -> tuple[str
         source = folder
     facts = Facts(record)
     breaches = {promise.__name__: found for promise in CHECKS if (found := list(promise(facts)))}
-    return f"{source}: {len(record.entries)} entries, {len(facts.attacks)} attacks", breaches, caught(record)
+    summary = f"{source}: {len(record.entries)} entries, {len(facts.attacks)} attacks"
+    return f"{summary}; {strain(record)}" if breaches else summary, breaches, caught(record)
 
 
 def main() -> int:

@@ -72,6 +72,23 @@ def no_attack_is_false(facts: Facts) -> Breaches:
 
 
 @check
+def unconfirmed_floods_are_real(facts: Facts) -> Breaches:
+    """Where no router lies, each is a flood that was seen in the last 2 s and a lease, and whose attack has not ended."""
+    record = facts.record
+    if record.scenario.get("liars") or record.scenario.get("routers", {}).get("liars"):
+        return
+    for entry, status in record.statuses("poll", "follow"):
+        floods = record.floods(status["region"]) + record.spans("lone", status["region"])
+        for listed in status["unconfirmed"]:
+            since = entry.asked if entry.role == "poll" else entry.got
+            seen = [s for s in overlapping(floods, since - 3 - TAIL_S, entry.got) if may_hit(s, listed["victim"])]
+            own = [a for a in facts.attacks.values() if (a.region, a.victim) == (status["region"], listed["victim"])]
+            ends = [dates(record, attack)[1] for attack in own if attack.closed < since - LAG_S]
+            if all(s.end < max(ends, default=-inf) + TAIL_S for s in seen):
+                yield f"{where(entry, status['region'])}: {listed}"
+
+
+@check
 def kinds_and_sizes_are_right(facts: Facts) -> Breaches:
     """A verdict's kind is that of a flood behind it. A peak is within a factor of two, where the truth is known."""
     record = facts.record

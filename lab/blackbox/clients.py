@@ -62,9 +62,9 @@ class Clients:
         while self.now() < self.record.duration + after_end_s and not self.done.wait(0.02):
             pass
 
-    def get(self, server: int, path: str, post: Json | None = None) -> tuple[int, bytes]:
+    def get(self, server: int, path: str, post: Json | None = None, token: str = "") -> tuple[int, bytes]:
         """The HTTP status and body; 0 for no answer."""
-        headers = {"Authorization": f"Bearer {self.admin_token}"} if post else self.headers
+        headers = {"Authorization": f"Bearer {token or self.admin_token}"} if post else self.headers
         try:
             body = json.dumps(post).encode() if post else None
             request = urllib.request.Request(self.apis[server] + path, body, headers)
@@ -230,6 +230,19 @@ class Clients:
             if self.now() - asked > 0.05:
                 self.note("recorder", "stall", asked, {})
 
+    def gauge_machine(self) -> None:
+        """Notes each second's shares of idle time and of time that a hypervisor took, which explain late runs."""
+
+        def ticks() -> list[int]:
+            return [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
+
+        asked, before = self.now(), ticks()
+        while not self.done.wait(1):
+            after = ticks()
+            spent = [new - old for old, new in zip(before, after, strict=True)]
+            self.note("recorder", "load", asked, {"idle": spent[3] / sum(spent), "stolen": spent[7] / sum(spent)})
+            asked, before = self.now(), after
+
     def guard(self, job: Callable[[], None]) -> None:
         """A client that dies must fail the run, not leave a thinner record that passes."""
         try:
@@ -242,6 +255,7 @@ class Clients:
         jobs = [*others, self.hop, self.drop_in, self.list_attacks, self.status, self.history, self.backup]
         jobs += [
             self.notice_stalls,
+            self.gauge_machine,
             partial(self.watch, "watch", sleeps=False),
             partial(self.watch, "sleeper", sleeps=True),
         ]

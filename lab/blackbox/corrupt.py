@@ -58,6 +58,7 @@ DAMAGES: dict[Check, Damage] = {
     readers.readiness_is_honest: edit("poll", "ready", lambda _: {"code": 200}),
     attacks.attacks_keep_their_order: edit_news("ended", lambda _: {"id": "r0-0-1"}),
     attacks.no_attack_is_false: edit_news("began", lambda _: {"victim": "172.16.0.77/32"}),
+    attacks.unconfirmed_floods_are_real: edit_statuses("poll", lambda _: {"unconfirmed": [{"victim": "172.16.0.7"}]}),
     attacks.kinds_and_sizes_are_right: edit_news("ended", lambda news: {"peak_pps": 3 * news["peak_pps"]}),
     attacks.every_flood_is_named: shift(1, lambda e: e.kind in ("verdict", "page")),
     attacks.attacks_end_with_their_floods: edit_news("ended", lambda news: {"ended_ms": news["ended_ms"] + 4000}),

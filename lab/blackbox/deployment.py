@@ -32,6 +32,19 @@ def reserve_ports(exits: ExitStack) -> int:
     raise RuntimeError("no free ports")
 
 
+def write_lists(folder: Path, collectors: list[str], source: str | None, spares: bool, customers: int) -> list[str]:
+    """Writes the roster and the prefix list, and gives the options that name them. Routers may share a source."""
+    rows = [
+        f"{n},r{region},{source or routers.address(n)},{routers.address(n) if source else ''},{' '.join(collectors)}"
+        for n, region in REGION_OF.items()
+        if spares or n not in SPARES
+    ]
+    roster, prefixes = folder / "roster.csv", folder / "prefixes.csv"
+    roster.write_text("\n".join(["vantage,region,exporter,agent,collectors", *rows]))
+    prefixes.write_text("\n".join(["prefix,customer", *(f"10.{n}.0.0/16,customer-{n}" for n in range(customers))]))
+    return ["--roster", str(roster), "--prefixes", str(prefixes)]
+
+
 class Deployment:
     """Its machines are the servers s0, s1, ... and the collectors c0 and c1."""
 
@@ -46,15 +59,7 @@ class Deployment:
         subprocess.run(["cc", "-shared", "-fPIC", "-o", folder / "clock.so", shim, "-ldl"], check=True)
 
     def lists(self, spares: bool = False, customers: int = REGIONS) -> list[str]:
-        """Writes the roster and the prefix list, and gives the options that name them."""
-        collectors = " ".join(f"127.0.0.1:{port}" for port in self.collector_ports)
-        rows = [
-            f"{n},r{r},{routers.address(n)},{collectors}" for n, r in REGION_OF.items() if spares or n not in SPARES
-        ]
-        roster, prefixes = self.folder / "roster.csv", self.folder / "prefixes.csv"
-        roster.write_text("\n".join(["vantage,region,exporter,collectors", *rows]))
-        prefixes.write_text("\n".join(["prefix,customer", *(f"10.{n}.0.0/16,customer-{n}" for n in range(customers))]))
-        return ["--roster", str(roster), "--prefixes", str(prefixes)]
+        return write_lists(self.folder, [f"127.0.0.1:{port}" for port in self.collector_ports], None, spares, customers)
 
     def found(self, servers: int) -> None:
         options = ["--servers", str(servers), "--base-port", str(self.base), "--max-liars", "1", *self.lists()]

@@ -1,5 +1,6 @@
 """Attaches the clients to a drill."""
 
+import re
 import subprocess
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
@@ -9,6 +10,12 @@ from pathlib import Path
 from . import apart, mitigation
 from .clients import Clients, running
 from .record import SETTLE_S, Record
+
+
+def complaint(folder: Path, exit_code: int) -> str | None:
+    """The drill's first breach of each kind, and how late its generator was."""
+    lines = re.findall(r"^(?:generator lag|BROKEN.*\n).*", (folder / "drill.log").read_text(), re.MULTILINE)
+    return " ".join(f"{exit_code}: {'; '.join(lines)}".split()) if exit_code else None
 
 
 def play(binary: str, folder: Path) -> Record:
@@ -21,7 +28,7 @@ def play(binary: str, folder: Path) -> Record:
                 raise RuntimeError(f"the drill exited {drill.wait(0.02)} before it began")
         clients = Clients(binary, folder, tomllib.loads(scenario.read_text()))
         clients.play(*mitigation.jobs(clients))
-        clients.note("drill", "exit", 0, {"early": drill.wait(60) or None})
+        clients.note("drill", "exit", 0, {"early": complaint(folder, drill.wait(60))})
         return clients.record
 
 
@@ -36,5 +43,5 @@ def play_apart(binary: str, folder: Path, loss_percent: int) -> Record:
                 raise RuntimeError(f"the drill ended with {result.result(0.02)} before it began")
         clients = Clients(binary, folder, drill.plan.scenario)
         clients.play(*mitigation.jobs(clients))
-        clients.note("drill", "exit", 0, {"early": result.result() or None})
+        clients.note("drill", "exit", 0, {"early": complaint(folder, result.result())})
         return clients.record

@@ -14,7 +14,7 @@ Breaches = Iterator[str]
 Check = Callable[["Facts"], Breaches]
 CHECKS: list[Check] = []
 
-STOPPERS = ("kill", "power-cut", "wipe", "rollback", "pause", "isolate", "absent", "refound")
+STOPPERS = ("kill", "power-cut", "wipe", "rollback", "pause", "isolate", "absent", "refound", "halt")
 # The recorder shares a machine with the drill, so what it times can be this late.
 LAG_S = 0.25
 

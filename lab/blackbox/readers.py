@@ -147,7 +147,7 @@ def commands_show_nothing_stale(facts: Facts) -> Breaches:
         blind += [s for s in record.spans("attack", region) if is_plain(s.table)]
         blind += [s for s in record.spans("fault", region) if s.table["action"] == "restart-vantages"]
         blind += [s for s in record.spans("fault") if s.table.get("servers") == "all" and "disk" not in s.table["action"]
-                  and s.table["action"] not in ("clock-step", "split", "cut")]  # fmt: skip
+                  and s.table["action"] not in ("clock-step", "split", "cut", "outside")]  # fmt: skip
         for (since, shown), (until, _) in pairwise([*lines, (float("inf"), "")]):
             for span in blind if shown == "clear" else ():
                 if max(since, span.start + 1 + record.skew_s + LAG_S) < min(until, span.end):
@@ -201,7 +201,7 @@ def streams_keep_beating(facts: Facts) -> Breaches:
     for client in {entry.client for entry in record.of("status", "follow")}:
         for a, b in pairwise(e.got for e in record.of("status", "follow") if e.client == client):
             silent = b - a > 0.25 + LAG_S and record.awake(a, b) > 0.25 + LAG_S
-            if silent and not any(s.table["action"] in STOPPERS for s in record.faults(a, b)):
+            if silent and not any(s.table["action"] in (*STOPPERS, "outside") for s in record.faults(a, b)):
                 yield f"{client}: no status from {a:.3f} to {b:.3f}"
 
 

@@ -3,6 +3,7 @@
 import json
 from collections.abc import Iterator
 from dataclasses import asdict, dataclass
+from functools import cache
 from pathlib import Path
 from typing import Any
 
@@ -44,9 +45,14 @@ class Span:
 
 @dataclass
 class Record:
+    """Its queries remember their answers, so ask them only once the run is over."""
+
     scenario: Json
     t0: float
     entries: list[Entry]
+
+    def __post_init__(self) -> None:
+        self.of, self.spans = cache(self.find_entries), cache(self.find_spans)
 
     @classmethod
     def load(cls, folder: Path) -> "Record":
@@ -57,7 +63,7 @@ class Record:
         rows = [{"t0": self.t0, "scenario": self.scenario}, *map(asdict, self.entries)]
         (folder / "record.jsonl").write_text("".join(json.dumps(row) + "\n" for row in rows))
 
-    def of(self, kind: str, *roles: str) -> list[Entry]:
+    def find_entries(self, kind: str, *roles: str) -> list[Entry]:
         return [e for e in self.entries if e.kind == kind and (not roles or e.role in roles)]
 
     def statuses(self, *roles: str) -> Iterator[tuple[Entry, Json]]:
@@ -80,7 +86,7 @@ class Record:
     def decided(self, verdict: Json) -> float:
         return self.since_t0(verdict["epoch"] * 50)
 
-    def spans(self, table: str, region: str | None = None) -> list[Span]:
+    def find_spans(self, table: str, region: str | None = None) -> list[Span]:
         end = self.duration
         return [
             Span(start, min(start + row["for_s"], end), row)

@@ -1,18 +1,21 @@
-"""Routers that send sFlow version 5, written from its specification so as to share nothing with the product."""
+"""Routers that sample calm traffic and floods, and export that to two collectors."""
 
+import multiprocessing
 import random
 import socket
-import struct
 import time
+from collections.abc import Mapping
+from contextlib import ExitStack
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
 
-SAMPLING = 2048
+from .exports import FORMATS, SYN, TCP, UDP, Packet
+
 CALM_SAMPLES_PER_S = 120
 FLOOD_SAMPLES_PER_S = 500
 TICK_S = 0.02
-SAMPLES_PER_DATAGRAM = 8
-TCP, UDP, SYN, ACK = 6, 17, 0x02, 0x10
+
+Address = tuple[str, int]
 
 
 @dataclass(frozen=True)
@@ -27,62 +30,42 @@ def address(router: int) -> str:
     return f"127.1.0.{router}"
 
 
-def sampled_header(destination: bytes, protocol: int, ports: tuple[int, int], length: int, flags: int = ACK) -> bytes:
-    """The records of a flow sample: one raw Ethernet header, of an IP packet of this length."""
-    source = bytes([random.randint(11, 99)]) + random.randbytes(3)
-    ip = struct.pack("!BBHHHBBH4s4s", 0x45, 0, length, 0, 0, 57, protocol, 0, source, destination)
-    tcp = struct.pack("!HHIIBBHHH", *ports, random.getrandbits(32), 0, 0x50, flags, 65535, 0, 0)
-    transport = tcp if protocol == TCP else struct.pack("!HHHH", *ports, length - 20, 0)
-    frame = (b"\2\0\0\0\0\1\2\0\0\0\0\2\x08\0" + ip + transport).ljust(56, b"\0")
-    return struct.pack("!7I", 1, 1, 16 + len(frame), 1, max(64, length + 18), 4, len(frame)) + frame
-
-
-def calm_packet(region: int) -> bytes:
+def calm_packet(region: int) -> Packet:
     """Web traffic to any of the hosts of 10.REGION.0.0/16."""
     destination, ports = bytes([10, region]) + random.randbytes(2), (443, random.randint(1024, 65535))
-    return sampled_header(
-        destination, TCP if random.random() < 0.8 else UDP, ports, random.choice([52, 600, 1400, 1400])
-    )
+    return Packet(destination, TCP if random.random() < 0.8 else UDP, ports, random.choice([52, 600, 1400, 1400]))
 
 
-def flood_packet(flood: Flood) -> bytes:
+def flood_packet(flood: Flood) -> Packet:
     victim, port = socket.inet_aton(flood.victim), random.randint(1024, 65535)
     if flood.vector == "syn":
-        return sampled_header(victim, TCP, (port, 80), 40, SYN)
-    return sampled_header(victim, UDP, (123, port), 468)
-
-
-class Router:
-    def __init__(self, number: int, collectors: list[int]) -> None:
-        self.number, self.collectors = number, collectors
-        self.datagrams, self.samples, self.booted = 0, 0, time.monotonic() - 1000
-        self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
-        self.socket.bind((address(number), 0))
-
-    def sample(self, records: bytes) -> bytes:
-        self.samples += 1
-        body = struct.pack("!7I", self.samples, 1, SAMPLING, self.samples * SAMPLING % 2**32, 0, 1, 2) + records
-        return struct.pack("!II", 1, len(body)) + body
-
-    def export(self, packets: list[bytes]) -> None:
-        random.shuffle(packets)
-        for first in range(0, len(packets), SAMPLES_PER_DATAGRAM):
-            samples = [self.sample(packet) for packet in packets[first : first + SAMPLES_PER_DATAGRAM]]
-            self.datagrams += 1
-            uptime_ms = int((time.monotonic() - self.booted) * 1000)
-            agent = socket.inet_aton(address(self.number))
-            head = struct.pack("!II4sIIII", 5, 1, agent, 0, self.datagrams, uptime_ms, len(samples))
-            for port in self.collectors:
-                self.socket.sendto(head + b"".join(samples), ("127.0.0.1", port))
+        return Packet(victim, TCP, (port, 80), 40, SYN)
+    return Packet(victim, UDP, (123, port), 468)
 
 
 def draw(mean: float) -> int:
     return int(mean + random.random())
 
 
-def run(regions: dict[int, int], collectors: list[int], orders: Connection) -> None:
-    """Plays the routers, whose regions are given, with each flood that comes down the pipe, until it is killed."""
-    routers, floods, last = [Router(number, collectors) for number in regions], list[Flood](), time.time()
+class Router:
+    def __init__(self, number: int, region: int, export: str, source: str) -> None:
+        self.number, self.region, self.exporter = number, region, FORMATS[export](address(number))
+        self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        self.socket.bind((source, 0))
+
+    def export(self, elapsed_s: float, floods: list[Flood], collectors: list[Address]) -> None:
+        packets = [calm_packet(self.region) for _ in range(draw(CALM_SAMPLES_PER_S * elapsed_s))]
+        for flood in (flood for flood in floods if self.number in flood.routers):
+            packets += [flood_packet(flood) for _ in range(draw(FLOOD_SAMPLES_PER_S * elapsed_s))]
+        random.shuffle(packets)
+        for datagram in self.exporter.datagrams(packets):
+            for collector in collectors:
+                self.socket.sendto(datagram, collector)
+
+
+def run(routers: list[Router], collectors: list[Address], orders: Connection) -> None:
+    """Plays each flood that comes down the pipe, until it is killed."""
+    floods, last = list[Flood](), time.time()
     while True:
         if orders.poll(max(0, last + TICK_S - time.time())):
             floods.append(orders.recv())
@@ -90,7 +73,16 @@ def run(regions: dict[int, int], collectors: list[int], orders: Connection) -> N
         floods = [flood for flood in floods if flood.until > now]
         elapsed, last = min(now - last, 2 * TICK_S), now
         for router in routers:
-            packets = [calm_packet(regions[router.number]) for _ in range(draw(CALM_SAMPLES_PER_S * elapsed))]
-            for flood in (flood for flood in floods if router.number in flood.routers):
-                packets += [flood_packet(flood) for _ in range(draw(FLOOD_SAMPLES_PER_S * elapsed))]
-            router.export(packets)
+            router.export(elapsed, floods, collectors)
+
+
+def start(
+    exits: ExitStack, regions: dict[int, int], collectors: list[Address], formats: Mapping[int, str], source: str | None
+) -> Connection:
+    """Gives the pipe for floods. Routers send sFlow, each from its own address on loopback, unless told otherwise."""
+    routers = [Router(n, region, formats.get(n, "sflow"), source or address(n)) for n, region in regions.items()]
+    theirs, ours = multiprocessing.Pipe(duplex=False)
+    generator = multiprocessing.Process(target=run, args=(routers, collectors, theirs))
+    generator.start()
+    exits.callback(generator.kill)
+    return ours

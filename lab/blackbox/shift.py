@@ -1,7 +1,6 @@
 """An operator's shift: floods come and go while a story works on the deployment, and all that it does is written down."""
 
 import json
-import multiprocessing
 import random
 import signal
 import subprocess
@@ -16,6 +15,7 @@ from pathlib import Path
 from . import mitigation, routers
 from .clients import Clients
 from .deployment import REGION_OF, REGIONS, Deployment
+from .exports import SAMPLING
 from .record import Json, Record
 
 WARM_UP_S = 20
@@ -24,25 +24,37 @@ LONGEST_S = 400.0
 # By default floods enter by these routers of their region, counted from 1.
 ENTRANCES = (1, 2, 3, 4)
 
+# The routers that export something other than sFlow.
+Formats = dict[int, str]
 
-class Shift:
-    def __init__(self, site: Deployment, clients: Clients, generator: Connection) -> None:
-        self.site, self.clients, self.generator = site, clients, generator
-        self.scenario = clients.record.scenario
-        self.down: dict[str, Json] = {}
+
+class Floods:
+    """Sends floods through the routers, and adds each to the record's scenario."""
+
+    def __init__(self, clients: Clients, generator: Connection) -> None:
+        self.clients, self.generator, self.scenario = clients, generator, clients.record.scenario
         self.hosts = count(1)
         self.flooding, self.sending = threading.Event(), threading.Lock()
         self.flooding.set()
 
-    def flood(self, region: int, for_s: float, entrances: tuple[int, ...] = ENTRANCES, is_owed: bool = True) -> str:
+    def flood(
+        self,
+        region: int,
+        for_s: float,
+        entrances: tuple[int, ...] = ENTRANCES,
+        is_owed: bool = True,
+        victim: str = "",
+        vector: str = "",
+    ) -> str:
+        """One through a single router cannot be told from a lie, so an attack for it would be false."""
         with self.sending:
-            victim, vector = f"10.{region}.{next(self.hosts) % 256}.77", random.choice(["syn", "ntp"])
-            through = [10 * region + n for n in entrances]
+            victim = victim or f"10.{region}.{next(self.hosts) % 256}.77"
+            vector, through = vector or random.choice(["syn", "ntp"]), [10 * region + n for n in entrances]
             table: Json = {"regions": [f"r{region}"], "victim": victim, "vectors": [vector], "gbps": None}
             # Half the samples that the promised 150 ms need, and a tick of the generator.
             table |= {"at_s": self.clients.now(), "for_s": for_s} | ({"within_ms": 300} if is_owed else {})
-            table["pps"] = len(through) * routers.FLOOD_SAMPLES_PER_S * routers.SAMPLING
-            self.scenario["attack"].append(table)
+            table["pps"] = len(through) * routers.FLOOD_SAMPLES_PER_S * SAMPLING
+            self.scenario.setdefault("attack" if len(through) > 1 else "lone", []).append(table)
             self.generator.send(routers.Flood(victim, vector, through, time.time() + for_s))
         return victim
 
@@ -55,6 +67,19 @@ class Shift:
                 self.flood(0, 3)
                 if turn % 4 == 0:
                     self.flood(1, 2)
+
+    def stop_flooding(self) -> None:
+        """Ends the scenario, once the last flood is over."""
+        self.flooding.clear()
+        ends = [table["at_s"] + table["for_s"] for table in self.scenario["attack"]]
+        self.scenario["duration_s"] = max([self.clients.now() + 3, *ends]) + 0.1
+
+
+class Shift(Floods):
+    def __init__(self, site: Deployment, clients: Clients, generator: Connection) -> None:
+        super().__init__(clients, generator)
+        self.site = site
+        self.down: dict[str, Json] = {}
 
     def expect(self, held: bool, what: str, said: object = "") -> None:
         self.clients.note("operator", "step", self.clients.now(), {"held": held, "what": what, "said": str(said)})
@@ -118,19 +143,18 @@ class Shift:
             for name, process in self.site.processes.items():
                 self.expect(process.poll() is None, f"{name} runs to the end", process.poll())
         finally:
-            self.flooding.clear()
-            ends = [table["at_s"] + table["for_s"] for table in self.scenario["attack"]]
-            self.scenario["duration_s"] = max([self.clients.now() + 3, *ends]) + 0.1
+            self.stop_flooding()
 
 
-def play(binary: str, folder: Path, story: Callable[[Shift], None], servers: int, members: int) -> Record:
+def play(
+    binary: str, folder: Path, story: Callable[[Shift], None], servers: int, members: int, formats: Formats
+) -> Record:
     """Starts so many members. The clients also try the addresses of the other servers, which the story may add."""
     with ExitStack() as exits:
         site = Deployment(binary, folder, exits)
-        theirs, ours = multiprocessing.Pipe(duplex=False)
-        generator = multiprocessing.Process(target=routers.run, args=(REGION_OF, site.collector_ports, theirs))
-        generator.start()
-        exits.callback(generator.kill)
+        generator = routers.start(
+            exits, REGION_OF, [("127.0.0.1", port) for port in site.collector_ports], formats, None
+        )
         site.found(members)
         time.sleep(WARM_UP_S)
         apis = [{"api": site.api(n)} for n in range(servers)]
@@ -140,7 +164,7 @@ def play(binary: str, folder: Path, story: Callable[[Shift], None], servers: int
         scenario: Json = {"duration_s": LONGEST_S, "attack": [], "fault": [], "routers": {"warm_up_s": WARM_UP_S}}
         scenario["fleet"] = {"regions": REGIONS, "servers": servers, "members": members}
         clients = Clients(binary, folder, scenario)
-        shift = Shift(site, clients, ours)
+        shift = Shift(site, clients, generator)
         shift.down = {f"s{n}": shift.begin_on("absent", f"s{n}") for n in range(members, servers)}
         jobs = mitigation.jobs(clients, site.clock_env("controller"))
         return clients.play(*jobs, shift.keep_flooding, lambda: shift.tell(story))

@@ -10,17 +10,19 @@ from pathlib import Path
 from threading import Timer
 from time import sleep
 
-from .shift import Shift
+from .shift import Formats, Shift
 
-# Each story, with how many servers it ever has, and how many members it starts with.
-STORIES: dict[str, tuple[Callable[[Shift], None], int, int]] = {}
+# Each story, with how many servers it ever has, how many members it starts with, and what its routers export.
+STORIES: dict[str, tuple[Callable[[Shift], None], int, int, Formats]] = {}
 # A fault counts for 3 s after its end, so the cluster owes everything again after this.
 REST_S = 3.5
 REFUSED = (1, 2)
 
 
-def story(servers: int = 3, members: int = 3) -> Callable[[Callable[[Shift], None]], None]:
-    return lambda function: STORIES.update({function.__name__: (function, servers, members)})
+def story(
+    servers: int = 3, members: int = 3, formats: Formats | None = None
+) -> Callable[[Callable[[Shift], None]], None]:
+    return lambda function: STORIES.update({function.__name__: (function, servers, members, formats or {})})
 
 
 def revise(shift: Shift, *options: str) -> None:
