@@ -1,7 +1,7 @@
 //! Cached flows. A record tells of up to minutes at once, so its samples are spread over as long as they took.
 //! Then the windows see the true rate, and not a spike at each export.
 //!
-//! The first seconds of that time are laid in the past, and so count at once. The rest is played as it comes due,
+//! The first second of that time is laid in the past, and so counts at once. The rest is played as it comes due,
 //! which bridges the time until a long flow's next record.
 
 use floodwatch_model::claim::FULL_SEGMENT;
@@ -11,7 +11,7 @@ use super::Intake;
 use crate::routers::Millis;
 
 /// A long flow leaves a gap of this length before its next record, which must not pass for the end of a flood.
-const BACKDATED_MS: u64 = 2000;
+const BACKDATED_MS: u64 = 1000;
 const MOST_FLOW_MS: u64 = 300_000;
 
 impl Intake {
