@@ -4,6 +4,7 @@
 //! in a [`Board`], which is pure. A [`Feed`] adds every verdict once and in order, and an [`AttackFeed`] the open
 //! attacks. [`table`] draws them.
 
+mod arrival;
 mod attack_feed;
 mod board;
 pub mod cli;
@@ -16,11 +17,13 @@ mod http;
 mod lane;
 mod orders;
 mod restore;
+mod seen;
 mod stream_clock;
 mod subscription;
 pub mod table;
 pub mod words;
 
+pub use arrival::{Arrival, Event};
 pub use attack_feed::{AttackFeed, AttackUpdate, OpenAttacks, begun};
 pub use board::Board;
 pub use connector::connector;
@@ -28,5 +31,5 @@ pub use error::Error;
 pub use feed::{Feed, Update};
 pub use follower::{Follower, RawEvent};
 pub use http::Client;
-pub use restore::Seen;
-pub use subscription::{Arrival, Event, Subscription};
+pub use seen::Seen;
+pub use subscription::Subscription;

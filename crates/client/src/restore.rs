@@ -3,29 +3,10 @@
 //! A read is never behind a verdict that was shown before it began, and a verdict never changes. So a
 //! later read that lacks the verdict proves a restore, where a lagging stream proves nothing.
 
-use std::fmt;
-
-use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{RegionStatus, Statuses};
-use floodwatch_model::time::Epoch;
-use serde::Serialize;
 
-use crate::Client;
 use crate::board::is_confirmed;
-
-/// Names one verdict, even if its `seq` is used again.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct Seen {
-    pub region: RegionName,
-    pub seq: u64,
-    pub epoch: Epoch,
-}
-
-impl fmt::Display for Seen {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} #{}", self.region, self.seq)
-    }
-}
+use crate::{Client, Seen};
 
 impl Seen {
     /// By the answer to a `GET /v1/regions` that began after this was seen.

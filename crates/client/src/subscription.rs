@@ -4,14 +4,12 @@ use std::collections::btree_map::{BTreeMap, Entry};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use floodwatch_model::status::Statuses;
 use floodwatch_model::time::{Mono, Now};
-use floodwatch_model::verdict::Verdict;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use crate::lane::{Lane, Seats};
-use crate::{Board, Client, Error, Seen, clock, restore};
+use crate::{Arrival, Board, Client, Error, Event, Seen, clock, restore};
 
 /// When the reader falls this far behind, the streams wait; their cursors see that nothing is lost.
 const QUEUE_LEN: usize = 64;
@@ -20,31 +18,6 @@ const CHECK_LEDGER_EVERY: Duration = Duration::from_secs(2);
 const TRADE_AFTER: Duration = Duration::from_secs(1);
 /// A dead server is tried several times a second, but the same trouble is told only this often.
 const QUIET_AFTER_TROUBLE: Duration = Duration::from_secs(60);
-
-/// One raw event of one stream.
-#[derive(Debug)]
-pub struct Arrival {
-    /// An index into [`Client::servers`].
-    pub server: usize,
-    /// Which of the two streams. Each resumes from its own cursor when it changes server.
-    pub lane: usize,
-    /// Read when the event came off the socket, before it was parsed.
-    pub at: Now,
-    pub event: Event,
-}
-
-#[derive(Debug)]
-pub enum Event {
-    /// The server accepted a stream that was requested at this time.
-    Connected(Mono),
-    Verdict(Verdict),
-    Statuses(Statuses),
-    /// The stream ended or could not start. The lane tries the next server by itself.
-    Lost(Error),
-    /// The ledger was restored or replaced, so these verdicts no longer count. Their regions start over on
-    /// the board, and both streams start again with no cursor.
-    Restored(Vec<Seen>),
-}
 
 /// Two streams and their merge. Dropping it closes both.
 pub struct Subscription {

@@ -13,7 +13,7 @@ use floodwatch_model::wire::budget::Budget;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, RouterEntry, Version, folder_of, parse_toml, prefixes, read_text};
+use crate::{Address, Dscp, RouterEntry, Version, folder_of, parse_toml, prefixes, read_text};
 
 /// All of it comes from `cluster.toml`, so a new issue can always overwrite the old one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,26 +53,6 @@ pub struct CollectorCell {
     /// Those that send to this collector, sorted by vantage. Each has an exporter.
     #[serde(rename = "router")]
     pub routers: Vec<RouterEntry>,
-}
-
-/// A differentiated services code point.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "u8")]
-pub struct Dscp(u8);
-
-impl Dscp {
-    /// As IPv4's type of service, or IPv6's traffic class.
-    pub fn traffic_class(self) -> u8 {
-        self.0 << 2
-    }
-}
-
-impl TryFrom<u8> for Dscp {
-    type Error = String;
-
-    fn try_from(value: u8) -> Result<Self, String> {
-        if value < 64 { Ok(Self(value)) } else { Err(format!("a DSCP is 0 to 63, not {value}")) }
-    }
 }
 
 impl CollectorFile {

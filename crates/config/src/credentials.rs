@@ -4,57 +4,10 @@
 //! The revision says which count, so that all servers change at once. A generation is trusted from the moment
 //! that a server has it, and shown to peers only once a revision names it, so no two servers lose each other.
 
-use std::path::PathBuf;
-
 use anyhow::{Context, Result};
 use floodwatch_model::keys::FleetSecret;
-use floodwatch_model::names::ServerName;
-use serde::{Deserialize, Serialize};
 
-use crate::{ClusterFile, Secret, ServerFile, read_text};
-
-/// PEM text. A certificate of the cluster's own holds the server's `peer_tls_name` and its API's host.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct PeerTls {
-    pub ca: String,
-    pub identity: Identity,
-}
-
-/// PEM text.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Identity {
-    pub chain: String,
-    pub key: Secret,
-}
-
-/// PEM files on the server's own machine.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct CertificateFiles {
-    pub chain: PathBuf,
-    pub key: PathBuf,
-}
-
-impl CertificateFiles {
-    fn read(&self) -> Result<Identity> {
-        Ok(Identity { key: Secret::new(read_text(&self.key)?), chain: read_text(&self.chain)? })
-    }
-}
-
-/// The secrets that a rotation brings.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct NextSecrets {
-    pub fleet_secret: FleetSecret,
-    pub tls: Option<PeerTls>,
-}
-
-/// The DNS name by which a certificate of the cluster's own says which server holds it.
-pub fn peer_tls_name(server: &ServerName) -> String {
-    format!("{server}.floodwatch.invalid")
-}
+use crate::{CertificateFiles, ClusterFile, Identity, PeerTls, ServerFile};
 
 impl ServerFile {
     /// Oldest first, without those that the revision has retired.

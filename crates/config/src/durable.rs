@@ -10,8 +10,6 @@ use std::sync::Mutex;
 use anyhow::{Context, Result};
 use tempfile::{NamedTempFile, PersistError};
 
-use crate::folder_of;
-
 const DRAFT_PREFIX: &str = ".floodwatch-draft-";
 
 /// Makes a folder that only its owner may enter, and any above it. After a power loss they are still there.
@@ -103,4 +101,9 @@ fn sweep(folder: &Path) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// The folder against which a file's relative paths are read.
+pub fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

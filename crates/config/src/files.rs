@@ -68,8 +68,3 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
 pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<()> {
     replace(path, toml::to_string(value)?.as_bytes())
 }
-
-/// The folder against which a file's relative paths are read.
-pub fn folder_of(path: &Path) -> &Path {
-    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
-}

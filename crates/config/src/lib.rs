@@ -4,10 +4,12 @@
 //! with its defaults filled in and the files that it names read.
 
 mod address;
+mod certificates;
 mod client;
 mod cluster;
 mod collector;
 mod credentials;
+mod dscp;
 mod durable;
 mod files;
 mod ids;
@@ -18,12 +20,13 @@ mod tokens;
 mod vantage;
 
 pub use address::Address;
+pub use certificates::{CertificateFiles, Identity, NextSecrets, PeerTls, peer_tls_name};
 pub use client::ClientFile;
 pub use cluster::{CellEntry, ClusterFile, CollectorEntry, KeyEntry, RouterEntry, ServerEntry};
-pub use collector::{CollectorCell, CollectorFile, Dscp};
-pub use credentials::{CertificateFiles, Identity, NextSecrets, PeerTls, peer_tls_name};
-pub use durable::{Draft, make_private_folder, replace, replace_durably};
-pub use files::{Version, folder_of, parse_toml, read_text, read_toml, write_toml};
+pub use collector::{CollectorCell, CollectorFile};
+pub use dscp::Dscp;
+pub use durable::{Draft, folder_of, make_private_folder, replace, replace_durably};
+pub use files::{Version, parse_toml, read_text, read_toml, write_toml};
 pub use ids::VantageIds;
 pub use prefixes::prefixes_to_toml;
 pub use secret::Secret;

@@ -12,7 +12,7 @@ use floodwatch_model::names::ServerName;
 use floodwatch_model::topology::Topology;
 use serde::{Deserialize, Serialize};
 
-use crate::files::folder_of;
+use crate::folder_of;
 use crate::{
     Address, CertificateFiles, ClusterFile, Identity, NextSecrets, PeerTls, Secret, Version, read_text,
     read_toml,

@@ -9,7 +9,6 @@ pub mod keys;
 pub mod link;
 pub mod mitigation;
 pub mod names;
-mod placement;
 pub mod sample;
 pub mod status;
 pub mod time;

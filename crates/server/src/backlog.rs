@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use bytes::BytesMut;
 use floodwatch_model::verdict::Ruling;
 
-use crate::driver::Input;
+use crate::input::Input;
 
 /// How many of the peers' waiting messages the node takes between two looks at its sockets.
 pub const TURNS: usize = 2;

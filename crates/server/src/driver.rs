@@ -6,13 +6,9 @@ use std::sync::Arc;
 use anyhow::{Error, Result};
 use floodwatch_config::{ServerConfig, ServerFile};
 use floodwatch_daemon::systemd::Pulse;
-use floodwatch_model::attack::VictimNews;
-use floodwatch_model::finding::Finding;
-use floodwatch_model::names::{CellName, ServerName};
 use floodwatch_model::time::{Now, TICK, UnixMs};
-use floodwatch_model::view::{CellView, VantageView};
-use floodwatch_node::{Action, Feed, Message, Node, Ticket};
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
+use floodwatch_node::{Action, Feed, Node, Ticket};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until};
 use tracing::{info, warn};
@@ -22,6 +18,7 @@ use crate::cluster_clock::ClusterClock;
 use crate::disk::{Disk, DiskEvent};
 use crate::host::Clock;
 use crate::ingest::Ingest;
+use crate::input::Input;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
 use crate::revisions::Revisions;
@@ -29,28 +26,6 @@ use crate::revisions::Revisions;
 pub const QUEUE: usize = 4096;
 /// How many requests are taken between two rounds of actions. Inputs are all taken, so that none waits two rounds.
 const BURST: usize = 64;
-
-/// From the judges, the peers and the disk.
-#[expect(
-    clippy::large_enum_variant,
-    reason = "most inputs are messages, so a box would only add an allocation"
-)]
-pub enum Input {
-    Finding(Finding),
-    Victims(VictimNews),
-    View(CellView),
-    /// In the order of the roster.
-    States(CellName, Vec<VantageView>),
-    /// With the turn that it waited for, if it did.
-    Message(ServerName, Message, Option<OwnedSemaphorePermit>),
-    Disk(DiskEvent),
-}
-
-impl From<DiskEvent> for Input {
-    fn from(event: DiskEvent) -> Self {
-        Self::Disk(event)
-    }
-}
 
 /// From the API. Requests have their own queue, so that no number of readers can crowd out an input.
 pub enum Request {

@@ -19,6 +19,7 @@ mod driver;
 mod gate;
 mod host;
 mod ingest;
+mod input;
 mod memory;
 mod metrics;
 mod peers;

@@ -14,11 +14,11 @@ use floodwatch_model::verdict::Verdict;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::FORMAT;
 use crate::Store;
 use crate::error::{Result, StoreError};
 use crate::format1::{self, OldLedger};
 use crate::index::records;
-use crate::label::FORMAT;
 
 const MAX_LINE_BYTES: u64 = 16 << 20;
 const SLOT_LINE: &[u8] = br#"{"slot":"#;

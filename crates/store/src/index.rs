@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{Result, StoreError};
 use crate::folder::Folder;
-use crate::search::{self, Keys};
+use crate::keys::{self, Keys};
 use crate::table::Table;
 
 pub const MARK: &str = "index";
@@ -82,7 +82,7 @@ impl Index {
             for (place, record) in records(slot) {
                 let first_attack = mark.begun + begins.len() as u64;
                 begins.extend(record.keyed_begins().map(|(key, _)| [slot.number(), place, key.place.into()]));
-                keys.extend(record.began.iter().map(|begin| search::keys(&record.region, begin)));
+                keys.extend(record.began.iter().map(|begin| keys::of(&record.region, begin)));
                 let times = record.ended.iter().map(|end| end.ended);
                 ends.extend(record.ends().zip(times).map(|(id, at)| (id, at, [slot.number(), place])));
                 let (_, rows) = verdicts.entry(record.region).or_insert((record.seq, Vec::new()));
@@ -98,7 +98,7 @@ impl Index {
             match self.number_of(&id.region, Key::of(id)) {
                 Ok(attack) => {
                     self.ends.put(attack, &[*entry])?;
-                    let keys = self.keys.row(attack).whole().map(|keys| search::with_end(keys, *at));
+                    let keys = self.keys.row(attack).whole().map(|keys| keys::with_end(keys, *at));
                     self.keys.put(attack, keys.as_slice())?;
                 }
                 // The pass that repairs that row writes this one too.

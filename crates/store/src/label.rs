@@ -6,11 +6,11 @@ use std::io::Read;
 use floodwatch_model::names::ClusterName;
 use redb::Database;
 
+use crate::FORMAT;
 use crate::error::{Result, StoreError};
 use crate::folder::{Folder, encode};
 use crate::format1::{self, META, OldLedger};
 
-pub const FORMAT: u32 = 2;
 pub const LABEL: &str = "format";
 /// Where each of a redb file's two headers gives its version, and the newest that this release reads.
 const REDB_VERSION_AT: [usize; 2] = [64, 192];

@@ -19,9 +19,11 @@ mod folder;
 pub mod format1;
 mod founding;
 mod frame;
+mod held;
 mod history;
 mod index;
 mod journal;
+mod keys;
 mod label;
 mod overlay;
 mod queries;
@@ -42,3 +44,6 @@ pub use revisions::{Digest, RevisionFile, digest_of};
 pub use search::{Found, Search};
 pub use store::Store;
 pub use upkeep::Upkeep;
+
+/// Of the files and the backups that this release writes.
+const FORMAT: u32 = 2;

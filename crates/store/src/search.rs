@@ -6,11 +6,11 @@
 use floodwatch_model::attack::{Attack, AttackId};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::UnixMs;
-use floodwatch_record::Begin;
 use ipnet::IpNet;
 
 use crate::Store;
 use crate::error::Result;
+use crate::keys::{Keys, NEVER, customer_hash, leading_bits, region_hash};
 use crate::queries::Reader;
 
 /// Some 28 MB, which a slow disk still reads within a request's time.
@@ -18,9 +18,6 @@ const MOST_ROWS: u64 = 1 << 20;
 const ROWS_AT_ONCE: u64 = 4096;
 /// Slots that are read in vain, since a row holds only hashes and the first 46 bits of an address.
 const MOST_MISSES: usize = 2000;
-/// The end of an attack that is open.
-const NEVER: u64 = (1 << 48) - 1;
-const ADDRESS_BITS: u8 = 46;
 
 /// An attack must pass every test that is given.
 #[derive(Clone, Debug, Default)]
@@ -42,37 +39,6 @@ pub struct Found {
     pub attacks: Vec<Attack>,
     /// Where to go on. None at the end of the history.
     pub next: Option<AttackId>,
-}
-
-/// An attack's begin, end, victim, and its labels: the victim's length, its region and its customer.
-pub(crate) type Keys = [u64; 4];
-
-pub(crate) fn keys(region: &RegionName, begin: &Begin) -> Keys {
-    let (address, length) = begin.victim.map_or((0, 0), leading_bits);
-    let customer = begin.customer.as_deref().map_or(0, customer_hash);
-    [begin.began.0.min(NEVER), NEVER, address, u64::from(length) << 40 | region_hash(region) << 24 | customer]
-}
-
-pub(crate) fn with_end([began, _, address, labels]: Keys, ended: UnixMs) -> Keys {
-    [began, ended.0.min(NEVER), address, labels]
-}
-
-/// Two bits of family and then the address, with how many of those 48 bits are the prefix's.
-fn leading_bits(net: IpNet) -> (u64, u8) {
-    let (family, address) = match net {
-        IpNet::V4(net) => (1, u64::from(net.addr().to_bits()) << (ADDRESS_BITS - 32)),
-        IpNet::V6(net) => (2, (net.addr().to_bits() >> (128 - ADDRESS_BITS)) as u64),
-    };
-    (family << ADDRESS_BITS | address, 2 + net.prefix_len().min(ADDRESS_BITS))
-}
-
-fn region_hash(region: &RegionName) -> u64 {
-    u64::from(crc32fast::hash(region.as_str().as_bytes())) & 0xffff
-}
-
-/// Only ASCII is folded, so that rows do not depend on a version of Unicode.
-fn customer_hash(name: &str) -> u64 {
-    u64::from(crc32fast::hash(name.to_ascii_lowercase().as_bytes())) & 0xff_ffff
 }
 
 impl Search {

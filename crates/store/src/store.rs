@@ -16,7 +16,7 @@ use crate::archive::Archive;
 use crate::damage::Damage;
 use crate::error::{Result, StoreError};
 use crate::folder::Folder;
-use crate::history::Held;
+use crate::held::Held;
 use crate::index::Index;
 use crate::journal::Journal;
 use crate::label;

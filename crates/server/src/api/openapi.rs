@@ -1,12 +1,9 @@
 //! The OpenAPI document, made from the handlers' own descriptions.
 
 use axum::Json;
-use floodwatch_model::status::Statuses;
-use floodwatch_model::verdict::Verdict;
-use serde::Serialize;
+use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
-use utoipa::{OpenApi, ToSchema};
 
 use super::{
     admin, apply, attacks, diversions, maintenance, orders, regions, sizes, state, stream, vantages,
@@ -43,15 +40,6 @@ use super::{
     )
 )]
 struct Document;
-
-/// One event of the stream, by its fields. `data` is JSON, and `id` is an opaque cursor.
-#[derive(Serialize, ToSchema)]
-#[serde(tag = "event", rename_all = "lowercase")]
-#[expect(dead_code, reason = "it only describes what the stream writes")]
-pub enum Event {
-    Verdict { id: Option<String>, data: Verdict },
-    Status { id: Option<String>, data: Statuses },
-}
 
 pub async fn document() -> Json<utoipa::openapi::OpenApi> {
     let mut document = Document::openapi();

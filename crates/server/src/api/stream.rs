@@ -34,6 +34,16 @@ pub struct Selection {
     region: Option<String>,
 }
 
+/// One event of the stream, by its fields. `data` is JSON, and `id` is an opaque cursor.
+#[derive(serde::Serialize, utoipa::ToSchema)]
+#[serde(tag = "event", rename_all = "lowercase")]
+#[expect(dead_code, reason = "it only describes what the stream writes")]
+#[schema(as = Event)]
+enum Described {
+    Verdict { id: Option<String>, data: floodwatch_model::verdict::Verdict },
+    Status { id: Option<String>, data: floodwatch_model::status::Statuses },
+}
+
 /// Follow verdicts and statuses
 ///
 /// Server-sent events. `verdict` carries each new Verdict once, in the ledger's order. `status`
@@ -41,7 +51,7 @@ pub struct Selection {
 #[utoipa::path(get, path = "/v1/stream",
     params(Selection, ("Last-Event-ID" = Option<String>, Header, description = "Resume after this event, on any server")),
     responses(
-        (status = 200, description = "The events", content_type = "text/event-stream", body = super::openapi::Event),
+        (status = 200, description = "The events", content_type = "text/event-stream", body = Described),
         (status = 400, description = "A bad parameter, or not an event's id", body = Refusal),
         (status = 404, description = "No such region", body = Refusal),
         (status = 409, description = "The id is of another ledger, or ahead of this one", body = Refusal),

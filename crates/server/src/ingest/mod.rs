@@ -26,8 +26,8 @@ use tokio::sync::mpsc;
 use self::judges::{Judges, Order};
 use self::parts::Parts;
 use self::reader::{Reader, Shared};
-use crate::driver::Input;
 use crate::host::Clock;
+use crate::input::Input;
 use crate::metrics::IngestMetrics;
 
 const RHYTHM: Rhythm = Rhythm {

@@ -14,8 +14,8 @@ use tokio::sync::mpsc;
 use super::judges::{Judges, Order};
 use super::parts::Parts;
 use super::sorter::SINKS;
-use crate::driver::Input;
 use crate::host::Clock;
+use crate::input::Input;
 use crate::metrics::IngestMetrics;
 
 const VIEWS_EVERY: Duration = Duration::from_millis(250);

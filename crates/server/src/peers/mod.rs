@@ -27,8 +27,8 @@ pub use self::hello::Logged;
 use self::links::Links;
 use self::local::Local;
 use crate::backlog::TURNS;
-use crate::driver::Input;
 use crate::gate::{Gate, Pass};
+use crate::input::Input;
 use crate::metrics::Metrics;
 
 pub const MAX_CONNECTIONS: usize = 1024;

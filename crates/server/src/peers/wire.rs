@@ -21,7 +21,7 @@ use tokio_util::codec::{Framed, LengthDelimitedCodec};
 
 use super::hello::Hello;
 use crate::backlog::Waiting;
-use crate::driver::Input;
+use crate::input::Input;
 use crate::tls::Stream;
 
 const HEARTBEAT: Duration = Duration::from_millis(250);

@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::settle::{End, Plan, Unsettled, settle};
 pub use self::verdict::*;
+use crate::FORMAT;
 use crate::error::{Result, StoreError};
-use crate::label::FORMAT;
 use crate::overlay::Overlay;
 
 pub const FILE: &str = "ledger.redb";

@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use super::BEAT;
 use super::seal::MAX_DATAGRAM_BYTES;
 use crate::backlog::Waiting;
-use crate::driver::Input;
+use crate::input::Input;
 
 /// Reading rests for a beat after so many, so that junk cannot take the node's thread.
 const FOREIGN_PER_BEAT: u64 = 32;

@@ -6,14 +6,14 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::parts::{Cell, JUDGES_PER_CELL, Server, TopologyError};
 use crate::names::ServerName;
-use crate::topology::{Cell, JUDGES_PER_CELL, Server, TopologyError};
 
 /// A server is full at this multiple of the mean load. Nearer 1, more cells move when a server joins.
 const FULL: f64 = 1.2;
 
 /// Fills `judges` of every cell that names none. Cells with equal `labels` get the same judges.
-pub(crate) fn place(servers: &[Server], cells: &mut [Cell], labels: &[usize]) -> Result<(), TopologyError> {
+pub fn place(servers: &[Server], cells: &mut [Cell], labels: &[usize]) -> Result<(), TopologyError> {
     let wanted = JUDGES_PER_CELL.min(servers.len());
     let seats: usize = cells.iter().map(|cell| cell.roster.len() * wanted).sum();
     let full = (FULL * seats as f64 / servers.len() as f64).ceil() as usize;
@@ -64,7 +64,7 @@ struct Group {
 }
 
 /// Labels the cells so that the two of each of `joins` are equal.
-pub(crate) fn label(cells: usize, joins: &[(usize, usize)]) -> Vec<usize> {
+pub fn label(cells: usize, joins: &[(usize, usize)]) -> Vec<usize> {
     let mut labels: Vec<usize> = (0..cells).collect();
     for &(a, b) in joins {
         // At most one merge for each cell, so relabelling all is quick enough.

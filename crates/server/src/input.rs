@@ -1,0 +1,32 @@
+//! What the node's thread is told by the server's other threads.
+
+use floodwatch_model::attack::VictimNews;
+use floodwatch_model::finding::Finding;
+use floodwatch_model::names::{CellName, ServerName};
+use floodwatch_model::view::{CellView, VantageView};
+use floodwatch_node::Message;
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::disk::DiskEvent;
+
+/// From the judges, the peers and the disk.
+#[expect(
+    clippy::large_enum_variant,
+    reason = "most inputs are messages, so a box would only add an allocation"
+)]
+pub enum Input {
+    Finding(Finding),
+    Victims(VictimNews),
+    View(CellView),
+    /// In the order of the roster.
+    States(CellName, Vec<VantageView>),
+    /// With the turn that it waited for, if it did.
+    Message(ServerName, Message, Option<OwnedSemaphorePermit>),
+    Disk(DiskEvent),
+}
+
+impl From<DiskEvent> for Input {
+    fn from(event: DiskEvent) -> Self {
+        Self::Disk(event)
+    }
+}
