@@ -27,7 +27,12 @@ pub struct Vantages(Arc<Mutex<Orders>>);
 
 fn claim_calm(body: &mut [u8]) -> usize {
     let mut page = Writer::new(body, &[]).unwrap();
-    page.push(&Claim { key: "10.3.1.0/24".parse().unwrap(), calm_ms: 60_000, parts: Vec::new() });
+    page.push(&Claim {
+        key: "10.3.1.0/24".parse().unwrap(),
+        calm_ms: 60_000,
+        flooded_ms: None,
+        parts: Vec::new(),
+    });
     page.written()
 }
 

@@ -38,7 +38,7 @@ fn finds_calm(elsewhere: std::ops::Range<u32>) -> bool {
     }));
     let mut page = [0; MAX_PAGE];
     let mut writer = Writer::new(&mut page, &[]).unwrap();
-    assert!(writer.push(&Claim { key: victim, calm_ms: 60_000, parts: Vec::new() }));
+    assert!(writer.push(&Claim { key: victim, calm_ms: 60_000, flooded_ms: None, parts: Vec::new() }));
     let length = writer.written();
     (0..400).any(|tick| {
         let passed: Duration = TICK * tick;

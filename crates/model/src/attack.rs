@@ -234,7 +234,7 @@ pub struct Calm {
     pub victim: IpNet,
     /// When the flood was last seen, or when this judge began to watch.
     pub since: UnixMs,
-    /// Whether this judge saw the flood itself. One that was restarted since did not.
+    /// Whether this judge saw the flood, or a collector remembers it.
     pub was_seen: bool,
     /// The end of the newest evidence.
     pub seen: UnixMs,

@@ -131,7 +131,7 @@ impl Outbox {
         let empty = writer.written();
         while let Some(key) = self.queue.pop() {
             let Some(item) = self.items.get_mut(&key) else { continue };
-            let mut claim = aged(&item.claim, now.saturating_sub(item.assessed));
+            let mut claim = aged(item, now);
             let is_alone = writer.written() == empty;
             while !writer.push(&claim) {
                 if !is_alone {
@@ -177,9 +177,17 @@ impl Outbox {
     }
 }
 
-/// The claim as it reads `by` later. Its calm is no longer for that: nothing has been weighed since.
-fn aged(claim: &Claim, by: u64) -> Claim {
-    let mut claim = claim.clone();
+/// The claim as it reads `now`. Its calm is no longer for that: nothing has been weighed since.
+fn aged(item: &Item, now: Millis) -> Claim {
+    let (mut claim, by) = (item.claim.clone(), now.saturating_sub(item.assessed));
+    claim.flooded_ms = claim.flooded_ms.map(|age| age.saturating_add(by.try_into().unwrap_or(u32::MAX)));
+    // A judge that has missed a flood's start must still date it.
+    let lasted = item.unanswered_since().map_or(0, |began| item.assessed - began);
+    for finding in
+        claim.parts.iter_mut().filter_map(|part| part.finding.as_mut()).filter(|it| it.is_confirmed)
+    {
+        finding.first_ms = finding.first_ms.max(lasted.try_into().unwrap_or(u16::MAX));
+    }
     let add = |age: &mut u16| *age = age.saturating_add(by.try_into().unwrap_or(u16::MAX));
     for part in &mut claim.parts {
         part.finding
@@ -236,7 +244,13 @@ mod tests {
             entrances,
             is_slow: false,
         };
-        outbox.put(now, key, Claim { key: key.net(), calm_ms: 0, parts: vec![part] }, true, Answer::NotDue);
+        outbox.put(
+            now,
+            key,
+            Claim { key: key.net(), calm_ms: 0, flooded_ms: None, parts: vec![part] },
+            true,
+            Answer::NotDue,
+        );
     }
 
     fn next(outbox: &mut Outbox, now: Millis) -> Vec<Key> {

@@ -346,8 +346,8 @@ impl Tracker {
         if watch.is_attacked || was_attacked {
             watch.learned = now;
         }
-        let calm_ms =
-            now.saturating_sub(watch.flooded.max(self.started).unwrap_or(now)).try_into().unwrap_or(u32::MAX);
+        let age = |at: Millis| now.saturating_sub(at).try_into().unwrap_or(u32::MAX);
+        let (calm_ms, flooded_ms) = (watch.flooded.max(self.started).map_or(0, age), watch.flooded.map(age));
         if watch.is_attacked && !was_attacked {
             self.on_attacked(place);
         }
@@ -358,7 +358,7 @@ impl Tracker {
                 false if parts.iter().any(|part| self.is_recordable(place, part)) => Answer::Due,
                 false => Answer::NotDue,
             };
-            self.outbox.put(now, key, Claim { key: key.net(), calm_ms, parts }, is_news, answer);
+            self.outbox.put(now, key, Claim { key: key.net(), calm_ms, flooded_ms, parts }, is_news, answer);
         } else {
             self.outbox.remove(key);
         }

@@ -43,6 +43,8 @@ pub struct Region {
     pub traffic: Traffic,
     /// The claims on keys that overlap this are printed.
     pub explained: Option<IpNet>,
+    /// Whether the trackers' pages are lost.
+    pub is_cut_off: bool,
     open: BTreeMap<IpNet, Flood>,
     next_note: Mono,
 }
@@ -67,8 +69,8 @@ impl Region {
         }
         let rosters: Vec<_> = cells.iter().map(|layout| &layout.cell).collect();
         let judge = Judge::new(rosters[0].region.clone(), &rosters, tolerance, list.clone());
-        let (traffic, explained, open, next_note) = Default::default();
-        Self { judge, trackers, traffic, explained, open, next_note }
+        let (traffic, explained, is_cut_off, open, next_note) = Default::default();
+        Self { judge, trackers, traffic, explained, is_cut_off, open, next_note }
     }
 
     /// `router` is a place among that tracker's routers.
@@ -89,6 +91,9 @@ impl Region {
             while let length @ 1.. = tracker.write_page(mono, &mut page) {
                 self.traffic =
                     Traffic { pages: self.traffic.pages + 1, bytes: self.traffic.bytes + length as u64 };
+                if self.is_cut_off {
+                    continue;
+                }
                 self.judge
                     .on_page(now, sender, routers, now.wall, &page[..length])
                     .expect("a tracker wrote it");

@@ -24,7 +24,10 @@ pub struct Trace {
     pub victim: IpNet,
     /// None until a restarted judge first has the time.
     seen: Option<Mono>,
+    /// None unless this judge has seen it.
     stamp: Option<UnixMs>,
+    /// What a sender remembers from before this is no news, or is of another flood.
+    known: UnixMs,
     hold: Duration,
     witnesses: Vec<Entrance>,
     /// When each of those was last listed.
@@ -44,6 +47,7 @@ impl Trace {
             victim,
             seen: Some(Mono(sighting.at.0.saturating_sub(ago))),
             stamp: Some(sighting.stamp - ago),
+            known: sighting.stamp - ago,
             hold: Duration::from_millis(sighting.finding.hold_ms.min(hold_ms(0.0, 0.0)).into()),
             witnesses: sighting.entrances.clone(),
             listed: vec![sighting.at; sighting.entrances.len()],
@@ -85,6 +89,7 @@ impl Trace {
             victim,
             seen: None,
             stamp: None,
+            known: flood.since,
             hold: Duration::from_millis(hold_ms(flood.rate.pps as f32 / COARSEST, 0.0).into()),
             witnesses: flood.entrances.clone(),
             listed: Vec::new(),
@@ -104,9 +109,16 @@ impl Trace {
         owner: Owner,
     ) -> Option<Calm> {
         let seen = *self.seen.get_or_insert(now);
+        // A sender that saw the flood by itself would see it still, so a new judge need not watch for itself.
+        let is_judged = |word: &Word| {
+            let mut cells = groups.of(owner, word.routers.first().copied().into_iter()).into_iter();
+            self.stamp.is_none()
+                && self.remembered(word).is_some()
+                && cells.any(|members| word.among(&members).count() > members.liars)
+        };
         // A word that shows something counts only while it is among those that are added up.
         let is_calm = |word: &&Word| {
-            word.arrived >= seen + self.hold
+            (word.arrived >= seen + self.hold || is_judged(word))
                 && u128::from(word.claim.calm_ms) >= self.hold.as_millis()
                 && (word.claim.parts.is_empty() || now.since(word.arrived) < FRESH)
         };
@@ -137,13 +149,21 @@ impl Trace {
         let quorum = all.iter().find(|members| self.is_quorum(members))?;
         let theirs = words.iter().copied().filter(|word| word.among(quorum).next().is_some());
         let at = theirs.clone().map(|word| word.arrived).max()?;
-        let stamp = words::stamp(theirs, at, quorum)?;
+        let stamp = words::stamp(theirs.clone(), at, quorum)?;
+        let trusted = theirs.filter(|word| word.among(quorum).count() > quorum.liars);
+        let last = trusted.filter_map(|word| self.remembered(word)).max().max(self.stamp);
         Some(Calm {
             victim: self.victim,
-            since: self.stamp.unwrap_or(stamp - at.since(seen)).min(stamp),
-            was_seen: self.stamp.is_some(),
+            since: last.unwrap_or(stamp - at.since(seen)).min(stamp),
+            was_seen: last.is_some(),
             seen: stamp,
         })
+    }
+
+    /// When the sender last saw the flood. In a block that can be another carpet's, so it is only a last resort.
+    fn remembered(&self, word: &Word) -> Option<UnixMs> {
+        let last = word.stamp - Duration::from_millis(word.claim.flooded_ms?.into());
+        (last >= self.known && (self.stamp.is_none() || word.claim.key == self.victim)).then_some(last)
     }
 
     /// Whether the silent witnesses, with those that still see it, are more than the liars can be.

@@ -30,6 +30,8 @@ pub struct Claim {
     pub key: IpNet,
     /// For how long the sender has watched it and seen no flood that it could confirm.
     pub calm_ms: u32,
+    /// How long ago it last saw one, if it has since its start. That dates an end which no judge was there for.
+    pub flooded_ms: Option<u32>,
     /// None, if no router shows anything.
     pub parts: Vec<Part>,
 }
@@ -228,7 +230,12 @@ mod tests {
             entrances: Vec::new(),
             is_slow: false,
         };
-        let claim = Claim { key: "2001:db8::/48".parse().unwrap(), calm_ms: 7, parts: vec![part] };
+        let claim = Claim {
+            key: "2001:db8::/48".parse().unwrap(),
+            calm_ms: 7,
+            flooded_ms: Some(7),
+            parts: vec![part],
+        };
         let mut bytes = vec![0; 2 * MAX_PAGE];
         let mut writer = Writer::new(&mut bytes, &[(VantageId(3), VantageId(5))]).unwrap();
         while writer.push(&claim) {}

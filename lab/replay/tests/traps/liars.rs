@@ -252,5 +252,11 @@ fn draw_claim(rng: &mut SmallRng, liar: u32) -> Claim {
         entrances: (0..3).map(|_| (vantage(rng), size(rng))).collect(),
         is_slow: rng.random(),
     };
-    Claim { key, calm_ms: rng.random(), parts: rng.random_ratio(7, 8).then_some(part).into_iter().collect() }
+    let calm_ms = rng.random();
+    Claim {
+        key,
+        calm_ms,
+        flooded_ms: Some(calm_ms),
+        parts: rng.random_ratio(7, 8).then_some(part).into_iter().collect(),
+    }
 }

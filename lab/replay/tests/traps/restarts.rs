@@ -26,6 +26,27 @@ fn a_restarted_judge_ends_an_attack_once_it_has_heard_calm() {
 }
 
 #[test]
+fn a_new_judge_ends_an_attack_in_time_and_dates_it_by_the_collectors_memory() {
+    let bench = || Bench::new(Setup::default(), [stream(SYN, HOST, 4e6, 0..8, WARM..33.0)]);
+    let usual = bench().run(40.0).attacks[0].ended.unwrap();
+    for restart in [33.5, 34.9] {
+        let mut bench = bench();
+        bench.run(restart).restart_judge().run(40.0);
+        let ended = bench.assert_one(HOST, WARM..30.1, 35.0..usual + 0.5).seen;
+        assert!((32_900..=33_010).contains(&ended.0), "{ended:?}");
+    }
+}
+
+#[test]
+fn a_flood_that_no_judge_has_answered_keeps_its_date() {
+    let mut bench = Bench::new(Setup::default(), [stream(SYN, HOST, 4e6, 0..8, WARM..40.0)]);
+    bench.run(WARM - 1.0).region.is_cut_off = true;
+    bench.run(36.0).region.is_cut_off = false;
+    let began = bench.run(45.0).assert_one(HOST, 36.0..36.1, 42.0..42.5).since;
+    assert!((29_950..=30_050).contains(&began.0), "{began:?}");
+}
+
+#[test]
 fn saved_normals_tell_a_new_flood_from_a_standing_service_at_once() {
     let streams = [stream(GRE_HUB, "10.1.9.9", 2e5, 0..8, ALWAYS), stream(GAME, HOST, 4e6, 0..8, 41.0..44.0)];
     let mut bench = Bench::new(Setup::default(), streams);
