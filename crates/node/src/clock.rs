@@ -7,8 +7,8 @@
 //! is Marzullo's rule, with a member that is not heard counted as a wrong one.
 //!
 //! A peer whose monotonic clock passes its upper bound shows that ours stood still: this machine was paused,
-//! or restored from a snapshot. That misses a short pause, and one after which only a restarted peer is heard,
-//! so a read is answered by upper bounds that were taken after it began.
+//! or restored from a snapshot. That misses a short pause, and one after which only a restarted peer is heard.
+//! So no upper bound is kept for a second, and a read is answered by those that were taken after it began.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -32,6 +32,8 @@ const STEP_MS: i64 = 100;
 /// How long a silent member's clock still counts. It outlasts any lease that the member helped to give, and no more:
 /// a wrong clock that lingered could make a majority with the next to go wrong.
 const REMEMBERED_MS: i64 = 1000;
+/// An upper bound is the tightest of this long, or up to twice that.
+const HIGH_LIFE_MS: i64 = 300;
 
 /// One reading of the estimate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,24 +69,31 @@ impl Time {
 pub(crate) struct Stamp {
     /// Changes whenever `mono` stops being comparable with its earlier values.
     life: u32,
-    mono: i64,
+    sent: Moment,
     wall: i64,
     /// How far `wall` has been stepped since a majority last agreed with it.
     stepped: i64,
     echo: Option<Echo>,
 }
 
+/// A reading of the monotonic clock, and how many reads had begun in its millisecond. So it is ordered against each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Moment {
+    mono: i64,
+    reads: u32,
+}
+
 /// The receiver's last stamp that the sender heard, and for how long it has held it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Echo {
     life: u32,
-    mono: i64,
+    sent: Moment,
     held: i64,
 }
 
 impl Stamp {
     pub(crate) fn sent_ms(self) -> u64 {
-        self.mono as u64
+        self.sent.mono as u64
     }
 }
 
@@ -95,10 +104,12 @@ struct Peer {
     /// Its monotonic clock is ahead of ours by at least `low`, and at most `high`.
     low: i64,
     high: Option<i64>,
+    /// Since when the next `high` has been gathered, and the tightest so far.
+    next_high: (i64, Option<i64>),
     /// When the bounds were last widened for drift.
     aged: i64,
     /// The last of our stamps that it has echoed, and the `high` of that exchange alone.
-    last_exchange: Option<(i64, i64)>,
+    last_exchange: Option<(Moment, i64)>,
 }
 
 #[derive(Clone, Debug)]
@@ -107,6 +118,7 @@ pub(crate) struct Clock {
     /// The wall clock less the monotonic one, at the last reading.
     offset: Option<i64>,
     stepped: i64,
+    last_read: Moment,
     peers: BTreeMap<ServerName, Peer>,
 }
 
@@ -119,72 +131,106 @@ impl Peer {
         let drift = (now - self.aged) / DRIFT_ONE_IN;
         self.aged += drift * DRIFT_ONE_IN;
         (self.low, self.high) = (self.low - drift, self.high.map(|high| high + drift));
+        self.next_high.1 = self.next_high.1.map(|high| high + drift);
     }
 
     /// Its wall clock at `now`, at least and at most.
     fn wall(&self, now: i64) -> (i64, Option<i64>) {
-        let base = now + self.newest.wall - self.newest.mono;
+        let base = now + self.newest.wall - self.newest.sent.mono;
         (base + self.low - ROUNDING_MS, self.high.map(|high| base + high + ROUNDING_MS))
     }
 
     /// The same, by what no pause before `since` can have spoiled.
-    fn wall_since(&self, now: i64, since: i64) -> (i64, Option<i64>) {
+    fn wall_since(&self, now: i64, since: Moment) -> (i64, Option<i64>) {
         let exchange = self.last_exchange.filter(|&(sent, _)| sent >= since);
         Self { high: exchange.map(|(_, high)| high.max(self.low)), ..*self }.wall(now)
     }
 
-    /// Whether its clock ran on further than ours allows. Across a restart only its wall clock can tell.
-    fn is_overtaken_by(&self, next: &Self, now: i64) -> bool {
-        match self.newest.life == next.newest.life {
-            true => self.high.is_some_and(|high| next.low > high + PAUSE_MS),
-            false => self.wall(now).1.is_some_and(|high| next.wall(now).0 > high + PAUSE_MS),
-        }
+    /// Whether its clock ran on further than ours allows. After a restart it may just be wrong.
+    fn is_overtaken_by(&self, next: &Self) -> bool {
+        self.newest.life == next.newest.life && self.high.is_some_and(|high| next.low > high + PAUSE_MS)
     }
 
     /// Keeps the tighter bounds, so that one late message widens nothing. Bounds that part mean that the
     /// peer's clock stood still, or drifted.
     fn update(&mut self, next: Self) {
-        let (low, high) = (self.low.max(next.low), self.high.into_iter().chain(next.high).min());
+        let tighter = |high: Option<i64>| high.into_iter().chain(next.high).min();
+        let (since, gathered) = (self.next_high.0, tighter(self.next_high.1));
+        let low = self.low.max(next.low);
+        let is_usable = gathered.is_some_and(|high| is_narrow(&(low, high)));
+        let (high, next_high) = match is_usable && next.arrived >= since + HIGH_LIFE_MS {
+            true => (gathered, (next.arrived, None)),
+            false => (tighter(self.high), (since, gathered)),
+        };
         if self.newest.life != next.newest.life || high.is_some_and(|high| high < low) {
             *self = next;
         } else {
-            let newer = if next.newest.mono >= self.newest.mono { next } else { *self };
+            let newer = if next.newest.sent >= self.newest.sent { next } else { *self };
             let last_exchange = self.last_exchange.max(next.last_exchange);
-            *self = Self { low, high, aged: self.aged, last_exchange, ..newer };
+            *self = Self { low, high, next_high, aged: self.aged, last_exchange, ..newer };
         }
     }
 }
 
 impl Clock {
     pub(crate) fn new(nonce: u64) -> Self {
-        Self { life: nonce as u32, offset: None, stepped: 0, peers: BTreeMap::new() }
+        Self {
+            life: nonce as u32,
+            offset: None,
+            stepped: 0,
+            last_read: Moment::default(),
+            peers: BTreeMap::new(),
+        }
+    }
+
+    fn moment(&self, now: Mono) -> Moment {
+        Moment { mono: millis(now), reads: 0 }.max(self.last_read)
+    }
+
+    /// Later than every stamp so far, and no later than any to come.
+    pub(crate) fn begin_read(&mut self, now: Mono) -> Moment {
+        self.last_read = self.moment(now);
+        self.last_read.reads += 1;
+        self.last_read
+    }
+
+    /// Whether its sender has been silent or has restarted. Call it before `on_stamp`.
+    pub(crate) fn is_return(&self, now: Mono, from: &ServerName, stamp: Stamp) -> bool {
+        self.heard(now, from).is_none_or(|peer| peer.newest.life != stamp.life)
     }
 
     pub(crate) fn stamp(&self, now: Now, to: &ServerName) -> Stamp {
         let (mono, wall) = (millis(now.mono), now.wall.0 as i64);
         let echo =
-            |peer: &Peer| Echo { life: peer.newest.life, mono: peer.newest.mono, held: mono - peer.arrived };
+            |peer: &Peer| Echo { life: peer.newest.life, sent: peer.newest.sent, held: mono - peer.arrived };
         let stepped = self.stepped + self.step(wall - mono);
-        Stamp { life: self.life, mono, wall, stepped, echo: self.peers.get(to).map(echo) }
+        Stamp {
+            life: self.life,
+            sent: self.moment(now.mono),
+            wall,
+            stepped,
+            echo: self.peers.get(to).map(echo),
+        }
     }
 
     /// Returns whether it shows that our clock stood still. All other bounds are then void.
     pub(crate) fn on_stamp(&mut self, now: Mono, from: &ServerName, stamp: Stamp) -> bool {
         let now = millis(now);
         let echo = stamp.echo.filter(|echo| echo.life == self.life);
-        let high = echo.map(|echo| stamp.mono - echo.held - echo.mono + echo.held / DRIFT_ONE_IN);
-        let (low, last_exchange) = (stamp.mono - now, echo.map(|echo| echo.mono).zip(high));
-        let mut next = Peer { newest: stamp, arrived: now, low, high, aged: now, last_exchange };
+        let high = echo.map(|echo| stamp.sent.mono - echo.held - echo.sent.mono + echo.held / DRIFT_ONE_IN);
+        let (low, last_exchange) = (stamp.sent.mono - now, echo.map(|echo| echo.sent).zip(high));
+        let mut next =
+            Peer { newest: stamp, arrived: now, low, high, next_high: (now, None), aged: now, last_exchange };
         let round_trip = high.map(|high| high - next.low);
         next.high = high.map(|high| high.max(next.low));
         let is_overtaken = self.peers.get_mut(from).is_some_and(|peer| {
             peer.age(now);
-            peer.is_overtaken_by(&next, now)
+            peer.is_overtaken_by(&next)
         });
         let was_paused = is_overtaken || round_trip.is_some_and(|trip| trip < -PAUSE_MS);
         if was_paused {
             // A restored machine repeats itself, so the new life comes from what the peer said.
-            self.life = self.life.wrapping_add(stamp.mono as u32 | 1);
+            self.life = self.life.wrapping_add(stamp.sent.mono as u32 | 1);
             self.peers.clear();
             (next.high, next.last_exchange) = (None, None);
         }
@@ -231,9 +277,9 @@ impl Clock {
         now: Now,
         me: &ServerName,
         mut members: impl Iterator<Item = &'a ServerName> + Clone,
-        since: Mono,
+        since: Moment,
     ) -> (UnixMs, bool) {
-        let bounds = |peer: &Peer| peer.wall_since(millis(now.mono), millis(since));
+        let bounds = |peer: &Peer| peer.wall_since(millis(now.mono), since);
         let ((_, high), _) = self.interval(now, me, members.clone(), bounds);
         let is_awaited = |member| self.heard(now.mono, member).is_some_and(|peer| bounds(peer).1.is_none());
         (UnixMs(high.max(0) as u64), members.any(is_awaited))

@@ -9,6 +9,8 @@ use std::time::Duration;
 use floodwatch_ledger::ReadId;
 use floodwatch_model::time::Mono;
 
+use crate::clock::Moment;
+
 /// Short of a second by more than the vantages' clocks may be ahead.
 const QUORUM_LEASE: Duration = Duration::from_millis(900);
 /// Leaves time to send "unknown" within the second that an answer may take.
@@ -26,7 +28,7 @@ struct Read {
     id: ReadId,
     began: Mono,
     /// None for the node's own heartbeat.
-    ticket: Option<Ticket>,
+    ticket: Option<(Ticket, Moment)>,
 }
 
 /// Reads that the ledger has confirmed, and that have not been answered.
@@ -34,7 +36,7 @@ struct Read {
 pub(crate) struct Done {
     pub up_to: Ticket,
     /// When the last of them began.
-    pub began: Mono,
+    pub began: Moment,
     /// When the first can wait no longer.
     pub due: Mono,
 }
@@ -53,18 +55,18 @@ impl Quorum {
         self.reads.push_back(Read { id, began: now, ticket: None });
     }
 
-    pub(crate) fn begin_read(&mut self, id: ReadId, now: Mono) -> Ticket {
+    pub(crate) fn begin_read(&mut self, id: ReadId, now: Mono, moment: Moment) -> Ticket {
         self.last_ticket.0 += 1;
-        self.reads.push_back(Read { id, began: now, ticket: Some(self.last_ticket) });
+        self.reads.push_back(Read { id, began: now, ticket: Some((self.last_ticket, moment)) });
         self.last_ticket
     }
 
     pub(crate) fn on_done(&mut self, id: ReadId, now: Mono) {
         while let Some(read) = self.reads.pop_front_if(|read| read.id <= id) {
             (self.lease_ends, self.last_done) = (read.began + QUORUM_LEASE, now);
-            if let Some(up_to) = read.ticket {
+            if let Some((up_to, began)) = read.ticket {
                 let due = self.done.map_or(read.began + READ_TIMEOUT, |done| done.due);
-                self.done = Some(Done { up_to, began: read.began, due });
+                self.done = Some(Done { up_to, began, due });
             }
         }
     }
@@ -74,7 +76,7 @@ impl Quorum {
     pub(crate) fn time_out(&mut self, now: Mono) -> Option<Ticket> {
         let mut failed = None;
         while let Some(read) = self.reads.pop_front_if(|read| now.since(read.began) >= READ_TIMEOUT) {
-            failed = read.ticket.or(failed);
+            failed = read.ticket.map(|(ticket, _)| ticket).or(failed);
         }
         failed.inspect(|_| (self.lease_ends, self.done) = (Mono::default(), None))
     }
@@ -83,7 +85,7 @@ impl Quorum {
     pub(crate) fn void(&mut self) -> Option<Ticket> {
         self.lease_ends = Mono::default();
         let done = self.done.take().map(|done| done.up_to);
-        self.reads.drain(..).filter_map(|read| read.ticket).next_back().or(done)
+        self.reads.drain(..).filter_map(|read| read.ticket).next_back().map(|(ticket, _)| ticket).or(done)
     }
 
     /// Whether a majority has answered just now.

@@ -31,7 +31,7 @@ impl Node {
     pub(super) fn take_kept(&mut self, now: Now, kept: Bytes) {
         let time = self.time(now);
         for (name, episode) in postcard::from_bytes(&kept).map_or(Vec::new(), |Kept::V1(floods)| floods) {
-            self.tell(time, &name, |region, state| region.on_episode(state, time, episode));
+            self.tell(time, &name, |region, state| region.on_kept(state, time, episode));
         }
         self.keeper.on_disk = kept;
     }
@@ -44,9 +44,10 @@ impl Node {
         if now < self.keeper.next_write || (!is_stalled && self.keeper.on_disk.is_empty()) {
             return;
         }
-        let owed = self.regions.iter().flat_map(|(name, region)| {
-            region.owed().chain(region.doubtful()).map(|own| (name.clone(), own.clone()))
-        });
+        let owed = self
+            .regions
+            .iter()
+            .flat_map(|(name, region)| region.kept().map(|own| (name.clone(), own.clone())));
         let bytes = match owed.collect::<Vec<_>>() {
             floods if floods.is_empty() => Bytes::new(),
             floods => postcard::to_stdvec(&Kept::V1(floods)).expect("floods are plain data").into(),

@@ -195,8 +195,12 @@ impl Node {
 
     /// `now` must be read after the message arrived.
     pub fn on_message(&mut self, now: Now, from: &ServerName, message: Message) {
+        let has_returned = self.clock.is_return(now.mono, from, message.stamp);
         if self.clock.on_stamp(now.mono, from, message.stamp) {
             self.fail_reads(now);
+        }
+        if has_returned {
+            self.greet(now, from);
         }
         match message.body {
             Body::Log(message) => self.log.on_message(now.mono, from, message),

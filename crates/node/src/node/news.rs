@@ -20,6 +20,8 @@ use crate::views::{MAX_UNCONFIRMED, STATES_PER_PART};
 const UNREACHABLE_AFTER: Duration = Duration::from_millis(500);
 /// How many of a region's pending floods are repeated to the members in one tick: a verdict's worth.
 const REPEATED_AT_ONCE: usize = 64;
+/// How many are sent to a peer that returns. That is some 40 datagrams.
+const GREETED_WITH: usize = 512;
 
 impl Node {
     /// Takes a finding about whole links, from one of this server's own judges.
@@ -108,7 +110,7 @@ impl Node {
                 _ = self.tell(time, name, |r, state| r.on_flood(state, time, flood, said))
             }
             Item::Pending(name, episode) => {
-                self.tell(time, name, |region, state| region.on_episode(state, time, episode.clone()));
+                self.tell(time, name, |region, state| region.on_kept(state, time, episode.clone()));
             }
             Item::Calm(name, calm) => {
                 if let Some(region) = self.regions.get_mut(name) {
@@ -164,6 +166,18 @@ impl Node {
         if !items.is_empty() {
             let time = self.time(now);
             self.send_items(now, time, &self.servers(), items, Body::Urgent);
+        }
+    }
+
+    /// A peer that returns may make a quorum at once, and would then date these floods by what little it has seen.
+    pub(super) fn greet(&mut self, now: Now, peer: &ServerName) {
+        let kept = self.regions.iter().flat_map(|(name, region)| {
+            region.kept().map(|episode| Item::Pending(name.clone(), episode.clone()))
+        });
+        let items: Vec<_> = kept.take(GREETED_WITH).collect();
+        if !items.is_empty() {
+            let time = self.time(now);
+            self.send_items(now, time, std::slice::from_ref(peer), items, Body::Urgent);
         }
     }
 

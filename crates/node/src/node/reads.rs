@@ -27,7 +27,7 @@ impl Node {
     /// Starts a linearizable read. It is answered within 750 ms, with an unconfirmed feed if need be.
     /// Concurrent reads share one round of messages and one answer.
     pub fn read(&mut self, now: Now) -> Ticket {
-        self.quorum.begin_read(self.log.read(), now.mono)
+        self.quorum.begin_read(self.log.read(), now.mono, self.clock.begin_read(now.mono))
     }
 
     /// Whether this server has caught up with the ledger, and a majority still stands behind it.

@@ -187,7 +187,11 @@ impl<'a> Draft<'a> {
             if status == Ruling::Attack { self.evidence(cells) } else { Evidence { kind: None, ..cells } };
         let after_head = self.state.head().map_or(Epoch(0), |head| Epoch(head.epoch.0 + 1));
         let Self { region, seq, began, changed, ended, time, .. } = self;
-        let epoch = time.best.epoch().max(after_head);
+        // A slow clock can hide in the width of a known time, so the evidence has a say within that.
+        let stamps = began.iter().map(|begin| begin.began).chain(ended.iter().map(|end| end.ended));
+        let heard = stamps.chain(ended.iter().filter(|end| end.last.key.seq < seq).map(|end| end.calm_until));
+        let heard = heard.max().filter(|_| time.is_known()).unwrap_or_default().min(time.latest);
+        let epoch = time.best.max(heard).epoch().max(after_head);
         Record { region: region.clone(), seq, epoch, status, began, changed, ended, summary: evidence.into() }
     }
 

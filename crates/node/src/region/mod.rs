@@ -100,7 +100,7 @@ impl Region {
         self.links.set_cells(cells);
     }
 
-    /// Returns whether it tells of a new flood, as do `on_flood` and `on_episode`.
+    /// Returns whether it tells of a new flood, as do `on_flood` and `on_kept`.
     pub(crate) fn on_finding(&mut self, state: &RegionState, time: Time, finding: &Finding) -> bool {
         let flood = (!time.is_future(finding.seen)).then(|| self.links.on_finding(finding)).flatten();
         flood.is_some_and(|flood| self.on_flood(state, time, &flood, flood.seen))
@@ -127,7 +127,13 @@ impl Region {
         self.on_episode(state, time, episode)
     }
 
-    pub(crate) fn on_episode(&mut self, state: &RegionState, time: Time, episode: Episode) -> bool {
+    /// Takes a flood that another server keeps. If it is recorded, it may still tell when that was last seen.
+    pub(crate) fn on_kept(&mut self, state: &RegionState, time: Time, episode: Episode) -> bool {
+        self.watch.on_episode(state, time, &episode);
+        self.on_episode(state, time, episode)
+    }
+
+    fn on_episode(&mut self, state: &RegionState, time: Time, episode: Episode) -> bool {
         let is_new = self.pending.add(episode, state, time);
         if is_new {
             self.owed_since.get_or_insert(time.mono);
@@ -191,14 +197,7 @@ impl Region {
         self.pending.is_in_touch = is_in_touch;
         self.in_touch_since = is_in_touch.then(|| self.in_touch_since.unwrap_or(time.mono));
         self.orphans.drain(..).for_each(|episode| _ = self.pending.add(episode, state, time));
-        self.pending.review(state, time, |episode| {
-            if let Some(key) = state.key_of(episode.begin.victim).filter(|_| !time.is_future(episode.seen)) {
-                let begin = &state.open()[&key];
-                if episode.seen >= begin.began {
-                    self.watch.on_episode(key, begin, &episode);
-                }
-            }
-        });
+        self.pending.review(state, time, |episode| self.watch.on_episode(state, time, &episode));
         let is_owed = self.owed().next().is_some();
         self.owed_since = is_owed.then(|| self.owed_since.unwrap_or(time.mono));
     }
@@ -259,6 +258,11 @@ impl Region {
     /// The floods that are owed one if the attacks that cover them have ended meanwhile.
     pub(crate) fn doubtful(&self) -> impl Iterator<Item = &Episode> {
         self.pending.with(Standing::Doubtful)
+    }
+
+    /// What goes to disk in an outage.
+    pub(crate) fn kept(&self) -> impl Iterator<Item = &Episode> {
+        self.owed().chain(self.doubtful())
     }
 
     pub(crate) fn is_owed(&self) -> bool {

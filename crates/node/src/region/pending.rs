@@ -54,8 +54,11 @@ impl Episode {
     }
 
     /// `said` comes from a server's clock, which may have run ahead while it was alone. That is no reason to
-    /// doubt the evidence, which the sites stamped.
-    fn mend_said(&mut self, time: Time) {
+    /// doubt the evidence, which the sites stamped. If theirs jumped in mid-flood, what came before still stands.
+    fn mend(&mut self, time: Time) {
+        if time.is_future(self.seen) && !time.is_future(self.begin.began) {
+            self.seen = time.best;
+        }
         if time.is_future(self.said) {
             self.said = self.seen;
         }
@@ -66,9 +69,14 @@ impl Episode {
         self.said + GAP > time.best
     }
 
-    /// Until when another judge's word can be of the same flood.
+    /// Until when another judge's word can be of the same flood. Only cached flows lag behind it.
     pub(super) fn reach(&self) -> UnixMs {
-        self.seen.max(self.said) + GAP
+        (if self.begin.is_slow { self.seen.max(self.said) } else { self.seen }) + GAP
+    }
+
+    /// Whether an attack that began then can be of this flood. A stamp that was ahead may have dated both.
+    fn may_be_from(&self, began: UnixMs) -> bool {
+        began <= self.seen.max(self.begin.began) + GAP
     }
 
     pub(super) fn touches(&self, other: &Self) -> bool {
@@ -88,7 +96,7 @@ impl Episode {
     /// the floods of that time, but not for one that is seen now.
     fn is_within(&self, span: Span, time: Time) -> bool {
         let is_void = time.is_future(span.to) && self.said + LEASE > time.best;
-        span.from <= self.seen + GAP && self.seen <= span.to && !is_void
+        self.may_be_from(span.from) && self.seen <= span.to && !is_void
     }
 
     fn standing(&self, state: &RegionState, time: Time, is_in_touch: bool) -> Standing {
@@ -104,7 +112,7 @@ impl Episode {
         if is_forgotten || has_ended || time.is_future(self.seen) {
             return Standing::Covered;
         }
-        let overlaps = |begin: &Begin| is_live || begin.began <= self.seen + GAP;
+        let overlaps = |begin: &Begin| is_live || self.may_be_from(begin.began);
         let has = |key| overlaps(&state.open()[&key]);
         let is_open = state.key_of(victim).is_some_and(has)
             || match victim {
@@ -133,7 +141,7 @@ pub(super) struct Pending {
 impl Pending {
     /// Returns whether it is owed, and was not known.
     pub(super) fn add(&mut self, mut episode: Episode, state: &RegionState, time: Time) -> bool {
-        episode.mend_said(time);
+        episode.mend(time);
         let (victim, standing) = (episode.begin.victim, episode.standing(state, time, self.is_in_touch));
         let is_full = self.floods.len() >= MAX_VICTIMS && !self.floods.contains_key(&victim);
         if standing == Standing::Covered || is_full {
@@ -162,7 +170,7 @@ impl Pending {
     pub(super) fn review(&mut self, state: &RegionState, time: Time, mut covered: impl FnMut(Episode)) {
         self.floods.retain(|_, floods| {
             for (own, standing) in floods.iter_mut() {
-                own.mend_said(time);
+                own.mend(time);
                 *standing = own.standing(state, time, self.is_in_touch);
             }
             floods

@@ -108,9 +108,13 @@ impl Watch {
         before
     }
 
-    /// Takes a flood that was pending until the attack began.
-    pub(super) fn on_episode(&mut self, key: Key, begin: &Begin, episode: &Episode) {
-        self.update(key, begin, episode.seen, |profile| profile.merge(&episode.begin.profile));
+    /// Takes a pending flood, if an open attack is its own.
+    pub(super) fn on_episode(&mut self, state: &RegionState, time: Time, episode: &Episode) {
+        let Some(key) = state.key_of(episode.begin.victim) else { return };
+        let begin = &state.open()[&key];
+        if episode.seen >= begin.began && !time.is_future(episode.seen) {
+            self.update(key, begin, episode.seen, |profile| profile.merge(&episode.begin.profile));
+        }
     }
 
     pub(super) fn on_last_seen(&mut self, key: Key, begin: &Begin, seen: UnixMs) {

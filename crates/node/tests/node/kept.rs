@@ -231,3 +231,54 @@ fn two_parts_of_a_flood_are_one_once_its_middle_is_heard() {
     cluster.run(1000);
     assert_eq!(cluster.story(), story(&["+A"]));
 }
+
+#[test]
+fn the_one_server_that_kept_a_flood_dates_it_for_those_that_return() {
+    for keeper in 0..3 {
+        let mut cluster = Cluster::calm();
+        cluster.flood(keeper, B, 100_000);
+        cluster.run(2000);
+        cluster.stop(keeper, B);
+        let last_seen = cluster.time();
+        cluster.cut_off(&[0, 1, 2, 3]);
+        cluster.run(1000);
+        let onset = cluster.time();
+        cluster.flood(keeper, A, 100_000);
+        cluster.run(5000);
+        for host in 0..4 {
+            if host != keeper {
+                cluster.hosts[host].kept.clear();
+            }
+            cluster.restart(host);
+            cluster.flood(host, A, 100_000);
+        }
+        cluster.cut_off(&[]);
+        cluster.run(4000);
+        assert_eq!(cluster.story(), story(&["+B", "+A", "-B"]));
+        assert_eq!(cluster.history()[1].began[0].began_ms, onset);
+        assert!((last_seen - ms(500)..=last_seen).contains(&cluster.history()[2].ended[0].ended_ms));
+    }
+}
+
+#[test]
+fn a_flood_that_returns_in_an_outage_is_dated_by_its_own_onset() {
+    let mut cluster = in_outage();
+    cluster.flood(0, A, 100_000);
+    cluster.run(300);
+    cluster.stop(0, A);
+    let last_seen = cluster.time();
+    cluster.run(1500);
+    // It is recorded long after its last evidence, and then ended without `s3`.
+    cluster.cut_off(&[]);
+    cluster.run(200);
+    cluster.cut_off(&[3]);
+    cluster.hosts[0].judge.open.insert(net(A), last_seen);
+    cluster.run(1000);
+    let onset = cluster.time();
+    cluster.flood(3, A, 100_000);
+    cluster.run(200);
+    cluster.cut_off(&[]);
+    cluster.run(1000);
+    assert_eq!(cluster.story(), story(&["+A", "-A clear", "+A"]));
+    assert_eq!(cluster.history()[2].began[0].began_ms, onset);
+}

@@ -308,10 +308,9 @@ fn calm_that_was_stamped_ahead_gives_no_lease_when_the_time_comes_back() {
 
 #[test]
 fn a_pause_too_short_to_notice_makes_no_answer_early() {
-    for pause_ms in [50, 200] {
+    for (after_a_tick_ms, pause_ms) in [(0, 50), (10, 50), (10, 200)] {
         let mut cluster = Cluster::calm();
-        // Between ticks: stamps cannot order an exchange and a read in one millisecond.
-        cluster.run(10);
+        cluster.run(after_a_tick_ms);
         cluster.hosts[1].is_paused = true;
         cluster.run(pause_ms);
         cluster.cut_off(&[2]);
@@ -334,4 +333,89 @@ fn a_clock_that_was_fast_from_its_start_costs_no_read_though_it_answers_first() 
         assert_eq!(feed.statuses().regions[0].status, Clear);
         assert!(is_right(feed.statuses().now_ms, cluster.time()));
     }
+}
+
+#[test]
+fn a_pause_shorter_than_a_round_trip_is_forgotten_within_a_second() {
+    let mut cluster = Cluster::on(topology(3, &CELLS), &MemoryStore::default());
+    cluster.delay = ms(30);
+    let mut cluster = cluster.calmed();
+    cluster.hosts[1].is_paused = true;
+    cluster.run(50);
+    cluster.hosts[1].is_paused = false;
+    cluster.run(1000);
+    let now = cluster.now(1);
+    assert!(cluster.hosts[1].node.time(now).latest >= cluster.time());
+}
+
+#[test]
+fn a_member_that_restarts_with_a_fast_clock_costs_the_others_no_lease() {
+    let mut cluster = Cluster::calm();
+    cluster.hosts.iter_mut().for_each(|host| host.published.clear());
+    cluster.hosts[2].clock_error_ms = 5000;
+    cluster.restart(2);
+    cluster.run(2000);
+    let mut published = cluster.hosts[..2].iter().flat_map(|host| &host.published);
+    assert!(published.all(|(_, feed)| feed.statuses().regions[0].status == Clear));
+}
+
+#[test]
+fn a_slow_clock_within_the_known_time_dates_no_end_before_its_calm() {
+    for slow in [0, 1] {
+        let mut cluster = Cluster::calm();
+        cluster.flood(0, A, 100_000);
+        cluster.run(500);
+        cluster.stop(0, A);
+        let last_seen = cluster.time();
+        cluster.cut_off(&[2]);
+        cluster.hosts[slow].clock_error_ms = -600;
+        cluster.run(3000);
+        assert!(cluster.history()[1].epoch >= (last_seen + ms(2000)).epoch());
+    }
+}
+
+#[test]
+fn a_kept_flood_outlasts_a_jump_of_its_sites_clock() {
+    for (jump_ms, lasted_ms) in [(5000, 300), (5000, 4000), (1500, 300), (YEAR_MS, 300)] {
+        let mut cluster = Cluster::calm();
+        cluster.cut_off(&[0]);
+        cluster.run(1500);
+        let onset = cluster.time();
+        cluster.flood(0, A, 100_000);
+        cluster.run(lasted_ms);
+        // The server's clock jumps first.
+        cluster.hosts[0].clock_error_ms = jump_ms;
+        cluster.run(50);
+        cluster.hosts[0].stamp_error_ms = jump_ms;
+        cluster.hosts[0].judge.floods.values_mut().for_each(|it| it.since = onset + ms(jump_ms as u64));
+        cluster.run(100);
+        cluster.stop(0, A);
+        set_site(&mut cluster, 0, 0);
+        cluster.cut_off(&[]);
+        cluster.run(8000);
+        let began = cluster.history().into_iter().flat_map(|verdict| verdict.began);
+        assert_eq!(began.map(|attack| attack.began_ms).collect::<Vec<_>>(), [onset], "{jump_ms}");
+    }
+}
+
+#[test]
+fn an_attack_that_was_dated_ahead_is_not_recorded_again_after_an_outage() {
+    let mut cluster = Cluster::calm();
+    set_site(&mut cluster, 0, 60_000);
+    cluster.restart(0);
+    cluster.run(1000);
+    cluster.cut_off(&[2, 3]);
+    cluster.run(2000);
+    cluster.flood(0, A, 100_000);
+    cluster.run(100);
+    cluster.stop(0, A);
+    set_site(&mut cluster, 0, 0);
+    cluster.hosts[0].judge.is_deaf = true;
+    for cut_off in [&[][..], &[1, 2], &[]] {
+        cluster.cut_off(cut_off);
+        cluster.run(3000);
+    }
+    cluster.hosts[0].judge.is_deaf = false;
+    cluster.run(3000);
+    assert_eq!(cluster.story(), story(&["+A", "-A clear"]));
 }
