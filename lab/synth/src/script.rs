@@ -137,7 +137,6 @@ impl Lots<'_> {
 
     fn flood(&self, table: usize, flood: &Flood, targets: &[IpNet]) -> (Attack, Extra) {
         let targets = if flood.kind == Kind::Mimic && flood.targets.is_none() { &[] } else { targets };
-        let mut rng = stream(self.scenario.seed, Purpose::Targets, [table, 1]);
         let load = Extra {
             schedule: flood.schedule(self.scenario.duration_s),
             intensity: flood.intensity,
@@ -148,7 +147,7 @@ impl Lots<'_> {
             levels: vec![0.0; flood.stages as usize],
             on: false,
         };
-        (Attack::new(flood.kind, targets, &mut rng), load)
+        (Attack::of_table(self.scenario.seed, table, flood.kind, targets), load)
     }
 
     fn surge(&self, table: usize, surge: &Surge) -> Extra {

@@ -15,7 +15,7 @@ use crate::layout;
 use crate::scenario::{Expect, Flood, Kind, Scenario, Servers};
 use crate::schedule::Spell;
 use crate::script::Script;
-use crate::traffic::{Link, customers};
+use crate::traffic::{Attack, Link, customers};
 
 /// Vantages are numbered from 0, cell after cell and region after region.
 #[derive(Clone, Debug)]
@@ -56,6 +56,8 @@ pub struct TrueFlood {
     pub expect: Expect,
     pub kind: Kind,
     pub targets: Vec<IpNet>,
+    /// What it hits in each of those: a carpet all, and any other kind one host.
+    pub victims: Vec<IpNet>,
     /// False if it goes wherever normal traffic does, so that no target stands out.
     pub aimed: bool,
 }
@@ -179,21 +181,31 @@ impl World {
     /// Every spell of every flood in every region that it hits, table by table.
     pub fn floods(&self) -> impl Iterator<Item = TrueFlood> {
         let regions = self.sites.chunks(self.scenario.fleet.cells_per_region);
-        self.scenario.floods.iter().zip(&self.targets).flat_map(move |(flood, targets)| {
-            regions.clone().filter(|sites| flood.regions.contains(sites[0].region)).flat_map(move |sites| {
-                flood.schedule(self.scenario.duration_s).spells().map(move |spell| TrueFlood {
-                    region: Self::region_name(sites[0].region),
-                    cells: sites.iter().filter(|site| site.is_hit_by(flood)).map(Site::name).collect(),
-                    spell,
-                    ramp_s: flood.ramp_s,
-                    intensity: flood.intensity,
-                    expect: flood.expect,
-                    kind: flood.kind,
-                    targets: targets.clone(),
-                    aimed: targets[..] != customers(),
-                })
-            })
-        })
+        self.scenario.floods.iter().zip(&self.targets).enumerate().flat_map(
+            move |(table, (flood, targets))| {
+                regions.clone().filter(|sites| flood.regions.contains(sites[0].region)).flat_map(
+                    move |sites| {
+                        flood.schedule(self.scenario.duration_s).spells().map(move |spell| TrueFlood {
+                            region: Self::region_name(sites[0].region),
+                            cells: sites
+                                .iter()
+                                .filter(|site| site.is_hit_by(flood))
+                                .map(Site::name)
+                                .collect(),
+                            spell,
+                            ramp_s: flood.ramp_s,
+                            intensity: flood.intensity,
+                            expect: flood.expect,
+                            kind: flood.kind,
+                            targets: targets.clone(),
+                            victims: Attack::of_table(self.scenario.seed, table, flood.kind, targets)
+                                .victims(),
+                            aimed: targets[..] != customers(),
+                        })
+                    },
+                )
+            },
+        )
     }
 }
 

@@ -20,6 +20,8 @@ use crate::time::ms;
 
 /// A flood is on its server's disk a quarter of a second after it was seen, or at the next rewrite.
 const KEPT_WITHIN: Duration = ms(600);
+/// The calm, half a second's wait for a verdict, and as much for the judges' and the members' words.
+const ENDED_WITHIN: Duration = ms(3000);
 
 pub(super) struct Sighting {
     server: usize,
@@ -111,6 +113,7 @@ impl Insider {
             }
             flaws.extend(
                 flaw(&attacks, place, &own, slack, is_plain)
+                    .or_else(|| late_end(attack, &own, slack, truth, script))
                     .map(|(promise, what)| (promise, format!("{} {what}", attack.id))),
             );
         }
@@ -236,4 +239,31 @@ fn flaw(
     (own.iter().any(|flood| flood.net.contains(&victim) && is_hasty(flood.span))
         && !attacks.iter().any(takes_over))
     .then_some((Promise::NoFalseClear, "was ended without calm"))
+}
+
+/// A victim's attack is dated by its flood's end for as long as anyone remembers that, and ends on time unless
+/// reports or the quorum are lost. `own` are all the floods that there were on its victim.
+fn late_end(
+    attack: &Attack,
+    own: &[&Victim],
+    slack: Duration,
+    truth: &Truth,
+    script: Option<&Script>,
+) -> Option<(Promise, &'static str)> {
+    let closed = attack.victim.and(attack.closed).unwrap_or(attack.span.end);
+    let ends = own.iter().filter(|flood| flood.span.start < closed + LEASE).map(|flood| flood.span.end);
+    let last = attack.victim.and(ends.max())?;
+    // Lone vantages confirm nothing, and so remember nothing.
+    let is_remembered = truth.outages.is_empty() && truth.hindered.is_empty()
+        || script.is_some_and(|script| !script.forgets(last, closed));
+    if is_remembered && attack.span.end > last + slack {
+        return Some((Promise::Described, "is dated to end after its flood"));
+    }
+    // The last attack waits for the links.
+    let wait = Span::new(last + LEASE, closed);
+    let is_hindered = !truth.outages.is_empty()
+        || !truth.hindered.is_empty()
+        || truth.floods.iter().any(|flood| flood.span.extended(LEASE).overlaps(wait));
+    (script.is_some() && !is_hindered && closed > last + ENDED_WITHIN + truth.network_delay)
+        .then_some((Promise::Progress, "was ended late"))
 }

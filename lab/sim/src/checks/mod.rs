@@ -55,10 +55,10 @@ impl Insider {
         }
     }
 
-    /// Returns whether the feed holds a slot that none held before.
-    pub fn on_feed(&mut self, at: UnixUs, server: usize, knows_the_time: bool, feed: &Feed) -> bool {
+    /// Returns whether the feed holds a slot that none held before. `doubt` is how far the server's time may lag.
+    pub fn on_feed(&mut self, at: UnixUs, server: usize, doubt: Option<Duration>, feed: &Feed) -> bool {
         for status in &feed.statuses().regions {
-            if knows_the_time && has_run_out(status, unix_ms(at)) {
+            if doubt.is_some_and(|doubt| has_run_out(status, unix_ms(at - doubt))) {
                 let what = format_args!("server {server} vouched past the end of {status:?}");
                 self.breach(Promise::NoFalseClear, at, what);
             }

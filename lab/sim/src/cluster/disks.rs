@@ -15,7 +15,7 @@ use crate::machine::{Machine, Snapshot};
 use crate::plan::Weather;
 use crate::time::{T0, ms};
 
-const SNAPSHOT_EVERY: Duration = ms(400);
+pub(super) const SNAPSHOT_EVERY: Duration = ms(400);
 const SNAPSHOTS_KEPT: usize = 8;
 
 impl Cluster {

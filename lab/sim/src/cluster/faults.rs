@@ -5,21 +5,24 @@ use std::time::Duration;
 
 use floodwatch_audit::Span;
 use floodwatch_ledger::LedgerId;
-use floodwatch_model::time::LEASE;
+use floodwatch_model::time::{LEASE, TICK};
 use floodwatch_node::{Node, Start};
 use rand::Rng;
 use tracing::debug;
 
+use super::disks::SNAPSHOT_EVERY;
 use super::{Cluster, Event};
 use crate::Sabotage;
 use crate::fault::{Damage, Fault, Harm, RESYNC};
 use crate::machine::{Input, Own};
 use crate::plan::Weather;
 use crate::process::Process;
-use crate::time::draw_ms;
+use crate::time::{draw_ms, ms};
 
 /// A storm stops striking at this many faults, so that commits get their turn.
 const MAX_FAULTS: usize = 60;
+/// The longest pause that a server need not notice, beyond a round trip.
+const UNNOTICED: Duration = ms(250);
 const TOKEN: LedgerId = LedgerId([7; 16]);
 
 impl Cluster {
@@ -189,6 +192,21 @@ impl Cluster {
             move |it: &&Fault| it.server == server && matches!(it.harm, Harm::Freeze | Harm::Restore(_));
         let spans = self.faults.iter().filter(has_stood).map(|fault| fault.span);
         spans.filter(|span| span.extended(RESYNC + LEASE).contains(self.now))
+    }
+
+    /// How far this machine's time may be behind: by what it has lost, until a peer tells it otherwise. With no other
+    /// fault that takes a tick, and only a short pause goes unnoticed.
+    pub(super) fn lag(&self, server: usize) -> Duration {
+        let Some(last) = self.stops(server).last() else { return Duration::ZERO };
+        let lost = self.faults.iter().filter(|it| it.server == server).map(|it| match it.harm {
+            Harm::Freeze => it.span.length(),
+            Harm::Restore(age) => it.span.length() + age + SNAPSHOT_EVERY,
+            _ => Duration::ZERO,
+        });
+        let near = Span::new(last.start - LEASE, self.now);
+        let is_alone = self.faults.iter().filter(|it| it.span.overlaps(near)).count() == 1;
+        let is_told = is_alone && self.now > last.end + TICK + self.plan.delay();
+        lost.sum::<Duration>().min(if is_told { UNNOTICED + 2 * self.plan.delay() } else { Duration::MAX })
     }
 
     fn may_strike(&self) -> bool {

@@ -211,7 +211,7 @@ impl Cluster {
         if let Err(refusal) = self.readers.on_answer(self.now, server, up_to, feed) {
             self.insider.breach(Promise::Durable, self.now, format_args!("server {server}: {refusal}"));
         }
-        self.show(server, feed, self.most_clocks_are_right() && !is_unaware);
+        self.show(server, feed, if is_unaware { self.lag(server) } else { Duration::ZERO });
     }
 
     fn publish(&mut self, server: usize, feed: Arc<Feed>) {
@@ -219,10 +219,10 @@ impl Cluster {
         let machine = &mut self.machines[server];
         machine.has_token &= !feed.is_confirmed();
         machine.process.as_mut().expect("it has just acted").feed = Some(feed.clone());
-        self.show(server, &feed, self.most_clocks_are_right() && self.stops(server).next().is_none());
+        self.show(server, &feed, self.lag(server));
     }
 
-    fn show(&mut self, server: usize, feed: &Feed, knows_the_time: bool) {
+    fn show(&mut self, server: usize, feed: &Feed, lag: Duration) {
         let (machine, roams) = (&mut self.machines[server], self.now < self.plan.run.end);
         if let Some(last) = machine.process.as_ref().and_then(|process| process.feed.as_ref())
             && let Err(refusal) =
@@ -230,7 +230,7 @@ impl Cluster {
         {
             self.insider.breach(Promise::Durable, self.now, format_args!("server {server}: {refusal}"));
         }
-        if self.insider.on_feed(self.now, server, knows_the_time, feed) {
+        if self.insider.on_feed(self.now, server, self.most_clocks_are_right().then_some(lag), feed) {
             self.insider.on_disks(self.now, &self.machines);
             // The hardest read for a server is one that begins just as another has shown a verdict.
             let shown = self.now + self.plan.delay() + Duration::from_micros(1);

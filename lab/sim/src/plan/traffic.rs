@@ -51,6 +51,7 @@ pub(super) fn draw(shape: Shape, weather: Weather, rng: &mut impl Rng) -> (Strin
 /// Short UDP packets of one length could be voice, so the real detector names their victim only above its ceiling.
 /// That must be plain within 0.3 s, without the liars and the loudest.
 pub(super) fn add_to_truth(world: &World, longer_calm: Duration, truth: &mut Truth) {
+    world.floods().zip(&mut truth.floods).for_each(|(flood, owed)| owed.targets = flood.victims);
     let lingering = |it: Victim| Victim { linger: it.linger + longer_calm, is_plain: false, ..it };
     truth.victims.extend(truth.all_victims().into_iter().map(lingering).filter(|_| !longer_calm.is_zero()));
     for (flood, owed) in world.floods().zip(&mut truth.floods) {

@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::time::Duration;
 
-use floodwatch_audit::{Expect, Flood, Owed, Span, Truth, Victim};
+use floodwatch_audit::{Expect, Flood, Owed, Span, Truth, UnixUs, Victim};
 use floodwatch_model::attack::Vector;
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, TICK};
 use floodwatch_model::topology::Topology;
@@ -44,6 +44,8 @@ pub struct Script {
     pub blows: Vec<Blow>,
     /// When every site's clock is wrong, and by how many milliseconds.
     pub wrong_clock: Option<(Span, i64)>,
+    /// When the sites are down for a restart.
+    restarts: Vec<Span>,
 }
 
 impl Script {
@@ -72,7 +74,14 @@ impl Script {
                 is_timed: None,
             }));
         }
-        Self { blows, wrong_clock: None }
+        let scenario = world.scenario();
+        let restarts = scenario.faults.iter().flat_map(|fault| fault.schedule(scenario.duration_s).spells());
+        Self { blows, wrong_clock: None, restarts: restarts.map(|spell| Span::of(spell, T0)).collect() }
+    }
+
+    /// Whether the sites know nothing `at` that time of a flood that ended at `end`.
+    pub fn forgets(&self, end: UnixUs, at: UnixUs) -> bool {
+        self.restarts.iter().any(|restart| end < restart.end && restart.start < at)
     }
 
     pub(super) fn add_to_truth(&self, topology: &Topology, truth: &mut Truth) {

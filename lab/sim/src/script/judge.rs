@@ -74,8 +74,9 @@ impl Judges {
         for ((_, victim), dossier) in &mut self.dossiers {
             let enters_here = |flood: &Flood| flood.entrances[0].vantage == cell.roster[0].vantage;
             if dossier.open.as_ref().is_some_and(enters_here) {
-                let is_claimed = report.claims.iter().any(|claim| claim.victim == *victim);
-                news.calms.extend(dossier.calm(now.mono, stamp, *victim).filter(|_| !is_claimed));
+                let claims = report.claims.iter().filter(|claim| claim.victim == *victim);
+                let latest = claims.map(|claim| claim.latest).min();
+                news.calms.extend(dossier.calm(now.mono, stamp, *victim, latest));
             }
         }
         self.news.extend(Some(news).filter(|news| !news.floods.is_empty() || !news.calms.is_empty()));
@@ -86,7 +87,7 @@ impl Judges {
         for ((region, victim), dossier) in
             self.dossiers.iter_mut().filter(|(_, dossier)| dossier.open.is_some())
         {
-            let calms = dossier.calm(now.mono, now.wall, *victim).into_iter().collect();
+            let calms = dossier.calm(now.mono, now.wall, *victim, None).into_iter().collect();
             self.news.push(VictimNews { region: region.clone(), floods: vec![], calms, unconfirmed: None });
         }
     }
@@ -128,6 +129,7 @@ impl Dossier {
         self.next_word = now + if self.open.is_some() { FLOOD_EVERY } else { TICK * 4 / 5 };
         let (routers, rate) = (cell.roster.len() as u64, Rate { pps: claim.pps, bps: 512 * claim.pps });
         let entrance = |vantage| Entrance { vantage, pps: rate.pps / routers, bps: rate.bps / routers };
+        let first = stamp - claim.first;
         Some(Flood {
             victim: Some(claim.victim),
             customer: None,
@@ -138,16 +140,21 @@ impl Dossier {
             entrances: cell.roster.iter().map(|seat| entrance(seat.vantage)).collect(),
             rate,
             is_slow: false,
-            since: (stamp - claim.first).max(self.ended),
+            since: if first <= self.ended { seen } else { first },
             seen,
         })
     }
 
-    fn calm(&mut self, now: Mono, stamp: UnixMs, victim: IpNet) -> Option<Calm> {
+    /// `latest` is how long ago the site last saw a flood on it.
+    fn calm(&mut self, now: Mono, stamp: UnixMs, victim: IpNet, latest: Option<Duration>) -> Option<Calm> {
         let (heard, since) = *self.seen.get_or_insert((now, stamp));
-        (now >= self.next_word.max(heard + CALM_BEFORE_CLEAR)).then(|| {
+        let began = self.open.as_ref()?.since;
+        let remembered = latest.map(|latest| stamp - latest).filter(|&last| last >= began);
+        let has_waited = now >= heard + CALM_BEFORE_CLEAR || !self.was_seen && remembered.is_some();
+        let last = remembered.max(self.was_seen.then_some(since));
+        (has_waited && now >= self.next_word && latest.is_none_or(|it| it >= CALM_BEFORE_CLEAR)).then(|| {
             self.next_word = now + CALM_EVERY;
-            Calm { victim, since: since.min(stamp), was_seen: self.was_seen, seen: stamp }
+            Calm { victim, since: last.unwrap_or(since).min(stamp), was_seen: last.is_some(), seen: stamp }
         })
     }
 }

@@ -21,7 +21,7 @@ pub struct Report {
     pub stamp: UnixMs,
     /// On which its links are flooded.
     pub axis: Option<Axis>,
-    /// Every victim that has had a flood within the calm that an end needs.
+    /// Every victim that has had a flood since the site started, or within the calm that an end needs.
     pub claims: Vec<Claim>,
 }
 
@@ -55,13 +55,14 @@ pub fn report(
     let claim = |blow: &Blow| {
         let (first, latest) = (at.since(blow.span.start), at.since(blow.span.end));
         let pps = if first < ms(1000) { FIRST_PPS } else { blow.pps };
-        Some(Claim { victim: blow.victim?, vector: blow.vector, pps, first, latest })
+        let is_known = latest < CALM_BEFORE_CLEAR || !script.forgets(blow.span.end, at);
+        is_known.then_some(Claim { victim: blow.victim?, vector: blow.vector, pps, first, latest })
     };
     let wrong_ms = script.wrong_clock.filter(|(span, _)| span.contains(at)).map_or(0, |(_, ms)| ms);
     Report {
         cell: cell.clone(),
         stamp: wall(at, skew_ms + wrong_ms),
         axis: blows().find(|blow| blow.fills_links && at < blow.span.end).map(axis),
-        claims: blows().filter_map(claim).filter(|claim| claim.latest < CALM_BEFORE_CLEAR).collect(),
+        claims: blows().filter_map(claim).collect(),
     }
 }

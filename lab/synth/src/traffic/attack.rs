@@ -9,6 +9,7 @@ use rand::seq::IndexedRandom;
 use wide::f32x8;
 
 use super::packets::Block;
+use crate::draw::{Purpose, stream};
 use crate::scenario::Kind;
 
 /// The hosts of a botnet, or the reflectors that one attack uses.
@@ -31,6 +32,15 @@ impl Attack {
             _ => Block::from(target).narrowed(0, rng),
         };
         Self { kind, blocks: targets.iter().map(narrowed).collect(), length: rng.random_range(64..136) }
+    }
+
+    /// The attack of the `[[flood]]` table at this place.
+    pub fn of_table(seed: u64, table: usize, kind: Kind, targets: &[IpNet]) -> Self {
+        Self::new(kind, targets, &mut stream(seed, Purpose::Targets, [table, 1]))
+    }
+
+    pub fn victims(&self) -> Vec<IpNet> {
+        self.blocks.iter().map(|block| block.net()).collect()
     }
 
     /// Its packets' classes. None for a mimic, which has the link's own.

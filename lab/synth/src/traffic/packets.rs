@@ -33,6 +33,11 @@ impl From<IpNet> for Block {
 }
 
 impl Block {
+    pub fn net(self) -> IpNet {
+        let first = IpNet::from(Ipv6Addr::from_bits(self.first).to_canonical());
+        IpNet::new_assert(first.addr(), first.max_prefix_len() - self.host_bits)
+    }
+
     pub fn any(self, rng: &mut SmallRng) -> u128 {
         self.first | rng.random::<u128>().checked_shr(128 - u32::from(self.host_bits)).unwrap_or(0)
     }
