@@ -10,6 +10,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [collectors](collectors.md) | Collectors, and a fixed budget for reports | |
 | [routers-habits](routers-habits.md) | Weighing and placing samples as they arrive | |
 | [netflow-decoder](netflow-decoder.md) | Reading IPFIX and NetFlow, and the speed of every format | |
+| [cached-flows](cached-flows.md) | When a cached flow counts | |
 | [following-a-revision](following-a-revision.md) | How collectors take a revision, and maintenance | |
 | [sflow-decoder](sflow-decoder.md) | Our own decoder, and counting in constant memory | its meter: routers-habits |
 | [lumpy-exporters](lumpy-exporters.md) | When a sampled packet passed | routers-habits |
