@@ -74,10 +74,10 @@ impl Trace {
                 None => {}
             }
         }
+        // Until now a new judge had only its own start to count from.
+        self.seen = self.stamp.and(self.seen);
         match (self.seen, next.seen) {
-            (Some(seen), Some(again))
-                if self.stamp.is_some() && again < seen + Duration::from_secs(1) && next.hold > self.hold => {
-            }
+            (Some(seen), Some(again)) if again < seen + Duration::from_secs(1) && next.hold > self.hold => {}
             _ => *self = Self { seen: self.seen.max(next.seen), stamp: self.stamp.max(next.stamp), ..next },
         }
         self.heard.clear();

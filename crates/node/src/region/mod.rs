@@ -31,7 +31,8 @@ use crate::status::{Lease, Reason};
 /// How long a region still reads clear after a flood is seen, while the alarm is being recorded.
 /// Without it every onset would blink unknown for the length of a commit.
 const RECORDING_GRACE: Duration = Duration::from_millis(500);
-/// The least time between a verdict and one that begins nothing, unless so many ends and changes wait.
+/// Changes that cannot ride with a verdict wait this long after the last, and ends after the last that had one,
+/// unless so many wait.
 const REST: Duration = Duration::from_millis(500);
 const FULL_VERDICT: usize = 50;
 /// How long after an outage the other servers have to say that a kept flood still goes on.
@@ -68,6 +69,8 @@ pub(crate) struct Region {
     words: BTreeMap<ServerName, (Vec<Key>, UnixMs)>,
     /// When this server learned of the region's head, which can be long after its epoch.
     recorded: Option<Mono>,
+    /// Likewise, of the last verdict that ended an attack.
+    ended: Option<Mono>,
     /// Since when some flood has been owed a verdict, with none recorded.
     owed_since: Option<Mono>,
     /// Since when a majority has answered without a break.
@@ -88,6 +91,7 @@ impl Region {
             orphans: Vec::new(),
             words: BTreeMap::new(),
             recorded: None,
+            ended: None,
             owed_since: None,
             in_touch_since: None,
             unexplained_since: None,
@@ -178,6 +182,7 @@ impl Region {
         record.keyed_begins().for_each(|(key, begin)| self.watch.on_began(key, begin, record.epoch.start()));
         record.changed.iter().for_each(|change| self.watch.on_changed(change.key, &change.profile));
         for end in &record.ended {
+            self.ended = Some(now);
             self.orphans.extend(self.watch.on_ended(end.last.key).filter(|last| last.seen > end.calm_until));
         }
         self.owed_since = self.owed_since.map(|_| now);
@@ -303,18 +308,19 @@ impl Region {
 
     /// The verdict that should follow the head of `state`, if any.
     pub(crate) fn next_verdict(&self, state: &RegionState, time: Time, jury: &Jury) -> Option<Record> {
-        let is_rested = self.watch.backlog() >= FULL_VERDICT
-            || self.recorded.is_none_or(|recorded| time.mono.since(recorded) >= REST);
+        let is_rested = |last: Option<Mono>| {
+            self.watch.backlog() >= FULL_VERDICT || last.is_none_or(|last| time.mono.since(last) >= REST)
+        };
         let mut draft = Draft::new(&self.name, state, &self.links, &self.watch, time);
         if state.migrated_alarm().is_some() {
             return Some(draft.into_migration());
         }
-        if self.next_turn(state, time) > time.mono || (self.owed_since.is_none() && !is_rested) {
+        if self.next_turn(state, time) > time.mono || (self.owed_since.is_none() && !is_rested(self.ended)) {
             return None;
         }
         let has_heard_all = self.in_touch_since.is_some_and(|since| time.mono.since(since) >= HEARING);
         draft.add_begins(&self.pending, has_heard_all);
-        if draft.is_empty() && !is_rested {
+        if draft.is_empty() && !is_rested(self.ended) {
             return None;
         }
         if time.is_known() {
@@ -327,7 +333,9 @@ impl Region {
                 |key: &Key| jury.others.iter().filter(|member| agrees(member, key)).count() >= jury.needed;
             draft.add_ends(self.watch.quiet().take(MAX_WORD).filter(is_agreed), &self.pending);
         }
-        draft.add_changes();
+        if !draft.is_empty() || is_rested(self.recorded) {
+            draft.add_changes();
+        }
         let is_first =
             state.head().is_none() && self.links.has_cells() && self.links.calm_lease(time).is_ok();
         (is_first || !draft.is_empty()).then(|| draft.finish())

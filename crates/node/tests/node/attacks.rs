@@ -301,3 +301,15 @@ fn a_member_that_missed_the_whole_flood_learns_its_end_from_the_others() {
     cluster.run(200);
     assert!(stopped.since(cluster.history()[1].ended[0].ended_ms) <= TICK);
 }
+
+#[test]
+fn an_end_that_just_misses_a_begin_does_not_wait() {
+    let mut cluster = Cluster::calm();
+    cluster.flood(0, A, 100_000);
+    cluster.run(500);
+    cluster.stop(0, A);
+    cluster.run(1950);
+    cluster.flood(0, B, 100_000);
+    cluster.run(250);
+    assert_eq!(cluster.story(), story(&["+A", "+B", "-A"]));
+}

@@ -20,7 +20,8 @@ fn a_restart_in_mid_attack_neither_ends_it_nor_holds_it() {
 #[test]
 fn a_restarted_judge_ends_an_attack_once_it_has_heard_calm() {
     let mut bench = Bench::new(Setup::default(), [stream(SYN, HOST, 2e6, 0..8, WARM..33.0)]);
-    bench.run(34.9).restart_judge().silent = 0..8;
+    bench.run(33.5).silent = 0..8;
+    bench.run(34.9).restart_judge();
     bench.run(50.0).silent = 0..0;
     bench.run(60.0).assert_one(HOST, WARM..30.1, 52.0..53.0);
 }
@@ -29,10 +30,10 @@ fn a_restarted_judge_ends_an_attack_once_it_has_heard_calm() {
 fn a_new_judge_ends_an_attack_in_time_and_dates_it_by_the_collectors_memory() {
     let bench = || Bench::new(Setup::default(), [stream(SYN, HOST, 4e6, 0..8, WARM..33.0)]);
     let usual = bench().run(40.0).attacks[0].ended.unwrap();
-    for restart in [33.5, 34.9] {
+    for restart in [33.5, 34.9, 35.2] {
         let mut bench = bench();
         bench.run(restart).restart_judge().run(40.0);
-        let ended = bench.assert_one(HOST, WARM..30.1, 35.0..usual + 0.5).seen;
+        let ended = bench.assert_one(HOST, WARM..30.1, 35.0..usual + 0.1).seen;
         assert!((32_900..=33_010).contains(&ended.0), "{ended:?}");
     }
 }
