@@ -19,7 +19,7 @@ use crate::time::ms;
 const VIEW_INTERVAL: Duration = ms(400);
 const POLL_INTERVAL: Duration = ms(10);
 
-pub enum Bench {
+pub enum Detection {
     Real(Judges),
     Scripted(script::Judges),
 }
@@ -28,7 +28,7 @@ pub struct Process {
     pub node: Node,
     /// The last that the node published.
     pub feed: Option<Arc<Feed>>,
-    pub bench: Bench,
+    pub detection: Detection,
     /// For [`crate::Sabotage::Ghosts`].
     pub saved: BTreeMap<RegionName, Output>,
     /// When the monotonic clock read zero, by a majority's clocks. The judges go by it.
@@ -39,27 +39,28 @@ pub struct Process {
 
 impl Process {
     pub fn new(node: Node, me: &ServerName, is_scripted: bool) -> Self {
-        let bench = if is_scripted {
+        let detection = if is_scripted {
             let mut judges = script::Judges::default();
             judges.configure(node.topology(), me);
-            Bench::Scripted(judges)
+            Detection::Scripted(judges)
         } else {
-            Bench::Real(Judges::new(node.topology(), me, &SECRET))
+            Detection::Real(Judges::new(node.topology(), me, &SECRET))
         };
         let (feed, saved, origin, views_due, poll_due) = Default::default();
-        Self { node, feed, bench, saved, origin, views_due, poll_due }
+        Self { node, feed, detection, saved, origin, views_due, poll_due }
     }
 
     /// None with the real judges, which cannot be copied.
     pub fn snapshot(&self) -> Option<Self> {
-        let Bench::Scripted(judges) = &self.bench else { return None };
-        let (node, feed, bench) = (self.node.clone(), self.feed.clone(), Bench::Scripted(judges.clone()));
-        Some(Self { node, feed, bench, saved: BTreeMap::new(), ..*self })
+        let Detection::Scripted(judges) = &self.detection else { return None };
+        let (node, feed, detection) =
+            (self.node.clone(), self.feed.clone(), Detection::Scripted(judges.clone()));
+        Some(Self { node, feed, detection, saved: BTreeMap::new(), ..*self })
     }
 
     /// Only scripted seeds apply revisions to a running server.
     pub fn reconfigure(&mut self, now: Now, topology: Arc<Topology>, me: &ServerName) {
-        if let Bench::Scripted(judges) = &mut self.bench {
+        if let Detection::Scripted(judges) = &mut self.detection {
             judges.configure(&topology, me);
         }
         self.node.set_topology(now, topology);
@@ -84,24 +85,24 @@ impl Process {
 
     pub fn on_report(&mut self, now: Now, report: &Report, send_note: impl FnOnce(&[u8])) {
         let now = self.judges_clock(now);
-        match (&mut self.bench, report) {
-            (Bench::Real(judges), Report::Real(bytes)) => _ = judges.on_datagram(now, bytes, send_note),
-            (Bench::Scripted(judges), Report::Scripted(report)) => judges.on_report(now, report),
+        match (&mut self.detection, report) {
+            (Detection::Real(judges), Report::Real(bytes)) => _ = judges.on_datagram(now, bytes, send_note),
+            (Detection::Scripted(judges), Report::Scripted(report)) => judges.on_report(now, report),
             _ => unreachable!("sites and judges are of one kind"),
         }
     }
 
     pub fn on_recorded(&mut self, region: RegionName, recorded: Recorded) {
-        match &mut self.bench {
-            Bench::Real(judges) => {
+        match &mut self.detection {
+            Detection::Real(judges) => {
                 judges.region(&region).into_iter().for_each(|it| it.on_recorded(&recorded))
             }
-            Bench::Scripted(judges) => judges.on_recorded(region, recorded),
+            Detection::Scripted(judges) => judges.on_recorded(region, recorded),
         }
     }
 
     pub fn set_alarm(&mut self, region: &RegionName, alarm: Alarm) {
-        if let Bench::Real(judges) = &mut self.bench {
+        if let Detection::Real(judges) = &mut self.detection {
             judges.region(region).into_iter().for_each(|judge| judge.set_alarm(alarm));
         }
     }
@@ -109,17 +110,17 @@ impl Process {
     pub fn poll_judges(&mut self, own: Now) -> Vec<Output> {
         let (now, mut outputs) = (self.judges_clock(own), Vec::new());
         self.poll_due = now.mono + POLL_INTERVAL;
-        match &mut self.bench {
-            Bench::Real(judges) => judges.poll(now, |output| outputs.push(output)),
-            Bench::Scripted(judges) => judges.poll(now, |output| outputs.push(output)),
+        match &mut self.detection {
+            Detection::Real(judges) => judges.poll(now, |output| outputs.push(output)),
+            Detection::Scripted(judges) => judges.poll(now, |output| outputs.push(output)),
         }
         if now.mono >= self.views_due {
             self.views_due = now.mono + VIEW_INTERVAL;
-            let views = match &mut self.bench {
-                Bench::Real(judges) => {
+            let views = match &mut self.detection {
+                Detection::Real(judges) => {
                     judges.regions().iter_mut().flat_map(|judge| judge.views(now)).collect()
                 }
-                Bench::Scripted(judges) => judges.views(now),
+                Detection::Scripted(judges) => judges.views(now),
             };
             views.into_iter().for_each(|view| self.node.on_view(own, view));
         }
@@ -127,9 +128,9 @@ impl Process {
     }
 
     pub fn next_timer(&self) -> Mono {
-        let judges = match &self.bench {
-            Bench::Real(_) => Some(self.poll_due),
-            Bench::Scripted(judges) => judges.next_poll(),
+        let judges = match &self.detection {
+            Detection::Real(_) => Some(self.poll_due),
+            Detection::Scripted(judges) => judges.next_poll(),
         };
         judges.into_iter().fold(self.node.next_timer(), Mono::min)
     }

@@ -16,7 +16,7 @@ use super::{Cluster, Event};
 use crate::Sabotage;
 use crate::fault::Harm;
 use crate::machine::{Input, Own};
-use crate::process::Bench;
+use crate::process::Detection;
 use crate::readers::Request;
 use crate::time::ms;
 
@@ -115,7 +115,8 @@ impl Cluster {
         let stamp = tracing::enabled!(tracing::Level::TRACE).then(|| self.stamp(server));
         let is_owed = self.most_clocks_are_right() && !self.is_removed(server);
         let process = self.machines[server].process.as_mut()?;
-        if let (Some(Sabotage::SilenceIsCalm), Bench::Scripted(judges)) = (self.sabotage, &mut process.bench)
+        if let (Some(Sabotage::SilenceIsCalm), Detection::Scripted(judges)) =
+            (self.sabotage, &mut process.detection)
         {
             judges.take_silence_for_calm(now);
         }

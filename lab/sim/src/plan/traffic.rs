@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use floodwatch_audit::{Truth, Victim};
 use floodwatch_judge::victims::tiers;
+use floodwatch_model::claim::WINDOWS_MS;
 use floodwatch_model::groups::Limits;
 use floodwatch_synth::World;
 use floodwatch_synth::scenario::Kind;
@@ -49,7 +50,8 @@ pub(super) fn draw(shape: Shape, weather: Weather, rng: &mut impl Rng) -> (Strin
 }
 
 /// Short UDP packets of one length could be voice, so the real detector names their victim only above its ceiling.
-/// That must be plain within 0.3 s, without the liars and the loudest.
+/// It tests that over a window, without the liars and the loudest. A window holds some 15 samples at the ceiling, so
+/// chance cannot hide twice as many.
 pub(super) fn add_to_truth(world: &World, longer_calm: Duration, truth: &mut Truth) {
     world.floods().zip(&mut truth.floods).for_each(|(flood, owed)| owed.targets = flood.victims);
     let lingering = |it: Victim| Victim { linger: it.linger + longer_calm, is_plain: false, ..it };
@@ -66,7 +68,8 @@ pub(super) fn add_to_truth(world: &World, longer_calm: Duration, truth: &mut Tru
         rates.sort_by(f64::total_cmp);
         let quiet: f64 = rates[..rates.len() - 2 * (rates.len() / 4)].iter().sum();
         let ceiling = f64::from(tiers::ceiling(victim, &Limits::default()).pps);
-        owed.aimed &= quiet * flood.intensity / flood.targets.len() as f64 > 4.0 * ceiling;
+        let filled = (owed.span.length().as_secs_f64() * 1e3 / f64::from(WINDOWS_MS[1])).min(1.0);
+        owed.aimed &= filled * quiet * flood.intensity / flood.targets.len() as f64 > 2.0 * ceiling;
     }
 }
 
