@@ -15,8 +15,9 @@ use crate::time::UnixMs;
 
 /// The first bytes of every datagram; the last of them is the version.
 pub const MAGIC: [u8; 4] = *b"FWR\x02";
-/// Where the flags and the sequence number's lowest byte stand, for a server's socket filter.
+/// Where the flags, the sender's number and the sequence number stand, for a server's socket filter.
 pub const FLAGS_AT: usize = 4;
+pub const SENDER_AT: usize = 8;
 pub const SEQUENCE_AT: usize = 28;
 pub const HEADER_LEN: usize = 32;
 const TAG_LEN: usize = 16;
@@ -27,7 +28,7 @@ pub const MAX_BODY: usize = MAX_LEN - MIN_LEN;
 
 pub const URGENT: u8 = 1;
 const ASKS: u8 = 2;
-const FROM_COLLECTOR: u8 = 4;
+pub const FROM_COLLECTOR: u8 = 4;
 
 /// What a body holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -120,7 +121,7 @@ impl<'a> Envelope<'a> {
         }
         let (covered, trailer) = datagram.split_at(datagram.len() - TAG_LEN);
         let [flags, kind] = field(covered, FLAGS_AT);
-        let number = u32::from_le_bytes(field(covered, 8));
+        let number = u32::from_le_bytes(field(covered, SENDER_AT));
         Ok(Self {
             sender: match flags & FROM_COLLECTOR {
                 0 => Sender::Vantage(VantageId(number)),

@@ -31,8 +31,8 @@ use crate::input::Input;
 use crate::metrics::IngestMetrics;
 
 const RHYTHM: Rhythm = Rhythm {
-    waking_lanes: sorter::LANES,
-    gather: Duration::from_micros(250),
+    waking_lanes: sorter::WAKING_LANES,
+    gather: Duration::from_millis(1),
     step: Duration::from_millis(5),
     longest: wire::MAX_LEN,
 };
@@ -48,15 +48,15 @@ impl Ingest {
         inputs: mpsc::Sender<Input>,
     ) -> Result<Arc<Self>> {
         let address = config.listen.reports;
-        let port =
-            sorter::bind(address).with_context(|| format!("cannot listen for reports on {address}"))?;
+        let port = sorter::bind(address, rand::random())
+            .with_context(|| format!("cannot listen for reports on {address}"))?;
         let port = Arc::new(port);
         let parts = Parts::start(config, port.clone(), metrics.senders_behind.clone())?;
         let judges = RwLock::new(Judges::new(config));
         let shared =
             Arc::new(Shared { port, parts, judges, orders: Mutex::default(), clock, inputs, metrics });
         // Half the cores stay free for verdicts, and for the kernel's share of the work.
-        let readers = (thread::available_parallelism()?.get() / 2).clamp(1, sorter::LANES);
+        let readers = (thread::available_parallelism()?.get() / 2).clamp(1, sorter::TURNS);
         floodwatch_udp::start(
             &shared.port,
             RHYTHM,
