@@ -27,8 +27,41 @@ pub(crate) struct Source {
     pub(crate) cell: usize,
     /// Sorted.
     pub(crate) vantages: Vec<VantageId>,
-    /// For each of those, its place on the roster, and which of its two copies this sender has.
-    pub(crate) seats: Vec<(u32, u8)>,
+    /// The same vantages, in the same order.
+    spans: Vec<Span>,
+}
+
+/// Vantages whose numbers follow each other, as their places on the roster then do.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Span {
+    first: u32,
+    len: u32,
+    first_seat: u32,
+    /// Which of their two copies the sender has.
+    pub(crate) copy: u8,
+}
+
+impl Span {
+    #[inline]
+    pub(crate) fn seat(&self, vantage: VantageId) -> Option<usize> {
+        let offset = vantage.0.wrapping_sub(self.first);
+        (offset < self.len).then(|| (self.first_seat + offset) as usize)
+    }
+}
+
+impl Source {
+    /// The span that holds the vantage, if any does.
+    pub(crate) fn span_near(&self, vantage: VantageId) -> Span {
+        self.spans[self.spans.partition_point(|span| span.first <= vantage.0).saturating_sub(1)]
+    }
+
+    fn push(&mut self, vantage: VantageId, seat: u32, copy: u8) {
+        self.vantages.push(vantage);
+        match self.spans.last_mut() {
+            Some(span) if (vantage.0 - span.first, span.copy) == (span.len, copy) => span.len += 1,
+            _ => self.spans.push(Span { first: vantage.0, len: 1, first_seat: seat, copy }),
+        }
+    }
 }
 
 impl Assignment {
@@ -70,10 +103,9 @@ fn sources(
         let mut add = |sender, generations: &[u16], copy| {
             let source = sources.entry(sender).or_insert_with(|| {
                 let generations = generations.to_vec();
-                Source { sender, generations, cell, vantages: Vec::new(), seats: Vec::new() }
+                Source { sender, generations, cell, vantages: Vec::new(), spans: Vec::new() }
             });
-            source.vantages.push(seat.vantage);
-            source.seats.push((place, copy));
+            source.push(seat.vantage, place, copy);
         };
         match collectors.get(&seat.vantage) {
             None => add(Sender::Vantage(seat.vantage), &seat.keys, 0),

@@ -16,7 +16,7 @@ use floodwatch_model::wire::note::{MAX_OUT, MAX_VICTIMS, Maintenance, Note, Rele
 use floodwatch_model::wire::{self, DropReason, Header, Kind};
 use ipnet::IpNet;
 
-use crate::assignment::Source;
+use crate::assignment::{Source, Span};
 use crate::replays::Window;
 use crate::{Assignment, Verified, links, victims};
 
@@ -129,16 +129,16 @@ impl RegionJudge {
 
     /// A sender's roster can be a revision ahead of ours or behind, so vantages that are not its own are skipped.
     fn on_links(&mut self, now: Now, place: usize, stamp: UnixMs, body: &[u8]) -> Result<(), DropReason> {
-        let Source { cell, vantages, seats, .. } = &self.assignment.sources[place];
-        let (links, mut next) = (&mut self.links[*cell], 0);
+        let source = &self.assignment.sources[place];
+        let (links, mut span) = (&mut self.links[source.cell], Span::default());
         wire::links::read(body, |vantage, age_ms, report| {
-            if vantages.get(next) != Some(&vantage) {
-                let Ok(found) = vantages.binary_search(&vantage) else { return };
-                next = found;
+            let seat = span.seat(vantage).or_else(|| {
+                span = source.span_near(vantage);
+                span.seat(vantage)
+            });
+            if let Some(seat) = seat {
+                links.on_report(now, span.copy.into(), seat, UnixMs(stamp.0.saturating_sub(age_ms)), report);
             }
-            let ((seat, copy), end) = (seats[next], UnixMs(stamp.0.saturating_sub(age_ms)));
-            next += 1;
-            links.on_report(now, copy.into(), seat as usize, end, report);
         })
     }
 

@@ -133,7 +133,7 @@ impl Judge {
     /// that is older than its sender's last, or stamped in the future, is ignored.
     #[inline]
     pub fn on_report(&mut self, now: Now, copy: usize, seat: usize, end: UnixMs, report: LinkReport) {
-        if now.wall.since(end) > LEASE / 2 {
+        if end < now.wall - LEASE / 2 {
             self.gauges.on_late(seat, now.mono);
         }
         self.news += usize::from(self.seats[seat].take(now.wall, copy, end, report));

@@ -1,5 +1,7 @@
 //! What a judge keeps about one vantage: the newest report from each of its two senders.
 
+use std::hint::select_unpredictable;
+
 use floodwatch_model::link::{Abstention, LinkReport, unpack_scores};
 use floodwatch_model::time::{LEASE, TICK_MS, UnixMs};
 use floodwatch_model::view::VantageState;
@@ -22,7 +24,7 @@ pub(super) struct Word {
 
 impl Word {
     fn is_fresh(&self, now: UnixMs) -> bool {
-        now < self.at + LEASE && self.at <= now + MAX_CLOCK_SKEW
+        (now < self.at + LEASE) & (self.at <= now + MAX_CLOCK_SKEW)
     }
 
     fn votes(&self, now: UnixMs) -> bool {
@@ -52,18 +54,17 @@ impl Seat {
             LinkReport::Voting { anomalous, scores } => (None, anomalous, scores),
             LinkReport::Abstaining(why) => (Some(why), 0, 0),
         };
-        let before = if word.is_fresh(now) { word.anomalous } else { 0 };
-        let is_news = anomalous & !before != 0;
-        // Ages are rounded on the wire, so news can look a little older than the report before it.
-        let is_older =
-            end.0.saturating_add(u64::from(is_news) * TICK_MS / 2) < word.at.0 + u64::from(word.lead_ms);
+        // A judge takes tens of millions a second, and their rounded ages make each branch a toss-up.
+        let is_news = anomalous & !select_unpredictable(word.is_fresh(now), word.anomalous, 0) != 0;
+        // The rounding can also make news look a little older than the report before it.
+        let grace = select_unpredictable(is_news, TICK_MS / 2, 0);
+        let is_older = end.0.saturating_add(grace) < word.at.0 + u64::from(word.lead_ms);
         // A stamp beyond the horizon was taken while this judge's clock ran ahead, and must not bar the seat.
-        if end > horizon || (is_older && word.at <= horizon) {
-            return false;
-        }
-        let at = end.min(now);
-        *word = Word { at, scores, anomalous, lead_ms: (end.0 - at.0) as u8, abstention };
-        is_news
+        let is_ignored = (end > horizon) | (is_older & (word.at <= horizon));
+        let (at, mut ignored) = (end.min(now), Word::default());
+        *select_unpredictable(is_ignored, &mut ignored, word) =
+            Word { at, scores, anomalous, lead_ms: (end.0 - at.0) as u8, abstention };
+        is_news & !is_ignored
     }
 
     /// The louder of the fresh copies. A cold copy says nothing.

@@ -1,5 +1,6 @@
 //! A page of link reports: runs of vantages with consecutive numbers, and one byte for each that is calm.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -73,29 +74,41 @@ pub fn write(
 }
 
 /// Hands each report to `each`, with its age in milliseconds. Those before a fault are handed over too.
+///
+/// Which vantages have scores follows no pattern that a processor can learn, so nothing branches on that.
 #[inline]
 pub fn read(mut body: &[u8], mut each: impl FnMut(VantageId, u64, LinkReport)) -> Result<(), DropReason> {
-    fn take<const N: usize>(body: &mut &[u8]) -> Result<[u8; N], DropReason> {
-        let (head, rest) = body.split_first_chunk().ok_or(DropReason::Malformed)?;
-        *body = rest;
-        Ok(*head)
-    }
     while !body.is_empty() {
-        let (first, [count]) = (u32::from_le_bytes(take(&mut body)?), take(&mut body)?);
+        let (&[first @ .., count], rest) =
+            body.split_first_chunk::<RUN_HEAD>().ok_or(DropReason::Malformed)?;
+        body = rest;
         for offset in 0..u32::from(count) {
-            let (age, report) = match take(&mut body)? {
-                [age @ ..AGES] => (age, QUIET),
-                [code] if code < 2 * AGES => {
-                    let ([anomalous], scores) = (take(&mut body)?, u32::from_le_bytes(take(&mut body)?));
-                    (code - AGES, LinkReport::Voting { anomalous, scores })
-                }
-                [code] => {
-                    let why = ABSTENTIONS.get(usize::from(code - 2 * AGES)).ok_or(DropReason::Malformed)?;
-                    (0, LinkReport::Abstaining(*why))
-                }
+            let entry = u64::from_le_bytes(body.first_chunk().copied().unwrap_or_else(|| padded(body)));
+            let code = entry as u8;
+            let (len, age, report) = if code < 2 * AGES {
+                let (is_quiet, scored) = (code < AGES, entry >> 8);
+                let rest = select_unpredictable(is_quiet, 0, scored);
+                (
+                    select_unpredictable(is_quiet, 1, LONGEST_ENTRY),
+                    select_unpredictable(is_quiet, code, code.wrapping_sub(AGES)),
+                    LinkReport::Voting { anomalous: rest as u8, scores: (rest >> 8) as u32 },
+                )
+            } else {
+                let why = ABSTENTIONS.get(usize::from(code - 2 * AGES)).ok_or(DropReason::Malformed)?;
+                (1, 0, LinkReport::Abstaining(*why))
             };
-            each(VantageId(first.wrapping_add(offset)), u64::from(age) * AGE_STEP_MS, report);
+            body = body.get(len..).ok_or(DropReason::Malformed)?;
+            each(
+                VantageId(u32::from_le_bytes(first).wrapping_add(offset)),
+                u64::from(age) * AGE_STEP_MS,
+                report,
+            );
         }
     }
     Ok(())
+}
+
+#[cold]
+fn padded(tail: &[u8]) -> [u8; 8] {
+    std::array::from_fn(|at| tail.get(at).copied().unwrap_or(0))
 }
