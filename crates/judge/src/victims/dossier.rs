@@ -34,6 +34,8 @@ pub struct Dossier {
     pub words: BTreeMap<u64, Word>,
     /// Whether a word has come or lapsed since they were added up.
     pub is_stale: bool,
+    /// Whether one of those was more than a repeat.
+    has_news: bool,
     /// When they were, and how many rows of tables that took.
     weighed: (Mono, u32),
     /// When a sender last joined them, or began to confirm the flood.
@@ -50,7 +52,19 @@ pub struct Dossier {
 impl Dossier {
     pub fn new(owner: Owner) -> Self {
         let (words, weighed, stirred, sighting, trace, told, open, ended) = Default::default();
-        Self { owner, words, is_stale: false, weighed, stirred, sighting, trace, told, open, ended }
+        Self {
+            owner,
+            words,
+            is_stale: false,
+            has_news: false,
+            weighed,
+            stirred,
+            sighting,
+            trace,
+            told,
+            open,
+            ended,
+        }
     }
 
     /// Whether the sender had no word here.
@@ -59,6 +73,7 @@ impl Dossier {
             word.claim.parts.iter().map(|it| it.finding.as_ref().map(|it| it.is_confirmed)).max()
         };
         let (arrived, stands) = (word.arrived, standing(&word));
+        self.has_news |= !self.words.get(&sender).is_some_and(|held| word.repeats(held));
         let held = self.words.insert(sender, word);
         if stands > held.as_ref().and_then(standing) {
             self.stirred = arrived;
@@ -73,7 +88,8 @@ impl Dossier {
     pub fn weigh(&mut self, now: Mono, key: IpNet, groups: &Groups) -> bool {
         let (since, rows) = (now.since(self.weighed.0), self.weighed.1);
         let is_leisurely = since >= WEIGH_EVERY;
-        let is_urgent = rows == 0 || now.since(self.stirred) < STIRRED_FOR && self.confirmed().is_none();
+        let is_urgent = rows == 0 && (self.has_news || !self.is_open())
+            || now.since(self.stirred) < STIRRED_FOR && self.confirmed().is_none();
         if !(is_leisurely || is_urgent && since >= ROW_REST * rows) {
             return false;
         }
@@ -87,7 +103,7 @@ impl Dossier {
         let limits = groups.limits(self.owner);
         let case = Case { key, limits: &limits, liars: 0, selection: 0.0, is_ongoing: self.is_open() };
         self.sighting = Sighting::of(case, &words, &all).filter(|_| !limits.is_exempt);
-        self.is_stale = false;
+        (self.is_stale, self.has_news) = (false, false);
         let tables = words.iter().flat_map(|word| &word.claim.parts).flat_map(|part| &part.tables);
         self.weighed = (now, (tables.map(|table| table.rows.len()).sum::<usize>() + words.len() / 8) as u32);
         let Some(sighting) = self.sighting.as_ref().filter(|sighting| sighting.finding.is_confirmed) else {
@@ -115,6 +131,7 @@ impl Dossier {
             let age = now.since(word.arrived);
             if age >= FRESH && !word.claim.parts.is_empty() || age >= life {
                 self.is_stale |= !word.claim.parts.is_empty();
+                self.has_news = true;
                 on_dropped(sender);
                 return false;
             }

@@ -33,7 +33,7 @@ pub struct Members<'a> {
 
 impl Members<'_> {
     pub fn has(&self, vantage: VantageId) -> bool {
-        self.vantages.binary_search(&vantage).is_ok()
+        holds(self.vantages, vantage)
     }
 
     pub fn serving(&self) -> impl Iterator<Item = &VantageId> {
@@ -42,6 +42,16 @@ impl Members<'_> {
 
     pub fn basis(&self) -> Basis {
         if self.group == Group::Cell { Basis::Cell } else { Basis::Guard }
+    }
+}
+
+/// Most rosters have no gaps, which spares the search.
+pub fn holds(sorted: &[VantageId], vantage: VantageId) -> bool {
+    match sorted {
+        [first, .., last] if (last.0 - first.0) as usize == sorted.len() - 1 => {
+            (first..=last).contains(&&vantage)
+        }
+        _ => sorted.binary_search(&vantage).is_ok(),
     }
 }
 

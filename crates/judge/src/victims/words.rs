@@ -13,7 +13,7 @@ use floodwatch_model::claim::{Claim, Finding, Group, Part, Row, Run, Size, Table
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{Mono, UnixMs};
 
-use super::groups::Members;
+use super::groups::{Members, holds};
 use super::rule::{Case, combine};
 use super::{carpet, trim};
 
@@ -32,14 +32,22 @@ pub struct Word {
 
 impl Word {
     pub fn speaks_for(&self, vantage: VantageId) -> bool {
-        self.routers.binary_search(&vantage).is_ok()
+        holds(&self.routers, vantage)
+    }
+
+    /// Whether it finds what `held` did, whatever the figures.
+    pub fn repeats(&self, held: &Self) -> bool {
+        fn gist(part: &Part) -> impl PartialEq {
+            (part.group, part.finding.as_ref().map(|it| (it.victim, it.is_confirmed, &it.vectors)))
+        }
+        self.claim.parts.iter().map(gist).eq(held.claim.parts.iter().map(gist))
     }
 
     /// The group's members that it speaks for.
     pub fn among<'a>(&'a self, members: &Members<'a>) -> impl Iterator<Item = VantageId> + 'a {
         let mut both = [&self.routers[..], members.vantages];
         both.sort_by_key(|list| list.len());
-        both[0].iter().copied().filter(move |vantage| both[1].binary_search(vantage).is_ok())
+        both[0].iter().copied().filter(move |vantage| holds(both[1], *vantage))
     }
 }
 
