@@ -32,6 +32,8 @@ const SNAPSHOT_SHARE: f64 = 1.0 / 3.0;
 /// A page with a new witness goes this often, for this long, as far as claims leave room.
 const NEWS_EVERY: Duration = Duration::from_millis(8);
 const NEWS_LASTS: Duration = Duration::from_millis(200);
+/// Twice the time between notes.
+const OPEN_WORD_LIFE: Duration = Duration::from_millis(500);
 /// The spare budget of this long can go at once, within these bounds.
 const BURST_S: f64 = 0.2;
 const BURST: Range<u32> = 8..64;
@@ -100,12 +102,14 @@ struct Page {
     news_until: Mono,
     /// Set while a witness is news: when the page goes again.
     next_news: Option<Mono>,
+    has_unsent_news: bool,
 }
 
 impl Reporter {
     pub fn new(setup: Setup) -> Self {
         let Setup { key, cell, routers, roster, tolerance, prefixes, budget, seed } = setup;
-        let page = |routers| Page { routers, news_until: Mono::default(), next_news: None };
+        let page =
+            |routers| Page { routers, news_until: Mono::default(), next_news: None, has_unsent_news: false };
         let pages: Vec<_> = links::pages(&routers).into_iter().map(page).collect();
         let vantage =
             |_| Vantage { latest: Mono::default(), has_had_traffic: false, link: Link::new(None, roster) };
@@ -167,7 +171,7 @@ impl Reporter {
         if vantage.link.on_counts(from, to, counts) {
             let place = self.pages.partition_point(|page| page.routers.end <= router);
             let page = &mut self.pages[place];
-            page.news_until = to + NEWS_LASTS;
+            (page.news_until, page.has_unsent_news) = (to + NEWS_LASTS, true);
             page.next_news.get_or_insert(to);
         }
     }
@@ -200,10 +204,15 @@ impl Reporter {
             let header = Header { is_urgent, asks_for_note, ..self.header(Kind::Claims, now) };
             send(header.seal_in_place(&self.key, &mut buffer, len));
         }
+        let is_open = |(alarm, at)| alarm != Alarm::Closed && now.mono.since(at) < OPEN_WORD_LIFE;
+        let is_alarm_open = self.alarm.is_some_and(is_open);
         for place in 0..self.pages.len() {
             let page = &mut self.pages[place];
+            // Repeats are against loss, so an alarm that is open has no need of them.
+            page.next_news.take_if(|due| *due <= now.mono && is_alarm_open && !page.has_unsent_news);
             if page.next_news.is_some_and(|due| due <= now.mono) && self.spare.has_more_than(2, now.mono) {
                 page.next_news = Some(now.mono + NEWS_EVERY).filter(|&next| next < page.news_until);
+                page.has_unsent_news = false;
                 self.spare.spend(now.mono);
                 let header = Header { is_urgent: true, ..self.header(Kind::Links, now) };
                 send(self.write_links(header, place, now.mono, &known_until, &mut buffer));
