@@ -11,7 +11,7 @@ use floodwatch_model::verdict::Ruling;
 use crate::input::Input;
 
 /// How many of the peers' waiting messages the node takes between two looks at its sockets.
-pub const TURNS: usize = 2;
+pub const TURNS: usize = 8;
 
 /// One peer's news, which waits its turn while the log's messages go ahead.
 pub type Waiting = floodwatch_node::Backlog<BytesMut>;

@@ -88,12 +88,12 @@ impl Driver {
     ) -> Error {
         let (mut taken, mut asked) = (Vec::new(), Vec::new());
         let mut timer = std::pin::pin!(sleep_until(Instant::now()));
-        let mut last_round = Instant::now();
+        let (mut last_round, mut due) = (Instant::now(), None);
         loop {
             tokio::select! {
                 _ = inputs.recv_many(&mut taken, QUEUE) => {}
                 _ = requests.recv_many(&mut asked, BURST) => {}
-                () = &mut timer => {}
+                () = &mut timer => due = None,
             }
             if std::mem::replace(&mut last_round, Instant::now()).elapsed() > TICK {
                 // The timer or a request may have come first.
@@ -113,9 +113,14 @@ impl Driver {
             let time = self.node.time(now);
             self.cluster_clock.set(time);
             self.follow_maintenance(time.best);
-            timer.as_mut().reset(Instant::now() + self.node.next_timer().since(now.mono));
+            let next = self.node.next_timer();
+            if due.replace(next) != Some(next) {
+                timer.as_mut().reset(Instant::now() + next.since(now.mono));
+            }
             // The links run on this thread. Let them send before the next burst.
-            tokio::task::yield_now().await;
+            if !(inputs.is_empty() && requests.is_empty()) {
+                tokio::task::yield_now().await;
+            }
         }
     }
 

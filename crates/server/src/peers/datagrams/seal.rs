@@ -8,7 +8,7 @@
 //! key belongs to one process and one peer, and its numbers only rise. A new layout needs a new field in
 //! the greeting.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
@@ -18,7 +18,8 @@ use serde::{Deserialize, Serialize};
 pub const PIECE_BYTES: usize = 160;
 pub const MAX_DATAGRAM_BYTES: usize = 1232;
 /// The most that fits in one datagram on any path that carries IPv6.
-pub const FULL_BYTES: usize = MAX_DATAGRAM_BYTES - NONCE_LEN - 16;
+pub const FULL_BYTES: usize = MAX_DATAGRAM_BYTES - NONCE_LEN - TAG_LEN;
+const TAG_LEN: usize = 16;
 /// Only long pages of history are larger, and they can wait for TCP.
 const MAX_PIECES: usize = 128;
 /// How many messages are remembered. Anything older is refused, as it may be a replay.
@@ -80,9 +81,13 @@ impl Sealer {
             header[..4].copy_from_slice(&self.key.id.to_be_bytes());
             header[4..10].copy_from_slice(&number.to_be_bytes()[2..]);
             [header[10], header[11]] = [piece as u8, pieces as u8];
-            let (nonce, mut body) = (Nonce::assume_unique_for_key(header), plain.to_vec());
-            self.cipher.seal_in_place_append_tag(nonce, Aad::empty(), &mut body).expect("a piece is small");
-            [&header[..], &body].concat().into()
+            let mut datagram = Vec::with_capacity(NONCE_LEN + plain.len() + TAG_LEN);
+            datagram.extend_from_slice(&header);
+            datagram.extend_from_slice(plain);
+            let (nonce, body) = (Nonce::assume_unique_for_key(header), &mut datagram[NONCE_LEN..]);
+            let tag = self.cipher.seal_in_place_separate_tag(nonce, Aad::empty(), body);
+            datagram.extend_from_slice(tag.expect("a piece is small").as_ref());
+            datagram.into()
         };
         message.chunks(piece_bytes).enumerate().map(seal).collect()
     }
@@ -96,13 +101,15 @@ pub struct Opener {
     /// Its `next` is the lowest number that is still accepted.
     key: Key,
     cipher: LessSafeKey,
-    /// The pieces so far. None once the message has been handed on.
-    recent: BTreeMap<u64, Option<BTreeMap<u8, Vec<u8>>>>,
+    /// For each number from there on, whether its message has been handed on.
+    done: VecDeque<bool>,
+    /// The pieces so far of those that have not.
+    partial: BTreeMap<u64, BTreeMap<u8, Vec<u8>>>,
 }
 
 impl Opener {
     pub fn new(key: Key) -> Self {
-        Self { cipher: key.cipher(), key, recent: BTreeMap::new() }
+        Self { cipher: key.cipher(), key, done: vec![false; WINDOW].into(), partial: BTreeMap::new() }
     }
 
     pub fn has(&self, key: &Key) -> bool {
@@ -116,22 +123,31 @@ impl Opener {
             return Err(Foreign);
         }
         let (nonce, mut body) = (Nonce::assume_unique_for_key(header), sealed.to_vec());
-        let plain = self.cipher.open_in_place(nonce, Aad::empty(), &mut body).map_err(|_| Foreign)?;
+        let len = self.cipher.open_in_place(nonce, Aad::empty(), &mut body).map_err(|_| Foreign)?.len();
+        body.truncate(len);
         let [_, _, _, _, number @ .., piece, pieces] = header;
         let number = number.iter().fold(0, |number, &byte| number << 8 | u64::from(byte));
-        Ok(self.assemble(number, piece, pieces, plain))
+        Ok(self.assemble(number, piece, pieces, body))
     }
 
-    fn assemble(&mut self, number: u64, piece: u8, pieces: u8, plain: &[u8]) -> Option<Vec<u8>> {
-        if self.recent.len() > WINDOW {
-            self.key.next = self.recent.pop_first()?.0 + 1;
+    fn assemble(&mut self, number: u64, piece: u8, pieces: u8, mut plain: Vec<u8>) -> Option<Vec<u8>> {
+        let slid = (number + 1).saturating_sub(self.key.next + WINDOW as u64);
+        self.key.next += slid;
+        self.done.drain(..slid.min(WINDOW as u64) as usize);
+        self.done.resize(WINDOW, false);
+        while self.partial.first_key_value().is_some_and(|(&oldest, _)| oldest < self.key.next) {
+            self.partial.pop_first();
         }
-        if number < self.key.next {
-            return None;
+        let is_done =
+            Some(&mut self.done[number.checked_sub(self.key.next)? as usize]).filter(|done| !**done)?;
+        if pieces > 1 {
+            let held = self.partial.entry(number).or_default();
+            held.insert(piece, plain);
+            (held.len() == usize::from(pieces)).then_some(())?;
+            plain = Vec::from_iter(self.partial.remove(&number)?.into_values()).concat();
         }
-        let held = self.recent.entry(number).or_insert_with(|| Some(BTreeMap::new()));
-        held.as_mut()?.insert(piece, plain.to_vec());
-        Some(held.take_if(|held| held.len() == usize::from(pieces))?.into_values().flatten().collect())
+        *is_done = true;
+        Some(plain)
     }
 }
 
@@ -169,7 +185,8 @@ mod tests {
             assert_eq!(opener.open(&first), Ok(None));
             assert_eq!(opener.open(&sealer.seal(b"next")[0]), Ok(Some(b"next".into())));
         }
-        assert!(opener.recent.len() <= WINDOW + 1);
+        (0..2 * WINDOW).for_each(|_| assert_eq!(opener.open(&sealer.seal(&[0; 200])[0]), Ok(None)));
+        assert_eq!((opener.done.len(), opener.partial.len()), (WINDOW, WINDOW));
         assert_eq!(Opener::new(sealer.key()).open(&first), Ok(None));
     }
 
