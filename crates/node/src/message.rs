@@ -6,12 +6,13 @@ use floodwatch_model::attack::{Calm, Flood, Unconfirmed};
 use floodwatch_model::finding::Finding;
 use floodwatch_model::names::{CellName, RegionName};
 use floodwatch_model::time::UnixMs;
-use floodwatch_model::view::{CellView, VantageView};
+use floodwatch_model::view::CellView;
 use floodwatch_record::{Given, Key, Revision};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Stamp;
 use crate::region::Episode;
+use crate::views::States;
 
 /// What the items of one message may weigh. With the rest it then fits a datagram of 1,200 bytes.
 pub(crate) const PAGE_BYTES: usize = 1100;
@@ -59,7 +60,7 @@ pub(crate) enum Item {
     Word(RegionName, Vec<(Key, u32)>),
     View(CellView),
     /// One of the equal parts of a cell's roster, by its number.
-    States(CellName, u32, Vec<VantageView>),
+    States(CellName, u32, States),
     /// An operator's order, for the cell's judges, and whether it holds even under an alarm.
     Relearn(CellName, bool),
     /// An operator's order, for the members to propose.

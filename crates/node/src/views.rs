@@ -3,21 +3,63 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use floodwatch_model::attack::Unconfirmed;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::time::Mono;
 use floodwatch_model::topology::Topology;
 use floodwatch_model::view::{CellView, VantageState, VantageView};
+use serde::{Deserialize, Serialize};
 
 use crate::status::Reason;
 
 /// How long a gauge is shown. A judge should give one at least twice as often.
 const VIEW_LIFE: Duration = Duration::from_secs(1);
 const STATES_LIFE: Duration = Duration::from_secs(3);
-/// How many vantages' states one message carries.
-pub(crate) const STATES_PER_PART: usize = 300;
+/// How many vantages' states one message carries. Each takes a byte at most.
+pub(crate) const STATES_PER_PART: usize = 900;
 /// The most unconfirmed floods that a status lists.
 pub(crate) const MAX_UNCONFIRMED: usize = 16;
+
+/// Some vantages' states. Every judge tells every server of all of them, and few kinds occur at once. So each
+/// is only its place among `kinds`, in as few bits as divide a byte.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct States {
+    len: u16,
+    heard: u16,
+    kinds: Vec<VantageView>,
+    places: Bytes,
+}
+
+impl States {
+    pub(crate) fn pack(views: &[VantageView]) -> Self {
+        let mut kinds = Vec::new();
+        let place_of = |view: &VantageView| {
+            kinds.iter().position(|kind| kind == view).unwrap_or_else(|| {
+                kinds.push(*view);
+                kinds.len() - 1
+            }) as u8
+        };
+        let places: Vec<_> = views.iter().map(place_of).collect();
+        let bits = Self::bits(kinds.len());
+        let byte = |some: &[u8]| some.iter().zip((0..).step_by(bits)).map(|(place, at)| place << at).sum();
+        let heard = views.iter().filter(|view| view.state != VantageState::Silent).count();
+        let places = places.chunks(8 / bits).map(byte).collect();
+        Self { len: views.len() as u16, heard: heard as u16, kinds, places }
+    }
+
+    fn unpack(&self, views: &mut [VantageView]) {
+        let bits = Self::bits(self.kinds.len());
+        let of = |&byte: &u8| (0..8).step_by(bits).map(move |at| usize::from(byte >> at) % (1 << bits));
+        for (view, place) in views.iter_mut().zip(self.places.iter().flat_map(of)) {
+            *view = self.kinds.get(place).copied().unwrap_or(*view);
+        }
+    }
+
+    fn bits(kinds: usize) -> usize {
+        [1, 2, 4].into_iter().find(|bits| kinds <= 1 << bits).unwrap_or(8)
+    }
+}
 
 #[derive(Clone, Debug)]
 struct Held<T> {
@@ -56,7 +98,7 @@ impl<K: Ord, T> Gauges<K, T> {
 #[derive(Clone, Debug)]
 pub(crate) struct Views {
     cells: Gauges<CellName, CellView>,
-    states: Gauges<(CellName, u32), Vec<VantageView>>,
+    states: Gauges<(CellName, u32), States>,
     unconfirmed: Gauges<RegionName, Vec<Unconfirmed>>,
 }
 
@@ -77,10 +119,9 @@ impl Views {
         now: Mono,
         judge: &ServerName,
         part: (CellName, u32),
-        states: &[VantageView],
+        states: &States,
     ) {
-        let heard = states.iter().filter(|view| view.state != VantageState::Silent).count();
-        self.states.add(now, judge, part, heard, states.to_vec());
+        self.states.add(now, judge, part, states.heard.into(), states.clone());
     }
 
     pub(crate) fn add_unconfirmed(
@@ -101,10 +142,12 @@ impl Views {
     pub(crate) fn states(&self, now: Mono, cell: &CellName, roster: usize) -> Vec<VantageView> {
         let mut states = vec![VantageState::Silent.into(); roster];
         for (part, number) in states.chunks_mut(STATES_PER_PART).zip(0..) {
-            if let Some(told) =
-                self.states.get(now, &(cell.clone(), number)).filter(|told| told.len() == part.len())
+            if let Some(told) = self
+                .states
+                .get(now, &(cell.clone(), number))
+                .filter(|told| usize::from(told.len) == part.len())
             {
-                part.copy_from_slice(told);
+                told.unpack(part);
             }
         }
         states
@@ -138,4 +181,22 @@ impl Views {
 
 fn heard(view: &CellView) -> u32 {
     view.calm.saturating_add(view.anomalous)
+}
+
+#[test]
+fn states_are_unpacked_as_they_were_however_many_kinds_there_are() {
+    use VantageState::*;
+    use floodwatch_model::link::Abstention;
+    let kind = |k: usize| VantageView {
+        state: [Calm, Witness, Late, Silent, Abstaining, Maintenance][k % 6],
+        why: (k >= 12).then_some(Abstention::Slow),
+        is_suspect: k / 6 % 2 == 1,
+    };
+    for kinds in 1..=24 {
+        let views: Vec<_> = (0..STATES_PER_PART - 1).map(|k| kind(k * 29 % kinds)).collect();
+        let (states, mut read) = (States::pack(&views), vec![Late.into(); views.len()]);
+        states.unpack(&mut read);
+        assert_eq!(read, views);
+        assert!(kinds > 2 || states.places.len() == views.len().div_ceil(8));
+    }
 }

@@ -14,7 +14,7 @@ use crate::action::Action;
 use crate::clock::Time;
 use crate::message::{Body, Item, PAGE_BYTES, Page, paginate};
 use crate::region::Region;
-use crate::views::{MAX_UNCONFIRMED, STATES_PER_PART};
+use crate::views::{MAX_UNCONFIRMED, STATES_PER_PART, States};
 
 /// A peer sends news each tick, so this much silence is no accident.
 const UNREACHABLE_AFTER: Duration = Duration::from_millis(500);
@@ -57,7 +57,7 @@ impl Node {
     pub fn on_states(&mut self, now: Now, cell: &CellName, states: &[VantageView]) {
         let time = self.time(now);
         for (part, number) in states.chunks(STATES_PER_PART).zip(0..) {
-            self.take_own(time, Item::States(cell.clone(), number, part.to_vec()));
+            self.take_own(time, Item::States(cell.clone(), number, States::pack(part)));
         }
     }
 
