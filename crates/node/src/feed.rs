@@ -59,6 +59,8 @@ pub(crate) struct ShownSlot {
 pub(crate) struct Tail {
     /// The number of the newest slot.
     pub head: u64,
+    /// That of the newest in which an attack began.
+    pub last_begin: u64,
     slots: VecDeque<Arc<ShownSlot>>,
     bytes: usize,
     /// Each region's newest `seq`, and a place that is after it.
@@ -69,7 +71,7 @@ impl Tail {
     /// Starts after a checkpoint.
     pub(crate) fn at(head: u64, seqs: impl Iterator<Item = (RegionName, u64)>) -> Self {
         let regions = seqs.map(|(region, seq)| (region, (seq, Place::after_slot(head)))).collect();
-        Self { head, regions, ..Self::default() }
+        Self { head, last_begin: head, regions, ..Self::default() }
     }
 
     pub(crate) fn push(&mut self, slot: ShownSlot) {
@@ -77,6 +79,7 @@ impl Tail {
         for (verdict, entry) in slot.entries.iter().zip(1..) {
             if let Some(verdict) = verdict {
                 self.regions.insert(verdict.region.clone(), (verdict.seq, Place { slot: self.head, entry }));
+                self.last_begin = if verdict.began.is_empty() { self.last_begin } else { self.head };
             }
         }
         self.bytes += slot.bytes;
@@ -96,8 +99,6 @@ impl Tail {
 pub struct Feed {
     /// Rises with each feed of one node.
     pub(crate) version: u64,
-    /// Rises whenever subscribers are due statuses.
-    pub(crate) round: u64,
     pub(crate) made: Mono,
     pub(crate) confirmed: bool,
     pub(crate) ledger: Option<LedgerId>,

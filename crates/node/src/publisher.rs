@@ -1,10 +1,10 @@
-//! Decides when subscribers are sent statuses, and builds the feeds.
+//! Decides when subscribers are sent verdicts and statuses, and builds the feeds.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_ledger::LedgerId;
-use floodwatch_model::status::{RegionStatus, Statuses};
+use floodwatch_model::status::{RegionStatus, Status, Statuses};
 use floodwatch_model::time::{Mono, UnixMs};
 
 use crate::feed::{Feed, Shared, Tail};
@@ -14,22 +14,34 @@ pub(crate) const HEARTBEAT: Duration = Duration::from_millis(175);
 /// A lease that readers hold is renewed early when less than this is left of it. Leases are short
 /// when most reports are lost, and waiting for the heartbeat would then cost availability.
 const RENEW_WITHIN: Duration = Duration::from_millis(200);
-/// A status event lists every region, and each verdict changes one. So events that only move a `seq` are
-/// paced, at this much for each region listed: 180 a second with 8 regions, and 22 with 64.
-const PACE_PER_REGION: Duration = Duration::from_micros(700);
-/// How many of them may come at once.
+/// A verdict voids its region's status, so the two go together. But a status event lists every region and goes to
+/// every reader, so events are paced, by these times for each region listed. A new alarm never waits.
+const BEGIN_PACE: Pace = Pace { per_region: Duration::from_micros(300), most: Duration::from_millis(20) };
+/// How many events with new attacks may come at once.
 const BURST: u32 = 4;
+/// For ends, changes and unconfirmed floods.
+const REST_PACE: Pace = Pace { per_region: Duration::from_millis(3), most: HEARTBEAT };
+
+struct Pace {
+    per_region: Duration,
+    most: Duration,
+}
+
+impl Pace {
+    fn step(&self, feed: &Feed) -> Duration {
+        self.most.min(self.per_region * feed.statuses.regions.len() as u32)
+    }
+}
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Publisher {
     tail: Arc<Tail>,
     version: u64,
-    round: u64,
     published: Option<Arc<Feed>>,
-    /// The feed that began this round.
-    announced: Option<Arc<Feed>>,
-    /// When the events so far would have been sent, at the pace.
+    /// When the events so far would have been sent, at the pace for new attacks.
     paced_until: Mono,
+    /// When what has been held back must go.
+    due: Option<Mono>,
 }
 
 impl Publisher {
@@ -46,46 +58,45 @@ impl Publisher {
         confirmed: bool,
     ) -> Feed {
         self.version += 1;
-        let (version, round, tail) = (self.version, self.round, self.tail.clone());
-        Feed { version, round, made, confirmed, ledger, tail, statuses: Shared::new(statuses) }
+        let (version, tail) = (self.version, self.tail.clone());
+        Feed { version, made, confirmed, ledger, tail, statuses: Shared::new(statuses) }
+    }
+
+    pub(crate) fn due(&self) -> Option<Mono> {
+        self.due
     }
 
     /// Gives `feed` back if subscribers should be sent it.
-    pub(crate) fn admit(&mut self, mut feed: Feed) -> Option<Arc<Feed>> {
-        let is_round = self.is_round(&feed);
-        let has_slots = self.published.as_ref().is_none_or(|last| !Arc::ptr_eq(&last.tail, &feed.tail));
-        if is_round {
-            self.round += 1;
-            self.paced_until = self.paced_until.max(feed.made) + pace(&feed);
-            self.paced_until = self.paced_until.min(feed.made + BURST * pace(&feed));
-        } else if !has_slots {
-            return None;
-        }
-        feed.round = self.round;
+    pub(crate) fn admit(&mut self, feed: Feed) -> Option<Arc<Feed>> {
+        let due = self.published.as_ref().map_or(Some(feed.made), |last| self.turn(last, &feed));
+        self.due = due.filter(|&due| feed.made < due);
+        due.filter(|&due| due <= feed.made)?;
+        let step = BEGIN_PACE.step(&feed);
+        self.paced_until = (self.paced_until.max(feed.made) + step).min(feed.made + BURST * step);
         self.published = Some(Arc::new(feed));
-        if is_round {
-            self.announced = self.published.clone();
-        }
         self.published.clone()
     }
 
-    fn is_round(&self, feed: &Feed) -> bool {
-        let Some(last) = &self.announced else { return true };
+    /// When `feed` should follow `last`. None if it has nothing new.
+    fn turn(&self, last: &Feed, feed: &Feed) -> Option<Mono> {
         let mut pairs = last.statuses.regions.iter().zip(&feed.statuses.regions);
-        let may_send = self.paced_until <= feed.made + (BURST - 1) * pace(feed);
-        feed.made.since(last.made) >= HEARTBEAT
-            || pairs
-                .any(|(old, new)| is_news(old, new, feed.statuses.now_ms) || (may_send && old.seq != new.seq))
+        if feed.made.since(last.made) >= HEARTBEAT
+            || pairs.clone().any(|(old, new)| is_urgent(old, new, feed.statuses.now_ms))
+        {
+            Some(feed.made)
+        } else if feed.tail.last_begin > last.tail.head {
+            Some(Mono(self.paced_until.0.saturating_sub((BURST - 1) * BEGIN_PACE.step(feed))))
+        } else {
+            let is_changed = !Arc::ptr_eq(&last.tail, &feed.tail)
+                || pairs.any(|(old, new)| old.unconfirmed.is_empty() != new.unconfirmed.is_empty());
+            is_changed.then(|| last.made + REST_PACE.step(feed))
+        }
     }
 }
 
-fn pace(feed: &Feed) -> Duration {
-    PACE_PER_REGION * feed.statuses.regions.len() as u32
-}
-
-fn is_news(old: &RegionStatus, new: &RegionStatus, now: UnixMs) -> bool {
+fn is_urgent(old: &RegionStatus, new: &RegionStatus, now: UnixMs) -> bool {
+    let is_end = (old.status, new.status) == (Status::Attack, Status::Clear);
     let ending = old.valid_until_ms.is_some_and(|until| until < now + RENEW_WITHIN);
-    (old.status, &old.reason, old.alarm_open) != (new.status, &new.reason, new.alarm_open)
-        || old.unconfirmed.is_empty() != new.unconfirmed.is_empty()
+    (!is_end && (old.status, &old.reason, old.alarm_open) != (new.status, &new.reason, new.alarm_open))
         || (ending && new.valid_until_ms > old.valid_until_ms)
 }

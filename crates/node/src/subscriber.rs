@@ -51,8 +51,8 @@ struct Stream {
     /// The version of the feed with which the store was last asked in vain.
     starved_at: Option<u64>,
     version: u64,
-    /// The round of the last statuses. None if they vouched for less than the feed's, or there were none.
-    round: Option<u64>,
+    /// The feed of the last statuses. None if they vouched for less than it does, or there were none.
+    vouched: Option<u64>,
     /// When the last statuses were made, or the stream began.
     statuses_sent: Mono,
     is_first: bool,
@@ -76,7 +76,7 @@ impl Subscriber {
             page: VecDeque::new(),
             starved_at: None,
             version: answer.version,
-            round: None,
+            vouched: None,
             statuses_sent: answer.made,
             is_first: true,
             owed_bytes: 0,
@@ -131,12 +131,12 @@ impl Stream {
         let is_in_step = self.cursor.is_none() || self.cursor == end;
         let is_due = std::mem::take(&mut self.is_first)
             || waited >= HEARTBEAT
-            || (is_in_step && self.round != Some(feed.round));
+            || (is_in_step && self.vouched != Some(feed.version));
         if !is_due {
             return Step::Wait;
         }
         let statuses = self.statuses(feed, is_in_step);
-        (self.round, self.statuses_sent) = (is_in_step.then_some(feed.round), feed.made);
+        (self.vouched, self.statuses_sent) = (is_in_step.then_some(feed.version), feed.made);
         self.owed_bytes = if is_in_step { 0 } else { statuses.json().len() };
         Step::Statuses(statuses)
     }

@@ -227,7 +227,7 @@ impl Node {
     /// When [`Node::poll`] must be called, at the latest.
     pub fn next_timer(&self) -> Mono {
         let timer = self.next_tick.min(self.log.next_timer());
-        self.proposal_due.map_or(timer, |due| due.min(timer))
+        self.proposal_due.into_iter().chain(self.publisher.due()).fold(timer, Mono::min)
     }
 
     /// Call it after each batch of inputs and at `next_timer`, until it returns none.

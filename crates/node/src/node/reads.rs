@@ -126,6 +126,7 @@ impl Node {
     }
 
     pub(super) fn publish(&mut self, now: Now) -> Option<Arc<Feed>> {
+        self.is_feed_due |= self.publisher.due().is_some_and(|due| due <= now.mono);
         let time = std::mem::take(&mut self.is_feed_due).then(|| self.time(now))?;
         let feed = self.feed(now, time);
         self.publisher.admit(feed)

@@ -25,6 +25,8 @@ use super::error::{Answer, Refusal};
 const REPLAY_BYTES: usize = 8 << 10;
 /// A chunk of events ends with the one that takes it past this.
 const CHUNK_BYTES: usize = 16 << 10;
+/// More than an event takes besides its data.
+const EVENT_HEAD_BYTES: usize = 128;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -113,6 +115,7 @@ impl Follower {
                 Step::Statuses(statuses) => ("status", statuses.json()),
                 _ => return step,
             };
+            chunk.reserve(json.len() + EVENT_HEAD_BYTES);
             // JSON has no raw line break, so it is one `data` line.
             _ = match self.subscriber.cursor() {
                 Some(cursor) => write!(chunk, "event: {kind}\nid: {cursor}\ndata: {json}\n\n"),
