@@ -12,7 +12,7 @@ use anyhow::{Result, ensure};
 use floodwatch_audit::{Span, UnixUs};
 use floodwatch_model::keys::{CollectorId, Sender};
 use floodwatch_model::names::VantageId;
-use floodwatch_model::time::{TICK, UnixMs};
+use floodwatch_model::time::UnixMs;
 use floodwatch_model::wire::MAX_LEN;
 use floodwatch_synth::scenario::Action;
 use floodwatch_synth::{Datagram, Fleet, WARM_UP};
@@ -33,8 +33,9 @@ pub const A_PROCESS: NonZeroUsize = NonZeroUsize::new(1250).expect("not zero");
 const MOST_PROCESSES: usize = 20_000;
 /// A process sends from this many ports, each sender from one of them.
 const PORTS: usize = 4;
-/// Reports are made at least this long before they are due, so that making them does not delay them.
-const AHEAD: Duration = Duration::from_millis(3);
+/// Reports are made this long before they are due, so that the work of an onset does not delay them. Notes are
+/// heeded as much later, which errs against the servers.
+const AHEAD: Duration = Duration::from_millis(20);
 /// A fleet this large competes with the servers for the cores of a big machine. So its processes give
 /// way to them. The lag that this causes still counts in the time to alarm.
 const LARGE_FLEET: usize = 50_000;
@@ -159,14 +160,15 @@ impl Player {
             return clock::block_until(end);
         }
         while clock::now() < end {
-            // One that is behind catches up a tick at a time, so that it sends as it goes.
-            let now = UnixMs::from(clock::now()).min(self.fleet.next_due() + TICK);
-            self.generate(now);
+            let now = UnixMs::from(clock::now());
             self.deliver(now);
-            self.take_notes(now);
-            self.generate(now + AHEAD);
-            let arrival = self.travelling.keys().next().copied().unwrap_or(UnixMs(u64::MAX));
-            clock::block_until(arrival.min(self.fleet.next_due()).into());
+            // A millisecond at a time, so that it sends as it goes.
+            if self.fleet.next_due() <= now + AHEAD {
+                self.take_notes(now);
+                self.generate(self.fleet.next_due());
+            } else {
+                clock::block_until((now + Duration::from_millis(1)).into());
+            }
         }
     }
 

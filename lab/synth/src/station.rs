@@ -28,6 +28,8 @@ use crate::world::Site;
 
 /// A sender's routers end their slots in different milliseconds, but at least this many in each.
 const LEAST_IN_A_PHASE: usize = 4;
+/// Neighbours share a millisecond, in at most this many runs, so that their state is read from memory in order.
+const MOST_RUNS: usize = 160;
 
 /// One millisecond in one cell.
 pub(crate) struct Scene<'a> {
@@ -80,10 +82,11 @@ impl Station {
         let first = site.vantages.start + seats[0];
         let draw = |purpose| stream(scenario.seed, purpose, [first, 0]);
         let phases = (seats.len() / LEAST_IN_A_PHASE).clamp(1, SLOT_MS as usize);
+        let run = seats.len().div_ceil(MOST_RUNS);
         let mut routers: [Vec<_>; SLOT_MS as usize] = Default::default();
         for (place, &seat) in seats.iter().enumerate() {
             let link = Link::new(scenario, site, site.vantages.start + seat);
-            let phase = first + place % phases * SLOT_MS as usize / phases;
+            let phase = first + place / run % phases * SLOT_MS as usize / phases;
             routers[phase % SLOT_MS as usize].push(Router { place, seat, link });
         }
         let (ids, own_key): (Vec<_>, _) = (seats.iter().copied().map(id).collect(), key.clone());
