@@ -365,3 +365,17 @@ fn a_page_counts_only_once_in_time_and_from_its_own_sender() {
     let ahead = reporter(key.into(), tag, 0..4, Budget::MOST);
     assert_eq!(pages_of(ahead, rig.now + Duration::from_secs(1)), Err(DropReason::Future));
 }
+
+#[test]
+fn link_news_is_repeated_only_until_the_alarm_is_open() {
+    let news_with = |loss| {
+        let mut rig = Rig::new(40, 40, Budget::MOST);
+        rig.play(20, 0);
+        rig.loss = loss;
+        rig.play(1, 1);
+        let headers = rig.sent.iter().map(|page| Envelope::parse(page).unwrap().header);
+        headers.filter(|header| header.kind == Kind::Links && header.is_urgent).count()
+    };
+    let [heard, unheard] = [0.0, 1.0].map(news_with);
+    assert!((1..=10).contains(&heard) && unheard >= 19, "{heard}, {unheard}");
+}

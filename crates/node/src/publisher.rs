@@ -100,3 +100,46 @@ fn is_urgent(old: &RegionStatus, new: &RegionStatus, now: UnixMs) -> bool {
     (!is_end && (old.status, &old.reason, old.alarm_open) != (new.status, &new.reason, new.alarm_open))
         || (ending && new.valid_until_ms > old.valid_until_ms)
 }
+
+#[cfg(test)]
+mod tests {
+    use floodwatch_model::time::Epoch;
+
+    use super::*;
+
+    /// With 64 regions, a slot comes in each millisecond of a second. Gives the number of events, and the
+    /// longest that a slot waited.
+    fn storm(begins: bool, alarms_at: impl Fn(u64) -> usize) -> (usize, u64) {
+        let (mut publisher, mut sent, mut events, mut longest) = (Publisher::default(), 0, 0, 0);
+        for ms in 1..=1000 {
+            let tail = publisher.tail();
+            (tail.head, tail.last_begin) = (ms, if begins { ms } else { 0 });
+            let status = |region| RegionStatus {
+                region: format!("r{region}").parse().unwrap(),
+                status: if region < alarms_at(ms) { Status::Attack } else { Status::Clear },
+                reason: None,
+                seq: Some(ms),
+                epoch: Some(Epoch(ms)),
+                alarm_open: Some(region < alarms_at(ms)),
+                valid_until_ms: Some(UnixMs(ms + 1000)),
+                unconfirmed: Vec::new(),
+            };
+            let statuses =
+                Statuses { regions: (0..64).map(status).collect(), now_ms: UnixMs(ms), ledger: None };
+            let feed = publisher.feed(Mono(Duration::from_millis(ms)), statuses, None, true);
+            match publisher.admit(feed) {
+                Some(_) => (sent, events) = (ms, events + 1),
+                None => assert!(publisher.due().is_some() && alarms_at(ms) <= alarms_at(ms - 1)),
+            }
+            longest = longest.max(ms - sent);
+        }
+        (events, longest)
+    }
+
+    #[test]
+    fn no_alarm_waits_and_all_else_is_paced() {
+        assert!(matches!(storm(true, |_| 64), (50..=56, ..20)), "new attacks");
+        assert!(matches!(storm(false, |ms| 64 - ms as usize / 16), (6, ..175)), "ends");
+        assert!(matches!(storm(true, |ms| ms as usize / 16), (62.., ..16)), "alarms");
+    }
+}
