@@ -34,9 +34,9 @@ const OVERLAP: Duration = Duration::from_secs(2);
 const JOINING: Duration = Duration::from_secs(600);
 
 pub struct Judges {
-    pub bench: Bench,
+    pub current: Revision,
     /// Those of recent revisions, and when each has had its time.
-    pub former: Vec<(Mono, Bench)>,
+    pub former: Vec<(Mono, Revision)>,
     /// Every vantage of the revision, and for those that were added lately, until when they are joining.
     vantages: HashMap<VantageId, Option<Mono>>,
     /// For the judges that a new revision brings.
@@ -45,7 +45,7 @@ pub struct Judges {
 }
 
 /// The judges of one revision.
-pub struct Bench {
+pub struct Revision {
     authenticator: Authenticator,
     /// While the fleet secret is rotated, with the keys of the old one.
     outgoing: Option<Authenticator>,
@@ -59,7 +59,7 @@ struct Told {
     open: BTreeMap<IpNet, Recorded>,
 }
 
-impl Bench {
+impl Revision {
     /// Returns the region's place if the page has news.
     pub fn on_datagram(
         &self,
@@ -92,7 +92,7 @@ impl Judges {
         let regions = assignments.into_iter().map(|it| Some(Mutex::new(RegionJudge::new(it)))).collect();
         let seats = config.topology.cells().iter().flat_map(|cell| &cell.roster);
         Self {
-            bench: Bench { authenticator, outgoing, regions },
+            current: Revision { authenticator, outgoing, regions },
             former: Vec::new(),
             vantages: seats.map(|seat| (seat.vantage, None)).collect(),
             told: HashMap::new(),
@@ -102,7 +102,7 @@ impl Judges {
 
     /// The former ones too.
     pub fn all(&self) -> impl Iterator<Item = &Mutex<RegionJudge>> {
-        self.bench.regions().chain(self.former.iter().flat_map(|(_, bench)| bench.regions()))
+        self.current.regions().chain(self.former.iter().flat_map(|(_, former)| former.regions()))
     }
 
     pub fn obey(&mut self, now: Now, order: Order) {
@@ -138,9 +138,9 @@ impl Judges {
         for (vantage, joining) in &mut next.vantages {
             *joining = self.vantages.get(vantage).map_or(Some(now + JOINING), |&until| until);
         }
-        for judge in next.bench.regions.iter_mut().flatten().map(Mutex::get_mut) {
+        for judge in next.current.regions.iter_mut().flatten().map(Mutex::get_mut) {
             let is_same = |old: &mut Mutex<RegionJudge>| old.get_mut().assignment() == judge.assignment();
-            match self.bench.regions.iter_mut().find_map(|old| old.take_if(is_same)) {
+            match self.current.regions.iter_mut().find_map(|old| old.take_if(is_same)) {
                 Some(same) => *judge = same.into_inner(),
                 None => {
                     let told = self.told.entry(judge.assignment().region.clone()).or_default();
@@ -152,6 +152,6 @@ impl Judges {
             }
         }
         self.vantages = next.vantages;
-        self.former.push((now + OVERLAP, mem::replace(&mut self.bench, next.bench)));
+        self.former.push((now + OVERLAP, mem::replace(&mut self.current, next.current)));
     }
 }

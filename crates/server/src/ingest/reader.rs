@@ -68,7 +68,7 @@ impl floodwatch_udp::Reader for Reader {
         for Datagram { bytes, origin, .. } in datagrams {
             let answer = |note: &[u8]| _ = metrics.notes.inc_by(port.answer(origin, note).into());
             let mut taken =
-                judges.bench.on_datagram(now, bytes, answer).map(|news| self.with_news.extend(news));
+                judges.current.on_datagram(now, bytes, answer).map(|news| self.with_news.extend(news));
             for (_, former) in &judges.former {
                 let is_answered = taken.is_ok();
                 let answer = |note: &[u8]| _ = (!is_answered).then(|| answer(note));
@@ -91,7 +91,7 @@ impl floodwatch_udp::Reader for Reader {
         self.with_news.sort_unstable();
         self.with_news.dedup();
         // A new topology may have come since.
-        for judge in self.with_news.drain(..).filter_map(|region| judges.bench.region(region)) {
+        for judge in self.with_news.drain(..).filter_map(|region| judges.current.region(region)) {
             shared.poll(&mut judge.lock());
         }
         shared.metrics.accepted.inc_by(mem::take(&mut self.accepted));
@@ -119,7 +119,7 @@ impl floodwatch_udp::Reader for Reader {
         (self.views_due, self.views) = (now.mono + VIEWS_EVERY, self.views + 1);
         self.count_kernel_drops();
         let tell = |input| _ = shared.inputs.try_send(input);
-        for mut judge in judges.bench.regions().map(Mutex::lock) {
+        for mut judge in judges.current.regions().map(Mutex::lock) {
             judge.views(now).map(Input::View).for_each(tell);
             if self.views.is_multiple_of(VIEWS_PER_STATES) {
                 judge.states(now).for_each(|(cell, states)| tell(Input::States(cell, states)));
