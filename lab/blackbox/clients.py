@@ -32,7 +32,9 @@ def running(command: list[str], **options: Any) -> Iterator["subprocess.Popen[st
 def trust(folder: Path, api: str) -> list[urllib.request.HTTPSHandler]:
     if not api.startswith("https:"):
         return []
-    return [urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=folder / "run/deployment/ca.pem"))]
+    # Unlike ca.pem, this is also good for servers that are added later.
+    authority = tomllib.loads((folder / "run/deployment/reader.toml").read_text())["ca"]
+    return [urllib.request.HTTPSHandler(context=ssl.create_default_context(cadata=authority))]
 
 
 class Clients:

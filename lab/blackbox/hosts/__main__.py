@@ -6,6 +6,7 @@ import re
 import shutil
 import subprocess
 import time
+import tomllib
 from collections import Counter
 from contextlib import ExitStack
 from functools import partial
@@ -48,8 +49,7 @@ def prepare(args: argparse.Namespace) -> None:
             (prod / "cluster.toml").write_text(text.replace("[[cell]]", servers + "[[cell]]", 1))
             init([args.binary, "init", prod, "--update", *(["--rebalance"] if revision % 4 == 2 else [])])
         shutil.copytree(prod, folder / f"revision-{revision}")
-    # An authority's certificate is good for its revision's hosts alone, and the second revision has all five.
-    issued = shutil.copytree(folder / f"revision-{min(2, len(table.members))}", folder / "run/deployment")
+    issued = shutil.copytree(folder / "revision-1", folder / "run/deployment")
     apis = json.dumps([table.api(name) for name in table.servers])
     for path in (issued / "reader.toml", issued / "admin.toml"):
         path.write_text(re.sub(r"servers = \[[^]]*]", f"servers = {apis}", path.read_text()))
@@ -83,7 +83,7 @@ def record(args: argparse.Namespace) -> None:
         collectors = [(table.hosts[name], COLLECTOR_PORT) for name in ("c0", "c1")]
         generator = routers.start(exits, REGION_OF, collectors, {}, args.host)
         time.sleep(args.t0_ms / 1000 - time.time())
-        token = re.findall(r'token = "(.*)"', (args.folder / "run/deployment/reader.toml").read_text())[0]
+        token = tomllib.loads((args.folder / "run/deployment/reader.toml").read_text())["token"]
         run = {"t0_unix_ms": args.t0_ms, "token": token, "servers": [{"api": table.api(s)} for s in table.servers]}
         (args.folder / "run/run.json").write_text(json.dumps(run))
         scenario: Json = {"duration_s": table.duration_s + LINGER_S, "attack": []}

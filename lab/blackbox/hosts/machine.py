@@ -4,7 +4,6 @@ import json
 import os
 import shutil
 import signal
-import ssl
 import subprocess
 import threading
 import time
@@ -13,6 +12,7 @@ import urllib.request
 from http.client import HTTPException
 from pathlib import Path
 
+from ..clients import trust
 from ..record import Json
 from .timetable import COLLECTOR_PORT, Fault, Timetable
 
@@ -90,10 +90,9 @@ class Machine:
             self.log("exit", [name], self.now(), 1, code=code)
 
     def is_whole(self, name: str, revision: int) -> bool:
-        reader = tomllib.loads((self.folder / "run/deployment/reader.toml").read_text())
-        secure = urllib.request.HTTPSHandler(context=ssl.create_default_context(cadata=reader["ca"]))
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), secure)
-        opener.addheaders = [("Authorization", f"Bearer {reader['token']}")]
+        token = tomllib.loads((self.folder / "run/deployment/reader.toml").read_text())["token"]
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), *trust(self.folder, self.table.api(name)))
+        opener.addheaders = [("Authorization", f"Bearer {token}")]
         try:
             with opener.open(self.table.api(name) + "/metrics", timeout=0.3) as reply:
                 lines = set(reply.read().decode().splitlines())
