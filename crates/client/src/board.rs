@@ -14,7 +14,7 @@ use floodwatch_model::time::{Epoch, LEASE, Mono, Now};
 use floodwatch_model::verdict::{Ruling, Verdict};
 
 use crate::Seen;
-use crate::stream_clock::StreamClock;
+use crate::stream_clock::{Floor, StreamClock};
 
 pub(crate) const CLOCKS_DISAGREE: &str = "this clock and the servers' disagree: waiting for newer reports";
 
@@ -25,6 +25,7 @@ pub struct Board {
     ledger: Option<String>,
     regions: BTreeMap<RegionName, Region>,
     streams: BTreeMap<usize, Stream>,
+    vouched: Floor,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -61,7 +62,8 @@ pub(crate) fn is_confirmed(status: &RegionStatus) -> bool {
 impl Board {
     /// A new connection to `server`, requested at `asked`, starts its sense of that server's time afresh.
     pub fn on_connected(&mut self, server: usize, asked: Mono) {
-        self.streams.entry(server).or_default().next_clock = Some(StreamClock::new(asked));
+        let stream = self.streams.entry(server).or_default();
+        stream.next_clock = Some(stream.clock.next(asked));
     }
 
     /// A `status` event, or an answer to `GET /v1/regions`, that arrived at `now`. If another ledger has
@@ -72,6 +74,7 @@ impl Board {
             stream.clock = clock;
         }
         stream.clock.observe(now.mono, statuses);
+        self.vouched.vouch(now, statuses);
         stream.ledger.clone_from(&statuses.ledger);
         (stream.heard, stream.has_quorum) = (now.mono, statuses.regions.iter().any(is_confirmed));
         let gone = self.settle_ledger(now, server);
@@ -192,7 +195,7 @@ impl Board {
             region.said.get(&server).filter(|s| s.status != Status::Unknown && s.seq == region.seq())?;
         let clock = &self.streams[&server].clock;
         let until = said.valid_until_ms.filter(|&until| clock.time(now) < until)?;
-        Some(if said.status == Status::Attack || clock.corroborates(now, until) {
+        Some(if said.status == Status::Attack || clock.corroborates(now, self.vouched, until) {
             Ok(said)
         } else {
             Err(CLOCKS_DISAGREE)

@@ -6,6 +6,9 @@
 //! floor, and their leases are shortened by as much. The time is above the floor by the stream's least
 //! delay, which is under the time that the first answer took. Only within that band is the reader's own
 //! wall clock believed.
+//!
+//! Servers whose machines were paused are behind the time, and cannot know it. So a `clear` needs a second
+//! witness: see [`StreamClock::corroborates`].
 
 use std::time::Duration;
 
@@ -16,13 +19,49 @@ use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
 const LEAST_DOUBT: Duration = Duration::from_millis(250);
 /// The floor runs slow by one part in this many, more than quartz drifts, so that it stays a floor.
 const DRIFT: u32 = 2_000;
+/// Reports that queued during a pause are taken in just after it, and dated no later than that.
+const BACKLOG: Duration = Duration::from_millis(250);
+
+/// A time that had been reached at some moment, carried forward by the monotonic clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Floor(Option<(UnixMs, Mono)>);
+
+impl Floor {
+    fn at(self, now: Mono) -> UnixMs {
+        self.0.map_or(UnixMs(0), |(time, then)| {
+            let passed = now.since(then);
+            // Rounded up, so that no lease outlasts its end by a part of a millisecond.
+            time + (passed - passed / DRIFT + Duration::from_micros(999))
+        })
+    }
+
+    fn raise(&mut self, time: UnixMs, now: Mono) {
+        if time >= self.at(now) {
+            self.0 = Some((time, now));
+        }
+    }
+
+    /// Follows the reader's own clock, while a server confirms that it is not ahead.
+    pub fn vouch(&mut self, now: Now, statuses: &Statuses) {
+        if is_believed(statuses) && now.wall <= statuses.now_ms + LEAST_DOUBT {
+            self.raise(now.wall, now.mono);
+        }
+    }
+}
+
+/// A stamp that is past all of its own leases is not believed.
+fn is_believed(statuses: &Statuses) -> bool {
+    statuses.regions.iter().any(|region| region.valid_until_ms > Some(statuses.now_ms))
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct StreamClock {
     asked: Option<Mono>,
     first_answer_took: Duration,
     first_stamp: Option<UnixMs>,
-    promptest: Option<(UnixMs, Mono)>,
+    floor: Floor,
+    /// Of the last stream from the same server that had one.
+    earlier: Floor,
 }
 
 impl StreamClock {
@@ -31,43 +70,40 @@ impl StreamClock {
         Self { asked: Some(asked), ..Self::default() }
     }
 
+    /// The same, for the next stream from this server.
+    pub fn next(&self, asked: Mono) -> Self {
+        Self { earlier: Floor(self.floor.0.or(self.earlier.0)), ..Self::new(asked) }
+    }
+
     /// Returns how much longer this event took to arrive than the promptest one.
     pub fn observe(&mut self, arrived: Mono, statuses: &Statuses) -> Duration {
         if let Some(asked) = self.asked.take() {
             self.first_answer_took = arrived.since(asked);
         }
-        let written = statuses.now_ms;
-        // A stamp that is past all of its own leases is not believed.
-        if !statuses.regions.iter().any(|region| region.valid_until_ms > Some(written)) {
+        if !is_believed(statuses) {
             return Duration::ZERO;
         }
-        self.first_stamp.get_or_insert(written);
-        let floor = self.floor(arrived);
-        if written >= floor {
-            self.promptest = Some((written, arrived));
-        }
-        floor.since(written)
+        self.first_stamp.get_or_insert(statuses.now_ms);
+        let lag = self.floor.at(arrived).since(statuses.now_ms);
+        self.floor.raise(statuses.now_ms, arrived);
+        lag
     }
 
     /// The time to hold this stream's leases against.
     pub fn time(&self, now: Now) -> UnixMs {
-        let floor = self.floor(now.mono);
+        let floor = self.floor.at(now.mono);
         now.wall.clamp(floor, floor + self.first_answer_took.max(LEAST_DOUBT))
     }
 
-    /// Whether anything but the servers' word shows that a lease rests on fresh reports. Servers that were
-    /// all paused cannot know it. So either the reader's own clock agrees, or those reports are newer than
-    /// this stream.
-    pub fn corroborates(&self, now: Now, valid_until: UnixMs) -> bool {
-        (self.floor(now.mono) - LEASE..valid_until).contains(&now.wall)
-            || self.first_stamp.is_some_and(|first| first + LEASE <= valid_until)
-    }
-
-    fn floor(&self, now: Mono) -> UnixMs {
-        self.promptest.map_or(UnixMs(0), |(written, arrived)| {
-            let passed = now.since(arrived);
-            // Rounded up, so that no lease outlasts its end by a part of a millisecond.
-            written + (passed - passed / DRIFT + Duration::from_micros(999))
-        })
+    /// Whether anything but the server's word shows that a lease rests on fresh reports.
+    ///
+    /// The reader's clock shows it by agreeing, unless the server has gone back since its last stream: then both
+    /// may be behind. Reports that are newer than this stream show it too, unless the reader's clock is past the
+    /// lease and was `vouched` for: then it is the servers that have fallen behind.
+    pub fn corroborates(&self, now: Now, vouched: Floor, valid_until: UnixMs) -> bool {
+        let agrees = (self.floor.at(now.mono) - LEASE..valid_until).contains(&now.wall);
+        let is_newer = self.first_stamp.is_some_and(|first| first + BACKLOG + LEASE <= valid_until);
+        (agrees && self.earlier.at(now.mono) < valid_until)
+            || (is_newer && now.wall.min(vouched.at(now.mono)) < valid_until)
     }
 }

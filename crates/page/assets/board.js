@@ -1,7 +1,7 @@
 // Merges the streams. A region keeps the highest seq seen, and reads as an unexpired status with that seq
 // says, or else unknown. The client's `board.rs` follows the same rules, and its `cases.json` holds both to them.
 
-import { LEASE_MS, StreamClock } from "./stream-clock.js";
+import { Floor, LEASE_MS, StreamClock } from "./stream-clock.js";
 
 const CLOCKS_DISAGREE = "this clock and the servers' disagree: waiting for newer reports";
 
@@ -29,6 +29,7 @@ export class Board {
   #regions = new Map();
   /** @type {Map<string, Stream>} */
   #streams = new Map();
+  #vouched = new Floor();
   /** Rises whenever a region starts over, so that what was fetched before can be dropped. */
   restores = 0;
 
@@ -37,7 +38,8 @@ export class Board {
    * @param {number} asked
    */
   onConnected(server, asked) {
-    this.#stream(server).next = new StreamClock(asked);
+    const stream = this.#stream(server);
+    stream.next = new StreamClock(asked, stream.clock);
   }
 
   /**
@@ -46,7 +48,9 @@ export class Board {
    * @param {Statuses} statuses
    * @returns {number} how far the stream has fallen behind
    */
-  onStatuses({ mono }, server, statuses) {
+  onStatuses(now, server, statuses) {
+    const { mono } = now;
+    this.#vouched.vouch(now, statuses);
     const stream = this.#stream(server);
     const hasQuorum = statuses.regions.some(isConfirmed);
     Object.assign(stream, { clock: stream.next ?? stream.clock, next: undefined, heard: mono, ledger: statuses.ledger ?? null, hasQuorum });
@@ -139,7 +143,7 @@ export class Board {
   #judge(now, region, server) {
     const [said, { clock }] = [region.said.get(server), this.#stream(server)];
     if (!said?.valid_until_ms || (said.seq ?? 0) !== region.seq || clock.time(now) >= said.valid_until_ms) return "unknown";
-    return said.status === "clear" && !clock.corroborates(now, said.valid_until_ms) ? "doubted" : said.status;
+    return said.status === "clear" && !clock.corroborates(now, this.#vouched, said.valid_until_ms) ? "doubted" : said.status;
   }
 
   #listed() {

@@ -3,17 +3,56 @@
 export const LEASE_MS = 1000;
 const LEAST_DOUBT_MS = 250;
 const DRIFT = 2000;
+const BACKLOG_MS = 250;
+
+/** @param {Statuses} statuses */
+const isBelieved = ({ regions, now_ms }) => regions.some(({ valid_until_ms }) => (valid_until_ms ?? 0) > now_ms);
+
+/** A time that had been reached at some moment, carried forward by the monotonic clock. */
+export class Floor {
+  /** @type {{time: number, mono: number} | undefined} */
+  #reached;
+
+  /** @param {number} mono */
+  at(mono) {
+    if (!this.#reached) return 0;
+    const passed = mono - this.#reached.mono;
+    return this.#reached.time + Math.ceil(passed - passed / DRIFT);
+  }
+
+  /**
+   * @param {number} time
+   * @param {number} mono
+   */
+  raise(time, mono) {
+    if (time >= this.at(mono)) this.#reached = { time, mono };
+  }
+
+  /**
+   * Follows the page's own clock, while a server confirms that it is not ahead.
+   * @param {Now} now
+   * @param {Statuses} statuses
+   */
+  vouch({ mono, wall }, statuses) {
+    if (isBelieved(statuses) && wall <= statuses.now_ms + LEAST_DOUBT_MS) this.raise(wall, mono);
+  }
+}
 
 export class StreamClock {
   #asked;
   #firstAnswerTook = 0;
   #firstStamp = Infinity;
-  /** @type {{written: number, arrived: number} | undefined} */
-  #promptest;
+  #floor = new Floor();
+  /** @type {Floor} */
+  #earlier;
 
-  /** @param {number} [asked] when the stream was requested */
-  constructor(asked) {
+  /**
+   * @param {number} [asked] when the stream was requested
+   * @param {StreamClock} [last] of the last stream from the same server
+   */
+  constructor(asked, last) {
     this.#asked = asked;
+    this.#earlier = !last ? new Floor() : last.#firstStamp < Infinity ? last.#floor : last.#earlier;
   }
 
   /**
@@ -21,35 +60,30 @@ export class StreamClock {
    * @param {Statuses} statuses
    * @returns {number} how much longer this took to arrive than the promptest
    */
-  observe(arrived, { regions, now_ms: written }) {
+  observe(arrived, statuses) {
     if (this.#asked !== undefined) this.#firstAnswerTook = arrived - this.#asked;
     this.#asked = undefined;
-    if (!regions.some(({ valid_until_ms }) => (valid_until_ms ?? 0) > written)) return 0;
-    if (!this.#promptest) this.#firstStamp = written;
-    const floor = this.#floor(arrived);
-    if (written >= floor) this.#promptest = { written, arrived };
-    return Math.max(0, floor - written);
+    if (!isBelieved(statuses)) return 0;
+    if (this.#firstStamp === Infinity) this.#firstStamp = statuses.now_ms;
+    this.#floor.raise(statuses.now_ms, arrived);
+    return this.#floor.at(arrived) - statuses.now_ms;
   }
 
   /** @param {Now} now */
   time({ mono, wall }) {
-    const floor = this.#floor(mono);
+    const floor = this.#floor.at(mono);
     return Math.min(Math.max(wall, floor), floor + Math.max(this.#firstAnswerTook, LEAST_DOUBT_MS));
   }
 
   /**
    * Whether the page's own clock agrees with a lease, or its reports are newer than this stream.
    * @param {Now} now
+   * @param {Floor} vouched
    * @param {number} until
    */
-  corroborates({ mono, wall }, until) {
-    return (this.#floor(mono) - LEASE_MS <= wall && wall < until) || this.#firstStamp + LEASE_MS <= until;
-  }
-
-  /** @param {number} mono */
-  #floor(mono) {
-    if (!this.#promptest) return 0;
-    const passed = mono - this.#promptest.arrived;
-    return this.#promptest.written + Math.ceil(passed - passed / DRIFT);
+  corroborates({ mono, wall }, vouched, until) {
+    const agrees = this.#floor.at(mono) - LEASE_MS <= wall && wall < until;
+    const isNewer = this.#firstStamp + BACKLOG_MS + LEASE_MS <= until;
+    return (agrees && this.#earlier.at(mono) < until) || (isNewer && Math.min(wall, vouched.at(mono)) < until);
   }
 }
