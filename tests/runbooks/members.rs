@@ -72,13 +72,31 @@ fn a_file_that_was_never_applied_stops_no_server() {
     let first = fs::read(site.path("cluster.toml")).unwrap();
     site.edit(|file| (file.revision, file.servers[2]) = (2, server(3, "http")));
     site.start(&[0]);
-    site.wait_until_logged(2, "no longer lists s2");
+    // It needs a welcome from the member that its file has dropped.
+    site.wait_until_reading(Status::Clear);
     fs::write(site.path("cluster.toml"), first).unwrap();
     site.start(&[0]);
     site.alarm_after(&past);
 }
 
 /// Those that leave must vote for the first steps, though the revision no longer lists them.
+#[test]
+fn a_member_with_a_file_that_was_never_applied_lets_in_one_that_it_does_not_list() {
+    let (mut site, past) = Site::with_history();
+    site.revise(|file| file.servers[2] = server(3, "http"));
+    site.start(&[3]);
+    site.apply(0);
+    site.kill(&[2]);
+    let applied = fs::read(site.path("cluster.toml")).unwrap();
+    site.edit(|file| (file.revision, file.servers[2]) = (3, server(4, "http")));
+    site.start(&[0]);
+    site.wait_until_logged(0, "is listening");
+    fs::write(site.path("cluster.toml"), applied).unwrap();
+    // It needs a welcome from each of the others.
+    site.start(&[3]);
+    site.alarm_after(&past);
+}
+
 #[test]
 fn two_live_members_of_three_give_way_in_one_revision() {
     let (mut site, past) = Site::with_history();

@@ -66,11 +66,15 @@ impl Process {
         self.node.set_topology(now, topology);
     }
 
-    /// Whether it keeps a link to that server. One with a newer revision is let in.
+    /// Whether it keeps a link to that server. One with a newer revision is let in, and one that the log has.
     pub fn has_link(&self, peer: &ServerName, theirs: &Topology) -> bool {
         self.node.topology().servers().iter().any(|server| server.name == *peer)
             || self.node.members().is_none_or(|members| members.all().any(|member| member == peer))
             || theirs.revision() > self.node.topology().revision()
+            || self.node.revision().is_some_and(|logged| {
+                let is_stray = logged.number < self.node.topology().revision();
+                logged.members.contains(peer) || (is_stray && logged.number == theirs.revision())
+            })
     }
 
     /// Call it after each round of actions.

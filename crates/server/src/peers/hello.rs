@@ -26,8 +26,11 @@ pub struct Hello {
     pub address: Option<Address>,
     /// Releases up to 0.3.0 cannot read a greeting without it, and so could not say why they refuse it.
     members: Vec<ServerName>,
-    /// With the members that are leaving.
+    /// With the members that are leaving, and any that the log wants and the file lacks.
     servers: Vec<ServerName>,
+    /// The revision that the log names, if the file is ahead of it. Servers that run it are let in too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    logged: Option<u64>,
     /// The log names this revision, and has no member outside `servers`. A file alone removes nobody.
     #[serde(default)]
     applied: bool,
@@ -79,6 +82,7 @@ impl Hello {
             address: cluster.server(name).ok().map(|own| own.peer.clone()),
             members: topology.members().cloned().collect(),
             servers: peers.keys().chain([name]).cloned().collect(),
+            logged: None,
             applied: false,
             topology: topology.digest(),
             secret: blake3::derive_key("floodwatch fleet secret fingerprint v1", &fleet_secret.0),
@@ -87,11 +91,15 @@ impl Hello {
         }
     }
 
-    pub fn with_log(self, (revision, members): &Logged) -> Self {
+    pub fn with_log(mut self, (revision, members): &Logged) -> Self {
         let applied = revision.as_ref().is_some_and(|logged| logged.number == self.revision)
             && !members.is_empty()
             && members.iter().all(|member| self.servers.contains(member));
-        Self { applied, ..self }
+        let named = members.iter().chain(revision.iter().flat_map(|logged| &logged.members));
+        let unlisted: BTreeSet<_> = named.filter(|name| !self.servers.contains(name)).cloned().collect();
+        self.servers.extend(unlisted);
+        let logged = revision.as_ref().map(|logged| logged.number).filter(|number| *number < self.revision);
+        Self { applied, logged, ..self }
     }
 
     /// Whether the peer knows that the ledger has gone on without this server.
@@ -124,7 +132,7 @@ impl Hello {
             Err(Conflict::Topology(self.revision))
         } else if same_revision && theirs.secret != self.secret {
             Err(Conflict::Secret)
-        } else if !newer.servers.contains(&older.server) {
+        } else if !newer.servers.contains(&older.server) && newer.logged != Some(older.revision) {
             Err(Conflict::Removed { server: older.server.clone(), revision: newer.revision })
         } else {
             Ok(())
@@ -178,6 +186,22 @@ mod tests {
         assert!(!is_removed(8, 7, "s0"), "it is being added");
         assert!(!is_removed(6, 6, "s0"), "the peer's file was never applied");
         assert!(!is_removed(6, 7, "s9"), "it still votes");
+    }
+
+    #[test]
+    fn a_file_that_was_never_applied_keeps_out_nobody_that_the_log_has() {
+        let stray: Hello = serde_json::from_slice(FIXTURE).unwrap();
+        let revision = Revision { number: 5, digest: [0; 32], members: [name("s1"), name("s8")].into() };
+        let stray = stray.with_log(&(Some(revision), [name("s0"), name("s7")].into()));
+        let is_let_in = |server, revision| {
+            let theirs = Hello { server: name(server), revision, logged: None, ..stray.clone() };
+            assert_eq!(stray.check(&theirs), theirs.check(&stray));
+            stray.check(&theirs).is_ok()
+        };
+        assert!(is_let_in("s7", 4), "a member");
+        assert!(is_let_in("s8", 6), "a successor, though its file is stray too");
+        assert!(is_let_in("s9", 5), "a learner of the revision in force");
+        assert!(!is_let_in("s9", 4), "a server that was removed");
     }
 
     #[test]

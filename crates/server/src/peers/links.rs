@@ -1,7 +1,8 @@
 //! The sending ends: a link to each server of the revision in force.
 //!
 //! A peer with a newer revision is also dialled, at the address that it gives. So a member that has moved
-//! is reached even while the log cannot commit the move without it.
+//! is reached even while the log cannot commit the move without it. So is one that the log admits and our own
+//! file, which was never applied, does not list.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -35,8 +36,8 @@ pub struct Links {
 
 struct Table {
     config: Arc<ServerConfig>,
-    /// Where peers say that they are, and by which revision.
-    newer: BTreeMap<ServerName, (u64, Address)>,
+    /// Of the peers whose word on their own address counts.
+    greetings: BTreeMap<ServerName, Hello>,
     links: BTreeMap<ServerName, Link>,
 }
 
@@ -63,7 +64,7 @@ impl Links {
         metrics: Arc<Metrics>,
         config: Arc<ServerConfig>,
     ) -> Self {
-        let table = Table { config, newer: BTreeMap::new(), links: BTreeMap::new() }.into();
+        let table = Table { config, greetings: BTreeMap::new(), links: BTreeMap::new() }.into();
         let links = Self { local, socket, metrics, table };
         links.align(&mut links.table.lock());
         links
@@ -78,9 +79,9 @@ impl Links {
     /// A peer has dialled this server, and proved its name.
     pub fn on_greeted(&self, theirs: &Hello) {
         let mut table = self.table.lock();
-        table.newer.remove(&theirs.server);
-        if let Some(address) = theirs.address.clone().filter(|_| table.newer.len() < MAX_SERVERS) {
-            table.newer.insert(theirs.server.clone(), (theirs.revision, address));
+        table.greetings.remove(&theirs.server);
+        if table.greetings.len() < MAX_SERVERS {
+            table.greetings.insert(theirs.server.clone(), theirs.clone());
         }
         self.align(&mut table);
         if let Some(Link { dialler, .. }) = table.links.get(&theirs.server) {
@@ -89,10 +90,16 @@ impl Links {
         }
     }
 
-    fn align(&self, Table { config, newer, links }: &mut Table) {
-        newer.retain(|_, (revision, _)| *revision > config.topology.revision());
+    fn align(&self, Table { config, greetings, links }: &mut Table) {
+        let ours = self.local.hello();
+        greetings.retain(|peer, theirs| {
+            theirs.revision > config.topology.revision()
+                || (!config.peers.contains_key(peer) && ours.check(theirs).is_ok())
+        });
         let mut wanted = config.peers.clone();
-        for (peer, (_, address)) in newer.iter() {
+        for (peer, address) in
+            greetings.iter().filter_map(|(peer, theirs)| Some((peer, theirs.address.as_ref()?)))
+        {
             // Nothing leaves loopback without TLS.
             if address.is_loopback() || config.peer_tls.is_some() {
                 wanted.insert(peer.clone(), config.file.peers.get(peer).unwrap_or(address).clone());

@@ -130,14 +130,17 @@ impl Local {
         self.doorman.admit(from, handshake).await
     }
 
-    /// Ends when a change of the configuration no longer admits the peer.
+    /// Ends when a change of the configuration or of the log no longer admits the peer.
     pub async fn until_conflict(&self, theirs: &Hello) -> Conflict {
-        let mut ours = self.hello.subscribe();
+        let (mut ours, mut logged) = (self.hello.subscribe(), self.logged.clone());
         loop {
-            if let Err(conflict) = ours.borrow_and_update().check(theirs) {
+            if let Err(conflict) = self.hello().check(theirs) {
                 return conflict;
             }
-            _ = ours.changed().await;
+            tokio::select! {
+                _ = ours.changed() => {}
+                Ok(()) = logged.changed() => {}
+            }
         }
     }
 
