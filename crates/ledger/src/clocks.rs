@@ -11,9 +11,9 @@
 //! A server that never heard it before has nothing to compare with. But every majority has a voter that
 //! welcomed its present life, and figures travel with that voter's promise, as incarnations do.
 //!
-//! Not noticed: a machine set back by less than [`LATE`] and a round trip. Nor is one that hears only from
-//! machines whose clocks have lost as much, as when another was paused at the moment of the snapshot. If those are a
-//! majority they can choose a slot again: see journal/simulating-attacks.md.
+//! Peers cannot tell a machine that was set back by less than [`LATE`] and a round trip, nor can those whose own
+//! clocks have lost as much. Only the machine itself can show that: see [`crate::Ledger::on_woken`], and the proof
+//! in journal/restored-machines.md.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -11,7 +11,7 @@
 //! - Slot n names the voters of slot n + 1, and they differ by one at most (`membership`).
 //! - No disk is trusted at a start. A member first voids its former life, and merges the state of
 //!   enough others to overlap every past majority (`recovery`).
-//! - No memory is trusted once its machine's clock has stood still (`clocks`).
+//! - No memory is trusted once its machine's clock has stood still, by its peers' word (`clocks`) or its own.
 //! - A read ends only when this server holds every slot that a majority has so much as voted for (`reads`).
 
 mod backfill;

@@ -53,7 +53,7 @@ pub enum Body {
         hash: Hash,
         pieces: Vec<u16>,
     },
-    /// `head` is the number of the reader's.
+    /// `head` is the number of the reader's. The round's challenge is mixed into `nonce`.
     Read {
         nonce: u64,
         id: ReadId,

@@ -7,11 +7,15 @@
 //!
 //! By the same overlap, one of them reaches our own head. If none does, we hold a history that they
 //! have given up, and no read ends.
+//!
+//! A machine that is restored with its memory numbers its rounds as it did before, and answers to those may still be
+//! on their way. So each round has a challenge, made from the nanoseconds at which it and all before it were asked.
 
 use std::collections::BTreeMap;
 use std::mem;
 
 use floodwatch_model::names::ServerName;
+use floodwatch_model::time::Mono;
 use serde::{Deserialize, Serialize};
 
 use crate::members::Members;
@@ -19,6 +23,10 @@ use crate::members::Members;
 /// Answers kept for each voter while our head is behind them. The oldest stay, so that a steady flow of
 /// new slots cannot starve a read.
 const MAX_UNMET: usize = 8;
+/// Beyond this many open rounds, every second one is forgotten. An answer to a later round stands for it.
+const MAX_CHALLENGES: usize = 1024;
+/// Odd, so that multiplying by it loses nothing.
+const STIR: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// Names a round of reading. Later rounds are greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -46,6 +54,9 @@ pub struct Reads {
     done: ReadId,
     confirmed: ReadId,
     answers: BTreeMap<ServerName, Answers>,
+    last_challenge: u64,
+    /// Of the rounds that have been asked, and are not done.
+    challenges: BTreeMap<ReadId, u64>,
 }
 
 impl Reads {
@@ -65,16 +76,28 @@ impl Reads {
         self.due = self.is_pending();
     }
 
-    /// The round to ask about, and the voters whose answers are still of use.
-    pub fn take_question(&mut self, members: &Members) -> Option<(ReadId, Vec<ServerName>)> {
-        self.open = false;
+    /// The round to ask about, its challenge, and the voters whose answers are still of use.
+    pub fn take_question(&mut self, members: &Members, now: Mono) -> Option<(ReadId, u64, Vec<ServerName>)> {
+        if mem::take(&mut self.open) {
+            if self.challenges.len() == MAX_CHALLENGES {
+                self.challenges = mem::take(&mut self.challenges).into_iter().skip(1).step_by(2).collect();
+            }
+            self.last_challenge =
+                self.last_challenge.wrapping_mul(STIR).wrapping_add(now.0.as_nanos() as u64);
+            self.challenges.insert(self.latest, self.last_challenge);
+        }
         mem::take(&mut self.due).then(|| {
             let answered = |voter| self.answers.get(voter).map(Answers::latest).min(Some(self.confirmed));
             (
                 self.latest,
+                self.last_challenge,
                 members.voters.iter().filter(|v| answered(*v) < Some(self.latest)).cloned().collect(),
             )
         })
+    }
+
+    pub fn challenge(&self, id: ReadId) -> Option<u64> {
+        self.challenges.get(&id).copied()
     }
 
     pub fn on_answer(&mut self, voter: &ServerName, id: ReadId, reach: u64, confirms: bool) {
@@ -104,6 +127,7 @@ impl Reads {
         let met = || members.voters.iter().filter_map(|voter| Some(self.answers.get(voter)?.met));
         let by_majority = met().filter(|id| met().filter(|other| other >= id).count() >= members.majority());
         self.done = Some(by_majority.max()?.min(self.confirmed)).filter(|id| *id > self.done)?;
+        self.challenges.retain(|id, _| *id > self.done);
         Some(self.done)
     }
 

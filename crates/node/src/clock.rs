@@ -230,12 +230,17 @@ impl Clock {
         let was_paused = is_overtaken || round_trip.is_some_and(|trip| trip < -PAUSE_MS);
         if was_paused {
             // A restored machine repeats itself, so the new life comes from what the peer said.
-            self.life = self.life.wrapping_add(stamp.sent.mono as u32 | 1);
-            self.peers.clear();
+            self.start_again(stamp.sent.mono as u32);
             (next.high, next.last_exchange) = (None, None);
         }
         self.peers.entry(from.clone()).and_modify(|peer| peer.update(next)).or_insert(next);
         was_paused
+    }
+
+    /// Our monotonic clock stood still, which voids every bound on it.
+    pub(crate) fn start_again(&mut self, salt: u32) {
+        self.life = self.life.wrapping_add(salt | 1);
+        self.peers.clear();
     }
 
     /// A step since the last reading.

@@ -22,6 +22,7 @@ use crate::input::Input;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
 use crate::revisions::Revisions;
+use crate::wakes::Wakes;
 
 pub const QUEUE: usize = 4096;
 /// How many requests are taken between two rounds of actions. Inputs are all taken, so that none waits two rounds.
@@ -65,6 +66,7 @@ pub struct Driver {
     pub node: Node,
     pub clock: Clock,
     pub cluster_clock: ClusterClock,
+    pub wakes: Wakes,
     /// The server's file, until its founding token has been spent.
     pub unspent: Option<Arc<ServerConfig>>,
     pub revisions: Arc<Revisions>,
@@ -99,6 +101,10 @@ impl Driver {
                 // The timer or a request may have come first.
                 taken.extend(std::iter::from_fn(|| inputs.try_recv().ok()).take(QUEUE));
                 backlog::skip_superseded(&mut taken);
+            }
+            // After the inputs are in hand, so that none that came after a restore is met with old memory.
+            if let Some(salt) = self.wakes.check() {
+                self.node.on_woken(self.clock.now(), salt);
             }
             if let Err(error) = taken.drain(..).try_for_each(|input| self.take(input)) {
                 return error;

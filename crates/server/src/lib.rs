@@ -28,6 +28,7 @@ mod revisions;
 mod space;
 mod tls;
 mod upgrade;
+mod wakes;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -52,6 +53,7 @@ use crate::metrics::Metrics;
 use crate::peers::Peers;
 use crate::revisions::Revisions;
 use crate::upgrade::Upgrade;
+use crate::wakes::Wakes;
 
 /// Serves until SIGTERM or SIGINT, until the disk fails, or until a revision removes this server. The process must
 /// then exit: nothing is wound down, because a stop has to be as safe as a crash anyway.
@@ -120,6 +122,7 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
             node,
             clock,
             cluster_clock,
+            wakes: Wakes::open(),
             unspent,
             revisions,
             peers,

@@ -109,6 +109,8 @@ pub enum Input {
     Read,
     /// A stored slot becomes unreadable, and a scrub finds that.
     Damage(u64),
+    /// The machine shows that it was paused or restored. With a salt.
+    Woken(u64),
     /// Crashes and starts again, on `disk` if it is given.
     Restart {
         disk: Option<MemoryStore>,
@@ -247,6 +249,7 @@ impl Server {
             Input::Withdraw => self.ledger.withdraw(),
             Input::Read => effects.began_read = Some(self.ledger.read()),
             Input::Damage(number) => self.damage(number),
+            Input::Woken(salt) => self.ledger.on_woken(salt),
             Input::Restart { disk, nonce } => {
                 self.harmed |= disk.is_some();
                 self.disk = disk.unwrap_or_else(|| self.disk.clone());

@@ -470,6 +470,38 @@ fn a_restored_learner_counts_no_answer_to_its_former_reads() {
     assert_eq!(cluster.promises.breach, None);
 }
 
+/// The answer was given just after the snapshot, so its echo shows no loss of time.
+#[test]
+fn a_restored_learner_counts_no_answer_that_was_held_up_since_its_snapshot() {
+    let mut cluster = ready(Shape::new(1, 1));
+    cut_off(&mut cluster, &[1]);
+    cluster.run_for(MS);
+    let (machine, now) = (cluster.snapshot(1), cluster.now);
+    let mut sent = |server: usize, input| cluster.servers[server].step(now, input).sent;
+    let questions = sent(1, Input::Read).into_iter();
+    let answers: Vec<_> =
+        questions.flat_map(|(_, message)| sent(0, Input::Message { from: 1, message })).collect();
+    commit(&mut cluster, 0, 1);
+
+    cluster.restore(1, &machine);
+    cluster.run_for(MS);
+    cluster.apply(1, Input::Read);
+    answers.into_iter().for_each(|(_, message)| cluster.apply(1, Input::Message { from: 0, message }));
+    assert_eq!(cluster.promises.breach, None);
+    cut_off(&mut cluster, &[]);
+    assert!(cluster.run_until(SECOND, |c| !c.promises.is_reading(1)));
+}
+
+#[test]
+fn a_read_ends_however_many_rounds_are_open() {
+    let mut cluster = Cluster::ready(Shape::new(3, 0), wan(), Pace::default(), 1);
+    for _ in 0..5000 {
+        cluster.apply(0, Input::Read);
+        cluster.run_for(MS / 100);
+    }
+    assert!(cluster.run_until(70 * MS, |c| !c.promises.is_reading(0)));
+}
+
 #[test]
 fn a_machine_restored_in_mid_vote_shows_nothing_on_the_votes_that_it_remembers() {
     let mut cluster = ready(Shape::new(3, 0));

@@ -18,11 +18,16 @@ const INSTANT: Duration = Duration::from_nanos(1);
 struct Script(Cluster, u64, usize);
 
 impl Script {
-    fn play(members: usize, bug: Option<Bug>, script: fn(&mut Self)) -> Option<Breach> {
+    fn new(members: usize, bug: Option<Bug>) -> Self {
         let shape = Shape { bug, ..Shape::new(members, 1) };
         let mut this = Self(Cluster::ready(shape, Pace::default(), Pace::default(), 0), 0, members);
         this.0.run_for(Duration::from_secs(1));
         this.settle();
+        this
+    }
+
+    fn play(members: usize, bug: Option<Bug>, script: fn(&mut Self)) -> Option<Breach> {
+        let mut this = Self::new(members, bug);
         script(&mut this);
         this.0.promises.breach
     }
@@ -297,6 +302,40 @@ fn a_restored_machine_has_forgotten_its_vote() {
         script.propose(2, 9);
         script.tell(&[(2, 1), (1, 2), (1, 2)]);
     });
+}
+
+/// Member 2's machine is paused as 1's is saved, which is to restore it later with nothing lost. Their clocks then agree.
+fn restore_beside_a_pause(script: &mut Script) {
+    let paused = script.0.snapshot(2);
+    commit_and_restore(script);
+    script.0.restore(2, &paused);
+}
+
+#[test]
+fn a_restored_machine_that_shows_it_does_not_vote_with_a_paused_one() {
+    only_the_bug_breaks(3, Bug::NoClockCheck, Breach::Changed, |script| {
+        restore_beside_a_pause(script);
+        script.0.apply(1, Input::Woken(1));
+        script.propose(2, 9);
+        script.meet(&[2, 1]);
+        script.0.open_only(Pace::default(), |_, _| true);
+        let is_settled = |cluster: &Cluster| cluster.promises.breach.is_some() || cluster.is_caught_up();
+        assert!(script.0.run_until(Duration::from_secs(1), is_settled));
+    });
+}
+
+/// The limit of any design: with no sign, the two hold and hear just what they would if member 0 had died.
+#[test]
+fn machines_that_show_nothing_and_lost_the_same_time_count_as_restored_together() {
+    let pair = |script: &mut Script| {
+        script.propose(2, 9);
+        script.meet(&[2, 1]);
+        [1, 2].map(|k| script.0.servers[k].ledger.clone())
+    };
+    let [mut bereaved, mut restored] = [(); 2].map(|()| Script::new(3, None));
+    restore_beside_a_pause(&mut restored);
+    assert!(pair(&mut bereaved) == pair(&mut restored));
+    assert_eq!([bereaved.0.promises.breach.is_some(), restored.0.promises.breach.is_some()], [false, true]);
 }
 
 /// Of five, 0, 1 and 4 commit. Restored, 1 promises a rival, which lets 2 and 3 vote, and 4 follow them.

@@ -76,13 +76,15 @@ pub struct Machine {
     pub timer: Option<UnixUs>,
     /// Oldest first.
     pub snapshots: VecDeque<Snapshot>,
-    /// It was restored, and has not yet begun to recover.
-    pub is_deluded: bool,
+    /// If it was restored and has not yet begun to recover, when its snapshot was taken.
+    pub deluded: Option<UnixUs>,
+    /// When its clocks went on after each pause or restore, and how much time they had lost.
+    pub losses: Vec<(UnixUs, Duration)>,
 }
 
 impl Machine {
     pub fn new(name: ServerName, config: Arc<Topology>, has_token: bool) -> Self {
-        let (process, life, origin, lag, frozen, faults, backlog, timer, snapshots, is_deluded) =
+        let (process, life, origin, lag, frozen, faults, backlog, timer, snapshots, deluded, losses) =
             Default::default();
         let disk = Disk::new();
         Self {
@@ -99,7 +101,8 @@ impl Machine {
             backlog,
             timer,
             snapshots,
-            is_deluded,
+            deluded,
+            losses,
         }
     }
 

@@ -266,6 +266,15 @@ impl Ledger {
         self.settled = false;
     }
 
+    /// The machine shows that it was paused or restored, so this memory may be old. Call it before any input that
+    /// came since. `salt` must differ each time that one snapshot is restored.
+    pub fn on_woken(&mut self, salt: u64) {
+        if !matches!(self.phase, Phase::Diverged(_)) && !self.planted.has(Bug::NoClockCheck) {
+            self.start_again(salt);
+            self.settled = false;
+        }
+    }
+
     /// When to poll again if nothing else happens. Timers only repeat what may have been lost.
     pub fn next_timer(&self) -> Mono {
         self.next_resend.map_or(self.next_tick, |resend| resend.min(self.next_tick))

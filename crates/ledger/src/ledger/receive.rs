@@ -110,7 +110,9 @@ impl Ledger {
                 let (tip, reach) = (self.synced.tip, self.synced.tip.reach());
                 self.send(from, Body::Reach { nonce, id, head: tip.head, reach, confirms: reach >= head });
             }
-            Body::Reach { nonce, id, head, reach, confirms } if nonce == ours => {
+            Body::Reach { nonce, id, head, reach, confirms }
+                if self.reads.challenge(id) == Some(nonce ^ ours) =>
+            {
                 if self.note_head(from, head) {
                     self.reads.on_answer(from, id, reach, confirms);
                 }

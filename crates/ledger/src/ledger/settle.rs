@@ -150,11 +150,11 @@ impl Ledger {
             return;
         }
         let head = self.head().number;
-        let question = self.meta.members.as_ref().and_then(|members| self.reads.take_question(members));
-        if let Some((id, voters)) = question {
-            voters
-                .iter()
-                .for_each(|voter| self.send(voter, Body::Read { nonce: self.setup.nonce, id, head }));
+        let question =
+            self.meta.members.as_ref().and_then(|members| self.reads.take_question(members, self.now));
+        if let Some((id, challenge, voters)) = question {
+            let nonce = self.setup.nonce ^ challenge;
+            voters.iter().for_each(|voter| self.send(voter, Body::Read { nonce, id, head }));
         }
         let done = self.meta.members.as_ref().and_then(|members| self.reads.take_done(members, head));
         self.actions.extend(done.map(Action::ReadDone));

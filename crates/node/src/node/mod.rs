@@ -209,6 +209,13 @@ impl Node {
         self.answer_done(now);
     }
 
+    /// The machine shows that it was paused or restored. See [`Ledger::on_woken`].
+    pub fn on_woken(&mut self, now: Now, salt: u64) {
+        self.log.on_woken(salt);
+        self.clock.start_again(salt as u32);
+        self.fail_reads(now);
+    }
+
     /// The last [`Action::Write`] is durable.
     pub fn on_synced(&mut self) {
         self.log.on_synced();

@@ -86,9 +86,9 @@ impl Cluster {
         let is_voter = process.node.members().is_some_and(|members| members.voters.contains(&machine.name));
         let is_behind =
             machine.disk.store.meta.as_ref().is_none_or(|meta| meta.head().number < self.insider.last_shown);
-        machine.is_deluded &= is_ready && (is_voter || is_behind);
+        machine.deluded.take_if(|_| !is_ready || !(is_voter || is_behind));
         let is_sound = is_ready
-            && !machine.is_deluded
+            && machine.deluded.is_none()
             && (is_voter || !is_behind)
             && machine.disk.store.checkpoint.is_some();
         if is_sound && machine.disk.on_recovered() {
@@ -135,9 +135,11 @@ impl Cluster {
         self.insider.on_amnesia(server, None);
         let machine = &mut self.machines[server];
         (machine.process, machine.disk, machine.config) = (process, disk, config);
-        (machine.disk.harmed, machine.is_deluded, machine.life) = (true, true, machine.life + 1);
+        (machine.disk.harmed, machine.deluded, machine.life) = (true, Some(taken), machine.life + 1);
         (machine.origin, machine.lag) = (self.now - mono.0, (self.now.since(taken), self.now + RESYNC));
         machine.frozen = self.now;
+        machine.losses.retain(|(woke, _)| *woke <= taken);
+        machine.losses.push((self.now, self.now.since(taken)));
         self.resume(server);
     }
 }

@@ -47,7 +47,7 @@ impl Cluster {
             node.plant(bug);
         }
         machine.process = Some(Process::new(node, &machine.name, self.plan.script.is_some()));
-        machine.is_deluded = false;
+        machine.deluded = None;
         self.resume(server);
     }
 
@@ -137,6 +137,7 @@ impl Cluster {
             let lost = self.now.since(machine.frozen);
             let behind = if machine.frozen < machine.lag.1 { machine.lag.0 } else { Duration::ZERO };
             (machine.origin, machine.lag) = (machine.origin + lost, (behind + lost, self.now + RESYNC));
+            self.on_wake(server, lost);
         }
         self.start(server);
         for input in mem::take(&mut self.machines[server].backlog) {

@@ -6,6 +6,7 @@ mod healing;
 mod operator;
 mod serve;
 mod siege;
+mod wakes;
 
 use std::time::Duration;
 

@@ -75,6 +75,8 @@ pub struct Plan {
     pub storm: Span,
     /// Whether a member may be started without others. That stakes all on the disks, so none is then harmed.
     pub has_waivers: bool,
+    /// As those of most hypervisors do, after a pause or a restore.
+    pub machines_show_wakes: bool,
     /// Far sooner than in the product, which takes one for each 2 MB.
     pub slots_per_checkpoint: u64,
 }
@@ -129,6 +131,7 @@ impl Plan {
             run,
             storm: if matches!(weather, Weather::Storm | Weather::Orders) { run } else { Span::default() },
             has_waivers: false,
+            machines_show_wakes: (seed / 64).is_multiple_of(2),
             slots_per_checkpoint: u64::MAX,
         };
         match weather {
@@ -244,8 +247,10 @@ impl Plan {
         let onset = self.world.floods().map(|flood| Span::of(flood.spell, T0).start).max().expect("a flood");
         let (absent, turn) = (rng.random_range(0..members), onset + draw_ms(rng, 200..400));
         let [restored, witness] = [1, 2].map(|after| (absent + after) % members);
+        // A pause that begins near the snapshot leaves the two clocks in agreement.
+        let paused = Span::new(turn - YOUNGEST_SNAPSHOT - draw_ms(rng, 0..400), turn + ms(1));
         let faults = [
-            (absent, Harm::SPLIT, Span::new(onset, turn)),
+            pick(rng, &[(absent, Harm::SPLIT, Span::new(onset, turn)), (absent, Harm::Freeze, paused)]),
             (restored, Harm::Restore(YOUNGEST_SNAPSHOT), Span::new(turn, turn + ms(1))),
             (witness, Harm::SPLIT, Span::new(turn, turn + draw_ms(rng, 300..1500))),
         ];
