@@ -19,7 +19,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tracing::{info, warn};
 
-use super::datagrams::Datagrams;
+use super::datagrams::{Datagrams, Key};
 use super::hello::{Conflict, Hello};
 use super::knock::REDIAL;
 use super::local::Local;
@@ -159,12 +159,13 @@ impl Dialler {
     async fn keep_dialling(self: Arc<Self>, local: Arc<Local>, mut queue: mpsc::Receiver<Message>) {
         let Self { peer, address, datagrams, redial, metrics } = &*self;
         loop {
-            let dialled = local.dial(peer, address, local.hello().with_datagrams(datagrams.key())).await;
+            let key = Key::random();
+            let dialled = local.dial(peer, address, local.hello().with_datagrams(key.clone())).await;
             metrics.conflict.set(dialled.as_ref().is_err_and(|error| error.is::<Conflict>()).into());
             match dialled {
                 Ok((wire, at)) => {
                     info!("linked to {peer}");
-                    datagrams.set_address(Some(at));
+                    datagrams.on_dialled(at, key);
                     metrics.up.set(1);
                     if let Err(error) = wire.send_all(&mut queue).await {
                         warn!("lost the link to {peer}: {error:#}");
@@ -173,7 +174,7 @@ impl Dialler {
                 }
                 Err(error) => {
                     if is_refusal(&error) {
-                        datagrams.set_address(None);
+                        datagrams.on_refused();
                     }
                     local.complain(format!("no link to {peer} at {address}: {error:#}"));
                 }

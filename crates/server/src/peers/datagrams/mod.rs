@@ -28,7 +28,7 @@ use self::lanes::Lanes;
 use self::probes::{PROBE_EVERY, Probes};
 pub use self::receive::receive;
 pub use self::seal::Key;
-use self::seal::{FULL_BYTES, Foreign, Opener, Sealer};
+use self::seal::{FULL_BYTES, Foreign, PeerKeys, Sealer};
 use crate::metrics::LinkMetrics;
 
 /// A full queue drops a burst together, so pieces leave a beat apart.
@@ -47,7 +47,7 @@ pub struct Datagrams {
     socket: Option<Arc<UdpSocket>>,
     outgoing: Mutex<Outgoing>,
     filled: Notify,
-    opener: Mutex<Option<Opener>>,
+    keys: Mutex<PeerKeys>,
     metrics: LinkMetrics,
 }
 
@@ -62,31 +62,29 @@ impl Datagrams {
     pub fn new(socket: Option<Arc<UdpSocket>>, metrics: LinkMetrics) -> Self {
         let outgoing = Outgoing {
             to: None,
-            sealer: Sealer::random(),
+            sealer: Sealer::new(Key::random()),
             probes: Probes::default(),
             lanes: Lanes::default(),
         };
-        Self { socket, outgoing: outgoing.into(), filled: Notify::new(), opener: Mutex::default(), metrics }
-    }
-
-    /// For that peer's eyes only.
-    pub fn key(&self) -> Key {
-        self.outgoing.lock().sealer.key()
+        Self { socket, outgoing: outgoing.into(), filled: Notify::new(), keys: Mutex::default(), metrics }
     }
 
     /// Takes the key of a peer that has proved its name. It outlives the connection that brought it.
     pub fn trust(&self, key: Key) {
-        let mut opener = self.opener.lock();
-        if !opener.as_ref().is_some_and(|opener| opener.has(&key)) {
-            *opener = Some(Opener::new(key));
-            // It is a new process, which has yet to get our key.
-            self.outgoing.lock().probes = Probes::default();
-        }
+        self.keys.lock().offer(key);
+        // It may be a new process, which has yet to get our key.
+        self.outgoing.lock().probes = Probes::default();
     }
 
-    /// None once the process that held our key is gone.
-    pub fn set_address(&self, to: Option<SocketAddr>) {
-        self.outgoing.lock().to = to;
+    /// The peer has answered a greeting that held `key`.
+    pub fn on_dialled(&self, to: SocketAddr, key: Key) {
+        let mut outgoing = self.outgoing.lock();
+        (outgoing.to, outgoing.sealer) = (Some(to), Sealer::new(key));
+    }
+
+    /// The process that held our key is gone.
+    pub fn on_refused(&self) {
+        self.outgoing.lock().to = None;
     }
 
     /// Says whether the message has gone, so that TCP need not carry it.
@@ -153,7 +151,7 @@ impl Datagrams {
 
     /// The encoded message that the datagram completes, if it does.
     pub fn open(&self, datagram: &[u8]) -> Result<Option<Vec<u8>>, Foreign> {
-        let whole = self.opener.lock().as_mut().ok_or(Foreign)?.open(datagram)?;
+        let whole = self.keys.lock().open(datagram)?;
         match whole {
             Some(probe) if datagram.len() == seal::MAX_DATAGRAM_BYTES => {
                 self.outgoing.lock().probes.on_probe(Instant::now(), probe[0] == 1);

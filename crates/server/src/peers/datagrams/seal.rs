@@ -5,12 +5,14 @@
 //! ```
 //!
 //! The header is the nonce, so it is authenticated too. It is never used for two different pieces, since a
-//! key belongs to one process and one peer, and its numbers only rise. A new layout needs a new field in
+//! key belongs to one dial of one peer, and its numbers only rise. A new layout needs a new field in
 //! the greeting.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use rand::rngs::OsRng;
+use rand::{Rng, TryRngCore};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 
@@ -31,11 +33,18 @@ pub struct Key {
     id: u32,
     #[serde(with = "hex")]
     secret: [u8; 32],
-    /// The number of the sender's next message, so that a restarted receiver refuses earlier ones.
+    /// The number of the sender's next message.
     next: u64,
 }
 
 impl Key {
+    /// Each dial draws one. A machine that is restored with its memory loses its connections, and must not go on
+    /// with numbers that it has used. The kernel's generator notices such a restore, and ours would repeat itself.
+    pub fn random() -> Self {
+        let mut system = OsRng.unwrap_err();
+        Self { id: system.random(), secret: system.random(), next: 0 }
+    }
+
     fn cipher(&self) -> LessSafeKey {
         LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, &self.secret).expect("the key has 32 bytes"))
     }
@@ -47,16 +56,8 @@ pub struct Sealer {
 }
 
 impl Sealer {
-    pub fn random() -> Self {
-        Self::new(Key { id: rand::random(), secret: rand::random(), next: 0 })
-    }
-
-    fn new(key: Key) -> Self {
+    pub fn new(key: Key) -> Self {
         Self { cipher: key.cipher(), key }
-    }
-
-    pub fn key(&self) -> Key {
-        self.key.clone()
     }
 
     /// For a message of 1 to `FULL_BYTES`.
@@ -97,7 +98,29 @@ impl Sealer {
 #[derive(Debug, PartialEq, Eq)]
 pub struct Foreign;
 
-pub struct Opener {
+/// A peer takes up a new key only if our answer to its greeting arrives, which on a full link it may not. So the
+/// old key stands until the new one is used.
+#[derive(Default)]
+pub struct PeerKeys {
+    used: Option<Opener>,
+    offered: Option<Opener>,
+}
+
+impl PeerKeys {
+    pub fn offer(&mut self, key: Key) {
+        self.offered = Some(Opener::new(key));
+    }
+
+    pub fn open(&mut self, datagram: &[u8]) -> Result<Option<Vec<u8>>, Foreign> {
+        if let Some(Ok(whole)) = self.offered.as_mut().map(|offered| offered.open(datagram)) {
+            self.used = self.offered.take();
+            return Ok(whole);
+        }
+        self.used.as_mut().ok_or(Foreign)?.open(datagram)
+    }
+}
+
+struct Opener {
     /// Its `next` is the lowest number that is still accepted.
     key: Key,
     cipher: LessSafeKey,
@@ -110,10 +133,6 @@ pub struct Opener {
 impl Opener {
     pub fn new(key: Key) -> Self {
         Self { cipher: key.cipher(), key, done: vec![false; WINDOW].into(), partial: BTreeMap::new() }
-    }
-
-    pub fn has(&self, key: &Key) -> bool {
-        self.key.secret == key.secret
     }
 
     /// Gives each message once, when its last missing piece comes.
@@ -159,9 +178,21 @@ mod tests {
     use super::*;
 
     fn pair() -> (Sealer, Opener) {
-        let sealer = Sealer::random();
-        let opener = Opener::new(sealer.key());
-        (sealer, opener)
+        let key = Key::random();
+        (Sealer::new(key.clone()), Opener::new(key))
+    }
+
+    #[test]
+    fn a_key_stands_until_a_later_one_is_used() {
+        let (keys, mut theirs) = ([(); 3].map(|()| Key::random()), PeerKeys::default());
+        let mut sealers = keys.clone().map(Sealer::new);
+        let mut opens =
+            |theirs: &mut PeerKeys, k: usize| theirs.open(&sealers[k].seal_whole(b"vote")).is_ok();
+        for key in keys {
+            theirs.offer(key);
+            assert!(opens(&mut theirs, 0));
+        }
+        assert_eq!([1, 2, 0].map(|k| opens(&mut theirs, k)), [false, true, false]);
     }
 
     #[test]
@@ -177,7 +208,7 @@ mod tests {
     }
 
     #[test]
-    fn a_replay_is_refused_however_late_and_after_a_restart() {
+    fn a_replay_is_refused_however_late() {
         let (mut sealer, mut opener) = pair();
         let first = sealer.seal(b"first").remove(0);
         assert_eq!(opener.open(&first), Ok(Some(b"first".into())));
@@ -187,12 +218,11 @@ mod tests {
         }
         (0..2 * WINDOW).for_each(|_| assert_eq!(opener.open(&sealer.seal(&[0; 200])[0]), Ok(None)));
         assert_eq!((opener.done.len(), opener.partial.len()), (WINDOW, WINDOW));
-        assert_eq!(Opener::new(sealer.key()).open(&first), Ok(None));
     }
 
     #[test]
     fn a_message_past_the_limit_is_left_to_tcp() {
-        let sealed = |bytes| Sealer::random().seal(&vec![0; bytes]).len();
+        let sealed = |bytes| pair().0.seal(&vec![0; bytes]).len();
         assert_eq!([0, 1].map(|over| sealed(MAX_PIECES * PIECE_BYTES + over)), [MAX_PIECES, 0]);
     }
 
@@ -215,7 +245,7 @@ mod tests {
             let whole = sealer.seal(b"alarm").remove(0);
             let mut damaged = whole.to_vec();
             damaged[at] ^= flip;
-            for bad in [&damaged, &whole[..at], &junk, &Sealer::random().seal(b"alarm")[0]] {
+            for bad in [&damaged, &whole[..at], &junk, &pair().0.seal(b"alarm")[0]] {
                 prop_assert_eq!(opener.open(bad), Err(Foreign));
             }
             prop_assert_eq!(opener.open(&whole), Ok(Some(b"alarm".into())));
