@@ -33,6 +33,7 @@ pub fn send(Send { dir, roster, port, blocks, threads, seconds }: Send) -> Resul
         roster.records().map(|row| Ok(row?[column].parse()?)).collect::<Result<Vec<Ipv4Addr>>>()?;
     let (dump, to) = (Dump::read(&dir)?, SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
     let each = dump.records().map(|it| it.vantage as usize).max().context("the dump is empty")?;
+    println!("sending");
     let start = Instant::now();
     let play = |part: usize| -> Result<(u64, Duration)> {
         let (socket, mut datagram) = (UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?, Vec::new());
