@@ -101,7 +101,9 @@ pub fn run(Options { dir, copies, gather_ms, prefixes }: Options) -> Result<()> 
             samples = 0;
         }
     }
-    println!("digest of all pages: {:016x}", digest.finish());
+    let normals = cells.iter().flatten().map(|cell| format!("{:?}", cell.reporter.save()));
+    normals.for_each(|normals| digest.write(normals.as_bytes()));
+    println!("digest of all pages and normals: {:016x}", digest.finish());
     Ok(())
 }
 
