@@ -145,6 +145,7 @@ impl Reporter {
 
     pub(crate) fn prefetch(&self, router: usize) {
         floodwatch_flow::prefetch(&self.vantages[router]);
+        self.tracker.prefetch(router);
     }
 
     pub fn on_delivery(&mut self, router: usize, delivery: &Delivery) {

@@ -93,12 +93,12 @@ pub fn floor_seconds(weight: f32, length: u16) -> f32 {
 
 /// One instruction each, where `f32::min` and `max` take several to look for a NaN.
 #[inline]
-fn least(one: f32, other: f32) -> f32 {
+pub fn least(one: f32, other: f32) -> f32 {
     if one < other { one } else { other }
 }
 
 #[inline]
-fn most(one: f32, other: f32) -> f32 {
+pub fn most(one: f32, other: f32) -> f32 {
     if one > other { one } else { other }
 }
 

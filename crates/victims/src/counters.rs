@@ -4,6 +4,7 @@
 //! Collisions and liars can only add, so they can only get more keys picked. Each class has its own table, so that
 //! the rare ones, in which a few samples are a flood, are not blurred by the common ones.
 
+use branches::prefetch_read_data;
 use floodwatch_model::claim::{CLASSES, Class};
 
 /// The count that picks a key.
@@ -53,6 +54,12 @@ impl Table {
 }
 
 impl Counters {
+    #[inline]
+    pub fn prefetch(&self, key: u64, class: Class) {
+        let table = &self.tables[class as usize];
+        prefetch_read_data::<_, 0>(&table.counters[table.place(key)]);
+    }
+
     /// Whether the key is now above the count.
     #[inline]
     pub fn add(&mut self, key: u64, class: Class, share: f32) -> bool {

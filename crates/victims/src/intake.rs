@@ -182,18 +182,21 @@ impl Intake {
             }
         }
 
-        let mut warmed = 0;
         for step in &mut steps {
             step.place = self.places.get(&step.digest).copied();
+            match step.place {
+                Some(place) => self.watches[place as usize].prefetch(step.entry.class),
+                None => self.counters.prefetch(step.digest, step.entry.class),
+            }
         }
         for step in &mut steps {
             // A busy key is not counted, or it would get every key picked that shares its counters.
+            let Entry { router, class, .. } = step.entry;
             match step.place {
-                Some(place) => warmed ^= self.watches[place as usize].touch(step.entry.class),
-                None => step.is_picked = self.counters.add(step.digest, step.entry.class, step.share),
+                Some(place) => self.watches[place as usize].prefetch_further(router, class),
+                None => step.is_picked = self.counters.add(step.digest, class, step.share),
             }
         }
-        std::hint::black_box(warmed);
         let mut is_attacked = false;
         for step in &steps {
             // A carpet must stand without the narrower victims, unless they are parts of it.

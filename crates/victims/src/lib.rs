@@ -6,6 +6,7 @@
 mod assess;
 mod classes;
 mod counters;
+mod gauges;
 mod intake;
 mod key;
 mod outbox;

@@ -1,5 +1,6 @@
 //! What the tracker knows about each router: whether it is heard, how it samples, and its share of memory.
 
+use branches::prefetch_read_data;
 use floodwatch_model::claim::{LONGEST_MS, Run};
 use floodwatch_model::names::VantageId;
 
@@ -50,6 +51,13 @@ impl Router {
             heard_ms: 0,
             stretch: None,
         }
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        let first = std::ptr::from_ref(self).cast::<u8>();
+        prefetch_read_data::<_, 0>(first);
+        prefetch_read_data::<_, 0>(first.wrapping_add(size_of::<Self>() - 1));
     }
 
     #[inline]

@@ -125,6 +125,12 @@ impl Tracker {
         self.intake.revise(self.now, &mut next.intake);
     }
 
+    /// Asks for the state that the router's next delivery will need.
+    #[inline]
+    pub fn prefetch(&self, router: usize) {
+        self.intake.routers[router].prefetch();
+    }
+
     /// `router` is a place in the list given to `new`. A delivery without samples says that it is heard.
     pub fn on_delivery(&mut self, router: usize, delivery: &Delivery) {
         let (from, to) = (millis(delivery.from), millis(delivery.to));

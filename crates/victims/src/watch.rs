@@ -5,11 +5,12 @@
 
 use std::collections::VecDeque;
 
+use branches::prefetch_read_data;
 use floodwatch_model::claim::{CLASSES, Class, LONGEST_MS, WINDOWS_MS};
 use floodwatch_model::names::VantageId;
-use rustc_hash::FxHashMap;
 
 use crate::classes::{Care, floor_seconds};
+use crate::gauges::{Gauge, OwnGauge, OwnGauges};
 use crate::key::Key;
 use crate::prefixes::Match;
 use crate::routers::{MEMORY_MS, Millis, Router};
@@ -43,30 +44,6 @@ pub struct Entry {
 impl Entry {
     pub fn age(&self, now: Millis) -> u32 {
         (now as u32).wrapping_sub(self.at)
-    }
-}
-
-/// A leaky bucket of samples. It drains at twice the normal, so it fills before any window shows three times that.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Gauge {
-    level: f32,
-    at: u32,
-}
-
-impl Gauge {
-    /// Whether the rise is worth weighing. `normal` is in samples a second.
-    #[inline]
-    fn add_sample(&mut self, at: u32, normal: f32, least: f32) -> bool {
-        let mark = (1.5 + normal * (LONGEST_MS as f32 / 1e3)).min(10.0).max(least);
-        self.add(at, 1.0, 2.0 * normal + least / 32.0, mark)
-    }
-
-    /// Whether it is up to the mark. It drains by `drain` a second.
-    #[inline]
-    pub fn add(&mut self, at: u32, amount: f32, drain: f32, mark: f32) -> bool {
-        let drained = at.wrapping_sub(self.at) as f32 * 1e-3 * drain;
-        (self.level, self.at) = (((self.level - drained).max(0.0) + amount).min(1.5 * mark + amount), at);
-        self.level >= mark
     }
 }
 
@@ -114,22 +91,21 @@ pub struct Watch {
     /// A bit for each class in which some router has a gauge of its own.
     gauged: u32,
     pub owner: Match,
-
     /// How much time its normals cover.
     pub exposure_ms: u64,
+    /// Until when a judge says that it is under attack.
+    pub open_until: Millis,
+    /// The f largest normals could be liars', so each of those drains only its own router's gauge.
+    gauges: OwnGauges,
     /// Whether it shows a flood that this tracker or a judge has confirmed.
     pub is_attacked: bool,
     /// A bit for each class whose gauge has filled since it was last found calm.
     pub risen: u32,
     /// How many samples of those have come since each window was weighed.
     pub fresh: [u32; WINDOWS_MS.len()],
-    /// Until when a judge says that it is under attack.
-    pub open_until: Millis,
+    pub shared: [Shared; CLASSES],
     /// Sorted by router and class.
     pub normals: Vec<Normal>,
-    /// The f largest normals could be liars', so each of those drains only its own router's gauge.
-    gauges: FxHashMap<(u32, Class), (f32, Gauge)>,
-    pub shared: [Shared; CLASSES],
     /// All classes, against a ceiling that the operator has set.
     pub volume: Gauge,
     /// Samples up to here have been learned, or must never be.
@@ -156,7 +132,7 @@ impl Watch {
             risen: 0,
             latest: (now as u32).wrapping_sub(LONGEST_MS),
             gauged: 0,
-            gauges: FxHashMap::default(),
+            gauges: OwnGauges::default(),
             exposure_ms,
             fresh,
 
@@ -175,10 +151,21 @@ impl Watch {
         self.exposure_ms > 0
     }
 
-    /// Reads the memory that a sample of `class` will need.
+    /// Asks for the fields that a sample of `class` will need.
     #[inline]
-    pub fn touch(&self, class: Class) -> u32 {
-        self.latest ^ self.risen ^ self.shared[class as usize].volume.at
+    pub fn prefetch(&self, class: Class) {
+        prefetch_read_data::<_, 0>(&self.key);
+        prefetch_read_data::<_, 0>(&self.owner);
+        prefetch_read_data::<_, 0>(&self.shared[class as usize]);
+    }
+
+    /// Asks for the memory to which those point.
+    #[inline]
+    pub fn prefetch_further(&self, router: u32, class: Class) {
+        let next = self.log.back().map_or(std::ptr::null(), std::ptr::from_ref).wrapping_add(1);
+        prefetch_read_data::<_, 0>(next);
+        prefetch_read_data::<_, 0>(next.wrapping_add(1));
+        self.gauges.prefetch(router, class);
     }
 
     /// Whether the sample's class has risen towards so many `floors`. Its normal may be short by `doubt`.
@@ -201,8 +188,8 @@ impl Watch {
         }
         let has_own = self.gauged >> entry.class as u32 & 1 == 1;
         let shared = &mut self.shared[entry.class as usize];
-        match has_own.then(|| self.gauges.get_mut(&(entry.router, entry.class))).flatten() {
-            Some((pps, gauge)) => {
+        match has_own.then(|| self.gauges.get_mut(entry.router, entry.class)).flatten() {
+            Some(OwnGauge { pps, gauge, .. }) => {
                 gauge.add_sample(entry.at, *pps / entry.weight + doubt, care.least_rise / 2.0)
             }
             None => shared.gauge.add_sample(entry.at, shared.drain + shared.prior + doubt, care.least_rise),
@@ -309,7 +296,7 @@ impl Watch {
         normals.sort_unstable_by(|a, b| a.0.class.cmp(&b.0.class).then(b.2.total_cmp(&a.2)));
         self.shared.iter_mut().for_each(|shared| shared.drain = shared.pool);
         self.gauged = 0;
-        let gauges = std::mem::take(&mut self.gauges);
+        let mut largest = Vec::new();
         for class in normals.chunk_by(|a, b| a.0.class == b.0.class) {
             for (rank, &(own, fresh, rate)) in class.iter().enumerate() {
                 let (shared, router) =
@@ -325,14 +312,13 @@ impl Watch {
                     router.normals += 1;
                     self.normals.push(own);
                     if is_largest {
-                        let gauge =
-                            gauges.get(&(own.router, own.class)).map(|held| held.1).unwrap_or_default();
-                        self.gauges.insert((own.router, own.class), (own.pps, gauge));
+                        largest.push((own.router, own.class, own.pps));
                         self.gauged |= 1 << own.class as u32;
                     }
                 }
             }
         }
+        self.gauges = self.gauges.succeed(&largest);
         self.normals.sort_unstable_by_key(|own| (own.router, own.class));
     }
 
