@@ -82,9 +82,15 @@ impl OwnGauges {
     }
 }
 
+/// A router and a class as one number, in their order, and never zero.
 #[inline]
-fn tag(router: u32, class: Class) -> u32 {
+pub fn tag(router: u32, class: Class) -> u32 {
     router * CLASSES as u32 + class as u32 + 1
+}
+
+#[inline]
+pub fn untag(tag: u32) -> (u32, Class) {
+    ((tag - 1) / CLASSES as u32, Class::ALL[(tag - 1) as usize % CLASSES])
 }
 
 #[test]

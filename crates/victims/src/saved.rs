@@ -93,7 +93,8 @@ pub fn restore(intake: &mut Intake, now: Millis, saved: &[u8]) -> Result<(), Unr
         let own = |&(vantage, class, pps)| {
             Some((Normal { router: place_of(intake, vantage)? as u32, class, pps }, 0))
         };
-        let normals = saved.normals.iter().filter_map(own).collect();
+        let mut normals: Vec<_> = saved.normals.iter().filter_map(own).collect();
+        normals.sort_unstable_by_key(|(own, _)| (own.router, own.class));
         intake.learn(place, |watch, learning| {
             for (class, prior, pool) in saved.shared {
                 (watch.shared[class as usize].prior, watch.shared[class as usize].pool) = (prior, pool);

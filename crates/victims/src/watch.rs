@@ -10,7 +10,7 @@ use floodwatch_model::claim::{CLASSES, Class, LONGEST_MS, WINDOWS_MS};
 use floodwatch_model::names::VantageId;
 
 use crate::classes::{Care, floor_seconds};
-use crate::gauges::{Gauge, OwnGauge, OwnGauges};
+use crate::gauges::{Gauge, OwnGauge, OwnGauges, tag, untag};
 use crate::key::Key;
 use crate::prefixes::Match;
 use crate::routers::{MEMORY_MS, Millis, Router};
@@ -239,11 +239,19 @@ impl Watch {
         self.next_fold = now + if self.exposure_ms < 4 * FOLD_MS { FOLD_MS } else { 2 * FOLD_MS };
         let until = now.saturating_sub(LONGEST_MS.into());
         let old = self.log.partition_point(|entry| entry.age(now) > LONGEST_MS);
-        let mut old: Vec<_> = self.log.drain(..old).collect();
+        // As numbers, they sort by router and class several times faster than entries do.
+        let mut samples: Vec<u64> = Vec::with_capacity(old);
+        for entry in self.log.drain(..old) {
+            learning.routers[entry.router as usize].entries -= 1;
+            if u64::from(entry.age(now)) <= now.saturating_sub(self.learned) {
+                samples.push(
+                    u64::from(tag(entry.router, entry.class)) << 32 | u64::from(entry.weight.to_bits()),
+                );
+            }
+        }
         if self.log.capacity() > 8 * self.log.len() + 16 {
             self.log.shrink_to(2 * self.log.len());
         }
-        old.iter().for_each(|entry| learning.routers[entry.router as usize].entries -= 1);
         if self.log.is_empty() {
             self.latest = until as u32;
         }
@@ -251,8 +259,7 @@ impl Watch {
         if span == 0 {
             return;
         }
-        old.retain(|entry| u64::from(entry.age(now)) <= now - self.learned);
-        old.sort_unstable_by_key(|entry| (entry.router, entry.class));
+        samples.sort_unstable();
         self.distrusted.retain(|held| held.1 > self.learned);
         self.learned = until;
 
@@ -264,41 +271,44 @@ impl Watch {
             (shared.prior, shared.pool) = (shared.prior * (1.0 - gain), shared.pool * (1.0 - gain));
         }
         // Each normal, with the samples that it has just had.
-        let mut normals: Vec<(Normal, usize)> = Vec::with_capacity(self.normals.len());
-        let mut held = std::mem::take(&mut self.normals).into_iter().peekable();
-        let mut runs = old.chunk_by(|a, b| (a.router, a.class) == (b.router, b.class)).peekable();
-        loop {
-            let heads = [
-                held.peek().map(|own| (own.router, own.class)),
-                runs.peek().map(|run| (run[0].router, run[0].class)),
-            ];
-            let Some((router, class)) = heads.into_iter().flatten().min() else { break };
-            let own = held.next_if(|own| (own.router, own.class) == (router, class));
-            let run =
-                runs.next_if(|run| (run[0].router, run[0].class) == (router, class)).unwrap_or_default();
+        let mut normals: Vec<(Normal, usize)> = Vec::with_capacity(self.normals.len() + samples.len());
+        let (mut held, mut samples) = (&self.normals[..], &samples[..]);
+        while !held.is_empty() || !samples.is_empty() {
+            let held_tag = held.first().map_or(u32::MAX, |own| tag(own.router, own.class));
+            let first = samples.first().map_or(held_tag, |&sample| held_tag.min((sample >> 32) as u32));
+            let (router, class) = untag(first);
+            let own = (held_tag == first).then(|| held.split_off_first()).flatten().copied();
+            let run;
+            (run, samples) =
+                samples.split_at(samples.iter().take_while(|&it| (it >> 32) as u32 == first).count());
             let from = &mut learning.routers[router as usize];
             from.normals -= u32::from(own.is_some());
             let mut own = own.unwrap_or(Normal { router, class, pps: 0.0 });
             let is_trusted = self.distrusted.iter().all(|held| held.0 != from.vantage);
             own.pps += f32::from(is_trusted)
                 * from.gain(now, span, exposure_ms)
-                * (run.iter().map(|entry| entry.weight).sum::<f32>() * per_s - own.pps);
+                * (run.iter().map(|&sample| f32::from_bits(sample as u32)).sum::<f32>() * per_s - own.pps);
             normals.push((own, run.len()));
         }
         self.keep(normals, learning);
     }
 
-    /// Keeps the normals that matter, pools the small ones, and sets the gauges' drains.
+    /// Keeps the normals that matter, pools the small ones, and sets the gauges' drains. `normals` are sorted as its own are.
     pub fn keep(&mut self, normals: Vec<(Normal, usize)>, learning: &mut Learning) {
-        let rate =
-            |own: &Normal| own.pps / (learning.weight)(&learning.routers[own.router as usize], own.class);
-        let mut normals: Vec<_> = normals.into_iter().map(|(own, fresh)| (own, fresh, rate(&own))).collect();
-        normals.sort_unstable_by(|a, b| a.0.class.cmp(&b.0.class).then(b.2.total_cmp(&a.2)));
+        // By class, and the largest rate first.
+        let order = |(place, (own, _)): (usize, &(Normal, usize))| {
+            let rate = own.pps / (learning.weight)(&learning.routers[own.router as usize], own.class);
+            (own.class as u128) << 64 | u128::from(!rate.to_bits()) << 32 | place as u128
+        };
+        let mut ranked: Vec<_> = normals.iter().enumerate().map(order).collect();
+        ranked.sort_unstable();
         self.shared.iter_mut().for_each(|shared| shared.drain = shared.pool);
         self.gauged = 0;
-        let mut largest = Vec::new();
-        for class in normals.chunk_by(|a, b| a.0.class == b.0.class) {
-            for (rank, &(own, fresh, rate)) in class.iter().enumerate() {
+        let (mut largest, mut is_kept) = (Vec::new(), vec![false; normals.len()]);
+        for class in ranked.chunk_by(|a, b| a >> 64 == b >> 64) {
+            for (rank, &order) in class.iter().enumerate() {
+                let (place, rate) = (order as u32 as usize, f32::from_bits(!(order >> 32) as u32));
+                let (own, fresh) = normals[place];
                 let (shared, router) =
                     (&mut self.shared[own.class as usize], &mut learning.routers[own.router as usize]);
                 let is_small = rate < SELDOM && fresh <= 2;
@@ -310,7 +320,7 @@ impl Watch {
                     let is_largest = rank < learning.liars && rate >= SELDOM;
                     shared.drain += if is_largest { 0.0 } else { rate };
                     router.normals += 1;
-                    self.normals.push(own);
+                    is_kept[place] = true;
                     if is_largest {
                         largest.push((own.router, own.class, own.pps));
                         self.gauged |= 1 << own.class as u32;
@@ -319,7 +329,7 @@ impl Watch {
             }
         }
         self.gauges = self.gauges.succeed(&largest);
-        self.normals.sort_unstable_by_key(|own| (own.router, own.class));
+self.normals = normals.iter().zip(is_kept).filter(|it| it.1).map(|it| it.0.0).collect();
     }
 
     /// Gives back the routers' memory.
