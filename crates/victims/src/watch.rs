@@ -329,7 +329,7 @@ impl Watch {
             }
         }
         self.gauges = self.gauges.succeed(&largest);
-self.normals = normals.iter().zip(is_kept).filter(|it| it.1).map(|it| it.0.0).collect();
+        self.normals = normals.iter().zip(is_kept).filter(|it| it.1).map(|it| it.0.0).collect();
     }
 
     /// Gives back the routers' memory.

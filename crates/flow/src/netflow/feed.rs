@@ -100,6 +100,7 @@ impl Feed {
                 }
             },
         );
+        let has_skipped = stream.has_skipped(&message);
         let lost = stream.lost_before(now, &message, records.ok());
         stream.heard = now;
         if at_once > 0 {
@@ -112,7 +113,7 @@ impl Feed {
                     .iter_mut()
                     .for_each(|it| it.weight = (it.weight as f32 * factor + 0.5) as u32);
             }
-            batch.span = stream.pace.place(now, now, at_once, samples, rate as f32);
+            batch.span = stream.pace.place(now, now, at_once, samples, rate as f32, has_skipped && lost == 0);
         }
         if at_once < batch.read as usize {
             self.note_cached(now, message.domain.format, cached);

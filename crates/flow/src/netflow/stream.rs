@@ -25,6 +25,8 @@ pub struct Stream {
     cached_until: Micros,
     next_sequence: u32,
     exact: u8,
+    /// The latest datagram's number, and whether it followed the one before.
+    sequence: (u32, bool),
     fingerprints: [u32; 8],
     datagrams: u8,
 }
@@ -40,6 +42,7 @@ impl Stream {
             cached_until: 0,
             next_sequence: 0,
             exact: 0,
+            sequence: (0, false),
             fingerprints,
             datagrams: 0,
         }
@@ -72,6 +75,15 @@ impl Stream {
 
     pub fn has_cache(&self, now: Micros) -> bool {
         now < self.cached_until || (1..=SINGLES).contains(&self.singles)
+    }
+
+    /// Whether its numbers, which count datagrams or records, have just broken off.
+    #[inline]
+    pub fn has_skipped(&mut self, message: &Message) -> bool {
+        let (last, was_orderly) = self.sequence;
+        let follows = message.sequence == last.wrapping_add(1) || message.sequence == self.next_sequence;
+        self.sequence = (message.sequence, follows);
+        was_orderly && !follows
     }
 
     /// The records that were lost just before this datagram, which holds `records` if all could be read.

@@ -94,7 +94,8 @@ impl Feed {
             let samples = read as f32 + missed;
             let weight =
                 scratch.samples.last().map_or(rate, |last| last.weight as f32 * read as f32 / samples);
-            batch.span = stream.pace.place(now, sent, read, samples, weight);
+            let is_cut = most_lost > 0.0 && missed == 0.0;
+            batch.span = stream.pace.place(now, sent, read, samples, weight, is_cut);
         }
         decoded
     }

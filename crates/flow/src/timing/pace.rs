@@ -90,6 +90,8 @@ impl Pace {
 
     /// The span of a datagram that was sent `at`, arrived `now`, and holds `count` samples. With those that were lost or
     /// dropped they are `samples`, each of `weight` packets. `None` if nobody can say when they passed.
+    ///
+    /// `is_cut` says that datagrams were lost just before it, and that `samples` does not make up for them.
     #[inline]
     pub fn place(
         &mut self,
@@ -98,13 +100,18 @@ impl Pace {
         count: usize,
         samples: f32,
         weight: f32,
+        is_cut: bool,
     ) -> Option<Range<Micros>> {
         let at = at.max(self.last);
         if now > std::mem::replace(&mut self.arrived, now) + BRIDGED / 2 && samples < 2.0 * count as f32 {
             self.after_pause(now);
         }
         if !self.lump.takes(at, self.last) {
+            let before = self.lump.gap.end - self.lump.gap.start;
             self.next_lump(at);
+            if is_cut {
+                self.leave_out_cut(before, samples);
+            }
         }
         if count > 0 {
             (self.fill, self.weight) = (self.fill.max(count as f32), weight);
@@ -177,6 +184,16 @@ impl Pace {
         }
         let gap = at - silence.min(MAX_SILENCE)..at;
         self.lump = Lump { gap, expected, ..Lump::default() };
+    }
+
+    /// The silence was no stall, so no backlog will fill it. The lump gets only the time that it usually takes,
+    /// which is at least the gap `before` the last.
+    #[cold]
+    fn leave_out_cut(&mut self, before: Micros, samples: f32) {
+        let Some(rate) = self.rate() else { return };
+        let Range { start, end } = self.lump.gap;
+        let length = before.max((samples / rate * 1e6) as Micros).min(end - start);
+        (self.lump.gap.start, self.lump.expected) = (end - length, Some(rate * seconds(length)));
     }
 
     #[inline]

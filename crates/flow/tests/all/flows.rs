@@ -6,10 +6,10 @@ use std::time::Duration;
 use floodwatch_flow::Format::{self, Ipfix, Netflow5, Netflow9, Sflow};
 use floodwatch_model::link::Abstention::{NoRate, NoSamples, Slow};
 
-use crate::agent::{Agent, CALM_PPS};
+use crate::agent::{Agent, CALM_PPS, Flush};
 use crate::build::{VICTIM, ethernet, syn};
 use crate::exporter::*;
-use crate::trace::{Arrival, at, play};
+use crate::trace::{Arrival, Given, at, play};
 
 fn section(_ms: u64) -> Vec<Element> {
     vec![number(10, 4, 3), number(312, 2, 64), varying(315, &ethernet(&[&[8, 0], &syn("192.0.2.1", VICTIM)]))]
@@ -76,6 +76,17 @@ fn ipfix_makes_up_for_loss_if_it_numbers_its_records_and_counts_copies_once() {
     let trace = play([arrivals.clone(), arrivals].concat());
     trace.assert_steady(1000..4900, CALM_PPS);
     trace.assert_steady(5100..8900, 4.4e6);
+}
+
+#[test]
+fn records_that_follow_a_cut_are_not_dated_back_into_it() {
+    for format in [Ipfix, Netflow9] {
+        let mut arrivals =
+            at_once(format, single, 0, &Agent { flush: Flush::EveryMs(70), ..Agent::default() });
+        arrivals.retain(|arrival| !(4_000_000..6_000_000).contains(&arrival.0));
+        let is_timely = |given: &Given| given.arrived_ms < 6000.0 || given.span_ms.start > 5800.0;
+        assert!(play(arrivals).given.iter().all(is_timely), "{format:?}");
+    }
 }
 
 #[test]

@@ -273,3 +273,15 @@ fn counters_between_two_lumps_do_not_squeeze_the_second() {
     play(Agent { poll_ms: Some(470), ..lumpy(Flush::EveryMs(300)) }.run(0..9000))
         .assert_steady(700..8000, CALM_PPS);
 }
+
+#[test]
+fn a_flood_that_follows_a_cut_is_not_dated_back_into_it() {
+    for (seed, cut_ms) in (0..24).zip([500, 1000, 1500, 2000, 2900, 4000].into_iter().cycle()) {
+        let flush = if seed < 12 { Flush::WhenFull } else { Flush::EveryMs(35) };
+        let mut arrivals = Agent { seed, flush, flood: (8060..9000, 2e6), ..Agent::default() }.run(0..9000);
+        arrivals.retain(|arrival| !(8000 - cut_ms..8000).contains(&(arrival.0 / 1000)));
+        let trace = play(arrivals);
+        let first = trace.given.iter().find(|given| given.to_victim > 0.0).unwrap();
+        assert!(first.span_ms.end > 7950.0, "seed {seed}, {cut_ms} ms: {:?}", first.span_ms);
+    }
+}
