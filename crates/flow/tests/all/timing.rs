@@ -98,6 +98,21 @@ fn a_good_clock_puts_a_backlog_where_it_belongs() {
 }
 
 #[test]
+fn a_good_clock_is_believed_while_its_backlog_grows_or_stands() {
+    // Half speed for 2 s, then level for 2 s, and then at three times the speed.
+    let lateness = |micros: u64| (micros.saturating_sub(5_000_000)).min(1_000_000);
+    let mut arrivals = Agent { calm_pps: 20e6, ..Agent::default() }.run(0..11_000);
+    for (micros, _) in &mut arrivals {
+        *micros += lateness(*micros).saturating_sub(micros.saturating_sub(8_000_000) * 2 / 3);
+    }
+    play(arrivals).assert_steady(4000..10_900, 20e6);
+    // Many datagrams have each uptime, so this stall falls between two of them.
+    let mut arrivals = Agent { calm_pps: 20e6, ..Agent::default() }.run(0..8000);
+    arrivals.iter_mut().for_each(|arrival| arrival.0 -= 10 * u64::from(arrival.0 >= 10));
+    play(stalled(arrivals, 900, 2)).assert_steady(4000..7900, 20e6);
+}
+
+#[test]
 fn a_stall_hides_no_more_of_a_flood_than_its_backlog() {
     let agent = Agent { flood: (5400..9000, 1.2e6), uptime_grain_ms: 1000, ..Agent::default() };
     let mut arrivals = agent.run(0..9000);
