@@ -289,3 +289,22 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_flood_of_one_class_is_never_called_volume() {
+    let scores = |class: u8| pack_scores([FULL_SCORE, 0, 0, 0, class, 0, 0, 0]);
+    let voting = |anomalous: u8, class: u8| LinkReport::Voting { anomalous, scores: scores(class) };
+    let (all, reflected) = (Axis::Packets.bit(), Axis::Reflected.bit());
+    // The liars second one axis alone. The flood is leaving the honest links, or is just under its class's limit.
+    for (honest, kind) in [
+        (voting(all | reflected, 15), None),
+        (voting(all, 10), None),
+        (voting(all, 1), Some(FloodKind::Volume)),
+    ] {
+        let LinkReport::Voting { scores, .. } = honest else { unreachable!() };
+        let mut court = Court::of_100();
+        court.hear(0..25, witness(Axis::Packets)).hear(25..35, honest);
+        let finding = court.hear(35..100, LinkReport::Voting { anomalous: 0, scores }).after(TICK).unwrap();
+        assert_eq!((finding.ruling, finding.evidence.kind), (Ruling::Attack, kind));
+    }
+}

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use floodwatch_model::finding::Finding;
 use floodwatch_model::groups::Tolerance;
-use floodwatch_model::link::{Abstention, Alarm, Axis, LinkReport};
+use floodwatch_model::link::{AXES, Abstention, Alarm, Axis, LinkReport};
 use floodwatch_model::names::{CellName, RegionName, VantageId};
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::Cell;
@@ -39,6 +39,9 @@ const VICTIM_WAIT: Duration = Duration::from_millis(40);
 const VOLUME_WAIT: Duration = Duration::from_millis(20);
 /// An open alarm stays open down to this part of the distance, so that a flood at the threshold does not flap.
 const HOLD: f32 = 0.85;
+
+/// In a flood of the kind `volume`, all packets make up this part of the distance.
+const VOLUME_PART: f32 = 0.9;
 
 /// An unbroken series of findings with one ruling.
 #[derive(Clone, Copy, Debug)]
@@ -71,6 +74,8 @@ pub struct Judge {
     /// The words that counted at the last count.
     words: Vec<Word>,
     count: Count,
+    /// As the last distance test found it.
+    median: [f32; AXES],
     /// Reports since the last count that may have added a witness.
     news: usize,
     next_tick: Mono,
@@ -97,6 +102,7 @@ impl Judge {
             joining: Vec::new(),
             words: Vec::with_capacity(roster),
             count: Count::default(),
+            median: [0.0; AXES],
             news: 0,
             next_tick: Mono::default(),
             run: None,
@@ -247,14 +253,22 @@ impl Judge {
         self.scratch.clear();
         self.scratch.extend(self.words.iter().map(|word| word.scores));
         self.scratch.resize(self.count.serving, 0);
-        let distance = length(geometric_median(&mut self.scratch));
+        self.median = geometric_median(&mut self.scratch);
+        let distance = length(self.median);
         self.gauges.on_distance(now.mono, distance);
         distance
     }
 
+    /// A flood of one class triples all packets too. As it comes and goes, its class may be short of the
+    /// witnesses that liars lend to another axis. So it takes witnesses that see no class, and a median with little of any.
+    fn is_volume(&self) -> bool {
+        let witnesses = self.words.iter().filter(|word| word.anomalous == Axis::Packets.bit()).count();
+        witnesses >= self.bounds.witnesses_needed
+            && self.median[Axis::Packets as usize] > VOLUME_PART * length(self.median)
+    }
+
     fn find(&mut self, ground: Ground, now: Now) -> Finding {
         let Bounds { witnesses_needed, clear_quorum, .. } = self.bounds;
-        let is_volume = self.count.witnesses[Axis::Packets as usize] >= witnesses_needed;
         let (ruling, kind, [newest, seen, oldest]) = match ground {
             Ground::Quorum => (Ruling::Clear, None, self.stamps(now, clear_quorum, |it| it.anomalous == 0)),
             Ground::Witnesses(class) => {
@@ -263,7 +277,7 @@ impl Judge {
             }
             Ground::Distance => {
                 let stamps = self.stamps(now, witnesses_needed, Word::is_outlying);
-                (Ruling::Attack, is_volume.then_some(Axis::Packets.kind()), stamps)
+                (Ruling::Attack, self.is_volume().then_some(Axis::Packets.kind()), stamps)
             }
         };
         if ruling == Ruling::Attack {
