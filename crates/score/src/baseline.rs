@@ -6,6 +6,8 @@ use floodwatch_model::link::{AXES, Axis};
 use serde::{Deserialize, Serialize};
 use wide::f32x8;
 
+use crate::confirm::lanes;
+
 /// Crowds, releases and failovers double a link's packets. They seldom triple most of a cell's.
 const GROWTH: f32 = 3.0;
 /// The part of all packets that a class may have on top of its growth. A fresh mix, as on a standby
@@ -52,6 +54,15 @@ impl Limits {
         (normal * GROWTH + SHARES * packets).fast_max(normal + self.floor_pps * seconds)
     }
 
+    /// How far each axis is on its way from normal to its limit. A crowd lifts every class, which is no rise of
+    /// theirs: added up, those would make a flood of a crowd that has not tripled.
+    pub fn rise(&self, seconds: f32, packets: f32x8) -> f32x8 {
+        let normal = self.normal_pps * seconds;
+        let crowd = (unclassed(packets) / unclassed(normal).max(1.0)).clamp(1.0, GROWTH);
+        let usual = normal * lanes(Axis::Packets.bit(), 1.0, crowd);
+        (packets - usual) / (self.over(seconds, all_of(packets)) - usual)
+    }
+
     /// The change in each normal that moves its limit by this part of itself.
     pub fn step(&self, part: f32) -> f32x8 {
         self.over(1.0, 0.0) * (part / GROWTH)
@@ -61,4 +72,9 @@ impl Limits {
 #[inline]
 pub(crate) fn all_of(packets: f32x8) -> f32 {
     packets.as_array_ref()[Axis::Packets as usize]
+}
+
+/// The packets that are in no class.
+pub(crate) fn unclassed(packets: f32x8) -> f32 {
+    (2.0 * all_of(packets) - packets.reduce_add()).max(0.0)
 }

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use floodwatch_model::link::AXES;
+use floodwatch_model::link::{AXES, Axis};
 use floodwatch_model::time::{Mono, TICK};
 use wide::{CmpGe, CmpLe, f32x8};
 
@@ -20,8 +20,6 @@ const DEPTH: f32 = 6.0;
 const LEAST_DRAIN: f32 = 4.0;
 /// The time in which any bucket drains.
 pub(crate) const LONGEST_HOLD: Duration = Duration::from_millis((1000.0 * DEPTH / LEAST_DRAIN) as u64);
-/// A witness stays one down to this part of its limit, so that a flood at the limit does not flap.
-const HOLD: f32 = 0.85;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Confirmation {
@@ -36,6 +34,7 @@ pub(crate) struct Confirmation {
 }
 
 /// One delivery, in samples.
+#[derive(Clone, Copy)]
 pub(crate) struct Evidence {
     pub from: Mono,
     pub to: Mono,
@@ -46,10 +45,11 @@ pub(crate) struct Evidence {
 }
 
 impl Confirmation {
+    /// An axis stays confirmed down to `hold` times its limit.
     #[inline]
-    pub fn add(&mut self, evidence: &Evidence) {
+    pub fn add(&mut self, evidence: &Evidence, hold: f32) {
         let Evidence { from, to, seconds, seen, limit } = *evidence;
-        let limit = if self.confirmed == 0 { limit } else { limit * lanes(self.confirmed, HOLD, 1.0) };
+        let limit = if self.confirmed == 0 { limit } else { limit * lanes(self.confirmed, hold, 1.0) };
         let excess = seen - limit.fast_max((LEAST_DRAIN * seconds).into());
         self.first = fill(self.first, excess);
         let full = bits(self.first.cmp_ge(f32x8::splat(DEPTH)));
@@ -69,6 +69,12 @@ impl Confirmation {
         self.armed |= full;
         self.confirmed = (self.confirmed | bits(self.second.cmp_ge(f32x8::splat(DEPTH)))) & self.armed;
     }
+
+    /// Whether the axis's first bucket holds anything.
+    #[inline]
+    pub fn is_rising(&self, axis: Axis) -> bool {
+        self.first.as_array_ref()[axis as usize] > 0.0
+    }
 }
 
 #[inline]
@@ -82,6 +88,6 @@ fn bits(mask: f32x8) -> u8 {
 }
 
 #[inline]
-fn lanes(axes: u8, set: f32, unset: f32) -> f32x8 {
+pub(crate) fn lanes(axes: u8, set: f32, unset: f32) -> f32x8 {
     f32x8::new(std::array::from_fn(|axis| if axes >> axis & 1 != 0 { set } else { unset }))
 }

@@ -9,7 +9,7 @@ use floodwatch_model::link::{AXES, Alarm, Axis};
 use floodwatch_model::time::Mono;
 use wide::{CmpGt, f32x8};
 
-use crate::baseline::{Limits, all_of};
+use crate::baseline::{Limits, all_of, unclassed};
 
 /// The length of a lesson, and so how long a link with no baseline abstains.
 pub const WARM_UP: Duration = Duration::from_secs(3);
@@ -52,7 +52,7 @@ impl Sum {
 
     fn without_classes(&self) -> Self {
         let mut packets = [0.0; AXES];
-        packets[Axis::Packets as usize] = (2.0 * all_of(self.packets) - self.packets.reduce_add()).max(0.0);
+        packets[Axis::Packets as usize] = unclassed(self.packets);
         Self { packets: packets.into(), ..*self }
     }
 }
@@ -78,9 +78,13 @@ impl Learner {
         self.is_ordered &= alarm == Alarm::Closed;
     }
 
+    pub fn is_alarmed(&self) -> bool {
+        self.word.is_some_and(|(_, alarm)| alarm != Alarm::Closed)
+    }
+
     /// An order that comes while an alarm is open is dropped.
     pub fn order(&mut self) {
-        self.is_ordered = self.word.is_none_or(|(_, alarm)| alarm == Alarm::Closed);
+        self.is_ordered = !self.is_alarmed();
     }
 
     /// The last lesson, flood or not.

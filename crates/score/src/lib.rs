@@ -7,6 +7,7 @@
 //! `docs/links.md` has the reasons and the figures.
 
 mod average;
+mod backlog;
 mod baseline;
 mod confirm;
 mod counts;

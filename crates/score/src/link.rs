@@ -5,8 +5,9 @@ use floodwatch_model::time::Mono;
 use wide::f32x8;
 
 use crate::average::Average;
+use crate::backlog::Backlog;
 use crate::baseline::{Baseline, CELL_FLOOR_PPS, Limits, all_of};
-use crate::confirm::{Confirmation, Evidence, LONGEST_HOLD};
+use crate::confirm::{Confirmation, Evidence, LONGEST_HOLD, lanes};
 use crate::counts::Counts;
 use crate::learn::{Learner, Sum};
 
@@ -16,6 +17,10 @@ const BLOCK_S: f32 = 0.1;
 const VANISHED: f32 = 0.01;
 /// ... for [`LONGEST_HOLD`], and for as long as it normally takes to give this many samples.
 const SAMPLES_MISSED: f32 = 50.0;
+
+/// A witness stays one down to this part of its limit, so that a flood at the limit does not flap.
+const HOLD: f32 = 0.85;
+const ALL: u8 = Axis::Packets.bit();
 
 /// After a start or a gap, calm takes this many samples and three blocks, or else [`LONGEST_HOLD`].
 /// A flood would have been confirmed by then.
@@ -38,11 +43,14 @@ pub struct Link {
     has_watched: bool,
     /// The end of the last block in which the link had not vanished.
     alive: Mono,
+    backlog: Backlog,
     confirmation: Confirmation,
     average: Average,
     /// What it has scored since it began to, until that is enough.
     watched: Sum,
     learner: Learner,
+    /// The stricter test that the packets must pass to score in full. It rests while they are under their limit.
+    surge: Confirmation,
 }
 
 impl Link {
@@ -59,7 +67,7 @@ impl Link {
         self.limits.floor_pps = CELL_FLOOR_PPS / roster.max(1) as f32;
     }
 
-    /// Takes the traffic between `from` and `to`. True if that makes it a witness on another axis.
+    /// Takes the traffic between `from` and `to`. True if that makes it a witness on another axis, or gives one a full score.
     ///
     /// Spans may overlap, as a router's line cards' do, and time is then counted once. The time in a
     /// gap is not counted: what passed in it is unknown.
@@ -67,7 +75,8 @@ impl Link {
     pub fn on_counts(&mut self, from: Mono, to: Mono, counts: &Counts) -> bool {
         // A span that comes after a later one has left a gap, so all of it is new.
         let seconds = to.since(if to < self.newest { from } else { from.max(self.newest) }).as_secs_f32();
-        if from.since(self.newest) > LONGEST_HOLD {
+        let gap = from.since(self.newest);
+        if gap > LONGEST_HOLD {
             self.begin_to_watch();
             self.alive = from;
         }
@@ -76,11 +85,13 @@ impl Link {
         if counts.samples > 0.0 {
             self.weight = (all / counts.samples).max(1.0);
         }
-        let was_confirmed = self.confirmation.confirmed;
+        let (was_confirmed, was_full) = (self.confirmation.confirmed, self.full_axes());
         if self.is_warm {
+            let borrowed = self.backlog.add(gap.as_secs_f32() + seconds, all, self.weight);
             let per_packet = self.weight.recip();
-            let (seen, limit) = (packets * per_packet, self.limits.over(seconds, all) * per_packet);
-            self.confirmation.add(&Evidence { from, to, seconds, seen, limit });
+            let (seen, limit) =
+                (packets * per_packet, self.limits.over(seconds + borrowed, all) * per_packet);
+            self.confirm(Evidence { from, to, seconds, seen, limit }, borrowed);
             // A plain flood's scores end with it, and not half a second later.
             if was_confirmed != 0 && self.confirmation.confirmed == 0 && self.average.is_off_scale() {
                 (self.average, self.block, self.scores) = Default::default();
@@ -91,12 +102,36 @@ impl Link {
         if self.block.seconds > 0.999 * BLOCK_S {
             self.end_block();
         }
-        self.confirmation.confirmed & !was_confirmed != 0
+        self.confirmation.confirmed & !was_confirmed | self.full_axes() & !was_full != 0
+    }
+
+    /// A link that is over its limit on all packets is never calm, so that witness is given no owed time. But only
+    /// its score can raise an alarm. That is full for a surge: a rise that no backlog explains, that is a deviation
+    /// of a block's samples beyond the limit, and that has no hold.
+    #[inline]
+    fn confirm(&mut self, evidence: Evidence, borrowed_s: f32) {
+        let Evidence { seconds, limit, .. } = evidence;
+        let unexcused =
+            if borrowed_s > 0.0 { limit * lanes(ALL, seconds / (seconds + borrowed_s), 1.0) } else { limit };
+        let was_rising = self.confirmation.is_rising(Axis::Packets);
+        self.confirmation.add(&Evidence { limit: unexcused, ..evidence }, HOLD);
+        if self.confirmation.is_rising(Axis::Packets) {
+            let deviation = (self.weight / all_of(self.limits.over(BLOCK_S, 0.0))).sqrt();
+            self.surge.add(&Evidence { limit: limit * (1.0 + deviation), ..evidence }, 1.0);
+        } else if was_rising {
+            self.surge = Confirmation::default();
+        }
+    }
+
+    #[inline]
+    fn full_axes(&self) -> u8 {
+        let confirmed = self.confirmation.confirmed;
+        if confirmed & ALL == 0 { confirmed } else { confirmed & (self.surge.confirmed | !ALL) }
     }
 
     fn begin_to_watch(&mut self) {
         (self.confirmation, self.block, self.average, self.scores) = Default::default();
-        (self.watched, self.has_watched) = Default::default();
+        (self.surge, self.watched, self.has_watched) = Default::default();
     }
 
     fn end_block(&mut self) {
@@ -107,10 +142,15 @@ impl Link {
             self.has_watched = seconds > LONGEST_HOLD.as_secs_f32()
                 || (samples >= SAMPLES_FOR_CALM && seconds > 2.5 * BLOCK_S);
         }
-        let normal = self.limits.normal_pps * block.seconds;
-        let room = self.limits.over(block.seconds, all_of(block.packets)) - normal;
-        self.scores = self.average.add((block.packets - normal) / room);
-        if !self.is_warm || all_of(block.packets) >= VANISHED * all_of(normal) {
+        let [all, normal_pps, limit_pps] =
+            [block.packets, self.limits.normal_pps, self.limits.over(1.0, 0.0)].map(all_of);
+        let seconds = self.backlog.end_block(block.seconds, all, normal_pps, limit_pps);
+        self.scores = self.average.add(self.limits.rise(seconds, block.packets));
+        // A stall must not interrupt a flood that is known.
+        if self.learner.is_alarmed() {
+            self.backlog = Backlog::default();
+        }
+        if !self.is_warm || all >= VANISHED * normal_pps * block.seconds {
             self.alive = self.newest;
         }
         let normal = self.learner.add(self.newest, &block, self.is_warm.then_some(&self.limits));
@@ -137,8 +177,8 @@ impl Link {
         } else if now.since(self.newest) > LONGEST_HOLD {
             LinkReport::Voting { anomalous: 0, scores: 0 }
         } else {
-            let anomalous = self.confirmation.confirmed;
-            let full = std::array::from_fn(|axis| (anomalous >> axis & 1) * FULL_SCORE);
+            let (anomalous, full) = (self.confirmation.confirmed, self.full_axes());
+            let full = std::array::from_fn(|axis| (full >> axis & 1) * FULL_SCORE);
             LinkReport::Voting { anomalous, scores: self.scores | pack_scores(full) }
         }
     }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use floodwatch_model::link::{Abstention, Alarm, Axis, LinkReport, SCORE_AT_LIMIT, unpack_scores};
+use floodwatch_model::link::{
+    Abstention, Alarm, Axis, FULL_SCORE, LinkReport, SCORE_AT_LIMIT, unpack_scores,
+};
 use floodwatch_model::sample::Sample;
 use floodwatch_model::time::Mono;
 use floodwatch_score::{Baseline, Counts, Link, format1};
@@ -26,7 +28,7 @@ fn at(ms: u64) -> Mono {
     Mono(Duration::from_millis(ms))
 }
 
-struct Bench {
+struct Player {
     link: Link,
     ms: u64,
     sampling: f64,
@@ -36,17 +38,17 @@ struct Bench {
     rng: SmallRng,
 }
 
-impl Bench {
+impl Player {
     fn cold(sampling: f64, span_ms: u64) -> Self {
         let (link, rng) = (Link::new(None, ROSTER), SmallRng::seed_from_u64(1));
         Self { link, ms: 10_000, sampling, span_ms, word: Some(Alarm::Closed), rng }
     }
 
     fn warm(sampling: f64, span_ms: u64) -> Self {
-        let mut bench = Self::cold(sampling, span_ms);
-        bench.play(8000, CALM);
-        assert!(bench.is_calm());
-        bench
+        let mut player = Self::cold(sampling, span_ms);
+        player.play(8000, CALM);
+        assert!(player.is_calm());
+        player
     }
 
     fn counts(&mut self, ms: f64, (normal, syn): Load) -> Counts {
@@ -99,10 +101,10 @@ impl Bench {
 fn a_flood_is_confirmed_one_span_after_a_burst_would_have_ended() {
     for (span_ms, expected_ms) in [(1, 52), (10, 70), (25, 100), (1000, 3000)] {
         for flood in [SYN_FLOOD, MIMIC] {
-            let mut bench = Bench::warm(1.0, span_ms);
-            let spans = bench.play(4000, flood).iter().position(|&is_witness| is_witness).unwrap();
+            let mut player = Player::warm(1.0, span_ms);
+            let spans = player.play(4000, flood).iter().position(|&is_witness| is_witness).unwrap();
             assert_eq!((spans as u64 + 1) * span_ms, expected_ms);
-            assert!(!bench.play(span_ms, CALM)[0]);
+            assert!(!player.play(span_ms, CALM)[0]);
         }
     }
 }
@@ -110,14 +112,14 @@ fn a_flood_is_confirmed_one_span_after_a_burst_would_have_ended() {
 #[test]
 fn no_burst_makes_a_witness_whatever_its_size_and_phase() {
     for span_ms in [1, 7, 10, 30, 200] {
-        let mut bench = Bench::warm(1.0, span_ms);
+        let mut player = Player::warm(1.0, span_ms);
         for (phase, burst) in (0..span_ms).flat_map(|ms| [(100.0, 0.0), (1.0, 100.0)].map(|it| (ms, it))) {
-            let (start, end) = (bench.ms + phase, bench.ms + phase + 50);
-            while bench.ms < end + 600 {
-                let inside = (bench.ms + span_ms).min(end).saturating_sub(bench.ms.max(start));
+            let (start, end) = (player.ms + phase, player.ms + phase + 50);
+            while player.ms < end + 600 {
+                let inside = (player.ms + span_ms).min(end).saturating_sub(player.ms.max(start));
                 let part = inside as f64 / span_ms as f64;
-                assert!(!bench.play(span_ms, (1.0 + part * burst.0, part * burst.1))[0]);
-                let LinkReport::Voting { scores, .. } = bench.report() else { panic!("it abstains") };
+                assert!(!player.play(span_ms, (1.0 + part * burst.0, part * burst.1))[0]);
+                let LinkReport::Voting { scores, .. } = player.report() else { panic!("it abstains") };
                 assert!(unpack_scores(scores).iter().all(|&score| score < SCORE_AT_LIMIT / 2));
             }
         }
@@ -127,171 +129,190 @@ fn no_burst_makes_a_witness_whatever_its_size_and_phase() {
 #[test]
 fn a_doubled_link_is_calm_at_any_sampling_rate() {
     for sampling in [1.0, 100.0, 1000.0, 30_000.0] {
-        let witnessed = Bench::warm(sampling, 10).play(600_000, (2.0, 0.0));
+        let witnessed = Player::warm(sampling, 10).play(600_000, (2.0, 0.0));
         let share = witnessed.iter().filter(|&&it| it).count() as f64 / witnessed.len() as f64;
         assert!(share < 0.01, "{share} at 1 in {sampling}");
     }
 }
 
 #[test]
+fn a_backlog_never_scores_as_a_flood_and_a_flood_after_a_stall_soon_does() {
+    let score = |player: &Player| match player.report() {
+        LinkReport::Voting { scores, .. } => unpack_scores(scores)[Axis::Packets as usize],
+        LinkReport::Abstaining(_) => 0,
+    };
+    for (stall_ms, speed) in [50, 200, 2000].into_iter().flat_map(|ms| [(ms, 1.5), (ms, 3.0), (ms, 6.0)]) {
+        let mut player = Player::warm(1.0, 10);
+        player.play(stall_ms, (0.0, 0.0));
+        for _ in 0..(stall_ms as f64 / (speed - 1.0) / 10.0) as usize {
+            player.play(10, (2.5 * speed, 0.0));
+            assert!(score(&player) < SCORE_AT_LIMIT, "{stall_ms} ms, and then {speed} times as fast");
+        }
+        // Until it can tell, it does not vouch for calm either.
+        assert!(player.play(100 + 3 * stall_ms, MIMIC)[7..].iter().all(|&it| it));
+        assert_eq!(score(&player), FULL_SCORE);
+    }
+}
+
+#[test]
 fn a_quiet_router_and_one_lump_a_second_are_steady() {
     for (sampling, span_ms) in [(40_000.0, 10), (40_000.0, 1000), (1000.0, 1000)] {
-        let mut bench = Bench::warm(sampling, span_ms);
+        let mut player = Player::warm(sampling, span_ms);
         for _ in 0..600_000 / span_ms {
-            bench.play(span_ms, CALM);
-            assert!(bench.is_calm());
+            player.play(span_ms, CALM);
+            assert!(player.is_calm());
         }
-        assert!(bench.play(60_000, SYN_FLOOD)[(4000 / span_ms) as usize..].iter().all(|&it| it));
-        bench.play(2000, CALM);
-        assert!(bench.is_calm());
+        assert!(player.play(60_000, SYN_FLOOD)[(4000 / span_ms) as usize..].iter().all(|&it| it));
+        player.play(2000, CALM);
+        assert!(player.is_calm());
     }
 }
 
 #[test]
 fn line_cards_that_deliver_apart_add_up() {
-    let mut bench = Bench::cold(100.0, 0);
+    let mut player = Player::cold(100.0, 0);
     let mut play = |load: Load| {
         for _ in 0..20 {
             for (offset_ms, share) in [(1000, 0.1), (1010, 0.7), (1400, 0.2)] {
-                let (counts, to) = (bench.counts(1000.0 * share, load), bench.ms + offset_ms);
-                bench.link.on_counts(at(to - 1000), at(to), &counts);
-                bench.link.set_alarm(at(to), Alarm::Closed);
-                assert!(load != CALM || !bench.is_witness());
+                let (counts, to) = (player.counts(1000.0 * share, load), player.ms + offset_ms);
+                player.link.on_counts(at(to - 1000), at(to), &counts);
+                player.link.set_alarm(at(to), Alarm::Closed);
+                assert!(load != CALM || !player.is_witness());
             }
-            bench.ms += 1000;
+            player.ms += 1000;
         }
-        (bench.is_witness(), (bench.normal_pps() / PPS - 1.0).abs() < 0.3)
+        (player.is_witness(), (player.normal_pps() / PPS - 1.0).abs() < 0.3)
     };
     assert_eq!([play(CALM), play(SYN_FLOOD)], [(false, true), (true, true)]);
 }
 
 #[test]
 fn spans_out_of_order_make_no_witness() {
-    let mut bench = Bench::warm(1.0, 10);
+    let mut player = Player::warm(1.0, 10);
     for span in (0..2000).map(|k| k / 100 * 100 + (k + 99) % 100) {
-        let (counts, from) = (bench.counts(10.0, CALM), bench.ms + 10 * span);
-        assert!(!bench.link.on_counts(at(from), at(from + 10), &counts));
+        let (counts, from) = (player.counts(10.0, CALM), player.ms + 10 * span);
+        assert!(!player.link.on_counts(at(from), at(from + 10), &counts));
     }
 }
 
 #[test]
 fn a_rise_too_small_for_its_cell_is_left_to_the_test_for_victims() {
-    let saved = Bench::warm(1.0, 10).link.baseline();
+    let saved = Player::warm(1.0, 10).link.baseline();
     let witnesses = [1, 2].map(|roster| {
-        let mut bench = Bench { link: Link::new(saved, roster), ..Bench::cold(1.0, 10) };
-        bench.play(1000, (1.0, 1.5)).contains(&true)
+        let mut player = Player { link: Link::new(saved, roster), ..Player::cold(1.0, 10) };
+        player.play(1000, (1.0, 1.5)).contains(&true)
     });
     assert_eq!(witnesses, [false, true]);
 }
 
 #[test]
 fn the_daily_curve_is_followed_and_a_ramp_is_not() {
-    let mut bench = Bench::warm(100.0, 100);
+    let mut player = Player::warm(100.0, 100);
     for minute in 0..6 * 60 {
-        assert!(!bench.play(60_000, (1.0 + f64::from(minute) / 90.0, 0.0)).contains(&true));
+        assert!(!player.play(60_000, (1.0 + f64::from(minute) / 90.0, 0.0)).contains(&true));
     }
-    assert!((bench.normal_pps() / PPS - 5.0).abs() < 0.2);
-    (0..600).for_each(|second| _ = bench.play(1000, (5.0 + f64::from(second) / 30.0, 0.0)));
-    assert!(bench.is_witness());
+    assert!((player.normal_pps() / PPS - 5.0).abs() < 0.2);
+    (0..600).for_each(|second| _ = player.play(1000, (5.0 + f64::from(second) / 30.0, 0.0)));
+    assert!(player.is_witness());
 }
 
 #[test]
 fn a_flood_that_raises_no_alarm_takes_hours_to_learn() {
-    let mut bench = Bench::warm(100.0, 100);
-    assert!(bench.play(3 * 3_600_000, MIMIC)[10..].iter().all(|&it| it));
-    bench.play(3 * 3_600_000, MIMIC);
-    assert!(bench.is_calm());
+    let mut player = Player::warm(100.0, 100);
+    assert!(player.play(3 * 3_600_000, MIMIC)[10..].iter().all(|&it| it));
+    player.play(3 * 3_600_000, MIMIC);
+    assert!(player.is_calm());
 }
 
 #[test]
 fn a_link_that_returns_from_an_outage_is_calm() {
-    let mut bench = Bench::warm(100.0, 100);
-    bench.play(2 * 3_600_000, (0.05, 0.0));
-    assert!(!bench.play(5000, CALM).contains(&true));
+    let mut player = Player::warm(100.0, 100);
+    player.play(2 * 3_600_000, (0.05, 0.0));
+    assert!(!player.play(5000, CALM).contains(&true));
 }
 
 #[test]
 fn a_busy_link_that_has_vanished_abstains() {
-    let mut bench = Bench::warm(1.0, 10);
-    bench.play(2000, (0.001, 0.0));
-    assert_eq!(bench.report(), LinkReport::Abstaining(Abstention::Vanished));
-    bench.play(200, CALM);
-    assert!(bench.is_calm());
+    let mut player = Player::warm(1.0, 10);
+    player.play(2000, (0.001, 0.0));
+    assert_eq!(player.report(), LinkReport::Abstaining(Abstention::Vanished));
+    player.play(200, CALM);
+    assert!(player.is_calm());
 }
 
 #[test]
 fn nothing_is_learned_while_an_alarm_is_open_even_on_an_order() {
     for (flood, alarm) in [(SYN_FLOOD, Alarm::Class), (MIMIC, Alarm::Volume)] {
-        let mut bench = Bench::warm(100.0, 100);
+        let mut player = Player::warm(100.0, 100);
         // One order comes just before the judges know, and one after.
-        bench.link.relearn();
-        bench.play(900, flood);
-        bench.word = Some(alarm);
-        bench.play(1000, flood);
-        bench.link.relearn();
-        bench.word = None;
-        assert!(bench.play(6 * 3_600_000, flood).iter().all(|&it| it));
+        player.link.relearn();
+        player.play(900, flood);
+        player.word = Some(alarm);
+        player.play(1000, flood);
+        player.link.relearn();
+        player.word = None;
+        assert!(player.play(6 * 3_600_000, flood).iter().all(|&it| it));
     }
 }
 
 #[test]
 fn an_order_to_relearn_works_in_calm_and_by_force() {
-    let mut bench = Bench::warm(100.0, 100);
-    assert!(bench.play(10_000, MIMIC).contains(&true));
-    bench.link.relearn();
-    bench.play(4000, MIMIC);
-    assert!(bench.is_calm());
+    let mut player = Player::warm(100.0, 100);
+    assert!(player.play(10_000, MIMIC).contains(&true));
+    player.link.relearn();
+    player.play(4000, MIMIC);
+    assert!(player.is_calm());
 
-    bench.word = Some(Alarm::Volume);
-    assert!(bench.play(10_000, (25.0, 0.0)).contains(&true));
-    bench.link.force_relearn();
-    bench.play(300, (25.0, 0.0));
-    assert!(bench.is_calm());
+    player.word = Some(Alarm::Volume);
+    assert!(player.play(10_000, (25.0, 0.0)).contains(&true));
+    player.link.force_relearn();
+    player.play(300, (25.0, 0.0));
+    assert!(player.is_calm());
 }
 
 #[test]
 fn a_restart_in_mid_flood_never_votes_calm() {
     let cases = [(SYN_FLOOD, Alarm::Class), (MIMIC, Alarm::Volume)];
     for ((flood, alarm), has_baseline) in cases.into_iter().flat_map(|it| [(it, true), (it, false)]) {
-        let mut bench = Bench::warm(1000.0, 10);
-        bench.restart(bench.link.baseline().filter(|_| has_baseline));
+        let mut player = Player::warm(1000.0, 10);
+        player.restart(player.link.baseline().filter(|_| has_baseline));
         // At first no judge is heard.
         for word in [None, Some(alarm)] {
-            bench.word = word;
+            player.word = word;
             for _ in 0..2000 {
-                bench.play(10, flood);
-                assert!(!bench.is_calm());
+                player.play(10, flood);
+                assert!(!player.is_calm());
             }
         }
-        assert_eq!(bench.is_witness(), has_baseline || alarm == Alarm::Class);
-        bench.play(8000, CALM);
-        assert!(bench.is_calm(), "{alarm:?}");
+        assert_eq!(player.is_witness(), has_baseline || alarm == Alarm::Class);
+        player.play(8000, CALM);
+        assert!(player.is_calm(), "{alarm:?}");
     }
 }
 
 #[test]
 fn a_gap_in_mid_flood_erases_nothing() {
     for gap_ms in [10, 1000, 60_000] {
-        let mut bench = Bench::warm(1.0, 10);
-        bench.word = Some(Alarm::Volume);
-        bench.play(1000, MIMIC);
-        bench.ms += gap_ms;
+        let mut player = Player::warm(1.0, 10);
+        player.word = Some(Alarm::Volume);
+        player.play(1000, MIMIC);
+        player.ms += gap_ms;
         for _ in 0..1000 {
-            bench.play(10, MIMIC);
-            assert!(!bench.is_calm());
+            player.play(10, MIMIC);
+            assert!(!player.is_calm());
         }
-        assert!(bench.is_witness());
+        assert!(player.is_witness());
     }
 }
 
 #[test]
 fn a_link_with_no_baseline_waits_for_a_judges_word() {
-    let mut bench = Bench { word: None, ..Bench::cold(1.0, 10) };
-    bench.play(10_000, CALM);
-    assert_eq!((bench.report(), bench.link.baseline()), (LEARNING, None));
-    bench.word = Some(Alarm::Closed);
-    bench.play(400, CALM);
-    assert!(bench.is_calm());
+    let mut player = Player { word: None, ..Player::cold(1.0, 10) };
+    player.play(10_000, CALM);
+    assert_eq!((player.report(), player.link.baseline()), (LEARNING, None));
+    player.word = Some(Alarm::Closed);
+    player.play(400, CALM);
+    assert!(player.is_calm());
 }
 
 #[test]
@@ -301,10 +322,10 @@ fn a_baseline_of_format_1_opens_and_sees_a_flood() {
     let (_, saved): (u32, Option<format1::Baseline>) = postcard::from_bytes(body).unwrap();
     let baseline = saved.unwrap().migrate();
     assert_eq!([Axis::Packets, Axis::Syn].map(|axis| baseline.pps(axis).round()), [200_000.0, 4000.0]);
-    let mut bench = Bench::cold(1.0, 10);
-    bench.restart(Some(baseline));
-    assert!(!bench.play(1000, CALM).contains(&true) && bench.is_calm());
-    assert!(bench.play(100, SYN_FLOOD).contains(&true));
+    let mut player = Player::cold(1.0, 10);
+    player.restart(Some(baseline));
+    assert!(!player.play(1000, CALM).contains(&true) && player.is_calm());
+    assert!(player.play(100, SYN_FLOOD).contains(&true));
 }
 
 #[test]

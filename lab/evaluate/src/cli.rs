@@ -97,7 +97,8 @@ fn save(out: &Path, study: &str, results: &Results) -> Result<()> {
     write(&format!("{study}.md"), &results.markdown)?;
     results.plots.iter().try_for_each(|(name, svg)| write(name, svg))?;
     (1..).zip(&results.misses).try_for_each(|(number, miss)| {
-        write(&format!("{study}-miss-{number}.toml"), &format!("# {}\n{}", miss.what, miss.case))
+        let scenario = miss.case.as_ref().map_or_else(String::new, ToString::to_string);
+        write(&format!("{study}-miss-{number}.toml"), &format!("# {}\n{scenario}", miss.what))
     })
 }
 

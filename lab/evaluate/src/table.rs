@@ -14,7 +14,8 @@ pub struct Results {
 
 pub struct Miss {
     pub what: String,
-    pub case: Case,
+    /// None if no scenario file can say it.
+    pub case: Option<Case>,
 }
 
 impl Results {
@@ -38,7 +39,7 @@ impl Results {
         if !faults.is_empty() {
             let (roster, threat) = (case.roster, case.threat.name);
             let what = format!("{what}, cell of {roster} at {threat}: {}", faults.join(", "));
-            self.misses.push(Miss { what, case: case.clone() });
+            self.misses.push(Miss { what, case: Some(case.clone()) });
         }
     }
 }

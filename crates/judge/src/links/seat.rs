@@ -2,7 +2,7 @@
 
 use std::hint::select_unpredictable;
 
-use floodwatch_model::link::{Abstention, LinkReport, unpack_scores};
+use floodwatch_model::link::{Abstention, Axis, FULL_SCORE, LinkReport, unpack_scores};
 use floodwatch_model::time::{LEASE, TICK_MS, UnixMs};
 use floodwatch_model::view::VantageState;
 
@@ -46,7 +46,8 @@ impl Word {
 pub(super) struct Seat([Word; 2]);
 
 impl Seat {
-    /// Keeps the report if it is its sender's newest. True if it is a witness on another axis than before.
+    /// Keeps the report if it is its sender's newest. True if it is a witness on another axis than before,
+    /// or one whose packets now score in full.
     #[inline]
     pub fn take(&mut self, now: UnixMs, copy: usize, end: UnixMs, report: LinkReport) -> bool {
         let (word, horizon) = (&mut self.0[copy & 1], now + MAX_CLOCK_SKEW);
@@ -55,7 +56,10 @@ impl Seat {
             LinkReport::Abstaining(why) => (Some(why), 0, 0),
         };
         // A judge takes tens of millions a second, and their rounded ages make each branch a toss-up.
-        let is_news = anomalous & !select_unpredictable(word.is_fresh(now), word.anomalous, 0) != 0;
+        let is_full = |scores| unpack_scores(scores)[Axis::Packets as usize] == FULL_SCORE;
+        let known =
+            word.anomalous & !select_unpredictable(is_full(scores) & !is_full(word.scores), u8::MAX, 0);
+        let is_news = anomalous & !select_unpredictable(word.is_fresh(now), known, 0) != 0;
         // The rounding can also make news look a little older than the report before it.
         let grace = select_unpredictable(is_news, TICK_MS / 2, 0);
         let is_older = end.0.saturating_add(grace) < word.at.0 + u64::from(word.lead_ms);

@@ -10,6 +10,7 @@ mod life;
 mod loss;
 mod smallest;
 mod spikes;
+mod stalls;
 mod targets;
 mod traps;
 
@@ -32,6 +33,8 @@ pub enum Study {
     Harsher,
     /// Up to 95% of the datagrams lost
     Loss,
+    /// Exports that stall and catch up, on top of crowds
+    Stalls,
     /// Warm-up, restarts, long floods and rerouted links
     Life,
     /// The smallest flood that is caught
@@ -75,6 +78,7 @@ impl Study {
             Self::Evidence => evidence::run(effort),
             Self::Harsher => harsher::run(effort),
             Self::Loss => loss::run(effort),
+            Self::Stalls => stalls::run(effort),
             Self::Life => life::run(effort),
             Self::Smallest => smallest::run(effort),
             Self::Calm => calm::run(effort),
