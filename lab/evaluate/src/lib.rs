@@ -1,6 +1,6 @@
 //! Measures the detector in virtual time: the real reporters and judges, joined in memory.
 //!
-//! Every trial is an ordinary scenario file, so any miss can be saved and played again.
+//! Nearly every trial is an ordinary scenario file, so a miss can be saved and played again.
 
 mod case;
 pub mod cli;

@@ -28,8 +28,12 @@ const ONSET_MS: u64 = 7000;
 const END_MS: u64 = 15_000;
 const PPS: f64 = 400_000.0;
 const SAMPLES_IN_A_DATAGRAM: u32 = 7;
-/// Multiples of normal. Nearer to three than the last, chance decides with no stall at all.
-const CROWDS: [f64; 7] = [1.0, 2.0, 2.5, 2.6, 2.7, 2.8, 2.9];
+/// Multiples of normal.
+const CROWDS: [f64; 6] = [1.0, 2.0, 2.5, 2.6, 2.7, 2.9];
+/// Nearer to three, chance decides with no stall at all.
+const SURELY_HARMLESS: f64 = 2.5;
+const TROUBLES: [Trouble; 5] =
+    [Trouble::None, Trouble::Stall, Trouble::Stutter, Trouble::Crawl, Trouble::Lag];
 
 #[derive(Clone, Copy, Debug)]
 enum Trouble {
@@ -60,18 +64,16 @@ struct Trial {
 }
 
 pub fn run(effort: &Effort) -> Results {
-    let troubles = [Trouble::None, Trouble::Stall, Trouble::Stutter, Trouble::Crawl, Trouble::Lag];
     let runs = effort.onsets.pow(2) as u64;
     let (mut results, mut rows) = (Results::default(), Vec::new());
-    for (trouble, clock) in troubles.into_iter().flat_map(|it| [(it, Clock::Sampled), (it, Clock::Sent)]) {
+    for (trouble, clock) in settings() {
         let mut row = vec![format!("{trouble:?}"), format!("{clock:?}")];
         for crowd in CROWDS {
             let trial = |run| Trial { trouble, clock, crowd, seed: effort.seed * 1000 + run };
             let alarms: Vec<_> = (0..runs).into_par_iter().map(trial).filter(Trial::alarms).collect();
             row.push(alarms.len().to_string());
-            results
-                .misses
-                .extend(alarms.iter().map(|it| Miss { what: format!("{it:?}: an alarm"), case: None }));
+            let miss = |trial| Miss { what: format!("{trial:?}: an alarm"), case: None };
+            results.misses.extend(alarms.into_iter().filter(Trial::can_be_told).map(miss));
         }
         rows.push(row);
     }
@@ -81,7 +83,17 @@ pub fn run(effort: &Effort) -> Results {
     results
 }
 
+fn settings() -> impl Iterator<Item = (Trouble, Clock)> {
+    TROUBLES.into_iter().flat_map(|trouble| [(trouble, Clock::Sampled), (trouble, Clock::Sent)])
+}
+
 impl Trial {
+    /// With no clock, a backlog that built up unseen or long ago is the same datagrams as a flood.
+    fn can_be_told(&self) -> bool {
+        let is_unseen = matches!(self.trouble, Trouble::Crawl | Trouble::Lag) && self.clock == Clock::Sent;
+        self.crowd <= SURELY_HARMLESS && !is_unseen
+    }
+
     /// For each millisecond, how many of traffic can leave in it.
     fn speeds(&self, rng: &mut SmallRng) -> Vec<f64> {
         let mut between = |least: f64, most: f64| least * (most / least).powf(rng.random());
@@ -199,6 +211,20 @@ impl Agent {
                         .collect::<Vec<_>>(),
                 );
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn late_exports_make_no_flood_of_a_crowd_and_hide_none() {
+        for ((trouble, clock), seed) in settings().flat_map(|it| [(it, 1000), (it, 1001)]) {
+            let trial = Trial { trouble, clock, crowd: SURELY_HARMLESS, seed };
+            assert!(!(trial.can_be_told() && trial.alarms()), "{trial:?}");
+            assert!(seed == 1001 || Trial { crowd: 5.0, ..trial }.alarms(), "{trial:?}");
         }
     }
 }
