@@ -71,14 +71,9 @@ impl RegionJudge {
             out: BTreeSet::new(),
             out_from: VantageId::default(),
         };
-        let links = |(place, cell)| {
-            let senders = sources.iter().filter(|source| source.cell == place);
-            let most = senders.map(|source| source.vantages.len()).max().unwrap_or_default();
-            links::Judge::new(cell, *tolerance).with_senders_of(most)
-        };
         let by_reference: Vec<_> = cells.iter().collect();
         Self {
-            links: cells.iter().enumerate().map(links).collect(),
+            links: cells.iter().map(|cell| links::Judge::new(cell, *tolerance)).collect(),
             orders: vec![None; cells.len()],
             victims: victims::Judge::new(region.clone(), &by_reference, *tolerance, prefixes.clone())
                 .beside(elsewhere.clone()),

@@ -80,7 +80,7 @@ fn a_clear_needs_its_quorum_and_lapses_with_the_oldest_report_in_it() {
 
 #[test]
 fn the_last_witness_raises_the_alarm_after_the_wait_for_a_victim() {
-    let mut court = Court::of_100();
+    let mut court = Court::of(100, Tolerance { most: Some(1), ..QUARTER });
     court.hear(0..100, CALM).ruling();
     assert_eq!(court.hear(0..32, witness(Axis::Syn)).hear(32..40, witness(Axis::Rst)).after(ms(1)), None);
     let finding = court.hear(40..41, witness(Axis::Syn)).after(ms(1)).unwrap();
@@ -90,10 +90,9 @@ fn the_last_witness_raises_the_alarm_after_the_wait_for_a_victim() {
 }
 
 #[test]
-fn no_alarm_waits_for_a_victim_that_its_senders_are_too_small_to_show() {
-    for (most, wait) in [(1, VICTIM_WAIT), (500, ms(0)), (750, VICTIM_WAIT), (1000, VICTIM_WAIT)] {
-        let mut court = Court::of(1000, QUARTER);
-        court.judge = court.judge.with_senders_of(most);
+fn no_alarm_waits_for_a_victim_that_must_outnumber_many_liars() {
+    for (most, wait) in [(1, VICTIM_WAIT), (24, VICTIM_WAIT), (25, ms(0)), (250, ms(0))] {
+        let mut court = Court::of(1000, Tolerance { most: Some(most), ..QUARTER });
         let finding = court.hear(0..1000, witness(Axis::Syn)).after(ms(0)).unwrap();
         assert_eq!((finding.ruling, court.now), (Ruling::Attack, START + wait), "{most}");
     }

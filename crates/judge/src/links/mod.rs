@@ -28,15 +28,17 @@ use self::count::Count;
 pub use self::median::{geometric_median, length};
 use self::seat::{Seat, Word};
 use self::view::Gauges;
-use crate::victims::rule::tables_add_up;
 
 /// How far ahead of a judge's clock a report may be stamped.
 pub const MAX_CLOCK_SKEW: Duration = Duration::from_millis(100);
 /// A new flood is held back this long. Most have a victim, and a verdict that names it is the better
-/// one, while a first verdict with none would use up the tick. The test for victims is seldom 30 ms behind.
+/// one. The test for victims is seldom 30 ms behind.
 const VICTIM_WAIT: Duration = Duration::from_millis(40);
 /// A flood that may have the normal mix often has no victim, and its test is the slower one.
 const VOLUME_WAIT: Duration = Duration::from_millis(20);
+/// With more, nothing is held back. A victim must then show at more routers than may lie, both as its flood begins
+/// and a burst later. That takes from 10 ms to seconds longer, and its verdict does not wait for this one's tick.
+const FEW_LIARS: usize = 24;
 /// An open alarm stays open down to this part of the distance, so that a flood at the threshold does not flap.
 const HOLD: f32 = 0.85;
 
@@ -83,7 +85,6 @@ pub struct Judge {
     last_attack: Option<(Mono, Alarm)>,
     /// The first finding of a new flood, and when it is due.
     held: Option<(Mono, Finding)>,
-    expects_victim: bool,
     gauges: Gauges,
     scratch: Vec<u32>,
 }
@@ -108,18 +109,9 @@ impl Judge {
             run: None,
             last_attack: None,
             held: None,
-            expects_victim: true,
             gauges: Gauges::new(roster),
             scratch: Vec::with_capacity(roster),
         }
-    }
-
-    /// No sender speaks for more of the cell than `most`. If those must show a victim by themselves, with all
-    /// the cell's liars trimmed from under three times as many, that takes far longer than a flood is held back.
-    pub fn with_senders_of(self, most: usize) -> Self {
-        let Bounds { roster, liars, .. } = self.bounds;
-        let is_enough = most >= roster.min(3 * liars) || tables_add_up(most.max(1), roster, liars);
-        Self { expects_victim: is_enough, ..self }
     }
 
     /// Takes the vantages for which `is_out` holds out of service, from the next count on, and brings all
@@ -153,7 +145,7 @@ impl Judge {
         }
         let is_new = self.alarm(now) == Alarm::Closed;
         let finding = self.judge(now)?;
-        if is_new && self.expects_victim && finding.ruling == Ruling::Attack {
+        if is_new && self.bounds.liars <= FEW_LIARS && finding.ruling == Ruling::Attack {
             let wait = if self.alarm(now) == Alarm::Class { VICTIM_WAIT } else { VOLUME_WAIT };
             self.held = Some((now.mono + wait, finding));
             return None;
