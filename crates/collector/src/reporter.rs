@@ -32,6 +32,8 @@ const SNAPSHOT_SHARE: f64 = 1.0 / 3.0;
 /// A page with a new witness goes this often, for this long, as far as claims leave room.
 const NEWS_EVERY: Duration = Duration::from_millis(8);
 const NEWS_LASTS: Duration = Duration::from_millis(200);
+/// It goes at once whenever one in so many of its vantages is a new witness, or a quorum would wait for the next turn.
+const NEWS_STEPS: usize = 12;
 /// Twice the time between notes.
 const OPEN_WORD_LIFE: Duration = Duration::from_millis(500);
 /// The spare budget of this long can go at once, within these bounds.
@@ -102,14 +104,14 @@ struct Page {
     news_until: Mono,
     /// Set while a witness is news: when the page goes again.
     next_news: Option<Mono>,
-    has_unsent_news: bool,
+    /// The witnesses that are new since it last went as news.
+    unsent: usize,
 }
 
 impl Reporter {
     pub fn new(setup: Setup) -> Self {
         let Setup { key, cell, routers, roster, tolerance, prefixes, budget, seed } = setup;
-        let page =
-            |routers| Page { routers, news_until: Mono::default(), next_news: None, has_unsent_news: false };
+        let page = |routers| Page { routers, news_until: Mono::default(), next_news: None, unsent: 0 };
         let pages: Vec<_> = links::pages(&routers).into_iter().map(page).collect();
         let vantage =
             |_| Vantage { latest: Mono::default(), has_had_traffic: false, link: Link::new(None, roster) };
@@ -172,8 +174,10 @@ impl Reporter {
         if vantage.link.on_counts(from, to, counts) {
             let place = self.pages.partition_point(|page| page.routers.end <= router);
             let page = &mut self.pages[place];
-            (page.news_until, page.has_unsent_news) = (to + NEWS_LASTS, true);
-            page.next_news.get_or_insert(to);
+            (page.news_until, page.unsent) = (to + NEWS_LASTS, page.unsent + 1);
+            if page.next_news.is_none() || page.unsent * NEWS_STEPS >= page.routers.len() {
+                page.next_news = Some(to);
+            }
         }
     }
 
@@ -210,10 +214,10 @@ impl Reporter {
         for place in 0..self.pages.len() {
             let page = &mut self.pages[place];
             // Repeats are against loss, so an alarm that is open has no need of them.
-            page.next_news.take_if(|due| *due <= now.mono && is_alarm_open && !page.has_unsent_news);
+            page.next_news.take_if(|due| *due <= now.mono && is_alarm_open && page.unsent == 0);
             if page.next_news.is_some_and(|due| due <= now.mono) && self.spare.has_more_than(2, now.mono) {
                 page.next_news = Some(now.mono + NEWS_EVERY).filter(|&next| next < page.news_until);
-                page.has_unsent_news = false;
+                page.unsent = 0;
                 self.spare.spend(now.mono);
                 let header = Header { is_urgent: true, ..self.header(Kind::Links, now) };
                 send(self.write_links(header, place, now.mono, &known_until, &mut buffer));
