@@ -58,6 +58,11 @@ impl Time {
         self.earliest > UnixMs(0)
     }
 
+    /// Whether the time is known, and a right clock can have made `stamp`.
+    pub(crate) fn allows(self, stamp: UnixMs) -> bool {
+        self.is_known() && !self.is_future(stamp)
+    }
+
     /// Whether only a wrong clock can have made `stamp`.
     pub(crate) fn is_future(self, stamp: UnixMs) -> bool {
         stamp > self.latest + MAX_AHEAD

@@ -119,7 +119,7 @@ impl Region {
         self.last_alive = time.mono;
         let mut since = flood.since;
         if let Some(key) = state.key_of(flood.victim) {
-            let before = self.watch.on_flood(key, &state.open()[&key], flood, said);
+            let before = self.watch.on_flood(key, &state.open()[&key], time, flood, said);
             if self.pending.is_in_touch {
                 return false;
             }
@@ -145,8 +145,9 @@ impl Region {
         is_new
     }
 
+    /// Nothing ends while the time is not known, and no stamp can be checked. Calm and words are said again.
     pub(crate) fn on_calm(&mut self, state: &RegionState, time: Time, calm: &Calm, said: UnixMs) {
-        if let Some(key) = state.key_of(Some(calm.victim)).filter(|_| !time.is_future(calm.seen.max(said))) {
+        if let Some(key) = state.key_of(Some(calm.victim)).filter(|_| time.allows(calm.seen.max(said))) {
             // A sighting that a wrong clock stamped ahead is given as now, again and again.
             if calm.was_seen && calm.since < calm.seen {
                 self.watch.on_last_seen(key, &state.open()[&key], calm.since);
@@ -168,7 +169,10 @@ impl Region {
         word: &[(Key, u32)],
         said: UnixMs,
     ) {
-        for &(key, ticks) in word.iter().filter(|_| !time.is_future(said)) {
+        if !time.allows(said) {
+            return;
+        }
+        for &(key, ticks) in word {
             if let Some(begin) = state.open().get(&key) {
                 self.watch.on_last_seen(key, begin, said - TICK * ticks);
             }

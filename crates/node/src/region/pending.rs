@@ -54,9 +54,10 @@ impl Episode {
     }
 
     /// `said` comes from a server's clock, which may have run ahead while it was alone. That is no reason to
-    /// doubt the evidence, which the sites stamped. If theirs jumped in mid-flood, what came before still stands.
+    /// doubt the evidence, which the sites stamped. A small jump of theirs is merged with what came before, which
+    /// must not be dropped for it.
     fn mend(&mut self, time: Time) {
-        if time.is_future(self.seen) && !time.is_future(self.begin.began) {
+        if time.is_future(self.seen) && !time.is_future(self.begin.began.max(self.seen - GAP)) {
             self.seen = time.best;
         }
         if time.is_future(self.said) {
@@ -81,6 +82,11 @@ impl Episode {
 
     pub(super) fn touches(&self, other: &Self) -> bool {
         self.begin.began <= other.reach() && other.begin.began <= self.reach()
+    }
+
+    /// While nothing can be checked, evidence that leaps is held apart, since it may be from the future.
+    fn joins(&self, other: &Self, time: Time) -> bool {
+        self.touches(other) && (time.is_heard() || self.seen <= other.reach() && other.seen <= self.reach())
     }
 
     fn merge(&mut self, other: &Self) {
@@ -109,7 +115,7 @@ impl Episode {
                 state.spans().take(RECENT_SPANS).filter(counts).any(|span| self.is_within(span, time))
             }
         };
-        if is_forgotten || has_ended || time.is_future(self.seen) {
+        if is_forgotten || has_ended {
             return Standing::Covered;
         }
         let overlaps = |begin: &Begin| is_live || self.may_be_from(begin.began);
@@ -144,21 +150,16 @@ impl Pending {
         episode.mend(time);
         let (victim, standing) = (episode.begin.victim, episode.standing(state, time, self.is_in_touch));
         let is_full = self.floods.len() >= MAX_VICTIMS && !self.floods.contains_key(&victim);
-        if standing == Standing::Covered || is_full {
+        if standing == Standing::Covered || is_full || time.is_future(episode.seen) {
             return false;
         }
         let floods = self.floods.entry(victim).or_default();
         let is_crowded = floods.len() >= MAX_PER_VICTIM;
-        let same = floods.iter().position(|(own, _)| own.touches(&episode));
+        let same = floods.iter().position(|(own, _)| own.joins(&episode, time));
         if let Some(place) = same.or(is_crowded.then(|| floods.len() - 1)) {
             floods[place].0.merge(&episode);
             // It may have bridged the gap to the next.
-            while floods.get(place + 1).is_some_and(|(next, _)| next.touches(&floods[place].0)) {
-                let (next, _) = floods.remove(place + 1);
-                floods[place].0.merge(&next);
-            }
-            let (own, own_standing) = &mut floods[place];
-            *own_standing = own.standing(state, time, self.is_in_touch);
+            settle(floods, state, time, self.is_in_touch);
             return false;
         }
         let place = floods.partition_point(|(own, _)| own.seen < episode.seen);
@@ -169,10 +170,7 @@ impl Pending {
     /// Hands over the floods that the ledger now covers.
     pub(super) fn review(&mut self, state: &RegionState, time: Time, mut covered: impl FnMut(Episode)) {
         self.floods.retain(|_, floods| {
-            for (own, standing) in floods.iter_mut() {
-                own.mend(time);
-                *standing = own.standing(state, time, self.is_in_touch);
-            }
+            settle(floods, state, time, self.is_in_touch);
             floods
                 .extract_if(.., |(_, standing)| *standing == Standing::Covered)
                 .for_each(|(own, _)| covered(own));
@@ -189,4 +187,13 @@ impl Pending {
         let floods = self.floods.get(&episode.begin.victim).into_iter().flatten();
         floods.into_iter().any(|(own, _)| own.seen > episode.seen)
     }
+}
+
+/// Brings one victim's floods up to date: each is believable, whole, and has its standing.
+fn settle(floods: &mut Vec<(Episode, Standing)>, state: &RegionState, time: Time, is_in_touch: bool) {
+    floods.iter_mut().for_each(|(own, _)| own.mend(time));
+    floods.retain(|(own, _)| !time.is_future(own.seen));
+    floods.sort_by_key(|(own, _)| own.begin.began);
+    floods.dedup_by(|(next, _), (own, _)| own.joins(next, time).then(|| own.merge(next)).is_some());
+    floods.iter_mut().for_each(|(own, standing)| *standing = own.standing(state, time, is_in_touch));
 }

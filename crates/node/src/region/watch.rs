@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_model::attack::{Flood, Rate};
-use floodwatch_model::time::{LEASE, UnixMs};
+use floodwatch_model::time::{LEASE, Mono, UnixMs};
 use floodwatch_record::{Begin, Change, End, Key, Profile, RegionState};
 
 use super::pending::Episode;
@@ -23,6 +23,8 @@ struct Watched {
     profile: Arc<Profile>,
     /// The end of the newest evidence of the flood.
     seen: UnixMs,
+    /// Newer evidence that came while the time was not known, and when it last came.
+    unchecked: Option<(UnixMs, Mono)>,
     /// The newest word on its size, and when that was said.
     flood: Option<(Arc<Flood>, UnixMs)>,
     /// Whether that is its size now.
@@ -57,6 +59,28 @@ pub(super) struct Watch {
 }
 
 impl Watched {
+    fn newest(&self) -> UnixMs {
+        self.unchecked.map_or(self.seen, |(seen, _)| seen.max(self.seen))
+    }
+
+    /// Evidence that was stamped ahead of its arrival does not count.
+    fn check(&mut self, time: Time) {
+        if let Some((seen, told)) = self.unchecked.take_if(|_| time.is_known()) {
+            if !time.is_future(seen + time.mono.since(told)) {
+                self.seen = self.seen.max(seen);
+            }
+            self.flood.take_if(|(flood, _)| flood.seen > self.seen);
+        }
+    }
+
+    /// On its flood, if this server has been told of it. Unchecked evidence is not tied to the checked.
+    fn last_word(&self) -> Option<Episode> {
+        let (flood, said) = self.flood.as_ref().filter(|_| self.was_seen)?;
+        let is_tied = flood.since <= self.seen && self.seen < flood.seen;
+        let (since, seen) = (if is_tied { flood.seen } else { flood.since }, self.seen.max(flood.seen));
+        Some(Episode::of(&Flood { since, seen, ..Flood::clone(flood) }, *said))
+    }
+
     fn size(&self) -> Option<&Arc<Flood>> {
         self.flood.as_ref().filter(|_| self.is_sized).map(|(flood, _)| flood)
     }
@@ -75,6 +99,7 @@ impl Watch {
         self.attacks.entry(key).or_insert_with(|| Watched {
             profile: Arc::new(begin.profile.clone()),
             seen: begin.began,
+            unchecked: None,
             flood: None,
             is_sized: false,
             was_seen: false,
@@ -82,10 +107,14 @@ impl Watch {
     }
 
     /// Takes in word that the flood was there at `seen`.
-    fn update(&mut self, key: Key, begin: &Begin, seen: UnixMs, grow: impl FnOnce(&mut Profile)) {
+    fn update(&mut self, key: Key, begin: &Begin, time: Time, seen: UnixMs, grow: impl FnOnce(&mut Profile)) {
         let watched = self.entry(key, begin);
         grow(Arc::make_mut(&mut watched.profile));
-        (watched.seen, watched.was_seen) = (watched.seen.max(seen), true);
+        match time.is_known() {
+            true => watched.seen = watched.seen.max(seen),
+            false => watched.unchecked = Some((watched.newest().max(seen), time.mono)),
+        }
+        watched.was_seen = true;
         if watched.profile.outgrows(&begin.profile) {
             self.changed.insert(key);
         }
@@ -98,11 +127,18 @@ impl Watch {
     }
 
     /// Returns when the flood was seen before.
-    pub(super) fn on_flood(&mut self, key: Key, begin: &Begin, flood: &Flood, said: UnixMs) -> UnixMs {
-        let before = self.entry(key, begin).seen;
-        self.update(key, begin, flood.seen, |profile| profile.absorb(flood));
+    pub(super) fn on_flood(
+        &mut self,
+        key: Key,
+        begin: &Begin,
+        time: Time,
+        flood: &Flood,
+        said: UnixMs,
+    ) -> UnixMs {
+        let before = self.entry(key, begin).newest();
+        self.update(key, begin, time, flood.seen, |profile| profile.absorb(flood));
         let watched = self.entry(key, begin);
-        if flood.seen >= watched.seen || !watched.is_sized {
+        if flood.seen >= watched.newest() || !watched.is_sized {
             (watched.flood, watched.is_sized) = (Some((Arc::new(flood.clone()), said)), true);
         }
         before
@@ -113,7 +149,7 @@ impl Watch {
         let Some(key) = state.key_of(episode.begin.victim) else { return };
         let begin = &state.open()[&key];
         if episode.seen >= begin.began && !time.is_future(episode.seen) {
-            self.update(key, begin, episode.seen, |profile| profile.merge(&episode.begin.profile));
+            self.update(key, begin, time, episode.seen, |profile| profile.merge(&episode.begin.profile));
         }
     }
 
@@ -126,7 +162,7 @@ impl Watch {
     }
 
     pub(super) fn on_quiet(&mut self, key: Key, begin: &Begin, quiet: Quiet) {
-        if quiet.until >= self.entry(key, begin).seen + VETO {
+        if quiet.until >= self.entry(key, begin).newest() + VETO {
             self.on_explained(key, quiet);
         }
     }
@@ -162,8 +198,7 @@ impl Watch {
     pub(super) fn on_ended(&mut self, key: Key) -> Option<Episode> {
         self.changed.remove(&key);
         self.quiet.remove(&key);
-        let (flood, said) = self.attacks.remove(&key).filter(|watched| watched.was_seen)?.flood?;
-        Some(Episode::of(&flood, said))
+        self.attacks.remove(&key)?.last_word()
     }
 
     pub(super) fn expire(&mut self, time: Time) {
@@ -177,6 +212,7 @@ impl Watch {
             self.seen = UnixMs(0);
         }
         for (&key, watched) in &mut self.attacks {
+            watched.check(time);
             if time.is_future(watched.seen) {
                 watched.seen = time.best;
             }
@@ -229,7 +265,7 @@ impl Watch {
 
     /// By this server, its judges or the members. It is the attack's begin if none has seen more.
     pub(super) fn last_seen(&self, key: Key, begin: &Begin) -> UnixMs {
-        self.attacks.get(&key).map_or(begin.began, |watched| watched.seen)
+        self.attacks.get(&key).map_or(begin.began, Watched::newest)
     }
 
     /// A restarted judge's calm dates from its start, so it dates an end only if nobody remembers the flood.
@@ -241,10 +277,7 @@ impl Watch {
 
     /// On each open attack's flood that this server has been told of.
     pub(super) fn last_words(&self) -> impl Iterator<Item = Episode> {
-        self.attacks.values().filter(|watched| watched.was_seen).filter_map(|watched| {
-            let (flood, said) = watched.flood.as_ref()?;
-            Some(Episode::of(&Flood { seen: watched.seen, ..Flood::clone(flood) }, *said))
-        })
+        self.attacks.values().filter_map(Watched::last_word)
     }
 
     pub(super) fn end(&self, key: Key, begin: &Begin) -> End {

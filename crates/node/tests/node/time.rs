@@ -419,3 +419,29 @@ fn an_attack_that_was_dated_ahead_is_not_recorded_again_after_an_outage() {
     cluster.run(3000);
     assert_eq!(cluster.story(), story(&["+A", "-A clear"]));
 }
+
+#[test]
+fn stamps_that_jump_while_the_time_is_not_known_date_no_end() {
+    for (lasts_into_the_jump, jump_ms) in [(false, 5000), (false, YEAR_MS), (true, 5000), (true, YEAR_MS)] {
+        let mut cluster = Cluster::calm();
+        cluster.flood(0, A, 100_000);
+        cluster.run(500);
+        cluster.cut_off(&[0, 1, 2, 3]);
+        cluster.run(1500);
+        if lasts_into_the_jump {
+            set_site(&mut cluster, 0, jump_ms);
+            cluster.run(500);
+        }
+        cluster.stop(0, A);
+        let last_seen = cluster.time();
+        set_site(&mut cluster, 0, jump_ms);
+        cluster.hosts[0].judge.open.insert(net(A), last_seen + ms(jump_ms as u64));
+        cluster.run(3000);
+        set_site(&mut cluster, 0, 0);
+        cluster.hosts[0].judge.open.insert(net(A), last_seen);
+        cluster.cut_off(&[]);
+        cluster.run(8000);
+        assert_eq!(cluster.story(), story(&["+A", "-A clear"]));
+        assert_eq!(cluster.history()[1].ended[0].ended_ms, last_seen, "{lasts_into_the_jump} {jump_ms}");
+    }
+}
