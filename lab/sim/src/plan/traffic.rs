@@ -50,8 +50,8 @@ pub(super) fn draw(shape: Shape, weather: Weather, rng: &mut impl Rng) -> (Strin
 }
 
 /// Short UDP packets of one length could be voice, so the real detector names their victim only above its ceiling.
-/// It tests that over a window, without the liars and the loudest. A window holds some 15 samples at the ceiling, so
-/// chance cannot hide twice as many.
+/// It tests that over a window, without the liars and the loudest. So few samples fall in one that chance can hide
+/// 1.7 times the ceiling.
 pub(super) fn add_to_truth(world: &World, longer_calm: Duration, truth: &mut Truth) {
     world.floods().zip(&mut truth.floods).for_each(|(flood, owed)| owed.targets = flood.victims);
     let lingering = |it: Victim| Victim { linger: it.linger + longer_calm, is_plain: false, ..it };

@@ -106,6 +106,14 @@ impl Script {
             let is_earlier = |other: &Blow| {
                 other.victim.is_some_and(|it| it.contains(&net)) && other.span.start < blow.span.start
             };
+            // Behind a larger burst it waits for the verdicts which that needs.
+            let near =
+                Span::new(blow.span.start - ms(250) - 2 * truth.network_delay, blow.span.start + 3 * TICK);
+            let is_rival = |other: &&Blow| {
+                topology.cells()[other.cell].region == region && near.contains(other.span.start)
+            };
+            let verdicts = self.blows.iter().filter(is_rival).count() as u32 / (2 * u32::from(BURST));
+            let wait = (TICK + truth.network_delay / 2) * 2 * verdicts;
             truth.victims.push(Victim {
                 regions: vec![region],
                 net,
@@ -118,7 +126,7 @@ impl Script {
                 } else {
                     Owed::Nothing
                 },
-                within: Some(3 * TICK + truth.network_delay),
+                within: Some(3 * TICK + truth.network_delay + wait),
                 vectors: vec![blow.vector],
                 peak_pps: 1000.0..=blow.pps as f64,
             });
