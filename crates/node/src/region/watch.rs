@@ -23,6 +23,8 @@ struct Watched {
     profile: Arc<Profile>,
     /// The end of the newest evidence of the flood.
     seen: UnixMs,
+    /// When the flood last came back after a pause in which the attack may have ended, unknown to this server.
+    resumed: UnixMs,
     /// Newer evidence that came while the time was not known, and when it last came.
     unchecked: Option<(UnixMs, Mono)>,
     /// The newest word on its size, and when that was said.
@@ -69,16 +71,15 @@ impl Watched {
             if !time.is_future(seen + time.mono.since(told)) {
                 self.seen = self.seen.max(seen);
             }
+            self.resumed = self.resumed.min(self.seen);
             self.flood.take_if(|(flood, _)| flood.seen > self.seen);
         }
     }
 
-    /// On its flood, if this server has been told of it. Unchecked evidence is not tied to the checked.
+    /// On its flood, if this server has been told of it.
     fn last_word(&self) -> Option<Episode> {
         let (flood, said) = self.flood.as_ref().filter(|_| self.was_seen)?;
-        let is_tied = flood.since <= self.seen && self.seen < flood.seen;
-        let (since, seen) = (if is_tied { flood.seen } else { flood.since }, self.seen.max(flood.seen));
-        Some(Episode::of(&Flood { since, seen, ..Flood::clone(flood) }, *said))
+        Some(Episode::of(&Flood { since: self.resumed, seen: self.newest(), ..Flood::clone(flood) }, *said))
     }
 
     fn size(&self) -> Option<&Arc<Flood>> {
@@ -99,6 +100,7 @@ impl Watch {
         self.attacks.entry(key).or_insert_with(|| Watched {
             profile: Arc::new(begin.profile.clone()),
             seen: begin.began,
+            resumed: begin.began,
             unchecked: None,
             flood: None,
             is_sized: false,
@@ -106,10 +108,20 @@ impl Watch {
         })
     }
 
-    /// Takes in word that the flood was there at `seen`.
-    fn update(&mut self, key: Key, begin: &Begin, time: Time, seen: UnixMs, grow: impl FnOnce(&mut Profile)) {
+    /// Takes in word that the flood was there from `since` to `seen`.
+    fn update(
+        &mut self,
+        key: Key,
+        begin: &Begin,
+        time: Time,
+        [since, seen]: [UnixMs; 2],
+        grow: impl FnOnce(&mut Profile),
+    ) {
         let watched = self.entry(key, begin);
         grow(Arc::make_mut(&mut watched.profile));
+        if seen >= watched.newest() + VETO {
+            watched.resumed = if since > watched.newest() { since } else { seen };
+        }
         match time.is_known() {
             true => watched.seen = watched.seen.max(seen),
             false => watched.unchecked = Some((watched.newest().max(seen), time.mono)),
@@ -136,7 +148,7 @@ impl Watch {
         said: UnixMs,
     ) -> UnixMs {
         let before = self.entry(key, begin).newest();
-        self.update(key, begin, time, flood.seen, |profile| profile.absorb(flood));
+        self.update(key, begin, time, [flood.since, flood.seen], |profile| profile.absorb(flood));
         let watched = self.entry(key, begin);
         if flood.seen >= watched.newest() || !watched.is_sized {
             (watched.flood, watched.is_sized) = (Some((Arc::new(flood.clone()), said)), true);
@@ -149,7 +161,9 @@ impl Watch {
         let Some(key) = state.key_of(episode.begin.victim) else { return };
         let begin = &state.open()[&key];
         if episode.seen >= begin.began && !time.is_future(episode.seen) {
-            self.update(key, begin, time, episode.seen, |profile| profile.merge(&episode.begin.profile));
+            self.update(key, begin, time, [episode.begin.began, episode.seen], |profile| {
+                profile.merge(&episode.begin.profile)
+            });
         }
     }
 
