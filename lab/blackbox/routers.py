@@ -26,6 +26,14 @@ class Flood:
     until: float
 
 
+@dataclass(frozen=True)
+class Cut:
+    """All that is sent to this collector is lost."""
+
+    collector: int
+    until: float
+
+
 def address(router: int) -> str:
     return f"127.1.0.{router}"
 
@@ -64,16 +72,18 @@ class Router:
 
 
 def run(routers: list[Router], collectors: list[Address], orders: Connection) -> None:
-    """Plays each flood that comes down the pipe, until it is killed."""
-    floods, last = list[Flood](), time.time()
+    """Plays each flood and cut that comes down the pipe, until it is killed."""
+    plays, last = list[Flood | Cut](), time.time()
     while True:
         if orders.poll(max(0, last + TICK_S - time.time())):
-            floods.append(orders.recv())
+            plays.append(orders.recv())
         now = time.time()
-        floods = [flood for flood in floods if flood.until > now]
+        plays = [play for play in plays if play.until > now]
+        floods = [play for play in plays if isinstance(play, Flood)]
+        cut = {play.collector for play in plays if isinstance(play, Cut)}
         elapsed, last = min(now - last, 2 * TICK_S), now
         for router in routers:
-            router.export(elapsed, floods, collectors)
+            router.export(elapsed, floods, [collector for n, collector in enumerate(collectors) if n not in cut])
 
 
 def start(

@@ -26,6 +26,12 @@ def ordered(record: Record) -> Iterator[tuple[str, float, float]]:
         yield prefix, entry.got, min(later, default=inf)
 
 
+def unpaused(record: Record, spans: list[tuple[str, float, float]]) -> list[tuple[str, float, float]]:
+    """Routes are wanted only until an operator withdraws everything."""
+    pauses = [s for s in record.spans("fault") if s.table["action"] == "release-all"]
+    return [(p, start, min([end, *(s.start for s in overlapping(pauses, start, end))])) for p, start, end in spans]
+
+
 @check
 def outputs_get_every_verdict(facts: Facts) -> Breaches:
     """At least once, in order, unaltered and under one key, through kills and refusals."""
@@ -67,8 +73,8 @@ def attacks_and_orders_are_diverted(facts: Facts) -> Breaches:
     """Within a second, if a controller runs, the cluster works, and the output is not busy with other events."""
     record = facts.record
     actions = facts.outputs()[0]
-    for prefix, opened, closed in (*attacked(facts), *ordered(record)):
-        for life in record.of("exit", "controller"):
+    for prefix, opened, closed in unpaused(record, [*attacked(facts), *ordered(record)]):
+        for life in (life for life in record.of("exit", "controller") if opened < life.got and life.asked < closed):
             start = max(opened, life.asked)
             due = start + 1 + record.delay_s(start, start + 1)
             for entry in actions:
@@ -98,6 +104,7 @@ def releases_wait_for_the_hold(facts: Facts) -> Breaches:
     """A route is not released during its attack, within the hold that follows, or while its order stands."""
     record = facts.record
     spans = [*((p, opened, closed + HOLD_S - LAG_S) for p, opened, closed in attacked(facts)), *ordered(record)]
+    spans = unpaused(record, spans)
     for actions, lag in zip(facts.outputs(), (LAG_S, 2), strict=True):
         diverted: set[str] = set()
         for entry in (e for e in actions if "prefix" in e.body):

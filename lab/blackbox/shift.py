@@ -136,6 +136,12 @@ class Shift(Floods):
         yield
         self.start(name)
 
+    def cut_off(self, collector: int, for_s: float) -> None:
+        """From the routers, which go on numbering what they send."""
+        self.begin("cut", collectors=[collector])["for_s"] = for_s
+        with self.sending:
+            self.generator.send(routers.Cut(collector, time.time() + for_s))
+
     def tell(self, story: Callable[["Shift"], None]) -> None:
         try:
             time.sleep(3)

@@ -427,3 +427,43 @@ def clocks(shift: Shift) -> None:
     for offset_s in (day, -day, 0):
         shift.site.set_clock("controller", offset_s)
         sleep(8)
+
+
+@story()
+def gaps(shift: Shift) -> None:
+    """One collector hears no router for a while, and a flood begins or ends about when it hears them again."""
+    for turn, (for_s, onset_s) in enumerate([(2, 2.05), (2, 1.7), (0.6, 0.6), (5, 4.9), (2, 0.2), (1.2, 1.5)]):
+        shift.cut_off(turn % 2, for_s)
+        sleep(onset_s)
+        shift.flood(2, 1.5)
+        sleep(for_s - onset_s + REST_S + 1)
+
+
+@story()
+def bereaved(shift: Shift) -> None:
+    """One member dies. Another restarts within the minute, which takes a command, and after it, which takes none."""
+    site = shift.site
+    shift.stop("s2")
+    sleep(REST_S)
+    shift.stop("s0")
+    site.start("s0")
+    shift.expect(not site.is_ready("s0", 3), "it waits for the dead member")
+    shift.ledger("s0", "start-without", "s2", "--accept-risk", exits=REFUSED)  # it is running
+    site.stop("s0", signal.SIGKILL)
+    shift.ledger("s0", "start-without", "s2", exits=(1,))
+    for _ in range(2):
+        shift.ledger("s0", "start-without", "s2", "--accept-risk")
+    shift.start("s0")
+    sleep(70)
+    for name, action in (("s1", "kill"), ("s0", "wipe")):
+        shift.stop(name, action)
+        if action == "wipe":
+            shutil.rmtree(site.data(name))
+        started = shift.clients.now()
+        shift.start(name)
+        shift.expect(shift.clients.now() < started + 5, f"{name} is back within 5 s, with no command")
+        sleep(REST_S)
+    shift.start("s2")
+    sleep(REST_S)
+    with shift.stopped("s1"):  # the others go on only if the third has been taken back
+        sleep(REST_S)
