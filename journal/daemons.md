@@ -44,3 +44,9 @@ documented 64 KiB for a request's head, which a smaller buffer for each connecti
 | now | 22 and 38 MB |
 
 Slow replays were not measured.
+
+## Under a real systemd
+
+The package was installed in a Debian 12 guest under QEMU, and docs/deployment.md followed there, with one server, a collector, two lone vantages, the controller
+and ExaBGP as units. A flood was named and diverted. Reloads, restarts, the watchdog, exit 78, a reboot and a purge did as the manual says, and
+`systemd-analyze security` gave 1.5 (1.9 with capture). Reading the units for it showed that the controller was sent its reload twice.
