@@ -23,9 +23,9 @@ use futures_util::future::join_all;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::children::{self, Child};
-use crate::cli::Shared;
 use crate::daemon::Daemon;
 use crate::disk::{Disk, OwnMounts};
+use crate::options::Shared;
 use crate::plan::{CUTS, DEAFENS, Plan, Route};
 use crate::ports::Ports;
 use crate::prepare::{preload_history, prepare};

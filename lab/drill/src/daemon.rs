@@ -13,9 +13,9 @@ use nix::sys::signal::Signal;
 use procfs::process::Process;
 
 use crate::children::{self, Child};
-use crate::cli::Shared;
 use crate::disk::Disk;
 use crate::faulty_host;
+use crate::options::Shared;
 use crate::plan::{KILLS, Plan};
 use crate::stage::{LOGS, Stage};
 use crate::usage::Usage;

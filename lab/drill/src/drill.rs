@@ -9,9 +9,9 @@ use floodwatch_audit::UnixUs;
 use floodwatch_synth::Scenario;
 
 use crate::children::{self, Child};
-use crate::cli::{Shared, seconds};
 use crate::cluster::{Cluster, until_interrupted};
 use crate::daemon::Daemon;
+use crate::options::{Shared, seconds};
 use crate::summary::{Conditions, Summary};
 use crate::usage::Usage;
 use crate::{clock, junk, prepare, readers, records, vantages};

@@ -13,8 +13,8 @@ use floodwatch_server::{Host, SystemHost};
 use floodwatch_synth::scenario::Action;
 use redb::{BackendError, StorageBackend};
 
-use crate::cli::Shared;
 use crate::clock;
+use crate::options::Shared;
 use crate::plan::Plan;
 use crate::stage::{RUN_POLL, Stage};
 

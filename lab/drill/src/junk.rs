@@ -15,8 +15,8 @@ use floodwatch_synth::scenario::{Junk, JunkKind, Servers};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::cli::Shared;
 use crate::clock;
+use crate::options::Shared;
 use crate::plan::{DEAFENS, Plan};
 use crate::records::{Junked, Part, RecordFile};
 use crate::stage::Stage;

@@ -14,6 +14,7 @@ mod drill;
 mod excuses;
 mod faulty_host;
 mod junk;
+mod options;
 mod plan;
 mod ports;
 mod prepare;

@@ -19,8 +19,8 @@ use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{sleep, timeout};
 
 use crate::children::{self, Child};
-use crate::cli::Shared;
 use crate::clock;
+use crate::options::Shared;
 use crate::records::{Part, RecordFile};
 use crate::stage::Stage;
 

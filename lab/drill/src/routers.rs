@@ -15,8 +15,8 @@ use nix::libc::{in_addr, in_pktinfo};
 use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg};
 
 use crate::children::{self, Child};
-use crate::cli::Shared;
 use crate::clock;
+use crate::options::Shared;
 use crate::records::{Generated, Part, RecordFile};
 use crate::stage::{RUN_POLL, Stage};
 use crate::usage::Usage;

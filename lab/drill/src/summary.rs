@@ -10,8 +10,8 @@ use anyhow::{Context, Result, ensure};
 use floodwatch_audit::{Record, Report, TimesToAlarm, Truth, UnixUs, audit};
 use serde::Serialize;
 
-use crate::cli::milliseconds;
 use crate::excuses;
+use crate::options::milliseconds;
 use crate::plan::Plan;
 use crate::records::{self, Generated, Junked, Part, RecordFile};
 use crate::stage::Stage;

@@ -19,8 +19,8 @@ use floodwatch_synth::{Datagram, Fleet, WARM_UP};
 use hdrhistogram::Histogram;
 
 use crate::children::{self, Child};
-use crate::cli::Shared;
 use crate::clock;
+use crate::options::Shared;
 use crate::plan::{DEAFENS, Plan};
 use crate::records::{Generated, Part, RecordFile};
 use crate::stage::{RUN_POLL, Stage};

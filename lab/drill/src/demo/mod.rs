@@ -15,8 +15,8 @@ use floodwatch_synth::Scenario;
 
 use self::story::Story;
 use crate::children::{self, Child};
-use crate::cli::seconds;
 use crate::cluster::{Cluster, until_interrupted};
+use crate::options::seconds;
 use crate::stage::{LOGS, Stage};
 use crate::{clock, vantages};
 
