@@ -167,7 +167,8 @@ impl Player {
                 self.take_notes(now);
                 self.generate(self.fleet.next_due());
             } else {
-                clock::block_until((now + Duration::from_millis(1)).into());
+                let arrival = self.travelling.keys().next().copied().unwrap_or(UnixMs(u64::MAX));
+                clock::block_until(arrival.min(now + AHEAD / 4).into());
             }
         }
     }
