@@ -50,6 +50,20 @@ impl Seat {
     /// or one whose packets now score in full.
     #[inline]
     pub fn take(&mut self, now: UnixMs, copy: usize, end: UnixMs, report: LinkReport) -> bool {
+        let word = &mut self.0[copy & 1];
+        if let LinkReport::Voting { anomalous, scores } = report
+            && (word.anomalous, word.scores, word.lead_ms, word.abstention) == (anomalous, scores, 0, None)
+            && (end <= now) & (now.0.wrapping_sub(word.at.0) < LEASE.as_millis() as u64)
+        {
+            // Nearly every report only renews the last.
+            word.at = word.at.max(end);
+            return false;
+        }
+        self.replace(now, copy, end, report)
+    }
+
+    #[inline(never)]
+    fn replace(&mut self, now: UnixMs, copy: usize, end: UnixMs, report: LinkReport) -> bool {
         let (word, horizon) = (&mut self.0[copy & 1], now + MAX_CLOCK_SKEW);
         let (abstention, anomalous, scores) = match report {
             LinkReport::Voting { anomalous, scores } => (None, anomalous, scores),
@@ -64,11 +78,12 @@ impl Seat {
         let grace = select_unpredictable(is_news, TICK_MS / 2, 0);
         let is_older = end.0.saturating_add(grace) < word.at.0 + u64::from(word.lead_ms);
         // A stamp beyond the horizon was taken while this judge's clock ran ahead, and must not bar the seat.
-        let is_ignored = (end > horizon) | (is_older & (word.at <= horizon));
-        let (at, mut ignored) = (end.min(now), Word::default());
-        *select_unpredictable(is_ignored, &mut ignored, word) =
-            Word { at, scores, anomalous, lead_ms: (end.0 - at.0) as u8, abstention };
-        is_news & !is_ignored
+        if end > horizon || (is_older && word.at <= horizon) {
+            return false;
+        }
+        let at = end.min(now);
+        *word = Word { at, scores, anomalous, lead_ms: (end.0 - at.0) as u8, abstention };
+        is_news
     }
 
     /// The louder of the fresh copies. A cold copy says nothing.
@@ -104,6 +119,26 @@ impl Seat {
             None if self.abstention(now).is_some() => VantageState::Abstaining,
             None if is_late => VantageState::Late,
             None => VantageState::Silent,
+        }
+    }
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #[test]
+    fn renewing_a_report_is_the_same_as_replacing_it(
+        steps in proptest::collection::vec((-300..1200_i64, -150..1200_i64, 0..3_u8), 1..40)
+    ) {
+        let (mut quick, mut plain, mut now) = (Seat::default(), Seat::default(), UnixMs(1_000_000));
+        for (pause, age, kind) in steps {
+            now = UnixMs(now.0.saturating_add_signed(pause));
+            let end = UnixMs(now.0.saturating_add_signed(-age));
+            let report = match kind {
+                2 => LinkReport::Abstaining(Abstention::Learning),
+                anomalous => LinkReport::Voting { anomalous, scores: 0 },
+            };
+            assert_eq!(quick.take(now, 0, end, report), plain.replace(now, 0, end, report));
+            assert_eq!(format!("{quick:?}"), format!("{plain:?}"));
         }
     }
 }
