@@ -164,6 +164,11 @@ impl RegionJudge {
         self.links.iter_mut().filter_map(|judge| judge.poll(now)).map(Output::Finding).for_each(each);
     }
 
+    /// When a finding about links is next due. A flood that is held back should not wait for a later call.
+    pub fn next_poll(&self) -> Mono {
+        self.links.iter().map(links::Judge::next_poll).min().expect("an assignment has a cell")
+    }
+
     pub fn on_recorded(&mut self, recorded: &Recorded) {
         self.victims.on_recorded(recorded);
         match recorded {

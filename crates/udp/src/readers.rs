@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
-use nix::poll::{PollFd, PollFlags, PollTimeout, poll, ppoll};
+use nix::poll::{PollFd, PollFlags, ppoll};
+use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::Port;
@@ -28,6 +29,11 @@ pub trait Reader: Send + 'static {
 
     /// Timed work. Only the first thread does it, about every [`Rhythm::step`].
     fn step(&mut self);
+
+    /// Brings the next step forward to this.
+    fn due(&self) -> Option<Instant> {
+        None
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -44,16 +50,20 @@ pub struct Rhythm {
 /// Starts a thread for each reader. They run until the process ends.
 pub fn start(port: &Arc<Port>, rhythm: Rhythm, readers: Vec<impl Reader>) -> io::Result<()> {
     let turns: Arc<[_]> = port.lanes.iter().map(|_| Mutex::new(())).collect();
+    let waking = Arc::new(Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?);
+    for (lane, place) in port.lanes[..rhythm.waking_lanes].iter().zip(0..) {
+        waking.add(lane, EpollEvent::new(EpollFlags::EPOLLIN, place))?;
+    }
     let mut relief = None;
     for (rank, reader) in readers.into_iter().enumerate().rev() {
-        let (port, turns, next) = (port.clone(), turns.clone(), relief.take());
+        let (port, turns, waking, next) = (port.clone(), turns.clone(), waking.clone(), relief.take());
         let read = move || {
-            let lanes = port.lanes.iter().map(|lane| PollFd::new(lane.as_fd(), PollFlags::POLLIN)).collect();
             let batch = Batch::new(rhythm.longest);
             let sweeper = Sweeper {
                 port: &port,
                 turns: &turns,
-                lanes,
+                waking: &waking,
+                ready: vec![EpollEvent::empty(); rhythm.waking_lanes],
                 batch,
                 held: Vec::new(),
                 reader,
@@ -70,7 +80,9 @@ pub fn start(port: &Arc<Port>, rhythm: Rhythm, readers: Vec<impl Reader>) -> io:
 struct Sweeper<'a, R> {
     port: &'a Port,
     turns: &'a [Mutex<()>],
-    lanes: Vec<PollFd<'a>>,
+    waking: &'a Epoll,
+    /// Has a place for each lane that wakes.
+    ready: Vec<EpollEvent>,
     batch: Batch,
     /// The turns of the lanes whose datagrams are in the batch.
     held: Vec<MutexGuard<'a, ()>>,
@@ -81,41 +93,44 @@ struct Sweeper<'a, R> {
 
 impl<R: Reader> Sweeper<'_, R> {
     fn lead(mut self, rhythm: Rhythm) {
-        let mut next_step = Instant::now();
+        let (mut next_step, mut fullest) = (Instant::now(), 0);
         loop {
             let began = Instant::now();
-            let fullest = self.sweep();
+            fullest = self.sweep(began >= next_step || fullest == BATCH);
             if began >= next_step {
                 next_step = began + rhythm.step;
                 self.reader.step();
             }
+            next_step = self.reader.due().map_or(next_step, |due| due.min(next_step));
             let until = |time: Instant| time.saturating_duration_since(Instant::now());
-            match fullest {
-                BATCH => {}
-                // Lanes that wake nobody are swept at the next step, and the others are gathering already.
-                1.. if rhythm.waking_lanes == self.lanes.len() => thread::sleep(until(began + rhythm.gather)),
-                _ => {
-                    _ = ppoll(&mut self.lanes[..rhythm.waking_lanes], Some(until(next_step).into()), None);
-                    thread::sleep(until(began + rhythm.gather));
-                }
+            if fullest == BATCH {
+                continue;
             }
+            // Lanes that wake nobody are swept at the next step, and the others are gathering already.
+            if fullest == 0 || rhythm.waking_lanes < self.port.lanes.len() {
+                let mut any = [PollFd::new(self.waking.0.as_fd(), PollFlags::POLLIN)];
+                _ = ppoll(&mut any, Some(until(next_step).into()), None);
+            }
+            thread::sleep(until(began + rhythm.gather));
         }
     }
 
     fn relieve(mut self) {
         loop {
             thread::park();
-            while self.sweep() == BATCH {}
+            while self.sweep(true) == BATCH {}
             self.behind_since = None;
         }
     }
 
-    /// Takes about one batch at most from each lane, and returns the most that one gave, up to a batch.
-    fn sweep(&mut self) -> usize {
-        _ = poll(&mut self.lanes, PollTimeout::ZERO);
+    /// Takes about one batch at most from each lane that wakes, or from all. Returns the most that one gave, up
+    /// to a batch.
+    fn sweep(&mut self, is_for_all: bool) -> usize {
+        let ready = self.waking.wait(&mut self.ready, EpollTimeout::ZERO).unwrap_or(0);
         let mut fullest = 0;
         for (place, (lane, turn)) in self.port.lanes.iter().zip(self.turns).enumerate() {
-            let is_ready = self.lanes[place].any() == Some(true);
+            let is_ready = is_for_all && place >= self.ready.len()
+                || self.ready[..ready].iter().any(|event| event.data() == place as u64);
             let Some(turn) = is_ready.then(|| turn.try_lock()).flatten() else { continue };
             let mut taken = self.batch.receive(lane);
             if self.batch.is_full() {

@@ -33,7 +33,7 @@ use crate::metrics::IngestMetrics;
 const RHYTHM: Rhythm = Rhythm {
     waking_lanes: sorter::WAKING_LANES,
     gather: Duration::from_millis(1),
-    step: Duration::from_millis(5),
+    step: Duration::from_millis(10),
     longest: wire::MAX_LEN,
 };
 

@@ -2,7 +2,7 @@
 
 use std::mem;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use floodwatch_judge::{Output, RegionJudge};
 use floodwatch_model::time::Mono;
@@ -38,6 +38,8 @@ pub struct Reader {
     with_news: Vec<usize>,
     accepted: u64,
     dropped: [u64; DropReason::ALL.len()],
+    /// When a judge next has work, even if no page comes.
+    due: Option<Instant>,
     views_due: Mono,
     views: u32,
     /// The kernel's wrapping counts, as last read.
@@ -47,8 +49,8 @@ pub struct Reader {
 
 impl Reader {
     pub fn new(shared: Arc<Shared>) -> Self {
-        let (with_news, accepted, dropped, views_due, views, overflowed, sunk) = Default::default();
-        Self { shared, with_news, accepted, dropped, views_due, views, overflowed, sunk }
+        let (with_news, accepted, dropped, due, views_due, views, overflowed, sunk) = Default::default();
+        Self { shared, with_news, accepted, dropped, due, views_due, views, overflowed, sunk }
     }
 
     fn count_kernel_drops(&mut self) {
@@ -92,7 +94,7 @@ impl floodwatch_udp::Reader for Reader {
         self.with_news.dedup();
         // A new topology may have come since.
         for judge in self.with_news.drain(..).filter_map(|region| judges.current.region(region)) {
-            shared.poll(&mut judge.lock());
+            self.due = self.due.into_iter().chain([shared.poll(&mut judge.lock())]).min();
         }
         shared.metrics.accepted.inc_by(mem::take(&mut self.accepted));
         for (counter, count) in shared.metrics.dropped.iter().zip(&mut self.dropped).filter(|(_, n)| **n > 0)
@@ -112,7 +114,7 @@ impl floodwatch_udp::Reader for Reader {
             shared.judges.write().former.retain(|(until, _)| now.mono < *until);
         }
         let judges = shared.judges.read();
-        judges.all().for_each(|judge| shared.poll(&mut judge.lock()));
+        self.due = judges.all().map(|judge| shared.poll(&mut judge.lock())).min();
         if now.mono < self.views_due {
             return;
         }
@@ -126,17 +128,23 @@ impl floodwatch_udp::Reader for Reader {
             }
         }
     }
+
+    fn due(&self) -> Option<Instant> {
+        self.due
+    }
 }
 
 impl Shared {
     /// Sends under the region's lock, so that its findings arrive in order. It waits for room, since
-    /// reports may be dropped and findings may not.
-    fn poll(&self, judge: &mut RegionJudge) {
-        judge.poll(self.clock.now(), |output| {
+    /// reports may be dropped and findings may not. Returns when the judge is next due.
+    fn poll(&self, judge: &mut RegionJudge) -> Instant {
+        let (now, instant) = (self.clock.now(), Instant::now());
+        judge.poll(now, |output| {
             _ = self.inputs.blocking_send(match output {
                 Output::Finding(finding) => Input::Finding(finding),
                 Output::Victims(news) => Input::Victims(news),
             });
         });
+        instant + judge.next_poll().since(now.mono)
     }
 }

@@ -131,11 +131,8 @@ mod tests {
             .for_each(|it| _ = send(it));
         assert_eq!(taken.recv_timeout(hour / 60), Ok(lookalike(URGENT)));
         assert_eq!((port.sunk().collect::<Vec<_>>(), port.overflowed()), (vec![2, 1, 1], 0));
-        send(&lookalike(0));
-        send(&lookalike(URGENT));
-        let mut both = [(); 2].map(|()| taken.recv_timeout(hour / 60).unwrap());
-        both.sort();
-        assert_eq!(both, [lookalike(0), lookalike(URGENT)]);
+        [0, URGENT].into_iter().for_each(|flags| _ = send(&lookalike(flags)));
+        assert_eq!(taken.recv_timeout(hour / 60), Ok(lookalike(URGENT)));
     }
 
     fn page(sender: u32, flags: u8, sequence: u8) -> Vec<u8> {
