@@ -2,44 +2,25 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
-use std::sync::Arc;
 
-use floodwatch_model::keys::{FleetSecret, Sender};
+use floodwatch_model::keys::Sender;
 use floodwatch_model::names::ServerName;
 use floodwatch_model::time::UnixMs;
-use floodwatch_model::topology::{Cell, Topology};
-use floodwatch_model::wire::budget::Budget;
-use floodwatch_victims::Prefixes;
+use floodwatch_model::topology::Cell;
 
+use crate::common::{Common, Datagram};
 use crate::draw::{Purpose, stream};
 use crate::feed::Slot;
-use crate::fleet::Datagram;
-use crate::layout::{self, Post};
+use crate::layout::{self, Seats};
 use crate::liar::{Forgery, Plot};
 use crate::script::Script;
 use crate::search::Coalition;
+use crate::site::Site;
 use crate::station::{Scene, Station};
 use crate::traffic::{SLOT_MS, Weather};
-use crate::world::{Site, World};
 
 /// Stands for the time from t0 while t0 is unknown: long before it.
 const WARMING_UP_S: f64 = -1e6;
-
-/// What all of a fleet's senders are made from.
-pub(crate) struct Common<'a> {
-    pub world: &'a World,
-    pub topology: &'a Topology,
-    pub secret: &'a FleetSecret,
-    pub budget: Budget,
-    pub prefixes: Arc<Prefixes>,
-}
-
-impl<'a> Common<'a> {
-    pub fn new(world: &'a World, topology: &'a Topology, secret: &'a FleetSecret) -> Self {
-        let (budget, prefixes) = (topology.budget(), Arc::new(Prefixes::new(topology.prefixes())));
-        Self { world, topology, secret, budget, prefixes }
-    }
-}
 
 pub(crate) struct Crew {
     stations: Vec<Station>,
@@ -60,10 +41,10 @@ impl Crew {
     /// None if other fleets play the whole cell.
     pub fn new(common: &Common, site: &Site, cell: &Cell, wanted: &Range<usize>) -> Option<Self> {
         let Common { world, topology, .. } = common;
-        let (script, seed) = (Script::new(world, site), world.scenario().seed);
-        let is_wanted = |post: &Post| wanted.contains(&(site.vantages.start + post.first(&script)));
-        let posts = layout::posts(site, &script).into_iter().filter(is_wanted);
-        let stations: Vec<_> = posts.map(|post| Station::new(common, site, cell, post)).collect();
+        let (script, seed) = (world.script(site), world.scenario().seed);
+        let is_wanted = |sender: &Seats| wanted.contains(&(site.vantages.start + sender.first(&script)));
+        let posts = layout::senders(site, &script).into_iter().filter(is_wanted);
+        let stations: Vec<_> = posts.map(|sender| Station::new(common, site, cell, sender)).collect();
         let index = |name: &ServerName| topology.servers().iter().position(|server| server.name == *name);
         let due_at = |phase| (0..stations.len()).filter(|&it| stations[it].is_due(phase)).collect();
         let coalition = || {

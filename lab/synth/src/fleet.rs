@@ -3,29 +3,17 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use floodwatch_model::keys::{FleetSecret, Sender};
-use floodwatch_model::time::{Mono, Now, UnixMs};
+use floodwatch_model::keys::FleetSecret;
+use floodwatch_model::time::UnixMs;
 use floodwatch_model::topology::Topology;
 use floodwatch_model::wire::Envelope;
 
-use crate::crew::{Common, Crew};
+use crate::common::{Common, Datagram};
+use crate::crew::Crew;
 use crate::world::World;
 
 /// The calm that a sender must have seen before it can tell every kind of flood from a service.
 const PAST: Duration = Duration::from_secs(14);
-
-/// One page on its way to one judge. Those that drowning loses are never handed out.
-#[derive(Clone, Copy, Debug)]
-pub struct Datagram<'a> {
-    pub from: Sender,
-    /// An index into the topology's servers.
-    pub server: usize,
-    pub bytes: &'a [u8],
-    /// The true time at which it was sent.
-    pub sent: UnixMs,
-    /// How long drowning holds it back. The network's own delay comes on top.
-    pub delay: Duration,
-}
 
 /// What each sender sends follows from the seed, `start`, t0 and the notes that it gets, however the
 /// world is split into fleets.
@@ -106,9 +94,4 @@ impl Fleet {
             self.crews.iter_mut().for_each(|crew| crew.on_note(self.next, sender, bytes));
         }
     }
-}
-
-/// The clocks of a machine that has the true time.
-pub fn true_clocks(time: UnixMs) -> Now {
-    Now { wall: time, mono: Mono(Duration::from_millis(time.0)) }
 }

@@ -6,10 +6,11 @@ use std::net::{Ipv4Addr, SocketAddr};
 use floodwatch_config::{ClusterFile, CollectorEntry, RouterEntry};
 use floodwatch_model::keys::CollectorId;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::topology::{Collector, Seat};
+use floodwatch_model::topology::Collector;
 
 use crate::script::Script;
-use crate::world::{Site, World};
+use crate::site::Site;
+use crate::world::World;
 
 /// The most vantages behind one pair of collectors. One thread plays this many, even in a flood. A cell is split
 /// as little as it can be, since each part then has to outnumber the whole cell's liars.
@@ -22,12 +23,12 @@ const HALVED_ABOVE_IF_HUGE: usize = 1250;
 const LONE_COST: usize = 12;
 
 /// The seats of one cell that one sender speaks for, in order.
-pub(crate) enum Post {
+pub(crate) enum Seats {
     Pack { collectors: [CollectorId; 2], seats: Vec<usize> },
     Lone(usize),
 }
 
-impl Post {
+impl Seats {
     /// The seat that decides which fleet plays it. Searching liars overhear their whole cell, so that is not split.
     pub fn first(&self, script: &Script) -> usize {
         match self {
@@ -38,13 +39,7 @@ impl Post {
     }
 }
 
-/// The address stands only in the configuration: no packet comes from it.
-pub(crate) fn seat(number: usize) -> Seat {
-    let exporter = Ipv4Addr::from_bits(Ipv4Addr::new(127, 64, 0, 0).to_bits() + number as u32);
-    Seat { exporter: Some(exporter.into()), ..Seat::new(VantageId(number as u32)) }
-}
-
-pub(crate) fn posts(site: &Site, script: &Script) -> Vec<Post> {
+pub(crate) fn senders(site: &Site, script: &Script) -> Vec<Seats> {
     let (lone, packed): (Vec<_>, Vec<_>) =
         (0..site.vantages.len()).partition(|&it| script.sends_for_itself(it));
     let most_whole = if script.is_huge { HALVED_ABOVE_IF_HUGE } else { HALVED_ABOVE };
@@ -52,9 +47,9 @@ pub(crate) fn posts(site: &Site, script: &Script) -> Vec<Post> {
     let size = packed.len().div_ceil(packed.len().div_ceil(PACK).max(least_packs)).max(1);
     let pack = |seats: &[usize]| {
         let first = (site.vantages.start + seats[0]) as u32;
-        Post::Pack { collectors: [0, 1].map(|copy| CollectorId(2 * first + copy)), seats: seats.to_vec() }
+        Seats::Pack { collectors: [0, 1].map(|copy| CollectorId(2 * first + copy)), seats: seats.to_vec() }
     };
-    packed.chunks(size).map(pack).chain(lone.into_iter().map(Post::Lone)).collect()
+    packed.chunks(size).map(pack).chain(lone.into_iter().map(Seats::Lone)).collect()
 }
 
 impl World {
@@ -62,8 +57,8 @@ impl World {
     pub fn collectors(&self) -> Vec<Collector> {
         let mut all = Vec::new();
         for site in &self.sites {
-            for post in posts(site, &Script::new(self, site)) {
-                let Post::Pack { collectors, seats } = post else { continue };
+            for sender in senders(site, &self.script(site)) {
+                let Seats::Pack { collectors, seats } = sender else { continue };
                 all.extend(collectors.map(|id| Collector {
                     id,
                     keys: vec![0],
@@ -80,11 +75,11 @@ impl World {
     pub fn workloads(&self) -> BTreeMap<usize, usize> {
         let mut all = BTreeMap::new();
         for site in &self.sites {
-            let script = Script::new(self, site);
-            for post in posts(site, &script) {
-                *all.entry(site.vantages.start + post.first(&script)).or_default() += match &post {
-                    Post::Pack { seats, .. } => seats.len(),
-                    Post::Lone(_) => LONE_COST,
+            let script = self.script(site);
+            for sender in senders(site, &script) {
+                *all.entry(site.vantages.start + sender.first(&script)).or_default() += match &sender {
+                    Seats::Pack { seats, .. } => seats.len(),
+                    Seats::Lone(_) => LONE_COST,
                 };
             }
         }

@@ -4,6 +4,7 @@
 //! about its floods. A [`Fleet`] plays any range of that world's vantages through the real reporter,
 //! and hands back datagrams. Nothing here opens a socket or reads a clock.
 
+mod common;
 mod crew;
 mod draw;
 mod feed;
@@ -14,13 +15,15 @@ pub mod scenario;
 mod schedule;
 mod script;
 mod search;
+mod site;
 mod station;
 mod traffic;
 mod world;
 
 pub use floodwatch_score::WARM_UP;
 
-pub use fleet::{Datagram, Fleet, true_clocks};
+pub use common::{Datagram, true_clocks};
+pub use fleet::Fleet;
 pub use scenario::Scenario;
 pub use schedule::{Schedule, Spell};
 pub use script::share_of;

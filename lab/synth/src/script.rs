@@ -5,8 +5,8 @@ use ipnet::IpNet;
 use crate::draw::{Purpose, ranks, stream};
 use crate::scenario::{Drowning, Flood, Goal, Kind, Liars, Regions, Scenario, Strategy, Surge};
 use crate::schedule::{Schedule, Spell};
+use crate::site::Site;
 use crate::traffic::{Attack, SLOT};
-use crate::world::{Site, World};
 
 /// From this many vantages, one machine cannot play every slot of each.
 const HUGE_FLEET: usize = 20_000;
@@ -178,8 +178,7 @@ impl Lots<'_> {
 }
 
 impl Script {
-    pub fn new(world: &World, site: &Site) -> Self {
-        let scenario = world.scenario();
+    pub fn new(scenario: &Scenario, targets: &[Vec<IpNet>], site: &Site) -> Self {
         let (lots, seats, until_s) = (Lots { scenario, site }, site.vantages.len(), scenario.duration_s);
         let here = |regions: &Regions| regions.contains(site.region);
         let lies: Vec<_> = those(&scenario.liars, |liars| here(&liars.regions))
@@ -189,7 +188,7 @@ impl Script {
         let liars = lies.iter().map(|lie| lie.count).max().unwrap_or(0);
         Self {
             floods: those(&scenario.floods, |flood| site.is_hit_by(flood))
-                .map(|(k, flood)| lots.flood(k, flood, &world.targets[k]))
+                .map(|(k, flood)| lots.flood(k, flood, &targets[k]))
                 .collect(),
             surges: those(&scenario.surges, |it| here(&it.regions))
                 .map(|(k, it)| lots.surge(k, it))

@@ -15,16 +15,15 @@ use floodwatch_model::wire::{self, CellTag, Envelope, Header};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use crate::crew::Common;
+use crate::common::{Common, Datagram, true_clocks};
 use crate::draw::{Purpose, stream};
 use crate::feed::{self, Feed, Slot};
-use crate::fleet::{Datagram, true_clocks};
-use crate::layout::Post;
+use crate::layout::Seats;
 use crate::liar::{Forgery, Mouth, Plot};
 use crate::scenario::Strategy;
 use crate::script::Script;
+use crate::site::Site;
 use crate::traffic::{Link, Load, SLOT_MS, Weather};
-use crate::world::Site;
 
 /// A sender's routers end their slots in different milliseconds, but at least this many in each.
 const LEAST_IN_A_PHASE: usize = 4;
@@ -66,15 +65,15 @@ pub(crate) struct Station {
 }
 
 impl Station {
-    pub fn new(common: &Common, site: &Site, cell: &Cell, post: Post) -> Self {
+    pub fn new(common: &Common, site: &Site, cell: &Cell, spoken_for: Seats) -> Self {
         let (scenario, secret) = (common.world.scenario(), common.secret);
         let id = |seat: usize| VantageId((site.vantages.start + seat) as u32);
-        let (seats, key, twin, tag, lone): (_, SenderKey, _, _, _) = match post {
-            Post::Pack { collectors, seats } => {
+        let (seats, key, twin, tag, lone): (_, SenderKey, _, _, _) = match spoken_for {
+            Seats::Pack { collectors, seats } => {
                 let [key, twin] = collectors.map(|id| secret.collector_key(id, 0).into());
                 (seats, key, Some(twin), CellTag::of(&cell.name), None)
             }
-            Post::Lone(seat) => {
+            Seats::Lone(seat) => {
                 let mouth = Mouth::new(id(seat), secret.key(id(seat), 0).into());
                 (vec![seat], secret.key(id(seat), 0).into(), None, CellTag::default(), Some((seat, mouth)))
             }

@@ -1,7 +1,6 @@
 //! What follows from a scenario and its seed: who sits where, and the truth about the floods.
 
 use std::net::Ipv4Addr;
-use std::ops::Range;
 use std::sync::Arc;
 
 use floodwatch_model::groups::Tolerance;
@@ -11,10 +10,10 @@ use ipnet::IpNet;
 use rand::Rng;
 
 use crate::draw::{Purpose, stream};
-use crate::layout;
 use crate::scenario::{Expect, Flood, Kind, Scenario, Servers};
 use crate::schedule::Spell;
 use crate::script::Script;
+use crate::site::{self, Site};
 use crate::traffic::{Attack, Link, customers};
 
 /// Vantages are numbered from 0, cell after cell and region after region.
@@ -24,25 +23,6 @@ pub struct World {
     pub(crate) sites: Vec<Site>,
     /// For each `[[flood]]` table.
     pub(crate) targets: Vec<Vec<IpNet>>,
-}
-
-/// One cell's place in the world.
-#[derive(Clone, Debug)]
-pub(crate) struct Site {
-    pub region: usize,
-    /// Within the region.
-    pub number: usize,
-    pub vantages: Range<usize>,
-}
-
-impl Site {
-    pub fn is_hit_by(&self, flood: &Flood) -> bool {
-        flood.regions.contains(self.region) && flood.cells.as_ref().is_none_or(|c| c.contains(&self.number))
-    }
-
-    fn name(&self) -> CellName {
-        format!("r{}-c{}", self.region, self.number).parse().expect("a valid name")
-    }
 }
 
 /// One flood in one region, as it really happens.
@@ -71,6 +51,10 @@ pub fn fits(named: &IpNet, target: &IpNet) -> bool {
 }
 
 impl World {
+    pub(crate) fn script(&self, site: &Site) -> Script {
+        Script::new(&self.scenario, &self.targets, site)
+    }
+
     pub fn new(scenario: &Scenario) -> Self {
         let cells = scenario.fleet.cells_per_region;
         let mut sites = Vec::new();
@@ -100,7 +84,7 @@ impl World {
         let cell = |site: &Site| Cell {
             name: site.name(),
             region: Self::region_name(site.region),
-            roster: site.vantages.clone().map(layout::seat).collect(),
+            roster: site.vantages.clone().map(site::seat).collect(),
             judges: Vec::new(),
         };
         self.sites.iter().map(cell).collect()
@@ -172,7 +156,7 @@ impl World {
     /// The vantages of a cell that are lying at `at_s`.
     pub fn liars(&self, cell: usize, at_s: f64) -> Vec<VantageId> {
         let Site { vantages, .. } = &self.sites[cell];
-        let mut script = Script::new(self, &self.sites[cell]);
+        let mut script = self.script(&self.sites[cell]);
         script.cue(at_s);
         let lying = vantages.clone().filter(|k| script.lie(k - vantages.start).is_some());
         lying.map(|k| VantageId(k as u32)).collect()

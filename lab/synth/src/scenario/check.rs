@@ -132,7 +132,6 @@ pub(super) fn check(scenario: &Scenario) -> Checked {
     check_fleet(fleet)?;
     check_traffic(&scenario.traffic)?;
     Table::named("network").within("rtt_ms", scenario.network.rtt_ms, 0.0..=10_000.0)?;
-    super::check_routers::check(scenario)?;
     each("flood", &scenario.floods, |at, flood| check_flood(at, flood, scenario))?;
     each("surge", &scenario.surges, |at, surge| {
         at.regions(&surge.regions, fleet)?;

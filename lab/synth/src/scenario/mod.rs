@@ -63,7 +63,8 @@ impl Scenario {
     /// Refuses unknown keys and impossible values, naming the key and its line.
     pub fn parse(text: &str) -> anyhow::Result<Self> {
         let scenario: Self = floodwatch_config::parse_toml(text)?;
-        check::check(&scenario).map_err(|problem| problem.located_in(text))?;
+        let checked = check::check(&scenario).and_then(|()| check_routers::check(&scenario));
+        checked.map_err(|problem| problem.located_in(text))?;
         Ok(scenario)
     }
 

@@ -20,7 +20,7 @@ use rand::rngs::SmallRng;
 
 use self::aim::Reaction;
 use self::story::Story;
-use crate::fleet::true_clocks;
+use crate::common::true_clocks;
 use crate::scenario::Goal;
 
 /// How many neighbours of the best story are tried in each slot.

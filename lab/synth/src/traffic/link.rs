@@ -16,7 +16,7 @@ use super::packets::{self, Block};
 use super::{SLOT, SLOT_MS, Wander, Weather};
 use crate::draw::{Draw, Purpose, stream};
 use crate::scenario::Scenario;
-use crate::world::Site;
+use crate::site::Site;
 
 const SLOTS_PER_TICK: u8 = (TICK_MS / SLOT_MS) as u8;
 /// Half of a tick's variance comes from a level that holds for a tick, which a short confirmation

@@ -1,0 +1,45 @@
+//! What all of a fleet's senders are made from, and what they hand back.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use floodwatch_model::keys::{FleetSecret, Sender};
+use floodwatch_model::time::{Mono, Now, UnixMs};
+use floodwatch_model::topology::Topology;
+use floodwatch_model::wire::budget::Budget;
+use floodwatch_victims::Prefixes;
+
+use crate::world::World;
+
+pub(crate) struct Common<'a> {
+    pub world: &'a World,
+    pub topology: &'a Topology,
+    pub secret: &'a FleetSecret,
+    pub budget: Budget,
+    pub prefixes: Arc<Prefixes>,
+}
+
+impl<'a> Common<'a> {
+    pub fn new(world: &'a World, topology: &'a Topology, secret: &'a FleetSecret) -> Self {
+        let (budget, prefixes) = (topology.budget(), Arc::new(Prefixes::new(topology.prefixes())));
+        Self { world, topology, secret, budget, prefixes }
+    }
+}
+
+/// One page on its way to one judge. Those that drowning loses are never handed out.
+#[derive(Clone, Copy, Debug)]
+pub struct Datagram<'a> {
+    pub from: Sender,
+    /// An index into the topology's servers.
+    pub server: usize,
+    pub bytes: &'a [u8],
+    /// The true time at which it was sent.
+    pub sent: UnixMs,
+    /// How long drowning holds it back. The network's own delay comes on top.
+    pub delay: Duration,
+}
+
+/// The clocks of a machine that has the true time.
+pub fn true_clocks(time: UnixMs) -> Now {
+    Now { wall: time, mono: Mono(Duration::from_millis(time.0)) }
+}
