@@ -165,9 +165,8 @@ impl Dialler {
             match dialled {
                 Ok((wire, at)) => {
                     info!("linked to {peer}");
-                    datagrams.on_dialled(at, key);
                     metrics.up.set(1);
-                    if let Err(error) = wire.send_all(&mut queue).await {
+                    if let Err(error) = wire.send_all(&mut queue, || datagrams.on_key_taken(at, key)).await {
                         warn!("lost the link to {peer}: {error:#}");
                     }
                     metrics.up.set(0);

@@ -84,8 +84,13 @@ impl Wire {
         postcard::from_bytes(&frame).context("it sent a malformed message")
     }
 
-    /// Sends the queue's messages until the connection fails.
-    pub async fn send_all(self, queue: &mut mpsc::Receiver<Message>) -> Result<()> {
+    /// Sends the queue's messages until the connection fails. Greetings cross, so only the peer's first heartbeat
+    /// shows that it has taken ours in. That calls `on_greeted`.
+    pub async fn send_all(
+        self,
+        queue: &mut mpsc::Receiver<Message>,
+        on_greeted: impl FnOnce(),
+    ) -> Result<()> {
         let (mut sink, mut frames) = self.0.split();
         let send = async {
             loop {
@@ -101,8 +106,10 @@ impl Wire {
             }
         };
         let listen = async {
+            let mut on_greeted = Some(on_greeted);
             loop {
                 promptly(async { frames.next().await.context("it closed the connection") }).await??;
+                on_greeted.take().into_iter().for_each(|call| call());
             }
         };
         tokio::select! { failed = send => failed, failed = listen => failed }
@@ -119,9 +126,9 @@ impl Wire {
         let (mut sink, mut frames) = self.0.split();
         let beat = async {
             loop {
-                sleep(HEARTBEAT).await;
                 // A broken connection shows on the receiving side, after the messages that did arrive.
                 _ = sink.send(Bytes::new()).await;
+                sleep(HEARTBEAT).await;
             }
         };
         let receive = async {

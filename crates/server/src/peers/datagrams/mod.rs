@@ -76,8 +76,8 @@ impl Datagrams {
         self.outgoing.lock().probes = Probes::default();
     }
 
-    /// The peer has answered a greeting that held `key`.
-    pub fn on_dialled(&self, to: SocketAddr, key: Key) {
+    /// The peer holds `key` now.
+    pub fn on_key_taken(&self, to: SocketAddr, key: Key) {
         let mut outgoing = self.outgoing.lock();
         (outgoing.to, outgoing.sealer) = (Some(to), Sealer::new(key));
     }
