@@ -76,6 +76,8 @@ pub struct Intake {
     dice: Dice,
     /// Where the next fold starts.
     turn: usize,
+    /// The samples that keys have been given since the last.
+    kept: usize,
 }
 
 impl Intake {
@@ -109,6 +111,7 @@ impl Intake {
             dice: Dice::new(seed),
             part: routers.len() as f32 / roster as f32,
             turn: 0,
+kept: 0,
         }
     }
 
@@ -263,6 +266,7 @@ impl Intake {
             entry.weight *= factor;
         }
         router.entries += 1;
+self.kept += 1;
         // Without a normal, all traffic is a rise. Most shapes then count only from the ceiling.
         let is_known = key.is_host()
             || router.is_warm() && watch.is_warm()

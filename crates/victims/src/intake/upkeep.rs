@@ -14,6 +14,9 @@ use crate::watch::{FOLD_MS, Learning, Watch};
 /// The most keys that are followed: so many for each router, and so many more.
 const WATCHES_EACH: usize = 32;
 const WATCHES_SHARED: usize = 16_384;
+/// The samples and normals that are folded at once, beyond what keeps pace with the traffic. The busiest keys are
+/// picked together and fall due together, and a new flood waits meanwhile.
+const FOLD_WORK: usize = 16_384;
 
 impl Intake {
     /// Follows a key that is not followed yet. None if all the room is taken by attacks.
@@ -86,7 +89,11 @@ impl Intake {
     /// Folds the keys whose turn it is, after `elapsed`. Each is looked at several times in a period.
     pub fn fold(&mut self, now: Millis, elapsed: u64) {
         let count = (self.watches.len() as u64 * elapsed.min(FOLD_MS / 4)).div_ceil(FOLD_MS / 4);
+        let mut work = FOLD_WORK + 2 * std::mem::take(&mut self.kept);
         for _ in 0..count {
+            if work == 0 {
+                return;
+            }
             self.turn = if self.turn + 1 < self.watches.len() { self.turn + 1 } else { 0 };
             let Some(watch) = self.watches.get(self.turn).filter(|watch| now >= watch.next_fold) else {
                 continue;
@@ -99,7 +106,10 @@ impl Intake {
                 self.remove(self.turn);
                 continue;
             }
+            let held = self.watches[self.turn].log.len();
             self.learn(self.turn, |watch, learning| watch.fold(now, learning));
+            let watch = &self.watches[self.turn];
+            work = work.saturating_sub(held - watch.log.len() + watch.normals.len());
         }
     }
 
