@@ -32,7 +32,8 @@ pub struct Router {
     /// The latest time that it was handed, so that it never sees time run backwards.
     now: Micros,
     quality: Quality,
-    netflow: netflow::Feed,
+    /// Apart, since it is larger than all the rest, and a fleet's state must stay in few pages.
+    netflow: Option<Box<netflow::Feed>>,
     sflow: sflow::Feed,
     counters: Counters,
 }
@@ -53,7 +54,10 @@ impl Router {
         prefetch(&self.now);
         prefetch(&self.quality);
         prefetch(&self.counters);
-        if netflow::Message::begins(datagram) { prefetch(&self.netflow) } else { prefetch(&self.sflow) }
+        match netflow::Message::begins(datagram) {
+            true => self.netflow.as_deref().into_iter().for_each(prefetch),
+            false => prefetch(&self.sflow),
+        }
     }
 
     /// Takes a datagram that arrived at `now`. An error may follow a delivery of its good samples.
@@ -96,7 +100,9 @@ impl Router {
         let (now, tunnels, counters, mut batch) =
             (self.now, &self.tunnels, &mut self.counters, Batch::default());
         let result = if is_netflow {
-            self.netflow.on_datagram(now, bytes, tunnels, scratch, counters, &mut batch)
+            self.netflow
+                .get_or_insert_default()
+                .on_datagram(now, bytes, tunnels, scratch, counters, &mut batch)
         } else {
             self.sflow.on_datagram(now, bytes, tunnels, scratch, counters, &mut batch)
         };
@@ -116,7 +122,7 @@ impl Router {
     /// A flood that they do show is one either way.
     pub fn known_until(&self, now: Mono) -> Result<Mono, Abstention> {
         let now = self.now.max(micros(now));
-        let cache = self.netflow.describe_cache(now);
+        let cache = self.describe_cache(now);
         let major =
             MAJOR_SHARE * self.paces().map(|(_, pace)| pace.volume(now)).fold(volume(cache), f32::max);
         let mut known = Err(if cache.is_some() { Abstention::Slow } else { Abstention::NoSamples });
@@ -133,8 +139,15 @@ impl Router {
         if known.is_ok() && self.sflow.is_outrun(now) { Err(Abstention::NoRate) } else { known.map(mono) }
     }
 
+    fn describe_cache(&self, now: Micros) -> Option<Description> {
+        self.netflow.as_ref()?.describe_cache(now)
+    }
+
     fn paces(&self) -> impl Iterator<Item = (Format, &Pace)> {
-        self.sflow.paces().map(|pace| (Format::Sflow, pace)).chain(self.netflow.paces())
+        self.sflow
+            .paces()
+            .map(|pace| (Format::Sflow, pace))
+            .chain(self.netflow.iter().flat_map(|it| it.paces()))
     }
 
     pub fn counters(&self) -> &Counters {
@@ -155,18 +168,18 @@ impl Router {
                     delay: Duration::from_micros(busiest.delay()),
                 }
             });
-        let cache = self.netflow.describe_cache(now);
+        let cache = self.describe_cache(now);
         at_once.filter(|_| volume(at_once) >= MAJOR_SHARE * volume(cache)).or(cache)
     }
 
     /// Its templates and sampling rates, which a router may take half an hour to repeat. `None` if it has none.
     pub fn save(&self) -> Option<Vec<u8>> {
-        self.netflow.decoder.save()
+        self.netflow.as_ref()?.decoder.save()
     }
 
     /// Takes back what [`Self::save`] gave, before the first datagram. An error changes nothing.
     pub fn restore(&mut self, saved: &[u8]) -> Result<(), Refused> {
-        self.netflow.decoder = netflow::Decoder::restore(saved)?;
+        self.netflow.get_or_insert_default().decoder = netflow::Decoder::restore(saved)?;
         Ok(())
     }
 }

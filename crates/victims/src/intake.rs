@@ -111,7 +111,7 @@ impl Intake {
             dice: Dice::new(seed),
             part: routers.len() as f32 / roster as f32,
             turn: 0,
-kept: 0,
+            kept: 0,
         }
     }
 
@@ -266,7 +266,7 @@ kept: 0,
             entry.weight *= factor;
         }
         router.entries += 1;
-self.kept += 1;
+        self.kept += 1;
         // Without a normal, all traffic is a rise. Most shapes then count only from the ceiling.
         let is_known = key.is_host()
             || router.is_warm() && watch.is_warm()
