@@ -226,7 +226,10 @@ impl Intake {
         let Some(owner) = self.prefixes.find(host.first()).filter(|owner| !owner.is_exempt) else { return };
         if owner.is_guarded && self.dice.roll() < 1.0 / 8.0 {
             let vantage = self.routers[entry.router as usize].vantage;
-            let guards = self.prefixes.owner(owner).guards.iter();
+            // Most routers are in no guard, and the owner is seldom in the cache.
+            let guards =
+                if self.prefixes.is_guarding(vantage) { &self.prefixes.owner(owner).guards[..] } else { &[] };
+            let guards = guards.iter();
             for &guard in guards.filter(|&&guard| self.prefixes.guard(guard).1.contains(&vantage)) {
                 self.active.insert((guard, vantage), now);
             }

@@ -4,6 +4,7 @@ use floodwatch_judge::victims::tiers::{CEILING, FLOOR};
 use floodwatch_model::claim::Group;
 use floodwatch_model::groups::{Limits, PrefixList};
 use floodwatch_model::names::VantageId;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::key::Key;
 
@@ -15,13 +16,6 @@ pub struct Owner {
     pub limits: Limits,
     /// Places in [`Prefixes::guard`].
     pub guards: Vec<u32>,
-}
-
-/// From here to the next range, this owner's prefix is the longest.
-#[derive(Clone, Copy)]
-struct Range {
-    first: u128,
-    owner: Option<Match>,
 }
 
 /// An owner's place, and what each sample needs to know about it.
@@ -39,9 +33,15 @@ pub struct Match {
 pub struct Prefixes {
     owners: Vec<Owner>,
     guards: Vec<(Group, Vec<VantageId>)>,
-    ranges: Vec<Range>,
+    /// Each range's first address, and the longest prefix there. They lie apart, so that a search reads few lines.
+    firsts: Vec<u128>,
+    matches: Vec<Option<Match>>,
     /// The range in which each IPv4 /16 starts, so that a search among 200,000 takes a few steps.
     starts: Vec<u32>,
+    /// The IPv4 address before each range, for the same search in a quarter of the memory.
+    befores: Vec<u32>,
+    /// The routers that are in any guard.
+    guarding: FxHashSet<VantageId>,
     fineness: f32,
 }
 
@@ -51,11 +51,11 @@ impl Prefixes {
         let mut keys: Vec<_> = list.prefixes.iter().map(|prefix| (Key::of(prefix.net), prefix)).collect();
         keys.sort_by_key(|listed| listed.0);
         let mut owners = vec![Owner::default()];
-        let mut ranges = vec![Range { first: 0, owner: list.is_empty().then(Match::default) }];
+        let mut ranges = vec![(0, list.is_empty().then(Match::default))];
         let mut around: Vec<(Key, Match)> = Vec::new();
-        let close = |around: &mut Vec<(Key, Match)>, ranges: &mut Vec<Range>, before: u128| {
+        let close = |around: &mut Vec<(Key, Match)>, ranges: &mut Vec<_>, before: u128| {
             while let Some((done, _)) = around.pop_if(|open| open.0.last() < before) {
-                ranges.push(Range { first: done.last() + 1, owner: around.last().map(|open| open.1) });
+                ranges.push((done.last() + 1, around.last().map(|open| open.1)));
             }
         };
         for (key, prefix) in keys {
@@ -70,33 +70,48 @@ impl Prefixes {
                 has_ceiling,
             };
             owners.push(Owner { limits: prefix.limits, guards: prefix.guards.clone() });
-            ranges.push(Range { first: key.first(), owner: Some(found) });
+            ranges.push((key.first(), Some(found)));
             around.push((key, found));
         }
         close(&mut around, &mut ranges, u128::MAX);
-        let start =
-            |block: u128| ranges.partition_point(|range| range.first <= V4 + (block << 16)) as u32 - 1;
-        let starts = if ranges.len() > 256 { (0..=1 << 16).map(start).collect() } else { Vec::new() };
+        // Of those that start together, only the last has any address.
+        let (firsts, matches): (Vec<_>, _) =
+            ranges.chunk_by(|a, b| a.0 == b.0).map(|same| same[same.len() - 1]).unzip();
+        let start = |block: u128| firsts.partition_point(|&first| first <= V4 + (block << 16)) as u32 - 1;
+        let starts = if firsts.len() > 256 { (0..=1 << 16).map(start).collect() } else { Vec::new() };
+        let befores = firsts.iter().map(|first| first.wrapping_sub(1) as u32).collect();
+        let guarding = list.guards.iter().flat_map(|guard| &guard.vantages).copied().collect();
         let fineness = owners.iter().map(|owner| fineness(&owner.limits)).fold(1.0, f32::min);
-        Self { owners, guards, ranges, starts, fineness }
+        Self { owners, guards, firsts, matches, starts, befores, guarding, fineness }
     }
 
     /// None if the list leaves the address out.
     #[inline]
     pub(crate) fn find(&self, address: u128) -> Option<Match> {
         let block = usize::try_from(address.wrapping_sub(V4) >> 16).unwrap_or(usize::MAX);
-        let ranges = match self.starts.get(block..).unwrap_or_default() {
-            &[first, last, ..] => &self.ranges[first as usize..=last as usize],
-            _ => &self.ranges[..],
-        };
-        ranges[ranges.partition_point(|range| range.first <= address) - 1].owner
+        self.matches[match self.starts.get(block..).unwrap_or_default() {
+            &[first, last, ..] => {
+                let later = &self.befores[first as usize + 1..last as usize + 1];
+                first as usize + later.partition_point(|&before| before < address as u32)
+            }
+            _ => self.range_of(address),
+        }]
+    }
+
+    #[inline]
+    fn range_of(&self, address: u128) -> usize {
+        self.firsts.partition_point(|&first| first <= address) - 1
     }
 
     /// The longest prefix that covers all of `key`.
     pub(crate) fn owner_of(&self, key: Key) -> Option<Match> {
-        let from = self.ranges.partition_point(|range| range.first <= key.first()) - 1;
-        let inside = self.ranges[from..].iter().take_while(|range| range.first <= key.last());
-        inside.filter_map(|range| range.owner).find(|owner| owner.length <= key.length())
+        let inside = &self.matches[self.range_of(key.first())..=self.range_of(key.last())];
+        inside.iter().flatten().find(|owner| owner.length <= key.length()).copied()
+    }
+
+    #[inline]
+    pub(crate) fn is_guarding(&self, vantage: VantageId) -> bool {
+        self.guarding.contains(&vantage)
     }
 
     pub(crate) fn owner(&self, found: Match) -> &Owner {
@@ -108,7 +123,7 @@ impl Prefixes {
         (*group, vantages)
     }
 
-    pub(crate) fn guard_places(&self) -> rustc_hash::FxHashMap<Group, u32> {
+    pub(crate) fn guard_places(&self) -> FxHashMap<Group, u32> {
         self.guards.iter().map(|guard| guard.0).zip(0..).collect()
     }
 
