@@ -54,7 +54,8 @@ pub(crate) fn run(config: &Path, local: Local) -> Result<()> {
     let (kept, judges) =
         (Kept::new(&local.state, &issued), issued.cells.iter().flat_map(|it| it.judges.clone()).collect());
     let plan = Arc::new(kept.load(&local, &issued).unwrap_or(issued));
-    // A collector may be given more routers later. A thread that is not needed sleeps.
+    // A collector may be given more routers later. A thread that is not needed sleeps. There is a lane for each
+    // that there could be, since a collector on one core needs the most room for a backlog.
     let most = if matches!(local.role, Role::Collector { .. }) { MOST_THREADS } else { 1 };
     let threads = thread::available_parallelism()?.get().min(most);
     let revision = Revision::new(plan.clone(), threads, Prefixes::new(&plan.prefixes).into(), &[]);
@@ -72,7 +73,7 @@ pub(crate) fn run(config: &Path, local: Local) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let _inside = runtime.enter();
     let mut tasks = JoinSet::new();
-    start_traffic(&plan.source, &shared, threads, &mut tasks)?;
+    start_traffic(&plan.source, &shared, most, threads, &mut tasks)?;
     tasks.spawn(Follower::new(shared.clone(), local, kept, threads, judges).run());
     if let Some(address) = plan.metrics {
         let listener = listen(address).with_context(|| format!("cannot serve metrics on {address}"))?;
@@ -106,12 +107,13 @@ pub(crate) fn run(config: &Path, local: Local) -> Result<()> {
 fn start_traffic(
     source: &Source,
     shared: &Arc<Shared>,
+    lanes: usize,
     threads: usize,
     tasks: &mut JoinSet<Result<()>>,
 ) -> Result<()> {
     match source {
         Source::Port(address) => {
-            let address = receive::start(shared, *address, threads)
+            let address = receive::start(shared, *address, lanes, threads)
                 .with_context(|| format!("cannot listen for routers on {address}"))?;
             info!("listening on {address} for sFlow, IPFIX and NetFlow");
         }

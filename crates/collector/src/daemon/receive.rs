@@ -14,16 +14,23 @@ use super::shared::Shared;
 use crate::Arrival;
 use crate::directory::Place;
 
-/// Holds some tens of milliseconds of a carrier's datagrams.
+/// Holds some 3,500 datagrams.
 const LANE_BYTES: usize = 4 << 20;
+/// Trackers look no more often than this. Each sweep costs a wake-up, and a system call for each lane.
+const GATHER: Duration = Duration::from_millis(2);
 
-/// There is a lane for each thread, and the kernel keeps each router to one.
-pub(super) fn start(shared: &Arc<Shared>, address: SocketAddr, threads: usize) -> io::Result<SocketAddr> {
-    let port = Arc::new(Port::bind(address, threads, LANE_BYTES)?);
+/// The kernel keeps each router to one of the lanes.
+pub(super) fn start(
+    shared: &Arc<Shared>,
+    address: SocketAddr,
+    lanes: usize,
+    threads: usize,
+) -> io::Result<SocketAddr> {
+    let port = Arc::new(Port::bind(address, lanes, LANE_BYTES)?);
     port.stamp_arrivals()?;
     let rhythm = Rhythm {
-        waking_lanes: threads,
-        gather: Duration::from_millis(1),
+        waking_lanes: lanes,
+        gather: GATHER,
         step: Duration::from_millis(5),
         longest: u16::MAX.into(),
     };
