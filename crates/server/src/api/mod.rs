@@ -5,7 +5,7 @@ mod admin;
 mod apply;
 mod attacks;
 mod callers;
-mod copies;
+mod distant;
 mod diversions;
 mod error;
 mod maintenance;
@@ -97,7 +97,7 @@ pub fn start(
     };
     let api = Arc::new(api);
     runtime.spawn(sizes::sample(api.clone()));
-    runtime.spawn(serve::serve(gate, copies::Copies::bind(config.listen.api), tls, router(api)));
+    runtime.spawn(serve::serve(gate, distant::port_for_copies(config.listen.api), tls, router(api)));
     Ok(runtime)
 }
 

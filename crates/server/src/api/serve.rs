@@ -8,6 +8,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::http::{HeaderValue, Request, header};
 use axum::response::{IntoResponse, Response};
+use floodwatch_copies::Port;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -23,7 +24,7 @@ use tokio_rustls::TlsAcceptor;
 use tracing::warn;
 
 use super::access::Source;
-use super::copies::Copies;
+use super::distant::Path;
 use super::error::Refusal;
 use super::metered::{Metered, charged};
 use super::room::{Place, Room};
@@ -63,17 +64,17 @@ pub fn connection_limit() -> io::Result<usize> {
     Ok(limit)
 }
 
-pub async fn serve(gate: Gate, copies: Copies, tls: Option<TlsAcceptor>, router: Router) {
+pub async fn serve(gate: Gate, copies: Option<Arc<Port>>, tls: Option<TlsAcceptor>, router: Router) {
     let room = Room::new(gate.most(), gate.refused());
     loop {
         let (tcp, pass) = gate.accept_any().await;
         let (tls, router, place) = (tls.clone(), router.clone(), room.enter(pass.source()));
         let from = Source(pass.from.ip().to_canonical());
-        let copies = copies.for_connection(&tcp);
+        let path = Path::of(&tcp, &copies);
         tokio::spawn(async move {
             tokio::select! {
                 // A client that hangs up or talks nonsense is its own affair, and must not fill the log.
-                _ = converse(tcp, from, copies, tls, router, &place) => {}
+                _ = converse(tcp, from, path, tls, router, &place) => {}
                 () = place.closed() => {}
             }
             place.leave();
@@ -88,13 +89,13 @@ async fn answer(
     router: Router,
     place: Arc<Place>,
     from: Source,
-    copies: Copies,
+    path: Path,
     mut request: Request<Incoming>,
 ) -> Result<Response, Infallible> {
     place.on_request();
     request.extensions_mut().insert(from);
     let is_controller = request.headers().get(ROLE).is_some_and(|role| role == "controller");
-    let copies = copies.for_request(request.headers());
+    let wants_copies = request.headers().contains_key(floodwatch_copies::HEADER);
     let mut response = TowerToHyperService::new(router).call(request).await?;
     let is_stream =
         response.headers().get(header::CONTENT_TYPE).is_some_and(|kind| kind == "text/event-stream");
@@ -103,7 +104,7 @@ async fn answer(
             .into_response();
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     } else if is_stream {
-        response = copies.of(response, from.0);
+        response = path.carry(response, from.0, wants_copies);
     }
     Ok(response.map(|body| charged(body, place)))
 }
@@ -111,7 +112,7 @@ async fn answer(
 async fn converse(
     tcp: TcpStream,
     from: Source,
-    copies: Copies,
+    path: Path,
     tls: Option<TlsAcceptor>,
     router: Router,
     place: &Arc<Place>,
@@ -138,7 +139,7 @@ async fn converse(
         .max_buf_size(MAX_HEAD_BYTES)
         .serve_connection(
             TokioIo::new(stream),
-            service_fn(|request| answer(router.clone(), place.clone(), from, copies.clone(), request)),
+            service_fn(|request| answer(router.clone(), place.clone(), from, path.clone(), request)),
         )
         .await
         .map_err(io::Error::other)
