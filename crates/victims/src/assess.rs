@@ -5,9 +5,10 @@ mod gather;
 use std::cell::{Cell, RefCell};
 
 use floodwatch_judge::victims::rule::{BURST_MS, Case, ROWS, combine, tables_add_up, unexplained};
+use floodwatch_judge::victims::split::depths;
 use floodwatch_judge::victims::tiers::{self, Demand};
-use floodwatch_judge::victims::trim::excess;
-use floodwatch_model::attack::MAX_ENTRANCES;
+use floodwatch_judge::victims::trim::{self, excess};
+use floodwatch_model::attack::{MAX_ENTRANCES, Vector};
 use floodwatch_model::claim::{Finding, Group, Part, Size, Table, WINDOWS_MS};
 use floodwatch_model::groups::Tolerance;
 use floodwatch_model::names::VantageId;
@@ -17,6 +18,9 @@ use crate::prefixes::Prefixes;
 use crate::routers::{Millis, Router};
 use crate::tables::{Strand, View};
 use crate::watch::{Entry, Watch};
+
+/// A flood that needs a longer window than these is too thin for any deadline.
+const SUSPECT_WINDOWS: usize = 2;
 
 /// What the tracker lends to an assessment.
 pub struct Assessor<'a> {
@@ -39,6 +43,8 @@ pub struct Assessor<'a> {
     pub unripe_ms: Cell<Option<u16>>,
     /// Set if only the lack of a normal keeps a flood from being confirmed: the shortest such window, in ms.
     pub doubted_ms: Cell<Option<u32>>,
+    /// Set if a flood lacks only more samples like those that have come.
+    pub is_suspect: Cell<bool>,
     /// The routers whose samples are an unconfirmed flood all by themselves.
     pub flooded: RefCell<Vec<VantageId>>,
 }
@@ -179,6 +185,8 @@ impl Assessor<'_> {
         };
         let is_limited = watch.key.is_host() && watch.owner.has_ceiling;
         let is_spread = team.here < team.roster && tables_add_up(team.here, team.roster, case.liars);
+        let depths = depths(team.here, team.roster, case.liars);
+        let loudest = if self.is_probing { depths.first().copied().unwrap_or(case.liars) } else { 0 };
         let (mut finding, mut tables, mut settled, mut first_ms) =
             (None::<Finding>, Vec::new(), Vec::new(), [None; WINDOWS_MS.len()]);
         for (window, &risen) in candidates.iter().enumerate().filter(|&(_, &risen)| risen != 0 || is_limited)
@@ -190,31 +198,45 @@ impl Assessor<'_> {
                 .filter(|shape| !settled.contains(shape))
                 .collect::<Vec<_>>()
             {
+                let demand = Demand::of(shape);
+                let may_suspect = window < SUSPECT_WINDOWS && !watch.is_attacked;
+                let lowest = demand.for_suspicion().filter(|_| may_suspect).unwrap_or(demand);
                 let (least, unexplained) =
-                    if is_spread { (2.0, f32::MIN) } else { (3.0, Demand::of(shape).samples - 0.5) };
+                    if is_spread { (2.0, f32::MIN) } else { (3.0, lowest.samples - 0.5) };
                 // A cold tracker must not call an open attack calm, so it weighs that with no normal.
-                let presumed = if self.now < watch.open_until || self.is_inside_attack {
-                    Size::default()
-                } else {
-                    tiers::presumed(shape, case.key, limits)
-                };
-                if presumed.pps > 0.0 && !view.is_warm && self.doubted_ms.get().is_none() {
-                    let table = view.table(shape, least, unexplained, Size::default());
-                    let found = table.filter(|table| case.could_stand(table, true)).and_then(|mut table| {
+                let is_open = self.now < watch.open_until || self.is_inside_attack;
+                let presumed = (!is_open).then(|| tiers::presumed(shape, case.key, limits));
+                let is_doubted = !is_open && !view.is_warm && self.doubted_ms.get().is_none() && {
+                    let table = view.table(shape, least, unexplained, None);
+                    let table = table.filter(|table| case.could_stand(table, case.liars, demand));
+                    let found = table.and_then(|mut table| {
                         view.complete(&mut table);
                         case.weigh(&table)
                     });
-                    self.doubted_ms.set(found.filter(|found| found.is_confirmed).map(|_| WINDOWS_MS[window]));
-                }
-                let Some(mut table) = view.table(shape, least, unexplained, presumed) else {
-                    continue;
+                    found.is_some_and(|found| found.is_confirmed)
                 };
-                if !is_spread && !case.could_stand(&table, self.is_probing) {
-                    continue;
+                let table = view.table(shape, least, unexplained, presumed);
+                let table = table.filter(|table| is_spread || case.could_stand(table, loudest, lowest));
+                let table = table.map(|mut table| {
+                    view.complete(&mut table);
+                    table
+                });
+                let found = table.as_ref().and_then(|table| case.weigh_part(table, &depths));
+                let is_confirmed = found.as_ref().is_some_and(|found| found.is_confirmed);
+                if is_doubted && !is_confirmed {
+                    self.doubted_ms.set(Some(WINDOWS_MS[window]));
                 }
-                view.complete(&mut table);
-                let found = case.weigh(&table);
-                if let Some(found) = found.clone() {
+                let Some(table) = table else { continue };
+                if may_suspect && !is_confirmed && case.is_suspect(&table) {
+                    self.is_suspect.set(true);
+                }
+                if let Some(mut found) = found.clone() {
+                    // Whichever shape shows a reflection first, it has one name.
+                    if let Some(port) =
+                        (found.vectors == [Vector::Udp]).then(|| view.one_port(shape)).flatten()
+                    {
+                        (found.vectors, found.source_ports) = (vec![Vector::Reflection], vec![port]);
+                    }
                     // A longer window can only add an earlier start, which no longer matters.
                     let is_ongoing = u32::from(found.latest_ms) <= WINDOWS_MS[window] / 2;
                     settled
@@ -222,12 +244,15 @@ impl Assessor<'_> {
                     first_ms[window] = first_ms[window].max(Some(stretched(found.first_ms, window)));
                     combine(&mut finding, found);
                 }
-                if found.as_ref().is_some_and(|found| !found.is_confirmed) {
+                if found.is_some() && !is_confirmed {
                     self.note_flooded(&case, &table);
                 }
-                if window == 0 && found.is_none_or(|found| !found.is_confirmed) {
+                if window == 0 && !is_confirmed {
                     self.unripe_ms.set(
-                        [self.unripe_ms.get(), case.unripe_ms(&table, is_spread)].into_iter().flatten().min(),
+                        [self.unripe_ms.get(), case.unripe_ms(&table, is_spread || !depths.is_empty())]
+                            .into_iter()
+                            .flatten()
+                            .min(),
                     );
                 }
                 if is_spread && case.is_promising(&table, view.part / 2.0) {
@@ -257,7 +282,8 @@ impl Assessor<'_> {
             let hiding: Vec<_> = unlisted.filter(|&&member| (self.is_active)(place, member)).collect();
             entrances.extend(hiding.into_iter().map(|&member| (member, Size::default())));
         }
-        let size = view.size(&entrances);
+        let left_out = finding.as_ref().map(|it| it.left_out as usize).filter(|&left_out| left_out > 0);
+        let size = trim::size(entrances.iter().map(|entrance| entrance.1), left_out.unwrap_or(case.liars));
         entrances.sort_unstable_by(|a, b| b.1.pps.total_cmp(&a.1.pps));
         entrances.truncate(MAX_ENTRANCES);
         Some(Part { group: team.group, finding, tables, size, routers, entrances, is_slow })
@@ -306,5 +332,7 @@ pub fn strength(parts: &[Part]) -> (usize, usize, u32) {
         let samples = table.rows.iter().map(|row| (1 + row.samples.min(1024)).ilog2());
         4 * lasting.count() as u32 + samples.sum::<u32>()
     };
-    (vectors(true), vectors(false), parts.iter().flat_map(|part| &part.tables).map(step).max().unwrap_or(0))
+    let depths = parts.iter().filter_map(|part| part.finding.as_ref()).filter(|it| !it.is_confirmed);
+    let steps = parts.iter().flat_map(|part| &part.tables).map(step).max().unwrap_or(0);
+    (vectors(true), vectors(false), steps + depths.map(|finding| finding.left_out).sum::<u32>())
 }

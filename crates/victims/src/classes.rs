@@ -41,7 +41,7 @@ impl Care {
             Request => (common, 6.0, 3.5, 1000, 7.0),
             Ack => (common, 6.0, 8.0, 64, 32.0),
             Quic => (bulk, 32.0, 4.0, 1500, 24.0),
-            Bulk => (common, 32.0, 16.0, 1500, 96.0),
+            Bulk => (common, 12.0, 8.0, 1500, 12.0),
             Download => (bulk, 32.0, 4.0, 1500, 96.0),
         };
         Self {

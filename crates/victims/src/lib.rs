@@ -9,6 +9,7 @@ mod counters;
 mod gauges;
 mod intake;
 mod key;
+mod lengths;
 mod outbox;
 mod prefixes;
 mod routers;

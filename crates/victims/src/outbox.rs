@@ -4,7 +4,7 @@
 //! the rest is refreshed in turn. Within each of those, routers take turns, so decoys crowd out no victim.
 
 use floodwatch_judge::victims::rule::unexplained;
-use floodwatch_model::claim::{Claim, Group, Run, Table, WINDOWS_MS, Writer};
+use floodwatch_model::claim::{Claim, Group, Part, Run, Table, WINDOWS_MS, Writer};
 use floodwatch_model::names::VantageId;
 use rustc_hash::FxHashMap;
 
@@ -54,13 +54,14 @@ impl Item {
 
     /// The lower the more urgent, and when it is due.
     fn turn(&self, now: Millis, refresh_ms: u64) -> (u8, Millis) {
-        let has_tables = self.claim.parts.iter().any(|part| !part.tables.is_empty());
+        let adds_up = |part: &Part| !part.tables.is_empty() || part.finding.iter().any(|it| it.left_out > 0);
+        let adds_up = self.claim.parts.iter().any(adds_up);
         let (rank, pause) = match (self.is_confirmed(), now < self.news_until) {
             _ if self.is_unsent_news => (0, 0),
             _ if self.answer == Answer::Given => (2, refresh_ms),
             (true, true) => (1, NEWS_EVERY_MS),
             (true, false) => (1, UNANSWERED_EVERY_MS),
-            (false, true) if has_tables => (1, NEWS_EVERY_MS.max((now + NEWS_MS - self.news_until) / 3)),
+            (false, true) if adds_up => (1, NEWS_EVERY_MS.max((now + NEWS_MS - self.news_until) / 3)),
             (false, _) => (2, REFRESH_EVERY_MS),
         };
         (rank, self.sent.map_or(0, |sent| sent + pause))
@@ -228,7 +229,7 @@ fn shorten(claim: &mut Claim) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use floodwatch_model::claim::{MAX_PAGE, Page, Part, Size};
+    use floodwatch_model::claim::{MAX_PAGE, Page, Size};
 
     use super::*;
 

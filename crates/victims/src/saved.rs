@@ -101,6 +101,7 @@ pub fn restore(intake: &mut Intake, now: Millis, saved: &[u8]) -> Result<(), Unr
             }
             watch.exposure_ms = saved.exposure_ms.min(MEMORY_MS);
             watch.keep(normals, learning);
+            watch.forget_lengths();
         });
     }
     Ok(())

@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 
 use floodwatch_judge::victims::rule::{self, strays};
-use floodwatch_judge::victims::tiers::Demand;
-use floodwatch_judge::victims::trim::{self, share_out, trimmed};
+use floodwatch_judge::victims::tiers::{self, Demand};
+use floodwatch_judge::victims::trim::{share_out, trimmed};
 use floodwatch_model::claim::Class::{self, *};
 use floodwatch_model::claim::{CLASSES, Row, Shape, Size, Table, WINDOWS_MS};
 use floodwatch_model::names::VantageId;
@@ -30,6 +30,8 @@ const REPEAT: f32 = 32.0;
 const CONNECTION_PPS: f32 = 2e3;
 /// 512 bytes of DNS, in IPv6 and Ethernet.
 const PLAIN_DNS: u16 = 578;
+/// Large DNS answers, fragments and handshakes can each be this share of a network's calm packets.
+const AMONG_OTHERS: f32 = 1.0 / 12.0;
 /// A size is taken from the shortest window with this many samples, which makes it good to 6%.
 const SIZE_SAMPLES: usize = 256;
 
@@ -50,6 +52,8 @@ struct Sieve {
     explains: [f32; CLASSES],
     /// The commonest destination port, which a spray leaves out.
     served: Option<u16>,
+    /// The share of its classes' learned normal that can be of the shape. The rest is other traffic.
+    share: f32,
     /// How much of the normal counts.
     seconds: f32,
     /// The least normal, as a share of what the normal of other traffic explains.
@@ -60,7 +64,7 @@ impl Sieve {
     /// Most of a resolver's answers are short. The longer ones could as well be the smallest of an amplifier's.
     #[inline]
     fn is_neutral(&self, entry: &Entry) -> bool {
-        self.shape == Shape::Amplified && entry.source_port == 53 && entry.length > PLAIN_DNS
+        self.shape.is_amplified() && entry.source_port == 53 && entry.length > PLAIN_DNS
     }
     #[inline]
     fn passes(&self, entry: &Entry) -> bool {
@@ -99,9 +103,10 @@ impl View<'_> {
         WINDOWS_MS[self.window] as f32 / 1e3
     }
 
-    fn shared(&self, class: Class) -> f32 {
+    /// The samples that the prior and the pool expect.
+    fn shared(&self, class: Class) -> (f32, f32) {
         let shared = &self.watch.shared[class as usize];
-        (shared.prior + if self.is_pooled { shared.pool } else { 0.0 }) * self.seconds()
+        (shared.prior * self.seconds(), if self.is_pooled { shared.pool * self.seconds() } else { 0.0 })
     }
 
     fn thinned(&self, class: Class, weight: f32) -> f32 {
@@ -121,7 +126,12 @@ impl View<'_> {
                     shapes.push(Shape::Only(class));
                     shapes.extend(size().map(|size| Shape::OneSize(class, size)));
                 }
-                Amplified | Tail | Head => shapes.extend([Shape::Amplified, Shape::Fragments]),
+                Amplified | Tail | Head => {
+                    shapes.extend([Shape::Amplified, Shape::Fragments]);
+                    // Where tunnels send fragments anyway, the answers stand out better without theirs.
+                    let has_tails = self.shared(Tail).0 + self.watch.drain(Tail) * self.seconds() >= 0.5;
+                    shapes.extend((class == Amplified && has_tails).then_some(Shape::Only(Amplified)));
+                }
                 Service | Udp | Other => {
                     let size = size().filter(|size| !SMALL_TALK.contains(size));
                     shapes.extend(size.map(|size| Shape::OneSize(class, size)));
@@ -157,19 +167,20 @@ impl View<'_> {
 
     /// None if it cannot have `least` samples above the normal, or `unexplained` above what else explains them.
     ///
-    /// A router with no normal is taken to have had a third of `presumed`. So a flood that is there from the
-    /// start is found if it is that large, and a standing service is not taken for one.
-    pub fn table(&self, shape: Shape, least: f32, unexplained: f32, presumed: Size) -> Option<Table> {
+    /// A router with no normal is taken to have had a third of `presumed`, and a share of its other traffic. So a
+    /// flood that is there from the start is found if it is that large, and standing traffic is not taken for one.
+    pub fn table(&self, shape: Shape, least: f32, unexplained: f32, presumed: Option<Size>) -> Option<Table> {
         let sieve = self.sieve(shape);
         let is_cold = |strand: &Strand| !self.is_warm || !strand.router.is_warm();
-        let strands = self.strands.iter().filter(|strand| presumed.pps.is_finite() || !is_cold(strand));
+        let is_bounded = presumed.is_none_or(|presumed| presumed.pps.is_finite());
+        let strands = self.strands.iter().filter(|strand| is_bounded || !is_cold(strand));
         let (mut normal, mut credit) = (self.doubt * sieve.seconds, 0.0);
         for class in Class::ALL.into_iter().filter(|_| self.is_warm && shape != Shape::Volume) {
             let scale = self.thinned(class, self.weight) / self.thinned(sieve.class, self.weight);
-            match sieve.is_of[class as usize] {
-                true => normal += self.shared(class),
-                false => credit += self.shared(class) * scale * sieve.explains[class as usize],
-            }
+            let (prior, pool) = self.shared(class);
+            let own = if sieve.is_of[class as usize] { prior + pool * sieve.share } else { 0.0 };
+            normal += own;
+            credit += (prior + pool - own) * scale * sieve.explains[class as usize];
         }
         normal += sieve.rare * credit;
         // Nearly all tables end here, on bounds that leave out what a liar could add against a flood.
@@ -185,13 +196,20 @@ impl View<'_> {
             return None;
         }
         let mut rows: Vec<_> = strands.clone().map(|strand| self.row(strand, &sieve)).collect();
-        if presumed.pps > 0.0 && strands.clone().any(is_cold) {
+        if let Some(presumed) = presumed.filter(|_| strands.clone().any(is_cold)) {
             let sum =
                 |figure: fn(&Row) -> f32| trimmed(rows.iter().map(figure), self.liars.min(rows.len() / 3));
             let times = (sum(|row| row.packets) / presumed.pps).max(sum(|row| row.bits) / presumed.bps)
                 / self.seconds();
-            for (row, _) in rows.iter_mut().zip(strands).filter(|(_, strand)| is_cold(strand)) {
-                row.normal = row.samples as f32 * (1.0 / 3.0 / times).min(1.0);
+            let share = if presumed.pps > 0.0 { (1.0 / 3.0 / times).min(1.0) } else { 0.0 };
+            let cold =
+                rows.iter_mut().zip(strands).filter(|(row, strand)| row.samples > 0 && is_cold(strand));
+            for (row, strand) in cold {
+                let others = strand.entries.iter().filter(|entry| tiers::is_harmless(entry.class));
+                let others: f32 = others.filter(|entry| !sieve.passes(entry)).map(|entry| entry.weight).sum();
+                let among_others =
+                    if shape == Shape::Volume { 0.0 } else { AMONG_OTHERS * others / row.packets };
+                row.normal = row.samples as f32 * share.max(among_others);
             }
         }
         // The shared normal of other traffic can only cancel other traffic that is there.
@@ -211,7 +229,13 @@ impl View<'_> {
                 .then(|| self.commonest(Udp, |entry| entry.port.into()))
                 .flatten(),
             // A resolver has a few large answers, even if none has been sampled yet.
-            rare: if shape == Shape::Amplified { 1.0 / 32.0 } else { 0.0 },
+            rare: if shape.is_amplified() { 1.0 / 32.0 } else { 0.0 },
+            share: match shape {
+                Shape::OneSize(_, length) | Shape::Spray(length) => {
+                    self.watch.share_of_length(classes[0], length, self.doubt)
+                }
+                _ => 1.0,
+            },
             // An operator's ceiling is on all traffic, not on its rise.
             seconds: if is_volume { 0.0 } else { self.seconds() },
         }
@@ -230,12 +254,10 @@ impl View<'_> {
                 explained += entry.weight * sieve.explains[entry.class as usize];
             }
         }
-        // A class's normal is not split by length or port, so all of it counts against the shape.
         for own in strand.normals.iter().filter(|_| strand.router.is_warm() && self.is_warm) {
-            match sieve.is_of[own.class as usize] {
-                true => normal += own.pps * sieve.seconds,
-                false => usual += own.pps * sieve.seconds * sieve.explains[own.class as usize],
-            }
+            let share = if sieve.is_of[own.class as usize] { sieve.share } else { 0.0 };
+            normal += own.pps * sieve.seconds * share;
+            usual += own.pps * sieve.seconds * (1.0 - share) * sieve.explains[own.class as usize];
         }
         let (normal, explained) = (f32::max(normal, sieve.rare * usual), explained - usual);
         let weight = if samples == 0 {
@@ -289,8 +311,20 @@ impl View<'_> {
     fn describe(&self, row: &mut Row, shaped: &[&Entry], shared: f32) {
         // Only the first few are sent. Steps of a large prime spread those over the window.
         let scattered = || (0..shaped.len()).map(|at| shaped[at * 1_000_003 % shaped.len()]);
-        let strays = strays(row.samples as f32, row.normal + shared) as usize;
-        let (early, mut late) = (shaped[shaped.len() - 1 - strays], shaped[strays]);
+        // A flood's samples are thinned where they are many, and the calm ones around it are not. So strays are
+        // counted by their weight.
+        let weight = shaped.iter().map(|entry| entry.weight).sum::<f32>() / shaped.len() as f32;
+        let [early, late] = strays(row.samples as f32, row.normal + shared, self.window);
+        let count = |strays: f32, entries: &mut dyn Iterator<Item = &&Entry>| {
+            let mut packets = 0.0;
+            let is_stray = |entry: &&&Entry| {
+                packets += entry.weight;
+                packets <= (strays + 0.01) * weight
+            };
+            entries.take(shaped.len() - 1).take_while(is_stray).count()
+        };
+        let (strays, before) = (count(late, &mut shaped.iter()), count(early, &mut shaped.iter().rev()));
+        let (early, mut late) = (shaped[shaped.len() - 1 - before], shaped[strays]);
         if !self.watch.key.is_host() {
             row.hosts = scattered().map(|entry| entry.host).collect();
             // A carpet that has narrowed to a few hosts is over.
@@ -317,6 +351,17 @@ impl View<'_> {
         }
         let named = (0..).zip(reflected).filter(|&(_, count)| count > shaped.len() / 16);
         row.reflectors = named.fold(0, |bits, (place, _): (u32, usize)| bits | 1 << place);
+    }
+
+    /// The source port of most of a shape's samples, if one is.
+    pub fn one_port(&self, shape: Shape) -> Option<u16> {
+        let (sieve, port) = (self.sieve(shape), self.commonest(Udp, |entry| entry.source_port)?);
+        let count = |is_its: &dyn Fn(&Entry) -> bool| {
+            let own =
+                |strand: &Strand| strand.entries.iter().filter(|it| sieve.passes(it) && is_its(it)).count();
+            trimmed(self.strands.iter().map(|strand| own(strand) as f32), self.liars)
+        };
+        (2.0 * count(&|entry| entry.source_port == port) > count(&|_| true)).then_some(port)
     }
 
     /// Whether it has the samples for a good size.
@@ -348,10 +393,6 @@ impl View<'_> {
             (pps > normal / 2.0).then(|| (strand.router.vantage, Size { pps, bps: pps * bits / packets }))
         };
         self.strands.iter().filter_map(size).collect()
-    }
-
-    pub fn size(&self, sizes: &[(VantageId, Size)]) -> Size {
-        trim::size(sizes.iter().map(|size| size.1), self.liars)
     }
 }
 

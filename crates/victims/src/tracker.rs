@@ -1,11 +1,11 @@
 //! Decides when each key is weighed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_judge::victims::carpet::key_of;
-use floodwatch_model::claim::{Claim, LONGEST_MS, Part, Row, Table, WINDOWS_MS};
+use floodwatch_judge::victims::carpet::{self, key_of};
+use floodwatch_model::claim::{Claim, LONGEST_MS, Part, WINDOWS_MS};
 use floodwatch_model::groups::Tolerance;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Delivery;
@@ -24,6 +24,8 @@ use crate::saved::{self, Unreadable};
 const WINDOWS: usize = WINDOWS_MS.len();
 /// For how long a judge's word that an attack is open holds. With thousands open, it is repeated in turn.
 const OPEN_MS: u64 = 30_000;
+/// For how long it keeps the parts of a carpet from being put forward.
+const NAMED_MS: u64 = 3000;
 /// How often a claim is weighed anew. That is also how soon its end is seen.
 const REFRESH_MS: u64 = 400;
 /// How often a key can be weighed. It is the most that waiting adds to an abrupt flood's delay.
@@ -32,6 +34,8 @@ const SOONEST_MS: u64 = 2;
 const ROUND_MS: u64 = 50;
 /// After a start or a stall, a flood that is already there may take this long to show.
 const WAKING_MS: u64 = WINDOWS_MS[1] as u64;
+/// For how long calm waits for a suspect rise to be named. The lease in hand outlasts it, so nothing blinks.
+const SUSPICION_MS: u64 = 500;
 
 /// Windows with fewer samples are cheap to weigh. Those with more are enough to size a flood.
 const FEW: u32 = 48;
@@ -61,6 +65,8 @@ struct Rising {
     claimed: Millis,
     /// Until then it may be flooded, for all that a tracker with no normal for it knows.
     doubted_until: Millis,
+    /// Whether it has lacked only more samples to be confirmed. That holds calm back once in a rise.
+    was_suspect: bool,
     /// The victim that a judge last named.
     open: Option<Key>,
 }
@@ -78,6 +84,8 @@ pub struct Tracker {
     /// Until then it cannot rule out a flood that it will soon name, and one that it has no normal for.
     waking_until: Millis,
     doubted_until: Millis,
+    /// When keys became suspect, within the last [`SUSPICION_MS`].
+    suspicions: VecDeque<Millis>,
     /// Its routers that the judges leave out.
     pub in_maintenance: BTreeSet<VantageId>,
     polled: Millis,
@@ -110,6 +118,7 @@ impl Tracker {
             started,
             waking_until: 0,
             doubted_until: 0,
+            suspicions: VecDeque::new(),
             in_maintenance: BTreeSet::new(),
             polled,
             next_second,
@@ -178,6 +187,7 @@ impl Tracker {
             self.intake.fold(now, now - self.polled);
             self.polled = now;
         }
+        self.suspicions.retain(|&since| now < since + SUSPICION_MS);
         (self.next_look, self.work) = (now + SOONEST_MS, 0);
         let (mut keys, mut rising) =
             (std::mem::take(&mut self.intake.woken), std::mem::take(&mut self.rising));
@@ -307,6 +317,7 @@ impl Tracker {
             cares: &intake.cares,
             unripe_ms: None.into(),
             doubted_ms: None.into(),
+            is_suspect: false.into(),
             flooded: Vec::new().into(),
             is_inside_attack: intake.may_be_the_victim(self.now, watch.key, watch.owner),
             weight: intake.weight,
@@ -319,6 +330,12 @@ impl Tracker {
         // A window that stays the same is weighed once in its length.
         let doubted_until = assessor.doubted_ms.get().map_or(0, |ms| self.now + u64::from(ms) + REFRESH_MS);
         state.doubted_until = state.doubted_until.max(doubted_until);
+        if assessor.is_suspect.get()
+            && !std::mem::replace(&mut state.was_suspect, true)
+            && self.suspicions.back() != Some(&self.now)
+        {
+            self.suspicions.push_back(self.now);
+        }
         let (unripe_ms, flooded) = (assessor.unripe_ms.get(), assessor.flooded.into_inner());
         flooded.into_iter().for_each(|vantage| self.intake.watches[place].distrust(self.now, vantage));
         (parts, unripe_ms)
@@ -329,17 +346,13 @@ impl Tracker {
         let (key, was_attacked, is_open) = (watch.key, watch.is_attacked, now < watch.open_until);
         let confirmed =
             parts.iter().filter_map(|part| part.finding.as_ref()).filter(|finding| finding.is_confirmed);
-        // Where the group is spread, only the judges can name a carpet. Here it must still look like one.
-        let is_wide = |table: &Table| {
-            let sum = |figure: fn(&Row) -> u32| table.rows.iter().map(figure).sum::<u32>();
-            sum(|row| row.spread) >= (sum(|row| row.samples) / 2).clamp(4, 32)
-        };
-        let named = state.open.filter(|_| is_open && parts.iter().flat_map(|part| &part.tables).any(is_wide));
-        watch.carpet = confirmed
-            .clone()
-            .map(|finding| Key::of(finding.victim))
-            .chain(named)
-            .min_by_key(|it| it.length());
+        // Where the group is spread, only the judges can name a carpet. They do not say when it ends, so their
+        // word must be fresh, and here it must still look as wide.
+        let is_fresh = now + OPEN_MS < watch.open_until + NAMED_MS;
+        let is_shown = |named: &Key| parts.iter().any(|part| carpet::is_shown(key.net(), named.net(), part));
+        let named = state.open.filter(|named| is_open && is_fresh && !key.is_host() && is_shown(named));
+        let victims = confirmed.clone().map(|finding| Key::of(finding.victim));
+        watch.carpet = victims.chain(named).min_by_key(|it| it.length());
         let latest = confirmed.map(|finding| now.saturating_sub(finding.latest_ms.into())).max();
         // An attack that has ended may still be thought open. Its return must be repeated like any news.
 
@@ -399,6 +412,7 @@ impl Tracker {
         // A flood that was there while it was blind may be of any age.
         let (since, blind_until) = (self.outbox.unanswered_since, self.waking_until.max(self.doubted_until));
         let since = if since.unwrap_or(self.now) < blind_until { Some(0) } else { since };
+        let since = since.into_iter().chain(self.suspicions.front().copied()).min();
         since.map(|since| Mono(Duration::from_millis(since)))
     }
 

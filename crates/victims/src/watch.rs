@@ -12,6 +12,7 @@ use floodwatch_model::names::VantageId;
 use crate::classes::{Care, floor_seconds};
 use crate::gauges::{Gauge, OwnGauge, OwnGauges, tag, untag};
 use crate::key::Key;
+use crate::lengths::Lengths;
 use crate::prefixes::Match;
 use crate::routers::{MEMORY_MS, Millis, Router};
 
@@ -106,6 +107,7 @@ pub struct Watch {
     pub shared: [Shared; CLASSES],
     /// Sorted by router and class.
     pub normals: Vec<Normal>,
+    pub lengths: Lengths,
     /// All classes, against a ceiling that the operator has set.
     pub volume: Gauge,
     /// Samples up to here have been learned, or must never be.
@@ -128,6 +130,7 @@ impl Watch {
             log,
             normals,
             shared,
+            lengths: Lengths::default(),
             volume,
             risen: 0,
             latest: (now as u32).wrapping_sub(LONGEST_MS),
@@ -239,11 +242,21 @@ impl Watch {
         self.next_fold = now + if self.exposure_ms < 4 * FOLD_MS { FOLD_MS } else { 2 * FOLD_MS };
         let until = now.saturating_sub(LONGEST_MS.into());
         let old = self.log.partition_point(|entry| entry.age(now) > LONGEST_MS);
+        let span = until.saturating_sub(self.learned);
+        let (per_s, exposure_ms) = (1e3 / span.max(1) as f32, self.exposure_ms + span);
+        let gain =
+            if span == 0 { 0.0 } else { learning.routers[learning.eldest].gain(now, span, exposure_ms) };
+        self.lengths.fade(gain);
         // As numbers, they sort by router and class several times faster than entries do.
         let mut samples: Vec<u64> = Vec::with_capacity(old);
         for entry in self.log.drain(..old) {
-            learning.routers[entry.router as usize].entries -= 1;
-            if u64::from(entry.age(now)) <= now.saturating_sub(self.learned) {
+            let from = &mut learning.routers[entry.router as usize];
+            from.entries -= 1;
+            if span > 0 && u64::from(entry.age(now)) <= now.saturating_sub(self.learned) {
+                if Lengths::counts(entry.class) {
+                    let rate = per_s * entry.weight / (learning.weight)(from, entry.class);
+                    self.lengths.add(entry.class, entry.length, from.gain(now, span, exposure_ms) * rate);
+                }
                 samples.push(
                     u64::from(tag(entry.router, entry.class)) << 32 | u64::from(entry.weight.to_bits()),
                 );
@@ -255,7 +268,6 @@ impl Watch {
         if self.log.is_empty() {
             self.latest = until as u32;
         }
-        let span = until.saturating_sub(self.learned);
         if span == 0 {
             return;
         }
@@ -263,10 +275,7 @@ impl Watch {
         self.distrusted.retain(|held| held.1 > self.learned);
         self.learned = until;
 
-        let per_s = 1e3 / span as f32;
-        self.exposure_ms += span;
-        let exposure_ms = self.exposure_ms;
-        let gain = learning.routers[learning.eldest].gain(now, span, exposure_ms);
+        self.exposure_ms = exposure_ms;
         for shared in &mut self.shared {
             (shared.prior, shared.pool) = (shared.prior * (1.0 - gain), shared.pool * (1.0 - gain));
         }
@@ -341,6 +350,17 @@ impl Watch {
     /// A class's whole normal, in samples a second, but for the largest routers'.
     pub fn drain(&self, class: Class) -> f32 {
         self.shared[class as usize].drain
+    }
+
+    /// The most that one length can be of a class's normal. `doubt` is what chance may have left out of it.
+    pub fn share_of_length(&self, class: Class, length: u16, doubt: f32) -> f32 {
+        ((self.lengths.at_most(class, length) + doubt) / self.drain(class).max(f32::MIN_POSITIVE)).min(1.0)
+    }
+
+    /// For normals that were learned elsewhere.
+    pub fn forget_lengths(&mut self) {
+        let each = Class::ALL.into_iter().filter(|&class| Lengths::counts(class)).map(|it| self.drain(it));
+        self.lengths = Lengths::unknown(each.fold(0.0, f32::max));
     }
 
     pub fn has_largest(&self) -> bool {

@@ -5,7 +5,7 @@
 
 use std::net::{Ipv4Addr, Ipv6Addr};
 
-use floodwatch_model::claim::Table;
+use floodwatch_model::claim::{Part, Row, Table};
 use ipnet::IpNet;
 
 use super::trim::trimmed;
@@ -39,6 +39,19 @@ pub fn key_of(victim: IpNet, listed: u8) -> IpNet {
     let block = block_lengths(victim).iter().find(|&&length| length <= victim.prefix_len());
     let length = block.map_or(victim.prefix_len(), |&length| length.max(listed));
     IpNet::new(victim.addr(), length).map_or(victim, |key| key.trunc())
+}
+
+/// Whether one sender's part of a group shows traffic all over `victim`, a carpet in the block `key`.
+pub fn is_shown(key: IpNet, victim: IpNet, part: &Part) -> bool {
+    let depth = victim.prefix_len().saturating_sub(key.prefix_len()).min(15);
+    let is_wide = |table: &Table| {
+        let sum = |figure: fn(&Row) -> u32| table.rows.iter().map(figure).sum::<u32>();
+        let hosts = || table.rows.iter().flat_map(|row| &row.hosts);
+        let upper = hosts().filter(|&host| host >> (15 - depth) & 1 == 1).count();
+        sum(|row| row.spread) >= (sum(|row| row.samples) / 2).clamp(4, 32)
+            && 8 * upper.min(hosts().count() - upper) >= hosts().count()
+    };
+    part.tables.iter().any(is_wide) || part.finding.iter().any(|it| it.left_out > 0 && it.victim == victim)
 }
 
 /// `floors` is how many hosts the flood could hold at their floor.
@@ -77,6 +90,11 @@ pub(super) fn name(key: IpNet, table: &Table, loudest: usize, floors: f32) -> Op
         return (is_spread && is_wide.into_iter().all(stands)).then(|| within(key, path, depth))?;
     }
     None
+}
+
+/// The most samples that it can take to tell a carpet from as many hosts as it could hold at their floor.
+pub(super) fn samples_needed(floors: f32) -> f32 {
+    4.0 * (2.0 * floors).min(DENSITY * 65_536.0).sqrt()
 }
 
 /// Whether the flood hits more hosts than could each be named, or else a good share of all `addresses`.

@@ -149,7 +149,10 @@ impl Dossier {
         let sighting = self.sighting.as_ref().filter(|sighting| !sighting.finding.is_confirmed)?;
         let victim = sighting.finding.victim;
         let unconfirmed = Unconfirmed { victim, vantages: sighting.routers, bps: sighting.size.bps as u64 };
-        (!self.covers(victim)).then_some(unconfirmed)
+        // The loudest routers, or those that export late, can still show the flood whose attack has ended.
+        let latest = sighting.stamp - Duration::from_millis(sighting.finding.latest_ms.into());
+        let has_ended = self.ended.is_some_and(|ended| ended.0.contains(&victim) && latest <= ended.1);
+        (!self.covers(victim) && !has_ended).then_some(unconfirmed)
     }
 
     pub fn is_open(&self) -> bool {

@@ -8,7 +8,9 @@ mod dossier;
 mod ends;
 mod groups;
 pub mod rule;
+pub mod split;
 pub mod tiers;
+mod timing;
 pub mod trim;
 mod words;
 

@@ -3,18 +3,18 @@
 //! Every figure is trimmed by its own size, so a liar gains nothing by being loud in one and quiet in another.
 
 use floodwatch_model::attack::{REFLECTORS, Vector};
-use floodwatch_model::claim::{Finding, Row, Shape, Size, Table, WINDOWS_MS};
+use floodwatch_model::claim::{Finding, Row, Shape, Table, WINDOWS_MS};
 use floodwatch_model::groups::Limits;
 use ipnet::IpNet;
 
 use super::carpet;
 use super::tiers::{self, Demand, times};
+pub use super::timing::{BURST_MS, RECENT_MS, strays};
+use super::timing::{Timing, by_chance};
 use super::trim::{excess, share_out, trimmed};
 
-/// Traffic that spans no more than this is one burst: 50 ms, and a little for jitter in its delivery.
-pub const BURST_MS: u16 = 54;
-/// A long window remembers a flood that is over. Only this long after its last samples does it still count.
-pub const RECENT_MS: u16 = 2000;
+/// Each window is this many times as long as the one before.
+const SHORTER: f32 = (WINDOWS_MS[3] / WINDOWS_MS[2]) as f32;
 
 /// A flood goes on while it has this share of the rate that began it. Otherwise one at the limit would flap.
 const LASTING_SHARE: f32 = 0.75;
@@ -22,10 +22,6 @@ const LASTING_SHARE: f32 = 0.75;
 /// The rises that are tested for, as multiples of the normal. The first breaks even at three times the normal;
 /// the others need fewer samples where the normal is near nothing.
 const RISES: [f32; 3] = [7.0, 30.0, 300.0];
-/// The log-likelihood ratio that a rise must reach. Calm traffic does that once in e^NATS windows, at the most.
-const NATS: f32 = 18.0;
-/// Calm traffic seldom has a certain shape, so far fewer windows get the chance.
-const CERTAIN_NATS: f32 = 11.0;
 /// What a sender with only some of a group's members needs before it asks the judges to add them up.
 const PROMISING_NATS: f32 = 6.0;
 
@@ -52,10 +48,25 @@ pub struct Case<'a> {
 impl Case<'_> {
     /// A confirmed flood, or else one that is there only with the loudest routers.
     pub fn weigh(&self, table: &Table) -> Option<Finding> {
-        let confirmed = self.weigh_without(self.liars, table);
+        self.weigh_part(table, &[])
+    }
+
+    /// Between those two it tries each of [`super::split::depths`], for a sender that has only part of the group.
+    pub fn weigh_part(&self, table: &Table, depths: &[usize]) -> Option<Finding> {
+        let demand = Demand::of(table.shape);
+        let without = |liars| Self { liars, ..*self }.weigh_without(liars, table, demand);
+        let partly = || depths.iter().map_while(|&liars| without(liars)).last();
         // With the loudest rows kept, forgiving hundreds of the lowest would leave only the noise.
         let trusting = Self { liars: self.liars.min(1 + table.rows.len() / 32), ..*self };
-        confirmed.or_else(|| (self.liars > 0).then(|| trusting.weigh_without(0, table)).flatten())
+        let unconfirmed = || (self.liars > 0).then(|| trusting.weigh_without(0, table, demand)).flatten();
+        let found = without(self.liars).or_else(partly).or_else(unconfirmed)?;
+        Some(Finding { is_confirmed: found.left_out as usize == self.liars, ..found })
+    }
+
+    /// Whether the table lacks only more of the same samples to be a confirmed flood.
+    pub fn is_suspect(&self, table: &Table) -> bool {
+        let demand = Demand::of(table.shape).for_suspicion();
+        demand.is_some_and(|demand| self.weigh_without(self.liars, table, demand).is_some())
     }
 
     /// Whether the table could be `share` of a flood. It ignores what other traffic explains: if only the
@@ -67,54 +78,66 @@ impl Case<'_> {
     }
 
     /// Whether it is worth working out a table's times, sources and hosts.
-    pub fn could_stand(&self, table: &Table, must_confirm: bool) -> bool {
+    pub fn could_stand(&self, table: &Table, loudest: usize, demand: Demand) -> bool {
         let limit = tiers::limit(table.shape, IpNet::from(self.key.addr()), self.limits);
-        Timing::default().reaches(limit, table, 0)
-            && self.stands(if must_confirm { self.liars } else { 0 }, table).is_some()
+        Timing::default().reaches(limit, table, 0) && self.stands(loudest, table, demand).is_some()
     }
 
     /// How much longer the traffic must last, if that may be all that it lacks to be confirmed.
     pub fn unripe_ms(&self, table: &Table, is_spread: bool) -> Option<u16> {
         let loudest = if is_spread { 0 } else { self.liars };
-        let timing = self.stands(loudest, table).and_then(|_| Timing::of(table, loudest))?;
+        let timing =
+            self.stands(loudest, table, Demand::of(table.shape)).and_then(|_| Timing::of(table, loudest))?;
         timing.last.saturating_add(BURST_MS + 1).checked_sub(timing.first).filter(|&wait| wait > 0)
     }
 
     /// The samples that are left and how many of them nothing explains, if that is enough, and a rise.
-    fn stands(&self, loudest: usize, table: &Table) -> Option<(f32, f32)> {
-        let demand = Demand::of(table.shape);
+    fn stands(&self, loudest: usize, table: &Table, demand: Demand) -> Option<(f32, f32)> {
         let samples = trimmed(table.rows.iter().map(|row| row.samples as f32), loudest);
         if self.limits.is_exempt || samples < demand.samples {
             return None;
         }
         let unexplained =
             excess(table.rows.iter().map(unexplained), loudest, self.liars, demand.most_explained());
-        let nats = self.selection + if demand.is_certain { CERTAIN_NATS } else { NATS };
+        let nats = self.selection + demand.nats;
         let unexplained = unexplained - table.normal - table.explained + 0.5;
         (unexplained >= demand.samples && self.rise(loudest, table) >= nats).then_some((samples, unexplained))
     }
 
-    fn weigh_without(&self, loudest: usize, table: &Table) -> Option<Finding> {
-        let ((samples, unexplained), demand) = (self.stands(loudest, table)?, Demand::of(table.shape));
+    fn weigh_without(&self, loudest: usize, table: &Table, demand: Demand) -> Option<Finding> {
+        let (samples, unexplained) = self.stands(loudest, table, demand)?;
         let timing = Timing::of(table, loudest)
             .filter(|timing| timing.first > timing.last.saturating_add(BURST_MS))?;
         let is_host = self.key.prefix_len() == self.key.max_prefix_len();
         let floors = || timing.multiple_of(tiers::floor(self.key.addr().into(), self.limits), table, loudest);
         let victim = if is_host { self.key } else { carpet::name(self.key, table, loudest, floors())? };
         let reaches = |limit| timing.reaches(limit, table, loudest);
-        // The rate must be beyond the noise of sampling, and most of all where nothing else marks a flood.
-        let doubt = 1.0 + if tiers::is_service(table.shape) { 4.0 } else { 2.0 } * noise(table, loudest);
-        let share = if self.is_ongoing { LASTING_SHARE } else { doubt };
-        if !reaches(times(tiers::limit(table.shape, victim, self.limits), share)) {
+        let normal = table.normal + trimmed(table.rows.iter().map(|row| row.normal.max(0.0)), loudest);
+        let limit = tiers::limit(table.shape, victim, self.limits);
+        let usual =
+            timing.multiple_of(limit, table, loudest) * timing.share_of_window(table) * normal / samples;
+        let limit = times(limit, tiers::headroom(table.shape, victim, self.limits, usual));
+        let share = if self.is_ongoing { LASTING_SHARE } else { 1.0 + demand.doubt * noise(table, loudest) };
+        if !reaches(times(limit, share)) {
             return None;
         }
-        let normal = table.normal + trimmed(table.rows.iter().map(|row| row.normal.max(0.0)), loudest);
         let is_large = reaches(tiers::ceiling(victim, self.limits));
         let needed = if is_large { demand.samples } else { demand.samples_if_small };
         // Scans and tests come from a few sources. They stay far below the ceiling, and scans are of prefixes.
         let many = if is_host { demand.sources } else { demand.sources.max(2.0 * demand.sources.min(8.0)) };
         let needs_sources = !(demand.is_certain && is_host && is_large);
         if unexplained < needed || needs_sources && sources(table, loudest, normal / samples) < many {
+            return None;
+        }
+        // The longest window is for thin floods. A heavy one that is still on stands in the next, and one that is
+        // over must not be revived by what little comes after it.
+        let plenty = if self.is_ongoing { 2.0 * SHORTER } else { SHORTER };
+        let wanted = needed.max(if is_host { 32.0 } else { carpet::samples_needed(floors()).max(32.0) });
+        if usize::from(table.window) + 1 == WINDOWS_MS.len()
+            && unexplained >= plenty * wanted
+            && self.rise(loudest, table) >= 2.0 * plenty * demand.nats
+            && reaches(times(limit, 2.0))
+        {
             return None;
         }
         let (vectors, source_ports) = vectors(table, loudest)?;
@@ -127,7 +150,8 @@ impl Case<'_> {
 
         Some(Finding {
             victim,
-            is_confirmed: loudest == self.liars,
+            is_confirmed: false,
+            left_out: loudest as u32,
             vectors,
             source_ports,
             first_ms: timing.first,
@@ -158,77 +182,9 @@ pub fn unexplained(row: &Row) -> f32 {
 /// The calm that ends a flood: 2 s from 20 samples a second, and 15 s under 7. It is longer for a shape that
 /// needs many `samples`, since a restarted collector must have had the time to find it again.
 pub fn hold_ms(samples_per_s: f32, samples: f32) -> u16 {
-    let seconds = (2.0 * (20.0 / samples_per_s).powi(2)).max(2.0 * samples / samples_per_s);
+    let seconds =
+        (2.0 * (20.0 / samples_per_s).powi(2)).max((samples + 4.0 * samples.sqrt()) / samples_per_s);
     (seconds.clamp(2.0, 15.0) * 1e3) as u16
-}
-
-/// How many of a flood's earliest or latest samples may be strays, given the calm traffic among them.
-pub fn strays(samples: f32, normal: f32) -> f32 {
-    (samples / 32.0 + normal + 3.0 * normal.sqrt()).min(samples / 2.0 - 0.5).floor().max(0.0)
-}
-
-/// A flood's ages, as in a [`Row`], that the loudest routers cannot stretch.
-#[derive(Default)]
-struct Timing {
-    first: u16,
-    last: u16,
-    latest: u16,
-    /// `first`, with the time that the skipped samples took.
-    lasted: u16,
-}
-
-impl Timing {
-    /// None unless the traffic is recent.
-    fn of(table: &Table, loudest: usize) -> Option<Self> {
-        let mut counts: Vec<u32> = table.rows.iter().map(|row| row.samples).collect();
-        let place = counts.len().checked_sub(loudest + 1)?;
-        let most = *counts.select_nth_unstable(place).1;
-        let samples = trimmed(table.rows.iter().map(|row| row.samples as f32), loudest);
-        let normal = table.normal + trimmed(table.rows.iter().map(|row| row.normal), loudest);
-        // Rows count for no more than the loudest that is kept, so the liars' together stay within this.
-        let skipped = strays(samples, normal.max(0.0)) + loudest as f32 * most as f32;
-        let rank = |order: fn(&Row) -> i32| {
-            let mut rows: Vec<_> = table.rows.iter().map(|row| (order(row), row.samples.min(most))).collect();
-            rows.sort_unstable();
-            let mut sum = 0.0;
-            let found = rows.into_iter().find(|row| {
-                sum += row.1 as f32;
-                sum > skipped
-            });
-            found.map(|row| row.0.unsigned_abs() as u16)
-        };
-        let first = rank(|row| -i32::from(row.first_ms))?;
-        let counted = samples + loudest as f32 * most as f32;
-        // A start that is dated late raises the rate, and for a service the rate is all there is to go by.
-        let share = if tiers::is_service(table.shape) { 0.0 } else { 1.0 - skipped / counted };
-        let lasted = (f32::from(first.max(1)) / share.max(0.0)) as u32;
-        Some(Self {
-            first,
-            lasted: lasted.min(WINDOWS_MS[usize::from(table.window)]) as u16,
-            last: rank(|row| row.last_ms.into())?,
-            latest: rank(|row| row.latest_ms.into()).filter(|&latest| latest <= RECENT_MS)?,
-        })
-    }
-
-    /// What has lasted under a second needs a higher rate, by the root of how short it is.
-    fn reaches(&self, limit: Size, table: &Table, loudest: usize) -> bool {
-        self.multiple_of(limit, table, loudest) * self.seconds().sqrt().min(1.0) >= 1.0
-    }
-
-    fn seconds(&self) -> f32 {
-        f32::from(self.lasted.max(BURST_MS)) / 1e3
-    }
-
-    /// How many times `limit` the rate is, in packets or in bits.
-    fn multiple_of(&self, limit: Size, table: &Table, loudest: usize) -> f32 {
-        // A row that began earlier counts only for its share of this time.
-        let sum = |figure: fn(&Row) -> f32| {
-            let share =
-                |row: &Row| f32::from(self.lasted.max(1)) / f32::from(row.first_ms.max(self.lasted).max(1));
-            trimmed(table.rows.iter().map(|row| figure(row).max(0.0) * share(row)), loudest)
-        };
-        (sum(|row| row.packets) / limit.pps).max(sum(|row| row.bits) / limit.bps) / self.seconds()
-    }
 }
 
 /// The relative deviation of a rate. A few samples of a coarse router can outweigh all those of the fine ones.
@@ -244,7 +200,7 @@ fn sources(table: &Table, loudest: usize, calm_share: f32) -> f32 {
     let mut sources: Vec<_> = table.rows.iter().map(|row| row.sources.clone()).collect();
     let calm = calm_share * trimmed(sources.iter().map(|sources| sources.len() as f32), loudest);
     share_out(&mut sources.iter_mut().collect::<Vec<_>>());
-    trimmed(sources.iter().map(|sources| sources.len() as f32), loudest) - (calm + 3.0 * calm.sqrt()).floor()
+    trimmed(sources.iter().map(|sources| sources.len() as f32), loudest) - by_chance(calm).floor()
 }
 
 /// None for later fragments that follow no amplifier's answer.
@@ -255,7 +211,7 @@ fn vectors(table: &Table, loudest: usize) -> Option<(Vec<Vector>, Vec<u16>)> {
             loudest,
         )
     };
-    let least = if table.shape == Shape::Amplified {
+    let least = if table.shape.is_amplified() {
         among(u32::MAX) / 16.0
     } else {
         trimmed(table.rows.iter().map(|row| row.samples as f32), loudest) / 2.0
@@ -273,13 +229,14 @@ fn vectors(table: &Table, loudest: usize) -> Option<(Vec<Vector>, Vec<u16>)> {
     }
 }
 
-/// Adds another shape or window of the same key to what has been found. What is confirmed counts alone.
+/// Adds another shape or window of the same key to what has been found. The surest counts alone.
 pub fn combine(found: &mut Option<Finding>, other: Finding) {
-    let Some(found) = found.as_mut().filter(|found| found.is_confirmed >= other.is_confirmed) else {
+    let sureness = |it: &Finding| if it.is_confirmed { u64::MAX } else { it.left_out.into() };
+    let Some(found) = found.as_mut().filter(|found| sureness(found) >= sureness(&other)) else {
         *found = Some(other);
         return;
     };
-    if found.is_confirmed == other.is_confirmed {
+    if sureness(found) == sureness(&other) {
         if other.victim.contains(&found.victim) {
             found.victim = other.victim;
         }

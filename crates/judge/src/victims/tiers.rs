@@ -21,10 +21,21 @@ const UNLIMITED: Size = Size { pps: f32::INFINITY, bps: f32::INFINITY };
 /// per cent of a new service is no attack, while a fifth of a mixed flood is.
 const STRANGER: f32 = 0.125;
 
+/// The log-likelihood ratio that a rise must reach. Calm traffic does that once in e^NATS windows, at the most.
+const NATS: f32 = 18.0;
+/// For a shape that calm traffic seldom has, so that far fewer windows get the chance.
+const RARE_NATS: f32 = 11.0;
+/// So many samples with nothing else among them are reason to wait for more before anyone says calm.
+const SUSPECT: f32 = 16.0;
+/// How many times its normal a host's own service may add to the ceiling.
+const SURGE: f32 = 20.0;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Demand {
-    /// No service looks like this. It needs less of a rise, no normal, and above the ceiling only one source.
+    /// No service looks like this. It needs no normal, and above the ceiling only one source.
     pub is_certain: bool,
+    /// How far beyond chance its rise must be.
+    pub nats: f32,
     /// How many samples other traffic must leave unexplained.
     pub samples: f32,
     /// How many if it is under the ceiling, where small services are and where there is time to wait.
@@ -32,6 +43,8 @@ pub struct Demand {
     /// Whether it could be the traffic of open connections, whose ports come back again and again.
     pub is_connected: bool,
     pub sources: f32,
+    /// By how many deviations of sampling its rate must pass the limit.
+    pub doubt: f32,
     /// How many samples of the shape are explained by one of these classes that is not of the shape.
     pub kin: &'static [(Class, f32)],
     /// And by any other harmless one.
@@ -42,14 +55,21 @@ impl Demand {
     pub fn of(shape: Shape) -> Self {
         let likely = |samples, sources, kin| Self {
             is_certain: false,
+            nats: NATS,
             samples,
             samples_if_small: samples,
             is_connected: false,
             stranger: STRANGER,
             sources,
+            // The rate is all that marks a flood in the shape of a service.
+            doubt: if is_service(shape) { 4.0 } else { 2.0 },
             kin,
         };
-        let certain = |samples, sources, kin| Self { is_certain: true, ..likely(samples, sources, kin) };
+        let certain = |samples, sources, kin| Self {
+            is_certain: true,
+            nats: RARE_NATS,
+            ..likely(samples, sources, kin)
+        };
         // It takes some 200 samples to see that a few thousand connections repeat.
         let connected =
             |samples, kin| Self { samples_if_small: 192.0, is_connected: true, ..likely(samples, 16.0, kin) };
@@ -59,9 +79,12 @@ impl Demand {
                 certain(10.0, 8.0, &[(Request, 1.0), (Download, 0.5), (Ack, 0.25)])
             }
             // A few per cent of a resolver's answers are large. A tunnel's fragments come in pairs.
-            Shape::Amplified => {
-                Self { stranger: STRANGER / 4.0, ..certain(4.0, 4.0, &[(Service, 3.0), (Head, 3.0)]) }
-            }
+            // Their floor marks what is too small to matter, and keeps no service out.
+            Shape::Amplified | Shape::Only(Amplified) => Self {
+                stranger: STRANGER / 4.0,
+                doubt: 0.0,
+                ..certain(4.0, 4.0, &[(Service, 3.0), (Head, 3.0)])
+            },
             Shape::Fragments => likely(12.0, 12.0, &[(Udp, 3.0), (Service, 3.0), (Amplified, 3.0)]),
             // A video cache hears one request in fifty packets.
             Shape::Only(Ack) => Self {
@@ -85,7 +108,7 @@ impl Demand {
             Shape::OneSize(Request, _) => likely(10.0, 8.0, &[(Request, 4.0), (Bulk, 8.0), (Ack, 0.25)]),
             // Most of what a VPN carries can be of full size.
             Shape::OneSize(..) => likely(40.0, 16.0, &[(Udp, 8.0), (Service, 8.0), (Other, 8.0)]),
-            Shape::Spray(_) => likely(6.0, 6.0, &[(Udp, 3.0)]),
+            Shape::Spray(_) => Self { nats: RARE_NATS, ..likely(6.0, 6.0, &[(Udp, 3.0)]) },
             // Half of a game's players can be consoles, which all use one port.
             Shape::OnePort(_) => likely(20.0, 16.0, &[(Udp, 4.0), (Download, 1.0), (Quic, 1.0)]),
             Shape::Only(Quic) => likely(32.0, 16.0, &[(Download, 16.0)]),
@@ -97,9 +120,14 @@ impl Demand {
         }
     }
 
+    /// What makes a rise above the ceiling suspect, if it takes long to be sure of its shape.
+    pub fn for_suspicion(self) -> Option<Self> {
+        let sources = self.sources.min(SUSPECT / 2.0);
+        (self.samples >= 4.0 * SUSPECT).then_some(Self { samples: SUSPECT, sources, ..self })
+    }
+
     pub fn explained_by(&self, class: Class) -> f32 {
-        let is_harmless = matches!(class, Ack | Bulk | Request | Download | Quic | Service | Udp | Other);
-        let otherwise = if is_harmless { self.stranger } else { 0.0 };
+        let otherwise = if is_harmless(class) { self.stranger } else { 0.0 };
         self.kin.iter().find(|kin| kin.0 == class).map_or(otherwise, |kin| kin.1)
     }
 
@@ -107,6 +135,10 @@ impl Demand {
     pub fn most_explained(&self) -> f32 {
         self.kin.iter().map(|kin| kin.1).fold(1.0, f32::max)
     }
+}
+
+pub fn is_harmless(class: Class) -> bool {
+    matches!(class, Ack | Bulk | Request | Download | Quic | Service | Udp | Other)
 }
 
 /// Whether only a ceiling makes the shape an attack.
@@ -136,6 +168,15 @@ pub fn limit(shape: Shape, victim: IpNet, limits: &Limits) -> Size {
         _ if is_service(shape) => ceiling(victim, limits),
         _ => floor(victim, limits),
     }
+}
+
+/// By what its limit is multiplied for a host whose normal is `usual` times that limit.
+///
+/// Crowds come to the hosts that already serve, so those get up to twice the default ceiling.
+pub fn headroom(shape: Shape, victim: IpNet, limits: &Limits, usual: f32) -> f32 {
+    let is_default = limits.ceiling_pps.is_none() && limits.ceiling_bps.is_none();
+    let is_host = victim.prefix_len() == victim.max_prefix_len();
+    if is_service(shape) && is_default && is_host { 1.0 + (SURGE * usual).clamp(0.0, 1.0) } else { 1.0 }
 }
 
 pub fn floor(victim: IpNet, limits: &Limits) -> Size {

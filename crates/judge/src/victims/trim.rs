@@ -2,6 +2,9 @@
 
 use floodwatch_model::claim::Size;
 
+/// Where too few routers carry a flood for a sure size, one may carry this many times as much as the honest ones.
+const UNEVEN: f32 = 4.0;
+
 /// The sum without the `liars` largest. It is never more than the honest values' sum, and never less than
 /// that sum without its own `liars` largest.
 pub fn trimmed(values: impl Iterator<Item = f32>, liars: usize) -> f32 {
@@ -74,7 +77,8 @@ pub fn size(sizes: impl Iterator<Item = Size> + Clone, liars: usize) -> Size {
         let mut values: Vec<f32> = sizes.clone().map(|size| figure(size).max(0.0)).collect();
         values.sort_unstable_by(f32::total_cmp);
         if values.len() <= 2 * liars {
-            return values.iter().sum();
+            let most = values.len().checked_sub(liars + 1).map_or(f32::MAX, |place| UNEVEN * values[place]);
+            return values.iter().map(|value| value.min(most)).sum();
         }
         let (least, most) = (values[liars], values[values.len() - 1 - liars]);
         values.iter().map(|value| value.clamp(least, most)).sum()
@@ -147,5 +151,6 @@ mod tests {
             [pps(&[0.0, 10.0, 10.0, 10.0]), pps(&[1e9, 10.0, 10.0, 10.0]), pps(&[30.0, 10.0])],
             [40.0; 3]
         );
+        assert_eq!(pps(&[1e9, 10.0]), 50.0);
     }
 }

@@ -15,6 +15,7 @@ use floodwatch_model::time::{Mono, UnixMs};
 
 use super::groups::{Members, holds};
 use super::rule::{Case, combine};
+use super::split::{self, Share};
 use super::{carpet, trim};
 
 /// For how long a claim can show a flood. Senders repeat theirs several times in that.
@@ -111,7 +112,7 @@ impl Sighting {
         let key = case.key;
         let voices: Vec<_> = words.iter().filter_map(|word| Voice::of(word, members)).collect();
         let at = voices.iter().map(|voice| voice.word.arrived).max()?;
-        let mut found = None;
+        let (mut found, mut shares) = (None, Vec::new());
         for voice in &voices {
             let Some(mut finding) = voice.part.finding.clone() else { continue };
             let is_named_well = key.contains(&finding.victim)
@@ -120,9 +121,23 @@ impl Sighting {
             if is_named_well && !finding.vectors.is_empty() {
                 finding.is_confirmed &= voice.members > members.liars;
                 age(&mut finding, at.since(voice.word.arrived));
-                combine(&mut found, finding);
+                if split::is_needed(members.liars)
+                    && (1..voice.members).contains(&(finding.left_out as usize))
+                {
+                    shares.push(Share {
+                        routers: &voice.word.routers,
+                        part: voice.part,
+                        finding: finding.clone(),
+                    });
+                }
+                combine(&mut found, Finding { left_out: 0, ..finding });
             }
         }
+        let (together, split_size, split_routers) = match split::confirm(shares, members.liars) {
+            Some((finding, size, routers)) => (Some(finding), size, routers),
+            None => Default::default(),
+        };
+        together.into_iter().for_each(|finding| combine(&mut found, finding));
         let mut tables: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for voice in &voices {
             for table in &voice.part.tables {
@@ -146,7 +161,8 @@ impl Sighting {
         }
         if let out @ 1.. = entrances.keys().filter(|vantage| members.out.contains(vantage)).count() {
             let most = voices.iter().map(|voice| (voice.part.routers as usize).min(voice.members)).max()?;
-            finding.is_confirmed &= most.max(entrances.len()) - out > members.liars;
+            finding.is_confirmed &=
+                most.max(entrances.len()).max(split_routers as usize) - out > members.liars;
         }
         let trusted = || voices.iter().filter(|voice| voice.members > members.liars);
         let is_spread = voices.iter().all(|voice| voice.members < members.vantages.len());
@@ -157,14 +173,14 @@ impl Sighting {
         let entrances: Vec<_> =
             entrances.into_iter().map(entrance).filter(|entrance| entrance.pps > 0).collect();
         let routers = voices.iter().map(|voice| voice.part.routers.min(voice.members as u32));
-        let routers = routers.fold(entrances.len() as u32, u32::max);
+        let routers = routers.fold(split_routers.max(entrances.len() as u32), u32::max);
         Some(Self {
             finding,
             at,
-            is_size_sure: routers as usize > 2 * members.liars,
+            is_size_sure: routers as usize > 2 * members.liars && !(is_spread && split_routers > 0),
             stamp: stamp(voices.iter().map(|voice| voice.word), at, members)?,
             basis: members.basis(),
-            size: trusted().map(|voice| voice.part.size).fold(merged, larger),
+            size: trusted().map(|voice| voice.part.size).fold(larger(merged, split_size), larger),
             routers,
             entrances,
             is_slow: voices

@@ -85,6 +85,8 @@ pub struct Finding {
     pub victim: IpNet,
     /// Whether it passes without the f loudest routers.
     pub is_confirmed: bool,
+    /// How many of the sender's loudest routers it passes without.
+    pub left_out: u32,
     pub vectors: Vec<Vector>,
     pub source_ports: Vec<u16>,
     pub first_ms: u16,

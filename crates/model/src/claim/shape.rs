@@ -139,3 +139,10 @@ pub enum Shape {
     /// All traffic, against a ceiling that the operator has set.
     Volume,
 }
+
+impl Shape {
+    /// With their later fragments or without.
+    pub fn is_amplified(self) -> bool {
+        matches!(self, Self::Amplified | Self::Only(Class::Amplified))
+    }
+}

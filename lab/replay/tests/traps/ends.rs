@@ -1,7 +1,7 @@
 //! Silence is not calm, and a flood is never normal.
 
 use crate::bench::{Bench, Setup, Stream, WARM, layouts, net, stream};
-use crate::packets::{GAME, ICMP, SYN};
+use crate::packets::{GAME, ICMP, SYN, WEB};
 
 const HOST: &str = "10.1.2.3";
 
@@ -65,5 +65,41 @@ fn a_silent_liar_holds_nothing_open() {
         let mut bench = Bench::new(setup, [stream(SYN, HOST, 4e6, 0..8, WARM..34.0)]);
         bench.run(33.0).silent = 0..1;
         bench.run(40.0).assert_one(HOST, WARM..30.1, 36.0..37.0);
+    }
+}
+
+#[test]
+fn nothing_that_follows_a_carpet_begins_it_again() {
+    for setup in layouts() {
+        let streams = [
+            stream(WEB, "10.1.0.0/16", 2e6, 0..8, 0.0..50.0),
+            stream(SYN, "10.1.0.0/16", 2e7, 0..8, WARM..34.0),
+            stream(SYN, HOST, 2e7, 0..8, 38.0..42.0),
+        ];
+        let mut bench = Bench::new(Setup { weight: 4096, ..setup }, streams);
+        assert_eq!(bench.run(46.0).victims(), ["10.1.0.0/16", HOST].map(net));
+        assert!(bench.attacks[0].ended.is_some_and(|at| at < 37.0), "{:?}", bench.attacks[0]);
+    }
+}
+
+#[test]
+fn a_flood_whose_attack_has_ended_is_not_listed_as_unconfirmed() {
+    for setup in layouts() {
+        // One router's share stops a second after the others'.
+        let streams = [stream(SYN, HOST, 2e6, 0..8, WARM..34.0), stream(SYN, HOST, 3e5, 3..4, 34.0..35.0)];
+        let mut bench = Bench::new(setup, streams);
+        bench.run(33.0).unconfirmed.clear();
+        bench.run(40.0).assert_one(HOST, WARM..30.1, 36.0..36.9);
+        assert_eq!(bench.unconfirmed, []);
+    }
+}
+
+#[test]
+fn a_carpet_that_has_ended_hides_no_narrower_one() {
+    for setup in layouts() {
+        let flood = |victim, when| stream(SYN, victim, 4e6, 0..8, when);
+        let mut bench =
+            Bench::new(setup, [flood("10.1.0.0/16", WARM..32.0), flood("10.1.2.0/24", 35.0..37.0)]);
+        assert_eq!(bench.run(35.3).victims(), ["10.1.0.0/16", "10.1.2.0/24"].map(net));
     }
 }

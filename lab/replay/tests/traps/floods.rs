@@ -219,3 +219,33 @@ fn unsampled_capture_is_enough() {
     let mut bench = Bench::new(setup, [stream(SYN, HOST, 2e5, 0..1, WARM..32.0)]);
     bench.run(36.0).assert_one(HOST, WARM..30.3, 34.0..35.0);
 }
+
+#[test]
+fn calm_waits_for_a_flood_that_takes_long_to_be_sure_of_but_not_for_a_liar() {
+    let segments: Packet = |rng| Sample { length: 1458, ..ACK(rng) };
+    for (routers, is_flood) in [(0..8, true), (0..1, false)] {
+        let setup = Setup { weight: 4096, ..Setup::default() };
+        let mut bench = Bench::new(setup, [stream(segments, HOST, 1.7e6, routers, WARM..33.0)]);
+        let since = bench.run(30.25).region.trackers[0].1.suspects_since();
+        bench.assert_calm();
+        assert_eq!(since.map(|since| since.0.as_secs_f64() < 30.12), is_flood.then_some(true), "{since:?}");
+        assert_eq!(bench.run(31.0).attacks.len(), usize::from(is_flood));
+    }
+}
+
+#[test]
+fn an_upload_that_is_suspect_holds_calm_back_for_less_than_a_lease() {
+    let upload: Packet = |rng| {
+        let flags = Sample::ACK | if rng.random_ratio(1, 40) { Sample::PSH } else { 0 };
+        Sample { source: rng.random_range(0..20), length: 1458, flags, ..ACK(rng) }
+    };
+    let mut bench = Bench::new(Setup::default(), [stream(upload, HOST, 1.7e6, 0..8, WARM..36.0)]);
+    let held: Vec<_> = (0..120)
+        .filter_map(|step| {
+            let now = bench.run(WARM + 0.05 * f64::from(step)).now();
+            Some(now.since(bench.region.trackers[0].1.suspects_since()?))
+        })
+        .collect();
+    assert!((1..=11).contains(&held.len()) && held.iter().all(|it| it.as_millis() <= 510), "{held:?}");
+    bench.assert_calm();
+}

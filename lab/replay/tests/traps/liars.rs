@@ -237,6 +237,7 @@ fn draw_claim(rng: &mut SmallRng, liar: u32) -> Claim {
     let finding = Finding {
         victim: *[key, net("10.0.0.0/8")].choose(rng).unwrap(),
         is_confirmed: true,
+        left_out: *[0, 1, u32::MAX].choose(rng).unwrap(),
         vectors: vec![Vector::Memcached],
         source_ports: vec![443],
         first_ms: age(rng),

@@ -8,3 +8,4 @@ mod liars;
 mod packets;
 mod restarts;
 mod services;
+mod split;

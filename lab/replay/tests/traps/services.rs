@@ -6,7 +6,7 @@ use floodwatch_model::sample::Sample;
 use floodwatch_model::time::{Now, UnixMs};
 
 use crate::bench::{ALWAYS, Bench, Setup, Stream, WARM, layouts, net, stream};
-use crate::packets::{ACK, GAME, GRE_HUB, Packet, SCAN, SERVICES, SYN, WEB};
+use crate::packets::{ACK, DOWNLOADS, GAME, GRE_HUB, Packet, SCAN, SERVICES, SYN, WEB};
 
 const HOST: &str = "10.1.2.3";
 
@@ -121,4 +121,24 @@ fn calm_traffic_costs_no_pages() {
         .zip(0..)
         .map(|(packet, at)| stream(packet, &format!("10.1.{at}.1"), 1e5, 0..8, ALWAYS));
     assert_eq!(Bench::new(Setup::default(), streams).run(60.0).region.traffic.pages, 0);
+}
+
+#[test]
+fn a_networks_own_large_answers_are_normal_from_a_cold_start() {
+    let answer: Packet = |rng| Sample { source_port: 53, length: 1300, ..GAME(rng) };
+    for setup in layouts() {
+        let calm = |packet, pps| stream(packet, "10.1.0.0/16", pps, 0..8, ALWAYS);
+        let flood = stream(answer, "10.1.0.0/16", 2e6, 0..8, WARM..33.0);
+        let mut bench = Bench::new(setup, [calm(DOWNLOADS, 1e6), calm(answer, 1.5e5), flood]);
+        bench.run(38.0).assert_one("10.1.0.0/16", WARM..30.6, 35.0..36.0);
+    }
+}
+
+#[test]
+fn a_host_that_already_serves_may_surge_to_twice_the_ceiling() {
+    for (usual, pps, is_attack) in [(0.0, 7e5, true), (2e4, 7e5, false), (2e4, 1.5e6, true)] {
+        let streams = [stream(GAME, HOST, usual, 0..8, ALWAYS), stream(GAME, HOST, pps, 0..8, WARM..45.0)];
+        let mut bench = Bench::new(Setup::default(), streams);
+        assert_eq!(bench.run(45.0).attacks.len(), usize::from(is_attack), "{usual} and {pps}");
+    }
 }
