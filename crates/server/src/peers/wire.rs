@@ -4,7 +4,7 @@
 //! After it, the server that dialled sends messages in postcard, and both send empty frames when idle.
 //! Or it sends one errand, and gets one answer.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -16,7 +16,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
 
 use super::hello::Hello;
@@ -24,7 +24,7 @@ use crate::backlog::Waiting;
 use crate::input::Input;
 use crate::tls::Stream;
 
-const HEARTBEAT: Duration = Duration::from_millis(250);
+const HEARTBEAT: Duration = Duration::from_millis(300);
 /// After this much silence, a new connection is quicker than TCP's own backoff.
 pub const SILENCE: Duration = Duration::from_secs(1);
 /// Heartbeats may still come while what this server sends is stuck, and TCP would back off for minutes.
@@ -35,6 +35,12 @@ pub const MAX_FRAME_BYTES: usize = 128 << 20;
 const ERRAND_TIME: Duration = Duration::from_secs(30);
 
 pub struct Wire(Framed<Stream, LengthDelimitedCodec>);
+
+/// All connections beat together, so that the thread wakes once for them.
+fn next_beat() -> Instant {
+    static FIRST: LazyLock<Instant> = LazyLock::new(Instant::now);
+    *FIRST + HEARTBEAT * (FIRST.elapsed().div_duration_f64(HEARTBEAT) as u32 + 1)
+}
 
 /// Bounds one step that waits for a peer.
 pub async fn promptly<T, E: Into<anyhow::Error>>(step: impl Future<Output = Result<T, E>>) -> Result<T> {
@@ -94,7 +100,7 @@ impl Wire {
         let (mut sink, mut frames) = self.0.split();
         let send = async {
             loop {
-                let mut next = timeout(HEARTBEAT, queue.recv()).await.ok().flatten();
+                let mut next = timeout_at(next_beat(), queue.recv()).await.ok().flatten();
                 if next.is_none() {
                     sink.feed(Bytes::new()).await?;
                 }
@@ -128,7 +134,7 @@ impl Wire {
             loop {
                 // A broken connection shows on the receiving side, after the messages that did arrive.
                 _ = sink.send(Bytes::new()).await;
-                sleep(HEARTBEAT).await;
+                sleep_until(next_beat()).await;
             }
         };
         let receive = async {

@@ -21,11 +21,11 @@ use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::net::UdpSocket;
 use tokio::sync::Notify;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::interval;
 use tracing::warn;
 
 use self::lanes::Lanes;
-use self::probes::{PROBE_EVERY, Probes};
+use self::probes::Probes;
 pub use self::receive::receive;
 pub use self::seal::Key;
 use self::seal::{FULL_BYTES, Foreign, PeerKeys, Sealer};
@@ -89,15 +89,18 @@ impl Datagrams {
 
     /// Says whether the message has gone, so that TCP need not carry it.
     pub fn offer(&self, message: &Message) -> bool {
-        let (Some(socket), Outgoing { to: Some(to), sealer, probes, lanes }) =
-            (&self.socket, &mut *self.outgoing.lock())
-        else {
-            return false;
-        };
+        let (Outgoing { to, sealer, probes, lanes }, now) = (&mut *self.outgoing.lock(), Instant::now());
+        self.metrics.strained.set((to.is_some() && !probes.is_heard_well(now)).into());
+        let (Some(socket), Some(to)) = (&self.socket, to) else { return false };
+        if probes.take_turn(now) {
+            let mut probe = [0; PROBE_BYTES];
+            probe[0] = probes.hears_well(now).into();
+            _ = socket.try_send_to(&sealer.seal_whole(&probe), *to);
+        }
         if !message.may_repeat() {
             return false;
         }
-        if !probes.is_heard_well(Instant::now()) {
+        if !probes.is_heard_well(now) {
             lanes.push(sealer, message);
             self.filled.notify_one();
             return false;
@@ -106,36 +109,17 @@ impl Datagrams {
             .is_ok_and(|bytes| socket.try_send_to(&sealer.seal_whole(bytes), *to).is_ok())
     }
 
-    /// Probes the path, and paces the pieces of a strained link.
+    /// Paces the pieces of a strained link.
     pub async fn keep_sending(self: Arc<Self>, peers: usize) {
         let Some(socket) = &self.socket else { return };
-        let probe = async {
-            let mut probes = interval(PROBE_EVERY);
-            probes.set_missed_tick_behavior(MissedTickBehavior::Skip);
-            loop {
-                probes.tick().await;
-                self.send_probe(socket);
+        let (mut beats, most) = (interval(BEAT), (BEAT_DATAGRAMS / peers).max(1));
+        loop {
+            self.filled.notified().await;
+            beats.reset_immediately();
+            while self.send_burst(socket, most) {
+                beats.tick().await;
             }
-        };
-        let pace = async {
-            let (mut beats, most) = (interval(BEAT), (BEAT_DATAGRAMS / peers).max(1));
-            loop {
-                self.filled.notified().await;
-                beats.reset_immediately();
-                while self.send_burst(socket, most) {
-                    beats.tick().await;
-                }
-            }
-        };
-        tokio::select! { () = probe => {}, () = pace => {} }
-    }
-
-    fn send_probe(&self, socket: &UdpSocket) {
-        let (Outgoing { to, sealer, probes, .. }, now) = (&mut *self.outgoing.lock(), Instant::now());
-        self.metrics.strained.set((to.is_some() && !probes.is_heard_well(now)).into());
-        let mut probe = [0; PROBE_BYTES];
-        probe[0] = probes.hears_well(now).into();
-        to.iter().for_each(|&to| _ = socket.try_send_to(&sealer.seal_whole(&probe), to));
+        }
     }
 
     /// Returns whether there was anything to send.

@@ -1,9 +1,10 @@
 //! Whether full datagrams reach a peer. Each end sends the other a full one every 100 ms, which also says how
-//! the other's arrive.
+//! the other's arrive. It leaves with the node's news, so that neither end wakes for it alone.
 
 use std::time::{Duration, Instant};
 
-pub const PROBE_EVERY: Duration = Duration::from_millis(100);
+/// Two ticks, less what they may be apart.
+const PROBE_EVERY: Duration = Duration::from_millis(85);
 /// Probes arrive well if this many came within `RECENT`, which allows for one or two lost.
 const ENOUGH: usize = 3;
 const RECENT: Duration = Duration::from_millis(480);
@@ -15,12 +16,19 @@ pub struct Probes {
     /// Newest first.
     arrivals: [Option<Instant>; ENOUGH],
     is_heard: bool,
+    sent: Option<Instant>,
 }
 
 impl Probes {
     pub fn on_probe(&mut self, now: Instant, is_heard: bool) {
         self.arrivals.rotate_right(1);
         (self.arrivals[0], self.is_heard) = (Some(now), is_heard);
+    }
+
+    /// Whether one should go now.
+    pub fn take_turn(&mut self, now: Instant) -> bool {
+        self.sent.take_if(|sent| now >= *sent + PROBE_EVERY);
+        self.sent.is_none() && self.sent.replace(now).is_none()
     }
 
     /// What the next probe tells the peer.
