@@ -29,7 +29,7 @@ pub struct Message {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "half of all messages are the log's")]
 pub(crate) enum Body {
-    /// Sent to every server each tick. It must stay first: the backlog reads its number.
+    /// Sent to each member in every tick, and to learners in every second. It must stay first: the backlog reads its number.
     News(Page),
     /// New floods, which wait for nothing.
     Urgent(Page),

@@ -1,6 +1,6 @@
 //! Gathers what this server's judges say into each tick's news, and hurries what is new.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use floodwatch_model::attack::Flood;
@@ -21,6 +21,8 @@ pub(crate) struct Outbox {
     routine: Vec<Item>,
     /// Each cell's last finding of either ruling, and until when it is sent.
     findings: BTreeMap<(CellName, Ruling), (Finding, Mono)>,
+    /// The last tick's news, if learners are still owed it.
+    undigested: Option<Vec<Item>>,
     /// The victims that were relayed lately, and until when they rest.
     resting: BTreeMap<(RegionName, Option<IpNet>), Mono>,
 }
@@ -60,5 +62,25 @@ impl Outbox {
         self.findings.retain(|_, (_, until)| now < *until);
         self.resting.retain(|_, until| now < *until);
         items
+    }
+
+    /// Two ticks' news as one, in every second tick. Learners decide nothing by it, and in a large cluster most
+    /// of what servers send is theirs.
+    pub(crate) fn digest(&mut self, news: &[Item]) -> Option<Vec<Item>> {
+        let Some(mut items) = self.undigested.take() else {
+            self.undigested = Some(news.to_vec());
+            return None;
+        };
+        let series = |item: &Item| match item {
+            Item::Finding(finding) => Some((finding.cell.clone(), finding.ruling)),
+            _ => None,
+        };
+        let renewed: BTreeSet<_> = news.iter().filter_map(series).collect();
+        // A word counts its ticks back from when it is sent.
+        items.retain(|item| {
+            !matches!(item, Item::Word(..)) && series(item).is_none_or(|it| !renewed.contains(&it))
+        });
+        items.extend_from_slice(news);
+        Some(items)
     }
 }

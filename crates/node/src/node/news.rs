@@ -16,7 +16,7 @@ use crate::message::{Body, Item, PAGE_BYTES, Page, paginate};
 use crate::region::Region;
 use crate::views::{MAX_UNCONFIRMED, STATES_PER_PART, States};
 
-/// A peer sends news each tick, so this much silence is no accident.
+/// A peer sends news in every second tick at least, so this much silence is no accident.
 const UNREACHABLE_AFTER: Duration = Duration::from_millis(500);
 /// How many of a region's pending floods are repeated to the members in one tick: a verdict's worth.
 const REPEATED_AT_ONCE: usize = 64;
@@ -199,7 +199,15 @@ impl Node {
         repeats.extend(self.owed_orders(time.best).into_iter().map(Item::Given));
         repeats.extend(self.owed_maintenance().map(Item::Maintenance));
         // Even with no items it carries the clocks.
-        self.send_items(now, time, &self.servers(), news, Body::News);
+        let members = self.log.members();
+        let (members, learners): (Vec<_>, Vec<_>) = self
+            .servers()
+            .into_iter()
+            .partition(|it| members.is_none_or(|members| members.all().any(|m| m == it)));
+        if let Some(digest) = (!learners.is_empty()).then(|| self.outbox.digest(&news)).flatten() {
+            self.send_items(now, time, &learners, digest, Body::News);
+        }
+        self.send_items(now, time, &members, news, Body::News);
         if !repeats.is_empty() {
             let voters: Vec<_> =
                 self.log.members().iter().flat_map(|members| &members.voters).cloned().collect();
@@ -225,8 +233,10 @@ impl Node {
         body: fn(Page) -> Body,
     ) {
         let (is_ready, me) = (self.is_ready(now), self.me.clone());
-        for items in paginate(items, PAGE_BYTES) {
-            for to in to.iter().filter(|&to| *to != me) {
+        let pages = paginate(items, PAGE_BYTES);
+        // A peer's pages go together, so that it wakes once for them.
+        for to in to.iter().filter(|&to| *to != me) {
+            for items in &pages {
                 self.send(now, to.clone(), body(Page { is_ready, said: time.best, items: items.clone() }));
             }
         }
