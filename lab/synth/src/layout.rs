@@ -21,6 +21,8 @@ const HALVED_ABOVE: usize = 2000;
 const HALVED_ABOVE_IF_HUGE: usize = 1250;
 /// A lone vantage costs as much as this many behind a collector.
 const LONE_COST: usize = 12;
+/// And one that sends 1,200 datagrams a second.
+const SPAMMER_COST: usize = 60;
 
 /// The seats of one cell that one sender speaks for, in order.
 pub(crate) enum Seats {
@@ -79,6 +81,7 @@ impl World {
             for sender in senders(site, &script) {
                 *all.entry(site.vantages.start + sender.first(&script)).or_default() += match &sender {
                     Seats::Pack { seats, .. } => seats.len(),
+                    Seats::Lone(seat) if script.ever_spams(*seat) => SPAMMER_COST,
                     Seats::Lone(_) => LONE_COST,
                 };
             }

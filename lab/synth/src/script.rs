@@ -263,6 +263,10 @@ impl Script {
         self.lies.iter().any(|lie| self.liar_ranks[seat] < lie.count && needs_a_key(lie.strategy))
     }
 
+    pub fn ever_spams(&self, seat: usize) -> bool {
+        self.lies.iter().any(|lie| self.liar_ranks[seat] < lie.count && lie.strategy == Strategy::Spam)
+    }
+
     /// What drowns a seat's way to its collectors.
     pub fn drowning(&self, seat: usize) -> impl Iterator<Item = &Drowning> {
         let those = self.drowning.iter().filter(move |it| it.on && it.table.fraction < 1.0 && it.seats[seat]);
