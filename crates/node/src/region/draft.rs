@@ -102,7 +102,9 @@ impl<'a> Draft<'a> {
     /// A flood that is part of one before it needs no attack of its own.
     fn add_all(&mut self, episodes: Vec<&Episode>, are_live: bool, most_bytes: usize) {
         let mut taken: Vec<&Episode> = Vec::new();
-        for episode in episodes {
+        // The time can come back between two reviews.
+        let time = self.time;
+        for episode in episodes.into_iter().filter(|episode| !time.is_future(episode.seen)) {
             if self.bytes + json_bytes(&episode.begin.profile) > most_bytes {
                 break;
             }
@@ -117,7 +119,7 @@ impl<'a> Draft<'a> {
         let earlier = episode.begin.victim.into_iter().flat_map(|victim| self.state.spans_at(victim));
         let after = earlier.map(|span| span.to).filter(|&to| to < episode.seen).max().unwrap_or_default();
         // A record that began after its evidence would not cover it, and it would be recorded in every tick.
-        let began = episode.begin.began.max(after).min(episode.seen).min(self.time.latest);
+        let began = episode.begin.began.max(after).min(episode.seen);
         let begin = Begin { began, ..episode.begin.clone() };
         if is_live {
             return self.open(begin);

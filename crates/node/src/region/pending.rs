@@ -58,7 +58,7 @@ impl Episode {
     /// must not be dropped for it.
     fn mend(&mut self, time: Time) {
         if time.is_future(self.seen) && !time.is_future(self.begin.began.max(self.seen - GAP)) {
-            self.seen = time.best;
+            self.seen = time.best.max(self.begin.began);
         }
         if time.is_future(self.said) {
             self.said = self.seen;

@@ -234,7 +234,7 @@ fn two_parts_of_a_flood_are_one_once_its_middle_is_heard() {
 
 #[test]
 fn the_one_server_that_kept_a_flood_dates_it_for_those_that_return() {
-    for keeper in 0..3 {
+    for (keeper, phase_ms) in (0..3).flat_map(|keeper| [0, 10, 20, 30, 40].map(|phase| (keeper, phase))) {
         let mut cluster = Cluster::calm();
         cluster.flood(keeper, B, 100_000);
         cluster.run(2000);
@@ -245,13 +245,14 @@ fn the_one_server_that_kept_a_flood_dates_it_for_those_that_return() {
         let onset = cluster.time();
         cluster.flood(keeper, A, 100_000);
         cluster.run(5000);
-        for host in 0..4 {
-            if host != keeper {
-                cluster.hosts[host].kept.clear();
-            }
+        // Their ticks are apart from the keeper's.
+        cluster.run(phase_ms);
+        for host in (0..4).filter(|&host| host != keeper) {
+            cluster.hosts[host].kept.clear();
             cluster.restart(host);
             cluster.flood(host, A, 100_000);
         }
+        cluster.run(40);
         cluster.cut_off(&[]);
         cluster.run(4000);
         assert_eq!(cluster.story(), story(&["+B", "+A", "-B"]));
@@ -270,10 +271,10 @@ fn a_flood_that_returns_in_an_outage_is_dated_by_its_own_onset() {
     cluster.run(1500);
     // It is recorded long after its last evidence, and then ended without `s3`.
     cluster.cut_off(&[]);
-    cluster.run(200);
+    cluster.run(400);
     cluster.cut_off(&[3]);
     cluster.hosts[0].judge.open.insert(net(A), last_seen);
-    cluster.run(1000);
+    cluster.run(800);
     let onset = cluster.time();
     cluster.flood(3, A, 100_000);
     cluster.run(200);

@@ -439,9 +439,19 @@ fn stamps_that_jump_while_the_time_is_not_known_date_no_end() {
         cluster.run(3000);
         set_site(&mut cluster, 0, 0);
         cluster.hosts[0].judge.open.insert(net(A), last_seen);
-        cluster.cut_off(&[]);
+        cluster.cut_off(&[2]);
         cluster.run(8000);
         assert_eq!(cluster.story(), story(&["+A", "-A clear"]));
         assert_eq!(cluster.history()[1].ended[0].ended_ms, last_seen, "{lasts_into_the_jump} {jump_ms}");
     }
+}
+
+#[test]
+fn a_time_that_is_a_little_behind_dates_no_attack() {
+    let mut cluster = Cluster::calm();
+    cluster.hosts.iter_mut().for_each(|host| host.clock_error_ms = -200);
+    cluster.run(500);
+    let onset = cluster.time();
+    cluster.flood(0, A, 100_000);
+    assert_eq!(cluster.history()[0].began[0].began_ms, onset);
 }
