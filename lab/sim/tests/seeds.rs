@@ -69,4 +69,11 @@ once_failed! {
     an_attack_with_stamps_from_the_future_ends: 359085, 442241;
     a_restored_learner_counts_no_old_answer: 3702;
     a_paused_source_delays_no_copy: 1109384;
+    a_slow_clock_dates_no_end_before_its_calm: 3098822, 3307753;
+    two_hosts_of_one_prefix_are_two_victims: 3386453;
+    an_end_is_dated_though_every_server_forgot_its_flood: 3449225;
+    a_jump_of_the_stamps_loses_no_flood_and_repeats_none: 1880578, 1390461;
+    a_flood_that_returns_has_its_own_date: 1359269, 1411037, 4111390;
+    a_short_pause_makes_no_server_vouch_too_long: 3085952, 1522624;
+    a_restart_with_a_fast_clock_is_nobodys_pause: 1297656, 1581672;
 }

@@ -255,7 +255,7 @@ fn late_end(
     let last = attack.victim.and(ends.max())?;
     // Lone vantages confirm nothing, and so remember nothing.
     let is_remembered = truth.outages.is_empty() && truth.hindered.is_empty()
-        || script.is_some_and(|script| !script.forgets(last, closed));
+        || script.is_some_and(|script| own.iter().all(|flood| !script.forgets(flood.span.end, closed)));
     if is_remembered && attack.span.end > last + slack {
         return Some((Promise::Described, "is dated to end after its flood"));
     }
