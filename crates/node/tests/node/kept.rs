@@ -277,6 +277,7 @@ fn a_flood_that_returns_in_an_outage_is_dated_by_its_own_onset() {
     cluster.run(800);
     let onset = cluster.time();
     cluster.flood(3, A, 100_000);
+    cluster.stop(3, A);
     cluster.run(200);
     cluster.cut_off(&[]);
     cluster.run(1000);
