@@ -232,6 +232,8 @@ pub struct Flood {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Calm {
     pub victim: IpNet,
+    /// The attack's date. A judge that is cut off may still speak of the last attack on that victim.
+    pub began: UnixMs,
     /// When the flood was last seen, or when this judge began to watch.
     pub since: UnixMs,
     /// Whether this judge saw the flood, or a collector remembers it.

@@ -24,6 +24,7 @@ const CALM_WORD_LIFE: Duration = Duration::from_secs(10);
 
 struct Open {
     trace: Trace,
+    began: UnixMs,
     vectors: Vec<Vector>,
     told_calm: Option<Mono>,
 }
@@ -216,7 +217,7 @@ impl Dossier {
             let is_weighed = |word: &&Word| word.claim.parts.is_empty() || !self.is_stale;
             let words: Vec<_> = self.words.values().filter(is_weighed).collect();
             let live = self.sighting.as_ref().map_or(&[][..], |sighting| &sighting.entrances);
-            if let Some(calm) = open.trace.calm(now, &words, live, groups, self.owner) {
+            if let Some(calm) = open.trace.calm(now, &words, live, groups, self.owner, open.began) {
                 open.told_calm = Some(now);
                 calms.push(calm);
             }
@@ -225,12 +226,12 @@ impl Dossier {
 
     pub fn on_open(&mut self, victim: IpNet, flood: &Flood) {
         if let Some(open) = self.open.iter_mut().find(|open| open.trace.victim == victim) {
-            open.vectors.clone_from(&flood.vectors);
+            (open.began, open.vectors) = (flood.since, flood.vectors.clone());
             return;
         }
-        let seen = self.trace.take_if(|(_, trace)| trace.victim == victim);
+        let seen = self.trace.take_if(|(_, trace)| trace.is_of(victim, flood.since));
         let trace = seen.map_or_else(|| Trace::recorded(victim, flood), |seen| seen.1);
-        self.open.push(Open { trace, vectors: flood.vectors.clone(), told_calm: None });
+        self.open.push(Open { trace, began: flood.since, vectors: flood.vectors.clone(), told_calm: None });
     }
 
     pub fn on_ended(&mut self, victim: IpNet, at: UnixMs) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use floodwatch_model::attack::{Calm, Entrance, Flood};
 use floodwatch_model::claim::Group;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::time::{Mono, UnixMs};
+use floodwatch_model::time::{LEASE, Mono, UnixMs};
 use ipnet::IpNet;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -26,8 +26,6 @@ pub struct Trace {
     seen: Option<Mono>,
     /// None unless this judge has seen it.
     stamp: Option<UnixMs>,
-    /// What a sender remembers from before this is no news, or is of another flood.
-    known: UnixMs,
     hold: Duration,
     witnesses: Vec<Entrance>,
     /// When each of those was last listed.
@@ -47,7 +45,6 @@ impl Trace {
             victim,
             seen: Some(Mono(sighting.at.0.saturating_sub(ago))),
             stamp: Some(sighting.stamp - ago),
-            known: sighting.stamp - ago,
             hold: Duration::from_millis(sighting.finding.hold_ms.min(hold_ms(0.0, 0.0)).into()),
             witnesses: sighting.entrances.clone(),
             listed: vec![sighting.at; sighting.entrances.len()],
@@ -89,7 +86,6 @@ impl Trace {
             victim,
             seen: None,
             stamp: None,
-            known: flood.since,
             hold: Duration::from_millis(hold_ms(flood.rate.pps as f32 / COARSEST, 0.0).into()),
             witnesses: flood.entrances.clone(),
             listed: Vec::new(),
@@ -97,6 +93,11 @@ impl Trace {
             heard: FxHashSet::default(),
             seeing: FxHashSet::default(),
         }
+    }
+
+    /// Whether it is of this attack. An earlier flood on its victim may have come through other routers.
+    pub fn is_of(&self, victim: IpNet, began: UnixMs) -> bool {
+        self.victim == victim && self.stamp.is_some_and(|stamp| stamp + LEASE >= began)
     }
 
     /// Call it only while no group confirms the flood. `live` is what the loudest routers still show.
@@ -107,13 +108,14 @@ impl Trace {
         live: &[Entrance],
         groups: &Groups,
         owner: Owner,
+        began: UnixMs,
     ) -> Option<Calm> {
         let seen = *self.seen.get_or_insert(now);
         // A sender that saw the flood by itself would see it still, so a new judge need not watch for itself.
         let is_judged = |word: &Word| {
             let mut cells = groups.of(owner, word.routers.first().copied().into_iter()).into_iter();
             self.stamp.is_none()
-                && self.remembered(word).is_some()
+                && self.remembered(word, began).is_some()
                 && cells.any(|members| word.among(&members).count() > members.liars)
         };
         // A word that shows something counts only while it is among those that are added up.
@@ -151,9 +153,10 @@ impl Trace {
         let at = theirs.clone().map(|word| word.arrived).max()?;
         let stamp = words::stamp(theirs.clone(), at, quorum)?;
         let trusted = theirs.filter(|word| word.among(quorum).count() > quorum.liars);
-        let last = trusted.filter_map(|word| self.remembered(word)).max().max(self.stamp);
+        let last = trusted.filter_map(|word| self.remembered(word, began)).max().max(self.stamp);
         Some(Calm {
             victim: self.victim,
+            began,
             since: last.unwrap_or(stamp - at.since(seen)).min(stamp),
             was_seen: last.is_some(),
             seen: stamp,
@@ -161,9 +164,9 @@ impl Trace {
     }
 
     /// When the sender last saw the flood. In a block that can be another carpet's, so it is only a last resort.
-    fn remembered(&self, word: &Word) -> Option<UnixMs> {
+    fn remembered(&self, word: &Word, began: UnixMs) -> Option<UnixMs> {
         let last = word.stamp - Duration::from_millis(word.claim.flooded_ms?.into());
-        (last >= self.known && (self.stamp.is_none() || word.claim.key == self.victim)).then_some(last)
+        (last >= began && (self.stamp.is_none() || word.claim.key == self.victim)).then_some(last)
     }
 
     /// Whether the silent witnesses, with those that still see it, are more than the liars can be.

@@ -147,7 +147,8 @@ impl Region {
 
     /// Nothing ends while the time is not known, and no stamp can be checked. Calm and words are said again.
     pub(crate) fn on_calm(&mut self, state: &RegionState, time: Time, calm: &Calm, said: UnixMs) {
-        if let Some(key) = state.key_of(Some(calm.victim)).filter(|_| time.allows(calm.seen.max(said))) {
+        let key = state.key_of(Some(calm.victim)).filter(|key| state.open()[key].began == calm.began);
+        if let Some(key) = key.filter(|_| time.allows(calm.seen.max(said))) {
             // A sighting that a wrong clock stamped ahead is given as now, again and again.
             if calm.was_seen && calm.since < calm.seen {
                 self.watch.on_last_seen(key, &state.open()[&key], calm.since);

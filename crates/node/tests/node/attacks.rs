@@ -313,3 +313,19 @@ fn an_end_that_just_misses_a_begin_does_not_wait() {
     cluster.run(250);
     assert_eq!(cluster.story(), story(&["+A", "+B", "-A"]));
 }
+
+#[test]
+fn a_judge_that_missed_an_end_does_not_end_the_next_attack_with_its_old_calm() {
+    let mut cluster = Cluster::calm();
+    cluster.flood(0, A, 100_000);
+    cluster.find(3, "e1", Some(Ruling::Clear));
+    cluster.run(500);
+    cluster.stop(0, A);
+    cluster.deaf_to_all = Some(3);
+    cluster.run(2500);
+    cluster.flood(0, A, 100_000);
+    cluster.stop(0, A);
+    cluster.hosts[0].judge.is_deaf = true;
+    cluster.run(5000);
+    assert_eq!(cluster.story(), story(&["+A", "-A clear", "+A"]));
+}

@@ -49,6 +49,8 @@ pub struct Cluster {
     pub delay: Duration,
     /// One that loses everything, from the first server to the second.
     pub cut_link: Option<(usize, usize)>,
+    /// One that is heard, but hears no server.
+    pub deaf_to_all: Option<usize>,
     /// No write finishes any more.
     pub are_disks_stuck: bool,
     /// Every message so far, while this is some.
@@ -102,8 +104,8 @@ impl Cluster {
             }
         };
         let hosts = topology.servers().iter().zip(1..).map(host).collect();
-        let (delay, cut_link, are_disks_stuck, tap, wire, elapsed) = Default::default();
-        Self { hosts, topology, delay, cut_link, are_disks_stuck, tap, wire, elapsed }
+        let (delay, cut_link, deaf_to_all, are_disks_stuck, tap, wire, elapsed) = Default::default();
+        Self { hosts, topology, delay, cut_link, deaf_to_all, are_disks_stuck, tap, wire, elapsed }
     }
 
     pub fn calmed(mut self) -> Self {
@@ -198,7 +200,7 @@ impl Cluster {
         while let Some((_, from, to, message)) = self.wire.pop_front_if(|(due, ..)| *due <= self.elapsed) {
             let is_cut =
                 self.hosts[from].is_cut_off || self.hosts[to].is_cut_off || self.cut_link == Some((from, to));
-            if !is_cut && !self.hosts[to].is_paused {
+            if !is_cut && self.deaf_to_all != Some(to) && !self.hosts[to].is_paused {
                 let (now, sender) = (self.now(to), self.hosts[from].name.clone());
                 self.hosts[to].node.on_message(now, &sender, message);
                 self.drain(to);

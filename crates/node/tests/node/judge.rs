@@ -50,6 +50,7 @@ pub struct Judge {
     pub floods: BTreeMap<IpNet, Flood>,
     /// The open attacks, and when it last saw each one's flood.
     pub open: BTreeMap<IpNet, UnixMs>,
+    began: BTreeMap<IpNet, UnixMs>,
     /// The victims whose floods it has seen since its start.
     pub seen: BTreeSet<IpNet>,
     pub alarm: Option<Alarm>,
@@ -62,7 +63,10 @@ pub struct Judge {
 impl Judge {
     pub fn on_recorded(&mut self, now: UnixMs, recorded: Recorded) {
         match recorded {
-            Recorded::Open(flood) => _ = self.open.entry(flood.victim.unwrap()).or_insert(now),
+            Recorded::Open(flood) => {
+                self.open.entry(flood.victim.unwrap()).or_insert(now);
+                self.began.insert(flood.victim.unwrap(), flood.since);
+            }
             Recorded::Ended { victim, .. } => _ = self.open.remove(&victim),
         }
     }
@@ -90,14 +94,16 @@ impl Judge {
             }
         }
         for (&victim, since) in &mut self.open {
+            let began = self.began[&victim];
             if *since > now && self.holds_stamps {
-                news.calms.push(Calm { victim, since: now, was_seen: true, seen: now });
+                news.calms.push(Calm { victim, began, since: now, was_seen: true, seen: now });
                 continue;
             }
             *since = now.min(*since);
             if !self.is_deaf && now >= *since + CALM_BEFORE_CLEAR {
                 news.calms.push(Calm {
                     victim,
+                    began,
                     since: *since,
                     was_seen: self.seen.contains(&victim),
                     seen: now,

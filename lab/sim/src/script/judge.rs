@@ -154,7 +154,13 @@ impl Dossier {
         let last = remembered.max(self.was_seen.then_some(since));
         (has_waited && now >= self.next_word && latest.is_none_or(|it| it >= CALM_BEFORE_CLEAR)).then(|| {
             self.next_word = now + CALM_EVERY;
-            Calm { victim, since: last.unwrap_or(since).min(stamp), was_seen: last.is_some(), seen: stamp }
+            Calm {
+                victim,
+                began,
+                since: last.unwrap_or(since).min(stamp),
+                was_seen: last.is_some(),
+                seen: stamp,
+            }
         })
     }
 }
