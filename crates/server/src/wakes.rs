@@ -35,7 +35,7 @@ pub struct Wakes {
 impl Wakes {
     pub fn open() -> Self {
         let clock = File::open(HARDWARE_CLOCK).ok().filter(|clock| {
-            (0..5).any(|_| read_clock(clock).is_some_and(|it| it.after - it.before < SLOWEST_READ))
+            (0..20).any(|_| read_clock(clock).is_some_and(|it| it.after - it.before < SLOWEST_READ))
         });
         let log = OpenOptions::new().read(true).custom_flags(OFlag::O_NONBLOCK.bits()).open(KERNEL_LOG);
         let log = log.and_then(|mut log| log.seek(SeekFrom::End(0)).map(|_| log)).ok();
