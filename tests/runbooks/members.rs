@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 
 use floodwatch_config::{ClusterFile, read_toml};
 use floodwatch_model::status::Status;
+use floodwatch_model::verdict::Verdict;
+use nix::sys::signal::Signal;
 
 use crate::site::{Site, TRIO, server};
 use crate::support::{private_address, wait_for};
@@ -37,9 +39,9 @@ fn three_members_become_five_and_three_others_under_an_open_alarm() {
     wait_for("the links to those that left to go", || site.metric(3, r#"link_up{peer="s0"}"#).is_none());
 }
 
-/// Together with an empty disk and a stale file, two of them would be a whole ledger of the past.
-#[test]
-fn members_that_were_replaced_stop_for_good_once_they_hear_of_it() {
+/// s0 and s1 have been replaced, and are back on disks from before that. All three have the first `cluster.toml`.
+/// Together with an empty disk, the two would be a whole ledger of the past.
+fn with_ghosts() -> (Site, Vec<Verdict>) {
     let (mut site, _) = Site::with_history();
     let first = fs::read(site.path("cluster.toml")).unwrap();
     site.kill(&TRIO);
@@ -56,6 +58,25 @@ fn members_that_were_replaced_stop_for_good_once_they_hear_of_it() {
 
     kept.iter().for_each(|path| Site::copy(path.with_extension("old"), path.clone()));
     fs::write(site.path("cluster.toml"), first).unwrap();
+    (site, past)
+}
+
+#[test]
+fn members_that_never_heard_of_their_removal_are_refused_by_one_that_lost_its_disk() {
+    let (mut site, past) = with_ghosts();
+    site.signal(&[3, 4], Signal::SIGSTOP);
+    site.wipe(&[2]);
+    site.start(&TRIO);
+    (0..2).for_each(|k| site.wait_until_logged(2, &format!("no longer lists s{k}")));
+    site.wait_for_reason(0, "waiting for ledger members s2");
+    site.kill(&[0, 1]);
+    site.signal(&[3, 4], Signal::SIGCONT);
+    site.alarm_after(&past);
+}
+
+#[test]
+fn members_that_were_replaced_stop_for_good_once_they_hear_of_it() {
+    let (mut site, past) = with_ghosts();
     site.start(&[0, 1]);
     [0, 1].into_iter().for_each(|k| site.wait_until_logged(k, "erase its data folder"));
     site.wipe(&[2]);

@@ -78,7 +78,8 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
     // Reports come first: the peers can do without their UDP port, if a configuration gives both one number.
     let ingest =
         Ingest::start(&config, cluster_clock.over(clock.clone()), metrics.ingest.clone(), inputs.clone())?;
-    let peers = Peers::start(revisions.watch(), revisions.logged(), desk, &metrics, inputs)?;
+    let peers =
+        Peers::start(revisions.watch(), revisions.logged(), revisions.applied(), desk, &metrics, inputs)?;
     priority::wake_promptly();
     let handle = NodeHandle { requests: requests.clone(), feeds };
     let api = api::start(revisions.clone(), peers.clone(), handle, disk.archive(), metrics.clone())?;

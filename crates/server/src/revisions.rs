@@ -21,7 +21,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tracing::{error, info, warn};
 
-use crate::peers::{Errand, Logged, Outcome, Peers};
+use crate::peers::{Applied, Errand, Logged, Outcome, Peers};
 use crate::tls;
 
 const RETRY: Duration = Duration::from_millis(250);
@@ -56,6 +56,7 @@ pub struct Revisions {
     /// Held while a configuration is made from the last, so that a reload and a revision lose nothing of each other.
     changing: Mutex<()>,
     logged: watch::Sender<Logged>,
+    applied: Arc<Applied>,
 }
 
 impl Revisions {
@@ -70,6 +71,7 @@ impl Revisions {
             let (number, path) = (applied.cluster.revision, from_files.file.cluster.display());
             info!("revision {number} was applied, and is in force in place of {path}");
         }
+        let note = Applied::open(&from_files).into();
         let config = applied.unwrap_or(from_files);
         if let Some(number) = store.removed_by().filter(|&number| number >= config.cluster.revision) {
             return Err(removal(&config.name, number));
@@ -79,6 +81,7 @@ impl Revisions {
             config: watch::Sender::new(config.into()),
             changing: Mutex::default(),
             logged: Default::default(),
+            applied: note,
         })
     }
 
@@ -113,6 +116,10 @@ impl Revisions {
 
     pub fn logged(&self) -> watch::Receiver<Logged> {
         self.logged.subscribe()
+    }
+
+    pub fn applied(&self) -> Arc<Applied> {
+        self.applied.clone()
     }
 
     /// Keeps a revision on disk, unless this server could not run with it. It waits for the disk.
@@ -153,7 +160,7 @@ impl Revisions {
 
     /// Puts each revision that the log names in force. `take` hands it to the rest of the server.
     pub async fn follow(self: Arc<Self>, peers: Peers, take: impl AsyncFn(Arc<ServerConfig>)) -> ! {
-        let (mut logged, mut taken, mut has_warned) = (self.logged(), None, false);
+        let (mut logged, mut taken, mut noted, mut has_warned) = (self.logged(), None, None, false);
         loop {
             let (revision, members) = logged.borrow_and_update().clone();
             let own = self.config();
@@ -164,6 +171,7 @@ impl Revisions {
                     list(&members)
                 );
             }
+            let number = revision.as_ref().map(|revision| revision.number);
             if let Some(revision) = revision.filter(|revision| taken != Some(revision.digest)) {
                 let Some(bytes) = self.fetch(&peers, &revision).await else {
                     if !std::mem::replace(&mut has_warned, true) {
@@ -176,6 +184,16 @@ impl Revisions {
                 self.adopt(revision, bytes, &take).await;
             }
             self.forget_those_that_left(&members);
+            let (config, applied) = (self.config(), self.applied());
+            let have_all_left = members.iter().all(|member| config.cluster.server(member).is_ok());
+            if number == Some(config.cluster.revision) && number > noted && have_all_left {
+                noted = number;
+                if let Ok(Err(error)) = spawn_blocking(move || applied.note(&config)).await {
+                    warn!(
+                        "cannot note the revision beside this server's file, so keep its cluster.toml current: {error}"
+                    );
+                }
+            }
             _ = logged.changed().await;
         }
     }

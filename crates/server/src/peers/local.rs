@@ -19,6 +19,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tracing::warn;
 
+use super::applied::Applied;
 use super::doorman::Doorman;
 use super::hello::{Conflict, Hello, Logged};
 use super::knock::knock;
@@ -31,6 +32,7 @@ const MAX_COMPLAINTS: usize = 512;
 pub struct Local {
     hello: watch::Sender<Hello>,
     logged: watch::Receiver<Logged>,
+    applied: Arc<Applied>,
     removed_by: SetOnce<u64>,
     tls: Mutex<Option<Arc<MutualTls>>>,
     expiry: Gauge,
@@ -39,12 +41,18 @@ pub struct Local {
 }
 
 impl Local {
-    pub fn new(config: &ServerConfig, logged: watch::Receiver<Logged>, expiry: Gauge) -> Result<Self> {
+    pub fn new(
+        config: &ServerConfig,
+        logged: watch::Receiver<Logged>,
+        applied: Arc<Applied>,
+        expiry: Gauge,
+    ) -> Result<Self> {
         let tls = MutualTls::new(config).context("in [tls]").map_err(bad_configuration)?;
         expiry.set(tls.as_ref().map_or(0, |tls| tls.expiry));
         Ok(Self {
             hello: watch::Sender::new(Hello::new(config)),
             logged,
+            applied,
             removed_by: SetOnce::new(),
             tls: tls.map(Arc::new).into(),
             expiry,
@@ -76,7 +84,7 @@ impl Local {
         if ours.is_removed_by(theirs) {
             _ = self.removed_by.set(theirs.revision);
         }
-        ours.check(theirs)
+        ours.check(theirs).and_then(|()| self.applied.check(theirs))
     }
 
     pub async fn until_removed(&self) -> u64 {

@@ -3,6 +3,7 @@
 //! The connection brings the keys, and carries what is large. Most messages go as datagrams, so any may be lost,
 //! come twice or be overtaken. The node repeats whatever matters.
 
+mod applied;
 mod datagrams;
 mod doorman;
 mod errand;
@@ -21,6 +22,7 @@ use floodwatch_node::Message;
 use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, mpsc, watch};
 
+pub use self::applied::Applied;
 use self::errand::Answer;
 pub use self::errand::{Desk, Errand, Outcome};
 pub use self::hello::Logged;
@@ -49,6 +51,7 @@ impl Peers {
     pub fn start(
         mut configs: watch::Receiver<Arc<ServerConfig>>,
         logged: watch::Receiver<Logged>,
+        applied: Arc<Applied>,
         desk: impl Desk,
         metrics: &Arc<Metrics>,
         inputs: mpsc::Sender<Input>,
@@ -57,7 +60,7 @@ impl Peers {
         let gate = Gate::bind(config.listen.peer, MAX_CONNECTIONS, metrics.peer_gate.clone())
             .with_context(|| format!("cannot listen for peers on {}", config.listen.peer))?;
         let (local, socket) = (
-            Arc::new(Local::new(&config, logged, metrics.peer_certificate_expiry.clone())?),
+            Arc::new(Local::new(&config, logged, applied, metrics.peer_certificate_expiry.clone())?),
             datagrams::bind(config.listen.peer),
         );
         let links = Links::new(local.clone(), socket.clone(), metrics.clone(), config);
