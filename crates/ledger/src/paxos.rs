@@ -27,6 +27,11 @@ const PATIENCE_TICKS: u32 = 3;
 /// That time grows, until a vote reaches a majority within it. Votes that merely cross in flight cost a
 /// round each, and must not get that far.
 const HASTY_ROUNDS: RangeInclusive<u32> = 2..=12;
+/// A vote and the promises that leave its ballot are sent at one moment, and whoever gets the promises first votes for
+/// the other body. So in these rounds a voter waits so many resends for those who have not promised. Earlier that
+/// would slow the usual end of a duel, and later the cause is a cut link, which no short wait mends.
+const WARY_ROUNDS: RangeInclusive<u32> = 4..=6;
+const WARY_RESENDS: u32 = 2;
 
 /// The body for which a majority of these synced tips has cast votes in one ballot.
 pub fn chosen(tips: &[Tip], majority: usize) -> Option<Hash> {
@@ -35,11 +40,29 @@ pub fn chosen(tips: &[Tip], majority: usize) -> Option<Hash> {
     Some(vote.ballot.hash)
 }
 
+/// What a voter is waiting out, for the ballot that it has promised.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Waits {
+    ticks_to_hold: u32,
+    /// Since it could first have voted.
+    resends: Option<u32>,
+}
+
+impl Waits {
+    pub fn on_tick(&mut self) {
+        self.ticks_to_hold = self.ticks_to_hold.saturating_sub(1);
+    }
+
+    pub fn on_resend(&mut self) {
+        self.resends = self.resends.map(|resends| WARY_RESENDS.min(resends + 1));
+    }
+}
+
 /// One voter's part in the open slot.
 pub struct Turn<'a> {
     /// May be ahead of the disk.
     pub ours: &'a mut Tip,
-    pub ticks_to_hold: &'a mut u32,
+    pub waits: &'a mut Waits,
     /// The other voters' synced tips, at the same head.
     pub heard: &'a [Tip],
     pub members: &'a Members,
@@ -62,7 +85,8 @@ impl Turn<'_> {
 
     pub fn promise(&mut self, ballot: Ballot) {
         if self.ours.promised < Some(ballot) {
-            *self.ticks_to_hold = ballot.round.saturating_sub(*HASTY_ROUNDS.end()) + PATIENCE_TICKS;
+            let ticks_to_hold = ballot.round.saturating_sub(*HASTY_ROUNDS.end()) + PATIENCE_TICKS;
+            *self.waits = Waits { ticks_to_hold, resends: None };
             self.ours.promised = Some(ballot);
         }
     }
@@ -83,7 +107,12 @@ impl Turn<'_> {
         let is_outrun = rival.is_some() && HASTY_ROUNDS.contains(&ballot.round);
         let majority = self.members.majority();
         if proven == Some(ballot) || (!is_outrun && allowing().filter(promised).count() >= majority) {
-            self.ours.vote = Some(Vote { ballot, cast: true });
+            let is_sure = proven == Some(ballot)
+                || !WARY_ROUNDS.contains(&ballot.round)
+                || tips().all(|tip| promised(&tip));
+            if is_sure || *self.waits.resends.get_or_insert(0) == WARY_RESENDS {
+                self.ours.vote = Some(Vote { ballot, cast: true });
+            }
             return;
         }
         // Leaving a ballot that others may yet carry is how duels start, so we leave the first only if
@@ -92,13 +121,87 @@ impl Turn<'_> {
         let promises = tips().filter(promised).count();
         let impatient = promises + 1 >= self.members.voters.len() && ours.vote.is_none();
         let is_given_up = ballot.round == 1 && (allowing().count() < majority || impatient);
-        let leaves = is_given_up || is_outrun || *self.ticks_to_hold == 0;
+        let leaves = is_given_up || is_outrun || self.waits.ticks_to_hold == 0;
         let Some(rival) = rival.filter(|_| promises >= majority) else { return };
         if leaves {
             self.promise(Ballot { round: ballot.round.saturating_add(1), ..rival });
         } else if ballot.round == 1 && ours.vote.is_none() {
             // Two promises are missing. They are more likely late than dead, but only until the next tick.
-            *self.ticks_to_hold = 1;
+            self.waits.ticks_to_hold = 1;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::durable::Write;
+    use crate::members::LedgerId;
+    use crate::slot::Slot;
+
+    /// One of five voters, in a slot with two rival bodies.
+    struct Voter {
+        ours: Tip,
+        waits: Waits,
+        members: Members,
+        bodies: Bodies,
+        rivals: [Hash; 2],
+    }
+
+    impl Voter {
+        fn new() -> Self {
+            let names = ["a", "b", "c", "d", "e"].map(|name| name.parse().unwrap());
+            let meta = Write::found(LedgerId([0; 16]), names, Default::default(), &[]).meta;
+            let mut bodies = Bodies::default();
+            let rivals = ["even", "odd"].map(|entry| {
+                let body = Slot::after(meta.tip.head, None, &[entry.into()]);
+                bodies.insert(body.clone());
+                body.link().hash
+            });
+            Self { ours: meta.tip, waits: Waits::default(), members: meta.members.unwrap(), bodies, rivals }
+        }
+
+        /// The bodies take turns, as they do while votes cross.
+        fn ballot(&self, round: u32) -> Ballot {
+            Ballot { round, rank: 0, hash: self.rivals[round as usize % 2] }
+        }
+
+        /// Each other voter's round, and that of its vote. Gives the same of ours.
+        fn hear(&mut self, others: &[(u32, Option<u32>)]) -> (u32, Option<u32>) {
+            let tip = |&(round, vote): &(u32, Option<u32>)| Tip {
+                promised: Some(self.ballot(round)),
+                vote: vote.map(|round| Vote { ballot: self.ballot(round), cast: true }),
+                ..self.ours
+            };
+            let heard: Vec<_> = others.iter().map(tip).collect();
+            let Self { ours, waits, members, bodies, .. } = self;
+            Turn { ours, waits, heard: &heard, members, bodies }.advance();
+            (ours.promised.unwrap().round, ours.voted().map(|ballot| ballot.round))
+        }
+    }
+
+    #[test]
+    fn a_vote_that_crossed_in_flight_costs_no_tick_up_to_round_12() {
+        for round in 2..=12 {
+            let others = [(round, Some(round - 1)), (round, None)];
+            assert_eq!(Voter::new().hear(&others), (round + 1, None));
+        }
+        assert_eq!(Voter::new().hear(&[(13, Some(12)), (13, None)]), (13, None));
+    }
+
+    #[test]
+    fn in_round_4_a_voter_waits_two_resends_for_a_vote_that_may_be_on_its_way() {
+        assert_eq!(Voter::new().hear(&[(3, None), (3, None), (2, None)]), (3, Some(3)));
+        assert_eq!(Voter::new().hear(&[(4, None); 4]), (4, Some(4)));
+
+        let ([mut outrun, mut patient], others) =
+            ([Voter::new(), Voter::new()], [(4, None), (4, None), (3, None)]);
+        assert_eq!(outrun.hear(&others), (4, None));
+        assert_eq!(outrun.hear(&[(4, None), (4, None), (3, Some(3))]), (5, None));
+        for _ in 0..2 {
+            assert_eq!(patient.hear(&others), (4, None));
+            patient.waits.on_resend();
+        }
+        assert_eq!(patient.hear(&others), (4, Some(4)));
     }
 }

@@ -33,6 +33,9 @@ enum Command {
     DigChanges(Search),
     /// Print commit times in virtual time
     Latency {
+        /// Only the troubles whose name holds this
+        #[arg(default_value = "")]
+        only: String,
         #[arg(long, default_value_t = 65.0)]
         rtt_ms: f64,
         #[arg(long, default_value_t = 20_000)]
@@ -82,8 +85,8 @@ fn main() -> ExitCode {
             busy(Duration::from_secs_f64(rtt_ms / 1000.0), bytes, seeds);
             true
         }
-        Command::Latency { rtt_ms, seeds } => {
-            latency(Duration::from_secs_f64(rtt_ms / 1000.0), seeds);
+        Command::Latency { only, rtt_ms, seeds } => {
+            latency(&only, Duration::from_secs_f64(rtt_ms / 1000.0), seeds);
             true
         }
     };
@@ -131,10 +134,10 @@ fn random(args: &Search, run: fn(Shape, u64) -> Result<usize, Breach>, found: &s
     broken.is_empty()
 }
 
-fn latency(rtt: Duration, seeds: u64) {
+fn latency(only: &str, rtt: Duration, seeds: u64) {
     println!("members  trouble          p50    p99  p99.9    max  (round trips)");
     for members in [3, 5] {
-        for trouble in Trouble::ALL {
+        for trouble in Trouble::ALL.into_iter().filter(|trouble| format!("{trouble:?}").contains(only)) {
             let times = commit_times(members, rtt, trouble, seeds);
             let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0]
                 .map(|q| times[((times.len() - 1) as f64 * q) as usize].div_duration_f64(rtt));

@@ -18,6 +18,8 @@ const PATIENCE: Duration = Duration::from_secs(30);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trouble {
     None,
+    /// Nothing, but all propose one of three slots within a tenth of a round trip, and links vary by a quarter.
+    Tie,
     /// Dead, paused or cut off since before the proposals: the others cannot tell which.
     Gone,
     /// The same, while every other link loses a tenth of its messages.
@@ -37,8 +39,9 @@ pub enum Trouble {
 }
 
 impl Trouble {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::None,
+        Self::Tie,
         Self::Gone,
         Self::GoneAmidLoss,
         Self::GoesMidway,
@@ -56,6 +59,7 @@ impl Trouble {
 pub fn commit_times(members: usize, rtt: Duration, trouble: Trouble, seeds: u64) -> Vec<Duration> {
     let link = match trouble {
         Trouble::GoesAmidJitter => Pace::new(rtt.mul_f64(0.1), rtt.mul_f64(0.8)),
+        Trouble::Tie => Pace::new(rtt.mul_f64(0.375), rtt / 8),
         _ => Pace::new(rtt.mul_f64(0.475), rtt / 20),
     };
     let boot = |seed| Cluster::ready(Shape::new(members, 1), link, Pace::new(SYNC, SYNC), seed);
@@ -94,11 +98,16 @@ fn commit_time(mut cluster: Cluster, rtt: Duration, trouble: Trouble, seed: u64)
     let count =
         if matches!(trouble, Trouble::MinorityGoes | Trouble::HalfCutMidway) { members / 2 } else { 1 };
     let victims: Vec<_> = (victim..victim + count).map(|member| member % members).collect();
-    let mut first = Duration::MAX;
+    let is_healthy = matches!(trouble, Trouble::None | Trouble::Tie);
+    let (mut first, spread) = (Duration::MAX, if trouble == Trouble::Tie { rtt / 10 } else { rtt });
     for member in 0..members {
-        let (delay, mark) = (rtt.mul_f64(cluster.rng.random()), cluster.rng.random());
-        cluster.schedule(delay, member, Input::Propose(mark));
-        if !victims.contains(&member) || trouble == Trouble::None {
+        let (delay, mark) = (spread.mul_f64(cluster.rng.random()), cluster.rng.random::<u32>());
+        cluster.schedule(
+            delay,
+            member,
+            Input::Propose(if trouble == Trouble::Tie { mark % 3 } else { mark }),
+        );
+        if !victims.contains(&member) || is_healthy {
             first = first.min(cluster.now + delay);
         }
     }
@@ -110,7 +119,7 @@ fn commit_time(mut cluster: Cluster, rtt: Duration, trouble: Trouble, seed: u64)
         cluster.run_for(delay);
     }
     match trouble {
-        Trouble::None => {}
+        Trouble::None | Trouble::Tie => {}
         Trouble::Gone
         | Trouble::GoneAmidLoss
         | Trouble::GoesMidway
@@ -119,7 +128,7 @@ fn commit_time(mut cluster: Cluster, rtt: Duration, trouble: Trouble, seed: u64)
         Trouble::HalfCut | Trouble::HalfCutMidway => victims.iter().for_each(|&k| cluster.cut_links(k, 0.5)),
         Trouble::SlowDisk => cluster.disks[victim] = Pace::new(Duration::from_millis(500), Duration::ZERO),
     }
-    let is_cut = |k| victims.contains(&k) && !matches!(trouble, Trouble::None | Trouble::SlowDisk);
+    let is_cut = |k| victims.contains(&k) && !is_healthy && trouble != Trouble::SlowDisk;
     let all_have_it = |c: &Cluster| (0..c.servers.len()).all(|k| is_cut(k) || c.servers[k].seq() > 0);
     assert!(cluster.run_until(PATIENCE, all_have_it), "no commit with seed {seed}");
     assert_eq!(cluster.promises.breach, None);

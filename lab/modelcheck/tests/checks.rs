@@ -48,6 +48,13 @@ fn the_random_search_finds_a_planted_bug_unaided() {
     );
 }
 
+#[test]
+fn the_random_search_finds_a_planted_bug_in_recovery_unaided() {
+    let shape = Shape { bug: Some(Bug::StartersVouch), ..Shape::new(4, 2) };
+    let is_found = |seed| matches!(search::wander(shape, seed), Err(Breach::Changed | Breach::StaleRead));
+    assert!((0..20_000).any(is_found));
+}
+
 fn slowest(members: usize, rtt: Duration, trouble: Trouble, seeds: u64) -> Duration {
     commit_times(members, rtt, trouble, seeds).pop().unwrap()
 }

@@ -25,6 +25,7 @@ use crate::durable::{Checkpoint, Meta, Stored, Write};
 use crate::gaps::Gap;
 use crate::members::{LedgerId, Members};
 use crate::message::{Body, Message};
+use crate::paxos::Waits;
 use crate::peers::Peers;
 use crate::planted::{Bug, Planted};
 use crate::reads::{ReadId, Reads};
@@ -103,7 +104,7 @@ struct OpenSlot {
     wish: Option<Proposal>,
     /// The body of our own ballot, which learners get from us alone.
     authored: Option<Hash>,
-    ticks_to_hold: u32,
+    waits: Waits,
     /// No voter has been heard since our vote was synced. If the machine was restored in between, that vote and the
     /// others that it remembers were never on disks together, so it does not count ours yet.
     is_vote_unwitnessed: bool,
@@ -307,7 +308,7 @@ impl Ledger {
     }
 
     fn on_tick(&mut self) {
-        self.open.ticks_to_hold = self.open.ticks_to_hold.saturating_sub(1);
+        self.open.waits.on_tick();
         self.writing.iter_mut().for_each(|(_, ticks)| *ticks = ticks.saturating_add(1));
         self.peers.on_tick(self.ledger, self.meta.members.as_ref());
         let head = self.head().number;

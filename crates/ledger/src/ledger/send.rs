@@ -96,6 +96,7 @@ impl Ledger {
 
     /// Returns whether anything is still awaited.
     pub(super) fn resend(&mut self) -> bool {
+        self.open.waits.on_resend();
         let is_open = self.synced.tip.promised.is_some() && self.synced.tip.head == self.head();
         let is_repeated = self.phase == Phase::Running && (is_open || self.repeats > 0);
         if is_repeated {

@@ -97,8 +97,8 @@ impl Ledger {
             (self.meta.tip.promised, self.meta.tip.vote) = (Some(ballot), Some(Vote { ballot, cast: true }));
             return;
         }
-        let (ours, ticks_to_hold) = (&mut self.meta.tip, &mut self.open.ticks_to_hold);
-        let mut turn = Turn { ours, ticks_to_hold, heard, members, bodies: &self.bodies };
+        let (ours, waits) = (&mut self.meta.tip, &mut self.open.waits);
+        let mut turn = Turn { ours, waits, heard, members, bodies: &self.bodies };
         bid.into_iter().for_each(|ballot| turn.promise(ballot));
         turn.advance();
     }
