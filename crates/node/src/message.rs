@@ -77,6 +77,10 @@ impl Message {
         matches!(self.body, Body::News(_))
     }
 
+    pub fn is_for_the_log(&self) -> bool {
+        matches!(self.body, Body::Log(_))
+    }
+
     /// News as messages of about `bytes` that each stand alone, for a link that loses packets.
     pub fn split(&self, bytes: usize) -> Vec<Self> {
         let (page, body): (_, fn(Page) -> Body) = match &self.body {

@@ -102,8 +102,11 @@ impl Driver {
                 taken.extend(std::iter::from_fn(|| inputs.try_recv().ok()).take(QUEUE));
                 backlog::skip_superseded(&mut taken);
             }
-            // After the inputs are in hand, so that none that came after a restore is met with old memory.
-            if let Some(salt) = self.wakes.check() {
+            // After the inputs are in hand, so that none that came after a restore is met with old memory. An emulated
+            // clock is slow to read, so rounds in which no vote is sent or counted, and no read served, go without.
+            let is_at_stake = taken.iter().any(Input::is_for_the_log)
+                || asked.iter().any(|request| matches!(request, Request::Read(_)));
+            if is_at_stake && let Some(salt) = self.wakes.check() {
                 self.node.on_woken(self.clock.now(), salt);
             }
             if let Err(error) = taken.drain(..).try_for_each(|input| self.take(input)) {

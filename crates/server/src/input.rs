@@ -25,6 +25,16 @@ pub enum Input {
     Disk(DiskEvent),
 }
 
+impl Input {
+    pub fn is_for_the_log(&self) -> bool {
+        match self {
+            Self::Message(_, message, _) => message.is_for_the_log(),
+            Self::Disk(_) => true,
+            Self::Finding(_) | Self::Victims(_) | Self::View(_) | Self::States(..) => false,
+        }
+    }
+}
+
 impl From<DiskEvent> for Input {
     fn from(event: DiskEvent) -> Self {
         Self::Disk(event)

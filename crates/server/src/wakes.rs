@@ -19,7 +19,7 @@ const KERNEL_LOG: &str = "/dev/kmsg";
 const NEW_GENERATION: &[u8] = b"crng reseeded due to virtual machine fork";
 /// The kernel refuses a read that has no room for a whole record.
 const MAX_RECORD_BYTES: usize = 8192;
-/// Each round of the driver reads the clock. One that is slower than this is a chip on a serial bus, and no hypervisor's.
+/// Each vote and read waits for the clock. One that is slower than this is a chip on a serial bus, and no hypervisor's.
 const SLOWEST_READ: Duration = Duration::from_micros(500);
 /// The kernel sets the hardware clock every 11 minutes, which moves it a little.
 const SLACK_MS: i64 = 250;
@@ -95,7 +95,7 @@ fn tells_of_a_restore(mut log: &File) -> bool {
 struct Lead(Option<(i64, i64)>);
 
 impl Lead {
-    /// Readings come every tick, so the bound is tight to a tick. A loss of 1.3 s then shows in the first reading
+    /// Heartbeats bring a reading every tick, so the bound is tight to a tick. A loss of 1.3 s then shows in the first reading
     /// after it, and one of 0.35 s within a second.
     fn has_grown(&mut self, Reading { before, seconds, after }: Reading) -> bool {
         let (before, after, clock) =
