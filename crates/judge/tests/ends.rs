@@ -39,8 +39,16 @@ fn hear(judge: &mut Judge, now: Now, routers: &[VantageId], claim: &Claim) -> Op
 fn flood_claim(routers: &[VantageId], first_ms: u16) -> Claim {
     let (victim, size) = (host(), Size { pps: 1e6, bps: 5e8 });
     let (vectors, source_ports) = (vec![Vector::Syn], Vec::new());
-    let finding =
-        Finding { victim, is_confirmed: true, vectors, source_ports, first_ms, latest_ms: 20, hold_ms: 2000 };
+    let finding = Finding {
+        victim,
+        is_confirmed: true,
+        vectors,
+        source_ports,
+        first_ms,
+        latest_ms: 20,
+        hold_ms: 2000,
+        left_out: Default::default(),
+    };
     let entrances = routers.iter().map(|&vantage| (vantage, size)).collect();
     let (finding, tables) = (Some(finding), Vec::new());
     let part = Part { group: Group::Cell, finding, tables, size, routers: 4, entrances, is_slow: false };
