@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_judge::victims::carpet::{self, key_of};
-use floodwatch_model::claim::{Claim, LONGEST_MS, Part, WINDOWS_MS};
+use floodwatch_model::claim::{Claim, Finding, LONGEST_MS, Part, WINDOWS_MS};
 use floodwatch_model::groups::Tolerance;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Delivery;
@@ -20,12 +20,11 @@ use crate::outbox::{Answer, Outbox};
 use crate::prefixes::Prefixes;
 use crate::routers::{self, Millis};
 use crate::saved::{self, Unreadable};
+use crate::watch::Watch;
 
 const WINDOWS: usize = WINDOWS_MS.len();
 /// For how long a judge's word that an attack is open holds. With thousands open, it is repeated in turn.
 const OPEN_MS: u64 = 30_000;
-/// For how long it keeps the parts of a carpet from being put forward.
-const NAMED_MS: u64 = 3000;
 /// How often a claim is weighed anew. That is also how soon its end is seen.
 const REFRESH_MS: u64 = 400;
 /// How often a key can be weighed. It is the most that waiting adds to an abrupt flood's delay.
@@ -67,8 +66,6 @@ struct Rising {
     doubted_until: Millis,
     /// Whether it has lacked only more samples to be confirmed. That holds calm back once in a rise.
     was_suspect: bool,
-    /// The victim that a judge last named.
-    open: Option<Key>,
 }
 
 /// Follows the routers of one cell at one sender, and puts their victims forward.
@@ -346,11 +343,9 @@ impl Tracker {
         let (key, was_attacked, is_open) = (watch.key, watch.is_attacked, now < watch.open_until);
         let confirmed =
             parts.iter().filter_map(|part| part.finding.as_ref()).filter(|finding| finding.is_confirmed);
-        // Where the group is spread, only the judges can name a carpet. They do not say when it ends, so their
-        // word must be fresh, and here it must still look as wide.
-        let is_fresh = now + OPEN_MS < watch.open_until + NAMED_MS;
+        // Where the group is spread, only the judges can name a carpet. Here it must still look as wide.
         let is_shown = |named: &Key| parts.iter().any(|part| carpet::is_shown(key.net(), named.net(), part));
-        let named = state.open.filter(|named| is_open && is_fresh && !key.is_host() && is_shown(named));
+        let named = watch.lately_named(now).filter(|named| !key.is_host() && is_shown(named));
         let victims = confirmed.clone().map(|finding| Key::of(finding.victim));
         watch.carpet = victims.chain(named).min_by_key(|it| it.length());
         let latest = confirmed.map(|finding| now.saturating_sub(finding.latest_ms.into())).max();
@@ -396,14 +391,19 @@ impl Tracker {
         }
     }
 
-    /// Whether judges will confirm its flood too. That needs more routers in service than may lie.
+    /// Whether judges will record its flood. That needs more routers in service than may lie, and no open attack
+    /// around it.
     fn is_recordable(&self, place: usize, part: &Part) -> bool {
         let Intake { prefixes, watches, .. } = &self.intake;
         let mut guards = prefixes.owner(watches[place].owner).guards.iter().map(|&it| prefixes.guard(it));
         let roster = guards.find(|guard| guard.0 == part.group).map_or(self.cell_roster, |it| it.1.len());
         let out = part.entrances.iter().filter(|it| self.in_maintenance.contains(&it.0)).count();
         let serving = (part.routers as usize).max(part.entrances.len()) - out;
-        part.finding.as_ref().is_some_and(|finding| finding.is_confirmed)
+        let Watch { key, owner, .. } = watches[place];
+        let blocks = key.blocks(owner.length).filter_map(|block| self.intake.place(block));
+        let around: Vec<_> = blocks.filter_map(|block| watches[block].lately_named(self.now)).collect();
+        let is_new = |finding: &Finding| around.iter().all(|it| !it.contains(Key::of(finding.victim)));
+        part.finding.as_ref().is_some_and(|finding| finding.is_confirmed && is_new(finding))
             && (out == 0 || serving > self.tolerance.liars(roster))
     }
 
@@ -437,8 +437,8 @@ impl Tracker {
         };
         let watch = &mut self.intake.watches[place];
         watch.open_until = self.now + OPEN_MS;
+        watch.named = Some((Key::of(victim), self.now));
         let state = self.rising.entry(key).or_default();
-        state.open = Some(Key::of(victim));
         if state.has_claim && !std::mem::replace(&mut watch.is_attacked, true) {
             self.on_attacked(place);
         }

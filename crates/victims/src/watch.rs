@@ -18,6 +18,8 @@ use crate::routers::{MEMORY_MS, Millis, Router};
 
 /// How often old samples are folded into the normals.
 pub const FOLD_MS: u64 = 3200;
+/// Judges name an open attack again within this long, unless hundreds are open.
+const NAMED_MS: u64 = 3000;
 /// Beyond this many routers in a class, those that seldom see it share one normal.
 const OWN_NORMALS: usize = 4;
 /// In samples a second. It bounds what a liar can add to the shared normal.
@@ -115,6 +117,8 @@ pub struct Watch {
     pub next_fold: Millis,
     /// When this tracker last saw a flood that it could confirm.
     pub flooded: Option<Millis>,
+    /// The victim in it that a judge last named, and when.
+    pub named: Option<(Key, Millis)>,
     /// The carpet in it that is being seen.
     pub carpet: Option<Key>,
     /// When each of these routers last showed a flood all by itself.
@@ -143,6 +147,7 @@ impl Watch {
             next_fold: now + u64::from(LONGEST_MS) + FOLD_MS / 2,
             open_until: 0,
             flooded: None,
+            named: None,
             carpet: None,
             distrusted: Vec::new(),
             is_attacked: false,
@@ -214,6 +219,11 @@ impl Watch {
 
     pub fn calm(&mut self) {
         (self.risen, self.fresh) = Default::default();
+    }
+
+    /// The victim in it whose attack is surely still open. Judges do not say when one ends.
+    pub fn lately_named(&self, now: Millis) -> Option<Key> {
+        self.named.filter(|named| now < named.1 + NAMED_MS).map(|named| named.0)
     }
 
     pub fn has_normal(&self) -> bool {

@@ -57,3 +57,16 @@ fn a_flood_is_named_within_the_deadline_and_a_vpn_and_a_forgery_are_not() {
     assert!(flood.took.unwrap().as_millis() <= 150, "{flood:?}");
     assert_eq!((vpn.was_listed, forgery.was_listed, trial.known), (false, true, 1.0));
 }
+
+#[test]
+fn a_liar_that_keeps_a_flood_up_holds_no_attack_open() {
+    let attack = |tenth| {
+        let keys = "for_s = 2\nvectors = ['syn']\ngbps = 5\nentrances = 20\nlie = 'hold'";
+        format!("[[attack]]\nregions = 'all'\nat_s = 0.{tenth}13\n{keys}\n")
+    };
+    let fleet = "seed = 1\nduration_s = 8\nfleet = { regions = 1, vantages = 100, max_liars = 1 }\n";
+    let routers = "routers = { samples_per_s = 30, liars = 0.25, warm_up_s = 20 }\n";
+    let text = format!("{fleet}{routers}{}", (0..8).map(attack).collect::<String>());
+    let trial = Trial::run(&Scenario::parse(&text).unwrap()).unwrap();
+    assert!(trial.attacks.len() == 8 && trial.flaws.is_empty(), "{:?}", trial.flaws);
+}

@@ -156,6 +156,10 @@ impl Dossier {
         (!self.covers(victim) && !has_ended).then_some(unconfirmed)
     }
 
+    pub fn is_weighed_at(&self, now: Mono) -> bool {
+        self.weighed.0 == now
+    }
+
     pub fn is_open(&self) -> bool {
         !self.open.is_empty()
     }

@@ -175,7 +175,8 @@ impl Judge {
             if is_due {
                 floods.extend(dossier.flood(clocks, &self.groups));
             }
-            if is_round {
+            // Words that keep coming are up to date only just as they are weighed, which a round may never meet.
+            if is_round || dossier.is_weighed_at(now) {
                 dossier.calms(now, &self.groups, &mut calms);
             }
         }

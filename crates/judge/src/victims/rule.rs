@@ -88,7 +88,9 @@ impl Case<'_> {
         let loudest = if is_spread { 0 } else { self.liars };
         let timing =
             self.stands(loudest, table, Demand::of(table.shape)).and_then(|_| Timing::of(table, loudest))?;
-        timing.last.saturating_add(BURST_MS + 1).checked_sub(timing.first).filter(|&wait| wait > 0)
+        // From then on, any datagram can show it.
+        (timing.first <= timing.last.saturating_add(BURST_MS))
+            .then(|| (BURST_MS + 1).saturating_sub(timing.first))
     }
 
     /// The samples that are left and how many of them nothing explains, if that is enough, and a rise.
@@ -121,7 +123,8 @@ impl Case<'_> {
         if !reaches(times(limit, share)) {
             return None;
         }
-        let is_large = reaches(tiers::ceiling(victim, self.limits));
+        let ceilings = |count| reaches(times(tiers::ceiling(victim, self.limits), count));
+        let is_large = ceilings(if self.is_ongoing { LASTING_SHARE } else { 1.0 });
         let needed = if is_large { demand.samples } else { demand.samples_if_small };
         // Scans and tests come from a few sources. They stay far below the ceiling, and scans are of prefixes.
         let many = if is_host { demand.sources } else { demand.sources.max(2.0 * demand.sources.min(8.0)) };
@@ -145,7 +148,7 @@ impl Case<'_> {
         let surely = (unexplained.min(samples) - 2.0 * samples.sqrt()).max(0.0);
         let hold_ms = hold_ms(
             surely * 1e3 / f32::from(timing.lasted.saturating_sub(timing.last).max(BURST_MS)),
-            needed,
+            if ceilings(2.0) { demand.samples } else { demand.samples_if_small },
         );
 
         Some(Finding {

@@ -1,7 +1,9 @@
 //! Silence is not calm, and a flood is never normal.
 
+use floodwatch_model::names::VantageId;
+
 use crate::bench::{Bench, Setup, Stream, WARM, layouts, net, stream};
-use crate::packets::{GAME, ICMP, SYN, WEB};
+use crate::packets::{ACK, GAME, ICMP, SYN, WEB};
 
 const HOST: &str = "10.1.2.3";
 
@@ -102,4 +104,27 @@ fn a_carpet_that_has_ended_hides_no_narrower_one() {
             Bench::new(setup, [flood("10.1.0.0/16", WARM..32.0), flood("10.1.2.0/24", 35.0..37.0)]);
         assert_eq!(bench.run(35.3).victims(), ["10.1.0.0/16", "10.1.2.0/24"].map(net));
     }
+}
+
+#[test]
+fn acknowledgements_that_fall_under_the_ceiling_stay_one_attack() {
+    for seed in 0..8 {
+        let streams =
+            [stream(ACK, HOST, 6.5e5, 0..8, WARM..31.5), stream(ACK, HOST, 1.9e5, 0..8, 31.5..44.0)];
+        let mut bench = Bench::new(Setup { weight: 8192, seed, ..Setup::default() }, streams);
+        bench.run(62.0).assert_one(HOST, WARM..37.0, 44.0..62.0);
+    }
+}
+
+#[test]
+fn a_flood_inside_an_open_attack_awaits_no_answer_of_its_own() {
+    let mut bench = Bench::new(Setup::default(), [stream(SYN, HOST, 2e6, 0..8, WARM..34.0)]);
+    let now = bench.run(WARM).now();
+    let tracker = &mut bench.region.trackers[0].1;
+    tracker.on_confirmed(now, net("10.1.0.0/17"));
+    // The judge hears nothing of it, as if it took it for a part of that carpet.
+    bench.region.judge.set_maintenance(std::sync::Arc::new((0..8).map(VantageId).collect()));
+    bench.run(31.0).assert_calm();
+    assert_eq!(bench.region.trackers[0].1.suspects_since(), None);
+    assert!(bench.run(33.9).region.trackers[0].1.suspects_since().is_some());
 }
