@@ -22,6 +22,8 @@ use crate::time::ms;
 const KEPT_WITHIN: Duration = ms(600);
 /// The calm, half a second's wait for a verdict, and as much for the judges' and the members' words.
 const ENDED_WITHIN: Duration = ms(3000);
+/// A victim's attack that begins this soon after a flood on whole links stands for it.
+const COINCIDENCE: Duration = ms(5000);
 
 pub(super) struct Sighting {
     server: usize,
@@ -133,7 +135,9 @@ impl Insider {
             };
             let reach = |attack: &Attack| {
                 let reach = widened(attack.span, CALM_BEFORE_CLEAR + slack);
-                Span::new(reach.start.min(attack.opened), reach.end.max(until(attack) + slack))
+                let explains = sighting.victim.is_none() && attack.victim.is_some();
+                let start = if explains { attack.span.start - COINCIDENCE } else { reach.start };
+                Span::new(start.min(attack.opened), reach.end.max(until(attack) + slack))
             };
             // An attack that begins just after a flood has stopped stands for both.
             let own =
