@@ -42,5 +42,6 @@ without their steps. A clock that was wrong from its start still makes regions u
   answers and the other's remembered clock would outvote it. That has its own test now.
 - When *all* machines are paused, no server can know. I looked at voiding leases when reports arrive stamped in the future. A request that waited through the pause is answered before any such report
   is read, so that only narrows the hole. `valid_until_ms` is still true then, and the reader's own clock closes it.
+- I kept the tightest bound on each peer for good. A pause that is shorter than the round trip then leaves it wrong, so [it expires](rare-seeds.md#fixed).
 
 With the interval replaced by the server's own clock, six tests fail. Without the refusal of future stamps two do, and without the steps one.

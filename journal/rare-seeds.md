@@ -12,7 +12,11 @@ Any change to the messages shifts a run, so a seed that passes proves little. Ea
 | 9, such as 1819106 | A paused machine answered a read from its old time. Its bounds on a silent peer were as stale as its own clock, and the two outvoted the peer that answered. It notices only a pause of over 250 ms, and only beside a peer that it has bounds on. | See below. One seed still fails. |
 | 1063762, 1565527, 1836890 | **An attack ended in mid-flood.** A judge knew only its own cells. It took witnesses in another cell for routers that had left the roster, and called the attack calm. Only the right judges' veto hid that. | A judge knows the region's whole roster (`crates/judge/tests/ends.rs`). The price: a change to any cell's roster now starts all of the region's judges afresh. |
 | 1590172 | Calm that was stamped a year ahead was taken in while the server was alone. It gave a lease from the quorum's return until the next tick. | A lease checks the stamp itself. |
-| 1390461 | A flood was dated after its own evidence, so its record did not cover it. It was recorded again **in every tick**, without end. | No attack begins after its evidence. The seed still records it twice. |
+| 1390461 | A flood was dated after its own evidence, so its record did not cover it. It was recorded again **in every tick**, without end. | No attack begins after its evidence. It was still recorded twice, until an attack that was dated ahead covered its own flood. |
+| 1880578, 1359269, 1411037, 3098822 | Floods were lost or misdated beside wrong clocks and missed ends. | [Dating attacks](dating-attacks.md) |
+| 1522624 | An exchange from just before a pause counted for a read just after it, since both fell in one millisecond. | Stamps count the reads of their millisecond. |
+| 3085952 | A pause of 14 ms, under the round trip, left the bounds on every peer 6 ms too tight. Only drift widened them, by 1 ms a second. | An upper bound is the tightest of the last 0.3 to 0.6 s. |
+| 1297656, 1581672 | A member restarted with a fast clock, and the others took that for their own pause. | Only a peer's monotonic clock shows a pause. A woken machine that hears only a restarted peer is no worse off than one that hears none. |
 
 ### Reads after a pause
 
@@ -25,17 +29,9 @@ Any change to the messages shifts a run, so a seed that passes proves little. Ea
 The read's own round supplies those exchanges, so it costs no message. If the first answer puts the time over 250 ms later, either that peer is fast or this
 machine stood still, and the read waits for the next member. Without the wait, one clock that was fast from its start made reads `unknown`.
 
-## Open
+Readers that showed a stale `clear` after a pause (1660646, 1806268) are in [merging two streams](merging-two-streams.md#servers-that-have-fallen-behind).
 
-| seeds | what happens | cause |
-|---|---|---|
-| 1660646, and three that shifted | **A reader with a right clock shows a `clear` that ran out over a second ago,** after most members' machines were paused. | The reader believes reports that are newer than its stream's first stamp (`corroborates`). Reports that queued during the pause are, though they are stale. |
-| 1806268, 1378173 | A reader with a wrong clock briefly shows a stale `clear` from a machine that has just woken. | The machine publishes before it has heard a peer, and the reader's slow clock agrees with it. Read from the traces, not confirmed. |
-| 1522624 | An answer names an `attack` 36 ms past its end, after a pause of 154 ms. | Not confirmed. Stamps cannot order an exchange and a read within one millisecond. |
-| 1880578 | A flood is lost when the sites' clocks jump ahead in it, during an outage. | Probably it is merged with its own future-stamped rest, and dropped whole. |
-| 1359269, 1411037 | A second flood on a victim is dated 0.6 s early. | Its date is the last attack's end of calm. Probably a judge that missed that end dated it by the old flood. |
-| 15022, with a start of 1.5 s; perhaps 3098822 | An end's `epoch` is 0.6 s early, so the checker finds it hasty. The calm was long enough. | Probably one member's wrong clock inside a wide interval. |
-| 1297656, 1581672 | Under 0.1 s of `unknown` when a member restarts with a fast clock. | Probably its peers take that for their own pause. |
+## The checker's mistakes
 
-Eight seeds were the checker's mistake: the flood was seen only by a server that had been removed. In 1279984 a victim's attack that began 2.3 s later stood for a
-flood on whole links. The promise allows 5 s, and the checker 2.
+In eight seeds the flood was seen only by a server that had been removed. In 1279984 a victim's attack that began 2.3 s later stood for a
+flood on whole links. The promise allows 5 s, and so does the checker now.

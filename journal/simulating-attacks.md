@@ -99,6 +99,22 @@ A server now gives a flood no grace in its first second in touch. The simulated 
 That shifted every run, so most of the 58 seeds then passed, fixed or not, and a reviewer rightly refused it: it changed a fault test's timing to make it pass.
 The start is 0.9 s again. The checker now excuses what the promise withdraws: 500 ms of unknown from the onset of a flood in the first lease. A second reviewer had found our first such excuse, of 2.1 s, too wide.
 
+## Checks that were made stricter
+
+| check | before | now |
+|---|---|---|
+| An end's date | Only not too early | Not after its flood either, unless the sites have restarted since. It found about 35 failures in 100,000 seeds, and those that I traced were [one fault](dating-attacks.md#stamps-that-cannot-be-checked). |
+| An end's delay | 5 s | 3 s and the network's delay, in scripted seeds with no outage |
+| Leases of a machine that has stood still | Not checked for 1.4 s | Checked within the time that it lost. With no other fault, within 250 ms and a round trip once it has heard a peer. |
+| UDP and carpet victims | Owed from four times the ceiling | From twice, averaged over 0.6 s. At the ceiling itself 17 of 8,000 real seeds fail, all under 1.7 times by that measure: too few samples fall in a window. |
+| A real flood's victim | Its /24 | The host that the generator chose. Seed 3386453 had two hosts of one /24, and the check took them for one flood. |
+
+One check was too strict. A victim just behind a burst of 150 was held to 150 ms, though the promise lets it wait (4081942).
+
+`IncarnationFromDisk` is still left to the model check. Plain sieges caught it once in 3,000, which is a minute of four cores. I tried two aims: relaying a recovered member's promise (0 of 3,000),
+and scripting the model check's four steps (0 of 400). With time running, the robbed member hears the bid again while it recovers, and casts the same vote. The mistake then
+needs a rival ballot and a late message as well.
+
 ## Seed 60484568
 
 On 0.3.0 it showed 70 ms of unknown with no cause. The trace on that release gives the cause. One member is wiped at 0.18 s, and needs both others to start. The second is paused, and
@@ -115,7 +131,7 @@ through any unbroken run of its peers' faults. So that nothing hides there, ever
 | A screen showed a lease that had run out. | With all clocks wrong, the reader's too, nothing can tell the time, and only the limit of one lease after the last event holds. An alarm is shown on its server's word alone, by design, so after a pause of that machine it can outlast its lease by under a second. A clear cannot. |
 | An attack was misdated, or ended in mid-flood. | Most clocks were wrong together. Two of three that jump ahead can still record a live flood as over, and then again. |
 | A region was clear while blind. | Reports came 1,001 ms late from a clock that was 10 ms ahead, and the lease was 5 ms long. |
-| No alarm named a target. | Short UDP packets of one length could be voice, so the detector names their victim only above its ceiling, and the check now asks that from four times the ceiling. At twice, 7 floods in 12,000 seeds were too short to show it. They still raise an attack on whole links in time. I first took this for a fault in naming carpets. |
+| No alarm named a target. | Short UDP packets of one length could be voice, so the detector names their victim only above its ceiling, and the check then asked that from four times the ceiling. At twice, 7 floods in 12,000 seeds were too short to show it. They still raise an attack on whole links in time. I first took this for a fault in naming carpets. |
 | A real seed did not heal within 5 s. | An end may now take 15 s of calm, if the flood was seldom sampled or the judge was restarted. Real seeds with faults get that long. Scripted ones keep 5 s. |
 | A kept flood was never recorded. | The run had stopped as soon as all read clear, within the 250 ms for which such a flood waits. A healed cluster must now stay so for half a second. |
 | A flood was recorded twice, or not at all. | A step of a site's stamps in mid-flood cuts it in two. And an attack that begins within 2 s of a flood's end stands for both. |
