@@ -4,7 +4,7 @@ use bytes::Bytes;
 use floodwatch_ledger::{self as log, Checkpoint, ENTRY_OVERHEAD, MAX_BATCH, Proposal, Slot};
 use floodwatch_model::attack::Recorded;
 use floodwatch_model::names::RegionName;
-use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_record::{Entry, Record, State};
 
 use super::Node;
@@ -141,20 +141,37 @@ impl Node {
         };
         let verdicts = self.regions.iter().filter_map(verdict).map(Entry::Verdict);
         // The regions that do not fit have the next slot to themselves, since the others must wait a tick.
-        let (mut entries, mut rank, mut room) = (Vec::new(), 0, MAX_BATCH);
+        let (mut entries, mut begins, mut room) = (Vec::new(), 0, MAX_BATCH);
         for entry in revision.map(Entry::Revision).chain(orders).chain(verdicts) {
             let bytes = Bytes::from(entry.encode());
             let Some(left) = room.checked_sub(bytes.len() + ENTRY_OVERHEAD) else { break };
-            rank += entry.into_verdict().map_or(0, |record| record.began.len() as u32);
+            begins += entry.into_verdict().map_or(0, |record| record.began.len() as u32);
             room = left;
             entries.push(bytes);
         }
         match entries.is_empty() {
             true => self.log.withdraw(),
-            false => self.log.propose(Proposal { after: self.applied, rank, entries }),
+            false => {
+                self.log.propose(Proposal { after: self.applied, rank: rank(begins, time.best), entries })
+            }
         }
         let waiting = self.regions.iter().filter(|(_, region)| region.is_owed());
         let turns = waiting.map(|(name, region)| region.next_turn(self.state.region(name), time));
         self.proposal_due = turns.filter(|&turn| turn > now.mono).min();
     }
+}
+
+/// Of proposals that cross, the one with more begins wins, and then the earlier. That one has had longer to gather
+/// promises, and may have votes that a later winner would have to yield to. The time wraps every 17 minutes, which
+/// can cost one commit that gain.
+fn rank(begins: u32, now: UnixMs) -> u32 {
+    const TIME_BITS: u32 = 20;
+    (begins.min(u32::MAX >> TIME_BITS) << TIME_BITS) | (!(now.0 as u32) % (1 << TIME_BITS))
+}
+
+#[test]
+fn more_begins_outrank_an_earlier_proposal_and_that_a_later_one() {
+    let rising = [(0, 30), (0, 0), (1, 30), (1, 1), (1, 0), (2, 30), (4096, 30), (u32::MAX, 0)];
+    let ranks = rising.map(|(begins, ms)| rank(begins, UnixMs(1_800_000_000_000 + ms)));
+    assert!(ranks.is_sorted_by(|a, b| a < b), "{ranks:?}");
 }
