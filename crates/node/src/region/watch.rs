@@ -65,6 +65,12 @@ impl Watched {
         self.unchecked.map_or(self.seen, |(seen, _)| seen.max(self.seen))
     }
 
+    fn note_return(&mut self, since: UnixMs, seen: UnixMs) {
+        if seen >= self.newest() + VETO {
+            self.resumed = if since > self.newest() { since } else { seen };
+        }
+    }
+
     /// Evidence that was stamped ahead of its arrival does not count.
     fn check(&mut self, time: Time) {
         if let Some((seen, told)) = self.unchecked.take_if(|_| time.is_known()) {
@@ -119,9 +125,7 @@ impl Watch {
     ) {
         let watched = self.entry(key, begin);
         grow(Arc::make_mut(&mut watched.profile));
-        if seen >= watched.newest() + VETO {
-            watched.resumed = if since > watched.newest() { since } else { seen };
-        }
+        watched.note_return(since, seen);
         match time.is_known() {
             true => watched.seen = watched.seen.max(seen),
             false => watched.unchecked = Some((watched.newest().max(seen), time.mono)),
@@ -171,6 +175,7 @@ impl Watch {
         // With no victim it may end while its flood goes on, and that must not put off our own word.
         if begin.victim.is_some() {
             let watched = self.entry(key, begin);
+            watched.note_return(seen, seen);
             watched.seen = watched.seen.max(seen);
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use floodwatch_ledger::{LedgerId, MemoryStore};
+use floodwatch_ledger::{LedgerId, MemoryStore, Write};
 use floodwatch_model::names::{ServerName, VantageId};
 use floodwatch_model::status::RegionStatus;
 use floodwatch_model::time::{Mono, Now, TICK, UnixMs};
@@ -40,6 +40,7 @@ pub struct Host {
     /// A paused machine's clocks stand still.
     pub is_paused: bool,
     lost: Duration,
+    stuck: Option<Write>,
 }
 
 pub struct Cluster {
@@ -101,6 +102,7 @@ impl Cluster {
                 is_cut_off: false,
                 is_paused: false,
                 lost: ms(0),
+                stuck: None,
             }
         };
         let hosts = topology.servers().iter().zip(1..).map(host).collect();
@@ -170,6 +172,16 @@ impl Cluster {
         self.hosts.iter_mut().enumerate().for_each(|(k, host)| host.is_cut_off = hosts.contains(&k));
     }
 
+    pub fn free_disks(&mut self) {
+        self.are_disks_stuck = false;
+        for host in &mut self.hosts {
+            if let Some(write) = host.stuck.take() {
+                host.store.write(&write);
+                host.node.on_synced();
+            }
+        }
+    }
+
     fn judge(&mut self, host: usize, tick: u64) {
         let (now, stamp) = (self.now(host), self.stamp(host));
         let Host { node, judge, .. } = &mut self.hosts[host];
@@ -224,7 +236,7 @@ impl Cluster {
                         message,
                     ));
                 }
-                Action::Write(_) if self.are_disks_stuck => {}
+                Action::Write(write) if self.are_disks_stuck => host.stuck = Some(write),
                 Action::Write(write) => {
                     host.store.write(&write);
                     host.node.on_synced();

@@ -284,3 +284,21 @@ fn a_flood_that_returns_in_an_outage_is_dated_by_its_own_onset() {
     assert_eq!(cluster.story(), story(&["+A", "-A clear", "+A"]));
     assert_eq!(cluster.history()[2].began[0].began_ms, onset);
 }
+
+#[test]
+fn a_return_that_is_known_only_by_its_end_is_not_dated_by_the_last_attack() {
+    let mut cluster = Cluster::calm();
+    cluster.flood(0, A, 100_000);
+    cluster.run(500);
+    cluster.stop(0, A);
+    // The end is proposed, and then waits for the disks.
+    cluster.are_disks_stuck = true;
+    cluster.run(6000);
+    let last_seen = cluster.time() - ms(2000);
+    cluster.hosts[0].judge.open.insert(net(A), last_seen);
+    cluster.run(300);
+    cluster.free_disks();
+    cluster.run(3000);
+    assert_eq!(cluster.story(), story(&["+A", "-A clear", "+A -A clear"]));
+    assert!(cluster.history()[2].began[0].began_ms >= last_seen);
+}
