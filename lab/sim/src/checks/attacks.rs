@@ -76,6 +76,7 @@ impl Insider {
     pub fn on_time_lost(&mut self, at: UnixUs) {
         self.sightings.clear();
         self.time_lost = at;
+        self.first_lost.get_or_insert(at);
     }
 
     /// `slack` is how far a date may be from the truth, unless its flood was seen while the sites' clocks were wrong.

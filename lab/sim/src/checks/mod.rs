@@ -44,6 +44,8 @@ pub struct Insider {
     sightings: Vec<Sighting>,
     /// Until when most clocks were last wrong together. No date before that is promised.
     pub time_lost: UnixUs,
+    /// When they first were.
+    pub first_lost: Option<UnixUs>,
     /// The highest seq that each reader's board has shown.
     boards: BTreeMap<(usize, RegionName), Option<u64>>,
 }

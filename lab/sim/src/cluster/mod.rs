@@ -10,7 +10,8 @@ mod wakes;
 
 use std::time::Duration;
 
-use floodwatch_audit::{Expect, UnixUs, audit};
+use floodwatch_audit::{Expect, Span, UnixUs, audit};
+use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{LEASE, TICK};
 use floodwatch_node::Node;
 use rand::Rng;
@@ -122,6 +123,14 @@ impl Cluster {
         let lost = self.insider.time_lost;
         truth.floods.iter_mut().filter(|it| it.span.start < lost).for_each(|it| it.expect = Expect::NotClear);
         truth.victims.iter_mut().filter(|it| it.span.start < lost).for_each(|it| it.is_plain = false);
+        // Late reports may then be taken too. Their leases are true, and have run out by the time that they are told.
+        let are_late = self.plan.world.scenario().drowning.iter().any(|it| it.loss < 1.0);
+        if let Some(first) = self.insider.first_lost.filter(|_| are_late) {
+            let around = [Span::new(UnixUs(0), first), Span::new(lost - LEASE, UnixUs(u64::MAX))];
+            let parts =
+                |(region, span): &(RegionName, Span)| around.map(|it| (region.clone(), span.overlap(it)));
+            truth.blind = truth.blind.iter().flat_map(parts).collect();
+        }
         self.read_histories(&truth);
         let report = audit(&self.readers.record, &truth);
         let audited =
@@ -196,7 +205,6 @@ impl Cluster {
 
 #[cfg(test)]
 mod tests {
-    use floodwatch_audit::Span;
     use rand::SeedableRng;
 
     use super::*;
