@@ -112,7 +112,7 @@ fn acknowledgements_that_fall_under_the_ceiling_stay_one_attack() {
         let streams =
             [stream(ACK, HOST, 6.5e5, 0..8, WARM..31.5), stream(ACK, HOST, 1.9e5, 0..8, 31.5..44.0)];
         let mut bench = Bench::new(Setup { weight: 8192, seed, ..Setup::default() }, streams);
-        bench.run(62.0).assert_one(HOST, WARM..37.0, 44.0..62.0);
+        bench.run(62.0).assert_one(HOST, WARM..42.0, 44.0..62.0);
     }
 }
 
