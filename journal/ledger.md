@@ -88,6 +88,26 @@ I had expected the last to cost long links a share of what "at once" does, and n
 
 Still slow: two half-cut members of five can cost a wait, 150 ms or more.
 
+### A duel among five healthy members
+
+Simulator seed 3102303 missed the deadline by 15 ms with no fault: eight rounds of leapfrog. A vote in one round and the promises that leave it are sent at the same moment. Whoever gets the promises first votes for the other body,
+and among five someone usually does. `check latency` had not shown it, since its members all proposed different slots. It takes three with the same slot, who vote just as a higher one arrives, so that is now a trouble of its own (*tie*).
+
+The cure is to wait a little longer than the links vary, unless every voter has promised. Round trips of 65 ms, in 20,000 commits:
+
+| a voter waits | 5, tie: worst | 3, one dies midway: p99 | 3, half cut midway: worst | 5, half cut midway: worst |
+|---|---|---|---|---|
+| never | 4.1; 4.6 in 200,000 | 3.25 | 3.6 | 10.0 |
+| two resends, from round 2 | 2.5 | not run | not run | not run |
+| one resend, from round 3 | 3.8 | not run | not run | not run |
+| two, from round 3 | 2.9 | 3.45 | 8.9 | 12.6 |
+| two, from round 4 | 3.4 | 3.25 | 3.6 | 12.6 |
+| **two, in rounds 4 to 6** | **3.4, also in 200,000** | **3.25** | **3.6** | **10.1** |
+
+The deadline leaves a commit about 4.2. I had expected waiting to be harmless, but under a half cut it gives the hidden vote time to arrive, and keeps the duel going.
+
+Ten pinned seeds once guarded the hasty rounds, and lost their meaning when the messages changed. A test of `Turn` now plays a crossing in each of rounds 2 to 13, which no change elsewhere can shift.
+
 ## The veto on a clear
 
 The design has acceptors refuse a clear while they hold an attack finding. With standing ballots that fails: a refused

@@ -62,3 +62,18 @@ present, so `Feed` holds such verdicts until a status has said where the end is.
 Three servers, 200 vantages, on a heavily loaded machine. With one followed server paused at a flood's onset, `watch`
 printed the alarm from the other, before it had noticed the stall. With all three killed in mid-alarm, every region read
 unknown 0.85 s later, the alarm still in sight, and no verdict was repeated or skipped after the restart.
+
+## Servers that have fallen behind
+
+Servers whose machines were all paused are behind the time, and a reader cannot tell that from its own clock being ahead. So a `clear` needed a second witness: the reader's clock agrees, or the lease's reports are newer than
+the stream. The simulator broke both, about once in 200,000 seeds.
+
+| seeds | what happened | now |
+|---|---|---|
+| 1660646 | Reports that had queued during the pause were dated by their arrival, 60 ms after the stream's first stamp. They passed for new, 2 s late. | They must be 250 ms newer. A reader with a wrong clock reads unknown for one more status. |
+| 3216016 | The only member's clock was stepped back, and its leases moved on a little. The reader's clock was right, and had agreed with the servers a second before. | While a server confirms it, the reader's clock sets a floor, which the monotonic clock carries on. Past both, no `clear` is shown. |
+| 1806268, 1378173 | A woken server's old stamp met a reader whose clock was slow by about the pause, on a stream that had no floor yet. | Agreement counts only if the server has not gone back since its last stream. |
+
+Each floor can be wrong, if clocks were ahead together, so each blocks only one of the two witnesses. The reader then recovers by the other. One floor for all streams would have been simpler, but one fast server would blind the rest.
+
+A new reader, beside servers that are behind and go on taking fresh reports, still cannot tell whose clock is wrong. It shows `clear`, and the reports behind it are fresh.

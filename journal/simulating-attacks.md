@@ -54,7 +54,7 @@ That is one of about 12,000 real seeds. Why they do not confirm is not known.
 
 At `bcb4e3b`, 58 of 1,007,000 seeds failed. [Testing](../docs/testing.md#the-last-large-sweep) counts them by promise. These concern the log.
 
-### A pause hides a restore: not fixed
+### A pause hides a restore
 
 Seed 1323410 showed one verdict in two forms. It has three members.
 
@@ -79,19 +79,20 @@ No rule among the members can cure it while two of three may commit. What s0 and
 | The hypervisor's generation ID, which changes at a restore. Read it before each vote is sent, and recover if it has changed. | It closes the hole, where the hypervisor has one. |
 | The collectors' stamps, which leap by the time that was lost. | It narrows the hole only, since a vote can come before the first report. |
 
-Neither is built. Until then, restore a member's disk and boot it, rather than resume its memory: every start is a recovery.
+The first is now built, and so is a better second, the hardware clock. [Restored machines](restored-machines.md#what-peers-cannot-tell) has those, and the proof.
 
 ### A pause delayed the copy of history: fixed
 
 Seed 1109384 said that a verdict was gone. The only member had it all along, but a learner had not copied it back within 5 s. One page had waited out the member's pause of 1.65 s, and was taken for the link's round trip.
 A lost request is repeated after four of those, so a pause of an hour would have cost four. A page that comes later than we would have waited is no longer measured.
 
-### A leaving member with a stray file: not fixed
+### A leaving member with a stray file: fixed
 
 In seeds 1262041, 1323113, 1434937, 1440345, 1523433 and 1620345 a new member never became ready. Two voters were left, and one of them was to leave. It had been restarted with a later file that was never applied, and that does not list the newcomer.
 A server lets in a stranger only if that has a newer revision than its own, so the newcomer never got its second welcome. No verdict is lost.
 
-The cure is to let in a peer that runs the revision that the log names. With that rule in the simulator's links, all six pass. The real links do not have it, so the simulator's do not either.
+The cure is to let in a peer that runs the revision that the log names. With that rule in the simulator's links, all six passed. The real links now have it, and also let in any member that the log has or wants.
+Seeds 3193881, 3194505 and 3434441 of a later sweep were the same fault. Simply letting in everyone until a file is applied would not do: a wiped member has no log, and only its file keeps retired members out.
 
 ### A start that was too late
 
