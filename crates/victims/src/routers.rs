@@ -5,11 +5,12 @@ use floodwatch_model::claim::{LONGEST_MS, Run};
 use floodwatch_model::names::VantageId;
 
 use crate::sweeps::Sweeps;
-use crate::watch::FOLD_MS;
 
 /// Milliseconds of [`floodwatch_model::time::Mono`].
 pub type Millis = u64;
 
+/// How often old samples are folded into the normals.
+pub const FOLD_MS: u64 = 3200;
 /// A normal is the mean of about this long.
 pub const MEMORY_MS: u64 = 300_000;
 /// By then every normal has taken in some samples that have left the longest window.

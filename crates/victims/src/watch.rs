@@ -14,10 +14,8 @@ use crate::gauges::{Gauge, OwnGauge, OwnGauges, tag, untag};
 use crate::key::Key;
 use crate::lengths::Lengths;
 use crate::prefixes::Match;
-use crate::routers::{MEMORY_MS, Millis, Router};
+use crate::routers::{FOLD_MS, MEMORY_MS, Millis, Router};
 
-/// How often old samples are folded into the normals.
-pub const FOLD_MS: u64 = 3200;
 /// Judges name an open attack again within this long, unless hundreds are open.
 const NAMED_MS: u64 = 3000;
 /// Beyond this many routers in a class, those that seldom see it share one normal.

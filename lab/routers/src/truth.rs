@@ -2,15 +2,13 @@
 
 use std::time::Duration;
 
-use floodwatch_audit::{GRACE, Span, Truth, UnixUs, Victim};
+use floodwatch_audit::{GRACE, Span, UnixUs, Victim};
 use floodwatch_model::attack::Vector;
 use floodwatch_synth::scenario::{Format, Owed};
 use floodwatch_synth::{Spell, World};
 use ipnet::IpNet;
 
 use crate::carrier::Carrier;
-use crate::script::Script;
-use crate::stream::Effect;
 
 /// Samples a second from which no chance can hide a flood, or seem to end it.
 const PLAIN: f64 = 40.0;
@@ -88,21 +86,7 @@ impl Event {
     }
 }
 
-impl Script {
-    /// Tells an audit of the floods, in the order of the events, and of the exports that are hindered.
-    pub fn add_to(&self, truth: &mut Truth, t0: UnixUs) {
-        truth.victims.extend(self.events.iter().filter_map(|event| victim(event, &self.carrier, t0)));
-        for trouble in self.troubles.iter().filter(|it| matches!(it.effect, Effect::Drowning { .. })) {
-            let mut regions: Vec<_> =
-                trouble.routers.iter().map(|&k| self.carrier.routers[k].region).collect();
-            regions.dedup();
-            let hindered = |region| (World::region_name(region), Span::of(trouble.spell, t0));
-            truth.hindered.extend(regions.into_iter().map(hindered));
-        }
-    }
-}
-
-fn victim(event: &Event, carrier: &Carrier, t0: UnixUs) -> Option<Victim> {
+pub(crate) fn victim(event: &Event, carrier: &Carrier, t0: UnixUs) -> Option<Victim> {
     let (attack, span) = (event.attack()?, Span::of(event.spell, t0));
     let has_peaked = span.length().as_secs_f64() >= event.ramp_s + SIZED_AFTER_S;
     // Only sFlow tells of the samples that a router drops.

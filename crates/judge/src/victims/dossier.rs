@@ -16,7 +16,7 @@ use super::words::{self, FRESH, Sighting, Word};
 const FLOOD_EVERY: Duration = Duration::from_millis(450);
 const CALM_EVERY: Duration = Duration::from_millis(240);
 const WEIGH_EVERY: Duration = Duration::from_millis(200);
-const STIRRED_FOR: Duration = Duration::from_millis(400);
+const URGENT_FOR: Duration = Duration::from_millis(400);
 /// Some five times what a row takes to weigh.
 const ROW_REST: Duration = Duration::from_micros(4);
 /// Senders repeat their calm on thousands of open attacks in turn.
@@ -40,7 +40,7 @@ pub struct Dossier {
     /// When they were, and how many rows of tables that took.
     weighed: (Mono, u32),
     /// When a sender last joined them, or began to confirm the flood.
-    stirred: Mono,
+    strengthened: Mono,
     sighting: Option<Sighting>,
     /// The latest confirmed one, for an attack that is recorded after its flood.
     trace: Option<(Mono, Trace)>,
@@ -52,14 +52,14 @@ pub struct Dossier {
 
 impl Dossier {
     pub fn new(owner: Owner) -> Self {
-        let (words, weighed, stirred, sighting, trace, told, open, ended) = Default::default();
+        let (words, weighed, strengthened, sighting, trace, told, open, ended) = Default::default();
         Self {
             owner,
             words,
             is_stale: false,
             has_news: false,
             weighed,
-            stirred,
+            strengthened,
             sighting,
             trace,
             told,
@@ -77,7 +77,7 @@ impl Dossier {
         self.has_news |= !self.words.get(&sender).is_some_and(|held| word.repeats(held));
         let held = self.words.insert(sender, word);
         if stands > held.as_ref().and_then(standing) {
-            self.stirred = arrived;
+            self.strengthened = arrived;
         }
         held.is_none()
     }
@@ -90,7 +90,7 @@ impl Dossier {
         let (since, rows) = (now.since(self.weighed.0), self.weighed.1);
         let is_leisurely = since >= WEIGH_EVERY;
         let is_urgent = rows == 0 && (self.has_news || !self.is_open())
-            || now.since(self.stirred) < STIRRED_FOR && self.confirmed().is_none();
+            || now.since(self.strengthened) < URGENT_FOR && self.confirmed().is_none();
         if !(is_leisurely || is_urgent && since >= ROW_REST * rows) {
             return false;
         }
@@ -98,7 +98,7 @@ impl Dossier {
         let words: Vec<_> = self.words.values().filter(is_fresh).collect();
         let all = groups.of(self.owner, words.iter().filter_map(|word| word.routers.first().copied()));
         if !is_leisurely && rows > 0 && !all.iter().any(|members| words::outnumber_liars(&words, members)) {
-            self.stirred = Mono::default();
+            self.strengthened = Mono::default();
             return false;
         }
         let limits = groups.limits(self.owner);

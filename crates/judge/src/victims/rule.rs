@@ -51,7 +51,7 @@ impl Case<'_> {
         self.weigh_part(table, &[])
     }
 
-    /// Between those two it tries each of [`super::split::depths`], for a sender that has only part of the group.
+    /// Between those two it tries each of `depths`, for a sender that has only part of the group.
     pub fn weigh_part(&self, table: &Table, depths: &[usize]) -> Option<Finding> {
         let demand = Demand::of(table.shape);
         let without = |liars| Self { liars, ..*self }.weigh_without(liars, table, demand);

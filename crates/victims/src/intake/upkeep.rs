@@ -8,8 +8,8 @@ use super::{BUSY_KEY, Intake};
 use crate::counters::RECENT_S;
 use crate::key::Key;
 use crate::prefixes::Match;
-use crate::routers::Millis;
-use crate::watch::{FOLD_MS, Learning, Watch};
+use crate::routers::{FOLD_MS, Millis};
+use crate::watch::{Learning, Watch};
 
 /// The most keys that are followed: so many for each router, and so many more.
 const WATCHES_EACH: usize = 32;

@@ -1,6 +1,6 @@
 //! Routers that export cached flows, in lumps.
 
-use crate::bench::{ALWAYS, Bench, Cache, Setup, stream};
+use crate::network::{ALWAYS, Cache, Network, Setup, stream};
 use crate::packets::{GAME, NTP};
 
 const HOST: &str = "10.1.2.3";
@@ -12,23 +12,23 @@ fn cached(sweep_ms: u64, has_long_flows: bool) -> Setup {
 #[test]
 fn cached_flows_show_one_steady_attack_of_its_true_size() {
     let streams = [stream(GAME, HOST, 2e5, 0..8, ALWAYS), stream(NTP, HOST, 1e6, 0..8, 120.0..180.0)];
-    let mut bench = Bench::new(cached(10_000, true), streams);
-    let flood = bench.run(220.0).assert_one(HOST, 120.0..126.0, 180.0..215.0);
+    let mut network = Network::new(cached(10_000, true), streams);
+    let flood = network.run(220.0).assert_one(HOST, 120.0..126.0, 180.0..215.0);
     assert!(flood.is_slow && (8e5..1.3e6).contains(&(flood.rate.pps as f64)), "{flood:?}");
 }
 
 #[test]
 fn a_sweep_counts_as_soon_as_it_arrives() {
     // Router 1 exports the flood's first 0.9 s at 120.9 s, and router 0 a whole second at 121 s.
-    let mut bench = Bench::new(cached(1000, false), [stream(NTP, HOST, 1e5, 0..2, 120.0..140.0)]);
-    bench.run(160.0).assert_one(HOST, 121.0..121.05, 140.0..145.0);
+    let mut network = Network::new(cached(1000, false), [stream(NTP, HOST, 1e5, 0..2, 120.0..140.0)]);
+    network.run(160.0).assert_one(HOST, 121.0..121.05, 140.0..145.0);
 }
 
 #[test]
 fn a_new_service_below_the_ceiling_is_no_flood_however_seldom_the_cache_is_swept() {
     for sweep_ms in [1000, 5000, 60_000] {
         let game = stream(GAME, HOST, 3e5, 0..8, 200.0..400.0);
-        Bench::new(cached(sweep_ms, false), [stream(GAME, "10.9.9.9", 1e4, 0..8, ALWAYS), game])
+        Network::new(cached(sweep_ms, false), [stream(GAME, "10.9.9.9", 1e4, 0..8, ALWAYS), game])
             .run(400.0)
             .assert_calm();
     }

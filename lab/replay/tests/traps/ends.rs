@@ -2,7 +2,7 @@
 
 use floodwatch_model::names::VantageId;
 
-use crate::bench::{Bench, Setup, Stream, WARM, layouts, net, stream};
+use crate::network::{Network, Setup, Stream, WARM, layouts, net, stream};
 use crate::packets::{ACK, GAME, ICMP, SYN, WEB};
 
 const HOST: &str = "10.1.2.3";
@@ -11,62 +11,62 @@ const HOST: &str = "10.1.2.3";
 fn a_flood_of_twenty_minutes_is_not_learned_and_its_return_is_found() {
     for setup in layouts().into_iter().take(2) {
         let flood = |when| stream(ICMP, HOST, 2e5, 0..8, when);
-        let mut bench = Bench::new(setup, [flood(WARM..1200.0), flood(1230.0..1240.0)]);
-        bench.run(1225.0).assert_one(HOST, WARM..31.0, 1202.0..1203.0);
-        assert_eq!(bench.run(1231.0).attacks.len(), 2);
+        let mut network = Network::new(setup, [flood(WARM..1200.0), flood(1230.0..1240.0)]);
+        network.run(1225.0).assert_one(HOST, WARM..31.0, 1202.0..1203.0);
+        assert_eq!(network.run(1231.0).attacks.len(), 2);
     }
 }
 
 #[test]
 fn a_flood_that_only_just_passes_is_one_attack() {
     let setup = Setup { weight: 4096, ..Setup::default() };
-    let mut bench = Bench::new(setup, [stream(GAME, HOST, 5.15e5, 0..8, WARM..150.0)]);
-    bench.run(170.0).assert_one(HOST, WARM..45.0, 145.0..160.0);
+    let mut network = Network::new(setup, [stream(GAME, HOST, 5.15e5, 0..8, WARM..150.0)]);
+    network.run(170.0).assert_one(HOST, WARM..45.0, 145.0..160.0);
 }
 
 #[test]
 fn a_hosts_flood_does_not_become_the_normal_of_its_prefix() {
     let calm = stream(SYN, "10.1.2.0/24", 1e4, 0..8, 0.0..70.0);
     let huge = Stream { weight: Some(1 << 18), ..stream(SYN, HOST, 1e9, 0..8, WARM..31.0) };
-    let mut bench =
-        Bench::new(Setup::default(), [calm, huge, stream(SYN, "10.1.2.0/24", 3e5, 0..8, 60.0..65.0)]);
-    assert_eq!(bench.run(62.0).victims(), [HOST, "10.1.2.0/24"].map(net));
+    let mut network =
+        Network::new(Setup::default(), [calm, huge, stream(SYN, "10.1.2.0/24", 3e5, 0..8, 60.0..65.0)]);
+    assert_eq!(network.run(62.0).victims(), [HOST, "10.1.2.0/24"].map(net));
 }
 
 #[test]
 fn an_unconfirmed_flood_stays_listed_while_it_lasts() {
     for setup in layouts() {
-        let mut bench = Bench::new(setup, [stream(ICMP, HOST, 2e5, 3..4, WARM..400.0)]);
-        bench.run(395.0).unconfirmed.clear();
-        bench.run(400.0).assert_calm();
-        assert!(bench.unconfirmed.len() >= 15, "{:?}", bench.unconfirmed);
+        let mut network = Network::new(setup, [stream(ICMP, HOST, 2e5, 3..4, WARM..400.0)]);
+        network.run(395.0).unconfirmed.clear();
+        network.run(400.0).assert_calm();
+        assert!(network.unconfirmed.len() >= 15, "{:?}", network.unconfirmed);
     }
 }
 
 #[test]
 fn witnesses_that_fall_silent_keep_an_attack_open_until_they_are_heard_calm() {
     for setup in layouts() {
-        let mut bench = Bench::new(setup, [stream(SYN, HOST, 2e6, 1..3, WARM..50.0)]);
-        bench.run(33.0).silent = 2..3;
-        bench.run(40.0).silent = 1..3;
-        bench.run(60.0).silent = 0..0;
-        bench.run(70.0).assert_one(HOST, WARM..30.1, 62.0..63.5);
+        let mut network = Network::new(setup, [stream(SYN, HOST, 2e6, 1..3, WARM..50.0)]);
+        network.run(33.0).silent = 2..3;
+        network.run(40.0).silent = 1..3;
+        network.run(60.0).silent = 0..0;
+        network.run(70.0).assert_one(HOST, WARM..30.1, 62.0..63.5);
     }
 }
 
 #[test]
 fn silent_witnesses_are_given_up_after_ten_minutes() {
-    let mut bench = Bench::new(layouts()[0].clone(), [stream(SYN, HOST, 2e6, 1..3, WARM..50.0)]);
-    bench.run(33.0).silent = 1..3;
-    bench.run(640.0).assert_one(HOST, WARM..30.1, 632.0..635.0);
+    let mut network = Network::new(layouts()[0].clone(), [stream(SYN, HOST, 2e6, 1..3, WARM..50.0)]);
+    network.run(33.0).silent = 1..3;
+    network.run(640.0).assert_one(HOST, WARM..30.1, 632.0..635.0);
 }
 
 #[test]
 fn a_silent_liar_holds_nothing_open() {
     for setup in layouts() {
-        let mut bench = Bench::new(setup, [stream(SYN, HOST, 4e6, 0..8, WARM..34.0)]);
-        bench.run(33.0).silent = 0..1;
-        bench.run(40.0).assert_one(HOST, WARM..30.1, 36.0..37.0);
+        let mut network = Network::new(setup, [stream(SYN, HOST, 4e6, 0..8, WARM..34.0)]);
+        network.run(33.0).silent = 0..1;
+        network.run(40.0).assert_one(HOST, WARM..30.1, 36.0..37.0);
     }
 }
 
@@ -78,9 +78,9 @@ fn nothing_that_follows_a_carpet_begins_it_again() {
             stream(SYN, "10.1.0.0/16", 2e7, 0..8, WARM..34.0),
             stream(SYN, HOST, 2e7, 0..8, 38.0..42.0),
         ];
-        let mut bench = Bench::new(Setup { weight: 4096, ..setup }, streams);
-        assert_eq!(bench.run(46.0).victims(), ["10.1.0.0/16", HOST].map(net));
-        assert!(bench.attacks[0].ended.is_some_and(|at| at < 37.0), "{:?}", bench.attacks[0]);
+        let mut network = Network::new(Setup { weight: 4096, ..setup }, streams);
+        assert_eq!(network.run(46.0).victims(), ["10.1.0.0/16", HOST].map(net));
+        assert!(network.attacks[0].ended.is_some_and(|at| at < 37.0), "{:?}", network.attacks[0]);
     }
 }
 
@@ -89,10 +89,10 @@ fn a_flood_whose_attack_has_ended_is_not_listed_as_unconfirmed() {
     for setup in layouts() {
         // One router's share stops a second after the others'.
         let streams = [stream(SYN, HOST, 2e6, 0..8, WARM..34.0), stream(SYN, HOST, 3e5, 3..4, 34.0..35.0)];
-        let mut bench = Bench::new(setup, streams);
-        bench.run(33.0).unconfirmed.clear();
-        bench.run(40.0).assert_one(HOST, WARM..30.1, 36.0..36.9);
-        assert_eq!(bench.unconfirmed, []);
+        let mut network = Network::new(setup, streams);
+        network.run(33.0).unconfirmed.clear();
+        network.run(40.0).assert_one(HOST, WARM..30.1, 36.0..36.9);
+        assert_eq!(network.unconfirmed, []);
     }
 }
 
@@ -100,9 +100,9 @@ fn a_flood_whose_attack_has_ended_is_not_listed_as_unconfirmed() {
 fn a_carpet_that_has_ended_hides_no_narrower_one() {
     for setup in layouts() {
         let flood = |victim, when| stream(SYN, victim, 4e6, 0..8, when);
-        let mut bench =
-            Bench::new(setup, [flood("10.1.0.0/16", WARM..32.0), flood("10.1.2.0/24", 35.0..37.0)]);
-        assert_eq!(bench.run(35.3).victims(), ["10.1.0.0/16", "10.1.2.0/24"].map(net));
+        let mut network =
+            Network::new(setup, [flood("10.1.0.0/16", WARM..32.0), flood("10.1.2.0/24", 35.0..37.0)]);
+        assert_eq!(network.run(35.3).victims(), ["10.1.0.0/16", "10.1.2.0/24"].map(net));
     }
 }
 
@@ -111,20 +111,20 @@ fn acknowledgements_that_fall_under_the_ceiling_stay_one_attack() {
     for seed in 0..8 {
         let streams =
             [stream(ACK, HOST, 6.5e5, 0..8, WARM..31.5), stream(ACK, HOST, 1.9e5, 0..8, 31.5..44.0)];
-        let mut bench = Bench::new(Setup { weight: 8192, seed, ..Setup::default() }, streams);
-        bench.run(62.0).assert_one(HOST, WARM..42.0, 44.0..62.0);
+        let mut network = Network::new(Setup { weight: 8192, seed, ..Setup::default() }, streams);
+        network.run(62.0).assert_one(HOST, WARM..42.0, 44.0..62.0);
     }
 }
 
 #[test]
 fn a_flood_inside_an_open_attack_awaits_no_answer_of_its_own() {
-    let mut bench = Bench::new(Setup::default(), [stream(SYN, HOST, 2e6, 0..8, WARM..34.0)]);
-    let now = bench.run(WARM).now();
-    let tracker = &mut bench.region.trackers[0].1;
+    let mut network = Network::new(Setup::default(), [stream(SYN, HOST, 2e6, 0..8, WARM..34.0)]);
+    let now = network.run(WARM).now();
+    let tracker = &mut network.region.trackers[0].1;
     tracker.on_confirmed(now, net("10.1.0.0/17"));
     // The judge hears nothing of it, as if it took it for a part of that carpet.
-    bench.region.judge.set_maintenance(std::sync::Arc::new((0..8).map(VantageId).collect()));
-    bench.run(31.0).assert_calm();
-    assert_eq!(bench.region.trackers[0].1.suspects_since(), None);
-    assert!(bench.run(33.9).region.trackers[0].1.suspects_since().is_some());
+    network.region.judge.set_maintenance(std::sync::Arc::new((0..8).map(VantageId).collect()));
+    network.run(31.0).assert_calm();
+    assert_eq!(network.region.trackers[0].1.suspects_since(), None);
+    assert!(network.run(33.9).region.trackers[0].1.suspects_since().is_some());
 }

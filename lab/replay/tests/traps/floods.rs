@@ -6,7 +6,7 @@ use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Sample;
 use rand::Rng;
 
-use crate::bench::{ALWAYS, Bench, Setup, Stream, WARM, layouts, net, stream};
+use crate::network::{ALWAYS, Network, Setup, Stream, WARM, layouts, net, stream};
 use crate::packets::{ACK, DOWNLOADS, FLOODS, GAME, NTP, Packet, SPRAY, SYN, WEB};
 
 const HOST: &str = "10.1.2.3";
@@ -15,8 +15,8 @@ const HOST: &str = "10.1.2.3";
 fn each_shape_is_named_within_100_ms_sized_and_ended() {
     for setup in layouts() {
         for (packet, vector) in FLOODS {
-            let mut bench = Bench::new(setup.clone(), [stream(packet, HOST, 5e6, 0..8, WARM..34.0)]);
-            let flood = bench.run(40.0).assert_one(HOST, WARM..30.1, 36.0..37.0);
+            let mut network = Network::new(setup.clone(), [stream(packet, HOST, 5e6, 0..8, WARM..34.0)]);
+            let flood = network.run(40.0).assert_one(HOST, WARM..30.1, 36.0..37.0);
             assert_eq!(flood.vectors, [vector]);
             assert!((4e6..6.25e6).contains(&(flood.rate.pps as f64)), "{flood:?}");
             assert!((29_950..30_050).contains(&flood.since.0), "{flood:?}");
@@ -33,7 +33,7 @@ fn one_burst_of_50_ms_raises_nothing() {
             let trickle = stream(packet, HOST, 2e3, 0..8, ALWAYS);
             let burst = stream(packet, HOST, 5e7, 0..8, WARM..30.05);
             let streams = [burst].into_iter().chain((place % 2 == 0).then_some(trickle));
-            Bench::new(setup.clone(), streams).run(42.0).assert_calm();
+            Network::new(setup.clone(), streams).run(42.0).assert_calm();
         }
     }
 }
@@ -41,16 +41,16 @@ fn one_burst_of_50_ms_raises_nothing() {
 #[test]
 fn a_flood_that_no_router_samples_twice_a_second_is_found() {
     let setup = Setup { routers: 64, weight: 16_384, ..Setup::default() };
-    let mut bench = Bench::new(setup, [stream(NTP, HOST, 50e3, 0..64, 60.0..90.0)]);
-    bench.run(110.0).assert_one(HOST, 60.0..66.0, 102.0..106.0);
+    let mut network = Network::new(setup, [stream(NTP, HOST, 50e3, 0..64, 60.0..90.0)]);
+    network.run(110.0).assert_one(HOST, 60.0..66.0, 102.0..106.0);
 }
 
 #[test]
 fn a_mix_is_named_by_each_part_even_on_a_busy_host() {
     let flood = |packet| stream(packet, HOST, 2e6, 0..8, WARM..34.0);
     let streams = [stream(WEB, HOST, 3e5, 0..8, ALWAYS), flood(SYN), flood(NTP), flood(SPRAY)];
-    let mut bench = Bench::new(Setup::default(), streams);
-    let flood = bench.run(44.0).assert_one(HOST, WARM..30.1, 36.0..41.0);
+    let mut network = Network::new(Setup::default(), streams);
+    let flood = network.run(44.0).assert_one(HOST, WARM..30.1, 36.0..41.0);
     assert_eq!(
         (&flood.vectors[..], &flood.source_ports[..]),
         (&[Vector::Syn, Vector::Udp, Vector::Ntp][..], &[123][..])
@@ -67,7 +67,7 @@ fn a_carpet_gets_its_narrowest_name() {
                 stream(DOWNLOADS, "10.1.0.0/16", 2e6, 0..8, ALWAYS),
                 stream(NTP, carpet, 2e6, 0..8, WARM..34.0),
             ];
-            Bench::new(setup.clone(), streams).run(40.0).assert_one(carpet, WARM..30.3, 36.0..37.0);
+            Network::new(setup.clone(), streams).run(40.0).assert_one(carpet, WARM..30.3, 36.0..37.0);
         }
     }
 }
@@ -81,16 +81,16 @@ fn a_drowning_routers_calm_samples_do_not_make_a_carpet() {
         [calm(0.0..60.0), drowned(calm(60.0..70.0)), drowned(stream(SYN, HOST, 1e8, 0..1, 60.0..70.0))];
     for seed in 0..10 {
         let setup = Setup { routers: 1, liars: 0, weight: 32_768, seed, ..Setup::default() };
-        assert_eq!(Bench::new(setup, streams.clone()).run(65.0).victims(), [net(HOST)]);
+        assert_eq!(Network::new(setup, streams.clone()).run(65.0).victims(), [net(HOST)]);
     }
 }
 
 #[test]
 fn two_carpets_do_not_make_the_prefix_around_them_one() {
     let carpets = ["10.1.2.0/24", "10.1.200.0/24"];
-    let mut bench =
-        Bench::new(Setup::default(), carpets.map(|carpet| stream(NTP, carpet, 1e5, 0..8, WARM..40.0)));
-    let mut victims = bench.run(40.0).victims();
+    let mut network =
+        Network::new(Setup::default(), carpets.map(|carpet| stream(NTP, carpet, 1e5, 0..8, WARM..40.0)));
+    let mut victims = network.run(40.0).victims();
     victims.sort();
     assert_eq!(victims, carpets.map(net));
 }
@@ -101,8 +101,8 @@ fn acknowledgements_or_data_of_mixed_sizes_are_a_flood_if_nothing_else_comes() {
     let pushed: Packet =
         |rng| Sample { length: rng.random_range(100..1400), flags: Sample::ACK | Sample::PSH, ..ACK(rng) };
     for packet in [bare, pushed] {
-        let mut bench = Bench::new(Setup::default(), [stream(packet, HOST, 5e6, 0..8, WARM..34.0)]);
-        bench.run(40.0).assert_one(HOST, WARM..30.4, 36.0..37.0);
+        let mut network = Network::new(Setup::default(), [stream(packet, HOST, 5e6, 0..8, WARM..34.0)]);
+        network.run(40.0).assert_one(HOST, WARM..30.4, 36.0..37.0);
     }
 }
 
@@ -113,8 +113,8 @@ fn floods_that_border_on_services_are_named_and_ended_like_any_other() {
     let answers: Packet = |rng| Sample { source_port: 53, length: rng.random_range(1000..1500), ..NTP(rng) };
     for packet in [segments, answers] {
         let setup = Setup { weight: 4096, ..Setup::default() };
-        let mut bench = Bench::new(setup, [stream(packet, HOST, 1.7e6, 0..8, WARM..33.0)]);
-        bench.run(40.0).assert_one(HOST, WARM..30.6, 35.0..36.0);
+        let mut network = Network::new(setup, [stream(packet, HOST, 1.7e6, 0..8, WARM..33.0)]);
+        network.run(40.0).assert_one(HOST, WARM..30.6, 35.0..36.0);
     }
 }
 
@@ -122,7 +122,7 @@ fn floods_that_border_on_services_are_named_and_ended_like_any_other() {
 fn many_flooded_hosts_are_not_a_carpet() {
     let hosts: Vec<_> = (0..40).map(|at| format!("10.1.{}.{}", at * 37 % 256, 1 + at * 53 % 250)).collect();
     let floods = hosts.iter().map(|host| stream(SYN, host, 2e6, 0..8, WARM..32.0));
-    let mut victims = Bench::new(Setup::default(), floods).run(36.0).victims();
+    let mut victims = Network::new(Setup::default(), floods).run(36.0).victims();
     victims.sort();
     let mut hosts: Vec<_> = hosts.iter().map(|host| net(host)).collect();
     hosts.sort();
@@ -132,7 +132,7 @@ fn many_flooded_hosts_are_not_a_carpet() {
 #[test]
 fn a_few_samples_of_many_flooded_hosts_are_not_a_carpet_either() {
     let many = Stream { stride: 1021, ..stream(NTP, "10.0.0.0/12", 1027.0 * 2e4, 0..8, WARM..36.0) };
-    let victims = Bench::new(Setup { weight: 4096, ..Setup::default() }, [many]).run(36.0).victims();
+    let victims = Network::new(Setup { weight: 4096, ..Setup::default() }, [many]).run(36.0).victims();
     assert!(
         victims.len() > 1000 && victims.iter().all(|victim| victim.prefix_len() == 32),
         "{:?}",
@@ -144,12 +144,12 @@ fn a_few_samples_of_many_flooded_hosts_are_not_a_carpet_either() {
 fn thousands_of_hosts_that_are_hit_at_once_are_each_named_and_delay_no_new_victim() {
     let setup = Setup { routers: 32, weight: 4096, ..Setup::default() };
     let many = Stream { stride: 3355, ..stream(SYN, "10.0.0.0/8", 5001.0 * 1.5e5, 0..32, WARM..33.0) };
-    let mut bench = Bench::new(setup, [many, stream(NTP, "11.1.2.3", 4e6, 0..32, 32.0..33.0)]);
-    let victims = bench.run(34.5).victims();
+    let mut network = Network::new(setup, [many, stream(NTP, "11.1.2.3", 4e6, 0..32, 32.0..33.0)]);
+    let victims = network.run(34.5).victims();
     assert_eq!(victims.iter().find(|victim| victim.prefix_len() < 32), None);
     assert_eq!((victims.len(), victims.last()), (5002, Some(&net("11.1.2.3"))));
-    assert!(bench.attacks[5001].began < 32.1, "{:?}", bench.attacks[5001]);
-    assert!(bench.attacks.iter().all(|attack| attack.ended.is_none()));
+    assert!(network.attacks[5001].began < 32.1, "{:?}", network.attacks[5001]);
+    assert!(network.attacks.iter().all(|attack| attack.ended.is_none()));
 }
 
 #[test]
@@ -160,15 +160,15 @@ fn a_carpet_hides_no_flood_beside_it_and_what_is_left_of_it_begins_anew() {
             stream(SYN, "10.1.9.9", 2e6, 0..8, 31.0..33.0),
             stream(NTP, "10.1.5.5", 1e6, 0..8, 33.0..50.0),
         ];
-        let mut bench = Bench::new(setup, streams);
-        assert_eq!(bench.run(55.0).victims(), ["10.1.4.0/22", "10.1.9.9", "10.1.5.5"].map(net));
+        let mut network = Network::new(setup, streams);
+        assert_eq!(network.run(55.0).victims(), ["10.1.4.0/22", "10.1.9.9", "10.1.5.5"].map(net));
         assert!(
-            bench.attacks[1].began < 31.15 && bench.attacks[0].ended < Some(37.5),
+            network.attacks[1].began < 31.15 && network.attacks[0].ended < Some(37.5),
             "{:#?}",
-            bench.attacks
+            network.attacks
         );
-        let gap = bench.attacks[2].began - bench.attacks[0].ended.unwrap();
-        assert!(gap < 0.5 && bench.attacks[2].ended > Some(50.0), "{:#?}", bench.attacks);
+        let gap = network.attacks[2].began - network.attacks[0].ended.unwrap();
+        assert!(gap < 0.5 && network.attacks[2].ended > Some(50.0), "{:#?}", network.attacks);
     }
 }
 
@@ -184,11 +184,12 @@ fn a_guard_confirms_what_its_cell_cannot_and_only_for_its_own_addresses() {
         let setup =
             Setup { listings: vec![listing("10.1.0.0/16", &[5]), listing("10.1.7.0/24", &[])], ..setup };
         let flood = |host| stream(SYN, host, 2e6, 5..6, WARM..33.0);
-        let mut bench = Bench::new(setup, [flood(HOST), flood("10.1.7.7"), flood("10.2.0.1")]);
-        let flood = bench.run(38.0).assert_one(HOST, WARM..30.1, 35.0..36.0);
+        let mut network = Network::new(setup, [flood(HOST), flood("10.1.7.7"), flood("10.2.0.1")]);
+        let flood = network.run(38.0).assert_one(HOST, WARM..30.1, 35.0..36.0);
         assert_eq!((flood.basis, flood.customer.as_deref()), (Basis::Guard, Some("acme")));
         assert!(
-            !bench.unconfirmed.is_empty() && bench.unconfirmed.iter().all(|it| it.victim == net("10.1.7.7"))
+            !network.unconfirmed.is_empty()
+                && network.unconfirmed.iter().all(|it| it.victim == net("10.1.7.7"))
         );
     }
 }
@@ -207,17 +208,19 @@ fn a_customers_limits_replace_the_defaults() {
         (Limits { ceiling_bps: Some(300_000_000), ..limits }, DOWNLOADS, 1e5, true),
     ] {
         let listings = vec![Listing { net: net("10.1.0.0/16"), limits, ..Listing::default() }];
-        let mut bench =
-            Bench::new(Setup { listings, ..Setup::default() }, [stream(packet, HOST, pps, 0..8, WARM..45.0)]);
-        assert_eq!(bench.run(45.0).victims(), [net(HOST)][..usize::from(is_attack)], "{limits:?} at {pps}");
+        let mut network = Network::new(
+            Setup { listings, ..Setup::default() },
+            [stream(packet, HOST, pps, 0..8, WARM..45.0)],
+        );
+        assert_eq!(network.run(45.0).victims(), [net(HOST)][..usize::from(is_attack)], "{limits:?} at {pps}");
     }
 }
 
 #[test]
 fn unsampled_capture_is_enough() {
     let setup = Setup { routers: 1, liars: 0, weight: 1, ..Setup::default() };
-    let mut bench = Bench::new(setup, [stream(SYN, HOST, 2e5, 0..1, WARM..32.0)]);
-    bench.run(36.0).assert_one(HOST, WARM..30.3, 34.0..35.0);
+    let mut network = Network::new(setup, [stream(SYN, HOST, 2e5, 0..1, WARM..32.0)]);
+    network.run(36.0).assert_one(HOST, WARM..30.3, 34.0..35.0);
 }
 
 #[test]
@@ -225,11 +228,11 @@ fn calm_waits_for_a_flood_that_takes_long_to_be_sure_of_but_not_for_a_liar() {
     let segments: Packet = |rng| Sample { length: 1458, ..ACK(rng) };
     for (routers, is_flood) in [(0..8, true), (0..1, false)] {
         let setup = Setup { weight: 4096, ..Setup::default() };
-        let mut bench = Bench::new(setup, [stream(segments, HOST, 1.7e6, routers, WARM..33.0)]);
-        let since = bench.run(30.25).region.trackers[0].1.suspects_since();
-        bench.assert_calm();
+        let mut network = Network::new(setup, [stream(segments, HOST, 1.7e6, routers, WARM..33.0)]);
+        let since = network.run(30.25).region.trackers[0].1.suspects_since();
+        network.assert_calm();
         assert_eq!(since.map(|since| since.0.as_secs_f64() < 30.12), is_flood.then_some(true), "{since:?}");
-        assert_eq!(bench.run(31.0).attacks.len(), usize::from(is_flood));
+        assert_eq!(network.run(31.0).attacks.len(), usize::from(is_flood));
     }
 }
 
@@ -239,13 +242,13 @@ fn an_upload_that_is_suspect_holds_calm_back_for_less_than_a_lease() {
         let flags = Sample::ACK | if rng.random_ratio(1, 40) { Sample::PSH } else { 0 };
         Sample { source: rng.random_range(0..20), length: 1458, flags, ..ACK(rng) }
     };
-    let mut bench = Bench::new(Setup::default(), [stream(upload, HOST, 1.7e6, 0..8, WARM..36.0)]);
+    let mut network = Network::new(Setup::default(), [stream(upload, HOST, 1.7e6, 0..8, WARM..36.0)]);
     let held: Vec<_> = (0..120)
         .filter_map(|step| {
-            let now = bench.run(WARM + 0.05 * f64::from(step)).now();
-            Some(now.since(bench.region.trackers[0].1.suspects_since()?))
+            let now = network.run(WARM + 0.05 * f64::from(step)).now();
+            Some(now.since(network.region.trackers[0].1.suspects_since()?))
         })
         .collect();
     assert!((1..=11).contains(&held.len()) && held.iter().all(|it| it.as_millis() <= 510), "{held:?}");
-    bench.assert_calm();
+    network.assert_calm();
 }

@@ -16,7 +16,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::bench::{ALWAYS, Bench, Setup, Stream, WARM, layouts, net, stream};
+use crate::network::{ALWAYS, Network, Setup, Stream, WARM, layouts, net, stream};
 use crate::packets::{ACK, DOWNLOADS, FLOODS, GAME, GRE_HUB, ICMP, NTP, SERVICES, SYN, WEB};
 
 const HOST: &str = "10.1.2.3";
@@ -29,9 +29,9 @@ fn heavy(stream: Stream) -> Stream {
 #[test]
 fn a_forged_flood_is_only_unconfirmed() {
     for setup in layouts() {
-        let mut bench = Bench::new(setup, [stream(NTP, HOST, 1e7, LIAR, WARM..34.0)]);
-        bench.run(40.0).assert_calm();
-        assert!(bench.unconfirmed.iter().any(|it| it.victim == net(HOST) && it.vantages == 1));
+        let mut network = Network::new(setup, [stream(NTP, HOST, 1e7, LIAR, WARM..34.0)]);
+        network.run(40.0).assert_calm();
+        assert!(network.unconfirmed.iter().any(|it| it.victim == net(HOST) && it.vantages == 1));
     }
 }
 
@@ -40,7 +40,7 @@ fn echoing_a_busy_router_raises_nothing() {
     for setup in layouts() {
         let streams =
             [stream(GRE_HUB, HOST, 5e5, 1..2, ALWAYS), stream(GRE_HUB, HOST, 2e6, LIAR, WARM..50.0)];
-        Bench::new(setup, streams).run(50.0).assert_calm();
+        Network::new(setup, streams).run(50.0).assert_calm();
     }
 }
 
@@ -49,7 +49,7 @@ fn framing_a_service_as_it_fails_over_raises_nothing() {
     for setup in layouts() {
         let moved = [stream(WEB, HOST, 3e5, 1..2, 0.0..40.0), stream(WEB, HOST, 3e5, 2..3, 40.0..60.0)];
         let framed = [ACK, SYN].map(|packet| stream(packet, HOST, 4e6, LIAR, 40.0..60.0));
-        Bench::new(setup, moved.into_iter().chain(framed)).run(55.0).assert_calm();
+        Network::new(setup, moved.into_iter().chain(framed)).run(55.0).assert_calm();
     }
 }
 
@@ -57,7 +57,7 @@ fn framing_a_service_as_it_fails_over_raises_nothing() {
 fn an_old_routers_traffic_is_not_added_to_the_new_ones_rate() {
     let moved = [stream(GAME, HOST, 1e5, 1..2, 0.0..36.0), stream(GAME, HOST, 3e5, 1..2, 36.0..40.0)];
     let after = [stream(GAME, HOST, 1e5, 2..3, 40.0..60.0), stream(GAME, HOST, 4e6, LIAR, 40.0..60.0)];
-    Bench::new(Setup::default(), moved.into_iter().chain(after)).run(50.0).assert_calm();
+    Network::new(Setup::default(), moved.into_iter().chain(after)).run(50.0).assert_calm();
 }
 
 #[test]
@@ -77,9 +77,9 @@ fn no_known_trap_hides_widens_inflates_or_holds_a_flood() {
     ];
     for setup in layouts() {
         for lie in &lies {
-            let mut bench =
-                Bench::new(setup.clone(), [stream(ICMP, HOST, 3e6, 1..8, 60.0..64.0), lie.clone()]);
-            let flood = bench.run(70.0).assert_one(HOST, 60.0..60.15, 66.0..67.0);
+            let mut network =
+                Network::new(setup.clone(), [stream(ICMP, HOST, 3e6, 1..8, 60.0..64.0), lie.clone()]);
+            let flood = network.run(70.0).assert_one(HOST, 60.0..60.15, 66.0..67.0);
             assert!(
                 flood.vectors == [Vector::Icmp] && (2.4e6..4.2e6).contains(&(flood.rate.pps as f64)),
                 "{lie:?}: {flood:?}"
@@ -97,8 +97,8 @@ fn a_guards_size_counts_a_member_that_hides_the_flood_but_not_a_standby() {
             stream(DOWNLOADS, "10.1.0.0/16", 1e6, carrying, ALWAYS),
             stream(SYN, HOST, 3e6, 1..4, WARM..34.0),
         ];
-        let mut bench = Bench::new(Setup { listings: listings.clone(), ..Setup::default() }, streams);
-        let flood = bench.run(40.0).assert_one(HOST, WARM..30.1, 36.0..37.0);
+        let mut network = Network::new(Setup { listings: listings.clone(), ..Setup::default() }, streams);
+        let flood = network.run(40.0).assert_one(HOST, WARM..30.1, 36.0..37.0);
         assert!((flood.rate.pps as f64 / pps - 1.0).abs() < 0.15, "{flood:?}");
     }
 }
@@ -109,8 +109,8 @@ fn decoys_crowd_out_no_victim() {
         weight: Some(1 << 20),
         ..stream(NTP, "10.128.0.0/9", 2e4 * f64::from(1 << 20), LIAR, 20.0..40.0)
     };
-    let mut bench = Bench::new(Setup::default(), [decoys, stream(NTP, HOST, 1e5, 1..8, WARM..36.0)]);
-    bench.run(40.0).assert_one(HOST, WARM..30.4, 38.0..39.0);
+    let mut network = Network::new(Setup::default(), [decoys, stream(NTP, HOST, 1e5, 1..8, WARM..36.0)]);
+    network.run(40.0).assert_one(HOST, WARM..30.4, 38.0..39.0);
 }
 
 fn seeds() -> std::ops::Range<u64> {
@@ -127,11 +127,11 @@ fn draw_truth(rng: &mut SmallRng, liars: usize, routers: usize) -> (Stream, bool
 }
 
 #[track_caller]
-fn assert_truth(bench: &Bench, is_flood: bool) {
+fn assert_truth(network: &Network, is_flood: bool) {
     if is_flood {
-        bench.assert_one(HOST, WARM..30.3, 36.0..41.0);
+        network.assert_one(HOST, WARM..30.3, 36.0..41.0);
     } else {
-        bench.assert_calm();
+        network.assert_calm();
     }
 }
 
@@ -155,11 +155,11 @@ fn liars_that_forge_samples_at_random_change_nothing() {
                 ..stream(*packets.choose(rng).unwrap(), to, pps, routers, start..end)
             });
         }
-        let mut bench = Bench::new(
+        let mut network = Network::new(
             Setup { routers: 12, liars: liars as u32, senders, seed, ..Setup::default() },
             streams,
         );
-        assert_truth(bench.run(42.0), is_flood);
+        assert_truth(network.run(42.0), is_flood);
     }
 }
 
@@ -169,29 +169,29 @@ fn lone_liars_that_write_any_claim_change_nothing() {
         let rng = &mut SmallRng::seed_from_u64(seed);
         let liars = rng.random_range(1..=3);
         let (truth, is_flood) = draw_truth(rng, liars, 12);
-        let mut bench = Bench::new(
+        let mut network = Network::new(
             Setup { routers: 12, liars: liars as u32, senders: 12, seed, ..Setup::default() },
             [truth],
         );
         for step in 0..650 {
-            let mono = bench.run(29.0 + f64::from(step) * 0.02).now();
+            let mono = network.run(29.0 + f64::from(step) * 0.02).now();
             for liar in 0..liars as u32 {
                 let (mut page, wall) = ([0; MAX_PAGE], UnixMs(0) + mono.0);
                 let mut writer = Writer::new(&mut page, &[]).unwrap();
                 writer.push(&draw_claim(rng, liar));
                 let (length, stamp) =
                     (writer.written(), wall + Duration::from_secs(rng.random_range(0..2) << 20));
-                let (judge, sender) = (&mut bench.region.judge, u64::from(liar));
+                let (judge, sender) = (&mut network.region.judge, u64::from(liar));
                 judge
                     .on_page(Now { wall, mono }, sender, &[VantageId(liar)], stamp, &page[..length])
                     .unwrap();
             }
         }
-        assert_truth(&bench, is_flood);
+        assert_truth(&network, is_flood);
         assert!(
-            bench.attacks.iter().all(|it| it.flood.seen.0 < 36_000 && it.flood.rate.pps < 20_000_000),
+            network.attacks.iter().all(|it| it.flood.seen.0 < 36_000 && it.flood.rate.pps < 20_000_000),
             "{seed}: {:?}",
-            bench.attacks
+            network.attacks
         );
     }
 }

@@ -1,6 +1,6 @@
 //! A restart may cost time, never a right answer.
 
-use crate::bench::{ALWAYS, Bench, Setup, WARM, layouts, net, stream};
+use crate::network::{ALWAYS, Network, Setup, WARM, layouts, net, stream};
 use crate::packets::{GAME, GRE_HUB, ICMP, NTP, SYN, WEB};
 
 const HOST: &str = "10.1.2.3";
@@ -10,79 +10,79 @@ fn a_restart_in_mid_attack_neither_ends_it_nor_holds_it() {
     for setup in layouts() {
         for (packet, has_state) in [(SYN, true), (SYN, false), (ICMP, true), (ICMP, false), (GAME, false)] {
             let streams = [stream(WEB, HOST, 5e4, 0..8, ALWAYS), stream(packet, HOST, 2e6, 0..8, WARM..80.0)];
-            let mut bench = Bench::new(setup.clone(), streams);
-            bench.run(35.0).restart(has_state).run(60.0).restart_judge();
-            bench.run(90.0).assert_one(HOST, WARM..30.3, 82.0..87.0);
+            let mut network = Network::new(setup.clone(), streams);
+            network.run(35.0).restart(has_state).run(60.0).restart_judge();
+            network.run(90.0).assert_one(HOST, WARM..30.3, 82.0..87.0);
         }
     }
 }
 
 #[test]
 fn a_restarted_judge_ends_an_attack_once_it_has_heard_calm() {
-    let mut bench = Bench::new(Setup::default(), [stream(SYN, HOST, 2e6, 0..8, WARM..33.0)]);
-    bench.run(33.5).silent = 0..8;
-    bench.run(34.9).restart_judge();
-    bench.run(50.0).silent = 0..0;
-    bench.run(60.0).assert_one(HOST, WARM..30.1, 52.0..53.0);
+    let mut network = Network::new(Setup::default(), [stream(SYN, HOST, 2e6, 0..8, WARM..33.0)]);
+    network.run(33.5).silent = 0..8;
+    network.run(34.9).restart_judge();
+    network.run(50.0).silent = 0..0;
+    network.run(60.0).assert_one(HOST, WARM..30.1, 52.0..53.0);
 }
 
 #[test]
 fn a_new_judge_ends_an_attack_in_time_and_dates_it_by_the_collectors_memory() {
-    let bench = || Bench::new(Setup::default(), [stream(SYN, HOST, 4e6, 0..8, WARM..33.0)]);
-    let usual = bench().run(40.0).attacks[0].ended.unwrap();
+    let network = || Network::new(Setup::default(), [stream(SYN, HOST, 4e6, 0..8, WARM..33.0)]);
+    let usual = network().run(40.0).attacks[0].ended.unwrap();
     for restart in [33.5, 34.9, 35.2] {
-        let mut bench = bench();
-        bench.run(restart).restart_judge().run(40.0);
-        let ended = bench.assert_one(HOST, WARM..30.1, 35.0..usual + 0.1).seen;
+        let mut network = network();
+        network.run(restart).restart_judge().run(40.0);
+        let ended = network.assert_one(HOST, WARM..30.1, 35.0..usual + 0.1).seen;
         assert!((32_900..=33_010).contains(&ended.0), "{ended:?}");
     }
 }
 
 #[test]
 fn a_flood_that_no_judge_has_answered_keeps_its_date() {
-    let mut bench = Bench::new(Setup::default(), [stream(SYN, HOST, 4e6, 0..8, WARM..40.0)]);
-    bench.run(WARM - 1.0).region.is_cut_off = true;
-    bench.run(36.0).region.is_cut_off = false;
-    let began = bench.run(45.0).assert_one(HOST, 36.0..36.1, 42.0..42.5).since;
+    let mut network = Network::new(Setup::default(), [stream(SYN, HOST, 4e6, 0..8, WARM..40.0)]);
+    network.run(WARM - 1.0).region.is_cut_off = true;
+    network.run(36.0).region.is_cut_off = false;
+    let began = network.run(45.0).assert_one(HOST, 36.0..36.1, 42.0..42.5).since;
     assert!((29_950..=30_050).contains(&began.0), "{began:?}");
 }
 
 #[test]
 fn saved_normals_tell_a_new_flood_from_a_standing_service_at_once() {
     let streams = [stream(GRE_HUB, "10.1.9.9", 2e5, 0..8, ALWAYS), stream(GAME, HOST, 4e6, 0..8, 41.0..44.0)];
-    let mut bench = Bench::new(Setup::default(), streams);
-    bench.run(40.0).restart(true).run(70.0).assert_one(HOST, 41.0..41.15, 46.0..47.0);
+    let mut network = Network::new(Setup::default(), streams);
+    network.run(40.0).restart(true).run(70.0).assert_one(HOST, 41.0..41.15, 46.0..47.0);
 }
 
 #[test]
 fn a_flood_that_is_there_from_a_cold_start_is_found() {
     for setup in layouts() {
         for (packet, pps) in [(SYN, 2e5), (NTP, 1e5), (ICMP, 8e6), (GAME, 1e8)] {
-            let mut bench = Bench::new(
+            let mut network = Network::new(
                 Setup { weight: (pps / 400.0) as u32, ..setup.clone() },
                 [stream(packet, HOST, pps, 0..8, 0.0..60.0)],
             );
-            bench.run(70.0).assert_one(HOST, 0.0..1.0, 62.0..63.0);
+            network.run(70.0).assert_one(HOST, 0.0..1.0, 62.0..63.0);
         }
     }
 }
 
 #[test]
 fn damaged_normals_are_refused() {
-    let mut bench = Bench::new(Setup::default(), [stream(WEB, HOST, 2e5, 0..8, ALWAYS)]);
-    let saved = bench.run(WARM).region.trackers[0].1.save();
+    let mut network = Network::new(Setup::default(), [stream(WEB, HOST, 2e5, 0..8, ALWAYS)]);
+    let saved = network.run(WARM).region.trackers[0].1.save();
     for place in 0..saved.len() {
-        let (now, tracker) = (bench.now(), &mut bench.restart(false).region.trackers[0].1);
+        let (now, tracker) = (network.now(), &mut network.restart(false).region.trackers[0].1);
         assert!(tracker.restore(now, &saved[..place]).is_err());
         let mut damaged = saved.clone();
         damaged[place] ^= 0xff;
         // It may still be a valid file. Then it must be safe to run on.
         if tracker.restore(now, &damaged).is_ok() {
-            let until = bench.now().0.as_secs_f64() + 0.05;
-            bench.run(until);
+            let until = network.now().0.as_secs_f64() + 0.05;
+            network.run(until);
         }
     }
-    bench.assert_calm();
+    network.assert_calm();
 }
 
 /// As after the upgrade from 0.3, which named only a victim's /24 and saved no normals for it.
@@ -94,10 +94,10 @@ fn a_cold_start_finds_the_flooded_host_inside_an_open_prefix() {
             stream(GAME, HOST, 2e6, 0..8, 35.0..80.0),
             stream(GAME, "10.1.3.3", 2e6, 0..8, ALWAYS),
         ];
-        let mut bench = Bench::new(setup, streams);
-        bench.run(35.0).restart(false).run(90.0);
-        assert_eq!(bench.victims(), [net("10.1.2.0/24"), net(HOST)]);
-        let (prefix, host) = (&bench.attacks[0], &bench.attacks[1]);
+        let mut network = Network::new(setup, streams);
+        network.run(35.0).restart(false).run(90.0);
+        assert_eq!(network.victims(), [net("10.1.2.0/24"), net(HOST)]);
+        let (prefix, host) = (&network.attacks[0], &network.attacks[1]);
         assert!(host.began < prefix.ended.unwrap() + 1.0 && host.ended.unwrap() > 80.0, "{host:?}");
     }
 }

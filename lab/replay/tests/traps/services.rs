@@ -5,7 +5,7 @@ use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Sample;
 use floodwatch_model::time::{Now, UnixMs};
 
-use crate::bench::{ALWAYS, Bench, Setup, Stream, WARM, layouts, net, stream};
+use crate::network::{ALWAYS, Network, Setup, Stream, WARM, layouts, net, stream};
 use crate::packets::{ACK, DOWNLOADS, GAME, GRE_HUB, Packet, SCAN, SERVICES, SYN, WEB};
 
 const HOST: &str = "10.1.2.3";
@@ -14,9 +14,9 @@ const HOST: &str = "10.1.2.3";
 fn a_service_that_starts_is_neither_an_attack_nor_unconfirmed() {
     for setup in layouts() {
         for (place, packet) in SERVICES.into_iter().enumerate() {
-            let mut bench = Bench::new(setup.clone(), [stream(packet, HOST, 2e5, 0..8, WARM..50.0)]);
-            bench.run(55.0).assert_calm();
-            assert_eq!(bench.unconfirmed, [], "service {place}, {setup:?}");
+            let mut network = Network::new(setup.clone(), [stream(packet, HOST, 2e5, 0..8, WARM..50.0)]);
+            network.run(55.0).assert_calm();
+            assert_eq!(network.unconfirmed, [], "service {place}, {setup:?}");
         }
     }
 }
@@ -26,7 +26,7 @@ fn a_service_that_fails_over_is_no_attack() {
     for packet in SERVICES {
         let streams =
             [stream(packet, HOST, 2e5, 1..2, 0.0..40.0), stream(packet, HOST, 2e5, 2..8, 40.0..60.0)];
-        Bench::new(Setup::default(), streams).run(55.0).assert_calm();
+        Network::new(Setup::default(), streams).run(55.0).assert_calm();
     }
 }
 
@@ -35,7 +35,7 @@ fn a_standing_service_of_any_shape_is_normal_from_a_cold_start() {
     for setup in layouts() {
         let streams =
             [stream(GRE_HUB, HOST, 1e6, 0..8, ALWAYS), stream(WEB, "10.1.9.0/24", 2e6, 0..8, ALWAYS)];
-        Bench::new(setup, streams).run(60.0).assert_calm();
+        Network::new(setup, streams).run(60.0).assert_calm();
     }
 }
 
@@ -43,21 +43,21 @@ fn a_standing_service_of_any_shape_is_normal_from_a_cold_start() {
 fn a_scan_does_not_borrow_the_sources_of_calm_traffic() {
     let streams =
         [stream(SYN, "10.1.0.0/16", 3e4, 0..8, ALWAYS), stream(SCAN, "10.1.0.0/16", 2e5, 0..8, WARM..60.0)];
-    Bench::new(Setup { liars: 0, ..Setup::default() }, streams).run(60.0).assert_calm();
+    Network::new(Setup { liars: 0, ..Setup::default() }, streams).run(60.0).assert_calm();
 }
 
 #[test]
 fn clients_that_reconnect_at_once_may_send_only_syns_for_a_round_trip() {
     let streams = [stream(WEB, HOST, 3e4, 0..8, ALWAYS), stream(SYN, HOST, 5e4, 0..8, WARM..30.12)];
-    Bench::new(Setup { weight: 64, ..Setup::default() }, streams).run(35.0).assert_calm();
+    Network::new(Setup { weight: 64, ..Setup::default() }, streams).run(35.0).assert_calm();
 }
 
 #[test]
 fn the_luckiest_of_many_lone_vantages_do_not_add_up_to_a_rise() {
     // One router in ten thousand windows has such luck. Four of 400 can have it at once, but not sixteen.
     for (speakers, is_attack) in [(4, false), (16, true)] {
-        let mut bench = Bench::new(Setup { routers: 400, senders: 400, ..Setup::default() }, []);
-        let now = Now { wall: UnixMs(10_000), mono: bench.run(0.1).now() };
+        let mut network = Network::new(Setup { routers: 400, senders: 400, ..Setup::default() }, []);
+        let now = Now { wall: UnixMs(10_000), mono: network.run(0.1).now() };
         for vantage in (0..speakers).map(VantageId) {
             let (sources, first_ms) = ((0..9).map(|at| at + 9 * vantage.0 as u16).collect(), 9000);
             let row =
@@ -83,9 +83,13 @@ fn the_luckiest_of_many_lone_vantages_do_not_add_up_to_a_rise() {
             let mut writer = Writer::new(&mut page, &[]).unwrap();
             assert!(writer.push(&Claim { key: net(HOST), calm_ms: 0, flooded_ms: None, parts: vec![part] }));
             let length = writer.written();
-            bench.region.judge.on_page(now, vantage.0.into(), &[vantage], now.wall, &page[..length]).unwrap();
+            network
+                .region
+                .judge
+                .on_page(now, vantage.0.into(), &[vantage], now.wall, &page[..length])
+                .unwrap();
         }
-        assert_eq!(bench.run(0.5).attacks.len(), usize::from(is_attack));
+        assert_eq!(network.run(0.5).attacks.len(), usize::from(is_attack));
     }
 }
 
@@ -93,7 +97,7 @@ fn the_luckiest_of_many_lone_vantages_do_not_add_up_to_a_rise() {
 fn a_few_coarse_samples_do_not_lift_a_service_over_the_ceiling() {
     let coarse = Stream { weight: Some(1 << 18), ..stream(GAME, HOST, 1.2e5, 1..8, WARM..90.0) };
     let streams = [coarse, stream(GAME, HOST, 1.2e5, 0..1, WARM..90.0)];
-    Bench::new(Setup { liars: 0, ..Setup::default() }, streams).run(90.0).assert_calm();
+    Network::new(Setup { liars: 0, ..Setup::default() }, streams).run(90.0).assert_calm();
 }
 
 #[test]
@@ -101,7 +105,7 @@ fn a_standing_service_does_not_rise_when_its_router_drowns() {
     let drowned = Stream { weight: Some(1 << 17), ..stream(GRE_HUB, HOST, 1e5, 0..1, 60.0..70.0) };
     for seed in 0..20 {
         let setup = Setup { routers: 1, liars: 0, seed, ..Setup::default() };
-        Bench::new(setup, [stream(GRE_HUB, HOST, 1e5, 0..1, 0.0..60.0), drowned.clone()])
+        Network::new(setup, [stream(GRE_HUB, HOST, 1e5, 0..1, 0.0..60.0), drowned.clone()])
             .run(70.0)
             .assert_calm();
     }
@@ -111,7 +115,7 @@ fn a_standing_service_does_not_rise_when_its_router_drowns() {
 fn a_speed_test_is_acknowledgements_and_uploads_with_hardly_a_request() {
     let upload: Packet = |rng| Sample { length: 1518, ..ACK(rng) };
     let streams = [ACK, upload].map(|packet| stream(packet, HOST, 8e5, 0..8, WARM..40.0));
-    Bench::new(Setup::default(), streams).run(40.0).assert_calm();
+    Network::new(Setup::default(), streams).run(40.0).assert_calm();
 }
 
 #[test]
@@ -120,7 +124,7 @@ fn calm_traffic_costs_no_pages() {
         .into_iter()
         .zip(0..)
         .map(|(packet, at)| stream(packet, &format!("10.1.{at}.1"), 1e5, 0..8, ALWAYS));
-    assert_eq!(Bench::new(Setup::default(), streams).run(60.0).region.traffic.pages, 0);
+    assert_eq!(Network::new(Setup::default(), streams).run(60.0).region.traffic.pages, 0);
 }
 
 #[test]
@@ -129,8 +133,8 @@ fn a_networks_own_large_answers_are_normal_from_a_cold_start() {
     for setup in layouts() {
         let calm = |packet, pps| stream(packet, "10.1.0.0/16", pps, 0..8, ALWAYS);
         let flood = stream(answer, "10.1.0.0/16", 2e6, 0..8, WARM..33.0);
-        let mut bench = Bench::new(setup, [calm(DOWNLOADS, 1e6), calm(answer, 1.5e5), flood]);
-        bench.run(38.0).assert_one("10.1.0.0/16", WARM..30.6, 35.0..36.0);
+        let mut network = Network::new(setup, [calm(DOWNLOADS, 1e6), calm(answer, 1.5e5), flood]);
+        network.run(38.0).assert_one("10.1.0.0/16", WARM..30.6, 35.0..36.0);
     }
 }
 
@@ -138,7 +142,7 @@ fn a_networks_own_large_answers_are_normal_from_a_cold_start() {
 fn a_host_that_already_serves_may_surge_to_twice_the_ceiling() {
     for (usual, pps, is_attack) in [(0.0, 7e5, true), (2e4, 7e5, false), (2e4, 1.5e6, true)] {
         let streams = [stream(GAME, HOST, usual, 0..8, ALWAYS), stream(GAME, HOST, pps, 0..8, WARM..45.0)];
-        let mut bench = Bench::new(Setup::default(), streams);
-        assert_eq!(bench.run(45.0).attacks.len(), usize::from(is_attack), "{usual} and {pps}");
+        let mut network = Network::new(Setup::default(), streams);
+        assert_eq!(network.run(45.0).attacks.len(), usize::from(is_attack), "{usual} and {pps}");
     }
 }

@@ -1,6 +1,6 @@
 //! A cell that is split between collectors, with more liars than their tables have rows.
 
-use crate::bench::{Bench, Setup, WARM, stream};
+use crate::network::{Network, Setup, WARM, stream};
 use crate::packets::{NTP, SYN};
 
 const HOST: &str = "10.1.2.3";
@@ -12,8 +12,8 @@ fn split(senders: usize) -> Setup {
 #[test]
 fn its_collectors_name_a_flood_together_while_the_liars_hide_it() {
     for (senders, victim) in [(2, HOST), (3, HOST), (3, "10.1.2.0/24"), (4, HOST)] {
-        let mut bench = Bench::new(split(senders), [stream(SYN, victim, 2e7, 100..400, WARM..32.0)]);
-        let flood = bench.run(36.0).assert_one(victim, WARM..30.15, 34.0..35.0);
+        let mut network = Network::new(split(senders), [stream(SYN, victim, 2e7, 100..400, WARM..32.0)]);
+        let flood = network.run(36.0).assert_one(victim, WARM..30.15, 34.0..35.0);
         assert!((1.5e7..2.5e7).contains(&(flood.rate.pps as f64)), "{flood:?}");
     }
 }
@@ -24,9 +24,9 @@ fn liars_forge_nothing_however_they_are_placed() {
     let at = |collector: usize, count| (collector..400).step_by(3).take(count);
     for placed in [[100, 0, 0], [50, 50, 0], [51, 49, 0], [34, 33, 33]] {
         let liars = (0..3).flat_map(|collector| at(collector, placed[collector]));
-        let mut bench = Bench::new(split(3), []);
-        bench.run(WARM).streams.extend(liars.map(|it| stream(NTP, HOST, 1e5, it..it + 1, WARM..31.0)));
-        bench.run(31.5).assert_calm();
-        assert!(!bench.unconfirmed.is_empty());
+        let mut network = Network::new(split(3), []);
+        network.run(WARM).streams.extend(liars.map(|it| stream(NTP, HOST, 1e5, it..it + 1, WARM..31.0)));
+        network.run(31.5).assert_calm();
+        assert!(!network.unconfirmed.is_empty());
     }
 }

@@ -6,12 +6,13 @@ mod lies;
 mod mix;
 mod writer;
 
-use floodwatch_synth::Scenario;
+use floodwatch_audit::{Span, Truth, UnixUs};
+use floodwatch_synth::{Scenario, World};
 
 use self::writer::Writer;
 use crate::carrier::Carrier;
-use crate::stream::{Leg, Trouble};
-use crate::truth::Event;
+use crate::stream::{Effect, Leg, Trouble};
+use crate::truth::{Event, victim};
 
 #[derive(Debug)]
 pub struct Script {
@@ -50,5 +51,17 @@ impl Script {
         legs.sort_by(|a, b| a.spell.start_s.total_cmp(&b.spell.start_s));
         troubles.sort_by(|a, b| a.spell.start_s.total_cmp(&b.spell.start_s));
         Some(Self { carrier, events, seed: scenario.seed, legs, troubles })
+    }
+
+    /// Tells an audit of the floods, in the order of the events, and of the exports that are hindered.
+    pub fn add_to(&self, truth: &mut Truth, t0: UnixUs) {
+        truth.victims.extend(self.events.iter().filter_map(|event| victim(event, &self.carrier, t0)));
+        for trouble in self.troubles.iter().filter(|it| matches!(it.effect, Effect::Drowning { .. })) {
+            let mut regions: Vec<_> =
+                trouble.routers.iter().map(|&k| self.carrier.routers[k].region).collect();
+            regions.dedup();
+            let hindered = |region| (World::region_name(region), Span::of(trouble.spell, t0));
+            truth.hindered.extend(regions.into_iter().map(hindered));
+        }
     }
 }

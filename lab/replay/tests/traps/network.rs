@@ -38,7 +38,7 @@ pub struct Stream {
     pub pps: f64,
     pub routers: Range<usize>,
     pub when: Range<f64>,
-    /// In place of the bench's.
+    /// In place of the network's.
     pub weight: Option<u32>,
     /// Only every so-manieth address of the prefix is hit.
     pub stride: u128,
@@ -87,7 +87,7 @@ pub struct Attack {
     pub flood: Flood,
 }
 
-pub struct Bench {
+pub struct Network {
     pub region: Region,
     pub streams: Vec<Stream>,
     /// These routers deliver nothing.
@@ -101,7 +101,7 @@ pub struct Bench {
     rng: SmallRng,
 }
 
-impl Bench {
+impl Network {
     pub fn new(setup: Setup, streams: impl IntoIterator<Item = Stream>) -> Self {
         let ids = || (0..setup.routers as u32).map(VantageId);
         let (name, region) = ("c".parse().unwrap(), "r".parse().unwrap());
