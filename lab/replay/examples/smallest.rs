@@ -1,13 +1,13 @@
 //! Prints the tables of docs/detection.md: how soon each flood is named, and the smallest that is.
 
-#![allow(dead_code, reason = "the tests' bench has more than this needs")]
+#![allow(dead_code, reason = "the tests' network has more than this needs")]
 
-#[path = "../tests/traps/bench.rs"]
-mod bench;
+#[path = "../tests/traps/network.rs"]
+mod network;
 #[path = "../tests/traps/packets.rs"]
 mod packets;
 
-use bench::{Bench, Setup, stream};
+use network::{Network, Setup, stream};
 use packets::{FLOODS, GAME, Packet};
 use rand::SeedableRng;
 use rayon::prelude::*;
@@ -38,11 +38,11 @@ const NAMES: [&str; 15] = [
 fn delay_s(packet: Packet, pps: f64, weight: u32) -> Option<f64> {
     let run = |seed| {
         let flood = stream(packet, "10.1.2.3", pps, 0..ROUTERS, ONSET_S..f64::MAX);
-        let mut bench = Bench::new(Setup { routers: ROUTERS, weight, seed, ..Setup::default() }, [flood]);
+        let mut network = Network::new(Setup { routers: ROUTERS, weight, seed, ..Setup::default() }, [flood]);
         let steps = (0..=(PATIENCE_S * 10.0) as u32).map(|step| ONSET_S + f64::from(step) / 10.0);
         steps
             .into_iter()
-            .find_map(|until| bench.run(until).attacks.first().map(|attack| attack.began - ONSET_S))
+            .find_map(|until| network.run(until).attacks.first().map(|attack| attack.began - ONSET_S))
     };
     let mut delays: Vec<_> =
         (0..RUNS).into_par_iter().map(|seed| run(seed).unwrap_or(f64::INFINITY)).collect();
