@@ -72,4 +72,4 @@ A vantage cannot know that it is looking at a flood, least of all with no normal
   the rest had tripled. Those not heard now count as normal. The price is that a flood with the normal mix reads unknown, not attack, when half of the roster lies or drowns.
 - **A restarted link voted calm at once,** before it could have confirmed anything. It now watches for 32 samples first.
 - **Being first is not a gain.** This test beat the one for victims by a tick at a single router, and its verdict named nobody. It now waits 40 ms, so alone it takes 113 ms and not 73. (On lone routers it came first in 6 of 16 floods with no wait, and in 0 of 28 with 30 ms.)
-  At first the normal mix waited as long, which cost sampled look-alikes their deadline. They wait 20 ms.
+  At first the normal mix waited as long, which cost sampled look-alikes their deadline. They wait 20 ms. Large cells [no longer wait](onset-to-reader.md), and a witness on all packets [no longer scores in full](late-exports.md).
