@@ -3,6 +3,18 @@
 mod dump;
 mod memory;
 mod sockets;
+mod structures;
+
+// The tracker's own, so that the comparison is with what ships.
+#[expect(dead_code)]
+#[path = "../../../crates/victims/src/classes.rs"]
+mod classes;
+#[expect(dead_code)]
+#[path = "../../../crates/victims/src/counters.rs"]
+mod counters;
+#[expect(dead_code)]
+#[path = "../../../crates/victims/src/key.rs"]
+mod key;
 
 use clap::Parser;
 
@@ -14,12 +26,15 @@ enum Command {
     Send(sockets::Send),
     /// Receive as a collector does, and do nothing else
     Sink(sockets::Sink),
+    /// Compare two structures for finding victims on a dump
+    Structures(structures::Options),
 }
 
 fn main() -> anyhow::Result<()> {
     match Command::parse() {
         Command::Memory(options) => memory::run(options),
         Command::Send(options) => sockets::send(options),
+        Command::Structures(options) => structures::run(options),
         Command::Sink(options) => sockets::sink(options),
     }
 }
