@@ -150,7 +150,12 @@ impl Assessor<'_> {
             cares: self.cares,
             now: self.now,
             window,
-            strands: strands.iter().filter(|strand| team.has(strand.router.vantage)).map(cut).collect(),
+            strands: strands
+                .iter()
+                .filter(|strand| team.has(strand.router.vantage))
+                .map(cut)
+                .filter(|strand| !(strand.entries.is_empty() && strand.normals.is_empty()))
+                .collect(),
             liars: self.tolerance.liars(team.roster),
             part: team.here as f32 / team.roster as f32,
             is_pooled: team.guard.is_none(),
@@ -206,15 +211,17 @@ impl Assessor<'_> {
                 // A cold tracker must not call an open attack calm, so it weighs that with no normal.
                 let is_open = self.now < watch.open_until || self.is_inside_attack;
                 let presumed = (!is_open).then(|| tiers::presumed(shape, case.key, limits));
-                let is_doubted = !is_open && !view.is_warm && self.doubted_ms.get().is_none() && {
+                let mut is_doubted = false;
+                if !is_open && !view.is_warm {
+                    // A presumed normal can only lower what stands without one.
                     let table = view.table(shape, least, unexplained, None);
-                    let table = table.filter(|table| case.could_stand(table, case.liars, demand));
-                    let found = table.and_then(|mut table| {
+                    let table = table.filter(|table| is_spread || case.could_stand(table, loudest, lowest));
+                    let Some(mut table) = table else { continue };
+                    if self.doubted_ms.get().is_none() && case.could_stand(&table, case.liars, demand) {
                         view.complete(&mut table);
-                        case.weigh(&table)
-                    });
-                    found.is_some_and(|found| found.is_confirmed)
-                };
+                        is_doubted = case.weigh(&table).is_some_and(|found| found.is_confirmed);
+                    }
+                }
                 let table = view.table(shape, least, unexplained, presumed);
                 let table = table.filter(|table| is_spread || case.could_stand(table, loudest, lowest));
                 let table = table.map(|mut table| {
