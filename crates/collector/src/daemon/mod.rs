@@ -10,6 +10,7 @@ mod health;
 mod http;
 mod interface;
 mod kept;
+mod pacer;
 mod plan;
 mod receive;
 mod revision;

@@ -10,6 +10,7 @@ use floodwatch_flow::Scratch;
 use floodwatch_udp::{Datagram, Port, Rhythm};
 
 use super::clock;
+use super::pacer::Pacer;
 use super::shared::Shared;
 use crate::Arrival;
 use crate::directory::Place;
@@ -39,6 +40,8 @@ pub(super) fn start(
         port: port.clone(),
         overflowed: 0,
         steps: 0,
+        is_step_due: false,
+        pacer: Pacer::default(),
         scratch: Scratch::default(),
         sorted: Vec::new(),
         is_touched: Vec::new(),
@@ -53,6 +56,8 @@ struct Reader {
     /// The kernel's wrapping count, as last read.
     overflowed: u32,
     steps: u8,
+    is_step_due: bool,
+    pacer: Pacer,
     scratch: Scratch,
     /// Each datagram's router, and its place in the batch.
     sorted: Vec<(Place, usize)>,
@@ -74,6 +79,7 @@ impl floodwatch_udp::Reader for Reader {
         }
         sorted.sort_unstable_by_key(|&(place, index)| (place.cell, index));
         let (clock, mut to_forward) = (clock::read(), Vec::new());
+        self.pacer.on_read(clock.now.mono, clock.arrival(datagrams[0].arrived));
         let arrival = |&(place, index): &(Place, usize)| {
             let Datagram { bytes, arrived, .. } = datagrams[index];
             Arrival { router: place.router as usize, at: clock.arrival(arrived), bytes }
@@ -99,15 +105,23 @@ impl floodwatch_udp::Reader for Reader {
 
     fn swept(&mut self) {
         let revision = self.shared.revision.read();
-        for (cell, is_touched) in revision.cells.iter().zip(&mut self.is_touched) {
-            if std::mem::take(is_touched) {
-                revision.poll(cell);
+        let poll = || {
+            let is_step = std::mem::take(&mut self.is_step_due);
+            if is_step {
+                revision.step();
             }
-        }
+            for (cell, is_touched) in revision.cells.iter().zip(&mut self.is_touched) {
+                if std::mem::take(is_touched) && !is_step {
+                    revision.poll(cell);
+                }
+            }
+        };
+        self.pacer.offer(|| clock::read().now.mono, poll);
     }
 
     fn step(&mut self) {
-        self.shared.revision.read().step();
+        self.is_step_due = true;
+        self.swept();
         self.steps = self.steps.wrapping_add(1);
         if self.steps == 0 {
             let before = std::mem::replace(&mut self.overflowed, self.port.overflowed());
