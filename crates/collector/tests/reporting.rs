@@ -39,6 +39,8 @@ struct Rig {
     /// Its protocol, and the packets that each of its samples stands for.
     protocol: u8,
     flood_weight: u32,
+    /// How far apart its victims' addresses are.
+    apart: u32,
     sent: Vec<Vec<u8>>,
     outputs: Vec<Output>,
 }
@@ -102,6 +104,7 @@ impl Rig {
             flags: Sample::SYN,
             protocol: Sample::TCP,
             flood_weight: 1000,
+            apart: 1 << 12,
             sent: Vec::new(),
             outputs: Vec::new(),
         }
@@ -123,7 +126,7 @@ impl Rig {
                             Sample::ACK,
                             rng.random_range(64..1500),
                         ),
-                        _ => (0x0a00_0001 + (rng.random_range(0..victims) << 12), *flags, 64),
+                        _ => (0x0a00_0001 + rng.random_range(0..victims) * self.apart, *flags, 64),
                     };
                     let destination = Sample::destination_of(std::net::Ipv4Addr::from_bits(host).into());
                     let (source, source_port) = rng.random();
@@ -297,13 +300,14 @@ fn a_flood_that_a_cold_collector_cannot_name_is_not_clear() {
 
 #[test]
 fn a_flood_just_above_the_floor_is_not_clear_at_a_cold_collector() {
-    for seconds_calm in [20, 5] {
-        let mut rig = Rig { protocol: Sample::ICMP, flood_weight: 16, entrances: 16, ..narrow_flood() };
+    // On a host, and on all of a /24, whose floor is twice as high.
+    for (seconds_calm, victims, flood_weight) in [(20, 1, 16), (5, 1, 16), (20, 250, 24), (5, 250, 24)] {
+        let mut rig = Rig { protocol: Sample::ICMP, flood_weight, entrances: 18, apart: 1, ..narrow_flood() };
         rig.play(seconds_calm, 0);
         let onset = rig.now.wall;
-        rig.play(4, 1);
+        rig.play(4, victims);
         assert_eq!(rig.flood().is_some(), seconds_calm == 20);
-        assert!(rig.clear_until().unwrap() <= onset + 2 * LEASE, "after {seconds_calm} s");
+        assert!(rig.clear_until().unwrap() <= onset + 2 * LEASE, "{victims} hosts, after {seconds_calm} s");
     }
 }
 

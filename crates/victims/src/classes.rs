@@ -80,11 +80,6 @@ impl Care {
     }
 }
 
-#[inline]
-pub fn is_certain(class: Class) -> bool {
-    matches!(class, Syn | SynAck | Rst | OddFlags | Amplified | Tail)
-}
-
 /// For how long a host at the default floor takes to receive what a sample stands for.
 #[inline]
 pub fn floor_seconds(weight: f32, length: u16) -> f32 {

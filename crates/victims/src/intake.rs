@@ -7,13 +7,12 @@ mod upkeep;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use floodwatch_judge::victims::tiers::{CEILING, FLOOR};
 use floodwatch_model::claim::{CLASSES, Class};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Sample;
 use rustc_hash::FxHashMap;
 
-use crate::classes::{Care, Dice, is_certain};
+use crate::classes::{Care, Dice};
 use crate::counters::{Counters, LEAST_SHARE};
 use crate::key::Key;
 use crate::prefixes::{Match, Prefixes};
@@ -52,6 +51,8 @@ pub struct Intake {
     pub cares: [Care; CLASSES],
     pub counters: Counters,
     pub watches: Vec<Watch>,
+    /// The carpet that is being seen in each block that has one.
+    pub carpets: FxHashMap<Key, Key>,
     /// By each key's digest, which is secret and long enough never to be another's.
     places: FxHashMap<u64, u32>,
     seed: u64,
@@ -96,6 +97,7 @@ impl Intake {
             former_lists: Vec::new(),
             counters: Counters::default(),
             watches: Vec::new(),
+            carpets: FxHashMap::default(),
             places: FxHashMap::default(),
             seed,
             batch: Vec::new(),
@@ -122,9 +124,8 @@ impl Intake {
 
     /// Whether a carpet that is being seen has the key among its parts.
     pub fn is_covered(&self, key: Key, owner: Match) -> bool {
-        let mut carpets =
-            key.blocks(owner.length).filter_map(|block| self.watches[self.place(block)?].carpet);
-        carpets.any(|carpet| carpet.contains(key))
+        let mut carpets = key.blocks(owner.length).filter_map(|block| self.carpets.get(&block));
+        !self.carpets.is_empty() && carpets.any(|carpet| carpet.contains(key))
     }
 
     /// Whether the key is a host inside an open attack that this tracker has never seen as a carpet.
@@ -270,13 +271,7 @@ impl Intake {
         }
         router.entries += 1;
         self.kept += 1;
-        // Without a normal, all traffic is a rise. Most shapes then count only from the ceiling.
-        let is_known = key.is_host()
-            || router.is_warm() && watch.is_warm()
-            || is_certain(entry.class)
-            || now < watch.open_until;
-        let floors = if is_known { 1.0 } else { CEILING.pps / FLOOR.pps };
-        let mut has_risen = watch.push(entry, &self.cares[entry.class as usize], self.doubt, floors);
+        let mut has_risen = watch.push(entry, &self.cares[entry.class as usize], self.doubt);
         if watch.owner.has_ceiling {
             let limits = &self.prefixes.owner(watch.owner).limits;
             let of =

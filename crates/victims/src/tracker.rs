@@ -220,6 +220,7 @@ impl Tracker {
         }
         // The parts of a carpet are not named while it lasts, nor afterwards for what came with it.
         if !is_open && self.intake.is_covered(watch.key, watch.owner) {
+            self.intake.carpets.remove(&watch.key);
             self.intake.watches[place].clear(now, &mut self.intake.routers);
             return false;
         }
@@ -230,12 +231,15 @@ impl Tracker {
         if state.classes != watch.risen {
             (state.classes, state.since) = (watch.risen, now);
         }
+        // With no normal, every busy block has risen. That is no reason to hurry the long windows.
+        let is_cold = !(self.intake.is_warm() && watch.is_warm());
+        let most_youth = if is_cold && !watch.key.is_host() { WINDOWS_MS[1] } else { LONGEST_MS };
         // A window is weighed when it has doubled, or sooner while that is cheap. A liar can swell it, so new
         // samples wait no longer than a part of its length either. That bounds the work for each sample.
         let is_due = |&window: &usize| {
             let ((at, samples), fresh, length) =
                 (state.weighed[window], watch.fresh[window], WINDOWS_MS[window]);
-            let is_young = now < state.since + 2 * u64::from(length) + REFRESH_MS;
+            let is_young = now < state.since + 2 * u64::from(length.min(most_youth)) + REFRESH_MS;
             let is_keen = !watch.is_attacked && (is_young || state.has_claim);
             let growth = if is_keen && samples < FEW { samples / 8 } else { samples };
             let is_ripe = window == 0 && state.ripe.is_some_and(|ripe| now >= ripe);
@@ -285,7 +289,8 @@ impl Tracker {
             let older = watch.log.partition_point(|entry| entry.age(now) > length);
             (state.weighed[window], watch.fresh[window]) = ((now, (watch.log.len() - older) as u32), 0);
         }
-        self.work += state.weighed[weighed - 1].1.min(MOST_WORK) + FEW;
+        // A cold key has many more shapes to try.
+        self.work += (state.weighed[weighed - 1].1.min(MOST_WORK) + FEW) * if is_cold { 4 } else { 1 };
         let shown = strength(&parts);
         let is_news = shown > state.strength;
         if is_news || windows == WINDOWS && !is_probing {
@@ -347,7 +352,10 @@ impl Tracker {
         let is_shown = |named: &Key| parts.iter().any(|part| carpet::is_shown(key.net(), named.net(), part));
         let named = watch.lately_named(now).filter(|named| !key.is_host() && is_shown(named));
         let victims = confirmed.clone().map(|finding| Key::of(finding.victim));
-        watch.carpet = victims.chain(named).min_by_key(|it| it.length());
+        match victims.chain(named).min_by_key(|it| it.length()).filter(|_| !key.is_host()) {
+            Some(carpet) => self.intake.carpets.insert(key, carpet),
+            None => self.intake.carpets.remove(&key),
+        };
         let latest = confirmed.map(|finding| now.saturating_sub(finding.latest_ms.into())).max();
         // An attack that has ended may still be thought open. Its return must be repeated like any news.
 

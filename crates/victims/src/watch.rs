@@ -117,8 +117,6 @@ pub struct Watch {
     pub flooded: Option<Millis>,
     /// The victim in it that a judge last named, and when.
     pub named: Option<(Key, Millis)>,
-    /// The carpet in it that is being seen.
-    pub carpet: Option<Key>,
     /// When each of these routers last showed a flood all by itself.
     distrusted: Vec<(VantageId, Millis)>,
 }
@@ -146,7 +144,6 @@ impl Watch {
             open_until: 0,
             flooded: None,
             named: None,
-            carpet: None,
             distrusted: Vec::new(),
             is_attacked: false,
         }
@@ -174,9 +171,9 @@ impl Watch {
         self.gauges.prefetch(router, class);
     }
 
-    /// Whether the sample's class has risen towards so many `floors`. Its normal may be short by `doubt`.
+    /// Whether the sample's class has risen towards the floor. Its normal may be short by `doubt`.
     #[inline]
-    pub fn push(&mut self, mut entry: Entry, care: &Care, doubt: f32, floors: f32) -> bool {
+    pub fn push(&mut self, mut entry: Entry, care: &Care, doubt: f32) -> bool {
         // Line cards deliver out of order. A later time with a longer span claims no more than was known.
         if let later @ 1.. = self.latest.wrapping_sub(entry.at) as i32 {
             entry.at = entry.at.wrapping_add(later as u32);
@@ -187,9 +184,7 @@ impl Watch {
         let (volume, seconds) =
             (&mut self.shared[entry.class as usize].volume, floor_seconds(entry.weight, entry.length));
         let is_ignored = entry.class == Class::Download || entry.class == Class::Quic && !self.key.is_host();
-        if is_ignored
-            || !volume.add(entry.at, seconds, floors * care.least_floor, floors * care.least_floor / 8.0)
-        {
+        if is_ignored || !volume.add(entry.at, seconds, care.least_floor, care.least_floor / 8.0) {
             return false;
         }
         let has_own = self.gauged >> entry.class as u32 & 1 == 1;
@@ -240,7 +235,7 @@ impl Watch {
 
     pub fn clear(&mut self, now: Millis, routers: &mut [Router]) {
         self.log.drain(..).for_each(|entry| routers[entry.router as usize].entries -= 1);
-        (self.learned, self.is_attacked, self.carpet) = (now, false, None);
+        (self.learned, self.is_attacked) = (now, false);
         self.calm();
     }
 

@@ -11,7 +11,7 @@ use floodwatch_flow::Scratch;
 use floodwatch_model::groups::Tolerance;
 use floodwatch_model::keys::{CollectorId, FleetSecret, SenderKey};
 use floodwatch_model::link::Alarm;
-use floodwatch_model::time::{Mono, Now, UnixMs};
+use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
 use floodwatch_model::wire::budget::Budget;
 use floodwatch_model::wire::note::Note;
 use floodwatch_model::wire::{self, CellTag, Envelope, Header, Kind};
@@ -63,6 +63,7 @@ pub fn run(Options { dir, copies, gather_ms, prefixes }: Options) -> Result<()> 
     let (mut records, mut now) = (dump.records().peekable(), Now::default());
     let (mut samples, mut taking, mut polling, mut longest) =
         (0, Duration::ZERO, Duration::ZERO, Duration::ZERO);
+    let mut doubted = 0;
     while records.peek().is_some() {
         now = Now { wall: UnixMs(now.wall.0 + gather_ms), mono: now.mono + Duration::from_millis(gather_ms) };
         let batch: Vec<_> = std::iter::from_fn(|| records.next_if(|it| it.at <= now.mono.0)).collect();
@@ -89,6 +90,7 @@ pub fn run(Options { dir, copies, gather_ms, prefixes }: Options) -> Result<()> 
                 asked.into_iter().for_each(|header| answer(cell, &key, now, header));
                 (taking, polling) = (taking + (taken - began), polling + taken.elapsed());
                 longest = longest.max(began.elapsed());
+                doubted += u64::from(cell.reporter.report(0, now.mono, Ok(now.mono)).0 >= LEASE) * gather_ms;
             }
         }
         if now.mono.0.as_millis() % LINE_EVERY.as_millis() < gather_ms.into() {
@@ -101,6 +103,7 @@ pub fn run(Options { dir, copies, gather_ms, prefixes }: Options) -> Result<()> 
             samples = 0;
         }
     }
+    println!("calm was withheld for {} ms, summed over {} cells", doubted, copies * cells.len());
     let normals = cells.iter().flatten().map(|cell| format!("{:?}", cell.reporter.save()));
     normals.for_each(|normals| digest.write(normals.as_bytes()));
     println!("digest of all pages and normals: {:016x}", digest.finish());

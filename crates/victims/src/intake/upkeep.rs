@@ -59,6 +59,7 @@ impl Intake {
 
     pub(super) fn remove(&mut self, place: usize) {
         let watch = self.watches.swap_remove(place);
+        self.carpets.remove(&watch.key);
         self.places.remove(&watch.key.digest(self.seed));
         if let Some(moved) = self.watches.get(place) {
             self.places.insert(moved.key.digest(self.seed), place as u32);
