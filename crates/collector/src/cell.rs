@@ -14,7 +14,7 @@ use crate::{Reporter, Setup};
 /// A datagram that waited this long shows that the collector is behind. Only then is a router held to its share.
 const BEHIND: Duration = Duration::from_millis(20);
 /// A router's state is fetched from memory while this many datagrams before its own are read.
-const AHEAD: usize = 2;
+const AHEAD: usize = 4;
 
 /// A datagram, when it arrived, and its router's place in the setup.
 #[derive(Clone, Copy, Default)]

@@ -122,6 +122,18 @@ impl Router {
     /// A flood that they do show is one either way.
     pub fn known_until(&self, now: Mono) -> Result<Mono, Abstention> {
         let now = self.now.max(micros(now));
+        // Each router is asked 40 times a second, and most have one sender.
+        let known = match self.sflow.only_pace().filter(|_| self.netflow.is_none()) {
+            Some(pace) => pace.known_until(now),
+            None => self.known_by_major(now),
+        };
+        if known != Err(Abstention::NoSamples) {
+            self.quality.check()?;
+        }
+        if known.is_ok() && self.sflow.is_outrun(now) { Err(Abstention::NoRate) } else { known.map(mono) }
+    }
+
+    fn known_by_major(&self, now: Micros) -> Result<Micros, Abstention> {
         let cache = self.describe_cache(now);
         let major =
             MAJOR_SHARE * self.paces().map(|(_, pace)| pace.volume(now)).fold(volume(cache), f32::max);
@@ -133,10 +145,7 @@ impl Router {
                 (Err(_), other) => other,
             };
         }
-        if known != Err(Abstention::NoSamples) {
-            self.quality.check()?;
-        }
-        if known.is_ok() && self.sflow.is_outrun(now) { Err(Abstention::NoRate) } else { known.map(mono) }
+        known
     }
 
     fn describe_cache(&self, now: Micros) -> Option<Description> {

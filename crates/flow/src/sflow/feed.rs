@@ -27,6 +27,12 @@ impl Feed {
         self.streams.iter().map(|stream| &stream.pace)
     }
 
+    #[inline]
+    pub fn only_pace(&self) -> Option<&Pace> {
+        let mut paces = self.paces();
+        paces.next().filter(|_| paces.next().is_none())
+    }
+
     /// Whether a port's own counter shows far more traffic than its samples do.
     pub fn is_outrun(&self, now: Micros) -> bool {
         self.ports.as_ref().is_some_and(|ports| ports.outrun_samples(now))
