@@ -145,17 +145,18 @@ impl Assessor<'_> {
             let inside = strand.entries.partition_point(|entry| entry.age(self.now) <= WINDOWS_MS[window]);
             Strand { entries: &strand.entries[..inside], ..*strand }
         };
+        let mut strands: Vec<_> =
+            strands.iter().filter(|strand| team.has(strand.router.vantage)).map(cut).collect();
+        let most_trimmed = self.tolerance.liars(team.roster).min(strands.len() / 3);
+        // A cold key is weighed for every shape, and most of its routers have nothing in a short window.
+        strands.retain(|strand| self.is_warm(watch) || !strand.entries.is_empty());
         View {
             watch,
             cares: self.cares,
             now: self.now,
             window,
-            strands: strands
-                .iter()
-                .filter(|strand| team.has(strand.router.vantage))
-                .map(cut)
-                .filter(|strand| !(strand.entries.is_empty() && strand.normals.is_empty()))
-                .collect(),
+            strands,
+            most_trimmed,
             liars: self.tolerance.liars(team.roster),
             part: team.here as f32 / team.roster as f32,
             is_pooled: team.guard.is_none(),

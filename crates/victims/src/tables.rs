@@ -86,6 +86,8 @@ pub struct View<'a> {
     pub window: usize,
     pub strands: Vec<Strand<'a>>,
     pub liars: usize,
+    /// As many, but no more than a third of the routers that have shown anything.
+    pub most_trimmed: usize,
     /// The share of the group that this tracker has.
     pub part: f32,
     /// Whether the pooled normals belong to the group.
@@ -197,8 +199,7 @@ impl View<'_> {
         }
         let mut rows: Vec<_> = strands.clone().map(|strand| self.row(strand, &sieve)).collect();
         if let Some(presumed) = presumed.filter(|_| strands.clone().any(is_cold)) {
-            let sum =
-                |figure: fn(&Row) -> f32| trimmed(rows.iter().map(figure), self.liars.min(rows.len() / 3));
+            let sum = |figure: fn(&Row) -> f32| trimmed(rows.iter().map(figure), self.most_trimmed);
             let times = (sum(|row| row.packets) / presumed.pps).max(sum(|row| row.bits) / presumed.bps)
                 / self.seconds();
             let share = if presumed.pps > 0.0 { (1.0 / 3.0 / times).min(1.0) } else { 0.0 };
@@ -367,7 +368,7 @@ impl View<'_> {
     /// Whether it has the samples for a good size.
     pub fn is_sized(&self) -> bool {
         let each = self.strands.iter().map(|strand| strand.entries.len() as f32);
-        trimmed(each, self.liars.min(self.strands.len() / 3))
+        trimmed(each, self.most_trimmed)
             >= if self.window < 2 { SIZE_SAMPLES } else { SIZE_SAMPLES / 6 } as f32
     }
 
