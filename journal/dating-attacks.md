@@ -43,7 +43,7 @@ nobody remembers, and the end is dated by the restart.
 |---|---|---|
 | A judge cut a long window's start at the last attack's calm | The second flood was dated up to that window's length early | If the window reaches back so far, its newest evidence dates the flood. That is late by the time that confirming took, at most. |
 | Pending floods were joined if one began within 2 s of when the other was last *told* | A late record made the old flood reach the new one, which was then dated 0.6 s early (1359269, 1411037) | Only evidence joins them, unless it is cached flows. |
-| A server that had missed the end kept the old flood's start beside the new one's sighting | The same (4111390) | It notes when the flood resumed. |
+| A server that had missed the end kept the old flood's start beside the new one's sighting | The same (4111390) | It notes when the flood resumed, also if it hears only of its end. |
 | Calm named only a victim | A cut-off judge's calm about the old attack ended the new one after 1.4 s (5031313) | Calm names its attack, and a judge drops its trace of an earlier flood. |
 
 I had guessed that the early dates came from a judge. They came from the node.
@@ -59,6 +59,10 @@ A server that is alone cannot tell a stamp from the future. It merged such stamp
 | Count it from its arrival, by the monotonic clock | Built. It is wrong for a flood that another server passes on later (4475105). |
 | Keep the judges on the last agreed time while alone | Rejected on paper. A machine that was paused would then refuse every report. |
 | **Hold what is unchecked apart, and drop only that** | Chosen. Pending floods are not joined across a leap of over 2 s until the time is heard. An open attack keeps such evidence beside the checked. Calm is ignored, since it is said again. |
+
+One case is left. If a site and its server are both 5 s ahead, and the outage outlasts those 5 s, the stamps have come true when they are checked. The flood is then recorded a second time,
+under the wrong date. Dropping what was ahead *of its arrival* would cure that, but would also drop every kept flood whenever most clocks are slow together, so I did not build it.
+It was 1 of 100,000 seeds that were bent towards long storms, wrong sites and returning floods.
 
 Two smaller rules came of the same seeds. A begin is no longer cut to the server's time, which was stale on a woken machine (5103026). And a verdict's `epoch` is no earlier than its
 evidence, within the known time: a slow clock inside that width had dated ends 0.6 s before their own calm (3098822, 3307753).

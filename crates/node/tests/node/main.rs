@@ -2,6 +2,7 @@
 
 mod attacks;
 mod cluster;
+mod dates;
 mod judge;
 mod kept;
 mod leases;

@@ -1,15 +1,14 @@
 //! Wrong clocks and paused machines.
 
 use floodwatch_ledger::MemoryStore;
-use floodwatch_model::attack::{Flood, VictimNews};
 use floodwatch_model::status::Status::{Attack, Clear, Unknown};
 use floodwatch_model::time::{LEASE, TICK, UnixMs};
 use floodwatch_model::verdict::Ruling;
 
 use crate::cluster::{A, B, Cluster, ms, story, topology};
-use crate::judge::{CELLS, east, flood, net};
+use crate::judge::CELLS;
 
-const YEAR_MS: i64 = 365 * 86_400_000;
+pub const YEAR_MS: i64 = 365 * 86_400_000;
 
 /// Whether the server has published a status that a reader who trusts its `now_ms` would
 /// take for live, though it had run out.
@@ -25,7 +24,7 @@ fn is_right(told: UnixMs, now: UnixMs) -> bool {
     (now..=now + ms(3)).contains(&told)
 }
 
-fn set_site(cluster: &mut Cluster, host: usize, error_ms: i64) {
+pub fn set_site(cluster: &mut Cluster, host: usize, error_ms: i64) {
     (cluster.hosts[host].clock_error_ms, cluster.hosts[host].stamp_error_ms) = (error_ms, error_ms);
 }
 
@@ -84,20 +83,6 @@ fn a_flood_is_recorded_while_the_clocks_disagree() {
     cluster.run(100);
     assert_eq!(cluster.story(), story(&["+A"]));
     assert!(cluster.history()[0].epoch <= cluster.time().epoch());
-}
-
-#[test]
-fn a_slow_clock_beside_a_dead_server_dates_no_attack() {
-    let mut cluster = Cluster::calm();
-    cluster.hosts[1].clock_error_ms = -60_000;
-    cluster.restart(1);
-    cluster.run(1000);
-    cluster.cut_off(&[2, 3]);
-    cluster.run(6000);
-    let onset = cluster.time();
-    cluster.flood(0, A, 100_000);
-    cluster.run(100);
-    assert_eq!(cluster.history()[0].began[0].began_ms, onset);
 }
 
 #[test]
@@ -244,50 +229,6 @@ fn a_dead_members_wrong_clock_makes_no_majority_with_the_next() {
 }
 
 #[test]
-fn an_attack_ends_though_its_last_sighting_was_stamped_far_ahead() {
-    let mut cluster = Cluster::calm();
-    cluster.flood(0, A, 100_000);
-    cluster.run(500);
-    cluster.hosts[0].stamp_error_ms = 3_600_000;
-    cluster.run(100);
-    cluster.stop(0, A);
-    (cluster.hosts[0].stamp_error_ms, cluster.hosts[0].judge.holds_stamps) = (0, true);
-    cluster.run(3000);
-    assert_eq!(cluster.story(), story(&["+A", "-A clear"]));
-}
-
-#[test]
-fn a_flood_that_a_lone_server_heard_by_a_fast_clock_is_still_recorded() {
-    for clock_error_ms in [5000, 3_600_000] {
-        let mut cluster = Cluster::calm();
-        cluster.cut_off(&[0]);
-        cluster.run(1500);
-        cluster.hosts[0].clock_error_ms = clock_error_ms;
-        let onset = cluster.time();
-        cluster.pulse(0, A, 300);
-        cluster.cut_off(&[]);
-        cluster.run(2000);
-        assert_eq!(cluster.story(), story(&["+A -A clear"]));
-        assert_eq!(cluster.history()[0].began[0].began_ms, onset);
-    }
-}
-
-#[test]
-fn a_flood_whose_onset_was_stamped_ahead_of_its_evidence_is_recorded_once() {
-    let mut cluster = Cluster::calm();
-    cluster.cut_off(&[0]);
-    cluster.run(1500);
-    let flood = Flood { since: cluster.time() + ms(8000), ..flood(net(A), 100_000, cluster.time()) };
-    let news = VictimNews { region: east(), floods: vec![flood], calms: Vec::new(), unconfirmed: None };
-    let now = cluster.now(0);
-    cluster.hosts[0].node.on_victims(now, news);
-    cluster.run(5000);
-    cluster.cut_off(&[]);
-    cluster.run(4000);
-    assert_eq!(cluster.story(), story(&["+A -A clear"]));
-}
-
-#[test]
 fn calm_that_was_stamped_ahead_gives_no_lease_when_the_time_comes_back() {
     for delay in [0, 10, 20, 30, 40] {
         let mut cluster = Cluster::calm();
@@ -357,101 +298,4 @@ fn a_member_that_restarts_with_a_fast_clock_costs_the_others_no_lease() {
     cluster.run(2000);
     let mut published = cluster.hosts[..2].iter().flat_map(|host| &host.published);
     assert!(published.all(|(_, feed)| feed.statuses().regions[0].status == Clear));
-}
-
-#[test]
-fn a_slow_clock_within_the_known_time_dates_no_end_before_its_calm() {
-    for slow in [0, 1] {
-        let mut cluster = Cluster::calm();
-        cluster.flood(0, A, 100_000);
-        cluster.run(500);
-        cluster.stop(0, A);
-        let last_seen = cluster.time();
-        cluster.cut_off(&[2]);
-        cluster.hosts[slow].clock_error_ms = -600;
-        cluster.run(3000);
-        assert!(cluster.history()[1].epoch >= (last_seen + ms(2000)).epoch());
-    }
-}
-
-#[test]
-fn a_kept_flood_outlasts_a_jump_of_its_sites_clock() {
-    for (jump_ms, lasted_ms) in [(5000, 300), (5000, 4000), (1500, 300), (YEAR_MS, 300)] {
-        let mut cluster = Cluster::calm();
-        cluster.cut_off(&[0]);
-        cluster.run(1500);
-        let onset = cluster.time();
-        cluster.flood(0, A, 100_000);
-        cluster.run(lasted_ms);
-        // The server's clock jumps first.
-        cluster.hosts[0].clock_error_ms = jump_ms;
-        cluster.run(50);
-        cluster.hosts[0].stamp_error_ms = jump_ms;
-        cluster.hosts[0].judge.floods.values_mut().for_each(|it| it.since = onset + ms(jump_ms as u64));
-        cluster.run(100);
-        cluster.stop(0, A);
-        set_site(&mut cluster, 0, 0);
-        cluster.cut_off(&[]);
-        cluster.run(8000);
-        let began = cluster.history().into_iter().flat_map(|verdict| verdict.began);
-        assert_eq!(began.map(|attack| attack.began_ms).collect::<Vec<_>>(), [onset], "{jump_ms}");
-    }
-}
-
-#[test]
-fn an_attack_that_was_dated_ahead_is_not_recorded_again_after_an_outage() {
-    let mut cluster = Cluster::calm();
-    set_site(&mut cluster, 0, 60_000);
-    cluster.restart(0);
-    cluster.run(1000);
-    cluster.cut_off(&[2, 3]);
-    cluster.run(2000);
-    cluster.flood(0, A, 100_000);
-    cluster.run(100);
-    cluster.stop(0, A);
-    set_site(&mut cluster, 0, 0);
-    cluster.hosts[0].judge.is_deaf = true;
-    for cut_off in [&[][..], &[1, 2], &[]] {
-        cluster.cut_off(cut_off);
-        cluster.run(3000);
-    }
-    cluster.hosts[0].judge.is_deaf = false;
-    cluster.run(3000);
-    assert_eq!(cluster.story(), story(&["+A", "-A clear"]));
-}
-
-#[test]
-fn stamps_that_jump_while_the_time_is_not_known_date_no_end() {
-    for (lasts_into_the_jump, jump_ms) in [(false, 5000), (false, YEAR_MS), (true, 5000), (true, YEAR_MS)] {
-        let mut cluster = Cluster::calm();
-        cluster.flood(0, A, 100_000);
-        cluster.run(500);
-        cluster.cut_off(&[0, 1, 2, 3]);
-        cluster.run(1500);
-        if lasts_into_the_jump {
-            set_site(&mut cluster, 0, jump_ms);
-            cluster.run(500);
-        }
-        cluster.stop(0, A);
-        let last_seen = cluster.time();
-        set_site(&mut cluster, 0, jump_ms);
-        cluster.hosts[0].judge.open.insert(net(A), last_seen + ms(jump_ms as u64));
-        cluster.run(3000);
-        set_site(&mut cluster, 0, 0);
-        cluster.hosts[0].judge.open.insert(net(A), last_seen);
-        cluster.cut_off(&[2]);
-        cluster.run(8000);
-        assert_eq!(cluster.story(), story(&["+A", "-A clear"]));
-        assert_eq!(cluster.history()[1].ended[0].ended_ms, last_seen, "{lasts_into_the_jump} {jump_ms}");
-    }
-}
-
-#[test]
-fn a_time_that_is_a_little_behind_dates_no_attack() {
-    let mut cluster = Cluster::calm();
-    cluster.hosts.iter_mut().for_each(|host| host.clock_error_ms = -200);
-    cluster.run(500);
-    let onset = cluster.time();
-    cluster.flood(0, A, 100_000);
-    assert_eq!(cluster.history()[0].began[0].began_ms, onset);
 }
