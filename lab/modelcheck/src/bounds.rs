@@ -126,7 +126,7 @@ pub const LARGE: &[Bounds] = &[
         ..Bounds::new("two wipes in turn, a read", &[Propose(0), Wipe(0), Wipe(1), Read(2)])
     },
     Bounds { first_boot: true, prompt: &[1], ..Bounds::new("first boot", &[Propose(0)]) },
-    Bounds { first_boot: true, link_capacity: 1, ..Bounds::new("first boot in any order", &[Propose(0)]) },
+    Bounds { first_boot: true, prompt: &[0], ..Bounds::new("first boot, the founder prompt", &[Propose(0)]) },
     Bounds { prompt: &[1], ..Bounds::new("total restart, two rivals", &[Propose(0), Propose(2), CrashAll]) },
     Bounds {
         slots: 2,
