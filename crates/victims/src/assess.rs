@@ -9,11 +9,12 @@ use floodwatch_judge::victims::split::depths;
 use floodwatch_judge::victims::tiers::{self, Demand};
 use floodwatch_judge::victims::trim::{self, excess};
 use floodwatch_model::attack::{MAX_ENTRANCES, Vector};
-use floodwatch_model::claim::{Finding, Group, Part, Size, Table, WINDOWS_MS};
+use floodwatch_model::claim::{Class, Finding, Group, Part, Shape, Size, Table, WINDOWS_MS};
 use floodwatch_model::groups::Tolerance;
 use floodwatch_model::names::VantageId;
 
 use crate::classes::Care;
+use crate::load::faded;
 use crate::prefixes::Prefixes;
 use crate::routers::{Millis, Router};
 use crate::tables::{Strand, View};
@@ -21,6 +22,9 @@ use crate::watch::{Entry, Watch};
 
 /// A flood that needs a longer window than these is too thin for any deadline.
 const SUSPECT_WINDOWS: usize = 2;
+
+/// A host's share of a link whose packets it has nearly tripled.
+const FILLED: f32 = 0.6;
 
 /// What the tracker lends to an assessment.
 pub struct Assessor<'a> {
@@ -179,6 +183,17 @@ impl Assessor<'_> {
         }
     }
 
+    /// Whether one host has most of the packets on most of the cell's links. Traffic of the usual mix is then a flood
+    /// on it, as it is on those links. A cache or a NAT pool fills only a few.
+    fn fills_links(&self, strands: &[Strand], liars: usize) -> bool {
+        let is_filled = |strand: &&Strand| {
+            let packets = strand.entries.iter().map(|entry| faded(entry.weight, entry.age(self.now).into()));
+            !strand.router.is_slow && packets.sum::<f32>() > FILLED * strand.router.load.packets(self.now)
+        };
+        let most = (self.cell_roster / 2).max(liars);
+        strands.len() > most && strands.iter().filter(is_filled).count() > most
+    }
+
     /// None if the team shows nothing.
     fn part(&self, watch: &Watch, team: &Team, strands: &[Strand], candidates: &[u32]) -> Option<Part> {
         let limits = &self.prefixes.owner(watch.owner).limits;
@@ -191,6 +206,7 @@ impl Assessor<'_> {
         };
         let is_limited = watch.key.is_host() && watch.owner.has_ceiling;
         let is_spread = team.here < team.roster && tables_add_up(team.here, team.roster, case.liars);
+        let is_filled = watch.key.is_host() && team.guard.is_none() && self.fills_links(strands, case.liars);
         let depths = depths(team.here, team.roster, case.liars);
         let loudest = if self.is_probing { depths.first().copied().unwrap_or(case.liars) } else { 0 };
         let (mut finding, mut tables, mut settled, mut first_ms) =
@@ -198,12 +214,10 @@ impl Assessor<'_> {
         for (window, &risen) in candidates.iter().enumerate().filter(|&(_, &risen)| risen != 0 || is_limited)
         {
             let view = self.view(watch, team, strands, window);
-            for shape in view
-                .shapes(risen, is_limited)
-                .into_iter()
-                .filter(|shape| !settled.contains(shape))
-                .collect::<Vec<_>>()
-            {
+            let mut shapes = view.shapes(risen, is_limited);
+            shapes.extend(is_filled.then_some(Shape::Only(Class::Download)));
+            shapes.retain(|shape| !settled.contains(shape));
+            for shape in shapes {
                 let demand = Demand::of(shape);
                 let may_suspect = window < SUSPECT_WINDOWS && !watch.is_attacked;
                 let lowest = demand.for_suspicion().filter(|_| may_suspect).unwrap_or(demand);

@@ -10,6 +10,7 @@ mod gauges;
 mod intake;
 mod key;
 mod lengths;
+mod load;
 mod outbox;
 mod prefixes;
 mod routers;

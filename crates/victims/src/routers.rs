@@ -4,6 +4,7 @@ use branches::prefetch_read_data;
 use floodwatch_model::claim::{LONGEST_MS, Run};
 use floodwatch_model::names::VantageId;
 
+use crate::load::Load;
 use crate::sweeps::Sweeps;
 
 /// Milliseconds of [`floodwatch_model::time::Mono`].
@@ -29,6 +30,7 @@ pub struct Router {
     pub weight: f32,
     pub is_slow: bool,
     pub sweeps: Sweeps,
+    pub load: Load,
     /// How many of its samples and normals are held.
     pub entries: u32,
     pub normals: u32,
@@ -46,6 +48,7 @@ impl Router {
             weight: 0.0,
             is_slow: false,
             sweeps: Sweeps::default(),
+            load: Load::default(),
             entries: 0,
             normals: 0,
             flows: 0,

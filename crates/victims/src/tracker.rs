@@ -158,7 +158,8 @@ impl Tracker {
             return self.intake.on_flows(self.now, router as u32, to.saturating_sub(from), delivery.samples);
         }
         sender.on_heard(from, to);
-        if !delivery.samples.is_empty() {
+        if let Some(sample) = delivery.samples.first() {
+            sender.load.add(to, sample.weight as f32 * delivery.samples.len() as f32);
             self.intake.on_samples(router as u32, from, to, delivery.samples);
         }
     }

@@ -119,7 +119,11 @@ impl Case<'_> {
         let usual =
             timing.multiple_of(limit, table, loudest) * timing.share_of_window(table) * normal / samples;
         let limit = times(limit, tiers::headroom(table.shape, victim, self.limits, usual));
-        let share = if self.is_ongoing { LASTING_SHARE } else { 1.0 + demand.doubt * noise(table, loudest) };
+        let share = if self.is_ongoing {
+            LASTING_SHARE
+        } else {
+            1.0 + demand.doubt(self.limits) * noise(table, loudest)
+        };
         if !reaches(times(limit, share)) {
             return None;
         }

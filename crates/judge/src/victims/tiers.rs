@@ -25,6 +25,8 @@ const STRANGER: f32 = 0.125;
 const NATS: f32 = 18.0;
 /// For a shape that calm traffic seldom has, so that far fewer windows get the chance.
 const RARE_NATS: f32 = 11.0;
+/// In deviations of sampling.
+const DOUBT: f32 = 2.0;
 /// So many samples with nothing else among them are reason to wait for more before anyone says calm.
 const SUSPECT: f32 = 16.0;
 /// How many times its normal a host's own service may add to the ceiling.
@@ -44,7 +46,7 @@ pub struct Demand {
     pub is_connected: bool,
     pub sources: f32,
     /// By how many deviations of sampling its rate must pass the limit.
-    pub doubt: f32,
+    doubt: f32,
     /// How many samples of the shape are explained by one of these classes that is not of the shape.
     pub kin: &'static [(Class, f32)],
     /// And by any other harmless one.
@@ -62,7 +64,7 @@ impl Demand {
             stranger: STRANGER,
             sources,
             // The rate is all that marks a flood in the shape of a service.
-            doubt: if is_service(shape) { 4.0 } else { 2.0 },
+            doubt: if is_service(shape) { 2.0 * DOUBT } else { DOUBT },
             kin,
         };
         let certain = |samples, sources, kin| Self {
@@ -111,6 +113,8 @@ impl Demand {
             Shape::Spray(_) => Self { nats: RARE_NATS, ..likely(6.0, 6.0, &[(Udp, 3.0)]) },
             // Half of a game's players can be consoles, which all use one port.
             Shape::OnePort(_) => likely(20.0, 16.0, &[(Udp, 4.0), (Download, 1.0), (Quic, 1.0)]),
+            // It is sought only on a host that fills most of a cell's links, which nothing explains.
+            Shape::Only(Download) => Self { stranger: 0.0, ..likely(32.0, 16.0, &[]) },
             Shape::Only(Quic) => likely(32.0, 16.0, &[(Download, 16.0)]),
             Shape::Surge | Shape::Only(Other) => {
                 likely(32.0, 16.0, &[(Download, 1.0), (Quic, 1.0), (Request, 1.0)])
@@ -124,6 +128,11 @@ impl Demand {
     pub fn for_suspicion(self) -> Option<Self> {
         let sources = self.sources.min(SUSPECT / 2.0);
         (self.samples >= 4.0 * SUSPECT).then_some(Self { samples: SUSPECT, sources, ..self })
+    }
+
+    /// A floor that the operator has set is always meant to keep something out.
+    pub fn doubt(&self, limits: &Limits) -> f32 {
+        if limits.floor_pps.or(limits.floor_bps).is_some() { self.doubt.max(DOUBT) } else { self.doubt }
     }
 
     pub fn explained_by(&self, class: Class) -> f32 {
@@ -143,7 +152,7 @@ pub fn is_harmless(class: Class) -> bool {
 
 /// Whether only a ceiling makes the shape an attack.
 pub fn is_service(shape: Shape) -> bool {
-    matches!(shape, Shape::Surge | Shape::Only(Quic | Request | Other) | Shape::Volume)
+    matches!(shape, Shape::Surge | Shape::Only(Quic | Request | Download | Other) | Shape::Volume)
 }
 
 /// The rate up to which `shape` may be a standing service, for all that a router with no normal knows.
@@ -212,7 +221,8 @@ pub fn vector(shape: Shape) -> Vector {
             SynAck => Vector::SynAck,
             Rst => Vector::Rst,
             Ack | Bulk | Request => Vector::Ack,
-            OddFlags | Download => Vector::Tcp,
+            OddFlags => Vector::Tcp,
+            Download => Vector::Volume,
             Quic | Amplified | Service | Udp => Vector::Udp,
             Head | Tail => Vector::Fragment,
             Icmp => Vector::Icmp,

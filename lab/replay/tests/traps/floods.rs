@@ -202,6 +202,7 @@ fn a_customers_limits_replace_the_defaults() {
         (Limits { floor_pps: Some(2000), ..limits }, SYN, 8e3, true),
         (Limits { floor_pps: Some(1_000_000), floor_bps: Some(1 << 40), ..limits }, SYN, 5e5, false),
         (Limits { is_exempt: true, ..limits }, SYN, 5e6, false),
+        (Limits { floor_bps: Some(30_000_000), ..limits }, NTP, 5.5e3, false),
         (limits, GAME, 2e6, true),
         (Limits { ceiling_pps: Some(5_000_000), ..limits }, GAME, 2e6, false),
         (limits, DOWNLOADS, 1e5, false),
@@ -251,4 +252,19 @@ fn an_upload_that_is_suspect_holds_calm_back_for_less_than_a_lease() {
         .collect();
     assert!((1..=11).contains(&held.len()) && held.iter().all(|it| it.as_millis() <= 510), "{held:?}");
     network.assert_calm();
+}
+
+#[test]
+fn traffic_of_the_usual_mix_is_a_flood_on_the_host_that_fills_most_links() {
+    let mix: Packet = |rng| if rng.random_ratio(1, 3) { WEB(rng) } else { DOWNLOADS(rng) };
+    for (routers, pps, is_attack) in [(1..8, 2.1e7, true), (0..8, 6e6, false), (0..4, 2e7, false)] {
+        let streams =
+            [stream(mix, "10.2.0.0/16", 8e6, 0..8, 0.0..38.0), stream(mix, HOST, pps, routers, WARM..33.0)];
+        let mut network = Network::new(Setup { weight: 4096, ..Setup::default() }, streams);
+        if is_attack {
+            assert_eq!(network.run(38.0).assert_one(HOST, WARM..30.5, 33.0..36.0).vectors, [Vector::Volume]);
+        } else {
+            network.run(34.0).assert_calm();
+        }
+    }
 }
