@@ -1,30 +1,27 @@
 //! Decides when each key is weighed.
 
+mod claims;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_judge::victims::carpet::{self, key_of};
-use floodwatch_model::claim::{Claim, Finding, LONGEST_MS, Part, WINDOWS_MS};
+use floodwatch_model::claim::{LONGEST_MS, Part, WINDOWS_MS};
 use floodwatch_model::groups::Tolerance;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Delivery;
 use floodwatch_model::time::{LEASE, Mono};
-use ipnet::IpNet;
 use rustc_hash::FxHashMap;
 
 use crate::assess::{Assessor, strength};
 use crate::intake::Intake;
 use crate::key::Key;
-use crate::outbox::{Answer, Outbox};
+use crate::outbox::Outbox;
 use crate::prefixes::Prefixes;
 use crate::routers::{self, Millis};
 use crate::saved::{self, Unreadable};
-use crate::watch::Watch;
 
 const WINDOWS: usize = WINDOWS_MS.len();
-/// For how long a judge's word that an attack is open holds. With thousands open, it is repeated in turn.
-const OPEN_MS: u64 = 30_000;
 /// How often a claim is weighed anew. That is also how soon its end is seen.
 const REFRESH_MS: u64 = 400;
 /// How often a key can be weighed. It is the most that waiting adds to an abrupt flood's delay.
@@ -344,78 +341,6 @@ impl Tracker {
         (parts, unripe_ms)
     }
 
-    fn claim(&mut self, place: usize, state: &mut Rising, parts: Vec<Part>, is_news: bool) {
-        let (now, watch) = (self.now, &mut self.intake.watches[place]);
-        let (key, was_attacked, is_open) = (watch.key, watch.is_attacked, now < watch.open_until);
-        let confirmed =
-            parts.iter().filter_map(|part| part.finding.as_ref()).filter(|finding| finding.is_confirmed);
-        // Where the group is spread, only the judges can name a carpet. Here it must still look as wide.
-        let is_shown = |named: &Key| parts.iter().any(|part| carpet::is_shown(key.net(), named.net(), part));
-        let named = watch.lately_named(now).filter(|named| !key.is_host() && is_shown(named));
-        let victims = confirmed.clone().map(|finding| Key::of(finding.victim));
-        match victims.chain(named).min_by_key(|it| it.length()).filter(|_| !key.is_host()) {
-            Some(carpet) => self.intake.carpets.insert(key, carpet),
-            None => self.intake.carpets.remove(&key),
-        };
-        let latest = confirmed.map(|finding| now.saturating_sub(finding.latest_ms.into())).max();
-        // An attack that has ended may still be thought open. Its return must be repeated like any news.
-
-        if is_open && is_news && !was_attacked {
-            state.unanswered_until = now + REFRESH_MS;
-        }
-        let is_answered = is_open && now >= state.unanswered_until;
-        watch.is_attacked = latest.is_some() || is_open && !parts.is_empty();
-        watch.flooded = watch.flooded.max(latest);
-        if watch.is_attacked || was_attacked {
-            watch.learned = now;
-        }
-        let age = |at: Millis| now.saturating_sub(at).try_into().unwrap_or(u32::MAX);
-        let (calm_ms, flooded_ms) = (watch.flooded.max(self.started).map_or(0, age), watch.flooded.map(age));
-        if watch.is_attacked && !was_attacked {
-            self.on_attacked(place);
-        }
-        (state.has_claim, state.claimed) = (!parts.is_empty(), now);
-        if state.has_claim || is_open {
-            let answer = match is_answered {
-                true => Answer::Given,
-                false if parts.iter().any(|part| self.is_recordable(place, part)) => Answer::Due,
-                false => Answer::NotDue,
-            };
-            self.outbox.put(now, key, Claim { key: key.net(), calm_ms, flooded_ms, parts }, is_news, answer);
-        } else {
-            self.outbox.remove(key);
-        }
-    }
-
-    /// Stops its learning, and takes its samples out of the blocks around it.
-    fn on_attacked(&mut self, place: usize) {
-        let intake = &mut self.intake;
-        let watch = &mut intake.watches[place];
-        watch.learned = self.now;
-        let key = watch.key;
-        for block in key.blocks(watch.owner.length) {
-            if let Some(place) = intake.place(block).filter(|&place| !intake.watches[place].is_attacked) {
-                intake.watches[place].forget(key, &mut intake.routers);
-            }
-        }
-    }
-
-    /// Whether judges will record its flood. That needs more routers in service than may lie, and no open attack
-    /// around it.
-    fn is_recordable(&self, place: usize, part: &Part) -> bool {
-        let Intake { prefixes, watches, .. } = &self.intake;
-        let mut guards = prefixes.owner(watches[place].owner).guards.iter().map(|&it| prefixes.guard(it));
-        let roster = guards.find(|guard| guard.0 == part.group).map_or(self.cell_roster, |it| it.1.len());
-        let out = part.entrances.iter().filter(|it| self.in_maintenance.contains(&it.0)).count();
-        let serving = (part.routers as usize).max(part.entrances.len()) - out;
-        let Watch { key, owner, .. } = watches[place];
-        let blocks = key.blocks(owner.length).filter_map(|block| self.intake.place(block));
-        let around: Vec<_> = blocks.filter_map(|block| watches[block].lately_named(self.now)).collect();
-        let is_new = |finding: &Finding| around.iter().all(|it| !it.contains(Key::of(finding.victim)));
-        part.finding.as_ref().is_some_and(|finding| finding.is_confirmed && is_new(finding))
-            && (out == 0 || serving > self.tolerance.liars(roster))
-    }
-
     /// Since when there may be a flood that the ledger does not hold. Its sender must vouch for no calm after that.
     pub fn suspects_since(&self) -> Option<Mono> {
         // A flood that was there while it was blind may be of any age.
@@ -434,26 +359,6 @@ impl Tracker {
     pub fn write_page(&mut self, now: Mono, page: &mut [u8]) -> usize {
         let now = self.now.max(millis(now));
         self.outbox.write(now, || routers::unheard(&self.intake.routers, now), page)
-    }
-
-    /// A judge says that an attack on `victim` is open. From then on its calm is claimed too.
-    pub fn on_confirmed(&mut self, now: Mono, victim: IpNet) {
-        self.now = self.now.max(millis(now));
-        let owner = self.intake.prefixes.owner_of(Key::of(victim)).unwrap_or_default();
-        let key = Key::of(key_of(victim, owner.length.saturating_sub(128 - victim.max_prefix_len())));
-        let Some(place) = self.intake.place(key).or_else(|| self.intake.watch(self.now, key, owner)) else {
-            return;
-        };
-        let watch = &mut self.intake.watches[place];
-        watch.open_until = self.now + OPEN_MS;
-        watch.named = Some((Key::of(victim), self.now));
-        let state = self.rising.entry(key).or_default();
-        if state.has_claim && !std::mem::replace(&mut watch.is_attacked, true) {
-            self.on_attacked(place);
-        }
-        if self.now >= self.rising[&key].unanswered_until {
-            self.outbox.on_answered(key);
-        }
     }
 
     /// The normals. They hold no flood, so they can be saved at any time.

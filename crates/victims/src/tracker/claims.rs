@@ -1,0 +1,109 @@
+//! What a tracker tells the judges about a key, and what it makes of their answers.
+
+use floodwatch_judge::victims::carpet::{self, key_of};
+use floodwatch_model::claim::{Claim, Finding, Part};
+use floodwatch_model::time::Mono;
+use ipnet::IpNet;
+
+use super::{REFRESH_MS, Rising, Tracker, millis};
+use crate::intake::Intake;
+use crate::key::Key;
+use crate::outbox::Answer;
+use crate::routers::Millis;
+use crate::watch::Watch;
+
+/// For how long a judge's word that an attack is open holds. With thousands open, it is repeated in turn.
+const OPEN_MS: u64 = 30_000;
+
+impl Tracker {
+    pub(super) fn claim(&mut self, place: usize, state: &mut Rising, parts: Vec<Part>, is_news: bool) {
+        let (now, watch) = (self.now, &mut self.intake.watches[place]);
+        let (key, was_attacked, is_open) = (watch.key, watch.is_attacked, now < watch.open_until);
+        let confirmed =
+            parts.iter().filter_map(|part| part.finding.as_ref()).filter(|finding| finding.is_confirmed);
+        // Where the group is spread, only the judges can name a carpet. Here it must still look as wide.
+        let is_shown = |named: &Key| parts.iter().any(|part| carpet::is_shown(key.net(), named.net(), part));
+        let named = watch.lately_named(now).filter(|named| !key.is_host() && is_shown(named));
+        let victims = confirmed.clone().map(|finding| Key::of(finding.victim));
+        match victims.chain(named).min_by_key(|it| it.length()).filter(|_| !key.is_host()) {
+            Some(carpet) => self.intake.carpets.insert(key, carpet),
+            None => self.intake.carpets.remove(&key),
+        };
+        let latest = confirmed.map(|finding| now.saturating_sub(finding.latest_ms.into())).max();
+        // An attack that has ended may still be thought open. Its return must be repeated like any news.
+        if is_open && is_news && !was_attacked {
+            state.unanswered_until = now + REFRESH_MS;
+        }
+        let is_answered = is_open && now >= state.unanswered_until;
+        watch.is_attacked = latest.is_some() || is_open && !parts.is_empty();
+        watch.flooded = watch.flooded.max(latest);
+        if watch.is_attacked || was_attacked {
+            watch.learned = now;
+        }
+        let age = |at: Millis| now.saturating_sub(at).try_into().unwrap_or(u32::MAX);
+        let (calm_ms, flooded_ms) = (watch.flooded.max(self.started).map_or(0, age), watch.flooded.map(age));
+        if watch.is_attacked && !was_attacked {
+            self.on_attacked(place);
+        }
+        (state.has_claim, state.claimed) = (!parts.is_empty(), now);
+        if state.has_claim || is_open {
+            let answer = match is_answered {
+                true => Answer::Given,
+                false if parts.iter().any(|part| self.is_recordable(place, part)) => Answer::Due,
+                false => Answer::NotDue,
+            };
+            self.outbox.put(now, key, Claim { key: key.net(), calm_ms, flooded_ms, parts }, is_news, answer);
+        } else {
+            self.outbox.remove(key);
+        }
+    }
+
+    /// Stops its learning, and takes its samples out of the blocks around it.
+    fn on_attacked(&mut self, place: usize) {
+        let intake = &mut self.intake;
+        let watch = &mut intake.watches[place];
+        watch.learned = self.now;
+        let key = watch.key;
+        for block in key.blocks(watch.owner.length) {
+            if let Some(place) = intake.place(block).filter(|&place| !intake.watches[place].is_attacked) {
+                intake.watches[place].forget(key, &mut intake.routers);
+            }
+        }
+    }
+
+    /// Whether judges will record its flood. That needs more routers in service than may lie, and no open attack
+    /// around it.
+    fn is_recordable(&self, place: usize, part: &Part) -> bool {
+        let Intake { prefixes, watches, .. } = &self.intake;
+        let mut guards = prefixes.owner(watches[place].owner).guards.iter().map(|&it| prefixes.guard(it));
+        let roster = guards.find(|guard| guard.0 == part.group).map_or(self.cell_roster, |it| it.1.len());
+        let out = part.entrances.iter().filter(|it| self.in_maintenance.contains(&it.0)).count();
+        let serving = (part.routers as usize).max(part.entrances.len()) - out;
+        let Watch { key, owner, .. } = watches[place];
+        let blocks = key.blocks(owner.length).filter_map(|block| self.intake.place(block));
+        let around: Vec<_> = blocks.filter_map(|block| watches[block].lately_named(self.now)).collect();
+        let is_new = |finding: &Finding| around.iter().all(|it| !it.contains(Key::of(finding.victim)));
+        part.finding.as_ref().is_some_and(|finding| finding.is_confirmed && is_new(finding))
+            && (out == 0 || serving > self.tolerance.liars(roster))
+    }
+
+    /// A judge says that an attack on `victim` is open. From then on its calm is claimed too.
+    pub fn on_confirmed(&mut self, now: Mono, victim: IpNet) {
+        self.now = self.now.max(millis(now));
+        let owner = self.intake.prefixes.owner_of(Key::of(victim)).unwrap_or_default();
+        let key = Key::of(key_of(victim, owner.length.saturating_sub(128 - victim.max_prefix_len())));
+        let Some(place) = self.intake.place(key).or_else(|| self.intake.watch(self.now, key, owner)) else {
+            return;
+        };
+        let watch = &mut self.intake.watches[place];
+        watch.open_until = self.now + OPEN_MS;
+        watch.named = Some((Key::of(victim), self.now));
+        let state = self.rising.entry(key).or_default();
+        if state.has_claim && !std::mem::replace(&mut watch.is_attacked, true) {
+            self.on_attacked(place);
+        }
+        if self.now >= self.rising[&key].unanswered_until {
+            self.outbox.on_answered(key);
+        }
+    }
+}
