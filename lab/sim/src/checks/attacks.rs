@@ -116,7 +116,7 @@ impl Insider {
             }
             flaws.extend(
                 flaw(&attacks, place, &own, slack, is_plain)
-                    .or_else(|| late_end(attack, &own, slack, truth, script))
+                    .or_else(|| late_end(&attacks, attack, &own, slack, truth, script))
                     .map(|(promise, what)| (promise, format!("{} {what}", attack.id))),
             );
         }
@@ -249,15 +249,21 @@ fn flaw(
 /// A victim's attack is dated by its flood's end for as long as anyone remembers that, and ends on time unless
 /// reports or the quorum are lost. `own` are all the floods that there were on its victim.
 fn late_end(
+    attacks: &[Attack],
     attack: &Attack,
     own: &[&Victim],
     slack: Duration,
     truth: &Truth,
     script: Option<&Script>,
 ) -> Option<(Promise, &'static str)> {
-    let closed = attack.victim.and(attack.closed).unwrap_or(attack.span.end);
+    let closed = attack.closed.unwrap_or(attack.span.end);
     let ends = own.iter().filter(|flood| flood.span.start < closed + LEASE).map(|flood| flood.span.end);
-    let last = attack.victim.and(ends.max())?;
+    // A carpet speaks for the attacks inside it.
+    let victim = attack.victim?;
+    let is_around = |other: &&Attack| {
+        other.victim.is_some_and(|net| net != victim && net.contains(&victim)) && other.opened < closed
+    };
+    let last = ends.chain(attacks.iter().filter(is_around).map(|other| other.span.end.min(closed))).max()?;
     // Lone vantages confirm nothing, and so remember nothing.
     let is_remembered = truth.outages.is_empty() && truth.hindered.is_empty()
         || script.is_some_and(|script| own.iter().all(|flood| !script.forgets(flood.span.end, closed)));
