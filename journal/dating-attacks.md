@@ -58,7 +58,7 @@ A server that is alone cannot tell a stamp from the future. It merged such stamp
 | Cut a future stamp back to now, everywhere | Built first. It made old floods look live, and a machine that had just woken cut right stamps to its stale time: 3 failures in under 20,000 seeds. |
 | Count it from its arrival, by the monotonic clock | Built. It is wrong for a flood that another server passes on later (4475105). |
 | Keep the judges on the last agreed time while alone | Rejected on paper. A machine that was paused would then refuse every report. |
-| **Hold what is unchecked apart, and drop only that** | Chosen. Pending floods are not joined across a leap of over 2 s until the time is heard. An open attack keeps such evidence beside the checked. Calm is ignored, since it is said again. |
+| **Hold what is unchecked apart, and drop only that** | Chosen. Pending floods are not joined across a leap of over 2 s while that may be in the future. An open attack keeps such evidence beside the checked. Calm is ignored, since it is said again. |
 
 One case is left. If a site and its server are both 5 s ahead, and the outage outlasts those 5 s, the stamps have come true when they are checked. The flood is then recorded a second time,
 under the wrong date. Dropping what was ahead *of its arrival* would cure that, but would also drop every kept flood whenever most clocks are slow together, so I did not build it.

@@ -84,9 +84,10 @@ impl Episode {
         self.begin.began <= other.reach() && other.begin.began <= self.reach()
     }
 
-    /// While nothing can be checked, evidence that leaps is held apart, since it may be from the future.
+    /// Evidence that leaps is held apart for as long as it may be from the future.
     fn joins(&self, other: &Self, time: Time) -> bool {
-        self.touches(other) && (time.is_heard() || self.seen <= other.reach() && other.seen <= self.reach())
+        let is_past = time.is_known() || self.seen.max(other.seen) <= time.earliest + LEASE;
+        self.touches(other) && (is_past || self.seen <= other.reach() && other.seen <= self.reach())
     }
 
     fn merge(&mut self, other: &Self) {

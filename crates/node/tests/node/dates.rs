@@ -160,3 +160,27 @@ fn a_time_that_is_a_little_behind_dates_no_attack() {
     cluster.flood(0, A, 100_000);
     assert_eq!(cluster.history()[0].began[0].began_ms, onset);
 }
+
+#[test]
+fn a_kept_flood_outlasts_such_a_jump_while_the_clocks_disagree() {
+    let mut cluster = Cluster::calm();
+    cluster.cut_off(&[0]);
+    cluster.run(1500);
+    let onset = cluster.time();
+    cluster.flood(0, A, 100_000);
+    cluster.run(4000);
+    // It hears one other clock, but that member waits for the third.
+    set_site(&mut cluster, 0, 5000);
+    cluster.hosts[0].judge.floods.values_mut().for_each(|it| it.since = onset + ms(5000));
+    cluster.hosts[1].clock_error_ms = -1000;
+    cluster.restart(1);
+    cluster.cut_off(&[2, 3]);
+    cluster.run(500);
+    cluster.stop(0, A);
+    set_site(&mut cluster, 0, 0);
+    cluster.hosts[1].clock_error_ms = 0;
+    cluster.cut_off(&[]);
+    cluster.run(8000);
+    assert_eq!(cluster.story(), story(&["+A", "-A clear"]));
+    assert_eq!(cluster.history()[0].began[0].began_ms, onset);
+}
