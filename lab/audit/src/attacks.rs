@@ -153,7 +153,9 @@ fn may_be_called(vectors: &[Vector], name: Vector) -> bool {
 fn ended_in_mid_flood(victim: &Victim, named: &[usize], attacks: &[Attack]) -> Option<usize> {
     let full = victim.span.without_first(victim.ramp + LEASE);
     let leaves_none = |ended: &Attack| {
-        let Some(end) = ended.ended.filter(|&end| full.contains(end)) else { return false };
+        // An earlier flood that was kept through an outage may be recorded at any time.
+        let is_earlier = ended.ended == Some(ended.shown) && ended.began + LEASE < victim.span.start;
+        let Some(end) = ended.ended.filter(|&end| full.contains(end) && !is_earlier) else { return false };
         let others = named.iter().map(|&k| &attacks[k]).filter(|other| other.region == ended.region);
         !others.into_iter().any(|other| other.shown <= end && other.ended.is_none_or(|later| later > end))
     };
