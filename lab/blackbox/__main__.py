@@ -36,7 +36,7 @@ def strain(record: Record) -> str:
 
 def examine(binary: str, out: Path, loss: int | None, source: Path) -> tuple[str, dict[str, list[str]], set[str]]:
     """A summary, the breaches, and the checks that noticed damage done to a copy of the record."""
-    if source.is_dir():
+    if source.is_dir() and str(source) not in STORIES:
         record = Record.load(source)
     else:
         folder = Path(tempfile.mkdtemp(prefix=f"{source.stem}-", dir=out))
