@@ -1,5 +1,6 @@
 """Runs every kind of client against a cluster, and writes down what each is told."""
 
+import gc
 import json
 import random
 import signal
@@ -224,9 +225,9 @@ class Clients:
             self.note("backup", "page", asked, {"exit": code, "verdicts": [v for t in tails.values() for v in t]})
             path.unlink(missing_ok=True)
 
-    def notice_stalls(self) -> None:
+    def notice_stalls(self, clients: list[threading.Thread]) -> None:
         """Notes when this process was itself held up, which the cluster is not to blame for."""
-        while not self.done.is_set():
+        while any(client.is_alive() for client in clients):
             asked = self.now()
             time.sleep(0.01)
             if self.now() - asked > 0.05:
@@ -245,6 +246,12 @@ class Clients:
             self.note("recorder", "load", asked, {"idle": spent[3] / sum(spent), "stolen": spent[7] / sum(spent)})
             asked, before = self.now(), after
 
+    def spare_the_record(self) -> None:
+        """Keeps Python's garbage collector from going through all entries, which would stop every client."""
+        while not self.done.wait(1):
+            gc.collect()
+            gc.freeze()
+
     def guard(self, job: Callable[[], None]) -> None:
         """A client that dies must fail the run, not leave a thinner record that passes."""
         try:
@@ -256,14 +263,15 @@ class Clients:
     def play(self, *others: Callable[[], None]) -> Record:
         jobs = [*others, self.hop, self.drop_in, self.list_attacks, self.status, self.history, self.backup]
         jobs += [
-            self.notice_stalls,
             self.gauge_machine,
+            self.spare_the_record,
             partial(self.watch, "watch", sleeps=False),
             partial(self.watch, "sleeper", sleeps=True),
         ]
         for job in (self.poll, self.page, self.follow, self.come_back, self.take_stock):
             jobs += [partial(job, server) for server in range(len(self.apis))]
         threads = [threading.Thread(target=self.guard, args=(job,)) for job in jobs]
+        threads.append(threading.Thread(target=self.notice_stalls, args=(threads.copy(),)))
         for thread in threads:
             thread.start()
         try:
