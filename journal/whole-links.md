@@ -73,3 +73,9 @@ A vantage cannot know that it is looking at a flood, least of all with no normal
 - **A restarted link voted calm at once,** before it could have confirmed anything. It now watches for 32 samples first.
 - **Being first is not a gain.** This test beat the one for victims by a tick at a single router, and its verdict named nobody. It now waits 40 ms, so alone it takes 113 ms and not 73. (On lone routers it came first in 6 of 16 floods with no wait, and in 0 of 28 with 30 ms.)
   At first the normal mix waited as long, which cost sampled look-alikes their deadline. They wait 20 ms. Large cells [no longer wait](onset-to-reader.md), and a witness on all packets [no longer scores in full](late-exports.md).
+
+## Still open: the floor in an uneven cell
+
+About one simulated run in 100,000 had a carpet of 5x in a cell of five flagged late or never. With no floor both such runs pass. The floor is shared out equally, so a quiet link's
+fivefold can stay under its 80,000 packets a second, and such a cell needs three witnesses. A collector could lower each link's part by its size against the median link's. We did not build that: a
+small service on two quiet links would then alarm beside one liar, and lone vantages know no median.
