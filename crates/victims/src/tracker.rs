@@ -61,6 +61,8 @@ struct Rising {
     claimed: Millis,
     /// Until then it may be flooded, for all that a tracker with no normal for it knows.
     doubted_until: Millis,
+    /// When its attack can end, unless the flood shows again.
+    over: Option<Millis>,
     /// Whether it has lacked only more samples to be confirmed. That holds calm back once in a rise.
     was_suspect: bool,
 }

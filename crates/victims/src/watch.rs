@@ -233,6 +233,17 @@ impl Watch {
         });
     }
 
+    /// Forgets the samples of a flood that is over, but for the last second's, which may be of a new one.
+    pub fn forget_flood(&mut self, now: Millis, routers: &mut [Router]) {
+        self.log.retain(|entry| {
+            let is_its = self.risen >> entry.class as u32 & 1 == 1 && entry.age(now) > 1000;
+            if is_its {
+                routers[entry.router as usize].entries -= 1;
+            }
+            !is_its
+        });
+    }
+
     pub fn clear(&mut self, now: Millis, routers: &mut [Router]) {
         self.log.drain(..).for_each(|entry| routers[entry.router as usize].entries -= 1);
         (self.learned, self.is_attacked) = (now, false);

@@ -25,6 +25,9 @@ const RISES: [f32; 3] = [7.0, 30.0, 300.0];
 /// What a sender with only some of a group's members needs before it asks the judges to add them up.
 const PROMISING_NATS: f32 = 6.0;
 
+/// Weighing so many rows again and again is worth no more than a millisecond saved.
+const ROWS_A_MS: usize = 128;
+
 /// The loudest rows of a table that are sent.
 pub const ROWS: usize = 24;
 
@@ -90,7 +93,7 @@ impl Case<'_> {
             self.stands(loudest, table, Demand::of(table.shape)).and_then(|_| Timing::of(table, loudest))?;
         // From then on, any datagram can show it.
         (timing.first <= timing.last.saturating_add(BURST_MS))
-            .then(|| (BURST_MS + 1).saturating_sub(timing.first))
+            .then(|| (BURST_MS + 1).saturating_sub(timing.first).max((table.rows.len() / ROWS_A_MS) as u16))
     }
 
     /// The samples that are left and how many of them nothing explains, if that is enough, and a rise.

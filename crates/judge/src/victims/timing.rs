@@ -13,17 +13,20 @@ pub const BURST_MS: u16 = 54;
 /// A long window remembers a flood that is over. Only this long after its last samples does it still count.
 pub const RECENT_MS: u16 = 2000;
 
+/// Up to this many in a window, calm samples come by chance alone. More of them swing with their traffic.
+const SPARSE: f32 = 6.0;
+
 /// The most samples that are likely where `normal` are expected. Under a quarter of a sample that is less than one.
 pub fn by_chance(normal: f32) -> f32 {
     (normal + 3.0 * normal.sqrt() - 0.75).max(0.0)
 }
 
 /// How many of a flood's earliest and of its latest samples may be strays, given the calm traffic in its window.
-/// Only recent samples can be its latest, so only that time's calm is among those.
+/// Only recent samples can be its latest, so only that time's calm is among those, as far as calm is sparse.
 pub fn strays(samples: f32, normal: f32, window: usize) -> [f32; 2] {
     let recent = (f32::from(RECENT_MS) / WINDOWS_MS[window] as f32).min(1.0);
     let strays = |normal| (samples / 32.0 + by_chance(normal)).min(samples / 2.0 - 0.5).floor().max(0.0);
-    [normal, normal * recent].map(strays)
+    [normal, f32::max(normal * recent, normal - SPARSE)].map(strays)
 }
 
 /// A flood's ages, as in a [`Row`], that the loudest routers cannot stretch.

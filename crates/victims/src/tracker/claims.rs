@@ -1,6 +1,7 @@
 //! What a tracker tells the judges about a key, and what it makes of their answers.
 
 use floodwatch_judge::victims::carpet::{self, key_of};
+use floodwatch_judge::victims::rule::RECENT_MS;
 use floodwatch_model::claim::{Claim, Finding, Part};
 use floodwatch_model::time::Mono;
 use ipnet::IpNet;
@@ -29,6 +30,7 @@ impl Tracker {
             Some(carpet) => self.intake.carpets.insert(key, carpet),
             None => self.intake.carpets.remove(&key),
         };
+        let hold_ms = confirmed.clone().map(|finding| u64::from(finding.hold_ms)).min();
         let latest = confirmed.map(|finding| now.saturating_sub(finding.latest_ms.into())).max();
         // An attack that has ended may still be thought open. Its return must be repeated like any news.
         if is_open && is_news && !was_attacked {
@@ -37,6 +39,23 @@ impl Tracker {
         let is_answered = is_open && now >= state.unanswered_until;
         watch.is_attacked = latest.is_some() || is_open && !parts.is_empty();
         watch.flooded = watch.flooded.max(latest);
+        // A flood's samples count for one attack. Whatever came after them would begin another.
+        match (latest.zip(hold_ms), state.over) {
+            // As a flood slides out of the windows it looks thinner, but judges keep to the hold that it had.
+            (Some((latest, hold_ms)), over) => {
+                let is_fading = |&over: &Millis| now >= latest + u64::from(RECENT_MS / 2) && over > now;
+                state.over = over.filter(is_fading).or(Some(latest + hold_ms));
+            }
+            // Only the judges could confirm it.
+            (None, None) if was_attacked && !watch.is_attacked => {
+                watch.forget_flood(now, &mut self.intake.routers)
+            }
+            (None, Some(over)) if now >= over => {
+                state.over = None;
+                watch.forget_flood(now, &mut self.intake.routers);
+            }
+            _ => {}
+        }
         if watch.is_attacked || was_attacked {
             watch.learned = now;
         }

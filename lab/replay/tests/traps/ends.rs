@@ -128,3 +128,25 @@ fn a_flood_inside_an_open_attack_awaits_no_answer_of_its_own() {
     assert_eq!(network.region.trackers[0].1.suspects_since(), None);
     assert!(network.run(33.9).region.trackers[0].1.suspects_since().is_some());
 }
+
+#[test]
+fn a_crowd_that_follows_a_flood_does_not_begin_it_again() {
+    for setup in layouts() {
+        let streams = [
+            stream(WEB, HOST, 1e5, 0..8, 0.0..50.0),
+            stream(SYN, HOST, 2e5, 0..8, WARM..34.0),
+            stream(SYN, HOST, 1.7e4, 0..8, 37.0..44.0),
+        ];
+        Network::new(setup, streams).run(48.0).assert_one(HOST, WARM..31.0, 35.5..38.0);
+    }
+}
+
+#[test]
+fn calm_samples_after_a_router_has_drowned_do_not_prolong_its_flood() {
+    let drowned = Stream { weight: Some(1 << 22), ..stream(SYN, HOST, 1e8, 0..1, 60.0..66.0) };
+    for seed in 0..8 {
+        let setup = Setup { routers: 1, liars: 0, weight: 32_768, seed, ..Setup::default() };
+        let mut network = Network::new(setup, [stream(WEB, HOST, 1e6, 0..1, 0.0..90.0), drowned.clone()]);
+        network.run(90.0).assert_one(HOST, 60.0..61.5, 66.0..75.0);
+    }
+}
