@@ -25,7 +25,7 @@ pub fn by_chance(normal: f32) -> f32 {
 /// Only recent samples can be its latest, so only that time's calm is among those, as far as calm is sparse.
 pub fn strays(samples: f32, normal: f32, window: usize) -> [f32; 2] {
     let recent = (f32::from(RECENT_MS) / WINDOWS_MS[window] as f32).min(1.0);
-    let strays = |normal| (samples / 32.0 + by_chance(normal)).min(samples / 2.0 - 0.5).floor().max(0.0);
+    let strays = |normal| (samples / 32.0 + by_chance(normal)).min(samples / 2.0 - 0.5).max(0.0);
     [normal, f32::max(normal * recent, normal - SPARSE)].map(strays)
 }
 
@@ -47,7 +47,7 @@ impl Timing {
         let most = *counts.select_nth_unstable(place).1;
         let samples = trimmed(table.rows.iter().map(|row| row.samples as f32), loudest);
         let normal = table.normal + trimmed(table.rows.iter().map(|row| row.normal), loudest);
-        let [early, late] = strays(samples, normal.max(0.0), table.window.into());
+        let [early, late] = strays(samples, normal.max(0.0), table.window.into()).map(f32::floor);
         // One calm sample can make a whole row look recent, with all that it has of a flood that is over.
         let rows = table.rows.iter().filter(|row| row.samples > 0).count().saturating_sub(loudest).max(1);
         let late = match WINDOWS_MS[usize::from(table.window)] {
