@@ -138,3 +138,12 @@ through any unbroken run of its peers' faults. So that nothing hides there, ever
 | A flood was recorded twice, or not at all. | A step of a site's stamps in mid-flood cuts it in two. And an attack that begins within 2 s of a flood's end stands for both. |
 | An attack was ended without calm. | My stand-in for a judge that hears too few routers found calm at once after a silence, which the real one does not. It is no longer drawn together with lost reports. |
 | A flood was never recorded. | Its only witness had been removed from the cluster before it saw the flood. A real server exits then, and the simulated one runs on. |
+
+## Two more, in the next million
+
+**Seed 8474377 stopped for good, saying that most disks were lost.** A newcomer lost its disk just after its addition was proposed, and was ready again as a learner a round trip before it had recovered. The addition was chosen in that
+gap, every server crashed, and a member was wiped. Two of three had then never joined on their present disks, which no start can tell from a lost majority. The stop was right, but the newcomer had said that it was ready, and that is
+an operator's word to go on. A server that is wanted as a member now finishes its first read only once it has joined.
+
+**Seed 8862947 found a slot on too few disks, wrongly.** A machine was restored to the middle of a recovery. The simulator took "not ready" to mean that it had noticed, and so counted its disk as made good 5 ms before it heard a peer and began again.
+It had cast no vote. The disk now counts as old until the log's nonce has changed, as in the model check.

@@ -122,6 +122,20 @@ fn a_dead_member_is_replaced_under_another_name_with_no_pause() {
     assert!(commits(&mut cluster, 3, SECOND));
 }
 
+/// A change that was proposed before it lost its disk may still add it. Until it has joined, that disk counts as lost.
+#[test]
+fn a_wanted_member_with_an_empty_disk_is_not_ready_before_it_has_recovered() {
+    let mut cluster = ready(Shape::new(3, 1));
+    cut_off(&mut cluster, &[3]);
+    cluster.apply(0, Input::Want(0b1111));
+    cluster.run_for(SECOND);
+    cluster.disks[3] = Pace::new(100 * MS, Duration::ZERO);
+    wipe(&mut cluster, 3);
+    cut_off(&mut cluster, &[]);
+    assert!(cluster.run_until(2 * SECOND, |c| c.servers[3].is_ready()));
+    assert!(cluster.servers[3].ledger.has_recovered());
+}
+
 #[test]
 fn a_wanted_member_that_never_comes_costs_no_voter() {
     let mut cluster = ready(Shape::new(3, 1));

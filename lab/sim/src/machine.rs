@@ -76,8 +76,8 @@ pub struct Machine {
     pub timer: Option<UnixUs>,
     /// Oldest first.
     pub snapshots: VecDeque<Snapshot>,
-    /// If it was restored and has not yet begun to recover, when its snapshot was taken.
-    pub deluded: Option<UnixUs>,
+    /// If it was restored and has not yet begun to recover, when its snapshot was taken, and its nonce then.
+    pub deluded: Option<(UnixUs, u64)>,
     /// When its clocks went on after each pause or restore, and how much time they had lost.
     pub losses: Vec<(UnixUs, Duration)>,
 }

@@ -146,7 +146,9 @@ impl Ledger {
     }
 
     fn serve_reads(&mut self) {
-        if self.is_recovering() || self.head() != self.meta.tip.head {
+        // Its disk would count as lost if it were added now, so it must not yet say that it is ready.
+        let is_joining = !self.reads.any_done() && !self.synced.joined && self.is_wanted();
+        if self.is_recovering() || is_joining || self.head() != self.meta.tip.head {
             return;
         }
         let head = self.head().number;

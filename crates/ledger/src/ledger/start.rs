@@ -90,7 +90,7 @@ impl Ledger {
     }
 
     /// A server recovers before it is made a voter, so that no commit waits for that.
-    fn is_wanted(&self) -> bool {
+    pub(super) fn is_wanted(&self) -> bool {
         let me = &self.setup.me;
         self.members().is_some_and(|members| {
             members.all().chain(self.wanted.iter().flatten()).any(|member| member == me)

@@ -137,6 +137,12 @@ impl Node {
         self.bug = Some(bug);
     }
 
+    /// See [`Ledger::nonce`].
+    #[cfg(feature = "planted")]
+    pub fn nonce(&self) -> u64 {
+        self.log.nonce()
+    }
+
     /// So that a checker meets checkpoints early.
     #[cfg(feature = "planted")]
     pub fn checkpoint_every(&mut self, slots: u64) {

@@ -86,7 +86,7 @@ impl Cluster {
         let is_voter = process.node.members().is_some_and(|members| members.voters.contains(&machine.name));
         let is_behind =
             machine.disk.store.meta.as_ref().is_none_or(|meta| meta.head().number < self.insider.last_shown);
-        machine.deluded.take_if(|_| !is_ready || !(is_voter || is_behind));
+        machine.deluded.take_if(|(_, nonce)| *nonce != process.node.nonce() || !(is_voter || is_behind));
         let is_sound = is_ready
             && machine.deluded.is_none()
             && (is_voter || !is_behind)
@@ -135,7 +135,8 @@ impl Cluster {
         self.insider.on_amnesia(server, None);
         let machine = &mut self.machines[server];
         (machine.process, machine.disk, machine.config) = (process, disk, config);
-        (machine.disk.harmed, machine.deluded, machine.life) = (true, Some(taken), machine.life + 1);
+        let deluded = machine.process.as_ref().map(|process| (taken, process.node.nonce()));
+        (machine.disk.harmed, machine.deluded, machine.life) = (true, deluded, machine.life + 1);
         (machine.origin, machine.lag) = (self.now - mono.0, (self.now.since(taken), self.now + RESYNC));
         machine.frozen = self.now;
         machine.losses.retain(|(woke, _)| *woke <= taken);

@@ -38,7 +38,7 @@ impl Cluster {
     }
 
     fn has_a_blind_majority(&self, restored: usize) -> bool {
-        let Some(saved) = self.machines[restored].deluded else { return false };
+        let Some((saved, _)) = self.machines[restored].deluded else { return false };
         let lost = |server: usize| -> Duration {
             self.machines[server].losses.iter().filter(|(woke, _)| *woke > saved).map(|(_, lost)| *lost).sum()
         };
