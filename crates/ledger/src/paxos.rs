@@ -70,7 +70,7 @@ pub struct Turn<'a> {
 }
 
 impl Turn<'_> {
-    /// Promises and votes as far as what was heard allows. A ballot under way is joined, never outbid.
+    /// Promises and votes as far as what was heard allows. A higher ballot is joined.
     pub fn advance(&mut self) {
         let offered = self.heard.iter().filter_map(|tip| tip.promised);
         if let Some(ballot) = offered.filter(|ballot| self.holds(ballot)).max() {

@@ -72,3 +72,20 @@ fn a_start_outlives_the_only_member_that_told_it_of_a_slot() {
     heal_without(&mut cluster, 1);
     assert!(cluster.run_until(PATIENCE, |cluster| cluster.servers[0].standing() == Standing::Ready));
 }
+
+/// Two ballots cross, and meanwhile the loser's author comes by a better proposal.
+fn slot_after_late_news(alive: usize) -> bytes::Bytes {
+    let (mut cluster, hop) = (ready(3), Duration::from_millis(30));
+    cluster.open_only(Pace::new(hop, Duration::ZERO), |from, to| from < alive && to < alive);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.apply(0, Input::Propose(2));
+    cluster.apply(1, Input::Propose(1));
+    cluster.schedule(hop / 2, 1, Input::Propose(3));
+    assert!(cluster.run_until(5 * hop, |cluster| (0..alive).all(|k| cluster.servers[k].seq() > 0)));
+    cluster.promises.shown.last().unwrap().entries()[0].clone()
+}
+
+#[test]
+fn late_news_joins_the_slot_in_flight_only_if_nobody_can_have_voted() {
+    assert_eq!([2, 3].map(slot_after_late_news), ["mark 3", "mark 2"]);
+}

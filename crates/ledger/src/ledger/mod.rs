@@ -235,7 +235,7 @@ impl Ledger {
 
     /// Whether a ballot is under way here, so that a proposal would only wait for the next slot.
     pub fn is_deciding(&self) -> bool {
-        self.meta.tip.promised.is_some()
+        self.meta.tip.promised.is_some() && !self.is_amendable(&self.heard())
     }
 
     /// Reads begun between two polls share a round. Without a quorum a read never ends.

@@ -48,7 +48,7 @@ impl Ledger {
     }
 
     /// The other voters' tips in the open slot.
-    fn heard(&self) -> Vec<Tip> {
+    pub(super) fn heard(&self) -> Vec<Tip> {
         let Some(members) = self.members() else { return Vec::new() };
         let fenced = members.fenced.iter().filter(|_| self.planted.has(Bug::AnyMajorityReadmits));
         let tips = members.voters.iter().chain(fenced).filter_map(|voter| self.peers.get(voter)?.tip);
@@ -79,7 +79,8 @@ impl Ledger {
             return;
         }
         let (before, heard) = (self.meta.tip, self.heard());
-        self.take_turn(&heard, None);
+        let amendment = self.amend(&heard);
+        self.take_turn(&heard, amendment);
         if self.meta.tip.promised.is_none()
             && let Some(ballot) = self.bid()
         {
@@ -88,6 +89,25 @@ impl Ledger {
         if self.meta.tip != before {
             self.keep_bodies();
         }
+    }
+
+    /// A better proposal takes the place of a first ballot that is offered to us, if that can have no vote yet. This costs
+    /// one crossing, where the next slot would cost two. It goes in the second round, so it happens once in a slot.
+    fn amend(&mut self, heard: &[Tip]) -> Option<Ballot> {
+        let offered = heard.iter().filter_map(|tip| tip.promised).max()?;
+        let is_better =
+            self.open.wish.as_ref()?.rank > offered.rank && Some(offered) > self.meta.tip.promised;
+        (is_better && self.is_amendable(heard)).then(|| Some(Ballot { round: 2, ..self.bid()? }))?
+    }
+
+    /// With only a bare majority at work, no ballot gets a vote without our promise. If another voter is at work after
+    /// all, an amendment costs a round.
+    pub(super) fn is_amendable(&self, heard: &[Tip]) -> bool {
+        let is_fresh = |tip: &Tip| tip.vote.is_none() && tip.promised.is_none_or(|ballot| ballot.round == 1);
+        let others =
+            || self.peers.sources(self.ledger).iter().filter(|(_, peer)| self.is_voter(peer)).count();
+        heard.iter().chain([&self.meta.tip]).all(is_fresh)
+            && self.members().is_some_and(|members| others() < members.majority())
     }
 
     fn take_turn(&mut self, heard: &[Tip], bid: Option<Ballot>) {
