@@ -12,7 +12,7 @@ Every sender has a number of datagrams a second that follows from the configurat
 
 | choice | instead of | why |
 |---|---|---|
-| Whole snapshots at a fixed rhythm | Changes only, with acknowledgements | Silence must never pass for calm, so every router's age has to travel anyway. That is one byte, and a page holds 224. Acknowledgements would save only bytes, which are not the cost. **Argued, not built.** |
+| Whole snapshots at a fixed rhythm | Changes only, with acknowledgements | Silence must never pass for calm, so every router's age has to travel anyway. That is one byte, and a page holds 224. Acknowledgements would save only bytes, which are not the cost. [Later built and measured](acknowledgements.md): they save datagrams too, but only in calm. |
 | A budget from the size of the fleet | One constant for each kind of sender | A constant that 10,000 lone vantages can bear, 16 a second, starves a fleet of 200, and a collector with 5,000 attacks open needs 1,700. `init` knows the fleet. A power of two seldom changes |
 | A note only when a page asks | Judges that remember addresses, and send on timers | The judge keeps no address and no timer, a replay cannot redirect a note, and notes are bounded by the budget too. 0.3.0's notes were part of its overload |
 | Claims name routers by number | By place in the sender's list, which is shorter | A collector and a server are a revision apart during every change, and a place would then blame the wrong router |

@@ -63,3 +63,5 @@ figures are the delay beyond the least seen.
 Chasing packets, our first guess, help under BBR and do harm under Cubic, Linux's default: each one that is lost is a hole that holds up the next verdict, and halves the window. We kept none of
 these. A segment that is lost k times costs k round trips whatever the timers say, and the slowest of 41 readers meets k = 3 in most runs. What does help is a second path: a reader of two
 live servers, or a learner at the readers' site, which gets its votes by datagram. `?region=` makes statuses small.
+
+[Readers now get copies in datagrams](across-sites.md), and the comment lines came back where BBR can be had.
