@@ -67,6 +67,8 @@ filled; I did not run until that levelled off, nor at 640 verdicts a second. Giv
   right is another format, and is now refused.
 - A disk whose journal and identity were both unreadable passed for a new one. Beside an intact file of format 1, on every member, it would have been upgraded a second time. I found that by
   reading, not by a test. The mere presence of the identity's file now counts.
+- A stopped server's backup ended at its head. But a slot is shown while the disks hold it only as a vote, so a story that killed all three servers within 10 ms of a verdict lost that verdict in its restore, though `show` had listed it.
+  The vote now goes in the backup. It is marked, since it may also never have been chosen: unmarked, it would have been put into another disk's gap as history.
 
 ## Not done
 

@@ -65,7 +65,8 @@ pub fn backup(config: &ServerConfig, path: &Path) -> Result<()> {
         let draft = Draft::new(path)?;
         let count = match &disk.holds {
             Holds::Old(old) => old.backup(draft.file())?,
-            _ => disk.store.backup(draft.file())?,
+            Holds::New(stored) => disk.store.backup_for_recovery(stored.meta.as_ref(), draft.file())?,
+            Holds::Nothing => return Err(disk.missing()),
         };
         draft.create()?;
         Ok(count)

@@ -1,14 +1,17 @@
 //! Backups: JSON lines. A header, the history, and a checksum of all that.
 //!
 //! Format 1 has each region's verdicts in order. Format 2 has each slot as it is stored, followed by its
-//! verdicts as readers get them, so that `jq` reads either. Neither holds a promise or a vote.
+//! verdicts as readers get them, so that `jq` reads either.
+//!
+//! A stopped server's backup ends with the slot that it voted for, if any. That may have been shown, or never chosen,
+//! so it is marked, has no lines of verdicts, and counts only for a recovery.
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Read, Seek, Write};
 use std::path::Path;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use floodwatch_ledger::{LedgerId, Slot};
+use floodwatch_ledger::{LedgerId, Meta, Slot};
 use floodwatch_model::names::ClusterName;
 use floodwatch_model::verdict::Verdict;
 use serde::de::DeserializeOwned;
@@ -16,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::FORMAT;
 use crate::Store;
+use crate::archive::Reading;
 use crate::error::{Result, StoreError};
 use crate::format1::{self, OldLedger};
 use crate::index::records;
@@ -35,6 +39,14 @@ struct Header {
 struct SlotLine {
     slot: u64,
     base64: String,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    unconfirmed: bool,
+}
+
+impl SlotLine {
+    fn new(slot: &Slot, unconfirmed: bool) -> Self {
+        Self { slot: slot.number(), base64: BASE64_STANDARD.encode(slot.bytes()), unconfirmed }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -71,6 +83,27 @@ impl Store {
     /// Writes every slot that is stored when it begins, and returns how many verdicts they hold. The server
     /// may be running. It fails if a slot is missing or damaged.
     pub fn backup(&self, out: impl Write) -> Result<u64> {
+        self.write_backup(out, std::iter::empty())
+    }
+
+    /// The same for a stopped server, with all that a recovery on this disk would keep: the slots that were restored
+    /// past its head, and then its vote.
+    pub fn backup_for_recovery(&self, meta: Option<&Meta>, out: impl Write) -> Result<u64> {
+        let mut last = self.head();
+        let unconfirmed = std::iter::from_fn(|| {
+            let mut candidates =
+                self.archived(last.number + 1).into_iter().chain(meta.and_then(Meta::voted).cloned());
+            candidates.find(|slot| slot.prev() == last).inspect(|slot| last = slot.link())
+        });
+        self.write_backup(out, unconfirmed)
+    }
+
+    /// Whatever the archive has under this number, though the log may not vouch for it.
+    pub(crate) fn archived(&self, number: u64) -> Option<Slot> {
+        self.0.archive.page(number..number + 1, Reading::Forwards).pop().flatten()
+    }
+
+    fn write_backup(&self, out: impl Write, mut unconfirmed: impl Iterator<Item = Slot>) -> Result<u64> {
         let ledger = self.ledger().filter(|_| self.head().number > 0);
         let ledger = ledger.ok_or_else(|| StoreError::Missing(self.folder().path().into()))?;
         let (cluster, ledger) = (self.0.cluster.clone(), Some(ledger.to_string()));
@@ -79,13 +112,14 @@ impl Store {
         while written < head {
             for slot in self.slots(written)? {
                 written = slot.number();
-                writer.put(&SlotLine { slot: written, base64: BASE64_STANDARD.encode(slot.bytes()) })?;
+                writer.put(&SlotLine::new(&slot, false))?;
                 for (_, record) in records(&slot) {
                     writer.put(&record.to_verdict())?;
                     verdicts += 1;
                 }
             }
         }
+        unconfirmed.try_for_each(|slot| writer.put(&SlotLine::new(&slot, true)))?;
         writer.finish().map(|()| verdicts)
     }
 }
@@ -152,15 +186,15 @@ impl Backup {
         Ok(self.lines(false)?.map(|line| parse(&line?, "a line is not a verdict")))
     }
 
-    /// One unbroken chain from the first slot.
-    pub(crate) fn slots(&mut self) -> Result<impl Iterator<Item = Result<Slot>>> {
+    /// One unbroken chain from the first slot, each with whether it is known to be chosen.
+    pub(crate) fn slots(&mut self) -> Result<impl Iterator<Item = Result<(Slot, bool)>>> {
         let mut last = Default::default();
         Ok(self.lines(true)?.map(move |line| {
-            let SlotLine { base64, .. } = parse(&line?, "a line is not a slot")?;
+            let SlotLine { base64, unconfirmed, .. } = parse(&line?, "a line is not a slot")?;
             let slot = BASE64_STANDARD.decode(base64).ok().and_then(|bytes| Slot::decode(bytes.into()).ok());
             let slot = slot.filter(|slot| slot.prev() == last).ok_or_else(|| bad("its chain is broken"))?;
             last = slot.link();
-            Ok(slot)
+            Ok((slot, !unconfirmed))
         }))
     }
 }

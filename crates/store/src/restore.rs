@@ -1,8 +1,5 @@
 //! Takes what a stopped server lacks from a backup. Nothing that it holds is ever changed.
 
-use floodwatch_ledger::Slot;
-
-use crate::archive::Reading;
 use crate::error::{Result, StoreError};
 use crate::{Backup, Founding, Store, Upkeep};
 
@@ -11,7 +8,7 @@ impl Backup {
     pub fn found(&mut self, store: &Store) -> Result<Founding> {
         let mut founding = Founding::anew(store)?;
         if self.ledger.is_some() {
-            self.slots()?.try_for_each(|slot| founding.push_slot(slot?))?;
+            self.slots()?.try_for_each(|slot| founding.push_slot(slot?.0))?;
         } else {
             self.old_verdicts()?.try_for_each(|verdict| founding.push_old(verdict?))?;
         }
@@ -24,13 +21,10 @@ impl Backup {
         if self.ledger.is_none() {
             return self.compare_verdicts(store).map(|()| (0, 0));
         }
-        let stored = |slot: &Slot| {
-            store.0.archive.page(slot.number()..slot.number() + 1, Reading::Forwards).pop().flatten()
-        };
         // The last slot's hash vouches for all before it.
         let mut is_vouched = false;
         for slot in self.slots()? {
-            let slot = slot?;
+            let (slot, true) = slot? else { break };
             let own = store.slot(slot.number()).ok();
             if own.as_ref().is_some_and(|own| *own != slot) {
                 return Err(StoreError::Foreign(format!(
@@ -45,9 +39,16 @@ impl Backup {
         }
         let (mut added, mut last) = (0, 0);
         for slot in self.slots()? {
-            let slot = slot?;
-            last = slot.number();
-            if stored(&slot).as_ref() != Some(&slot) {
+            let (slot, is_chosen) = slot?;
+            let own = store.archived(slot.number());
+            let is_lacked = if is_chosen {
+                last = slot.number();
+                own.as_ref() != Some(&slot)
+            } else {
+                // It must never pass for history, nor displace a slot.
+                own.is_none() && slot.number() > store.head().number
+            };
+            if is_lacked {
                 store.0.archive.put(&[slot])?;
                 added += 1;
             }

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use floodwatch_ledger::Proposal;
 use floodwatch_store::{Backup, Folder, Founding, Store, StoreError};
 use tempfile::{NamedTempFile, tempdir};
 
@@ -47,6 +48,33 @@ fn a_backup_mends_a_disk_and_extends_it_for_a_recovery() {
     Founding::on_what_is_left(&store, &stored).unwrap().finish([me()]).unwrap();
     assert_eq!(history(&store, "r1").unwrap(), expected("r1", 30));
     assert_ne!(store.ledger(), server.store.ledger());
+}
+
+#[test]
+fn a_stopped_servers_backup_keeps_its_vote_for_a_recovery_and_for_nothing_else() {
+    let (dead, file) = (tempdir().unwrap(), NamedTempFile::new().unwrap());
+    let server = Server::with(dead.path(), 5);
+    let [behind, ahead] = [(); 2].map(|()| copy_of(dead.path()));
+    server.show_and_die();
+    let (store, stored) = open(dead.path());
+    assert_eq!(store.backup_for_recovery(stored.meta.as_ref(), file.as_file()).unwrap(), 10);
+    let mut backup = Backup::open(file.path()).unwrap();
+
+    let empty = tempdir().unwrap();
+    let (store, _) = open(empty.path());
+    backup.found(&store).unwrap().finish([me()]).unwrap();
+    assert_eq!(history(&store, "r0").unwrap(), expected("r0", 6));
+
+    let (store, stored) = open(behind.path());
+    assert_eq!(backup.mend(&store).unwrap(), (1, store.head().number));
+    Founding::on_what_is_left(&store, &stored).unwrap().finish([me()]).unwrap();
+    assert_eq!(history(&store, "r0").unwrap(), expected("r0", 6));
+
+    // Here another slot won.
+    let mut server = Server::with(ahead.path(), 0);
+    server.ledger.propose(Proposal { after: server.ledger.head(), rank: 1, entries: Vec::new() });
+    server.tick().and_then(|()| server.commit()).unwrap();
+    assert_eq!(backup.mend(&server.store).unwrap().0, 0);
 }
 
 #[test]

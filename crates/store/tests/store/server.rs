@@ -129,13 +129,33 @@ impl Server {
 
     /// One slot, with the next verdict of each region.
     pub fn commit(&mut self) -> Result<(), StoreError> {
-        let entries = REGIONS.map(|name| Entry::Verdict(record(name, self.seq() + 1)).encode().into()).into();
-        self.ledger.propose(Proposal { after: self.ledger.head(), rank: 0, entries });
+        self.propose();
         self.tick()?;
         self.tick()
     }
 
-    fn tick(&mut self) -> Result<(), StoreError> {
+    /// The same, but the server dies just as it has shown the slot. Its disk holds that only as a vote.
+    pub fn show_and_die(mut self) {
+        self.propose();
+        while let Some(action) = self.ledger.poll(self.now) {
+            match action {
+                Action::Write(write) => {
+                    self.store.write(&write).unwrap();
+                    self.ledger.on_synced();
+                }
+                Action::Chosen(_) => return,
+                _ => {}
+            }
+        }
+        panic!("nothing was shown");
+    }
+
+    fn propose(&mut self) {
+        let entries = REGIONS.map(|name| Entry::Verdict(record(name, self.seq() + 1)).encode().into()).into();
+        self.ledger.propose(Proposal { after: self.ledger.head(), rank: 0, entries });
+    }
+
+    pub fn tick(&mut self) -> Result<(), StoreError> {
         self.now = self.now + TICK;
         while let Some(action) = self.ledger.poll(self.now) {
             match action {
