@@ -23,8 +23,8 @@ use crate::watch::{Entry, Watch};
 /// A flood that needs a longer window than these is too thin for any deadline.
 const SUSPECT_WINDOWS: usize = 2;
 
-/// A host's share of a link whose packets it has nearly tripled.
-const FILLED: f32 = 0.6;
+/// A host that triples a link's packets has two thirds of them. The rest is for uneven links and for sampling.
+const FILLED: f32 = 0.72;
 
 /// What the tracker lends to an assessment.
 pub struct Assessor<'a> {

@@ -1,7 +1,7 @@
 //! How many packets a router has lately carried, to tell whether one host has most of them.
 
-/// A packet counts for about this long.
-const FADE_MS: f32 = 300.0;
+/// A packet counts for about this long: enough to quiet the noise of sampling, and well within the third window.
+const FADE_MS: f32 = 600.0;
 
 #[derive(Default)]
 pub struct Load {

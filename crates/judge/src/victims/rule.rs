@@ -131,7 +131,7 @@ impl Case<'_> {
             return None;
         }
         let ceilings = |count| reaches(times(tiers::ceiling(victim, self.limits), count));
-        let is_large = ceilings(if self.is_ongoing { LASTING_SHARE } else { 1.0 });
+        let is_large = ceilings(if self.is_ongoing { LASTING_SHARE } else { demand.small });
         let needed = if is_large { demand.samples } else { demand.samples_if_small };
         // Scans and tests come from a few sources. They stay far below the ceiling, and scans are of prefixes.
         let many = if is_host { demand.sources } else { demand.sources.max(2.0 * demand.sources.min(8.0)) };

@@ -42,6 +42,8 @@ pub struct Demand {
     pub samples: f32,
     /// How many if it is under the ceiling, where small services are and where there is time to wait.
     pub samples_if_small: f32,
+    /// The share of the ceiling up to which that holds.
+    pub small: f32,
     /// Whether it could be the traffic of open connections, whose ports come back again and again.
     pub is_connected: bool,
     pub sources: f32,
@@ -60,6 +62,7 @@ impl Demand {
             nats: NATS,
             samples,
             samples_if_small: samples,
+            small: 1.0,
             is_connected: false,
             stranger: STRANGER,
             sources,
@@ -124,10 +127,16 @@ impl Demand {
         }
     }
 
-    /// What makes a rise above the ceiling suspect, if it takes long to be sure of its shape.
+    /// What makes a rise suspect, if it takes long to be sure of its shape. A rate counts for a third in its first
+    /// tenth of a second, so a third of the ceiling will do.
     pub fn for_suspicion(self) -> Option<Self> {
         let sources = self.sources.min(SUSPECT / 2.0);
-        (self.samples >= 4.0 * SUSPECT).then_some(Self { samples: SUSPECT, sources, ..self })
+        (self.samples >= 4.0 * SUSPECT).then_some(Self {
+            samples: SUSPECT,
+            small: 1.0 / 3.0,
+            sources,
+            ..self
+        })
     }
 
     /// A floor that the operator has set is always meant to keep something out.

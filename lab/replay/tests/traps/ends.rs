@@ -143,10 +143,10 @@ fn a_crowd_that_follows_a_flood_does_not_begin_it_again() {
 
 #[test]
 fn calm_samples_after_a_router_has_drowned_do_not_prolong_its_flood() {
-    let drowned = Stream { weight: Some(1 << 22), ..stream(SYN, HOST, 1e8, 0..1, 60.0..66.0) };
+    let drowned = Stream { weight: Some(1 << 22), ..stream(SYN, HOST, 2e8, 0..1, 60.0..66.0) };
     for seed in 0..8 {
         let setup = Setup { routers: 1, liars: 0, weight: 32_768, seed, ..Setup::default() };
-        let mut network = Network::new(setup, [stream(WEB, HOST, 1e6, 0..1, 0.0..90.0), drowned.clone()]);
+        let mut network = Network::new(setup, [stream(WEB, HOST, 3e5, 0..1, 0.0..90.0), drowned.clone()]);
         network.run(90.0).assert_one(HOST, 60.0..61.5, 66.0..75.0);
     }
 }

@@ -229,11 +229,11 @@ fn calm_waits_for_a_flood_that_takes_long_to_be_sure_of_but_not_for_a_liar() {
     let segments: Packet = |rng| Sample { length: 1458, ..ACK(rng) };
     for (routers, is_flood) in [(0..8, true), (0..1, false)] {
         let setup = Setup { weight: 4096, ..Setup::default() };
-        let mut network = Network::new(setup, [stream(segments, HOST, 1.7e6, routers, WARM..33.0)]);
-        let since = network.run(30.25).region.trackers[0].1.suspects_since();
+        let mut network = Network::new(setup, [stream(segments, HOST, 8e5, routers, WARM..33.0)]);
+        let since = network.run(30.4).region.trackers[0].1.suspects_since();
         network.assert_calm();
-        assert_eq!(since.map(|since| since.0.as_secs_f64() < 30.12), is_flood.then_some(true), "{since:?}");
-        assert_eq!(network.run(31.0).attacks.len(), usize::from(is_flood));
+        assert_eq!(since.map(|since| since.0.as_secs_f64() < 30.2), is_flood.then_some(true), "{since:?}");
+        assert_eq!(network.run(32.0).attacks.len(), usize::from(is_flood));
     }
 }
 
@@ -257,12 +257,13 @@ fn an_upload_that_is_suspect_holds_calm_back_for_less_than_a_lease() {
 #[test]
 fn traffic_of_the_usual_mix_is_a_flood_on_the_host_that_fills_most_links() {
     let mix: Packet = |rng| if rng.random_ratio(1, 3) { WEB(rng) } else { DOWNLOADS(rng) };
-    for (routers, pps, is_attack) in [(1..8, 2.1e7, true), (0..8, 6e6, false), (0..4, 2e7, false)] {
+    for (routers, pps, is_attack) in [(1..8, 2.8e7, true), (0..8, 1.52e7, false), (0..4, 2e7, false)] {
         let streams =
             [stream(mix, "10.2.0.0/16", 8e6, 0..8, 0.0..38.0), stream(mix, HOST, pps, routers, WARM..33.0)];
         let mut network = Network::new(Setup { weight: 4096, ..Setup::default() }, streams);
+        network.streams.push(stream(mix, HOST, 1e7, 0..1, WARM..33.0));
         if is_attack {
-            assert_eq!(network.run(38.0).assert_one(HOST, WARM..30.5, 33.0..36.0).vectors, [Vector::Volume]);
+            assert_eq!(network.run(38.0).assert_one(HOST, WARM..32.0, 33.0..36.0).vectors, [Vector::Volume]);
         } else {
             network.run(34.0).assert_calm();
         }
