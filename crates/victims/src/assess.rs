@@ -165,7 +165,8 @@ impl Assessor<'_> {
             part: team.here as f32 / team.roster as f32,
             is_pooled: team.guard.is_none(),
             weight: self.weight,
-            doubt: self.doubt,
+            // A key that was picked as the tracker started has a shorter history than the tracker has.
+            doubt: self.doubt.max(if watch.is_warm() { 2e3 / watch.exposure_ms.max(1600) as f32 } else { 0.0 }),
             is_warm: self.is_warm(watch),
         }
     }
