@@ -145,6 +145,10 @@ impl Reporter {
         &self.routers
     }
 
+    pub(crate) fn is_hurried(&self) -> bool {
+        self.tracker.is_hurried()
+    }
+
     pub(crate) fn prefetch(&self, router: usize) {
         floodwatch_flow::prefetch(&self.vantages[router]);
         self.tracker.prefetch(router);

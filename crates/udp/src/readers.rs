@@ -30,6 +30,11 @@ pub trait Reader: Send + 'static {
     /// Timed work. Only the first thread does it, about every [`Rhythm::step`].
     fn step(&mut self);
 
+    /// Cuts the next [`Rhythm::gather`] to a quarter.
+    fn is_hurried(&self) -> bool {
+        false
+    }
+
     /// Brings the next step forward to this.
     fn due(&self) -> Option<Instant> {
         None
@@ -111,7 +116,7 @@ impl<R: Reader> Sweeper<'_, R> {
                 let mut any = [PollFd::new(self.waking.0.as_fd(), PollFlags::POLLIN)];
                 _ = ppoll(&mut any, Some(until(next_step).into()), None);
             }
-            thread::sleep(until(began + rhythm.gather));
+            thread::sleep(until(began + rhythm.gather / if self.reader.is_hurried() { 4 } else { 1 }));
         }
     }
 

@@ -166,7 +166,11 @@ impl Assessor<'_> {
             is_pooled: team.guard.is_none(),
             weight: self.weight,
             // A key that was picked as the tracker started has a shorter history than the tracker has.
-            doubt: self.doubt.max(if watch.is_warm() { 2e3 / watch.exposure_ms.max(1600) as f32 } else { 0.0 }),
+            doubt: self.doubt.max(if watch.is_warm() {
+                2e3 / watch.exposure_ms.max(1600) as f32
+            } else {
+                0.0
+            }),
             is_warm: self.is_warm(watch),
         }
     }

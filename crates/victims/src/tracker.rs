@@ -87,6 +87,8 @@ pub struct Tracker {
     polled: Millis,
     next_second: Millis,
     next_look: Millis,
+    /// The latest time at which a flood that lacks only time will have had it.
+    ripe: Option<Millis>,
     next_round: Millis,
     /// The samples that this poll has weighed.
     work: u32,
@@ -119,6 +121,7 @@ impl Tracker {
             polled,
             next_second,
             next_look,
+            ripe: None,
             next_round,
             work: 0,
         }
@@ -283,6 +286,7 @@ impl Tracker {
         let weighed = if short.is_some() { enough } else { windows };
         let (parts, unripe_ms) = short.unwrap_or_else(|| self.assess(place, state, windows, is_probing));
         state.ripe = unripe_ms.filter(|_| state.strength.0 == 0).map(|wait| now + u64::from(wait));
+        self.ripe = self.ripe.max(state.ripe);
 
         let watch = &mut self.intake.watches[place];
         for (window, &length) in WINDOWS_MS[..weighed].iter().enumerate() {
@@ -350,6 +354,11 @@ impl Tracker {
         let since = if since.unwrap_or(self.now) < blind_until { Some(0) } else { since };
         let since = since.into_iter().chain(self.suspicions.front().copied()).min();
         since.map(|since| Mono(Duration::from_millis(since)))
+    }
+
+    /// Whether the next samples may confirm a flood, so that none of them should wait.
+    pub fn is_hurried(&self) -> bool {
+        self.ripe.is_some_and(|ripe| self.now < ripe + ROUND_MS)
     }
 
     /// Whether a claim should go now, and not at the next tick.

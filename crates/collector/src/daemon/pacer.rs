@@ -8,7 +8,7 @@ use std::time::Duration;
 use floodwatch_model::time::Mono;
 
 /// A datagram that has waited longer than a few sweeps shows a backlog.
-const BACKLOG: Duration = Duration::from_millis(8);
+const BACKLOG: Duration = Duration::from_millis(12);
 /// It then reads for so many times as long as it last polled, but sends its reports in every tick.
 const READING: u32 = 8;
 const LONGEST: Duration = Duration::from_millis(40);

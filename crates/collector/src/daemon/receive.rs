@@ -17,8 +17,9 @@ use crate::directory::Place;
 
 /// Holds some 3,500 datagrams.
 const LANE_BYTES: usize = 4 << 20;
-/// Trackers look no more often than this. Each sweep costs a wake-up, and a system call for each lane.
-const GATHER: Duration = Duration::from_millis(2);
+/// Each sweep costs a wake-up, a system call for each lane, and a cold cache. A flood must outlast a burst, and
+/// its samples are dated by the kernel, so only its last ones are in a hurry.
+const GATHER: Duration = Duration::from_millis(4);
 
 /// The kernel keeps each router to one of the lanes.
 pub(super) fn start(
@@ -41,6 +42,7 @@ pub(super) fn start(
         overflowed: 0,
         steps: 0,
         is_step_due: false,
+        is_hurried: false,
         pacer: Pacer::default(),
         scratch: Scratch::default(),
         sorted: Vec::new(),
@@ -57,6 +59,7 @@ struct Reader {
     overflowed: u32,
     steps: u8,
     is_step_due: bool,
+    is_hurried: bool,
     pacer: Pacer,
     scratch: Scratch,
     /// Each datagram's router, and its place in the batch.
@@ -115,8 +118,15 @@ impl floodwatch_udp::Reader for Reader {
                     revision.poll(cell);
                 }
             }
+            // A cell that another thread holds has a backlog, and then nothing is gathered anyway.
+            let mut cells = revision.cells.iter().filter_map(|cell| cell.state.try_lock());
+            self.is_hurried = cells.any(|cell| cell.reporter.is_hurried());
         };
         self.pacer.offer(|| clock::read().now.mono, poll);
+    }
+
+    fn is_hurried(&self) -> bool {
+        self.is_hurried
     }
 
     fn step(&mut self) {
