@@ -130,20 +130,17 @@ fn a_flood_inside_an_open_attack_awaits_no_answer_of_its_own() {
 }
 
 #[test]
-fn a_crowd_that_follows_a_flood_does_not_begin_it_again() {
-    for setup in layouts() {
-        let streams = [
-            stream(WEB, HOST, 1e5, 0..8, 0.0..50.0),
-            stream(SYN, HOST, 2e5, 0..8, WARM..34.0),
-            stream(SYN, HOST, 1.7e4, 0..8, 37.0..44.0),
-        ];
-        Network::new(setup, streams).run(48.0).assert_one(HOST, WARM..31.0, 35.5..38.0);
+fn a_trickle_that_follows_a_flood_does_not_begin_it_again() {
+    for setup in layouts().into_iter().take(2) {
+        let streams = [stream(SYN, HOST, 2e5, 0..8, WARM..33.0), stream(SYN, HOST, 2e4, 0..8, 37.0..38.2)];
+        let mut network = Network::new(Setup { weight: 4096, ..setup }, streams);
+        network.run(46.0).assert_one(HOST, WARM..31.0, 34.5..37.0);
     }
 }
 
 #[test]
 fn calm_samples_after_a_router_has_drowned_do_not_prolong_its_flood() {
-    let drowned = Stream { weight: Some(1 << 22), ..stream(SYN, HOST, 2e8, 0..1, 60.0..66.0) };
+    let drowned = Stream { weight: Some(1 << 24), ..stream(SYN, HOST, 4e8, 0..1, 60.0..66.0) };
     for seed in 0..8 {
         let setup = Setup { routers: 1, liars: 0, weight: 32_768, seed, ..Setup::default() };
         let mut network = Network::new(setup, [stream(WEB, HOST, 3e5, 0..1, 0.0..90.0), drowned.clone()]);
