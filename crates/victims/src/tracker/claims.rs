@@ -41,12 +41,14 @@ impl Tracker {
         watch.flooded = watch.flooded.max(latest);
         // A flood's samples count for one attack. Whatever came after them would begin another.
         match (latest.zip(hold_ms), state.over) {
+            // Judges who add up tables see more samples, and so hold an attack for less long.
+            (Some(_), _) if parts.iter().any(|part| !part.tables.is_empty()) => state.over = None,
             // As a flood slides out of the windows it looks thinner, but judges keep to the hold that it had.
             (Some((latest, hold_ms)), over) => {
                 let is_fading = |&over: &Millis| now >= latest + u64::from(RECENT_MS / 2) && over > now;
                 state.over = over.filter(is_fading).or(Some(latest + hold_ms));
             }
-            // Only the judges could confirm it.
+            // Not even a table is left.
             (None, None) if was_attacked && !watch.is_attacked => {
                 watch.forget_flood(now, &mut self.intake.routers)
             }
