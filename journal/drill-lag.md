@@ -34,7 +34,7 @@ The back-off makes the drill lighter, not the product faster. A real collector w
 We expected the empty spans to be the main cost. They were about a third of it; weighing the liars' forgery was most of the rest.
 
 A cell that is split in three is a trap for operators too: each third has about as many honest routers as the whole cell has liars to trim.
-Its victims are named late or never, and so weakly that they can stay open for many seconds.
+Its victims were named late or never, until [collectors confirmed floods together](split-cells.md).
 
 ## Faults in the product
 
