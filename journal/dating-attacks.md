@@ -29,12 +29,12 @@ judges did after a revision. In virtual time a judge that was replaced 1.9 s aft
 
 An end also waited half a second after *any* verdict, so one that just missed a begin took 3.27 s with no fault. It now waits only after another end.
 
-| stories `clocks`, `rolling`, `recovery`, `orders`, `tokens`, on 8 cores | runs that held | worst date in `orders` |
+| stories `clocks`, `rolling`, `recovery`, `orders`, `tokens` and `maintenance`, on 8 cores | runs that held | worst date |
 |---|---|---|
-| before (without `tokens`, six at once) | 5 of 8; `clocks` failed for other reasons | 8.9 s late |
-| after (four at once) | 15 of 15 | 0.03 s |
+| before (the first four stories, six at once) | 5 of 8; `clocks` failed for other reasons | 8.9 s late |
+| after (four at once) | 26 of 27; in the other a backup lacked the last verdict | 0.03 s, over the 461 attacks of the last 12 runs |
 
-An end still takes up to 4.2 s if a collector falls silent just after the flood, since its last claim stands for 1.5 s. And if the collectors and all servers restart together,
+In those 12 runs no end took over 2.82 s while at most one server failed. An end still takes up to 4.2 s if a collector falls silent just after the flood, since its last claim stands for 1.5 s. And if the collectors and all servers restart together,
 nobody remembers, and the end is dated by the restart.
 
 ## A flood that returns

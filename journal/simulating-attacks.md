@@ -110,7 +110,8 @@ The start is 0.9 s again. The checker now excuses what the promise withdraws: 50
 | UDP and carpet victims | Owed from four times the ceiling | From twice, averaged over 0.6 s. At the ceiling itself 17 of 8,000 real seeds fail, all under 1.7 times by that measure: too few samples fall in a window. |
 | A real flood's victim | Its /24 | The host that the generator chose. Seed 3386453 had two hosts of one /24, and the check took them for one flood. |
 
-One check was too strict. A victim just behind a burst of 150 was held to 150 ms, though the promise lets it wait (4081942).
+Three checks asked more than the promises do. A victim just behind a burst of 150 was held to 150 ms (4081942). Late reports had to be refused even while most clocks were slow,
+though the leases that they give are true. And the record of a kept flood was taken for an end in the middle of the next.
 
 `IncarnationFromDisk` is still left to the model check. Plain sieges caught it once in 3,000, which is a minute of four cores. I tried two aims: relaying a recovered member's promise (0 of 3,000),
 and scripting the model check's four steps (0 of 400). With time running, the robbed member hears the bid again while it recovers, and casts the same vote. The mistake then
