@@ -59,6 +59,23 @@ fn at(passed: Duration) -> Now {
     Now { wall: START + passed, mono: Mono(passed) }
 }
 
+fn open(victim: IpNet, routers: std::ops::Range<u32>, began: UnixMs) -> Recorded {
+    let entrance = |id| Entrance { vantage: VantageId(id), pps: 1 << 20, bps: 1 << 29 };
+    Recorded::Open(Flood {
+        victim: Some(victim),
+        customer: None,
+        vectors: vec![Vector::Syn],
+        source_ports: Vec::new(),
+        basis: Basis::Cell,
+        routers: 4,
+        entrances: routers.map(entrance).collect(),
+        rate: Rate { pps: 4 << 20, bps: 4 << 29 },
+        is_slow: false,
+        since: began,
+        seen: began,
+    })
+}
+
 /// Routers 10 to 13 see the flood. The judge hears only routers 0 to 3, which are calm, but may have seen one before.
 fn finds_calm(elsewhere: std::ops::Range<u32>, saw_one_before: bool) -> bool {
     let (own, judge) = judge_of_four();
@@ -66,21 +83,7 @@ fn finds_calm(elsewhere: std::ops::Range<u32>, saw_one_before: bool) -> bool {
     if saw_one_before {
         hear(&mut judge, at(TICK), &own, &flood_claim(&own, 40)).unwrap();
     }
-    let entrance = |id| Entrance { vantage: VantageId(id), pps: 1 << 20, bps: 1 << 29 };
-    let began = at(TICK * 100).wall;
-    judge.on_recorded(&Recorded::Open(Flood {
-        victim: Some(host()),
-        customer: None,
-        vectors: vec![Vector::Syn],
-        source_ports: Vec::new(),
-        basis: Basis::Cell,
-        routers: 4,
-        entrances: (10..14).map(entrance).collect(),
-        rate: Rate { pps: 4 << 20, bps: 4 << 29 },
-        is_slow: false,
-        since: began,
-        seen: began,
-    }));
+    judge.on_recorded(&open(host(), 10..14, at(TICK * 100).wall));
     let calm = Claim { key: host(), calm_ms: 60_000, flooded_ms: None, parts: Vec::new() };
     (100..500)
         .any(|tick| hear(&mut judge, at(TICK * tick), &own, &calm).is_some_and(|it| !it.calms.is_empty()))
@@ -108,5 +111,19 @@ fn a_window_that_reaches_back_to_the_last_attack_does_not_date_the_next() {
         judge.on_recorded(&Recorded::Ended { victim: host(), at: now.wall - Duration::from_secs(3) });
         let news = hear(&mut judge, now, &own, &flood_claim(&own, first_ms)).unwrap();
         assert_eq!(now.wall.since(news.floods[0].since), Duration::from_millis(age_ms));
+    }
+}
+
+#[test]
+fn a_collectors_memory_of_a_whole_block_overrules_no_sighting_of_one_carpet() {
+    for (victim, key, is_sure) in
+        [("192.0.2.1/32", "192.0.2.1/32", true), ("10.1.0.0/17", "10.1.0.0/16", false)]
+    {
+        let ((own, mut judge), now) = (judge_of_four(), at(Duration::from_secs(60)));
+        judge.on_recorded(&open(victim.parse().unwrap(), 0..4, START));
+        let claim =
+            Claim { key: key.parse().unwrap(), calm_ms: 9000, flooded_ms: Some(9000), parts: Vec::new() };
+        let calm = hear(&mut judge, now, &own, &claim).unwrap().calms[0];
+        assert_eq!((now.wall.since(calm.since).as_secs(), calm.was_seen), (9, is_sure));
     }
 }

@@ -115,7 +115,7 @@ impl Trace {
         let is_judged = |word: &Word| {
             let mut cells = groups.of(owner, word.routers.first().copied().into_iter()).into_iter();
             self.stamp.is_none()
-                && self.remembered(word, began).is_some()
+                && remembered(word, began).is_some()
                 && cells.any(|members| word.among(&members).count() > members.liars)
         };
         // A word that shows something counts only while it is among those that are added up.
@@ -153,20 +153,17 @@ impl Trace {
         let at = theirs.clone().map(|word| word.arrived).max()?;
         let stamp = words::stamp(theirs.clone(), at, quorum)?;
         let trusted = theirs.filter(|word| word.among(quorum).count() > quorum.liars);
-        let last = trusted.filter_map(|word| self.remembered(word, began)).max().max(self.stamp);
+        // In a wider block a sender may remember another carpet, so that is only a last resort.
+        let own = trusted.clone().filter(|word| word.claim.key == self.victim);
+        let last = own.filter_map(|word| remembered(word, began)).max().max(self.stamp);
+        let at_most = trusted.filter_map(|word| remembered(word, began)).max();
         Some(Calm {
             victim: self.victim,
             began,
-            since: last.unwrap_or(stamp - at.since(seen)).min(stamp),
+            since: last.or(at_most).unwrap_or(stamp - at.since(seen)).min(stamp),
             was_seen: last.is_some(),
             seen: stamp,
         })
-    }
-
-    /// When the sender last saw the flood. In a block that can be another carpet's, so it is only a last resort.
-    fn remembered(&self, word: &Word, began: UnixMs) -> Option<UnixMs> {
-        let last = word.stamp - Duration::from_millis(word.claim.flooded_ms?.into());
-        (last >= began && (self.stamp.is_none() || word.claim.key == self.victim)).then_some(last)
     }
 
     /// Whether the silent witnesses, with those that still see it, are more than the liars can be.
@@ -192,4 +189,9 @@ impl Trace {
         let heard = members.serving().filter(|vantage| self.heard.contains(vantage)).count();
         heard > members.liars && (members.group != Group::Cell || 2 * heard >= members.serving().count())
     }
+}
+
+/// When the sender last saw a flood on the word's key, if that was in the attack which `began` then.
+fn remembered(word: &Word, began: UnixMs) -> Option<UnixMs> {
+    Some(word.stamp - Duration::from_millis(word.claim.flooded_ms?.into())).filter(|&last| last >= began)
 }
