@@ -14,9 +14,10 @@ Any change to the messages shifts a run, so a seed that passes proves little. Ea
 | 1590172 | Calm that was stamped a year ahead was taken in while the server was alone. It gave a lease from the quorum's return until the next tick. | A lease checks the stamp itself. |
 | 1390461 | A flood was dated after its own evidence, so its record did not cover it. It was recorded again **in every tick**, without end. | No attack begins after its evidence. It was still recorded twice, until an attack that was dated ahead covered its own flood. |
 | 1880578, 1359269, 1411037, 3098822 | Floods were lost or misdated beside wrong clocks and missed ends. | [Dating attacks](dating-attacks.md) |
+| 2161819 | A restarted member ended a carpet before it had heard of the host that was left. | Ends wait 250 ms after the quorum's return. |
 | 1522624 | An exchange from just before a pause counted for a read just after it, since both fell in one millisecond. | Stamps count the reads of their millisecond. |
 | 3085952 | A pause of 14 ms, under the round trip, left the bounds on every peer 6 ms too tight. Only drift widened them, by 1 ms a second. | An upper bound is the tightest of the last 0.3 to 0.6 s. |
-| 1297656, 1581672 | A member restarted with a fast clock, and the others took that for their own pause. | Only a peer's monotonic clock shows a pause. A woken machine that hears only a restarted peer is no worse off than one that hears none. |
+| 1297656, 1581672 | A member restarted with a fast clock, and the others took that for their own pause. | The other peers get 150 ms to speak for our clock, and nothing is proposed meanwhile. I first ignored restarted peers. A woken machine then kept its stale time, stretched a lease (2159085) and recorded a flood again (2903403). |
 
 ### Reads after a pause
 

@@ -7,8 +7,8 @@
 //! is Marzullo's rule, with a member that is not heard counted as a wrong one.
 //!
 //! A peer whose monotonic clock passes its upper bound shows that ours stood still: this machine was paused,
-//! or restored from a snapshot. That misses a short pause, and one after which only a restarted peer is heard.
-//! So no upper bound is kept for a second, and a read is answered by those that were taken after it began.
+//! or restored from a snapshot. A restarted peer that is ahead may just be wrong, so it shows that only if no
+//! other speaks for us. A short pause is missed, so no upper bound is kept for a second, and a read is answered by those that were taken after it began.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -32,6 +32,8 @@ const STEP_MS: i64 = 100;
 /// How long a silent member's clock still counts. It outlasts any lease that the member helped to give, and no more:
 /// a wrong clock that lingered could make a majority with the next to go wrong.
 const REMEMBERED_MS: i64 = 1000;
+/// How long the other peers have to speak for our clock, when a restarted one is ahead of it.
+const DOUBT_MS: i64 = 150;
 /// An upper bound is the tightest of this long, or up to twice that.
 const HIGH_LIFE_MS: i64 = 300;
 
@@ -106,6 +108,8 @@ impl Stamp {
 struct Peer {
     newest: Stamp,
     arrived: i64,
+    /// When this life of it was first heard.
+    met: i64,
     /// Its monotonic clock is ahead of ours by at least `low`, and at most `high`.
     low: i64,
     high: Option<i64>,
@@ -124,6 +128,7 @@ pub(crate) struct Clock {
     offset: Option<i64>,
     stepped: i64,
     last_read: Moment,
+    doubted_since: Option<i64>,
     peers: BTreeMap<ServerName, Peer>,
 }
 
@@ -151,9 +156,15 @@ impl Peer {
         Self { high: exchange.map(|(_, high)| high.max(self.low)), ..*self }.wall(now)
     }
 
-    /// Whether its clock ran on further than ours allows. After a restart it may just be wrong.
+    /// Whether its clock ran on further than ours allows.
     fn is_overtaken_by(&self, next: &Self) -> bool {
         self.newest.life == next.newest.life && self.high.is_some_and(|high| next.low > high + PAUSE_MS)
+    }
+
+    /// The same across a restart, when only its wall clock can tell.
+    fn returns_ahead(&self, next: &Self, now: i64) -> bool {
+        let is_ahead = self.wall(now).1.is_some_and(|high| next.wall(now).0 > high + PAUSE_MS);
+        is_ahead && self.newest.life != next.newest.life
     }
 
     /// Keeps the tighter bounds, so that one late message widens nothing. Bounds that part mean that the
@@ -167,12 +178,14 @@ impl Peer {
             true => (gathered, (next.arrived, None)),
             false => (tighter(self.high), (since, gathered)),
         };
-        if self.newest.life != next.newest.life || high.is_some_and(|high| high < low) {
+        if self.newest.life != next.newest.life {
             *self = next;
+        } else if high.is_some_and(|high| high < low) {
+            *self = Self { met: self.met, ..next };
         } else {
             let newer = if next.newest.sent >= self.newest.sent { next } else { *self };
             let last_exchange = self.last_exchange.max(next.last_exchange);
-            *self = Self { low, high, next_high, aged: self.aged, last_exchange, ..newer };
+            *self = Self { low, high, next_high, aged: self.aged, met: self.met, last_exchange, ..newer };
         }
     }
 }
@@ -184,6 +197,7 @@ impl Clock {
             offset: None,
             stepped: 0,
             last_read: Moment::default(),
+            doubted_since: None,
             peers: BTreeMap::new(),
         }
     }
@@ -224,15 +238,31 @@ impl Clock {
         let echo = stamp.echo.filter(|echo| echo.life == self.life);
         let high = echo.map(|echo| stamp.sent.mono - echo.held - echo.sent.mono + echo.held / DRIFT_ONE_IN);
         let (low, last_exchange) = (stamp.sent.mono - now, echo.map(|echo| echo.sent).zip(high));
-        let mut next =
-            Peer { newest: stamp, arrived: now, low, high, next_high: (now, None), aged: now, last_exchange };
+        let mut next = Peer {
+            newest: stamp,
+            arrived: now,
+            met: now,
+            low,
+            high,
+            next_high: (now, None),
+            aged: now,
+            last_exchange,
+        };
         let round_trip = high.map(|high| high - next.low);
         next.high = high.map(|high| high.max(next.low));
         let is_overtaken = self.peers.get_mut(from).is_some_and(|peer| {
             peer.age(now);
+            if peer.returns_ahead(&next, now) {
+                self.doubted_since.get_or_insert(now);
+            } else if peer.newest.life == stamp.life && peer.high.is_some() {
+                self.doubted_since.take_if(|since| peer.met < *since);
+            }
             peer.is_overtaken_by(&next)
         });
-        let was_paused = is_overtaken || round_trip.is_some_and(|trip| trip < -PAUSE_MS);
+        // If our own wall clock has been put forward too, there is nothing to wait for.
+        let is_unvouched =
+            self.doubted_since.is_some_and(|since| now >= since + DOUBT_MS || self.stepped > PAUSE_MS);
+        let was_paused = is_overtaken || is_unvouched || round_trip.is_some_and(|trip| trip < -PAUSE_MS);
         if was_paused {
             // A restored machine repeats itself, so the new life comes from what the peer said.
             self.start_again(stamp.sent.mono as u32);
@@ -246,6 +276,12 @@ impl Clock {
     pub(crate) fn start_again(&mut self, salt: u32) {
         self.life = self.life.wrapping_add(salt | 1);
         self.peers.clear();
+        self.doubted_since = None;
+    }
+
+    /// Whether the next messages may yet show that this machine stood still.
+    pub(crate) fn is_doubted(&self, now: Mono) -> bool {
+        self.doubted_since.is_some_and(|since| millis(now) < since + 2 * DOUBT_MS)
     }
 
     /// A step since the last reading.

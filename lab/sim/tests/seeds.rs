@@ -76,4 +76,6 @@ once_failed! {
     a_flood_that_returns_has_its_own_date: 1359269, 1411037, 4111390;
     a_short_pause_makes_no_server_vouch_too_long: 3085952, 1522624;
     a_restart_with_a_fast_clock_is_nobodys_pause: 1297656, 1581672;
+    a_woken_machine_heeds_a_restarted_peer: 2159085, 2342078, 2903403;
+    a_carpet_ends_with_what_is_left_of_it_after_a_restart: 2161819;
 }

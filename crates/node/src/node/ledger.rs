@@ -127,7 +127,8 @@ impl Node {
         let time = self.time(now);
         let orders = self.owed_orders(time.best).into_iter().map(Entry::Order);
         let orders = orders.chain(self.owed_maintenance().map(Entry::Maintenance));
-        let can_propose = self.log.is_voting() && self.quorum.is_in_touch(now.mono) && time.is_heard();
+        let has_time = time.is_heard() && !self.clock.is_doubted(now.mono);
+        let can_propose = self.log.is_voting() && self.quorum.is_in_touch(now.mono) && has_time;
         let Some(members) = self.log.members().filter(|_| can_propose) else { return self.log.withdraw() };
         let others = members.voters.iter().filter(|&voter| *voter != self.me).collect();
         let jury = Jury { others, needed: members.majority() - 1 };

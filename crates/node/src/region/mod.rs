@@ -35,7 +35,7 @@ const RECORDING_GRACE: Duration = Duration::from_millis(500);
 /// unless so many wait.
 const REST: Duration = Duration::from_millis(500);
 const FULL_VERDICT: usize = 50;
-/// How long after an outage the other servers have to say that a kept flood still goes on.
+/// How long after an outage the other servers have to say that a kept flood, or a part of a carpet, still goes on.
 const HEARING: Duration = Duration::from_millis(250);
 const SWEEP_EVERY: Duration = Duration::from_millis(250);
 /// How long a member's word stands. It is repeated each tick.
@@ -328,7 +328,7 @@ impl Region {
         if draft.is_empty() && !is_rested(self.ended) {
             return None;
         }
-        if time.is_known() {
+        if time.is_known() && has_heard_all {
             let agrees = |member: &&&ServerName, key: &Key| {
                 let word =
                     self.words.get(**member).filter(|(_, said)| *said + WORD_LIFE + delay(time) > time.best);

@@ -302,3 +302,18 @@ fn a_return_that_is_known_only_by_its_end_is_not_dated_by_the_last_attack() {
     assert_eq!(cluster.story(), story(&["+A", "-A clear", "+A -A clear"]));
     assert!(cluster.history()[2].began[0].began_ms >= last_seen);
 }
+
+#[test]
+fn a_carpet_ends_after_an_outage_only_once_what_is_left_of_it_can_have_been_told() {
+    let mut cluster = Cluster::calm();
+    cluster.flood(0, NET, 100_000);
+    cluster.run(500);
+    cluster.stop(0, NET);
+    cluster.cut_off(&[1, 2, 3]);
+    cluster.run(3000);
+    cluster.cut_off(&[]);
+    cluster.run(200);
+    cluster.flood(3, A, 100_000);
+    cluster.run(1000);
+    assert_eq!(cluster.story(), story(&["+NET", "+A -NET"]));
+}

@@ -299,3 +299,17 @@ fn a_member_that_restarts_with_a_fast_clock_costs_the_others_no_lease() {
     let mut published = cluster.hosts[..2].iter().flat_map(|host| &host.published);
     assert!(published.all(|(_, feed)| feed.statuses().regions[0].status == Clear));
 }
+
+#[test]
+fn a_woken_machine_that_hears_only_a_restarted_peer_soon_ends_its_leases() {
+    for (put_forward_ms, within_ms) in [(0, 250), (6000, 100)] {
+        let mut cluster = Cluster::calm();
+        cluster.hosts[1].is_paused = true;
+        cluster.run(6000);
+        cluster.restart(2);
+        cluster.cut_off(&[0, 3]);
+        (cluster.hosts[1].is_paused, cluster.hosts[1].clock_error_ms) = (false, put_forward_ms);
+        cluster.run(within_ms);
+        assert!(!cluster.hosts[1].node.is_ready(cluster.now(1)));
+    }
+}
