@@ -233,8 +233,9 @@ impl Clock {
     }
 
     /// Returns whether it shows that our clock stood still. All other bounds are then void.
-    pub(crate) fn on_stamp(&mut self, now: Mono, from: &ServerName, stamp: Stamp) -> bool {
-        let now = millis(now);
+    pub(crate) fn on_stamp(&mut self, now: Now, from: &ServerName, stamp: Stamp) -> bool {
+        let stepped = self.stepped + self.step(now.wall.0 as i64 - millis(now.mono));
+        let now = millis(now.mono);
         let echo = stamp.echo.filter(|echo| echo.life == self.life);
         let high = echo.map(|echo| stamp.sent.mono - echo.held - echo.sent.mono + echo.held / DRIFT_ONE_IN);
         let (low, last_exchange) = (stamp.sent.mono - now, echo.map(|echo| echo.sent).zip(high));
@@ -261,7 +262,7 @@ impl Clock {
         });
         // If our own wall clock has been put forward too, there is nothing to wait for.
         let is_unvouched =
-            self.doubted_since.is_some_and(|since| now >= since + DOUBT_MS || self.stepped > PAUSE_MS);
+            self.doubted_since.is_some_and(|since| now >= since + DOUBT_MS || stepped > PAUSE_MS);
         let was_paused = is_overtaken || is_unvouched || round_trip.is_some_and(|trip| trip < -PAUSE_MS);
         if was_paused {
             // A restored machine repeats itself, so the new life comes from what the peer said.

@@ -202,7 +202,7 @@ impl Node {
     /// `now` must be read after the message arrived.
     pub fn on_message(&mut self, now: Now, from: &ServerName, message: Message) {
         let has_returned = self.clock.is_return(now.mono, from, message.stamp);
-        if self.clock.on_stamp(now.mono, from, message.stamp) {
+        if self.clock.on_stamp(now, from, message.stamp) {
             self.fail_reads(now);
         }
         if has_returned {
