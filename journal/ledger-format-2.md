@@ -54,12 +54,30 @@ A test counts the syncs.
 ## Results
 
 [The runbooks](../docs/runbooks.md#what-a-data-folder-holds) have the table: 0.03 s from a start to the first history request with 1,000 verdicts and with 22 million, which is
-as many as the room for the trial held. 100 million were not measured. A test shows the reason to expect the same: a start reads no more bytes of a long history than of a short one.
+as many as the room for the trial held. A test shows the reason: a start reads no more bytes of a long history than of a short one.
 What does add to a start is the checkpoint and up to 2 MB of slots after it, which these histories lacked.
 
 One of three members ran on a full disk for 450 s, while 76,000 verdicts were recorded in 256 regions (170 a second, in a debug build). It showed each of them. Its heap rose to 22 MB,
 fell to 17 when the log dropped what it could not write, and ended at 17, beside 18 for a member with space. Both were still creeping up, probably as each region's memory of ended attacks
-filled; I did not run until that levelled off, nor at 640 verdicts a second. Given space, it served the history again after 0.3 s.
+filled; I did not run until that levelled off. Given space, it served the history again after 0.3 s.
+
+### With 100 million verdicts
+
+Three members and five generators shared a VM of 8 cores, which lost up to a fifth of its time to the hypervisor. Each member had 11 GB of history, one of them in memory, for want of room. 200 regions then got 630 to 670 verdicts
+a second, for 45 minutes in three runs. The full disk was the drill's, which fails every write. Seven trials for each time:
+
+| | nearly no ended attacks | each region at or near its 4,096 | target |
+|---|---|---|---|
+| checkpoint | small | 16 MB | |
+| start until ready, cold cache | 0.14 to 0.21 s | median 0.59 s, but **1.5, 1.7 and 2.4 s** in three trials | 1 s |
+| a wiped member votes | 0.10 to 0.20 s | 1.2 to 1.9 s | 5 s |
+| heap, with a full disk | 25 MB | 190 to 202 MB, for the last 9 minutes and 340,000 verdicts | bounded |
+| heap, with room | 19 MB | 312 to 321 MB for the last 3.5 minutes; 413 MB resident at the peak | bounded |
+
+The creep was indeed the memory of ended attacks: it took half an hour to fill. I had expected the full disk to cost memory, and it saves some, probably the copies that a checkpoint's write makes.
+
+So the history's length costs nothing, and the checkpoint's size does. The three slow starts came first, one after another. A start replays up to a checkpoint's weight of slots, so I take it that they came just before one was due; I did not
+trace them. Checkpoints four times as often would cut that replay, and cost four times the 16 MB writes on a running server. Not built: it takes 800,000 attacks to get there, and eight regions cannot hold over 33,000.
 
 ## What I got wrong
 
