@@ -237,8 +237,12 @@ impl Assessor<'_> {
                     let table = view.table(shape, least, unexplained, None);
                     let table = table.filter(|table| is_spread || case.could_stand(table, loudest, lowest));
                     let Some(mut table) = table else { continue };
+                    // Nearly every busy block would be suspect.
+                    let is_wary = may_suspect && watch.key.is_host();
+                    let demand = if is_wary { lowest } else { demand };
                     if self.doubted_ms.get().is_none() && case.could_stand(&table, case.liars, demand) {
                         view.complete(&mut table);
+                        self.is_suspect.set(self.is_suspect.get() || is_wary && case.is_suspect(&table));
                         is_doubted = case.weigh(&table).is_some_and(|found| found.is_confirmed);
                     }
                 }
