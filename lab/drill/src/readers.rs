@@ -14,6 +14,7 @@ use floodwatch_audit::{Record, StatusesId, StreamId, UnixUs, VerdictId};
 use floodwatch_client::{Client, Follower, RawEvent};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::verdict::Verdict;
+use futures_util::FutureExt;
 use futures_util::future::join_all;
 use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{sleep, timeout};
@@ -142,11 +143,25 @@ impl Listener {
     }
 
     async fn listen(&mut self) {
+        let mut arrived = None;
         loop {
+            // A status that needs no wait came with the last event. Timed apart, the microseconds between a
+            // verdict and its status would add up, over 1,000 readers, to far more unknown than any of them saw.
+            let heard = {
+                let mut next = std::pin::pin!(self.follower.next());
+                match next.as_mut().now_or_never() {
+                    Some(heard) => heard,
+                    None => {
+                        arrived = None;
+                        next.await
+                    }
+                }
+            };
             // The follower reconnects by itself. An event that cannot be parsed was not heard, and
             // the audit will miss it.
-            if let Ok((_, event)) = self.follower.next().await {
-                _ = self.note(clock::now(), event);
+            if let Ok((_, event)) = heard {
+                arrived.take_if(|_| !matches!(event, RawEvent::Statuses(_)));
+                _ = self.note(*arrived.get_or_insert_with(clock::now), event);
             }
         }
     }
