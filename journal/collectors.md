@@ -27,6 +27,7 @@ lookalikes with its number would fill exactly its lane, at all three judges. Now
 A sliding window lets pages overtake each other, and a count for each sender stops a liar's spam before it is decoded.
 
 Pages with news go to lanes that wake the reader, and snapshots to lanes that it sweeps every 5 ms. So calm costs 200 wake-ups a second, and news waits for none.
+[Later](large-fleet.md#a-liars-spam), lone vantages got their 16 lanes back.
 
 ## What each change gained
 

@@ -19,6 +19,8 @@ Old cursors are refused with the 409 that 0.3.0 documented for a recovery. Trans
 
 ## Statuses are the cost
 
+The choice here was [later reversed](large-fleet.md#verdicts-wait-for-their-status).
+
 Each verdict changes a `seq`, a reader shows unknown until a status names it, and a status event lists every region: 9 KB for 64. One event for each of 135 verdicts a second would
 be 1.2 GB/s for 1,000 readers (worked out).
 
