@@ -22,8 +22,10 @@ async fn during_a_stall(reader: IpAddr, patience: Duration) -> Vec<u8> {
     copier.copy(&chunk(0));
     tcp.send(Ok(chunk(0))).unwrap();
     let mut got = merged.next().await.unwrap().unwrap().to_vec();
-    // The server must have read the first acknowledgement, which is in its socket already.
-    tokio::time::sleep(Duration::from_millis(20)).await;
+    // The first acknowledgement is in the server's socket already. Each sleep gives its tasks a turn, however long.
+    for _ in 0..5 {
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
     for k in 1..20 {
         copier.copy(&chunk(k));
         let Ok(bytes) = timeout(patience, merged.next()).await else { break };

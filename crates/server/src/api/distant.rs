@@ -119,7 +119,6 @@ mod tests {
         let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
         let server = socket.local_addr().unwrap();
         let path = Path { copies: Some(Port::start(socket)), has_bbr: true };
-        // The gap lets the server read the acknowledgement that is in its socket.
         let answer = |asks| {
             path.clone().carry(events(&["event: verdict", "lost"], 2 * COMMENT_EVERY), server.ip(), asks)
         };
@@ -130,6 +129,10 @@ mod tests {
         let tcp = stream::iter(body.next().await).chain(stream::pending());
         let mut merged = std::pin::pin!(merged(tcp, key, server).await.unwrap());
         assert_eq!(merged.next().await.unwrap().unwrap(), "event: verdict");
+        // The acknowledgement is in the server's socket already. Each sleep gives its tasks a turn, however long.
+        for _ in 0..5 {
+            sleep(Duration::from_millis(2)).await;
+        }
         assert_eq!(body.next().await.unwrap().unwrap(), "lost");
         assert_eq!(merged.next().await.unwrap().unwrap(), "lost");
     }
