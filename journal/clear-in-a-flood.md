@@ -33,10 +33,17 @@ Only the last was built, so the costs of the others are reasoned, not measured.
 A flood that is confirmed as the tracker becomes warm is dated by a short window, and so released half a second of the calm that had been
 withheld. The test caught that. Such a flood now counts as being of any age.
 
+## Three more, each with a test that failed first
+
+| kind | cause | fix |
+|---|---|---|
+| Any router in maintenance | The judges may not confirm what its sender does, so the sender withheld no calm at all | Notes list the routers that are out, 32 at a time, and the sender applies the judges' test. A count alone would not say whether they carry the flood |
+| A flood under eight times the floor, at a cold collector | Cold keys woke only from there, to save CPU | They wake from the floor. [The cold period was made cheaper](collector-speed.md) in other ways. More standing services now make a first start read unknown |
+| Not a clear, but a wrong date: a flood just after a collector was cut off from its routers began up to 2 s early | The decoder took the silence for a stall, and laid the next datagrams back into it as a backlog | If datagram numbers show loss that nothing makes up for, a lump gets only its usual time |
+
 ## What is left
 
 - Where only the judge's sum confirms a flood, as with lone vantages, no sender knows to withhold its calm. Only the server's rule helps there.
-- A cold tracker weighs most shapes only from eight times the floor. A smaller flood can read clear until it is warm.
 - A flood that is there in a cold tracker's first seconds, and is too small to be named then, still becomes normal. The region reads unknown
   until then, and clear after. With no history it cannot be told from a standing service.
 
