@@ -57,7 +57,15 @@ The cold period now takes about twice the calm's CPU, where it took two to three
 
 ## The carrier
 
-CARRIER
+On a VM of 32 cores, with 16 floods in each run. Runs in which the host kept the VM waiting are left out.
+
+| | cores in all | of which servers | MB | median | slowest |
+|---|---|---|---|---|---|
+| Before, one run | 3.61 | 0.20 | 1,380 | 85 ms | 122 ms |
+| After, three runs on another VM | 3.25 to 3.37 | 0.16 | 1,350 | 84 to 85 ms | 119 to 122 ms |
+
+**That misses 3 cores by a tenth.** What is left has no peak: the kernel has a third, the counters and logs a fifth, and nothing else over 6%. Side by side on 2,500 routers, the collector went from 0.58 cores to 0.46.
+Not tried: classes from a table without branches (about 3%, estimated), a save that allocates less (3%), and io_uring (4%).
 
 **Its slowest alarms are not the collector's.** Those floods give a guard's router 100 to 160 samples a second, so it fills a datagram in some 20 ms. The rule needs one datagram that ends, 50 ms, and then
 another that begins. With no sockets and no ledger, 80 such floods took 76 to 129 ms. Weighing at every poll gained 3 ms, which we kept by weighing each new sample once a flood may be ripe.
@@ -68,7 +76,8 @@ Debian's 1.2.4, with connection tracking, bans and thresholds off, and a default
 
 | most samples a second | with no loss | the next step, and what it lost |
 |---|---|---|
-FLOODWATCH
+| Floodwatch on one core, once warm | 1,120,000 in one run of three, and 840,000 in all | 1,400,000: 4% |
+| The same, in its first 20 s with no saved normals | 560,000 | 840,000: none in one run, 0.03% in another |
 | FastNetMon on one core, with the IPv6 prefixes left out of its list | 277,000 | 400,000: 1.4% |
 | The same, on as many cores as it liked | 555,000, on 0.96 cores | 832,000: 0.01%, on 1.6 cores |
 | FastNetMon on one core, with all prefixes | 45,000 | 90,000: 4% |
