@@ -135,7 +135,8 @@ impl Case<'_> {
         let needed = if is_large { demand.samples } else { demand.samples_if_small };
         // Scans and tests come from a few sources. They stay far below the ceiling, and scans are of prefixes.
         let many = if is_host { demand.sources } else { demand.sources.max(2.0 * demand.sources.min(8.0)) };
-        let needs_sources = !(demand.is_certain && is_host && is_large);
+        let surely_over = if self.is_ongoing { LASTING_SHARE } else { 1.0 + 4.0 * noise(table, loudest) };
+        let needs_sources = !(demand.is_certain && is_host && ceilings(surely_over));
         if unexplained < needed || needs_sources && sources(table, loudest, normal / samples) < many {
             return None;
         }
@@ -210,7 +211,9 @@ fn sources(table: &Table, loudest: usize, calm_share: f32) -> f32 {
     let mut sources: Vec<_> = table.rows.iter().map(|row| row.sources.clone()).collect();
     let calm = calm_share * trimmed(sources.iter().map(|sources| sources.len() as f32), loudest);
     share_out(&mut sources.iter_mut().collect::<Vec<_>>());
-    trimmed(sources.iter().map(|sources| sources.len() as f32), loudest) - by_chance(calm).floor()
+    // Short lists hold more than their share of calm sources, so only sparse calm gets the benefit of the doubt.
+    trimmed(sources.iter().map(|sources| sources.len() as f32), loudest)
+        - (by_chance(calm) + (calm - 0.25).clamp(0.0, 0.75)).floor()
 }
 
 /// None for later fragments that follow no amplifier's answer.
