@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Prints each attack as it begins and ends, by the steps in docs/api.md. It needs only Python 3.11.
+"""Prints each attack as it begins and ends, by the steps in docs/clients.md. It needs only Python 3.11.
 
     examples/follow_attacks.py prod/reader.toml
 """

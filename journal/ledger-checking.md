@@ -49,3 +49,23 @@ Two of my own mistakes came out of this:
 `OwnedBallot` is still found only by a written schedule. Because a ballot names its verdict, using round 0 twice is harmful
 only if the second verdict sorts lower, and only a member outside the recovery heard the first. `wander` does report it
 as stuck, but for a trivial reason (a vote before a majority has joined), so I do not count that.
+
+## The planted bugs of 0.4
+
+| bug | the shortcut | found unaided, in 6 seeds of a `dig` or 1,000 of `wander` |
+|---|---|---|
+| `MergedVoteCounts` | A vote merged in recovery counts as proof of a choice. | `dig` |
+| `OwnedBallot` | One member skips the promises in a round of its own. | no |
+| `IncarnationFromDisk` | A new incarnation is the disk's plus one. | `dig` |
+| `NoPurge` | Votes already counted from a former life stay counted. | `dig`, exhaustive |
+| `StartersVouch` | Starting members vouch for each other. | `dig`, `wander` |
+| `NoRollCall` | Starting members' answers count even if given at different moments. | no |
+| `ShowBeforeSync` | A write counts before it is synced. | `dig` |
+| `TrustsOwnMembers` | A starting member takes the members from its own disk. | `wander`, `dig-changes`, exhaustive |
+| `IgnoresVotedChange` | A starting member heeds a change of members only once it is known to be chosen. | `dig-changes`, exhaustive |
+| `AnyMajorityReadmits` | A fenced member has a say in its own readmission. | `wander`, `dig-changes` |
+| `NoClockCheck` | A restored machine's memory is trusted. | `wander` |
+| `BelievesLateMessages` | Peers believe a restored machine until it notices. | no |
+| `FirstHandClocks` | A server judges a peer's clock only by what it heard itself. | no |
+
+The four that only a written schedule finds show the searches' limit: they are evidence, not a proof.

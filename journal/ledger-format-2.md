@@ -53,7 +53,7 @@ A test counts the syncs.
 
 ## Results
 
-[The runbooks](../docs/runbooks.md#what-a-data-folder-holds) have the table: 0.03 s from a start to the first history request with 1,000 verdicts and with 22 million, which is
+[The runbooks](../docs/ledger.md#on-disk) have the table: 0.03 s from a start to the first history request with 1,000 verdicts and with 22 million, which is
 as many as the room for the trial held. A test shows the reason: a start reads no more bytes of a long history than of a short one.
 What does add to a start is the checkpoint and up to 2 MB of slots after it, which these histories lacked.
 

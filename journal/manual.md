@@ -1,0 +1,97 @@
+# The manual, tried and rewritten
+
+The manual had grown from 31,000 words to 48,000, because each change had added its exceptions and its benchmark to the page that a user reads. So we first ran
+its commands, as a new user would, and then rewrote the pages that a user needs. A model did both. It had read none of the code, but had seen the project's plans.
+
+## What was tried
+
+A release build, in network namespaces on a busy 32-core VM, with ExaBGP 4.2, BIRD 2.0 and Chromium. A script played the routers. No systemd unit was started.
+
+| trial | result |
+|---|---|
+| The demo | It showed each of its five events as described. |
+| 50 routers on two collectors, and [the incident](../docs/incident.md) | It worked at the first try, to the post-mortem on the page. |
+| Tokens, a proxy, a company's CA, rotations, three members to five and back, a lost disk, a damaged slot, a lost majority | All as written. |
+| Guards from BIRD's table, softflowd, pmacct, a capture, RTBH, the other outputs, and three drills | All as written. |
+| 153 variants of the roster, the prefix list and the rules, as spreadsheets and editors save them | None was misread. Two ordinary forms were refused, with their line: a vantage of `1E+00`, and one customer in two Unicode spellings. |
+| 0.3.0 upgraded by the changelog, in a UDP flood on one host, with 12 lone vantages | BIRD's log has one announcement before the upgrade, and one withdrawal after the flood and its hold. Moving to collectors worked, and so did going back. |
+
+## What changed in the manual
+
+| option | for and against |
+|---|---|
+| Delete the exceptions | Shortest, but someone needs each of them at three in the morning. |
+| Keep one page for each program | That is how it grew: `routers.md` began with settings and went on to sequence numbers. |
+| **One page for each task, with the example first** | Chosen. What a user must do stays. What Floodwatch does unasked went to `exports.md`, `clients.md` and `ledger.md`, and lab runs came here. |
+
+User pages now say router, server, baseline, batch and CA where they said vantage, judge, normal, lump and authority. The old words stay where a command prints them.
+
+## Figures from a busy machine
+
+These stood in the user pages. All are of development builds on a loaded 32-core AMD EPYC VM, so take them as upper bounds.
+
+### The controller
+
+From a verdict's sending to its route's arrival at the far end, over 200 floods. Optimised `dev` build, on a 32-core VM at a load of 50 to 150:
+
+```sh
+cargo build -p floodwatch -p floodwatch-controller --bins --examples
+target/debug/examples/verdict_to_route target/debug/floodwatch exabgp 5000
+```
+
+| output | attacks open | median | p99 |
+|---|---|---|---|
+| the ExaBGP relay's socket | 0 | 1.4 ms | 4.0 ms |
+| | 5,000 | 3.1 ms | 8.2 ms |
+| | 50,000 | 3.6 ms | 27 ms |
+| webhook | 5,000 | 3.3 ms | 7.1 ms |
+| command, with the program's start | 0 | 6.4 ms | 14 ms |
+| | 5,000 | 7.9 ms | 20 ms |
+
+From the relay to BIRD's table, a Flowspec rule takes another 2 to 3 ms at the median, and at most 49 ms of 80, with either ExaBGP.
+
+### Searches
+
+The whole command, in milliseconds, with the history in the page cache and then with it dropped from there. Half of the verdicts begin an attack.
+
+| command | 1 million verdicts (139 MB) | 10 million (1.3 GB) |
+|---|---|---|
+| `attacks ID` | 10, 15 | 11, 14 |
+| `attacks --customer`, the newest 100 | 70, 189 | 49, 140 |
+| `attacks --prefix`, through the whole history | 74, 193 | 531, 925 |
+| `attacks --since --until`, a minute near its start | 84, 139 | 540, 898 |
+| `attacks --customer --csv`, 122 and 1,220 rows | 60, 296 | 441, 2,067 |
+| `history --since`, the last 1,000 of a region | 41, 50 | 47, 79 |
+
+The load was 80. A search reads 28 bytes for each attack that it passes, so its time
+grows with the history. To make such a history for a stopped server:
+
+```sh
+cargo run --release -p floodwatch-repair --example preload -- server-s0.toml 10000000 --attacks
+```
+
+### The page
+
+In Chromium at 1920 x 1080, against a scripted server, on a busy 32-core machine:
+
+| open attacks, each diverted | regions | silent routers | first rows shown | the wall, of one core | Mitigation | Routers |
+|---|---|---|---|---|---|---|
+| 500 | 8 | 1,000 | 0.6 s | 16% | 15% | 4% |
+| 5,000 | 64 | 10,000 | 0.8 s | 25% | 14% | 4% |
+
+Each open page fetches about 0.7 KB for each open attack, every second. Over 500 attacks it fetches less often, so that stays near 350 KB a second.
+
+### A revision at a collector
+
+| change | at the collector after | its traffic waits for |
+|---|---|---|
+| ten more routers, among 250 with 5,000 prefixes | 0.11 to 0.22 s | 0.3 ms at most |
+| more prefixes, there | 0.17 to 0.27 s | 0.2 ms |
+| ten more routers, among 2,500 with 200,000 prefixes | 0.25 to 1 s | 2.5 ms |
+| more prefixes, there | 2.3 to 2.6 s | 3.7 ms |
+
+The times run from the end of `apply`, which itself took 0.1 s and 3 s. There was no traffic.
+
+### `init`
+
+With 100,000 routers on 80 collectors, 20,000 guards and 200,000 prefixes, `init` took 7 s of one core, `--update` 9 s and `check` 2 s, in 500 MB at most. Each collector's file was then 7 MB.
