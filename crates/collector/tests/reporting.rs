@@ -45,7 +45,7 @@ struct Rig {
     outputs: Vec<Output>,
 }
 
-fn topology(routers: u32) -> Topology {
+fn topology(routers: u32, tolerance: Tolerance) -> Topology {
     let seat =
         |n| Seat { exporter: Some([10, 0, (n >> 8) as u8, n as u8].into()), ..Seat::new(VantageId(n)) };
     let cell = Cell {
@@ -63,7 +63,7 @@ fn topology(routers: u32) -> Topology {
     let parts = Parts {
         cluster: "test".parse().unwrap(),
         revision: 1,
-        tolerance: TOLERANCE,
+        tolerance,
         servers: vec![Server { name: "s0".parse().unwrap(), domain: "d".into(), member: true }],
         cells: vec![cell],
         collectors: vec![collector],
@@ -72,29 +72,30 @@ fn topology(routers: u32) -> Topology {
     parts.try_into().unwrap()
 }
 
-fn reporter(key: SenderKey, cell: CellTag, routers: impl Iterator<Item = u32>, budget: Budget) -> Reporter {
+fn reporter(
+    key: SenderKey,
+    cell: CellTag,
+    routers: impl Iterator<Item = u32>,
+    budget: Budget,
+    tolerance: Tolerance,
+) -> Reporter {
     let routers: Vec<_> = routers.map(VantageId).collect();
     let prefixes = Arc::new(Prefixes::new(&PrefixList::default()));
-    Reporter::new(Setup {
-        key,
-        cell,
-        roster: routers.len(),
-        routers,
-        tolerance: TOLERANCE,
-        prefixes,
-        budget,
-        seed: 1,
-    })
+    Reporter::new(Setup { key, cell, roster: routers.len(), routers, tolerance, prefixes, budget, seed: 1 })
 }
 
 impl Rig {
     /// The collector's file lists `at_collector` routers, and the server's `at_server`.
     fn new(at_collector: u32, at_server: u32, budget: Budget) -> Self {
+        Self::tolerating(TOLERANCE, at_collector, at_server, budget)
+    }
+
+    fn tolerating(tolerance: Tolerance, at_collector: u32, at_server: u32, budget: Budget) -> Self {
         let (key, tag) = (SECRET.collector_key(CollectorId(1), 0), CellTag::of(&"edge".parse().unwrap()));
-        let mut judges = Judges::new(&topology(at_server), &"s0".parse().unwrap(), &SECRET);
+        let mut judges = Judges::new(&topology(at_server, tolerance), &"s0".parse().unwrap(), &SECRET);
         judges.regions()[0].set_alarm(Alarm::Closed);
         Self {
-            reporter: reporter(key.into(), tag, 0..at_collector, budget),
+            reporter: reporter(key.into(), tag, 0..at_collector, budget, tolerance),
             judges,
             now: Now { wall: UnixMs(1_800_000_000_000), mono: Mono(Duration::from_secs(1000)) },
             rng: SmallRng::seed_from_u64(1),
@@ -180,7 +181,7 @@ impl Rig {
 
     fn restart_judge(&mut self) {
         let routers = self.reporter.routers().len() as u32;
-        self.judges = Judges::new(&topology(routers), &"s0".parse().unwrap(), &SECRET);
+        self.judges = Judges::new(&topology(routers, TOLERANCE), &"s0".parse().unwrap(), &SECRET);
         self.judges.regions()[0].set_alarm(Alarm::Closed);
     }
 
@@ -213,6 +214,18 @@ fn calm_routers_make_a_clear_cell_and_a_flood_is_named() {
 /// A flood through 12 of 40 routers, which is too few for the test of whole links.
 fn narrow_flood() -> Rig {
     Rig { entrances: 12, ..Rig::new(40, 40, Budget::MOST) }
+}
+
+#[test]
+fn the_entrances_of_a_flood_are_suspects_only_if_too_few_to_confirm_it() {
+    for (entrances, routers, suspects) in [(1, 50, 1), (3, 50, 0), (35, 350, 0)] {
+        let one_liar = Tolerance { most: Some(1), ..TOLERANCE };
+        let mut rig = Rig { entrances, ..Rig::tolerating(one_liar, routers, routers, Budget::MOST) };
+        rig.play(8, 0);
+        rig.play(7, 1);
+        let view = rig.judges.regions()[0].views(rig.now).next().unwrap();
+        assert_eq!((view.anomalous as usize, view.suspect_count), (entrances, suspects));
+    }
 }
 
 /// Until its sender has confirmed a flood, a lease is renewed.
@@ -363,10 +376,11 @@ fn a_page_counts_only_once_in_time_and_from_its_own_sender() {
         outcomes[0]
     };
     // A router behind a collector has a key too, which must not give it a second word.
-    let lone = reporter(SECRET.key(VantageId(1), 0).into(), CellTag::default(), 1..2, Budget::MOST);
+    let lone =
+        reporter(SECRET.key(VantageId(1), 0).into(), CellTag::default(), 1..2, Budget::MOST, TOLERANCE);
     assert_eq!(pages_of(lone, rig.now), Err(DropReason::UnknownKey));
     let (key, tag) = (SECRET.collector_key(CollectorId(1), 0), CellTag::of(&"edge".parse().unwrap()));
-    let ahead = reporter(key.into(), tag, 0..4, Budget::MOST);
+    let ahead = reporter(key.into(), tag, 0..4, Budget::MOST, TOLERANCE);
     assert_eq!(pages_of(ahead, rig.now + Duration::from_secs(1)), Err(DropReason::Future));
 }
 

@@ -208,6 +208,9 @@ impl RegionJudge {
     }
 
     pub fn views(&mut self, now: Now) -> impl Iterator<Item = CellView> {
+        for judge in self.links.iter_mut() {
+            judge.excuse(|vantage| self.victims.may_be_entrance(vantage));
+        }
         self.links.iter_mut().map(move |judge| judge.view(now))
     }
 

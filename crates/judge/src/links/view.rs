@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{LEASE, Mono, Now};
 use floodwatch_model::verdict::{Evidence, Ruling};
 use floodwatch_model::view::{Abstaining, CellView, MAX_SUSPECTS, VantageState};
@@ -55,6 +56,15 @@ impl Judge {
     /// Whether it persistently contradicts its cell.
     pub fn is_suspect(&self, seat: usize) -> bool {
         self.gauges.dissent[seat] >= SUSPECT_MARKS
+    }
+
+    /// A flood that enters through a few routers makes just those contradict their cell, and rightly.
+    pub fn excuse(&mut self, is_entrance: impl Fn(VantageId) -> bool) {
+        for (&vantage, marks) in self.vantages.iter().zip(&mut self.gauges.dissent) {
+            if *marks > 0 && is_entrance(vantage) {
+                *marks = 0;
+            }
+        }
     }
 
     /// The gauges as of the last poll.

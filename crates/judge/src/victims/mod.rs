@@ -55,6 +55,8 @@ pub struct Judge {
     next_unconfirmed: Mono,
     has_unconfirmed: bool,
     witnesses: FxHashSet<VantageId>,
+    /// Whether a confirmed flood has more entrances than are listed.
+    has_more_witnesses: bool,
 }
 
 impl Judge {
@@ -71,6 +73,7 @@ impl Judge {
             next_unconfirmed,
             has_unconfirmed: false,
             witnesses,
+            has_more_witnesses: false,
         }
     }
 
@@ -194,6 +197,10 @@ impl Judge {
         self.witnesses.contains(&vantage)
     }
 
+    pub fn may_be_entrance(&self, vantage: VantageId) -> bool {
+        self.has_more_witnesses || self.is_witness(vantage)
+    }
+
     fn expire(&mut self, now: Mono) {
         let senders = &mut self.senders;
         let mut on_dropped =
@@ -213,9 +220,9 @@ impl Judge {
     /// Lists the witnesses, and the unconfirmed floods. An empty list is told only once.
     fn survey(&mut self, now: Mono) -> Option<Vec<Unconfirmed>> {
         self.next_unconfirmed = now + UNCONFIRMED_EVERY;
-        let entrances =
-            self.dossiers.values().filter_map(Dossier::confirmed).flat_map(|sighting| &sighting.entrances);
-        self.witnesses = entrances.map(|entrance| entrance.vantage).collect();
+        let confirmed = || self.dossiers.values().filter_map(Dossier::confirmed);
+        self.witnesses = confirmed().flat_map(|it| &it.entrances).map(|entrance| entrance.vantage).collect();
+        self.has_more_witnesses = confirmed().any(|it| it.routers as usize > it.entrances.len());
         let uncovered = |(&key, dossier): (&IpNet, &Dossier)| {
             let claim = dossier.unconfirmed()?;
             let is_over = |wider: &Dossier| {
