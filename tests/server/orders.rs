@@ -76,6 +76,11 @@ fn an_order_outlasts_every_server_reaches_a_controller_that_was_down_and_expires
     );
     assert_eq!((orders.len(), orders[0].note.as_deref()), (1, Some("ticket-7")));
 
+    // On a stalled machine the command may not hear of the refusal in time, and then the order merely stands.
+    let refused =
+        floodwatch(cluster.path(""), "divert 198.51.100.0/24 --config admin.toml").output().unwrap();
+    assert_eq!(refused.status.success(), !String::from_utf8(refused.stdout).unwrap().contains("refused"));
+
     order(&cluster, "release --all");
     until_in_force_at(&cluster, 0, &[]);
     order(&cluster, "resume");

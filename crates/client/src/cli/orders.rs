@@ -2,11 +2,12 @@
 
 use std::io::{self, Write};
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_model::attack::AttackId;
-use floodwatch_model::mitigation::{Diversion, DiversionPage, NewOrder, Order, OrderKind};
+use floodwatch_model::mitigation::{Diversion, DiversionPage, DiversionState, NewOrder, Order, OrderKind};
 use ipnet::IpNet;
 use tokio::time::sleep;
 
@@ -21,7 +22,7 @@ const OBEYED_WITHIN: Duration = Duration::from_millis(1_200);
 pub enum Command {
     /// Order every controller to divert a prefix (needs an operator's token)
     #[command(after_help = "\
-It exits 0 once the order is durable, and shows what the controllers have done.
+It shows what the controllers have done, and exits 0 if the order is durable and they do not all refuse it.
 
 Examples:
   floodwatch divert --config admin.toml 203.0.113.0/24 --for 2h --note 'ticket 4711'
@@ -131,25 +132,42 @@ pub async fn run(command: Command) -> Result<()> {
     if kind == OrderKind::Acknowledge {
         return Ok(());
     }
-    let outcome = outcome(&client, &order).await;
-    Ok(write!(io::stdout(), "\n{}", outcome.unwrap_or_else(|error| format!("{error:#}\n")))?)
+    let page = match outcome(&client, &order).await {
+        Ok(page) => page,
+        Err(error) => return Ok(writeln!(io::stdout(), "\n{error:#}")?),
+    };
+    write!(io::stdout(), "\n{}", diversions::render(&page))?;
+    ensure!(
+        !is_refused(&order, &page),
+        "every controller's rules refuse the order, which stands until it is released"
+    );
+    Ok(())
+}
+
+fn is_refused(order: &Order, page: &DiversionPage) -> bool {
+    let is_for_it =
+        |row: &&Arc<Diversion>| Some(row.prefix) == order.prefix && row.by.as_ref() == Some(&order.by);
+    let mut rows = page.diversions.iter().chain(&page.waiting).filter(is_for_it).peekable();
+    matches!(order.kind, OrderKind::Divert | OrderKind::Blackhole)
+        && rows.peek().is_some()
+        && rows.all(|row| row.state == DiversionState::Refused)
 }
 
 /// The rules may forbid what was ordered, and a controller may be down.
-async fn outcome(client: &Client, order: &Order) -> Result<String> {
+async fn outcome(client: &Client, order: &Order) -> Result<DiversionPage> {
     let read = async || client.fetch::<DiversionPage>("/v1/diversions").await;
     let mut page = read().await.context("the order stands, but its outcome is not known")?;
     if page.controllers.iter().any(|controller| controller.up) {
         sleep(OBEYED_WITHIN).await;
         page = read().await.unwrap_or(page);
     }
-    let touches = |done: &std::sync::Arc<Diversion>| {
+    let touches = |done: &Arc<Diversion>| {
         order.prefix.is_none_or(|prefix| prefix.contains(&done.prefix) || done.prefix.contains(&prefix))
     };
     page.diversions.retain(touches);
     page.waiting.retain(touches);
     page.orders.clear();
-    Ok(diversions::render(&page))
+    Ok(page)
 }
 
 fn prefix(text: &str) -> Result<IpNet> {
