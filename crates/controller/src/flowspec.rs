@@ -16,11 +16,12 @@ const LONGEST_ORDINARY_LATER_FRAGMENT: u16 = 900;
 /// What a packet to the victim must be, besides.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Match {
+    /// First, so that a vector's own rule sorts, and is sent, ahead of the one for its fragments.
+    pub fragment: bool,
     pub protocol: Option<Protocol>,
     pub source_port: Option<u16>,
     pub longer_than: Option<u16>,
     pub tcp_flags: Option<TcpFlags>,
-    pub fragment: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -139,7 +140,7 @@ mod tests {
     #[test]
     fn amplification_gets_a_rule_for_each_port_and_one_for_later_fragments() {
         let rules =
-            ["udp fragments over 900 bytes", "udp from port 53 over 1280 bytes", "udp from port 11211"];
+            ["udp from port 53 over 1280 bytes", "udp from port 11211", "udp fragments over 900 bytes"];
         assert_eq!(words(&[Dns, Memcached], false), (rules.map(String::from).into(), vec![]));
     }
 
@@ -147,14 +148,14 @@ mod tests {
     fn the_short_fragments_of_a_victims_own_tunnels_are_taken_only_if_asked_for() {
         assert_eq!(words(&[Fragment], false), (vec!["udp fragments over 900 bytes".into()], vec![Fragment]));
         assert_eq!(words(&[Fragment], true), (vec!["udp fragments".into()], vec![]));
-        assert_eq!(words(&[Cldap], true).0, ["udp fragments", "udp from port 389"]);
+        assert_eq!(words(&[Cldap], true).0, ["udp from port 389", "udp fragments"]);
     }
 
     #[test]
     fn what_looks_like_ordinary_traffic_gets_a_rule_only_if_asked_for() {
         let vectors = [Syn, SynAck, Ack, Rst, Tcp, Udp, Icmp, Gre, Other, Volume, Reflection];
         assert_eq!(words(&vectors, false), (vec![], vectors.into()));
-        let rules = ["tcp syn", "udp fragments", "udp from port 443"];
+        let rules = ["tcp syn", "udp from port 443", "udp fragments"];
         assert_eq!(words(&[Syn, Volume, Reflection], true), (rules.map(String::from).into(), vec![Volume]));
     }
 }

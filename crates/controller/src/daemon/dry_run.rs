@@ -15,7 +15,7 @@ use crate::rules::{Profile, Rules, Verdicts};
 use crate::state::{Claim, Fact, Phase, Victim};
 
 /// A real service can look like these, so they are attacks only above the victim's ceiling.
-const LIKE_A_SERVICE: [Vector; 5] = [Vector::Udp, Vector::Tcp, Vector::Volume, Vector::Dns, Vector::Ntp];
+const LIKE_A_SERVICE: [Vector; 3] = [Vector::Udp, Vector::Tcp, Vector::Volume];
 
 /// Keeps one output of each sort that would act differently. Only the first prints the verdicts.
 pub fn printing(mut rules: Rules) -> Rules {

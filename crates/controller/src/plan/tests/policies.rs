@@ -42,12 +42,12 @@ fn an_attack_climbs_its_policies_as_it_grows_and_loses_no_rule_when_its_vectors_
         "[[policy]]\naction = 'flowspec'\n[[policy]]\nfrom_bps = 10e9\n{BLACKHOLE}from_bps = 100e9\nconfirm = true"
     ));
     let attack = rig.begin_with("r0", "10.0.1.7", |began| began.vectors = vec![Vector::Ntp]);
-    rig.has(&[FRAGMENTS, NTP]);
+    rig.has(&[NTP, FRAGMENTS]);
     assert!(rig.plan.needs_sizes());
     rig.open.get_mut(&attack).unwrap().bps = 10_000_000_000;
     rig.plan.on_sizes(&[rig.open[&attack].clone()]);
     rig.settle();
-    rig.has(&[A, FRAGMENTS, NTP]);
+    rig.has(&[A, NTP, FRAGMENTS]);
     let (source_ports, entrances, victim) = (Vec::new(), Vec::new(), Some(net("10.0.1.7")));
     let (id, vectors, peak_bps) = (attack.clone(), vec![Vector::Ntp], 200_000_000_000);
     let changed = Changed { id, victim, vectors, source_ports, routers: 2, entrances, peak_pps: 0, peak_bps };
@@ -58,7 +58,7 @@ fn an_attack_climbs_its_policies_as_it_grows_and_loses_no_rule_when_its_vectors_
     rig.end(&attack);
     rig.begin_with("r0", "10.0.1.7", |began| began.vectors = vec![Vector::Ssdp]);
     rig.restart();
-    rig.has(&[A, "10.0.1.7/32 blackhole", FRAGMENTS, NTP, "10.0.1.7/32 discard udp from port 1900"]);
+    rig.has(&[A, "10.0.1.7/32 blackhole", NTP, "10.0.1.7/32 discard udp from port 1900", FRAGMENTS]);
     assert_eq!(rig.count("un") + rig.count("release"), 0);
 }
 
