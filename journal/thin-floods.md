@@ -48,6 +48,9 @@ saved the loudest of them from being left out.
 | Cap the generator's surges | Real ones have no cap |
 | **More room for a host that already serves** | Chosen: twenty times its normal, up to twice the ceiling. Crowds come to the hosts that have users |
 
+A fresh 32 region-days then had two others. One source at 0.9 Gbit/s passed the ceiling by the luck of coarse samples, and above it a certain shape needed no more sources; the old code did the same. And
+a scan borrowed exactly enough calm sources, because we had lowered the allowance for calm by most of a sample everywhere. That now holds only where calm is sparse. Neither cure cost a flood in the table above.
+
 ## Slow shapes, and the usual mix
 
 Full segments need 128 samples, since an uploader may push only once in 64. Fewer would alarm on backups. So the flood is named no sooner, and instead the collector's calm stops at the
