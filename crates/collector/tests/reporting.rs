@@ -222,6 +222,10 @@ fn the_entrances_of_a_flood_are_suspects_only_if_too_few_to_confirm_it() {
         let one_liar = Tolerance { most: Some(1), ..TOLERANCE };
         let mut rig = Rig { entrances, ..Rig::tolerating(one_liar, routers, routers, Budget::MOST) };
         rig.play(8, 0);
+        rig.play(1, 1);
+        if let Some(flood) = rig.flood() {
+            rig.judges.regions()[0].on_recorded(&Recorded::Open(flood));
+        }
         rig.play(7, 1);
         let view = rig.judges.regions()[0].views(rig.now).next().unwrap();
         assert_eq!((view.anomalous as usize, view.suspect_count), (entrances, suspects));
