@@ -70,6 +70,8 @@ pub(super) fn add_to_truth(world: &World, longer_calm: Duration, truth: &mut Tru
         let ceiling = f64::from(tiers::ceiling(victim, &Limits::default()).pps);
         let filled = (owed.span.length().as_secs_f64() * 1e3 / f64::from(WINDOWS_MS[1])).min(1.0);
         owed.aimed &= filled * quiet * flood.intensity / flood.targets.len() as f64 > 2.0 * ceiling;
+        // The window may fill after the deadline, and only an outage before that excuses the alarm.
+        owed.aimed &= !truth.outages.iter().any(|outage| outage.overlaps(owed.span));
     }
 }
 
