@@ -64,5 +64,7 @@ One case is left. If a site and its server are both 5 s ahead, and the outage ou
 under the wrong date. Dropping what was ahead *of its arrival* would cure that, but would also drop every kept flood whenever most clocks are slow together, so I did not build it.
 It was 1 of 100,000 seeds that were bent towards long storms, wrong sites and returning floods.
 
+A pending flood is dropped only while a majority answers, since messages that waited out a pause can put the time back (6869414).
+
 Two smaller rules came of the same seeds. A begin is no longer cut to the server's time, which was stale on a woken machine (5103026). And a verdict's `epoch` is no earlier than its
 evidence, within the known time: a slow clock inside that width had dated ends 0.6 s before their own calm (3098822, 3307753).

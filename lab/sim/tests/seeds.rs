@@ -78,4 +78,5 @@ once_failed! {
     a_restart_with_a_fast_clock_is_nobodys_pause: 1297656, 1581672;
     a_woken_machine_heeds_a_restarted_peer: 2159085, 2342078, 2903403;
     a_carpet_ends_with_what_is_left_of_it_after_a_restart: 2161819;
+    stalled_messages_make_no_kept_flood_look_early: 6869414;
 }

@@ -86,7 +86,8 @@ impl Episode {
 
     /// Evidence that leaps is held apart for as long as it may be from the future.
     fn joins(&self, other: &Self, time: Time) -> bool {
-        let is_past = time.is_known() || self.seen.max(other.seen) <= time.earliest + LEASE;
+        let newest = self.seen.max(other.seen);
+        let is_past = time.allows(newest) || newest <= time.earliest + LEASE;
         self.touches(other) && (is_past || self.seen <= other.reach() && other.seen <= self.reach())
     }
 
@@ -192,8 +193,11 @@ impl Pending {
 
 /// Brings one victim's floods up to date: each is believable, whole, and has its standing.
 fn settle(floods: &mut Vec<(Episode, Standing)>, state: &RegionState, time: Time, is_in_touch: bool) {
-    floods.iter_mut().for_each(|(own, _)| own.mend(time));
-    floods.retain(|(own, _)| !time.is_future(own.seen));
+    // Without a quorum the time may come from messages that waited out a pause of this machine.
+    if is_in_touch {
+        floods.iter_mut().for_each(|(own, _)| own.mend(time));
+        floods.retain(|(own, _)| !time.is_future(own.seen));
+    }
     floods.sort_by_key(|(own, _)| own.begin.began);
     floods.dedup_by(|(next, _), (own, _)| own.joins(next, time).then(|| own.merge(next)).is_some());
     floods.iter_mut().for_each(|(own, standing)| *standing = own.standing(state, time, is_in_touch));

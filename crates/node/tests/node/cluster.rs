@@ -52,6 +52,8 @@ pub struct Cluster {
     pub cut_link: Option<(usize, usize)>,
     /// One that is heard, but hears no server.
     pub deaf_to_all: Option<usize>,
+    /// And the other way round.
+    pub unheard: Option<usize>,
     /// No write finishes any more.
     pub are_disks_stuck: bool,
     /// Every message so far, while this is some.
@@ -106,8 +108,8 @@ impl Cluster {
             }
         };
         let hosts = topology.servers().iter().zip(1..).map(host).collect();
-        let (delay, cut_link, deaf_to_all, are_disks_stuck, tap, wire, elapsed) = Default::default();
-        Self { hosts, topology, delay, cut_link, deaf_to_all, are_disks_stuck, tap, wire, elapsed }
+        let (delay, cut_link, deaf_to_all, unheard, are_disks_stuck, tap, wire, elapsed) = Default::default();
+        Self { hosts, topology, delay, cut_link, deaf_to_all, unheard, are_disks_stuck, tap, wire, elapsed }
     }
 
     pub fn calmed(mut self) -> Self {
@@ -212,7 +214,11 @@ impl Cluster {
         while let Some((_, from, to, message)) = self.wire.pop_front_if(|(due, ..)| *due <= self.elapsed) {
             let is_cut =
                 self.hosts[from].is_cut_off || self.hosts[to].is_cut_off || self.cut_link == Some((from, to));
-            if !is_cut && self.deaf_to_all != Some(to) && !self.hosts[to].is_paused {
+            if !is_cut
+                && self.deaf_to_all != Some(to)
+                && self.unheard != Some(from)
+                && !self.hosts[to].is_paused
+            {
                 let (now, sender) = (self.now(to), self.hosts[from].name.clone());
                 self.hosts[to].node.on_message(now, &sender, message);
                 self.drain(to);

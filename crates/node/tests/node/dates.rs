@@ -184,3 +184,22 @@ fn a_kept_flood_outlasts_such_a_jump_while_the_clocks_disagree() {
     assert_eq!(cluster.story(), story(&["+A", "-A clear"]));
     assert_eq!(cluster.history()[0].began[0].began_ms, onset);
 }
+
+#[test]
+fn a_time_that_no_quorum_confirms_drops_no_kept_flood() {
+    let mut cluster = Cluster::calm();
+    cluster.cut_off(&[0]);
+    cluster.run(1500);
+    cluster.flood(0, A, 100_000);
+    cluster.stop(0, A);
+    // It hears clocks that are behind, as stalled messages would tell them, but is not heard.
+    cluster.unheard = Some(0);
+    cluster.hosts[1..].iter_mut().for_each(|host| host.clock_error_ms = -5000);
+    cluster.cut_off(&[]);
+    cluster.run(200);
+    cluster.hosts.iter_mut().for_each(|host| host.clock_error_ms = 0);
+    cluster.run(200);
+    cluster.unheard = None;
+    cluster.run(500);
+    assert_eq!(cluster.story(), story(&["+A"]));
+}
