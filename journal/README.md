@@ -8,6 +8,9 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | routers and collectors | decision | replaced in 0.4 by |
 |---|---|---|
 | [collectors](collectors.md) | Collectors, and a fixed budget for reports | |
+| [collector-speed](collector-speed.md) | The collector's roofline, and what each change gained | |
+| [page-sizes](page-sizes.md) | Small pages against full ones, on a flooded link | |
+| [acknowledgements](acknowledgements.md) | A fixed rate of reports against acknowledgements | |
 | [routers-habits](routers-habits.md) | Weighing and placing samples as they arrive | |
 | [netflow-decoder](netflow-decoder.md) | Reading IPFIX and NetFlow, and the speed of every format | |
 | [cached-flows](cached-flows.md) | When a cached flow counts | |
@@ -20,8 +23,13 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | detection | decision | replaced in 0.4 by |
 |---|---|---|
 | [victims-rule](victims-rule.md) | One rule for floods by victim, and what each part earns | |
+| [thin-floods](thin-floods.md) | What each demand of the rule costs in floods caught | |
+| [floods-that-are-over](floods-that-are-over.md) | Five ways in which a flood that is over looked recent | |
+| [split-cells](split-cells.md) | Collectors of one cell confirm a flood together | |
 | [victims-cost](victims-cost.md) | What following victims costs | |
 | [whole-links](whole-links.md) | One rule for whole links, and what each mechanism earns | |
+| [late-exports](late-exports.md) | Why a backlog is no flood, and why a crowd of 2.9 times still is | |
+| [onset-to-reader](onset-to-reader.md) | Each millisecond of an alarm, and when it waits for a victim | |
 | [aggregator](aggregator.md) | Count witnesses against the roster, beside a geometric median | its thresholds: whole-links |
 | [confirmation-rule](confirmation-rule.md) | Slots of 10 ms, and a report the moment that they confirm | whole-links |
 | [baseline](baseline.md) | What a vantage learns as normal, and when it may relearn | whole-links |
@@ -35,10 +43,11 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 |---|---|---|
 | [one-log](one-log.md) | One log for everything, its members, and checkpoints | |
 | [attack-records](attack-records.md) | How attacks begin, change and end in verdicts | |
+| [dating-attacks](dating-attacks.md) | Who remembers a flood's start and end, and floods that return | |
 | [one-time](one-time.md) | One estimate of the time, from a majority's clocks | |
 | [clear-in-a-flood](clear-in-a-flood.md) | Why calm links must wait for a flood to be recorded | |
-| [rare-seeds](rare-seeds.md) | Leases, kept floods and dates under rare faults, and what is still open | |
-| [restored-machines](restored-machines.md) | Noticing a machine restored from a snapshot | |
+| [rare-seeds](rare-seeds.md) | Leases, kept floods and dates under rare faults | |
+| [restored-machines](restored-machines.md) | Restored and paused machines, what no design can tell, and retired members | |
 | [ledger-format-2](ledger-format-2.md) | A store that starts at once and survives damage | |
 | [upgrading-the-ledger](upgrading-the-ledger.md) | From format 1 to 2 | |
 | [apply](apply.md) | Changing the members with no stop | |
@@ -52,6 +61,8 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | servers | decision | replaced in 0.4 by |
 |---|---|---|
 | [links-between-servers](links-between-servers.md) | Datagrams first, and why not QUIC | |
+| [across-sites](across-sites.md) | Where the round trips go; copies of the stream, and amended ballots | |
+| [large-fleet](large-fleet.md) | 100,000 to a million vantages, the pace of events, and overload | |
 | [daemons](daemons.md) | A log, a name lookup and a crowd that cannot stop a daemon | |
 | [junk](junk.md) | Junk on the report port | |
 | [memory](memory.md) | Why a server's size crept up | |
@@ -85,6 +96,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [packed-fleet](packed-fleet.md) | Playing counters through collectors | 0.4 |
 | [simulating-attacks](simulating-attacks.md) | Simulating attacks, members and machines, and what that found | 0.4 |
 | [upgrade-rehearsal](upgrade-rehearsal.md) | An upgrade in mid-flood, and a deployment from the docs | 0.4 |
+| [manual](manual.md) | Every command of the manual tried, and its rewriting | 0.4 |
 | [traffic-model](traffic-model.md) | What the generator of counters makes | 0.1 to 0.3 |
 | [drill-lag](drill-lag.md) | Why the counter drills were late, and four faults behind them | 0.4 |
 | [miscompiled-comparison](miscompiled-comparison.md) | A release build that never read clear | 0.4 |
@@ -95,7 +107,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [drill](drill.md) | Faults on real processes, and the audit | 0.1 to 0.3 |
 | [five-members-and-power-cuts](five-members-and-power-cuts.md) | Five members, one-way cuts and lost unsynced writes, on real processes | 0.1 to 0.3 |
 | [real-machines](real-machines.md) | Power loss, partitions and scale on separate machines | 0.1 to 0.3 |
-| [independent-check](independent-check.md) | Every promise, checked from outside | 0.1 to 0.3 |
+| [independent-check](independent-check.md) | Every promise, checked from outside | 0.1 to 0.4 |
 | [assumptions](assumptions.md) | The code against the specifications that it relies on | 0.1 to 0.3 |
 | [second-review](second-review.md) | A review of the code, the defaults and the checks that were changed | 0.1 to 0.3 |
 | [first-use](first-use.md) | A deployment from the docs alone | 0.1 to 0.3 |
