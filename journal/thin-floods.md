@@ -58,3 +58,8 @@ Full segments need 128 samples, since an uploader may push only once in 64. Fewe
 
 A host that got 30 times a cell's traffic in the usual mix raised an alarm with no victim. It is now named if it has 72% of the packets on most of the cell's links. A share needs no normal, so it
 cannot be learned. At 60% a crowd of 2.5 times would have been diverted; the price of 72% is that a flood of four times can go unnamed.
+
+## Scans, once more
+
+Another 16 region-days had one more scan. The allowance had not been the cause: lists of sources are cut short only in the scan's few rows, so calm makes up far more of the lists than of the samples.
+Calm sources are now counted row by row. Both seeds are clean and no flood was lost, but no fresh calm has been run since.

@@ -209,7 +209,13 @@ fn noise(table: &Table, loudest: usize) -> f32 {
 /// The distinct sources of the rise. Calm traffic of the same shape has many, so its share is taken off.
 fn sources(table: &Table, loudest: usize, calm_share: f32) -> f32 {
     let mut sources: Vec<_> = table.rows.iter().map(|row| row.sources.clone()).collect();
-    let calm = calm_share * trimmed(sources.iter().map(|sources| sources.len() as f32), loudest);
+    let evenly = calm_share * trimmed(sources.iter().map(|sources| sources.len() as f32), loudest);
+    // A scan's few rows are cut short, and the many calm ones are not.
+    let shared = table.normal / table.rows.iter().filter(|row| row.samples > 0).count().max(1) as f32;
+    let calm_of = |row: &Row| {
+        row.sources.len() as f32 * ((row.normal.max(0.0) + shared) / row.samples.max(1) as f32).min(1.0)
+    };
+    let calm = evenly.max(trimmed(table.rows.iter().map(calm_of), loudest));
     share_out(&mut sources.iter_mut().collect::<Vec<_>>());
     // Short lists hold more than their share of calm sources, so only sparse calm gets the benefit of the doubt.
     trimmed(sources.iter().map(|sources| sources.len() as f32), loudest)

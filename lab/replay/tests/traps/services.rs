@@ -155,3 +155,13 @@ fn a_few_coarse_samples_do_not_excuse_one_source_from_being_many() {
         Network::new(setup, [stream(test, HOST, 1.5e5, 0..1, 60.0..90.0)]).run(90.0).assert_calm();
     }
 }
+
+#[test]
+fn a_scan_through_one_router_does_not_borrow_the_sources_of_the_others() {
+    let block = "10.1.0.0/16";
+    let streams = [stream(SYN, block, 3e4, 0..32, ALWAYS), stream(SCAN, block, 6e5, 0..1, 60.0..90.0)];
+    for seed in 0..4 {
+        let setup = Setup { routers: 32, liars: 0, weight: 8192, seed, ..Setup::default() };
+        Network::new(setup, streams.clone()).run(90.0).assert_calm();
+    }
+}
