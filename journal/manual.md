@@ -16,6 +16,21 @@ A release build, in network namespaces on a busy 32-core VM, with ExaBGP 4.2, BI
 | 153 variants of the roster, the prefix list and the rules, as spreadsheets and editors save them | None was misread. Two ordinary forms were refused, with their line: a vantage of `1E+00`, and one customer in two Unicode spellings. |
 | 0.3.0 upgraded by the changelog, in a UDP flood on one host, with 12 lone vantages | BIRD's log has one announcement before the upgrade, and one withdrawal after the flood and its hold. Moving to collectors worked, and so did going back. |
 
+The faults were all in what an operator is told, which no check of verdicts looks at.
+
+| fault | now |
+|---|---|
+| The three ingress routers of a confirmed flood were listed as suspect after 5 s, and the alert for that advises revoking them. Their links showed a flood while the cell's were calm. | Fixed, and seen on a second run |
+| With the controller stopped and the servers restarted, `diversions` said "Nothing is diverted" while BIRD had three routes. | It says that this is not known |
+| An order that every controller refused exited 0. | It exits 2 |
+| The dry run advised a ceiling for a plain NTP flood, which no ceiling affects. | Fixed |
+| The rule for fragments was sent first. On a quiet session the second rule follows about 40 ms later, probably for a delayed ACK. | The vector's own rule goes first. The slowest of 11 fell from 127 to 91 ms, and the median was 82 and then 80 ms |
+| A route reads `announced` while ExaBGP's session is down. | Open, and stated in the manual |
+| A webhook that only opens tickets lists routes as `announced`, unless it has `actions = []`. | The example now has that |
+| Alertmanager's summary and the demo's table name the /24, and not the victim. | Open |
+| `init --update` can drop the comments in `cluster.toml`. A server that was down honours a revoked token until it has caught up. | Open, and stated in the manual |
+| The upgrade's brief attack on whole links, which [the rehearsal](upgrade-rehearsal.md) met, came in both runs. | Open. It diverts nothing |
+
 ## What changed in the manual
 
 | option | for and against |
@@ -24,7 +39,9 @@ A release build, in network namespaces on a busy 32-core VM, with ExaBGP 4.2, BI
 | Keep one page for each program | That is how it grew: `routers.md` began with settings and went on to sequence numbers. |
 | **One page for each task, with the example first** | Chosen. What a user must do stays. What Floodwatch does unasked went to `exports.md`, `clients.md` and `ledger.md`, and lab runs came here. |
 
-User pages now say router, server, baseline, batch and CA where they said vantage, judge, normal, lump and authority. The old words stay where a command prints them.
+The thirteen pages that a user needs went from 23,500 words to 18,900. Over half of that was moved, so the whole manual shrank only from 48,700 to 47,100.
+
+User pages now say router, server, baseline, batch and CA where they said vantage, judge, normal, lump and authority. The old words stay where a command, a file or the API uses them.
 
 ## Figures from a busy machine
 
