@@ -1,7 +1,7 @@
 # 100,000 vantages behind collectors
 
 **The problem.** With 100,000 vantages, 15 servers and 1,000 readers on one machine, 77 of 512 floods missed the deadline, and the servers took 8 cores. The targets were a p99 of 100 ms and 2.5 cores.
-**Both are still missed.** The deadline is now met when the machine's host is quiet, on 4.6 cores.
+**Both are still missed.** The servers now take 4.6 to 5.1 cores. Every deadline was met in two runs of six, those with the quietest host.
 
 Whole runs are on a VM of 32 AMD EPYC cores that ran nothing else. Its host had other tenants, so each row gives the seconds for which the VM's cores waited for the host's. Times are by an outside observer.
 
@@ -11,9 +11,12 @@ Whole runs are on a VM of 32 AMD EPYC cores that ran nothing else. Its host had 
 | cfe3a63 | 95 / 124 | 0 | 4.6 | 8.6 | 2 |
 | 562fda4, with the same changes | 100 / 296 | 29 | 4.8 | 9.5 | 41 |
 | 562fda4 again | 96 / 167 | 16 | 4.6 | 9.2 | 132 |
+| 2959909, the release | 109 / 207 | 34 | 5.1 | 10.5 | 155 |
+| again | 97 / 141 | 0 | 4.7 | 9.4 | 3 |
+| again | 96 / 141 | 2 | 4.9 | 9.7 | 9 |
 
 Most of the median's gain came with [not holding a large cell's alarm back for its victim](../docs/links.md): just before that, the drill's was 121.
-With half of the regions flooded at once (`half-flooded.toml`), the drill's p99 was 135 and 153 ms, and one flood of 256 was late in each run.
+With half of the regions flooded at once (`half-flooded.toml`), the drill's p99 was 135, 153 and 162 ms. One to four floods of 256 were late, with the generator 74 to 107 ms behind at p99, and availability was 98.6 to 98.9%.
 
 ## What the profile said
 
@@ -60,9 +63,10 @@ The generator now works 20 ms ahead and reads its state in order. That did not l
 Now they go together. A region's first alarm never waits, other new attacks wait up to 20 ms when they come thick, and ends and changes ride with the next event.
 
 `busy-readers.toml` has 1,000 readers, 64 regions with three attacks open, and a new attack in every tick. On a saturated machine of 8 cores, availability went from 83.6 to 96.4%.
-On 32 cores all 960 attacks with a deadline met it, in both runs, at a median of 87 to 89 ms, and the three servers took 2.6 cores.
+On 32 cores all 960 attacks with a deadline met it, in all three runs, at a median of 87 to 89 ms, and the three servers took 2.6 cores.
 
-Availability there was 99.0 and 99.1%, and most of what was missing was the drill's own. It timed a verdict and the status behind it apart, and took the union of those microseconds over 1,000 readers. It now gives both one time.
+Availability there was 99.0 and 99.1%. The drill timed a verdict and the status behind it apart, and took the union of those microseconds over 1,000 readers. We took that for most of what was missing.
+It was a quarter: with one time for both, the figure is 99.25%. The rest is not explained. A reader's two streams may be read one after the other, or a chunk may end before its status.
 
 ## A liar's spam
 
@@ -90,6 +94,8 @@ No verdict was wrong in any run. Clocks were set before each, and drifted by up 
 | 100,000 | none | 128 | 99 / 116 | 99.4% | 0.5 to 0.8 cores, 211 MB | 5 ms |
 | 100,000 | power cut, out for about 20 s | 128 | 98 / 126 | 99.6% | the same | 7 ms |
 | 100,000 * | the same | 128 | 98 / 134 | 99.6% | the same | 2 ms |
+| 100,000, the release | the same; the host of one generator lost up to half of its CPU | 128 | 114 / 474 | 99.4% | the same | 578 ms |
+| 100,000, the release | power cut, out for over 8 s; that host replaced | 128 | 99 / 113 | 99.6% | the same | 5 ms |
 | 400,000 | none | 32 | 123 / 199 | 99.7% | about 1 core, 820 MB | 8 ms |
 | 400,000 * | none | 32 | 120 / 223 | 99.7% | the same | 21 ms |
 | 1,000,000, with no liars, and two regions at once | none | 16 | 148 / 366 | 99.9% | about 1 core, 2 GB | 393 ms |
