@@ -29,7 +29,7 @@ from the code. **The same program varied by a quarter from one minute to the nex
 | Counters and logs | 0.68 keys, and about 1.3 lines that miss | 30 ns, in `structures` | 150 |
 | Folding, reports and saving | | not measured | about 100, as the rest |
 
-So one core of this machine could take about 3 million a second, and takes 1.2 to 1.6 million in calm. The kernel alone is 1.0 to 1.5 cores of the carrier.
+So one core of this machine could take about 3 million a second, and takes 1.2 to 1.7 million in calm. The kernel alone is 1.0 to 1.5 cores of the carrier.
 All of it runs at half its speed in `memory`, decoding included, which touches no cold data. We did not find out why: a shared host core is our guess.
 
 ## What each change gained
@@ -57,14 +57,15 @@ The cold period now takes about twice the calm's CPU, where it took two to three
 
 ## The carrier
 
-On a VM of 32 cores, with 16 floods in each run. Runs in which the host kept the VM waiting are left out.
+On a VM of 32 cores, with 16 floods in each run unless it says 88. Runs in which the host kept the VM waiting are left out.
 
 | | cores in all | of which servers | MB | median | slowest |
 |---|---|---|---|---|---|
 | Before, one run | 3.61 | 0.20 | 1,380 | 85 ms | 122 ms |
 | After, three runs on another VM | 3.25 to 3.37 | 0.16 | 1,350 | 84 to 85 ms | 119 to 122 ms |
+| After, three runs of 88 floods and 8 kills, on a third VM | 3.39 to 3.73 | 0.17 | 1,340 | 84 ms | 138 to 140 ms |
 
-**That misses 3 cores by a tenth.** What is left has no peak: the kernel has a third, the counters and logs a fifth, and nothing else over 6%. Side by side on 2,500 routers, the collector went from 0.58 cores to 0.46.
+**That misses 3 cores by a tenth to a quarter,** and the gain is within what these VMs differ by. What is left has no peak: the kernel has a third, the counters and logs a fifth, and nothing else over 6%. Side by side on 2,500 routers, the collector went from 0.58 cores to 0.46.
 Not tried: classes from a table without branches (about 3%, estimated), a save that allocates less (3%), and io_uring (4%).
 
 **Its slowest alarms are not the collector's.** Those floods give a guard's router 100 to 160 samples a second, so it fills a datagram in some 20 ms. The rule needs one datagram that ends, 50 ms, and then
@@ -76,9 +77,9 @@ Debian's 1.2.4, with connection tracking, bans and thresholds off, and a default
 
 | most samples a second | with no loss | the next step, and what it lost |
 |---|---|---|
-| Floodwatch on one core, once warm | 1,120,000 in one run of three, and 840,000 in all | 1,400,000: 4% |
-| The same, in its first 20 s with no saved normals | 560,000 | 840,000: none in one run, 0.03% in another |
-| FastNetMon on one core, with the IPv6 prefixes left out of its list | 277,000 | 400,000: 1.4% |
+| Floodwatch on one core, once warm | 990,000, in both runs | 1,120,000: up to 2% in four runs, and none in one |
+| The same, in its first 20 s with no saved normals | 560,000 | 840,000: none in two runs, 0.03% in a third |
+| FastNetMon on one core, with the IPv6 prefixes left out of its list | 334,000, in both runs | 400,000: 0.4 and 1.4% |
 | The same, on as many cores as it liked | 555,000, on 0.96 cores | 832,000: 0.01%, on 1.6 cores |
 | FastNetMon on one core, with all prefixes | 45,000 | 90,000: 4% |
 
@@ -90,11 +91,11 @@ Every /24 and /48 with traffic was listed with its own guard, and the rest were 
 
 | | few | many |
 |---|---|---|
-| Collector, cores | 0.41, 0.45 | 0.41, 0.42 |
-| Three servers, cores | 0.089, 0.109 | 0.124, 0.124 |
+| Collector, cores | 0.41, 0.45, 0.46 | 0.41, 0.42, 0.42 |
+| Three servers, cores | 0.089, 0.109, 0.100 | 0.124, 0.124, 0.126 |
 | Memory of the collector, and of the servers | 170 and 60 MB | 460 and 250 MB |
 
-Together that is 7% more in one run and 4% less in the other. A listed /24 has no wider block to count, which pays for the search. That reads 4 bytes for each IPv4 range, where it read 32.
+Together that is 7% more, 4% less and 2% less. The servers alone take 14 to 39% more, and we did not profile why. A listed /24 has no wider block to count, which pays for the search. That reads 4 bytes for each IPv4 range, where it read 32.
 
 ## Two structures for finding victims
 
