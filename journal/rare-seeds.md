@@ -30,6 +30,22 @@ Any change to the messages shifts a run, so a seed that passes proves little. Ea
 The read's own round supplies those exchanges, so it costs no message. If the first answer puts the time over 250 ms later, either that peer is fast or this
 machine stood still, and the read waits for the next member. Without the wait, one clock that was fast from its start made reads `unknown`.
 
+Seed 9082946 read backwards. A restored member and a paused one had lost 200.6 ms apart, just outside the 0.2 s within which [peers cannot tell](restored-machines.md).
+But the check used all 200 ms, on stamps that are cut to milliseconds. It now uses 195. With 190, a commit beside a copy of history at 10 Mbit/s took 120 ms instead of 77.
+
+## The last million
+
+Of seeds 9000000 to 9999999, at `2959909`, six failed. Two earlier sweeps, of 1,000,000 and 879,000, had failed seven each.
+
+| seed | what happened | outcome |
+|---|---|---|
+| 9082946 | A read went backwards | Fixed, as above |
+| 9701324 | An attack gained the vector of an earlier flood on its victim | Open. Probably a restarted server that was replaying joined the old attack's profile to a new sighting |
+| 9753947 | A carpet's end was dated 2.3 s late, by another carpet in its /16, after every judge had restarted | Open. Collectors remember one time for each block |
+| 9557846 | A short flood in a cell of five with a silent liar was not flagged | Open, and not traced. Seeds like it, about three in a million, were [under the links' floor](whole-links.md) |
+| 9238099 | A flood was recorded in two parts, around 2 s in which its vantages were down | Probably the checker's mistake, which allows that only if the earlier part is listed first |
+| 9305957 | A late report was told 2 ms before the run ended | The simulator's mistake, and not fixed |
+
 Readers that showed a stale `clear` after a pause (1660646, 1806268) are in [merging two streams](merging-two-streams.md#servers-that-have-fallen-behind).
 
 ## The checker's mistakes

@@ -26,7 +26,8 @@ use crate::incarnations::Incarnations;
 
 /// How far our clock may be short of a peer's figure. It covers a slewed clock between two messages.
 const SLACK: Millis = 100;
-const LATE: Millis = 200;
+/// Short of the promised 0.2 s by what rounding to milliseconds and three seconds of drift can hide.
+const LATE: Millis = 195;
 /// Two clocks' rates may differ by one part in this many, which is twice what NTP corrects.
 const DRIFT: u64 = 1000;
 /// A clock that was found short leaps this far past the peer's figure, so that no other peer's finds it short again.
@@ -221,6 +222,16 @@ mod tests {
     fn a_clock_that_is_being_slewed_has_not_stood_still() {
         assert_eq!(alarms(|ms| ms + ms / 12), [0, 0]);
         assert_eq!(alarms(|ms| ms - ms / 12), [0, 0]);
+    }
+
+    /// Both stood still for a while. The second lost just over 0.2 s more, which its stamps round down.
+    #[test]
+    fn a_loss_at_the_promised_bound_is_not_believed() {
+        let (name, at) = ("b".parse().unwrap(), |micros| Mono(Duration::from_micros(micros)));
+        let (mut first, second) = (Clocks::new(1), Clocks { is_numbered: true, ..Clocks::new(2) });
+        let stamp = |micros| second.stamp(&name, &Incarnations::default(), at(micros));
+        assert!(first.check_sender(&name, &stamp(0), at(0)));
+        assert!(!first.check_sender(&name, &stamp(3_000_000), at(3_200_600)));
     }
 
     #[test]

@@ -79,4 +79,5 @@ once_failed! {
     a_woken_machine_heeds_a_restarted_peer: 2159085, 2342078, 2903403;
     a_carpet_ends_with_what_is_left_of_it_after_a_restart: 2161819;
     stalled_messages_make_no_kept_flood_look_early: 6869414;
+    rounding_hides_no_loss_of_a_fifth_of_a_second: 9082946;
 }

@@ -249,7 +249,7 @@ fn calm_that_was_stamped_ahead_gives_no_lease_when_the_time_comes_back() {
 
 #[test]
 fn a_pause_too_short_to_notice_makes_no_answer_early() {
-    for (after_a_tick_ms, pause_ms) in [(0, 50), (10, 50), (10, 200)] {
+    for (after_a_tick_ms, pause_ms) in [(0, 50), (10, 50), (10, 190)] {
         let mut cluster = Cluster::calm();
         cluster.run(after_a_tick_ms);
         cluster.hosts[1].is_paused = true;
