@@ -99,6 +99,11 @@ in the same two runs, with a tenth lost. The figures are the delay beyond the pr
 So the server asks for BBR on a distant connection, and sends ten comments 15 ms apart only if it gets it. The shorter timeout helps under Cubic, but [resends needlessly on healthy links](overload.md#readers-behind-a-lossy-link).
 Plain clients still miss the targets under loss with a server dead. With all three up they meet them.
 
+## Where it ended
+
+The release, on four fresh VMs, with one dead, gave 272 and 274 ms at worst with no loss, 279 and 240 with 2%, and 280 with 10%. So loss hardly matters now, and the first target is missed by 80 ms.
+Plain clients got 871 and 1,565 ms with a tenth lost, so the comments better the median, but not reliably the worst.
+
 ## A key for each connection
 
 Found on the way: a server that is restored with its memory went on sealing its peers' datagrams with numbers that it had used. Each dial now draws a key. Our first version used it as soon as the dial
