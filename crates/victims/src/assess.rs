@@ -25,6 +25,8 @@ const SUSPECT_WINDOWS: usize = 2;
 
 /// A host that triples a link's packets has two thirds of them. The rest is for uneven links and for sampling.
 const FILLED: f32 = 0.72;
+/// To find an open attack again after a restart, whatever the noise of sampling.
+const STILL_FILLED: f32 = 0.4;
 
 /// What the tracker lends to an assessment.
 pub struct Assessor<'a> {
@@ -190,10 +192,11 @@ impl Assessor<'_> {
 
     /// Whether one host has most of the packets on most of the cell's links. Traffic of the usual mix is then a flood
     /// on it, as it is on those links. A cache or a NAT pool fills only a few.
-    fn fills_links(&self, strands: &[Strand], liars: usize) -> bool {
+    fn fills_links(&self, watch: &Watch, strands: &[Strand], liars: usize) -> bool {
+        let share = if self.now < watch.open_until { STILL_FILLED } else { FILLED };
         let is_filled = |strand: &&Strand| {
             let packets = strand.entries.iter().map(|entry| faded(entry.weight, entry.age(self.now).into()));
-            !strand.router.is_slow && packets.sum::<f32>() > FILLED * strand.router.load.packets(self.now)
+            !strand.router.is_slow && packets.sum::<f32>() > share * strand.router.load.packets(self.now)
         };
         let most = (self.cell_roster / 2).max(liars);
         strands.len() > most && strands.iter().filter(is_filled).count() > most
@@ -211,7 +214,9 @@ impl Assessor<'_> {
         };
         let is_limited = watch.key.is_host() && watch.owner.has_ceiling;
         let is_spread = team.here < team.roster && tables_add_up(team.here, team.roster, case.liars);
-        let is_filled = watch.key.is_host() && team.guard.is_none() && self.fills_links(strands, case.liars);
+        let is_filled = watch.key.is_host()
+            && team.guard.is_none()
+            && (watch.is_volume || self.fills_links(watch, strands, case.liars));
         let depths = depths(team.here, team.roster, case.liars);
         let loudest = if self.is_probing { depths.first().copied().unwrap_or(case.liars) } else { 0 };
         let (mut finding, mut tables, mut settled, mut first_ms) =

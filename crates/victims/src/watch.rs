@@ -100,6 +100,8 @@ pub struct Watch {
     gauges: OwnGauges,
     /// Whether it shows a flood that this tracker or a judge has confirmed.
     pub is_attacked: bool,
+    /// Whether that flood was found by its volume. It then lasts whatever else fills the links.
+    pub is_volume: bool,
     /// A bit for each class whose gauge has filled since it was last found calm.
     pub risen: u32,
     /// How many samples of those have come since each window was weighed.
@@ -146,6 +148,7 @@ impl Watch {
             named: None,
             distrusted: Vec::new(),
             is_attacked: false,
+            is_volume: false,
         }
     }
 

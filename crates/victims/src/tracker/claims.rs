@@ -2,6 +2,7 @@
 
 use floodwatch_judge::victims::carpet::{self, key_of};
 use floodwatch_judge::victims::rule::RECENT_MS;
+use floodwatch_model::attack::Vector;
 use floodwatch_model::claim::{Claim, Finding, Part};
 use floodwatch_model::time::Mono;
 use ipnet::IpNet;
@@ -31,6 +32,7 @@ impl Tracker {
             None => self.intake.carpets.remove(&key),
         };
         let hold_ms = confirmed.clone().map(|finding| u64::from(finding.hold_ms)).min();
+        let is_volume = confirmed.clone().any(|finding| finding.vectors.contains(&Vector::Volume));
         let latest = confirmed.map(|finding| now.saturating_sub(finding.latest_ms.into())).max();
         // An attack that has ended may still be thought open. Its return must be repeated like any news.
         if is_open && is_news && !was_attacked {
@@ -38,6 +40,7 @@ impl Tracker {
         }
         let is_answered = is_open && now >= state.unanswered_until;
         watch.is_attacked = latest.is_some() || is_open && !parts.is_empty();
+        watch.is_volume = is_volume || watch.is_volume && watch.is_attacked;
         watch.flooded = watch.flooded.max(latest);
         // A flood's samples count for one attack. Whatever came after them would begin another.
         match (latest.zip(hold_ms), state.over) {

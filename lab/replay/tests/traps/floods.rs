@@ -255,6 +255,18 @@ fn an_upload_that_is_suspect_holds_calm_back_for_less_than_a_lease() {
 }
 
 #[test]
+fn a_flood_of_the_usual_mix_is_not_ended_when_it_sinks_below_the_share_that_named_it() {
+    let mix: Packet = |rng| if rng.random_ratio(1, 3) { WEB(rng) } else { DOWNLOADS(rng) };
+    let streams = [
+        stream(mix, "10.2.0.0/16", 4e6, 0..8, 0.0..45.0),
+        stream(mix, HOST, 1.6e7, 0..8, WARM..33.0),
+        stream(mix, HOST, 2e6, 0..8, 33.0..39.0),
+    ];
+    let mut network = Network::new(Setup { weight: 4096, ..Setup::default() }, streams);
+    network.run(45.0).assert_one(HOST, WARM..32.0, 41.0..43.0);
+}
+
+#[test]
 fn traffic_of_the_usual_mix_is_a_flood_on_the_host_that_fills_most_links() {
     let mix: Packet = |rng| if rng.random_ratio(1, 3) { WEB(rng) } else { DOWNLOADS(rng) };
     for (routers, pps, is_attack) in [(1..8, 2.8e7, true), (0..8, 1.52e7, false), (0..4, 2e7, false)] {
