@@ -93,8 +93,12 @@ test("never steps back to an older clear from the other server", limit, async (t
 
 for (const [name, hours] of [["right", 0], ["an hour behind", -1], ["an hour ahead", 1]]) {
   test(`a lease lasts at most 1 s when the browser's clock is ${name}`, limit, async (t) => {
-    const { page, say, connected } = await open(t, { browserTime: SERVER_TIME + hours * 3_600_000 });
+    const { page, pass, say, connected } = await open(t, { browserTime: SERVER_TIME + hours * 3_600_000 });
     await connected();
+    await say(1, "clear", 2, { lease: 60_000 });
+    // A clock that disagrees waits for reports that cannot have queued during a pause of the servers.
+    assert.equal(await readsNow(page, "eu"), hours ? "unknown" : "clear");
+    await pass(250);
     await say(1, "clear", 2, { lease: 60_000 });
     assert.equal(await readsNow(page, "eu"), "clear");
     await page.clock.runFor(1000);
