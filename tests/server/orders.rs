@@ -76,10 +76,13 @@ fn an_order_outlasts_every_server_reaches_a_controller_that_was_down_and_expires
     );
     assert_eq!((orders.len(), orders[0].note.as_deref()), (1, Some("ticket-7")));
 
-    // On a stalled machine the command may not hear of the refusal in time, and then the order merely stands.
+    // On a stalled machine the command may not hear both refusals in time, and then the order merely stands.
     let refused =
         floodwatch(cluster.path(""), "divert 198.51.100.0/24 --config admin.toml").output().unwrap();
-    assert_eq!(refused.status.success(), !String::from_utf8(refused.stdout).unwrap().contains("refused"));
+    assert_eq!(
+        refused.status.success(),
+        String::from_utf8(refused.stdout).unwrap().matches("refused").count() < 2
+    );
 
     order(&cluster, "release --all");
     until_in_force_at(&cluster, 0, &[]);

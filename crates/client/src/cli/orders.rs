@@ -144,13 +144,15 @@ pub async fn run(command: Command) -> Result<()> {
     Ok(())
 }
 
+/// A controller that has not answered may yet obey it.
 fn is_refused(order: &Order, page: &DiversionPage) -> bool {
     let is_for_it =
         |row: &&Arc<Diversion>| Some(row.prefix) == order.prefix && row.by.as_ref() == Some(&order.by);
-    let mut rows = page.diversions.iter().chain(&page.waiting).filter(is_for_it).peekable();
+    let rows = || page.diversions.iter().chain(&page.waiting).filter(is_for_it);
     matches!(order.kind, OrderKind::Divert | OrderKind::Blackhole)
-        && rows.peek().is_some()
-        && rows.all(|row| row.state == DiversionState::Refused)
+        && !page.controllers.is_empty()
+        && page.controllers.iter().all(|controller| rows().any(|row| row.controller == controller.name))
+        && rows().all(|row| row.state == DiversionState::Refused)
 }
 
 /// The rules may forbid what was ordered, and a controller may be down.
