@@ -1,7 +1,101 @@
 # The independent check
 
-The checkers were models that read the brief, the contract and `docs/`, and none of the product's source. This page has
-[the check of 0.4](#the-check-of-04) first, and then [those of earlier releases](#the-checks-of-01-to-03).
+The checkers were models that read the brief, the contract and `docs/`, and none of the product's source but for the tests that they reviewed. This page has
+[the second check of 0.4](#the-second-check-of-04), [the first](#the-check-of-04), and [those of earlier releases](#the-checks-of-01-to-03).
+
+## The second check of 0.4
+
+The first check left three gaps. It had never run on separate machines, it left whole features unchecked, and nobody had traced the 33 runs that failed on its last build.
+
+### What was added
+
+The [first check's table](#the-promises-and-how-each-was-checked) still holds. These promises had no check from outside. Names are stories or functions in `lab/blackbox`.
+
+| promise | from | checked by |
+|---|---|---|
+| Nothing that clients saw is lost on separate machines, through power loss, cuts, lost disks and changes of members | brief | `hosts/`, with every check |
+| Routes, blackholes and Flowspec rules reach a router with their next hops and communities. They outlast the controller, and return after ExaBGP's or the router's restart | docs | `bgp`, with real ExaBGP and BIRD |
+| Policies by prefix, customer and size; `confirm`; `never`; budgets and who is displaced; a reload; `release --all` and `resume` | docs | `bgp` |
+| IPFIX with and without packet sections, and NetFlow 9, alarm in time and vouch for calm. Cached NetFlow 5 alarms, is `slow`, and abstains. Templates outlast a restart | docs | `formats`, with exporters written from the specifications |
+| Each role may do just what is listed, and orders bear its name. A revoked token's stream ends, and no server takes it again | docs | `tokens` |
+| A flood through f routers is listed and never recorded, whatever restarts. What is listed is real | contract | `lone`; `unconfirmed_floods_are_real` |
+| With one of three members dead, a restart takes `start-without` for a minute, and no command after that | runbooks | `bereaved` |
+| A collector that was cut off from its routers dates nothing wrongly | contract | `gaps` |
+
+Still not checked from outside: the page; the upgrade from 0.3.0; the webhook, Alertmanager and syslog outputs; longer holds for a flood that returns; `--forward`; a company's
+certificates; IPv6 routes; and machines that are resumed with their memory.
+
+### Separate machines
+
+`lab.blackbox.hosts` draws a timetable and issues every revision beforehand. Each machine then follows its own part, and takes it up again after a power cut, so nothing
+has to reach a machine during the run. Power and the network are cut from outside. Three choices mattered:
+
+- **A disk is lost only when the runbook would allow it:** the machine first reads every member's metrics. If they are not all ready and whole within 6 s, it is a kill. Every other
+  fault falls at any time.
+- **A dead member that has not been replaced after 20 s comes back on an empty disk.** Without that, a restart of one of the other two waits for an operator, as the promises say.
+- **No deadline binds until the faults end,** since the record knows nothing of the network's. Every other check does, with the dates of attacks and that each flood is recorded.
+
+There were five servers' machines and two collectors' of one core each, and one of three cores for 24 routers, the clients and a controller. All were AMD EPYC VMs, 1 to 2 ms apart,
+with TLS and tokens. Their clocks were set together first, and drifted by up to 30 ppm. Members went from three to five and back, with a dead one replaced after each step: nine changes in 540 s.
+
+@HOSTS@
+
+### New findings
+
+| | what happened | shown by | outcome |
+|---|---|---|---|
+| 4 | **It was the check.** 28 real steps of a collector's clock, of 1 to 5 s either way, dated none of 149 attacks early | separate machines | `clock.c` now moves the kernel's arrival stamps too |
+| 1 | Still there: after a power cut of all servers, 14 ends of 460 were dated up to 4.2 s late | separate machines, `recovery`, `tokens` | Fixed. Rechecked: 0.7 s at most |
+| 10 | It needed no fault. An end that just missed another attack's verdict waited half a second more | `lone`, `formats` | Fixed. Rechecked |
+| 13 | **A victim whose attack had just ended was listed as unconfirmed,** for 0.25 s, or for 2 s with a slow exporter among its entrances. A policy with `unconfirmed` would have diverted it again | `lone`, `formats` | Fixed. Rechecked |
+| 14 | **An attack was dated 2 s early** if it began as a collector's cut from its routers healed. The lost samples were made up for, and laid back into the gap | separate machines; now `gaps` | Fixed. Rechecked |
+| 15 | A flood with the normal mix, aimed at one host, alarmed with no victim, so nothing was diverted. The scenarios date from releases that named its /24 | `on-the-heels`, `thin-siege` | @F15@ |
+| 16 | A carpet that doubles sampled links for 1.7 s alarms in time, but got no target in 2 of 6 pulses | `late-alarm` | @F16@ |
+| 17 | `ca.pem` is good only for the servers' names of its revision, so `curl` refuses a new server on an old host. The runbook did not say so | separate machines | It does now |
+
+### Why the first check's last run failed
+
+The same scenarios on its release build, ccda907, with four cores for each job, held in 88 of 103.
+
+| cause | runs | how it was told |
+|---|---|---|
+| The product | 12 | The generator was on time, or the fault was no matter of time: five clears leased into ACK floods, findings 1, 11 and 15, the controller's clock, and an attack in `full-size` that ended in mid-flood |
+| One generator thread was full | 2 | `late-alarm` and `rolling-restarts` lagged by 713 and 377 ms at p99, on a machine that was half idle. Liars that spam sent 120,000 datagrams a second from two processes. The drill now spreads them |
+| The machine was full | 1 | `power-full-size` left a tenth of 8 cores idle, and five alarms were up to 36 ms late |
+
+**One of the four VMs lost 26% to 49% of its time to the hypervisor,** and the others 2% to 5%. Three drills missed deadlines on it, and held when they were played again on another; they count as held above.
+That may be what the earlier runs met, but nobody had measured it. Each record now has the machine's idle and stolen time, and a broken run prints them beside the recorder's longest stall.
+
+### The final code
+
+@FINAL@
+
+### Checks that were replaced, and this checker's mistakes
+
+| what | why it was wrong | now |
+|---|---|---|
+| `faint-and-long` owed an alarm for the normal mix at 2.7 times | The manual says that chance decides from 2.6 to 3 | It owes one at 3 times, and a new region must stay clear at 2.5. Another author reviewed it |
+| A stream seemed silent for 1.3 s as a run ended | The recorder had stopped noting its own stalls before its clients had | It notes them to the end, and Python's collector no longer goes through the record |
+| In the first run on separate machines, the HTTP clients reached none of the later servers | They trusted `ca.pem` (finding 17) | They trust the authority in `reader.toml` |
+| NetFlow 9 routers turned `slow` | The exporter read its clock twice, so a few one-packet flows lasted 1 ms | It reads it once. That one such record costs a router 30 s of abstaining was not pursued |
+| A revoked token's stream stayed open | On loopback anyone may read | `tokens` adds a server that asks for a token |
+
+### Tests that others replaced meanwhile
+
+| change | judgement |
+|---|---|
+| The simulator checks the dates and speed of ends, names hosts in place of their /24, and holds a woken server to its leases | Stricter. The new check of dates was then eased twice: after the sites restart, and under an open carpet |
+| It owes UDP victims from twice the ceiling over a window, not four times | Stricter, but for floods under 0.3 s |
+| It lets a victim wait behind a burst of 60; lets a victim's attack explain the links' flood for 5 s, not 2; and takes late reports while most clocks are wrong | **Looser,** each as far as the promises already said |
+| A restored machine gets a sign of that, always where it and others that lost as much time are a majority | **A narrower model of faults.** A test shows that with no sign those machines hold and hear just what they would if the third had died |
+| A restored disk counts as harmed until its server starts to recover | Right |
+| The audit takes an earlier kept flood's record for no end in the next flood | As strict: the next is still owed its own |
+| A restarted judge waits for calm, with the routers silent from 0.5 s after the flood, not 1.9 s | As strict. It had passed only by a second hold, which was the fault |
+| Three of the readers' cases with wrong clocks get one more status before clear | As strict at the lease's end |
+| A file that was never applied stops no server | Stricter: it had waited for the refusal that was the fault |
+| A spamming vantage overflows only its own lane | Back, and stricter |
+| ACKs that sink under the ceiling are named within 12 s, not 7 | The test was new, and had never passed at 7 |
+@REVIEWS@
 
 ## The check of 0.4
 
@@ -32,7 +126,7 @@ Names in code font are functions in `lab/blackbox`. Times allow the recorder 0.2
 | `apply`, `maintenance`, `rotate`, `backup`, `restore` and `recover` are safe twice and out of order | runbooks | `commands_do_as_documented`, and every check above, in the stories |
 | A damaged, old or lost disk needs no command | runbooks | the stories `damage`, `losses`, `restores` and `ghosts` |
 
-Not checked from outside: BGP, Flowspec and blackholes; budgets and policies; NetFlow and IPFIX; named tokens; the page; the upgrade from 0.3.0; and `unconfirmed`.
+Not checked from outside then: BGP, Flowspec and blackholes; budgets and policies; NetFlow and IPFIX; named tokens; the page; the upgrade from 0.3.0; and `unconfirmed`.
 
 ### Findings
 
@@ -43,7 +137,7 @@ Not checked from outside: BGP, Flowspec and blackholes; budgets and policies; Ne
 | 1 | After every server restarted, attacks that had ended up to 9 s before were dated by the restart | `orders`, `recovery` | Fixed. Rechecked |
 | 2 | `ledger restore` told the operator to renumber the server's stale `cluster.toml`. Doing so succeeded, and took three routers off the roster | `recovery` | The error and the runbook now name the current file |
 | 3 | **The ledger forked.** Two retired members booted from snapshots, were told of their removal, and waited on. When a member then lost its disk, the three served the old history and reused shown numbers. The true majority then stopped for good | `ghosts`, 3 runs of 3 | A server that is told of its removal exits, and one diverged member is shut out. Rechecked twice. **Retired members that never hear of it can still do this,** and the promises now count their disks as lost |
-| 4 | An attack was dated 2 s early, just after a collector's clock was put right | `clocks`, 2 runs of 3 | Put down to the check: `clock.c` does not move the kernel's arrival stamps, as a real step does. Not shown either way, so the story can still fail on it |
+| 4 | An attack was dated 2 s early, just after a collector's clock was put right | `clocks`, 2 runs of 3 | Put down to the check: `clock.c` does not move the kernel's arrival stamps, as a real step does. [Later shown](#new-findings) |
 | 5 | **20 Gbit/s of full-sized ACKs was missed** in 6 of 24 drawn scenarios, once for all of its 12 s. Another such attack ended in mid-flood | `draw --routers`, seeds 0, 1, 3, 11, 14, 22 | Fixed. Rechecked on seed 0, where each flood was then named |
 | 6 | After power cuts of all five members, one verdict began two attacks on one victim in one flood | seed 9 | Fixed. It did not recur in one more run |
 | 7 | **Clear in a flood.** Just after most servers returned, one leased clear up to 3.7 s into a flood, for up to half a second | 8 of 24 drawn scenarios | Fixed |
@@ -113,7 +207,7 @@ and `ghosts` starts both again as the disk is lost.
 | Setup, runbooks, cursors, capture and daemon tests | As strict. The revoked key and the files' modes are still checked |
 | Quiet routers abstain | Right: a dead router was vouched for 3 s |
 | The model check's random search | **Looser.** Its floor of 3,000 slots is back, but five members take 400 seeds to reach it, not 300. It no longer shows that it can find a bug in recovery unaided. The first boot is exhausted in fewer orders |
-| A spamming vantage overflows only its own lane | **A weaker successor:** spam in one lane spares the others. Pages now take the sockets in turn, so a liar with a key that fills them costs every sender |
+| A spamming vantage overflows only its own lane | **A weaker successor:** spam in one lane spares the others. Pages now take the sockets in turn, so a liar with a key that fills them costs every sender. [Since mended](#tests-that-others-replaced-meanwhile) |
 | Calm traffic under 50% loss on 24 ports | **Fitted to the result.** It may read 40% low |
 | Floods and bursts inside long lumps | **Looser.** Each 10 ms was held steady, and now each 25 ms is within 0.5 to 1.75 times the truth |
 | The simulator owes UDP and carpet victims only above four times the ceiling, does not check expiry dates after a machine stops, and lost one sabotage | **Looser** |
