@@ -58,7 +58,7 @@ def main() -> int:
     parser.add_argument("scenarios", nargs="+", type=Path, help=what)
     parser.add_argument("--binary", default="target/release/floodwatch")
     parser.add_argument("--out", type=Path, default=Path("target/blackbox"), help="where each run's folder goes")
-    parser.add_argument("--jobs", type=int, default=1, help="drills at once; allow two cores for each")
+    parser.add_argument("--jobs", type=int, default=1, help="drills at once; allow four cores for each")
     parser.add_argument("--peer-loss", type=int, metavar="PERCENT", help="with TLS, in a private network; needs root")
     args = parser.parse_args()
     args.out.mkdir(parents=True, exist_ok=True)

@@ -57,6 +57,7 @@ def prepare(args: argparse.Namespace) -> None:
 
 
 def machine(args: argparse.Namespace) -> None:
+    args.out.mkdir(parents=True, exist_ok=True)
     own = Machine(args.binary, args.folder, args.t0_ms / 1000, args.host, args.data, args.out)
     own.run(own.table.duration_s + LINGER_S)
 
@@ -132,12 +133,13 @@ def main() -> None:
     parts[prepare].add_argument("--clients", required=True, metavar="IP", help="where the routers and clients run")
     parts[prepare].add_argument("--seed", type=int, default=0)
     parts[prepare].add_argument("--changes", type=int, default=9, help=f"of members, one every {PERIOD_S:.0f} s")
-    parts[prepare].add_argument("--faults", type=int, default=140, help="kills, pauses, and lost or old disks")
+    parts[prepare].add_argument("--faults", type=int, default=185, help="kills, pauses, and lost or old disks")
     parts[machine].add_argument("--data", type=Path, required=True, help="the daemons' disk")
     parts[machine].add_argument("--out", type=Path, required=True, help="for logs; a power cut must not touch it")
     parts[record].add_argument("--skew-ms", type=float, default=20, help="how far apart the machines' clocks may be")
     parts[gather].add_argument("logs", type=Path, help="a folder with every machine's --out somewhere inside")
     args = parser.parse_args()
+    args.binary = str(Path(args.binary).resolve())
     args.part(args)
 
 
