@@ -218,9 +218,9 @@ def bgp(shift: Shift) -> None:
     edge.becomes("those go too", none, none, 2 + GONE_S)
 
     for n in range(50, 54):
-        shift.flood(2, 14, (1, 2), victim=f"10.2.{n}.77")
+        shift.flood(2, 14, (1, 2), victim=f"10.2.{n}.77", vector="ntp")
     edge.becomes("the budget is filled", routes := {f"10.2.{n}.0/24" for n in range(50, 54)}, none)
-    shift.flood(2, 12, everywhere, victim="10.2.60.77")
+    shift.flood(2, 12, everywhere, victim="10.2.60.77", vector="ntp")
     shift.admin("divert", "100.69.0.1/32", "--blackhole")
     shift.admin("divert", "100.70.0.0/24")  # outside `allow`
     shift.soon("an order and a larger flood displace two", lambda: len(set(edge.tables().routes) - routes) == 2, 3)
