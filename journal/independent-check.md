@@ -35,10 +35,19 @@ has to reach a machine during the run. Power and the network are cut from outsid
 - **A dead member that has not been replaced after 20 s comes back on an empty disk.** Without that, a restart of one of the other two waits for an operator, as the promises say.
 - **No deadline binds until the faults end,** since the record knows nothing of the network's. Every other check does, with the dates of attacks and that each flood is recorded.
 
-There were five servers' machines and two collectors' of one core each, and one of three cores for 24 routers, the clients and a controller. All were AMD EPYC VMs, 1 to 2 ms apart,
-with TLS and tokens. Their clocks were set together first, and drifted by up to 30 ppm. Members went from three to five and back, with a dead one replaced after each step: nine changes in 540 s.
+There were five servers' machines and two collectors' of one core each, and one of three or four cores for 24 routers, the clients and a controller. All were AMD EPYC VMs, 1 to 2 ms apart,
+with TLS and tokens. Their clocks were set together first, and drifted by up to 40 ppm. Members went from three to five and back, with a dead one replaced after each step: nine changes in 540 s.
 
-@HOSTS@
+| build | faults by timetable, and from outside | verdicts | floods recorded once | lost, changed or backwards | other breaches |
+|---|---|---|---|---|---|
+| ccda907 | 134, 80 | 806 | 460 of 460 | none seen, but the HTTP clients reached only the first five servers | Findings 1, 10, 13 and 14 |
+| 5661589 | 134, 44 | 828 | 465 of 465 | 0 | None of the product's |
+| 2959909 | 179, 47 | 845 | 468 of 468 | 0 | Finding 18, three times |
+| **14b4de8, the final code** | **175, 46** | **869** | **467 of 467** | **0** | Finding 18, four times |
+
+The last run's 221 faults were 72 kills, 80 pauses, 17 wiped and 6 old disks; 18 power cuts, three of them of all servers; 9 freezes of all servers; 11 cuts both ways and 4 one way; and 4
+spells of 25% loss. A few fell on a machine that had no server just then. All nine changes of members took effect, and all 357 orders were kept. Half of the floods were named within 101 ms. The slowest took 16 s:
+a member had restarted while another of three was dead. Dates were at most 0.02 s early for a begin, 0.63 s early for an end, and 1.2 s late.
 
 ### New findings
 
@@ -49,9 +58,13 @@ with TLS and tokens. Their clocks were set together first, and drifted by up to 
 | 10 | It needed no fault. An end that just missed another attack's verdict waited half a second more | `lone`, `formats` | Fixed. Rechecked |
 | 13 | **A victim whose attack had just ended was listed as unconfirmed,** for 0.25 s, or for 2 s with a slow exporter among its entrances. A policy with `unconfirmed` would have diverted it again | `lone`, `formats` | Fixed. Rechecked |
 | 14 | **An attack was dated 2 s early** if it began as a collector's cut from its routers healed. The lost samples were made up for, and laid back into the gap | separate machines; now `gaps` | Fixed. Rechecked |
-| 15 | A flood with the normal mix, aimed at one host, alarmed with no victim, so nothing was diverted. The scenarios date from releases that named its /24 | `on-the-heels`, `thin-siege` | @F15@ |
-| 16 | A carpet that doubles sampled links for 1.7 s alarms in time, but got no target in 2 of 6 pulses | `late-alarm` | @F16@ |
+| 15 | A flood with the normal mix, aimed at one host, alarmed with no victim, so nothing was diverted. The scenarios date from releases that named its /24 | `on-the-heels`, `thin-siege` | Fixed. The first fix ended that attack in mid-flood, in `thin-siege` and `flood-on-flood`. Both rechecked |
+| 16 | A carpet that doubles sampled links for 1.7 s alarms in time, but got no target in 2 of 6 pulses | `late-alarm` | **Open** |
 | 17 | `ca.pem` is good only for the servers' names of its revision, so `curl` refuses a new server on an old host. The runbook did not say so | separate machines | It does now |
+| 18 | **A size can read two to three times too large,** when a collector is paused for 1 to 3 s during the flood, though its twin is right. A policy with a threshold could act on it | separate machines, 7 of 935 floods | **Open** |
+| 19 | An IPv6 carpet on a /44 is named as /48s that begin and end every few seconds, so one can end in mid-flood. The region's alarm stays open | `full-size`, 3 runs of 5, each on a full machine | **Open** |
+| 20 | **A restarted controller withdraws a route whose victim is under attack again,** if the output had not acknowledged that withdrawal before the crash. It sends that before it reads the verdicts that it missed. The route was back after 0.06 s once, and not within 2 s at a slow output | `power-full-size`, `five-die-in-commit`, once each | **Open** |
+| 21 | `divert` exited 2 and said that every controller refused the order. One had, and the other, whose rules allowed it, was restarting | `bgp`, once | Reported; not rechecked |
 
 ### Why the first check's last run failed
 
@@ -68,7 +81,19 @@ That may be what the earlier runs met, but nobody had measured it. Each record n
 
 ### The final code
 
-@FINAL@
+**14b4de8 held in 103 of 109:** the 16 stories, 24 drawn scenarios with power cuts, `mixed/` with `root/`, and `routers/collectors.toml`. They ran two at a time on VMs of 8 cores, and the three of full size alone.
+No verdict was lost, changed or reordered, no read went back, no attack was false, and no clear was leased into a flood. Each of the 31 checks caught a corrupted record.
+
+| broke | why | played once more, with more room |
+|---|---|---|
+| `late-alarm` | Finding 16 | |
+| `bgp` | Finding 21 | |
+| `full-size` | Finding 19. Four alarms were late, with 6% of the machine idle and the generator 69 ms behind | Held, on 32 shared cores |
+| `power-full-size` | 16 alarms were late, with no core idle and the generator 68 ms behind | Every deadline was met on 32 shared cores. Finding 20 |
+| `many-regions` | 40 alarms were late, one by 56 ms, beside `late-alarm`, with the generator 27 ms behind | Held alone: 130 ms at most, of 180 |
+| `five-die-in-commit` | Nine alarms took up to 228 ms, of 200. The generator was on time, and the machine at worst 30% idle, so **the cause is not shown** | Every deadline was met alone: 165 ms at most. Finding 20 |
+
+On the way, 5661589 held in 84 of 89, and 2959909 in 102 of 109. The run with loss between servers on one machine, `--peer-loss`, was not repeated.
 
 ### Checks that were replaced, and this checker's mistakes
 
@@ -78,6 +103,7 @@ That may be what the earlier runs met, but nobody had measured it. Each record n
 | A stream seemed silent for 1.3 s as a run ended | The recorder had stopped noting its own stalls before its clients had | It notes them to the end, and Python's collector no longer goes through the record |
 | In the first run on separate machines, the HTTP clients reached none of the later servers | They trusted `ca.pem` (finding 17) | They trust the authority in `reader.toml` |
 | NetFlow 9 routers turned `slow` | The exporter read its clock twice, so a few one-packet flows lasted 1 ms | It reads it once. That one such record costs a router 30 s of abstaining was not pursued |
+| A flood with four times the packets displaced no route | Its drawn vector gave it half the bits, by which the controller ranks | Those floods have one vector |
 | A revoked token's stream stayed open | On loopback anyone may read | `tokens` adds a server that asks for a token |
 
 ### Tests that others replaced meanwhile
@@ -95,7 +121,10 @@ That may be what the earlier runs met, but nobody had measured it. Each record n
 | A file that was never applied stops no server | Stricter: it had waited for the refusal that was the fault |
 | A spamming vantage overflows only its own lane | Back, and stricter |
 | ACKs that sink under the ceiling are named within 12 s, not 7 | The test was new, and had never passed at 7 |
-@REVIEWS@
+| A host with the normal mix is named from a larger flood, within 2 s and not 0.5 | **Looser,** with the rule that spares crowds. The test was new |
+| The simulator owes no UDP or carpet victim in time if an outage falls inside its flood | Looser, as far as the promises say. Judged by its description |
+| A drill's reader times a status that is already in memory by the event before it | Right. Verdicts keep their own times |
+| A pause that is too short to notice lasts 190 ms, not 200; Flowspec rules come in another order; the page waits 250 ms with a wrong clock | As strict: each follows a change in the product |
 
 ## The check of 0.4
 
