@@ -64,7 +64,7 @@ a member had restarted while another of three was dead. Dates were at most 0.02 
 | 18 | **A size can read two to three times too large,** when a collector is paused for 1 to 3 s during the flood, though its twin is right. A policy with a threshold could act on it | separate machines, 7 of 935 floods | **Open** |
 | 19 | An IPv6 carpet on a /44 is named as /48s that begin and end every few seconds, so one can end in mid-flood. The region's alarm stays open | `full-size`, 3 runs of 5, each on a full machine | **Open** |
 | 20 | **A restarted controller withdraws a route whose victim is under attack again,** if the output had not acknowledged that withdrawal before the crash. It sends that before it reads the verdicts that it missed. The route was back after 0.06 s once, and not within 2 s at a slow output | `power-full-size`, `five-die-in-commit`, once each | **Open** |
-| 21 | `divert` exited 2 and said that every controller refused the order. One had, and the other, whose rules allowed it, was restarting | `bgp`, once | Reported; not rechecked |
+| 21 | `divert` exited 2 and said that every controller refused the order. One had, and the other, whose rules allowed it, was restarting | `bgp`, once | Fixed after the last run; not rechecked |
 
 ### Why the first check's last run failed
 
