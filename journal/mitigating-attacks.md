@@ -83,3 +83,6 @@ A relay of 0.3 lives until ExaBGP restarts, so plain routes keep their line. Upg
   was confirmed later, and an order.
 - The test for bystanders passed on 0.3.0. Its fake ledger gave victims as `targets`, where a real one gives /24s. Each new test of a reported fault in `tests/readers` was run against that binary, and fails there now.
 - A command wrote to the controller's standard error, so a log that nobody read hung it, though the controller's own logging never blocks.
+- A verdict's age was by the controller's own clock, so one that was 2 s fast made every mitigation wait 3 s. It is now by the stamp of the stream's last statuses.
+- A restart sent its unacknowledged withdrawals before it knew the open attacks. An outside check saw a victim that was under attack again lose its route for 0.06 s, and for over 2 s at a slow output.
+  The plan's tests could not, since they handed it the open attacks before its first delivery. Waiting without a limit would keep an emptied `allow` from withdrawing anything while the cluster is down.

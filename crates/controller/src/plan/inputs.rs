@@ -33,6 +33,7 @@ const WAIT_FOR_END: Duration = Duration::from_secs(3);
 impl Plan {
     /// All the open attacks. Any other has ended.
     pub fn on_open_attacks<'a>(&mut self, open: impl Iterator<Item = &'a Attack>, statuses: &[RegionStatus]) {
+        self.waits_until = None;
         let heads: BTreeMap<_, _> =
             statuses.iter().filter_map(|own| Some((&own.region, own.seq.zip(own.epoch)?))).collect();
         let open: BTreeMap<_, _> =

@@ -37,6 +37,9 @@ use crate::event::Target;
 use crate::rules::Rules;
 use crate::state::{Claim, Fact, Phase, State, Victim};
 
+/// A victim may be under attack again. But rules that forbid a route must withdraw it even with no cluster to ask.
+const WAIT_FOR_ATTACKS: std::time::Duration = std::time::Duration::from_secs(3);
+
 #[derive(Debug)]
 pub struct Plan {
     rules: Rules,
@@ -57,6 +60,8 @@ pub struct Plan {
     sweep: Trail,
     reviewed: Option<Mono>,
     tickets: u64,
+    /// After a start with withdrawals left over, nothing is sent until the open attacks are known, or until then.
+    waits_until: Option<Mono>,
     effects: Effects,
 }
 
@@ -88,6 +93,7 @@ impl Plan {
             sweep: Trail::new(None, Start::Next),
             reviewed: None,
             tickets: 0,
+            waits_until: None,
             // A server must not take the list of an earlier run for this one's.
             effects: Effects { now, controller, past, revision: now.wall.0 << 10, ..Effects::default() },
         };
@@ -110,6 +116,8 @@ impl Plan {
                 Some(None) => plan.effects.facts.push(Fact::Mark(reader, region, None)),
             }
         }
+        let has_withdrawals = plan.outlets.values().any(|outlet| outlet.table.has_withdrawals());
+        plan.waits_until = has_withdrawals.then_some(now.mono + WAIT_FOR_ATTACKS);
         Ok(plan)
     }
 
@@ -142,6 +150,10 @@ impl Plan {
     /// Gives out the free places, and returns what can be sent now.
     pub fn deliveries(&mut self) -> Vec<Delivery> {
         let mut deliveries = Vec::new();
+        self.waits_until.take_if(|until| *until <= self.effects.now.mono);
+        if self.waits_until.is_some() {
+            return deliveries;
+        }
         for outlet in self.outlets.values_mut() {
             outlet.table.admit(&mut self.effects);
             while let Some(delivery) = outlet.next(self.tickets, &mut self.effects) {
@@ -154,7 +166,7 @@ impl Plan {
 
     /// When `deliveries` has more, unless an input comes first.
     pub fn next_timer(&self) -> Option<Mono> {
-        self.outlets.values().filter_map(Outlet::next_timer).min()
+        self.waits_until.or_else(|| self.outlets.values().filter_map(Outlet::next_timer).min())
     }
 
     pub fn on_outcome(&mut self, delivery: &Delivery, outcome: Result<(), Failure>) {

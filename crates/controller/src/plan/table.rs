@@ -219,6 +219,10 @@ impl Table {
         (routes.used(), rules.used(), routes.queued.len() + rules.queued.len())
     }
 
+    pub fn has_withdrawals(&self) -> bool {
+        self.budgets.iter().any(|budget| !budget.leaving.is_empty())
+    }
+
     pub fn is_failing(&self) -> bool {
         self.due(Urgency::Retry).is_some()
     }

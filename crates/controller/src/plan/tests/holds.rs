@@ -175,3 +175,18 @@ fn a_late_attack_within_a_hold_keeps_the_route() {
     rig.has(&[A]);
     assert_eq!(rig.count("release"), 0);
 }
+
+#[test]
+fn a_withdrawal_from_before_a_crash_spares_a_victim_that_is_under_attack_again() {
+    let mut rig = Rig::new("");
+    let first = rig.begin("10.0.1.7");
+    rig.fails = vec!["release"];
+    rig.end(&first);
+    rig.wait(12);
+    rig.is_up = false;
+    rig.begin("10.0.1.7");
+    rig.fails.clear();
+    rig.restart();
+    rig.has(&[A]);
+    assert_eq!(rig.count("release"), 0);
+}

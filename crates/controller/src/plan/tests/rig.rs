@@ -268,6 +268,8 @@ impl Rig {
             Plan::new(self.now, "test".into(), self.plan.rules().clone(), self.saved.clone()).unwrap();
         (self.is_up, self.is_disk_full) = (true, false);
         self.hung.clear();
+        // The daemon delivers what it can before the cluster has answered.
+        self.plan.deliveries().into_iter().for_each(|delivery| self.deliver(delivery));
         self.plan.on_orders(self.orders.clone());
         self.plan.on_open_attacks(self.open.values(), &self.statuses());
         self.settle();
