@@ -86,3 +86,5 @@ A relay of 0.3 lives until ExaBGP restarts, so plain routes keep their line. Upg
 - A verdict's age was by the controller's own clock, so one that was 2 s fast made every mitigation wait 3 s. It is now by the stamp of the stream's last statuses.
 - A restart sent its unacknowledged withdrawals before it knew the open attacks. An outside check saw a victim that was under attack again lose its route for 0.06 s, and for over 2 s at a slow output.
   The plan's tests could not, since they handed it the open attacks before its first delivery. Waiting without a limit would keep an emptied `allow` from withdrawing anything while the cluster is down.
+  Seven runs of that check were then repeated, and six held. `five-die-in-commit` still broke `releases_wait_for_the_hold`, by 0.2 to 0.5 s. In the case that was traced, the second flood had also ended while the
+  controller was down, and a missed flood holds no route. The check is unchanged, and this is open.
