@@ -229,21 +229,23 @@ impl Watch {
     /// Forgets the samples of a narrower victim, so that they neither make a carpet nor become normal.
     pub fn forget(&mut self, narrower: Key, routers: &mut [Router]) {
         let hosts = self.key.host_bits(narrower.first())..=self.key.host_bits(narrower.last());
-        self.log.retain(|entry| {
-            let is_its = hosts.contains(&entry.host);
-            routers[entry.router as usize].entries -= u32::from(is_its);
-            !is_its
-        });
+        self.discard(routers, |entry| hosts.contains(&entry.host));
     }
 
     /// Forgets the samples of a flood that is over, but for the last second's, which may be of a new one.
     pub fn forget_flood(&mut self, now: Millis, routers: &mut [Router]) {
+        let risen = self.risen;
+        self.discard(routers, |entry| risen >> entry.class as u32 & 1 == 1 && entry.age(now) > 1000);
+    }
+
+    /// Gives each sample's room back to its router.
+    fn discard(&mut self, routers: &mut [Router], is_unwanted: impl Fn(&Entry) -> bool) {
         self.log.retain(|entry| {
-            let is_its = self.risen >> entry.class as u32 & 1 == 1 && entry.age(now) > 1000;
-            if is_its {
+            if is_unwanted(entry) {
                 routers[entry.router as usize].entries -= 1;
+                return false;
             }
-            !is_its
+            true
         });
     }
 
