@@ -11,6 +11,12 @@ fn evaluate(folder: &Path, arguments: &[&str]) -> (i32, String) {
     (output.status.code().unwrap(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
 }
 
+fn play(scenario: &str) -> (i32, String) {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("it.toml"), scenario).unwrap();
+    evaluate(folder.path(), &["--scenario", "it.toml"])
+}
+
 #[test]
 fn a_shipped_scenario_plays_clean() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR"));
@@ -22,12 +28,10 @@ fn a_shipped_scenario_plays_clean() {
 
 #[test]
 fn a_miss_exits_1_and_a_bad_file_2() {
-    let folder = tempfile::tempdir().unwrap();
     let play = |fraction: &str| {
         let liars = format!("liars = [{{regions = 'all', strategy = 'raise', fraction = {fraction}}}]");
         let text = format!("duration_s = 1\nfleet = {{regions = 1, vantages = 20}}\n{liars}");
-        fs::write(folder.path().join("it.toml"), text).unwrap();
-        evaluate(folder.path(), &["--scenario", "it.toml"])
+        play(&text)
     };
     let (code, printed) = play("0.5");
     assert!(code == 1 && printed.contains("1 false alarms"), "{printed}");
@@ -37,7 +41,6 @@ fn a_miss_exits_1_and_a_bad_file_2() {
 
 #[test]
 fn late_pages_begin_no_attack_for_a_flood_that_is_long_over() {
-    let folder = tempfile::tempdir().unwrap();
     // The flood ends at 2 s. The first page that gets through takes 0.9 s.
     for (lost_for_s, is_named) in [(1.5, true), (3.0, false)] {
         let text = format!(
@@ -47,15 +50,13 @@ fn late_pages_begin_no_attack_for_a_flood_that_is_long_over() {
             drowning = [{{regions = 'all', at_s = 0.9, for_s = {lost_for_s}, fraction = 1, loss = 1}},
                         {{regions = 'all', at_s = 2, for_s = 4, fraction = 1, delay_ms = [900, 950]}}]"
         );
-        fs::write(folder.path().join("it.toml"), text).unwrap();
-        let (_, printed) = evaluate(folder.path(), &["--scenario", "it.toml"]);
+        let (_, printed) = play(&text);
         assert_eq!(printed.contains("/32"), is_named, "{printed}");
     }
 }
 
 #[test]
 fn a_flood_that_returns_just_after_its_end_is_named_again() {
-    let folder = tempfile::tempdir().unwrap();
     let text = "duration_s = 12
         fleet = {regions = 1, vantages = 100}
         [[flood]]
@@ -67,14 +68,12 @@ fn a_flood_that_returns_just_after_its_end_is_named_again() {
         for_s = 0.5
         repeat = 3
         every_s = 3.4";
-    fs::write(folder.path().join("it.toml"), text).unwrap();
-    let (code, printed) = evaluate(folder.path(), &["--scenario", "it.toml"]);
+    let (code, printed) = play(text);
     assert!(code == 0 && printed.matches("203.0.113.7/32").count() == 3, "{printed}");
 }
 
 #[test]
 fn a_carpet_on_part_of_a_large_cell_is_named() {
-    let folder = tempfile::tempdir().unwrap();
     let text = "duration_s = 2
         fleet = {regions = 1, vantages = 1000}
         liars = [{regions = 'all', fraction = 0.25, strategy = 'suppress'}]
@@ -86,8 +85,7 @@ fn a_carpet_on_part_of_a_large_cell_is_named() {
         seen_by = 0.6
         at_s = 0.5
         for_s = 1";
-    fs::write(folder.path().join("it.toml"), text).unwrap();
-    let (code, printed) = evaluate(folder.path(), &["--scenario", "it.toml"]);
+    let (code, printed) = play(text);
     assert!(code == 0 && printed.contains("198.18.16.0/20"), "{printed}");
 }
 
