@@ -59,6 +59,16 @@ Full segments need 128 samples, since an uploader may push only once in 64. Fewe
 A host that got 30 times a cell's traffic in the usual mix raised an alarm with no victim. It is now named if it has 72% of the packets on most of the cell's links. A share needs no normal, so it
 cannot be learned. At 60% a crowd of 2.5 times would have been diverted; the price of 72% is that a flood of four times can go unnamed.
 
+That share was first asked of the host for as long as the attack lasted, and an outside check saw such attacks end in mid-flood. Drills of `lab/scenarios/mixed/`, one run each:
+
+| once the attack is open | `thin-siege` | `flood-on-flood` |
+|---|---|---|
+| 72% still (measured by that check) | ended in mid-flood | ended in mid-flood |
+| 40% | held | ended in mid-flood 4 times: a larger carpet beside it took the share down |
+| **No share, if this tracker found the flood by its volume;** 40% to find it again after a restart | held | held |
+
+Asking no share of any open attack was not built. A cold tracker weighs an open attack with no normal, so a cache's ordinary downloads could hold it open.
+
 ## Scans, once more
 
 Another 16 region-days had one more scan. The allowance had not been the cause: lists of sources are cut short only in the scan's few rows, so calm makes up far more of the lists than of the samples.
