@@ -316,8 +316,7 @@ impl Reporter {
             let relearn = if ordered.is_forced { Link::force_relearn } else { Link::relearn };
             self.vantages.iter_mut().for_each(|vantage| relearn(&mut vantage.link));
         }
-        note.maintenance.update(&mut self.tracker.in_maintenance);
-        note.victims.into_iter().for_each(|victim| self.tracker.on_confirmed(now.mono, victim));
+        self.tracker.on_note(now.mono, &note);
         Ok(())
     }
 

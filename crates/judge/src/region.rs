@@ -1,6 +1,6 @@
 //! One server's judge of one region: verified pages in, findings and notes out.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use floodwatch_model::names::{CellName, VantageId};
 use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
 use floodwatch_model::view::{CellView, VantageState, VantageView};
 use floodwatch_model::wire::budget::Budget;
-use floodwatch_model::wire::note::{MAX_OUT, MAX_VICTIMS, Maintenance, Note, Relearn};
+use floodwatch_model::wire::note::{IN_TURN, Kinds, MAX_OUT, MAX_VICTIMS, Maintenance, Note, Relearn};
 use floodwatch_model::wire::{self, DropReason, Header, Kind};
 use ipnet::IpNet;
 
@@ -24,7 +24,7 @@ use crate::{Assignment, Verified, links, victims};
 const MAX_CLOCK_SKEW: Duration = Duration::from_millis(100);
 /// How long notes repeat an order to relearn.
 const ORDER_LASTS: Duration = Duration::from_secs(10);
-const NEWEST: usize = MAX_VICTIMS / 4;
+const NEWEST: usize = MAX_VICTIMS - IN_TURN;
 
 /// What a judge tells its server's node.
 #[derive(Debug)]
@@ -43,7 +43,7 @@ pub struct RegionJudge {
     sources: Vec<SourceState>,
     /// What the ledger holds.
     alarm: Option<Alarm>,
-    open: BTreeSet<IpNet>,
+    open: BTreeMap<IpNet, Kinds>,
     /// The last to be opened, which every note lists.
     newest: VecDeque<IpNet>,
 }
@@ -79,7 +79,7 @@ impl RegionJudge {
                 .beside(elsewhere.clone()),
             sources: sources.iter().map(state).collect(),
             alarm: None,
-            open: BTreeSet::new(),
+            open: BTreeMap::new(),
             newest: VecDeque::new(),
             assignment,
         }
@@ -140,11 +140,11 @@ impl RegionJudge {
     fn note(&mut self, now: Now, source: usize) -> Note {
         let told = &mut self.sources[source].told;
         let after = self.open.range((told.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
-        let in_turn = after.chain(&self.open).take((MAX_VICTIMS - NEWEST).min(self.open.len()));
-        let mut victims: Vec<_> = in_turn.copied().collect();
-        *told = victims.last().copied();
+        let in_turn = after.chain(&self.open).take(IN_TURN.min(self.open.len()));
+        let mut victims: Vec<_> = in_turn.map(|(&victim, &kinds)| (victim, kinds)).collect();
+        *told = victims.last().map(|last| last.0);
         if victims.len() < self.open.len() {
-            victims.extend(self.newest.iter().filter(|victim| self.open.contains(victim)));
+            victims.extend(self.newest.iter().filter_map(|victim| Some((*victim, *self.open.get(victim)?))));
         }
         let cell = self.assignment.sources[source].cell;
         let relearn =
@@ -154,7 +154,8 @@ impl RegionJudge {
         let out = out.range(*out_from..).take(MAX_OUT).copied().collect();
         let maintenance = Maintenance { from: *out_from, out };
         *out_from = maintenance.next().unwrap_or_default();
-        Note { alarm, relearn, victims, maintenance }
+        let (open, is_behind) = (self.open.len() as u32, alarm.is_none() || self.victims.has_unrecorded());
+        Note { alarm, relearn, victims, open, is_behind, maintenance }
     }
 
     /// Call it after each batch of pages, and at least every 10 ms.
@@ -172,7 +173,9 @@ impl RegionJudge {
     pub fn on_recorded(&mut self, recorded: &Recorded) {
         self.victims.on_recorded(recorded);
         match recorded {
-            &Recorded::Open(Flood { victim: Some(victim), .. }) if self.open.insert(victim) => {
+            &Recorded::Open(Flood { victim: Some(victim), ref vectors, .. })
+                if self.open.insert(victim, Kinds::of(vectors)).is_none() =>
+            {
                 self.newest.push_front(victim);
                 self.newest.truncate(NEWEST);
             }

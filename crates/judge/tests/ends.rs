@@ -36,7 +36,7 @@ fn hear(judge: &mut Judge, now: Now, routers: &[VantageId], claim: &Claim) -> Op
 }
 
 /// A collector's, which dates the flood `first_ms` back and saw it 20 ms ago.
-fn flood_claim(routers: &[VantageId], first_ms: u16) -> Claim {
+fn flood_claim(routers: &[VantageId], first_ms: u32) -> Claim {
     let (victim, size) = (host(), Size { pps: 1e6, bps: 5e8 });
     let (vectors, source_ports) = (vec![Vector::Syn], Vec::new());
     let finding = Finding {
@@ -52,7 +52,7 @@ fn flood_claim(routers: &[VantageId], first_ms: u16) -> Claim {
     let entrances = routers.iter().map(|&vantage| (vantage, size)).collect();
     let (finding, tables) = (Some(finding), Vec::new());
     let part = Part { group: Group::Cell, finding, tables, size, routers: 4, entrances, is_slow: false };
-    Claim { key: victim, calm_ms: 20, flooded_ms: Some(20), parts: vec![part] }
+    Claim { key: victim, calm_ms: 20, flooded_ms: Some(20), is_cold: false, parts: vec![part] }
 }
 
 fn at(passed: Duration) -> Now {
@@ -84,7 +84,7 @@ fn finds_calm(elsewhere: std::ops::Range<u32>, saw_one_before: bool) -> bool {
         hear(&mut judge, at(TICK), &own, &flood_claim(&own, 40)).unwrap();
     }
     judge.on_recorded(&open(host(), 10..14, at(TICK * 100).wall));
-    let calm = Claim { key: host(), calm_ms: 60_000, flooded_ms: None, parts: Vec::new() };
+    let calm = Claim { key: host(), calm_ms: 60_000, flooded_ms: None, is_cold: false, parts: Vec::new() };
     (100..500)
         .any(|tick| hear(&mut judge, at(TICK * tick), &own, &calm).is_some_and(|it| !it.calms.is_empty()))
 }
@@ -121,8 +121,13 @@ fn a_collectors_memory_of_a_whole_block_overrules_no_sighting_of_one_carpet() {
     {
         let ((own, mut judge), now) = (judge_of_four(), at(Duration::from_secs(60)));
         judge.on_recorded(&open(victim.parse().unwrap(), 0..4, START));
-        let claim =
-            Claim { key: key.parse().unwrap(), calm_ms: 9000, flooded_ms: Some(9000), parts: Vec::new() };
+        let claim = Claim {
+            key: key.parse().unwrap(),
+            calm_ms: 9000,
+            flooded_ms: Some(9000),
+            is_cold: false,
+            parts: Vec::new(),
+        };
         let calm = hear(&mut judge, now, &own, &claim).unwrap().calms[0];
         assert_eq!((now.wall.since(calm.since).as_secs(), calm.was_seen), (9, is_sure));
     }

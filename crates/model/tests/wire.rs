@@ -7,7 +7,7 @@ use floodwatch_model::link::{Abstention, Alarm, LinkReport};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{LEASE, UnixMs};
 use floodwatch_model::wire::budget::{Budget, SERVER_DATAGRAMS_PER_S};
-use floodwatch_model::wire::note::{MAX_OUT, MAX_VICTIMS, Maintenance, Note, Relearn};
+use floodwatch_model::wire::note::{Kinds, MAX_OUT, MAX_VICTIMS, Maintenance, Note, Relearn};
 use floodwatch_model::wire::{self, CellTag, DropReason, Envelope, Header, Kind, links};
 use proptest::prelude::*;
 
@@ -58,8 +58,10 @@ fn a_page_opens_only_whole_and_under_its_own_key() {
 
 #[test]
 fn a_report_of_an_earlier_release_is_refused_by_its_version() {
-    let old = [&b"FWR\x01"[..], &[0; 98]].concat();
-    assert_eq!(open(&old, &key()), Err(DropReason::Version));
+    for magic in [b"FWR\x01", b"FWR\x02"] {
+        let old = [&magic[..], &[0; 98]].concat();
+        assert_eq!(open(&old, &key()), Err(DropReason::Version));
+    }
 }
 
 #[test]
@@ -68,7 +70,12 @@ fn the_fullest_note_fits() {
         maintenance: Maintenance { from: VantageId(u32::MAX), out: vec![VantageId(u32::MAX); MAX_OUT] },
         alarm: Some(Alarm::Volume),
         relearn: Some(Relearn { at: UnixMs(u64::MAX), is_forced: true }),
-        victims: vec!["ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff/128".parse().unwrap(); MAX_VICTIMS],
+        victims: vec![
+            ("ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff/128".parse().unwrap(), Kinds::of(&[]));
+            MAX_VICTIMS
+        ],
+        open: u32::MAX,
+        is_behind: true,
     };
     let mut body = [0; wire::MAX_BODY];
     let len = note.write(&mut body);

@@ -12,6 +12,7 @@ use floodwatch_model::attack::{MAX_ENTRANCES, Vector};
 use floodwatch_model::claim::{Class, Finding, Group, Part, Shape, Size, Table, WINDOWS_MS};
 use floodwatch_model::groups::Tolerance;
 use floodwatch_model::names::VantageId;
+use floodwatch_model::wire::note::Kinds;
 
 use crate::classes::Care;
 use crate::load::faded;
@@ -193,7 +194,7 @@ impl Assessor<'_> {
     /// Whether one host has most of the packets on most of the cell's links. Traffic of the usual mix is then a flood
     /// on it, as it is on those links. A cache or a NAT pool fills only a few.
     fn fills_links(&self, watch: &Watch, strands: &[Strand], liars: usize) -> bool {
-        let share = if self.now < watch.open_until { STILL_FILLED } else { FILLED };
+        let share = if watch.open.is_some() { STILL_FILLED } else { FILLED };
         let is_filled = |strand: &&Strand| {
             let packets = strand.entries.iter().map(|entry| faded(entry.weight, entry.age(self.now).into()));
             !strand.router.is_slow && packets.sum::<f32>() > share * strand.router.load.packets(self.now)
@@ -233,9 +234,11 @@ impl Assessor<'_> {
                 let lowest = demand.for_suspicion().filter(|_| may_suspect).unwrap_or(demand);
                 let (least, unexplained) =
                     if is_spread { (2.0, f32::MIN) } else { (3.0, lowest.samples - 0.5) };
-                // A cold tracker must not call an open attack calm, so it weighs that with no normal.
-                let is_open = self.now < watch.open_until || self.is_inside_attack;
-                let presumed = (!is_open).then(|| tiers::presumed(shape, case.key, limits));
+                // A cold tracker must not call an open attack calm, so it weighs its kinds with no normal.
+                let is_open = watch.open.is_some() || self.is_inside_attack;
+                let is_told =
+                    self.is_inside_attack || watch.open.is_some_and(|it| is_among(shape, risen, it));
+                let presumed = (!is_told).then(|| tiers::presumed(shape, case.key, limits));
                 let mut is_doubted = false;
                 if !is_open && !view.is_warm {
                     // A presumed normal can only lower what stands without one.
@@ -277,7 +280,7 @@ impl Assessor<'_> {
                     let is_ongoing = u32::from(found.latest_ms) <= WINDOWS_MS[window] / 2;
                     settled
                         .extend((found.is_confirmed && is_ongoing && found.hold_ms <= 2000).then_some(shape));
-                    first_ms[window] = first_ms[window].max(Some(stretched(found.first_ms, window)));
+                    first_ms[window] = first_ms[window].max(Some(stretched(found.first_ms as u16, window)));
                     combine(&mut finding, found);
                 }
                 if found.is_some() && !is_confirmed {
@@ -330,6 +333,13 @@ impl Team<'_> {
     fn has(&self, vantage: VantageId) -> bool {
         self.guard.is_none_or(|guard| guard.1.binary_search(&vantage).is_ok())
     }
+}
+
+/// Whether an attack of these kinds can have the shape. Short answers of DNS and NTP are named as amplifiers'.
+fn is_among(shape: Shape, risen: u32, kinds: Kinds) -> bool {
+    let has_answers = risen >> Class::Service as u32 & 1 == 1;
+    let is_answers = has_answers && matches!(shape, Shape::Surge | Shape::OneSize(Class::Service, _));
+    kinds.has(tiers::vector(shape)) || is_answers && kinds.has(Vector::Dns)
 }
 
 /// A flood's age, with the strays that were skipped. One that fills its window may be of any age.

@@ -129,9 +129,9 @@ impl Intake {
     }
 
     /// Whether the key is a host inside an open attack that this tracker has never seen as a carpet.
-    pub fn may_be_the_victim(&self, now: Millis, key: Key, owner: Match) -> bool {
+    pub fn may_be_the_victim(&self, key: Key, owner: Match) -> bool {
         let mut around = key.blocks(owner.length).filter_map(|block| Some(&self.watches[self.place(block)?]));
-        key.is_host() && around.any(|block| now < block.open_until && block.flooded.is_none())
+        key.is_host() && around.any(|block| block.open.is_some() && block.flooded.is_none())
     }
 
     pub fn is_warm(&self) -> bool {

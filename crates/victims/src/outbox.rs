@@ -4,7 +4,7 @@
 //! the rest is refreshed in turn. Within each of those, routers take turns, so decoys crowd out no victim.
 
 use floodwatch_judge::victims::rule::unexplained;
-use floodwatch_model::claim::{Claim, Group, Part, Run, Table, WINDOWS_MS, Writer};
+use floodwatch_model::claim::{Claim, Finding, Group, Part, Run, Table, WINDOWS_MS, Writer};
 use floodwatch_model::names::VantageId;
 use rustc_hash::FxHashMap;
 
@@ -54,14 +54,14 @@ impl Item {
 
     /// The lower the more urgent, and when it is due.
     fn turn(&self, now: Millis, refresh_ms: u64) -> (u8, Millis) {
-        let adds_up = |part: &Part| !part.tables.is_empty() || part.finding.iter().any(|it| it.left_out > 0);
-        let adds_up = self.claim.parts.iter().any(adds_up);
         let (rank, pause) = match (self.is_confirmed(), now < self.news_until) {
             _ if self.is_unsent_news => (0, 0),
             _ if self.answer == Answer::Given => (2, refresh_ms),
             (true, true) => (1, NEWS_EVERY_MS),
             (true, false) => (1, UNANSWERED_EVERY_MS),
-            (false, true) if adds_up => (1, NEWS_EVERY_MS.max((now + NEWS_MS - self.news_until) / 3)),
+            (false, true) if adds_up(&self.claim.parts) => {
+                (1, NEWS_EVERY_MS.max((now + NEWS_MS - self.news_until) / 3))
+            }
             (false, _) => (2, REFRESH_EVERY_MS),
         };
         (rank, self.sent.map_or(0, |sent| sent + pause))
@@ -178,6 +178,12 @@ impl Outbox {
     }
 }
 
+/// Whether the judges may confirm more than the sender can, with what other senders show.
+pub fn adds_up(parts: &[Part]) -> bool {
+    let is_partial = |finding: &Finding| !finding.is_confirmed && finding.left_out > 0;
+    parts.iter().any(|part| !part.tables.is_empty() || part.finding.iter().any(is_partial))
+}
+
 /// The claim as it reads `now`. Its calm is no longer for that: nothing has been weighed since.
 fn aged(item: &Item, now: Millis) -> Claim {
     let (mut claim, by) = (item.claim.clone(), now.saturating_sub(item.assessed));
@@ -187,14 +193,14 @@ fn aged(item: &Item, now: Millis) -> Claim {
     for finding in
         claim.parts.iter_mut().filter_map(|part| part.finding.as_mut()).filter(|it| it.is_confirmed)
     {
-        finding.first_ms = finding.first_ms.max(lasted.try_into().unwrap_or(u16::MAX));
+        finding.first_ms = finding.first_ms.max(lasted.try_into().unwrap_or(u32::MAX));
     }
     let add = |age: &mut u16| *age = age.saturating_add(by.try_into().unwrap_or(u16::MAX));
     for part in &mut claim.parts {
-        part.finding
-            .iter_mut()
-            .flat_map(|finding| [&mut finding.first_ms, &mut finding.latest_ms])
-            .for_each(add);
+        if let Some(finding) = &mut part.finding {
+            finding.first_ms = finding.first_ms.saturating_add(by.try_into().unwrap_or(u32::MAX));
+            add(&mut finding.latest_ms);
+        }
         let rows = part.tables.iter_mut().flat_map(|table| &mut table.rows);
         rows.flat_map(|row| [&mut row.first_ms, &mut row.last_ms, &mut row.latest_ms]).for_each(add);
     }
@@ -248,7 +254,7 @@ mod tests {
         outbox.put(
             now,
             key,
-            Claim { key: key.net(), calm_ms: 0, flooded_ms: None, parts: vec![part] },
+            Claim { key: key.net(), calm_ms: 0, flooded_ms: None, is_cold: false, parts: vec![part] },
             true,
             Answer::NotDue,
         );

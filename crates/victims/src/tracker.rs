@@ -1,6 +1,7 @@
 //! Decides when each key is weighed.
 
 mod claims;
+mod hearing;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use floodwatch_model::sample::Delivery;
 use floodwatch_model::time::{LEASE, Mono};
 use rustc_hash::FxHashMap;
 
+use self::hearing::{Heard, Hearing};
 use crate::assess::{Assessor, strength};
 use crate::intake::Intake;
 use crate::key::Key;
@@ -49,8 +51,14 @@ struct Rising {
     has_claim: bool,
     /// Since when it has been due, if it has had to wait.
     waiting: Option<Millis>,
+    /// Whether its claim has a confirmed flood.
+    is_confirmed: bool,
     /// Until then, a judge's word that the attack is open may be about the one before.
     unanswered_until: Millis,
+    /// Whether one has said so since.
+    is_answered: bool,
+    /// When one last said so.
+    named: Heard,
     /// When a gauge was last full.
     risen: Millis,
     /// The classes that have risen, and when the last of them did.
@@ -83,7 +91,8 @@ pub struct Tracker {
     /// When keys became suspect, within the last [`SUSPICION_MS`].
     suspicions: VecDeque<Millis>,
     /// Its routers that the judges leave out.
-    pub in_maintenance: BTreeSet<VantageId>,
+    in_maintenance: BTreeSet<VantageId>,
+    hearing: Hearing,
     polled: Millis,
     next_second: Millis,
     next_look: Millis,
@@ -118,6 +127,7 @@ impl Tracker {
             doubted_until: 0,
             suspicions: VecDeque::new(),
             in_maintenance: BTreeSet::new(),
+            hearing: Hearing::default(),
             polled,
             next_second,
             next_look,
@@ -216,8 +226,9 @@ impl Tracker {
 
     /// Weighs the key if that is due. False once it is calm.
     fn attend(&mut self, place: usize, state: &mut Rising) -> bool {
+        self.intake.watches[place].open.take_if(|_| self.hearing.has_lapsed(state.named));
         let (now, watch) = (self.now, &self.intake.watches[place]);
-        let is_open = now < watch.open_until;
+        let is_open = watch.open.is_some();
         if now < state.doubted_until && !(self.intake.is_warm() && watch.is_warm()) {
             self.doubted_until = now + 2 * ROUND_MS;
         }
@@ -325,7 +336,7 @@ impl Tracker {
             doubted_ms: None.into(),
             is_suspect: false.into(),
             flooded: Vec::new().into(),
-            is_inside_attack: intake.may_be_the_victim(self.now, watch.key, watch.owner),
+            is_inside_attack: intake.may_be_the_victim(watch.key, watch.owner),
             weight: intake.weight,
             doubt: intake.doubt,
             is_warm: intake.is_warm(),

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use branches::prefetch_read_data;
 use floodwatch_model::claim::{CLASSES, Class, LONGEST_MS, WINDOWS_MS};
 use floodwatch_model::names::VantageId;
+use floodwatch_model::wire::note::Kinds;
 
 use crate::classes::{Care, floor_seconds};
 use crate::gauges::{Gauge, OwnGauge, OwnGauges, tag, untag};
@@ -94,8 +95,8 @@ pub struct Watch {
     pub owner: Match,
     /// How much time its normals cover.
     pub exposure_ms: u64,
-    /// Until when a judge says that it is under attack.
-    pub open_until: Millis,
+    /// Set while the judges say that it is under attack.
+    pub open: Option<Kinds>,
     /// The f largest normals could be liars', so each of those drains only its own router's gauge.
     gauges: OwnGauges,
     /// Whether it shows a flood that this tracker or a judge has confirmed.
@@ -143,7 +144,7 @@ impl Watch {
 
             learned: now,
             next_fold: now + u64::from(LONGEST_MS) + FOLD_MS / 2,
-            open_until: 0,
+            open: None,
             flooded: None,
             named: None,
             distrusted: Vec::new(),
@@ -235,6 +236,7 @@ impl Watch {
     /// Forgets the samples of a flood that is over, but for the last second's, which may be of a new one.
     pub fn forget_flood(&mut self, now: Millis, routers: &mut [Router]) {
         let risen = self.risen;
+        self.learned = self.learned.max(now.saturating_sub(1000));
         self.discard(routers, |entry| risen >> entry.class as u32 & 1 == 1 && entry.age(now) > 1000);
     }
 
@@ -262,6 +264,11 @@ impl Watch {
         let until = now.saturating_sub(LONGEST_MS.into());
         let old = self.log.partition_point(|entry| entry.age(now) > LONGEST_MS);
         let span = until.saturating_sub(self.learned);
+        // A first normal needs more than a moment's samples.
+        if !self.is_warm() && (1..FOLD_MS / 2).contains(&span) {
+            self.next_fold = now + FOLD_MS / 2 - span;
+            return;
+        }
         let (per_s, exposure_ms) = (1e3 / span.max(1) as f32, self.exposure_ms + span);
         let gain =
             if span == 0 { 0.0 } else { learning.routers[learning.eldest].gain(now, span, exposure_ms) };

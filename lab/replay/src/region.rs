@@ -11,6 +11,7 @@ use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Delivery;
 use floodwatch_model::time::{Mono, Now, UnixMs};
+use floodwatch_model::wire::note::{Kinds, Note};
 use floodwatch_victims::{Prefixes, Tracker};
 use ipnet::IpNet;
 use serde::Serialize;
@@ -43,8 +44,10 @@ pub struct Region {
     pub traffic: Traffic,
     /// The claims on keys that overlap this are printed.
     pub explained: Option<IpNet>,
-    /// Whether the trackers' pages are lost.
+    /// Whether the trackers' pages are lost, and so no note comes back.
     pub is_cut_off: bool,
+    /// The last flood that the judge told of.
+    pub latest: Option<Flood>,
     open: BTreeMap<IpNet, Flood>,
     next_note: Mono,
 }
@@ -69,8 +72,8 @@ impl Region {
         }
         let rosters: Vec<_> = cells.iter().map(|layout| &layout.cell).collect();
         let judge = Judge::new(rosters[0].region.clone(), &rosters, tolerance, list.clone());
-        let (traffic, explained, is_cut_off, open, next_note) = Default::default();
-        Self { judge, trackers, traffic, explained, is_cut_off, open, next_note }
+        let (traffic, explained, is_cut_off, latest, open, next_note) = Default::default();
+        Self { judge, trackers, traffic, explained, is_cut_off, latest, open, next_note }
     }
 
     /// `router` is a place among that tracker's routers.
@@ -81,12 +84,11 @@ impl Region {
     /// The senders' wall clocks read the time since the start.
     pub fn poll(&mut self, mono: Mono, mut each: impl FnMut(Event)) {
         let (now, mut page) = (Now { wall: UnixMs(0) + mono.0, mono }, [0; MAX_PAGE]);
-        let is_noted = mono >= self.next_note;
-        if is_noted {
+        if mono >= self.next_note {
             self.next_note = mono + NOTE_EVERY;
+            self.tell(mono, self.open.values().filter_map(listed).collect());
         }
         for (sender, (routers, tracker)) in (0..).zip(&mut self.trackers) {
-            self.open.keys().take_while(|_| is_noted).for_each(|&victim| tracker.on_confirmed(mono, victim));
             tracker.poll(mono);
             while let length @ 1.. = tracker.write_page(mono, &mut page) {
                 self.traffic =
@@ -121,6 +123,7 @@ impl Region {
 
     fn on_flood(&mut self, now: Mono, flood: Flood, each: &mut impl FnMut(Event)) {
         let Some(victim) = flood.victim else { return };
+        self.latest = Some(flood.clone());
         if let Some(open) = self.open.get_mut(&victim) {
             open.rate =
                 Rate { pps: open.rate.pps.max(flood.rate.pps), bps: open.rate.bps.max(flood.rate.bps) };
@@ -132,13 +135,24 @@ impl Region {
             .any(|net| self.open.contains_key(&net))
         {
             self.judge.on_recorded(&Recorded::Open(flood.clone()));
-            self.trackers.iter_mut().for_each(|(_, tracker)| tracker.on_confirmed(now, victim));
+            self.tell(now, listed(&flood).into_iter().collect());
             self.open.insert(victim, flood.clone());
             each(Event::Began(flood));
+        }
+    }
+
+    fn tell(&mut self, now: Mono, victims: Vec<(IpNet, Kinds)>) {
+        let note = Note { victims, is_behind: self.judge.has_unrecorded(), ..Note::default() };
+        for (_, tracker) in self.trackers.iter_mut().filter(|_| !self.is_cut_off) {
+            tracker.on_note(now, &note);
         }
     }
 
     pub fn open(&self) -> impl Iterator<Item = &Flood> {
         self.open.values()
     }
+}
+
+fn listed(flood: &Flood) -> Option<(IpNet, Kinds)> {
+    Some((flood.victim?, Kinds::of(&flood.vectors)))
 }

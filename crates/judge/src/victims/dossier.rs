@@ -48,6 +48,8 @@ pub struct Dossier {
     open: Vec<Open>,
     /// The last end at these addresses, and how far the calm behind it reached. Only newer evidence is a new flood.
     ended: Option<(IpNet, UnixMs)>,
+    /// The senders with no normal that a twin overrules. After an end, what they go on showing begins no attack.
+    mistaken: Vec<u64>,
 }
 
 impl Dossier {
@@ -65,6 +67,7 @@ impl Dossier {
             told,
             open,
             ended,
+            mistaken: Vec::new(),
         }
     }
 
@@ -94,8 +97,10 @@ impl Dossier {
         if !(is_leisurely || is_urgent && since >= ROW_REST * rows) {
             return false;
         }
+        self.find_mistaken(now);
         let is_fresh = |word: &&Word| now.since(word.arrived) < FRESH && !word.claim.parts.is_empty();
-        let words: Vec<_> = self.words.values().filter(is_fresh).collect();
+        let believed = self.words.iter().filter(|(sender, _)| !self.mistaken.contains(sender));
+        let words: Vec<_> = believed.map(|(_, word)| word).filter(is_fresh).collect();
         let all = groups.of(self.owner, words.iter().filter_map(|word| word.routers.first().copied()));
         if !is_leisurely && rows > 0 && !all.iter().any(|members| words::outnumber_liars(&words, members)) {
             self.strengthened = Mono::default();
@@ -123,6 +128,20 @@ impl Dossier {
             other => *other = Some((now, Trace::seen(victim, sighting))),
         }
         true
+    }
+
+    /// A sender with no normal holds no attack against a twin that has one.
+    fn find_mistaken(&mut self, now: Mono) {
+        let is_fresh = |word: &&Word| now.since(word.arrived) < FRESH;
+        let is_mistaken = |sender: &u64, word: &Word| match self.is_open() {
+            true => self.words.values().filter(is_fresh).any(|twin| twin.overrules(word)),
+            false => self.mistaken.contains(sender),
+        };
+        // Only collectors have twins, and a thousand lone vantages can be cold at once.
+        let is_cold =
+            |word: &Word| word.claim.is_cold && !word.claim.parts.is_empty() && word.routers.len() > 1;
+        let mistaken = self.words.iter().filter(|(sender, word)| is_cold(word) && is_mistaken(sender, word));
+        self.mistaken = mistaken.map(|(&sender, _)| sender).collect();
     }
 
     /// Drops what has lapsed, and tells which senders' words those were. False if nothing is left.
@@ -180,20 +199,20 @@ impl Dossier {
         let was_told = |told: &(Mono, IpNet, Vec<Vector>)| {
             now.since(told.0) < pause && told.1 == finding.victim && are_among(&told.2)
         };
-        let ago = |ms: u16| sighting.stamp - Duration::from_millis(ms.into());
+        let ago = |ms: u32| sighting.stamp - Duration::from_millis(ms.into());
+        let latest = ago(finding.latest_ms.into());
         let ended = self.ended.filter(|ended| ended.0.contains(&finding.victim)).map(|ended| ended.1);
         // A sender saw it as recent, but its page may have been long on the way, and then held here.
-        let is_over =
-            !sighting.is_slow && ago(finding.latest_ms) + Duration::from_millis(RECENT_MS.into()) < wall;
+        let is_over = !sighting.is_slow && latest + Duration::from_millis(RECENT_MS.into()) < wall;
         if self.told.as_ref().is_some_and(was_told)
             || is_over && !self.covers(finding.victim)
-            || ended.is_some_and(|ended| ago(finding.latest_ms) <= ended)
+            || ended.is_some_and(|ended| latest <= ended)
         {
             return None;
         }
         self.told = Some((now, finding.victim, finding.vectors.clone()));
         // A long window can reach back to the flood that ended, and then says nothing of this one's start.
-        let first = ago(finding.first_ms.max(finding.latest_ms));
+        let first = ago(finding.first_ms.max(finding.latest_ms.into()));
         Some(Flood {
             victim: Some(finding.victim),
             customer: groups.prefix(self.owner).and_then(|prefix| prefix.customer.clone()),
@@ -204,8 +223,8 @@ impl Dossier {
             entrances: sighting.entrances.iter().take(MAX_ENTRANCES).copied().collect(),
             rate: Rate { pps: sighting.size.pps as u64, bps: sighting.size.bps as u64 },
             is_slow: sighting.is_slow,
-            since: if ended.is_some_and(|ended| first <= ended) { ago(finding.latest_ms) } else { first },
-            seen: ago(finding.latest_ms),
+            since: if ended.is_some_and(|ended| first <= ended) { latest } else { first },
+            seen: latest,
         })
     }
 

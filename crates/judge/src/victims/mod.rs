@@ -57,6 +57,7 @@ pub struct Judge {
     witnesses: FxHashSet<VantageId>,
     /// Whether a confirmed flood has more entrances than are listed.
     has_more_witnesses: bool,
+    has_unrecorded: bool,
 }
 
 impl Judge {
@@ -74,6 +75,7 @@ impl Judge {
             has_unconfirmed: false,
             witnesses,
             has_more_witnesses: false,
+            has_unrecorded: false,
         }
     }
 
@@ -201,6 +203,11 @@ impl Judge {
         self.has_more_witnesses || self.is_witness(vantage)
     }
 
+    /// Whether a confirmed flood is in no open attack.
+    pub fn has_unrecorded(&self) -> bool {
+        self.has_unrecorded
+    }
+
     fn expire(&mut self, now: Mono) {
         let senders = &mut self.senders;
         let mut on_dropped =
@@ -223,6 +230,10 @@ impl Judge {
         let confirmed = || self.dossiers.values().filter_map(Dossier::confirmed);
         self.witnesses = confirmed().flat_map(|it| &it.entrances).map(|entrance| entrance.vantage).collect();
         self.has_more_witnesses = confirmed().any(|it| it.routers as usize > it.entrances.len());
+        self.has_unrecorded = self.dossiers.iter().any(|(&key, dossier)| {
+            let mut around = self.wider(key, dossier.owner).chain([dossier]);
+            dossier.confirmed().is_some_and(|it| !around.any(|dossier| dossier.covers(it.finding.victim)))
+        });
         let uncovered = |(&key, dossier): (&IpNet, &Dossier)| {
             let claim = dossier.unconfirmed()?;
             let is_over = |wider: &Dossier| {

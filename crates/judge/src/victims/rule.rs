@@ -165,7 +165,7 @@ impl Case<'_> {
             left_out: loudest as u32,
             vectors,
             source_ports,
-            first_ms: timing.first,
+            first_ms: timing.first.into(),
             latest_ms: timing.latest,
             hold_ms,
         })

@@ -36,6 +36,14 @@ impl Word {
         holds(&self.routers, vantage)
     }
 
+    /// Whether it hears all the routers that `other` does, and has the normal that `other` lacks.
+    pub fn overrules(&self, other: &Self) -> bool {
+        other.claim.is_cold
+            && !self.claim.is_cold
+            && self.routers == other.routers
+            && self.unheard.iter().all(|run| other.unheard.contains(run))
+    }
+
     /// Whether it finds what `held` did, whatever the figures.
     pub fn repeats(&self, held: &Self) -> bool {
         fn gist(part: &Part) -> impl PartialEq {
@@ -271,7 +279,7 @@ fn larger(one: Size, other: Size) -> Size {
 }
 
 fn age(finding: &mut Finding, by: Duration) {
-    finding.first_ms = finding.first_ms.saturating_add(millis(by));
+    finding.first_ms = finding.first_ms.saturating_add(millis(by).into());
     finding.latest_ms = finding.latest_ms.saturating_add(millis(by));
 }
 

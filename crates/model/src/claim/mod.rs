@@ -32,6 +32,8 @@ pub struct Claim {
     pub calm_ms: u32,
     /// How long ago it last saw one, if it has since its start. That dates an end which no judge was there for.
     pub flooded_ms: Option<u32>,
+    /// Whether the sender has no normal for it, and so may take a standing service for a flood.
+    pub is_cold: bool,
     /// None, if no router shows anything.
     pub parts: Vec<Part>,
 }
@@ -89,7 +91,7 @@ pub struct Finding {
     pub left_out: u32,
     pub vectors: Vec<Vector>,
     pub source_ports: Vec<u16>,
-    pub first_ms: u16,
+    pub first_ms: u32,
     pub latest_ms: u16,
     /// How long it must be gone before that is no longer chance.
     pub hold_ms: u16,
@@ -236,6 +238,7 @@ mod tests {
             key: "2001:db8::/48".parse().unwrap(),
             calm_ms: 7,
             flooded_ms: Some(7),
+            is_cold: false,
             parts: vec![part],
         };
         let mut bytes = vec![0; 2 * MAX_PAGE];

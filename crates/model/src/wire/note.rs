@@ -6,12 +6,15 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 use super::DropReason;
+use crate::attack::Vector;
 use crate::link::Alarm;
 use crate::names::VantageId;
 use crate::time::UnixMs;
 
 /// So many IPv6 prefixes fit in a datagram.
-pub const MAX_VICTIMS: usize = 64;
+pub const MAX_VICTIMS: usize = 60;
+/// So many of them are listed in turn, and the rest are the newest.
+pub const IN_TURN: usize = 48;
 /// And so many vantages beside them.
 pub const MAX_OUT: usize = 32;
 
@@ -22,8 +25,43 @@ pub struct Note {
     /// Repeated for some seconds.
     pub relearn: Option<Relearn>,
     /// Victims of open attacks, in turn.
-    pub victims: Vec<IpNet>,
+    pub victims: Vec<(IpNet, Kinds)>,
+    /// How many there are in all.
+    pub open: u32,
+    /// Whether the judge may know of a flood that the ledger lacks. What it leaves out may then be attacked too.
+    pub is_behind: bool,
     pub maintenance: Maintenance,
+}
+
+/// The kinds of traffic in an attack, among those that a standing service can have too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Kinds(u8);
+
+impl Kinds {
+    /// An attack with no vectors may be of any kind.
+    pub fn of(vectors: &[Vector]) -> Self {
+        let bit = |vector: &Vector| match vector {
+            Vector::Syn | Vector::SynAck | Vector::Rst | Vector::Tcp => 0,
+            Vector::Ack => 1,
+            Vector::Udp | Vector::Reflection => 2,
+            Vector::Icmp => 4,
+            Vector::Gre => 8,
+            Vector::Other => 16,
+            Vector::Fragment => 32,
+            Vector::Volume => 64,
+            _ => 128,
+        };
+        Self(vectors.iter().map(bit).reduce(|all, bit| all | bit).unwrap_or(u8::MAX))
+    }
+
+    pub fn and(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
+    /// All amplifiers are of one kind.
+    pub fn has(self, vector: Vector) -> bool {
+        self.0 & Self::of(&[vector]).0 != 0
+    }
 }
 
 /// The sender's vantages that are in maintenance, in turn. Judges confirm no flood that needs one of those.

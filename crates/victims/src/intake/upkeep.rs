@@ -22,7 +22,7 @@ impl Intake {
     /// Follows a key that is not followed yet. None if all the room is taken by attacks.
     pub fn watch(&mut self, now: Millis, key: Key, owner: Match) -> Option<usize> {
         if self.watches.len() >= WATCHES_SHARED + WATCHES_EACH * self.routers.len() {
-            let weakest = self.weakest(now)?;
+            let weakest = self.weakest()?;
             self.remove(weakest);
         }
         let mut watch = Watch::new(key, owner, now, self.unseen_ms(now, key));
@@ -40,7 +40,7 @@ impl Intake {
     }
 
     /// Of a few keys at random, the one that the fewest routers see. A liar's decoys go first.
-    fn weakest(&mut self, now: Millis) -> Option<usize> {
+    fn weakest(&mut self) -> Option<usize> {
         let places: [_; 8] = std::array::from_fn(|_| (self.dice.roll() * self.watches.len() as f32) as usize);
         let support = |watch: &Watch| {
             let routers = watch.log.iter().rev().take(32).map(|entry| entry.router);
@@ -53,7 +53,7 @@ impl Intake {
         };
         let free = places
             .into_iter()
-            .filter(|&place| self.watches.get(place).is_some_and(|watch| now >= watch.open_until));
+            .filter(|&place| self.watches.get(place).is_some_and(|watch| watch.open.is_none()));
         free.min_by_key(|&place| support(&self.watches[place]))
     }
 
@@ -103,7 +103,7 @@ impl Intake {
 
             if is_frozen {
                 self.watches[self.turn].learned = now;
-            } else if now >= watch.open_until && self.is_idle(watch) {
+            } else if watch.open.is_none() && self.is_idle(watch) {
                 self.remove(self.turn);
                 continue;
             }

@@ -5,22 +5,20 @@ use floodwatch_judge::victims::rule::RECENT_MS;
 use floodwatch_model::attack::Vector;
 use floodwatch_model::claim::{Claim, Finding, Part};
 use floodwatch_model::time::Mono;
+use floodwatch_model::wire::note::{Kinds, Note};
 use ipnet::IpNet;
 
 use super::{REFRESH_MS, Rising, Tracker, millis};
 use crate::intake::Intake;
 use crate::key::Key;
-use crate::outbox::Answer;
+use crate::outbox::{Answer, adds_up};
 use crate::routers::Millis;
 use crate::watch::Watch;
-
-/// For how long a judge's word that an attack is open holds. With thousands open, it is repeated in turn.
-const OPEN_MS: u64 = 30_000;
 
 impl Tracker {
     pub(super) fn claim(&mut self, place: usize, state: &mut Rising, parts: Vec<Part>, is_news: bool) {
         let (now, watch) = (self.now, &mut self.intake.watches[place]);
-        let (key, was_attacked, is_open) = (watch.key, watch.is_attacked, now < watch.open_until);
+        let (key, was_attacked, is_open) = (watch.key, watch.is_attacked, watch.open.is_some());
         let confirmed =
             parts.iter().filter_map(|part| part.finding.as_ref()).filter(|finding| finding.is_confirmed);
         // Where the group is spread, only the judges can name a carpet. Here it must still look as wide.
@@ -35,10 +33,11 @@ impl Tracker {
         let is_volume = confirmed.clone().any(|finding| finding.vectors.contains(&Vector::Volume));
         let latest = confirmed.map(|finding| now.saturating_sub(finding.latest_ms.into())).max();
         // An attack that has ended may still be thought open. Its return must be repeated like any news.
-        if is_open && is_news && !was_attacked {
-            state.unanswered_until = now + REFRESH_MS;
+        let was_confirmed = std::mem::replace(&mut state.is_confirmed, latest.is_some());
+        if is_open && is_news && (!was_attacked || state.is_confirmed && !was_confirmed && !adds_up(&parts)) {
+            (state.unanswered_until, state.is_answered) = (now + REFRESH_MS, false);
         }
-        let is_answered = is_open && now >= state.unanswered_until;
+        let is_answered = is_open && state.is_answered;
         watch.is_attacked = latest.is_some() || is_open && !parts.is_empty();
         watch.is_volume = is_volume || watch.is_volume && watch.is_attacked;
         watch.flooded = watch.flooded.max(latest);
@@ -61,7 +60,8 @@ impl Tracker {
             }
             _ => {}
         }
-        if watch.is_attacked || was_attacked {
+        // Where the judges add up, only they can say that a rise is no flood.
+        if watch.is_attacked || was_attacked || adds_up(&parts) && !self.hearing.is_current(now) {
             watch.learned = now;
         }
         let age = |at: Millis| now.saturating_sub(at).try_into().unwrap_or(u32::MAX);
@@ -76,7 +76,9 @@ impl Tracker {
                 false if parts.iter().any(|part| self.is_recordable(place, part)) => Answer::Due,
                 false => Answer::NotDue,
             };
-            self.outbox.put(now, key, Claim { key: key.net(), calm_ms, flooded_ms, parts }, is_news, answer);
+            let is_cold = !(self.intake.is_warm() && self.intake.watches[place].is_warm());
+            let claim = Claim { key: key.net(), calm_ms, flooded_ms, is_cold, parts };
+            self.outbox.put(now, key, claim, is_news, answer);
         } else {
             self.outbox.remove(key);
         }
@@ -111,23 +113,31 @@ impl Tracker {
             && (out == 0 || serving > self.tolerance.liars(roster))
     }
 
-    /// A judge says that an attack on `victim` is open. From then on its calm is claimed too.
-    pub fn on_confirmed(&mut self, now: Mono, victim: IpNet) {
+    pub fn on_note(&mut self, now: Mono, note: &Note) {
         self.now = self.now.max(millis(now));
+        self.hearing.on_note(self.now, note);
+        note.maintenance.update(&mut self.in_maintenance);
+        note.victims.iter().for_each(|&(victim, kinds)| self.on_open(victim, kinds));
+    }
+
+    /// A judge says that an attack on `victim` is open. From then on its calm is claimed too.
+    fn on_open(&mut self, victim: IpNet, kinds: Kinds) {
         let owner = self.intake.prefixes.owner_of(Key::of(victim)).unwrap_or_default();
         let key = Key::of(key_of(victim, owner.length.saturating_sub(128 - victim.max_prefix_len())));
         let Some(place) = self.intake.place(key).or_else(|| self.intake.watch(self.now, key, owner)) else {
             return;
         };
         let watch = &mut self.intake.watches[place];
-        watch.open_until = self.now + OPEN_MS;
+        // Two carpets can share a block, and a judge can lag behind another.
+        watch.open = Some(watch.open.map_or(kinds, |held| held.and(kinds)));
         watch.named = Some((Key::of(victim), self.now));
         let state = self.rising.entry(key).or_default();
+        (state.named, state.is_answered) = (self.hearing.now(), self.now >= state.unanswered_until);
+        if state.is_answered {
+            self.outbox.on_answered(key);
+        }
         if state.has_claim && !std::mem::replace(&mut watch.is_attacked, true) {
             self.on_attacked(place);
-        }
-        if self.now >= self.rising[&key].unanswered_until {
-            self.outbox.on_answered(key);
         }
     }
 }

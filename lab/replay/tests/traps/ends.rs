@@ -1,6 +1,7 @@
 //! Silence is not calm, and a flood is never normal.
 
 use floodwatch_model::names::VantageId;
+use floodwatch_model::wire::note::{Kinds, Note};
 
 use crate::network::{Network, Setup, Stream, WARM, layouts, net, stream};
 use crate::packets::{ACK, GAME, ICMP, SYN, WEB};
@@ -121,7 +122,7 @@ fn a_flood_inside_an_open_attack_awaits_no_answer_of_its_own() {
     let mut network = Network::new(Setup::default(), [stream(SYN, HOST, 2e6, 0..8, WARM..34.0)]);
     let now = network.run(WARM).now();
     let tracker = &mut network.region.trackers[0].1;
-    tracker.on_confirmed(now, net("10.1.0.0/17"));
+    tracker.on_note(now, &Note { victims: vec![(net("10.1.0.0/17"), Kinds::default())], ..Note::default() });
     // The judge hears nothing of it, as if it took it for a part of that carpet.
     network.region.judge.set_maintenance(std::sync::Arc::new((0..8).map(VantageId).collect()));
     network.run(31.0).assert_calm();

@@ -240,7 +240,7 @@ fn draw_claim(rng: &mut SmallRng, liar: u32) -> Claim {
         left_out: *[0, 1, u32::MAX].choose(rng).unwrap(),
         vectors: vec![Vector::Memcached],
         source_ports: vec![443],
-        first_ms: age(rng),
+        first_ms: age(rng).into(),
         latest_ms: age(rng),
         hold_ms: age(rng),
     };
@@ -258,6 +258,7 @@ fn draw_claim(rng: &mut SmallRng, liar: u32) -> Claim {
         key,
         calm_ms,
         flooded_ms: Some(calm_ms),
+        is_cold: calm_ms % 2 == 0,
         parts: rng.random_ratio(7, 8).then_some(part).into_iter().collect(),
     }
 }

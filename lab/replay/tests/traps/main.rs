@@ -1,6 +1,7 @@
 //! Floods, services and liars against the trackers and the judge. Router 0 is the one that lies.
 
 mod caches;
+mod cuts;
 mod ends;
 mod floods;
 mod liars;

@@ -54,6 +54,8 @@ pub struct Setup {
     pub liars: u32,
     /// How many trackers share the routers, in turn.
     pub senders: usize,
+    /// Whether each of those has a copy, which gets the same samples.
+    pub has_twin: bool,
     pub weight: u32,
     pub listings: Vec<Listing>,
     pub seed: u64,
@@ -70,7 +72,16 @@ pub struct Cache {
 
 impl Default for Setup {
     fn default() -> Self {
-        Self { routers: 8, liars: 1, senders: 1, weight: 1024, listings: Vec::new(), seed: 1, cache: None }
+        Self {
+            routers: 8,
+            liars: 1,
+            senders: 1,
+            has_twin: false,
+            weight: 1024,
+            listings: Vec::new(),
+            seed: 1,
+            cache: None,
+        }
     }
 }
 
@@ -106,8 +117,8 @@ impl Network {
         let ids = || (0..setup.routers as u32).map(VantageId);
         let (name, region) = ("c".parse().unwrap(), "r".parse().unwrap());
         let cell = Cell { name, region, roster: ids().map(Seat::new).collect(), judges: Vec::new() };
-        let trackers =
-            (0..setup.senders).map(|first| ids().skip(first).step_by(setup.senders).collect()).collect();
+        let firsts = (0..setup.senders).cycle().take(setup.senders << u8::from(setup.has_twin));
+        let trackers = firsts.map(|first| ids().skip(first).step_by(setup.senders).collect()).collect();
         let list = Arc::new(PrefixList::new(setup.listings.clone()).unwrap());
         let layout = Layout { cell: cell.clone(), trackers };
         Self {
@@ -174,20 +185,25 @@ impl Network {
             }
         }
         let (senders, delivery) = (self.setup.senders, Delivery { from, to, samples: &samples, is_slow });
-        self.region.on_delivery(router % senders, router / senders, &delivery);
+        for tracker in (router % senders..self.region.trackers.len()).step_by(senders) {
+            self.region.on_delivery(tracker, router / senders, &delivery);
+        }
     }
 
     /// Starts every tracker anew, with or without its normals.
     pub fn restart(&mut self, has_state: bool) -> &mut Self {
-        let (now, prefixes) = (self.now(), Arc::new(Prefixes::new(&self.list)));
-        for (routers, tracker) in &mut self.region.trackers {
-            let saved = tracker.save();
-            *tracker = Tracker::new(routers, self.setup.routers, tolerance(&self.setup), prefixes.clone(), 7);
-            if has_state {
-                tracker.restore(now, &saved).unwrap();
-            }
-        }
+        (0..self.region.trackers.len()).for_each(|place| self.restart_one(place, has_state));
         self
+    }
+
+    pub fn restart_one(&mut self, place: usize, has_state: bool) {
+        let (now, prefixes) = (self.now(), Arc::new(Prefixes::new(&self.list)));
+        let (routers, tracker) = &mut self.region.trackers[place];
+        let saved = tracker.save();
+        *tracker = Tracker::new(routers, self.setup.routers, tolerance(&self.setup), prefixes, 7);
+        if has_state {
+            tracker.restore(now, &saved).unwrap();
+        }
     }
 
     pub fn restart_judge(&mut self) -> &mut Self {
@@ -213,7 +229,7 @@ impl Network {
         let is_right =
             |it: &Attack| began.contains(&it.began) && it.ended.is_some_and(|at| ended.contains(&at));
         let is_right = self.victims() == [net(victim)] && is_right(&self.attacks[0]);
-        assert!(is_right, "{:?}: {:#?}", self.setup, &self.attacks[..self.attacks.len().min(3)]);
+        assert!(is_right, "{:?}: {:?}", self.setup, &self.attacks[..self.attacks.len().min(3)]);
         &self.attacks[0].flood
     }
 }

@@ -81,7 +81,13 @@ fn the_luckiest_of_many_lone_vantages_do_not_add_up_to_a_rise() {
             };
             let mut page = [0; MAX_PAGE];
             let mut writer = Writer::new(&mut page, &[]).unwrap();
-            assert!(writer.push(&Claim { key: net(HOST), calm_ms: 0, flooded_ms: None, parts: vec![part] }));
+            assert!(writer.push(&Claim {
+                key: net(HOST),
+                calm_ms: 0,
+                flooded_ms: None,
+                is_cold: false,
+                parts: vec![part]
+            }));
             let length = writer.written();
             network
                 .region

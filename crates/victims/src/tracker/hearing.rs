@@ -1,0 +1,44 @@
+//! Time in which the judges are heard. Only then does their silence about a victim say that it is not attacked.
+
+use floodwatch_model::claim::LONGEST_MS;
+use floodwatch_model::wire::note::{IN_TURN, Note};
+
+use crate::routers::Millis;
+
+/// For how long a judge's word that an attack is open holds, while notes come and leave it out.
+const OPEN_MS: u64 = 30_000;
+/// It outlasts two turns of each of three judges through their lists, however long those are.
+const TURNS: u64 = 6;
+
+/// A moment of that time.
+#[derive(Clone, Copy, Default)]
+pub struct Heard(u64);
+
+#[derive(Default)]
+pub struct Hearing {
+    passed: Heard,
+    latest: Option<Millis>,
+}
+
+impl Hearing {
+    pub fn on_note(&mut self, now: Millis, note: &Note) {
+        if !note.is_behind {
+            let notes = TURNS * u64::from(note.open).div_ceil(IN_TURN as u64).max(1);
+            let since = self.latest.replace(now).map_or(0, |latest| now - latest);
+            self.passed.0 += since.min(OPEN_MS.div_ceil(notes));
+        }
+    }
+
+    pub fn now(&self) -> Heard {
+        self.passed
+    }
+
+    pub fn has_lapsed(&self, named: Heard) -> bool {
+        self.passed.0 >= named.0 + OPEN_MS
+    }
+
+    /// Whether they would have named a flood by the time that its samples are learned.
+    pub fn is_current(&self, now: Millis) -> bool {
+        self.latest.is_some_and(|latest| now < latest + u64::from(LONGEST_MS) / 2)
+    }
+}
