@@ -18,7 +18,7 @@ of the members allow, with an unheard member counted as wrong. Each use takes th
 |---|---|
 | granting a lease | earliest |
 | a lease running out, `now_ms`, and refusing a stamp from the future | latest |
-| an epoch | the server's own clock, moved into the interval; the earliest if the interval is wide |
+| an epoch, and an order's expiry | the server's own clock, moved into the interval. If that is wide, [the last known time, carried on](bugs/slow-clock-revives-orders.md); failing that, the earliest |
 
 Reports' stamps no longer tell the time at all. Late reports and a slow clock look alike, and that was the hole.
 

@@ -19,6 +19,8 @@ Prometheus's `up` covers the first.
 Any member may propose an order, and the command tries the next server after a failure, so an order has a nonce and only the first counts. A member drops one that no quorum
 has taken in 5 s, so that a blackhole does not appear long after its giver was told that it failed.
 
+A later order for a prefix [no longer ends a diversion](bugs/refused-order-ends-diversion.md), and [expiry is an entry of the log](bugs/slow-clock-revives-orders.md).
+
 ## What a release means
 
 | option | fault |

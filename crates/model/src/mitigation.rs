@@ -96,15 +96,29 @@ pub struct Order {
     pub expires_ms: Option<UnixMs>,
     /// The later order that ended it.
     pub ended_by: Option<u64>,
+    /// The diversion that has replaced this blackhole for good, wherever diversions of its prefix are accepted.
+    #[serde(default)]
+    pub replaced_by: Option<u64>,
+    /// The parts of this diversion or blackhole that have been released since.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub released: Vec<IpNet>,
     /// A release is about the open attacks that began up to these verdicts.
     #[schema(value_type = BTreeMap<String, u64>)]
     pub up_to: BTreeMap<RegionName, u64>,
 }
 
 /// The answer to `GET /v1/orders`, oldest first.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct OrderPage {
+    /// With one diversion or blackhole for each prefix.
     pub orders: Vec<Order>,
+    /// The earlier ones of those prefixes, for a controller that refuses the later.
+    #[serde(default)]
+    pub replaced: Vec<Order>,
+    /// The cluster's time, by which they stand.
+    #[serde(default)]
+    pub now_ms: Option<UnixMs>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]

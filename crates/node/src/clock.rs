@@ -6,6 +6,9 @@
 //! no later than the majority-th earliest upper end, so long as a majority of the clocks are right. That
 //! is Marzullo's rule, with a member that is not heard counted as a wrong one.
 //!
+//! While the clocks in reach disagree, the last time that a majority agreed on is carried on by the monotonic clock.
+//! It dates things, within what those clocks allow, and grants nothing.
+//!
 //! A peer whose monotonic clock passes its upper bound shows that ours stood still: this machine was paused,
 //! or restored from a snapshot. A restarted peer that is ahead may just be wrong, so it shows that only if no
 //! other speaks for us. A short pause is missed, so no upper bound is kept for a second, and a read is answered by those that were taken after it began.
@@ -45,7 +48,7 @@ pub struct Time {
     pub earliest: UnixMs,
     /// Leases run out by this. The end of time while a majority's clocks are not heard.
     pub latest: UnixMs,
-    /// Verdicts are dated by this, which is never ahead of a majority's clocks.
+    /// Verdicts and orders are dated by this, and orders expire by it.
     pub best: UnixMs,
 }
 
@@ -80,6 +83,8 @@ pub(crate) struct Stamp {
     wall: i64,
     /// How far `wall` has been stepped since a majority last agreed with it.
     stepped: i64,
+    /// How far the time that it carries is ahead of `wall`.
+    carried: Option<i64>,
     echo: Option<Echo>,
 }
 
@@ -127,6 +132,10 @@ pub(crate) struct Clock {
     /// The wall clock less the monotonic one, at the last reading.
     offset: Option<i64>,
     stepped: i64,
+    /// The time less the monotonic clock, when it was last known.
+    carried: Option<i64>,
+    /// Whether the last reading was of a time that is known or carried.
+    is_anchored: bool,
     last_read: Moment,
     doubted_since: Option<i64>,
     peers: BTreeMap<ServerName, Peer>,
@@ -196,6 +205,8 @@ impl Clock {
             life: nonce as u32,
             offset: None,
             stepped: 0,
+            carried: None,
+            is_anchored: false,
             last_read: Moment::default(),
             doubted_since: None,
             peers: BTreeMap::new(),
@@ -228,6 +239,7 @@ impl Clock {
             sent: self.moment(now.mono),
             wall,
             stepped,
+            carried: self.carried.map(|carried| carried + mono - wall),
             echo: self.peers.get(to).map(echo),
         }
     }
@@ -277,7 +289,7 @@ impl Clock {
     pub(crate) fn start_again(&mut self, salt: u32) {
         self.life = self.life.wrapping_add(salt | 1);
         self.peers.clear();
-        self.doubted_since = None;
+        (self.doubted_since, self.carried) = (None, None);
     }
 
     /// Whether the next messages may yet show that this machine stood still.
@@ -332,6 +344,11 @@ impl Clock {
         (UnixMs(high.max(0) as u64), members.any(is_awaited))
     }
 
+    /// The latest that it can be, if no member remembers a known time. `time` is the last reading.
+    pub(crate) fn at_most(&self, time: Time) -> UnixMs {
+        if self.is_anchored || time.latest.0 == i64::MAX as u64 { time.best } else { time.latest }
+    }
+
     pub(crate) fn read<'a>(
         &mut self,
         now: Now,
@@ -341,15 +358,20 @@ impl Clock {
         let (mono, wall) = (millis(now.mono), now.wall.0 as i64);
         self.stepped += self.step(wall - mono);
         self.offset = Some(wall - mono);
-        let ((low, high), do_agree) = self.interval(now, me, members, |peer| peer.wall(mono));
+        let ((low, high), do_agree) = self.interval(now, me, members.clone(), |peer| peer.wall(mono));
         if do_agree && (low - STEP_MS..=high + STEP_MS).contains(&wall) {
             self.stepped = 0;
         }
-        let best = match is_narrow(&(low, high)) {
-            true => wall.clamp(low, high),
-            false if low > 0 => low,
-            false => wall,
-        };
+        let is_known = is_narrow(&(low, high));
+        if is_known {
+            self.carried = Some(wall.clamp(low, high) - mono);
+        }
+        // A monotonic clock can only lose time, so the latest is the nearest.
+        let peers = members.filter(|_| !is_known).filter_map(|member| self.heard(now.mono, member));
+        let theirs = peers.filter_map(|peer| Some(peer.wall(mono).0 + peer.newest.carried?));
+        let carried = theirs.chain(self.carried.map(|carried| carried + mono)).max();
+        self.is_anchored = carried.is_some();
+        let best = if low > 0 { carried.unwrap_or(low).min(high).max(low) } else { wall };
         let [earliest, latest, best] = [low, high, best].map(|ms| UnixMs(ms.max(0) as u64));
         Time { mono: now.mono, earliest, latest, best }
     }

@@ -17,7 +17,7 @@ use crate::views::States;
 /// What the items of one message may weigh. With the rest it then fits a datagram of 1,200 bytes.
 pub(crate) const PAGE_BYTES: usize = 1100;
 /// About what a message weighs without its items.
-const HEAD_BYTES: usize = 42;
+const HEAD_BYTES: usize = 45;
 
 /// Encoded with postcard. Any change needs a new version of the links.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use floodwatch_model::names::ServerName;
+use floodwatch_model::time::UnixMs;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +16,15 @@ pub enum Entry {
     Verdict(Record),
     Revision(Revision),
     Order(Given),
+    /// As format 2 holds a schedule, with no date.
     Maintenance(Schedule),
+    /// The entries after this are applied by the rules of format 3. Those before it keep the rules that they were
+    /// written under, so that a log means the same from whichever checkpoint it is read.
+    Format3,
+    /// A schedule, and when it came into force.
+    Rescheduled(Schedule, UnixMs),
+    /// A majority's clocks have passed this. What has expired by then stays so, whatever they say later.
+    Expired(UnixMs),
 }
 
 /// A configuration that is put in force. The file itself, which names keys, stays out of the log.

@@ -13,8 +13,8 @@ mod state;
 mod targets;
 
 pub use entry::{BadBytes, Entry, Revision};
-pub use maintenance::{Schedule, Window};
-pub use orders::{Given, Orders};
+pub use maintenance::{Absences, Schedule, Window};
+pub use orders::{Given, MOST_ROUTES, MOST_STANDING, Orders};
 pub use record::{Begin, Change, End, Key, Profile, Record, Summary, attack};
 pub use region::{Head, RegionState, Span};
 pub use state::State;

@@ -1,11 +1,14 @@
 //! Which vantages are out of service, and until when.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::UnixMs;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
+
+/// How many of a vantage's absences are remembered.
+const MOST_ABSENCES: usize = 4;
 
 /// Each change is a whole new schedule, so one that is proposed twice, or late, undoes nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +41,44 @@ impl Schedule {
         let rest =
             self.open(now).map(|window| Window { vantages: &window.vantages - vantages, ..window.clone() });
         Self { number: self.number + 1, windows: rest.filter(|window| !window.vantages.is_empty()).collect() }
+    }
+}
+
+/// When each vantage was last out of service, to hold against what a judge that was cut off has seen.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Absences(BTreeMap<VantageId, Vec<Absence>>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Absence {
+    from: UnixMs,
+    until: UnixMs,
+    /// The schedule that began it, or last made it longer.
+    number: u64,
+}
+
+impl Absences {
+    pub(crate) fn follow(&mut self, schedule: &Schedule, at: UnixMs) {
+        let windows = schedule.open(at);
+        let mut out: BTreeMap<_, _> =
+            windows.flat_map(|window| window.vantages.iter().map(|&it| (it, window.until))).collect();
+        for (vantage, absences) in &mut self.0 {
+            if let Some(last) = absences.last_mut().filter(|last| at < last.until) {
+                let until = out.remove(vantage).unwrap_or(at);
+                let number = if until > last.until { schedule.number } else { last.number };
+                *last = Absence { until, number, ..*last };
+            }
+        }
+        for (vantage, until) in out {
+            let absences = self.0.entry(vantage).or_default();
+            absences.push(Absence { from: at, until, number: schedule.number });
+            absences.drain(..absences.len().saturating_sub(MOST_ABSENCES));
+        }
+    }
+
+    /// The vantages that were out all the time `from` one moment `to` another, by a schedule after the `known` one.
+    pub fn unknown_to(&self, known: u64, from: UnixMs, to: UnixMs) -> impl Iterator<Item = VantageId> {
+        let holds = move |it: &Absence| it.number > known && it.from <= from && to < it.until;
+        self.0.iter().filter(move |(_, absences)| absences.iter().any(holds)).map(|(&vantage, _)| vantage)
     }
 }
 

@@ -1,17 +1,25 @@
 //! Operators' orders, and which of them still stand.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use floodwatch_model::attack::AttackId;
-use floodwatch_model::mitigation::{Order, OrderKind};
+use floodwatch_model::mitigation::OrderKind::{Blackhole, Confirm, Divert, Pause, Release, Resume};
+use floodwatch_model::mitigation::{Order, OrderKind, OrderPage};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-/// How many orders the state holds. The log keeps all.
+/// How many of the last orders the state holds, beside those that stand. The log keeps all.
 const MOST_KEPT: usize = 4_000;
+/// How many prefixes may be diverted or blackholed by order. Controllers read the whole list several times a second.
+pub const MOST_ROUTES: usize = 1_000;
+/// How many prefixes may be released, and how many open attacks confirmed, or acknowledged.
+pub const MOST_STANDING: usize = 4_000;
+const MOST_RELEASED_PIECES: usize = 256;
+/// Far more than the members propose at one time.
+const MOST_REFUSED: usize = 1_024;
 
 /// The stored form of an [`Order`]. Its `id` follows from its place in the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +40,9 @@ pub struct Given {
 pub struct Orders {
     count: u64,
     kept: VecDeque<Kept>,
+    /// The last tries that found no room, by nonce and date. A copy that is proposed later must not find some.
+    #[serde(skip)]
+    refused: VecDeque<([u8; 16], UnixMs)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,10 +50,68 @@ struct Kept {
     id: u64,
     given: Given,
     ended_by: Option<u64>,
+    #[serde(skip)]
+    marks: Marks,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Marks {
+    has_expired: bool,
+    replaced_by: Option<u64>,
+    released: Vec<IpNet>,
+}
+
+/// What format 3 knows of the orders beside their layout in format 2.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Notes {
+    marks: Vec<Marks>,
+    refused: VecDeque<([u8; 16], UnixMs)>,
 }
 
 impl Orders {
-    pub(crate) fn apply(&mut self, given: &Given) {
+    pub(crate) fn apply(&mut self, given: &Given, is_open: impl Fn(&AttackId) -> bool) {
+        if self.is_settled(given) {
+            return;
+        }
+        if !self.has_room(given, &is_open) {
+            self.refused.push_back((given.nonce, given.at));
+            self.refused.drain(..self.refused.len().saturating_sub(MOST_REFUSED));
+            return;
+        }
+        self.count += 1;
+        // Any controller may refuse the new order, and it may expire first. So the longest diversion stays beneath it.
+        let beneath =
+            self.kept.iter().filter(|kept| kept.stands(given.at) && given.may_fall_back_on(&kept.given));
+        let beneath = beneath.max_by_key(|kept| kept.given.until()).map(|kept| kept.id);
+        for kept in self.kept.iter_mut().filter(|kept| kept.stands(given.at) && Some(kept.id) != beneath) {
+            match (given.kind, kept.given.kind) {
+                (Divert, Blackhole) if given.prefix == kept.given.prefix => {
+                    kept.marks.replaced_by.get_or_insert(self.count);
+                }
+                _ if given.ends(&kept.given) => kept.ended_by = Some(self.count),
+                _ => given.piece_of(&kept.given).into_iter().for_each(|piece| kept.marks.release(piece)),
+            }
+        }
+        self.push(given);
+        self.make_room(is_open);
+    }
+
+    /// An order's own date may be wrong, so only the log says what has expired. Of the orders about one attack,
+    /// only the newest of each kind is needed.
+    fn make_room(&mut self, is_open: impl Fn(&AttackId) -> bool) {
+        let Some(last_old) = self.count.checked_sub(MOST_KEPT as u64) else { return };
+        let (mut newest, mut needed) = (BTreeSet::new(), BTreeSet::new());
+        for kept in self.kept.iter().rev().filter(|kept| kept.is_unended() && kept.is_current(&is_open)) {
+            let is_newest = |id| newest.insert((id, kept.given.kind == Confirm));
+            if kept.given.attack.as_ref().is_none_or(is_newest) && kept.id <= last_old {
+                needed.insert(kept.id);
+            }
+        }
+        self.kept.retain(|kept| kept.id > last_old || needed.contains(&kept.id));
+    }
+
+    /// The rules that entries before `Entry::Format3` were written under. They never change.
+    pub(crate) fn apply_format_2(&mut self, given: &Given) {
         if self.with_nonce(given.nonce).is_some() {
             return;
         }
@@ -50,20 +119,67 @@ impl Orders {
         for kept in self.kept.iter_mut().filter(|kept| kept.stands(given.at) && given.ends(&kept.given)) {
             kept.ended_by = Some(self.count);
         }
-        self.kept.push_back(Kept { id: self.count, given: given.clone(), ended_by: None });
+        self.push(given);
         if self.kept.len() > MOST_KEPT {
-            let is_needed = |kept: &Kept| kept.stands(given.at) && kept.given.lasts();
-            let oldest = self.kept.iter().position(|kept| !is_needed(kept));
+            let lasts = |kept: &Kept| kept.given.is_route() || kept.given.kind == Pause;
+            let oldest = self.kept.iter().position(|kept| !(kept.stands(given.at) && lasts(kept)));
             self.kept.remove(oldest.unwrap_or(0));
         }
+    }
+
+    fn push(&mut self, given: &Given) {
+        self.kept.push_back(Kept {
+            id: self.count,
+            given: given.clone(),
+            ended_by: None,
+            marks: Marks::default(),
+        });
+    }
+
+    /// There always is room for an order that ends, replaces or repeats another.
+    pub fn has_room(&self, given: &Given, is_open: impl Fn(&AttackId) -> bool) -> bool {
+        let standing = self.kept.iter().filter(|kept| kept.binds(given.at, &is_open)).map(|kept| &kept.given);
+        let alike = standing.clone().filter(|it| it.kind == given.kind || it.is_route() && given.is_route());
+        let subjects: BTreeSet<_> = alike.map(|it| (it.prefix, &it.attack)).collect();
+        subjects.len() < if given.is_route() { MOST_ROUTES } else { MOST_STANDING }
+            || subjects.contains(&(given.prefix, &given.attack))
+            || standing.into_iter().any(|it| given.ends(it) || given.piece_of(it).is_some())
+    }
+
+    pub(crate) fn expire(&mut self, at: UnixMs) {
+        self.kept
+            .iter_mut()
+            .filter(|kept| kept.runs_out_by(at))
+            .for_each(|kept| kept.marks.has_expired = true);
+    }
+
+    pub(crate) fn has_expired(&self, at: UnixMs) -> bool {
+        self.kept.iter().any(|kept| kept.runs_out_by(at))
     }
 
     pub(crate) fn is_empty(&self) -> bool {
         self.count == 0
     }
 
+    pub(crate) fn to_notes(&self) -> Notes {
+        Notes {
+            marks: self.kept.iter().map(|kept| kept.marks.clone()).collect(),
+            refused: self.refused.clone(),
+        }
+    }
+
+    pub(crate) fn take_notes(&mut self, Notes { marks, refused }: Notes) {
+        self.kept.iter_mut().zip(marks).for_each(|(kept, marks)| kept.marks = marks);
+        self.refused = refused;
+    }
+
     pub fn with_nonce(&self, nonce: [u8; 16]) -> Option<Order> {
         self.kept.iter().rfind(|kept| kept.given.nonce == nonce).map(Kept::to_order)
+    }
+
+    /// Whether the log has taken the order, or refused this try of it.
+    pub fn is_settled(&self, given: &Given) -> bool {
+        self.refused.contains(&(given.nonce, given.at)) || self.with_nonce(given.nonce).is_some()
     }
 
     /// Oldest first.
@@ -72,20 +188,30 @@ impl Orders {
     }
 
     /// Those that have neither expired nor been ended.
-    pub fn standing(&self, now: UnixMs, is_open: impl Fn(&AttackId) -> bool) -> impl Iterator<Item = Order> {
-        let stands = move |kept: &&Kept| kept.stands(now) && kept.given.attack.as_ref().is_none_or(&is_open);
-        self.kept.iter().filter(stands).map(Kept::to_order)
+    pub fn standing(&self, now: UnixMs, is_open: impl Fn(&AttackId) -> bool) -> OrderPage {
+        let standing = self.kept.iter().filter(|kept| kept.binds(now, &is_open));
+        let routes =
+            standing.clone().filter(|kept| kept.given.is_route() && kept.marks.replaced_by.is_none());
+        let newest: BTreeMap<_, _> = routes.map(|kept| (kept.given.prefix, kept.id)).collect();
+        let is_on_top =
+            |kept: &&Kept| !kept.given.is_route() || newest.get(&kept.given.prefix) == Some(&kept.id);
+        let (orders, replaced): (Vec<_>, Vec<_>) = standing.partition(is_on_top);
+        let [orders, replaced] =
+            [orders, replaced].map(|list| list.into_iter().map(Kept::to_order).collect());
+        OrderPage { orders, replaced, now_ms: Some(now) }
     }
 }
 
 impl Given {
-    /// Whether it may stand for longer than any attack.
-    fn lasts(&self) -> bool {
-        matches!(self.kind, OrderKind::Divert | OrderKind::Blackhole | OrderKind::Pause)
+    pub fn is_route(&self) -> bool {
+        matches!(self.kind, Divert | Blackhole)
+    }
+
+    fn until(&self) -> UnixMs {
+        self.expires.unwrap_or(UnixMs(u64::MAX))
     }
 
     fn ends(&self, earlier: &Self) -> bool {
-        use OrderKind::{Blackhole, Divert, Pause, Release, Resume};
         match (self.kind, earlier.kind) {
             (Divert | Blackhole, Divert | Blackhole) => self.prefix == earlier.prefix,
             (Release, Divert | Blackhole | Release) => {
@@ -95,76 +221,71 @@ impl Given {
             _ => false,
         }
     }
+
+    fn may_fall_back_on(&self, earlier: &Self) -> bool {
+        let is_outlasted = self.kind == Divert && self.until() < earlier.until();
+        earlier.kind == Divert && self.prefix == earlier.prefix && (self.kind == Blackhole || is_outlasted)
+    }
+
+    /// The part of a wider diversion or blackhole that it releases.
+    fn piece_of(&self, earlier: &Self) -> Option<IpNet> {
+        let (own, theirs) = self.prefix.zip(earlier.prefix)?;
+        (self.kind == Release && earlier.is_route() && theirs.contains(&own)).then_some(own)
+    }
+}
+
+impl Marks {
+    /// The widest are kept, and of those the newest.
+    fn release(&mut self, piece: IpNet) {
+        if self.released.iter().any(|own| own.contains(&piece)) {
+            return;
+        }
+        self.released.retain(|own| !piece.contains(own));
+        let place = self.released.partition_point(|own| own.prefix_len() < piece.prefix_len());
+        self.released.insert(place, piece);
+        self.released.truncate(MOST_RELEASED_PIECES);
+    }
 }
 
 impl Kept {
+    fn is_unended(&self) -> bool {
+        self.ended_by.is_none() && !self.marks.has_expired && self.given.kind != Resume
+    }
+
     fn stands(&self, now: UnixMs) -> bool {
-        let has_expired = self.given.expires.is_some_and(|expires| expires <= now);
-        self.ended_by.is_none() && !has_expired && self.given.kind != OrderKind::Resume
+        self.is_unended() && now < self.given.until()
+    }
+
+    fn runs_out_by(&self, at: UnixMs) -> bool {
+        self.is_unended() && self.given.until() <= at
+    }
+
+    /// An order about an attack stands for as long as that is open.
+    fn is_current(&self, is_open: impl Fn(&AttackId) -> bool) -> bool {
+        self.given.attack.as_ref().is_none_or(is_open)
+    }
+
+    fn binds(&self, now: UnixMs, is_open: impl Fn(&AttackId) -> bool) -> bool {
+        self.stands(now) && self.is_current(is_open)
     }
 
     fn to_order(&self) -> Order {
         let Given { kind, prefix, attack, by, note, at, expires, up_to, .. } = self.given.clone();
-        let (id, ended_by) = (self.id, self.ended_by);
-        Order { id, kind, prefix, attack, by, note, given_ms: at, expires_ms: expires, ended_by, up_to }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use OrderKind::*;
-
-    use super::*;
-    use crate::{Entry, State};
-
-    fn given(nonce: u128, kind: OrderKind, prefix: &str) -> Given {
-        let (attack, note, expires, up_to) = Default::default();
-        let (nonce, prefix) = (nonce.to_be_bytes(), prefix.parse().ok());
-        Given { nonce, kind, prefix, attack, by: "noc".into(), note, at: UnixMs(1_000), expires, up_to }
-    }
-
-    fn standing(orders: &Orders, now: u64) -> Vec<u64> {
-        orders.standing(UnixMs(now), |_| true).map(|order| order.id).collect()
-    }
-
-    #[test]
-    fn an_order_stands_until_it_expires_or_a_later_one_ends_it() {
-        let mut orders = Orders::default();
-        let steps: [(_, &[u64]); 7] = [
-            (given(1, Divert, "10.0.0.0/16"), &[1]),
-            (given(2, Blackhole, "10.0.1.1/32"), &[1, 2]),
-            (Given { expires: Some(UnixMs(2_000)), ..given(3, Release, "10.0.1.0/24") }, &[1, 3]),
-            (given(2, Blackhole, "10.0.1.1/32"), &[1, 3]),
-            (given(4, Pause, ""), &[3, 4]),
-            (given(5, Divert, "10.0.0.0/24"), &[3, 4, 5]),
-            (given(6, Resume, ""), &[3, 5]),
-        ];
-        for (given, expected) in steps {
-            orders.apply(&given);
-            assert_eq!(standing(&orders, 1_999), expected, "after {given:?}");
+        let Marks { replaced_by, released, .. } = self.marks.clone();
+        let (id, ended_by, given_ms, expires_ms) = (self.id, self.ended_by, at, expires);
+        Order {
+            id,
+            kind,
+            prefix,
+            attack,
+            by,
+            note,
+            given_ms,
+            expires_ms,
+            ended_by,
+            replaced_by,
+            released,
+            up_to,
         }
-        assert_eq!(standing(&orders, 2_000), [5]);
-    }
-
-    #[test]
-    fn a_diversion_outlasts_any_number_of_orders_and_a_checkpoint() {
-        let mut state = State::default();
-        state.apply(&Entry::Order(given(0, Divert, "10.0.0.0/16")));
-        (1..5_000).for_each(|nonce| state.apply(&Entry::Order(given(nonce, Release, "10.1.0.0/16"))));
-        let restored = State::restore(&state.checkpoint()).unwrap();
-        assert_eq!(standing(restored.orders(), 1_000), [1, 5_000]);
-        assert_eq!(restored.orders().all().count(), MOST_KEPT);
-    }
-
-    #[test]
-    fn the_stored_layout_does_not_change() {
-        let up_to = [("r3".parse().unwrap(), 8)].into();
-        let order = Given { attack: "r3-8-1".parse().ok(), up_to, ..given(0, Confirm, "10.0.1.1/32") };
-        let stored = [
-            &[2][..],
-            &[0; 16],
-            b"\x03\x01\x00\x0a\x00\x01\x01\x20\x01\x06r3-8-1\x03noc\x00\xe8\x07\x00\x01\x02r3\x08",
-        ];
-        assert_eq!(Entry::Order(order).encode(), stored.concat());
     }
 }

@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use floodwatch_model::time::{Epoch, UnixMs};
 use floodwatch_model::verdict::{MAX_TARGETS, Ruling};
@@ -30,7 +31,19 @@ pub struct Head {
 pub struct Span {
     pub victim: Option<IpNet>,
     pub from: UnixMs,
+    /// The end of the calm behind it.
     pub to: UnixMs,
+    /// How long that calm was. Format 2 did not keep it, so there the flood is taken to fill the span.
+    #[serde(skip)]
+    pub calm: Duration,
+}
+
+/// What format 3 knows of a region's ended attacks beside its [`Core`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ends {
+    count: u64,
+    /// Of each span.
+    calms_ms: Vec<u64>,
 }
 
 /// The part that a checkpoint holds.
@@ -41,6 +54,15 @@ pub(crate) struct Core {
     spans: VecDeque<Span>,
     /// The end of the span that was last forgotten.
     horizon: UnixMs,
+    #[serde(skip)]
+    ends: u64,
+}
+
+impl Core {
+    pub(crate) fn with(mut self, Ends { count, calms_ms }: Ends) -> Self {
+        self.spans.iter_mut().zip(calms_ms).for_each(|(span, ms)| span.calm = Duration::from_millis(ms));
+        Self { ends: count, ..self }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -112,6 +134,21 @@ impl RegionState {
         self.core.horizon
     }
 
+    /// How many attacks have ended, from some start that is the same on every server.
+    pub fn ends(&self) -> u64 {
+        self.core.ends
+    }
+
+    /// Whether it remembers every attack that has ended since there were so many `ends`.
+    pub fn remembers_since(&self, ends: u64) -> bool {
+        self.core.ends.saturating_sub(ends) <= MAX_SPANS as u64
+    }
+
+    pub(crate) fn to_ends(&self) -> Ends {
+        let calms_ms = self.core.spans.iter().map(|span| span.calm.as_millis() as u64).collect();
+        Ends { count: self.core.ends, calms_ms }
+    }
+
     /// The targets of a verdict that ends the attacks `ending` and opens some on `opening`. One that is
     /// listed stays for as long as it is attacked, and the oldest of the others fill the room.
     pub fn targets_after(&self, ending: &BTreeSet<Key>, opening: impl Iterator<Item = IpNet>) -> Vec<IpNet> {
@@ -131,7 +168,7 @@ impl RegionState {
         targets.into_iter().collect()
     }
 
-    pub fn apply(&mut self, record: &Record) {
+    pub(crate) fn apply(&mut self, record: &Record, is_format_3: bool) {
         let Record { seq, epoch, status, .. } = *record;
         self.core.head = Some(Head { seq, epoch, status, summary: record.summary.clone() });
         for (key, begin) in record.keyed_begins() {
@@ -143,7 +180,7 @@ impl RegionState {
                 Arc::make_mut(begin).profile = change.profile.clone();
             }
         }
-        record.ended.iter().for_each(|end| self.end(end));
+        record.ended.iter().for_each(|end| self.end(end, is_format_3));
     }
 
     fn index(&mut self, key: Key, victim: Option<IpNet>) {
@@ -166,7 +203,7 @@ impl RegionState {
         }
     }
 
-    fn end(&mut self, end: &End) {
+    fn end(&mut self, end: &End, is_format_3: bool) {
         let key = end.last.key;
         let Some(begin) = self.core.open.remove(&key) else { return };
         match begin.victim {
@@ -178,7 +215,9 @@ impl RegionState {
             }
             None => {}
         }
-        let span = Span { victim: begin.victim, from: begin.began, to: end.calm_until };
+        let calm = if is_format_3 { end.calm_until.since(end.ended) } else { Duration::ZERO };
+        let span = Span { victim: begin.victim, from: begin.began, to: end.calm_until, calm };
+        self.core.ends += u64::from(is_format_3);
         self.core.spans.push_back(span);
         self.index_span(span);
         if self.core.spans.len() > MAX_SPANS

@@ -3,13 +3,16 @@
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
+use floodwatch_model::attack::AttackId;
 use floodwatch_model::names::RegionName;
+use floodwatch_model::time::UnixMs;
 use serde::{Deserialize, Serialize};
 
 use crate::entry::{self, BadBytes, Entry, Revision};
-use crate::maintenance::Schedule;
-use crate::orders::Orders;
-use crate::region::{Core, RegionState};
+use crate::maintenance::{Absences, Schedule};
+use crate::orders::{Notes, Orders};
+use crate::record::Key;
+use crate::region::{Core, Ends, RegionState};
 
 /// Equal logs give equal checkpoints, byte for byte.
 #[derive(Clone, Debug, Default)]
@@ -18,6 +21,8 @@ pub struct State {
     regions: BTreeMap<RegionName, RegionState>,
     orders: Orders,
     maintenance: Schedule,
+    absences: Absences,
+    is_format_3: bool,
 }
 
 /// A checkpoint is a list of these, so that a later release can add a kind and still read the old.
@@ -27,17 +32,36 @@ enum Part<C> {
     Revision(Revision),
     Orders(Orders),
     Maintenance(Schedule),
+    /// What format 3 knows beside the parts above, which it follows.
+    Format3 {
+        ends: Vec<(RegionName, Ends)>,
+        orders: Notes,
+        absences: Absences,
+    },
 }
 
 impl State {
     pub fn apply(&mut self, entry: &Entry) {
         match entry {
-            Entry::Verdict(record) => self.regions.entry(record.region.clone()).or_default().apply(record),
-            Entry::Order(given) => self.orders.apply(given),
-            Entry::Maintenance(schedule) if schedule.number > self.maintenance.number => {
-                self.maintenance = schedule.clone()
+            Entry::Verdict(record) => {
+                self.regions.entry(record.region.clone()).or_default().apply(record, self.is_format_3)
             }
-            Entry::Maintenance(_) => {}
+            Entry::Order(given) if self.is_format_3 => {
+                self.orders.apply(given, |id| is_open(&self.regions, id))
+            }
+            Entry::Order(given) => self.orders.apply_format_2(given),
+            Entry::Maintenance(schedule) | Entry::Rescheduled(schedule, _)
+                if schedule.number <= self.maintenance.number => {}
+            Entry::Maintenance(schedule) => self.maintenance = schedule.clone(),
+            Entry::Rescheduled(schedule, at) => {
+                self.absences.follow(schedule, *at);
+                self.maintenance = schedule.clone();
+            }
+            Entry::Expired(at) => {
+                self.orders.expire(*at);
+                self.maintenance.windows.retain(|window| *at < window.until);
+            }
+            Entry::Format3 => self.is_format_3 = true,
             Entry::Revision(revision) => {
                 if self.revision().is_none_or(|last| revision.number > last.number) {
                     self.revision = Some(revision.clone());
@@ -59,6 +83,24 @@ impl State {
         &self.maintenance
     }
 
+    pub fn absences(&self) -> &Absences {
+        &self.absences
+    }
+
+    /// Until it is, a proposal must begin with [`Entry::Format3`].
+    pub fn is_format_3(&self) -> bool {
+        self.is_format_3
+    }
+
+    /// Whether [`Entry::Expired`] would end an order or a window.
+    pub fn has_expired(&self, at: UnixMs) -> bool {
+        self.orders.has_expired(at) || self.maintenance.windows.iter().any(|window| window.until <= at)
+    }
+
+    pub fn is_open(&self, attack: &AttackId) -> bool {
+        is_open(&self.regions, attack)
+    }
+
     /// An empty one if the region has no verdict.
     pub fn region(&self, name: &RegionName) -> &RegionState {
         static EMPTY: LazyLock<RegionState> = LazyLock::new(RegionState::default);
@@ -74,11 +116,17 @@ impl State {
         let regions = self.regions.iter().map(|(name, region)| Part::Region(name.clone(), &region.core));
         let orders = (!self.orders.is_empty()).then(|| Part::Orders(self.orders.clone()));
         let maintenance = (self.maintenance.number > 0).then(|| Part::Maintenance(self.maintenance.clone()));
+        let format_3 = self.is_format_3.then(|| Part::Format3 {
+            ends: self.regions.iter().map(|(name, region)| (name.clone(), region.to_ends())).collect(),
+            orders: self.orders.to_notes(),
+            absences: self.absences.clone(),
+        });
         entry::encode(
             &regions
                 .chain(self.revision.clone().map(Part::Revision))
                 .chain(orders)
                 .chain(maintenance)
+                .chain(format_3)
                 .collect::<Vec<_>>(),
         )
     }
@@ -94,8 +142,20 @@ impl State {
                 Part::Orders(orders) => state.orders = orders,
                 Part::Maintenance(schedule) => state.maintenance = schedule,
                 Part::Revision(revision) => state.revision = Some(revision),
+                Part::Format3 { ends, orders, absences } => {
+                    for (name, ends) in ends {
+                        let core = state.regions.remove(&name).ok_or(BadBytes)?.core;
+                        state.regions.insert(name, core.with(ends).into());
+                    }
+                    state.orders.take_notes(orders);
+                    (state.absences, state.is_format_3) = (absences, true);
+                }
             }
         }
         Ok(state)
     }
+}
+
+fn is_open(regions: &BTreeMap<RegionName, RegionState>, attack: &AttackId) -> bool {
+    regions.get(&attack.region).is_some_and(|region| region.open().contains_key(&Key::of(attack)))
 }

@@ -108,9 +108,9 @@ fn an_attack_is_told_by_its_begin_and_its_end() {
 fn a_verdict_with_every_target_is_under_a_kilobyte() {
     let victims: Vec<_> =
         (0..256).map(|k| format!("10.{}.{}.1/32", k / 40, k % 40 * 6).parse().ok()).collect();
-    let mut state = RegionState::default();
-    state.apply(&next(&state, &victims, &BTreeSet::new()));
-    let bytes = Entry::Verdict(next(&state, &victims[..1], &BTreeSet::new())).encode();
+    let mut state = State::default();
+    state.apply(&Entry::Verdict(next(state.region(&region()), &victims, &BTreeSet::new())));
+    let bytes = Entry::Verdict(next(state.region(&region()), &victims[..1], &BTreeSet::new())).encode();
     assert!(bytes.len() < 640, "{}", bytes.len());
 }
 

@@ -126,7 +126,8 @@ impl Node {
         self.review(now);
         let time = self.time(now);
         let orders = self.owed_orders(time.best).into_iter().map(Entry::Order);
-        let orders = orders.chain(self.owed_maintenance().map(Entry::Maintenance));
+        let orders = orders.chain(self.owed_maintenance().map(|it| Entry::Rescheduled(it, time.best)));
+        let expired = Some(time.earliest).filter(|&at| time.is_known() && self.state.has_expired(at));
         let has_time = time.is_heard() && !self.clock.is_doubted(now.mono);
         let can_propose = self.log.is_voting() && self.quorum.is_in_touch(now.mono) && has_time;
         let Some(members) = self.log.members().filter(|_| can_propose) else { return self.log.withdraw() };
@@ -143,7 +144,10 @@ impl Node {
         let verdicts = self.regions.iter().filter_map(verdict).map(Entry::Verdict);
         // The regions that do not fit have the next slot to themselves, since the others must wait a tick.
         let (mut entries, mut begins, mut room) = (Vec::new(), 0, MAX_BATCH);
-        for entry in revision.map(Entry::Revision).chain(orders).chain(verdicts) {
+        let owed = revision.map(Entry::Revision).chain(expired.map(Entry::Expired)).chain(orders);
+        let mut owed = owed.chain(verdicts).peekable();
+        let format = owed.peek().filter(|_| !self.state.is_format_3()).map(|_| Entry::Format3);
+        for entry in format.into_iter().chain(owed) {
             let bytes = Bytes::from(entry.encode());
             let Some(left) = room.checked_sub(bytes.len() + ENTRY_OVERHEAD) else { break };
             begins += entry.into_verdict().map_or(0, |record| record.began.len() as u32);

@@ -3,43 +3,48 @@
 use std::time::Duration;
 
 use floodwatch_model::attack::AttackId;
-use floodwatch_model::mitigation::{Order, OrderKind};
+use floodwatch_model::mitigation::{Order, OrderKind, OrderPage};
 use floodwatch_model::time::{Now, UnixMs};
-use floodwatch_record::{Given, Key, Orders};
+use floodwatch_record::{Given, Key, MOST_ROUTES, MOST_STANDING, Orders};
 
 use super::Node;
 
 /// An order that no quorum has taken by then is dropped: its giver has long been told that it failed.
 const PROPOSED_FOR: Duration = Duration::from_secs(5);
 const MOST_PROPOSED: usize = 64;
-/// Of the orders that divert or blackhole. Controllers read the whole list several times a second.
-const MOST_STANDING: usize = 1_000;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OrderError {
     #[error("there is no open attack {0}")]
     NotOpen(AttackId),
-    #[error("{MOST_STANDING} diversions and blackholes have been ordered: release some first")]
+    #[error("{MOST_ROUTES} prefixes are diverted or blackholed by order: release some first")]
+    TooManyRoutes,
+    #[error("{MOST_STANDING} orders of this kind stand: wait for some to end, or release a wider prefix")]
     TooMany,
 }
 
+impl OrderError {
+    fn no_room(given: &Given) -> Self {
+        if given.is_route() { Self::TooManyRoutes } else { Self::TooMany }
+    }
+}
+
 impl Node {
-    /// Dates the order, and has the members propose it. It is given once `orders` holds its nonce.
-    pub fn give(&mut self, now: Now, mut given: Given, lasts: Option<Duration>) -> Result<(), OrderError> {
+    /// Dates the order, and has the members propose it. Ask `outcome` about what this returns.
+    pub fn give(&mut self, now: Now, mut given: Given, lasts: Option<Duration>) -> Result<Given, OrderError> {
         if self.orders().with_nonce(given.nonce).is_some() {
-            return Ok(());
+            return Ok(given);
         }
-        given.at = self.time(now).best;
-        given.expires = lasts.map(|lasts| given.at + lasts);
+        let time = self.time(now);
+        given.at = time.best;
+        // It must not run out early, whichever of the clocks turns out to be right.
+        given.expires = lasts.map(|lasts| self.clock.at_most(time) + lasts);
         if let Some(id) = &given.attack {
             let begin = self.state.region(&id.region).open().get(&Key::of(id));
             given.prefix = begin.ok_or_else(|| OrderError::NotOpen(id.clone()))?.victim;
         }
-        let is_route = |kind| matches!(kind, OrderKind::Divert | OrderKind::Blackhole);
-        if is_route(given.kind)
-            && self.standing_orders(now).iter().filter(|order| is_route(order.kind)).count() >= MOST_STANDING
-        {
-            return Err(OrderError::TooMany);
+        if !self.orders().has_room(&given, |id| self.state.is_open(id)) {
+            return Err(OrderError::no_room(&given));
         }
         if let (OrderKind::Release, Some(prefix)) = (given.kind, given.prefix) {
             let attacked = (self.state.regions())
@@ -47,25 +52,36 @@ impl Node {
             given.up_to =
                 attacked.filter_map(|(name, region)| Some((name.clone(), region.head()?.seq))).collect();
         }
-        self.want_order(given);
+        self.want_order(given.clone());
         self.proposal_due = Some(now.mono);
-        Ok(())
+        Ok(given)
+    }
+
+    /// None until the log has it. Other orders may have taken its room meanwhile.
+    pub fn outcome(&self, given: &Given) -> Option<Result<Order, OrderError>> {
+        let order = || self.orders().with_nonce(given.nonce).ok_or_else(|| OrderError::no_room(given));
+        self.orders().is_settled(given).then(order)
     }
 
     pub fn orders(&self) -> &Orders {
         self.state.orders()
     }
 
-    /// An order about an attack stands for as long as that is open.
-    pub fn standing_orders(&mut self, now: Now) -> Vec<Order> {
+    pub fn order_page(&mut self, now: Now) -> OrderPage {
         let now = self.time(now).best;
-        let is_open = |id: &AttackId| self.state.region(&id.region).open().contains_key(&Key::of(id));
-        self.orders().standing(now, is_open).collect()
+        self.orders().standing(now, |id| self.state.is_open(id))
+    }
+
+    /// With those that others have replaced. Oldest first.
+    pub fn standing_orders(&mut self, now: Now) -> Vec<Order> {
+        let OrderPage { mut orders, replaced, .. } = self.order_page(now);
+        orders.extend(replaced);
+        orders.sort_by_key(|order| order.id);
+        orders
     }
 
     pub(super) fn want_order(&mut self, given: Given) {
-        let is_new = self.wanted_orders.iter().all(|wanted| wanted.nonce != given.nonce);
-        if is_new && self.wanted_orders.len() < MOST_PROPOSED {
+        if !self.wanted_orders.contains(&given) && self.wanted_orders.len() < MOST_PROPOSED {
             self.wanted_orders.push(given);
         }
     }
@@ -74,7 +90,7 @@ impl Node {
     pub(super) fn owed_orders(&mut self, now: UnixMs) -> Vec<Given> {
         let orders = self.state.orders();
         let is_recent = |given: &Given| now.since(given.at).max(given.at.since(now)) < PROPOSED_FOR;
-        self.wanted_orders.retain(|given| is_recent(given) && orders.with_nonce(given.nonce).is_none());
+        self.wanted_orders.retain(|given| is_recent(given) && !orders.is_settled(given));
         self.wanted_orders.clone()
     }
 }

@@ -8,5 +8,6 @@ mod kept;
 mod leases;
 mod links;
 mod messages;
+mod orders;
 mod streams;
 mod time;

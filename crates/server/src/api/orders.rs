@@ -30,7 +30,7 @@ const MAX_NOTE_CHARS: usize = 200;
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct Selection {
-    /// The last 4,000, whether they stand or not.
+    /// Also the last 4,000 that do not stand.
     #[serde(default)]
     all: bool,
 }
@@ -46,11 +46,14 @@ pub async fn list(
 ) -> Answer<Json<OrderPage>> {
     let Query(Selection { all }) = query?;
     api.confirmed_read().await?;
-    let orders = api.call(move |node, now| match all {
-        true => node.orders().all().collect(),
-        false => node.standing_orders(now),
+    let page = api.call(move |node, now| match all {
+        true => {
+            let (orders, now_ms) = (node.orders().all().collect(), Some(node.time(now).best));
+            OrderPage { orders, replaced: Vec::new(), now_ms }
+        }
+        false => node.order_page(now),
     });
-    Ok(Json(OrderPage { orders: orders.await? }))
+    Ok(Json(page.await?))
 }
 
 /// Give an order to every controller
@@ -71,16 +74,17 @@ pub async fn give(
 ) -> Answer<Json<Order>> {
     let order: NewOrder = serde_json::from_slice(&body).map_err(invalid)?;
     let (given, lasts) = checked(giver(&caller, &order), order).map_err(invalid)?;
-    let nonce = given.nonce;
     api.confirmed_read().await?;
-    api.call(move |node, now| node.give(now, given, lasts)).await?.map_err(|error| match error {
+    let refusal = |error| match error {
         OrderError::NotOpen(_) => Refusal::new(StatusCode::NOT_FOUND, error).with_code("no-attack"),
-        OrderError::TooMany => Refusal::new(StatusCode::CONFLICT, error),
-    })?;
+        OrderError::TooManyRoutes | OrderError::TooMany => Refusal::new(StatusCode::CONFLICT, error),
+    };
+    let given = api.call(move |node, now| node.give(now, given, lasts)).await?.map_err(refusal)?;
     let committed = timeout(COMMIT_WAIT, async {
         loop {
-            match api.call(move |node, _| node.orders().with_nonce(nonce)).await? {
-                Some(order) => return Answer::Ok(order),
+            let given = given.clone();
+            match api.call(move |node, _| node.outcome(&given)).await? {
+                Some(outcome) => return outcome.map_err(refusal),
                 None => sleep(COMMIT_POLL).await,
             }
         }

@@ -166,6 +166,8 @@ impl Rig {
             given_ms,
             expires_ms: None,
             ended_by: None,
+            replaced_by: None,
+            released: Vec::new(),
             up_to,
         });
         self.wait_ms(100);

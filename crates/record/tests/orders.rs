@@ -1,0 +1,219 @@
+//! Which orders stand.
+
+use floodwatch_model::mitigation::Order;
+use floodwatch_model::mitigation::OrderKind::{self, *};
+use floodwatch_model::time::{Epoch, UnixMs};
+use floodwatch_model::verdict::Ruling;
+use floodwatch_record::{Begin, Entry, Given, MOST_ROUTES, MOST_STANDING, Record, State};
+
+const NET: &str = "10.0.1.0/24";
+
+#[derive(Default)]
+struct Log {
+    state: State,
+    nonce: u128,
+}
+
+impl Log {
+    /// With the open attacks `r-1-1` and `r-1-2`.
+    fn new() -> Self {
+        let begin = |victim: &str| Begin {
+            victim: victim.parse().ok(),
+            customer: None,
+            basis: floodwatch_model::attack::Basis::Cell,
+            is_slow: false,
+            began: UnixMs(1),
+            profile: Default::default(),
+        };
+        let (region, began) = ("r".parse().unwrap(), vec![begin("10.9.0.1/32"), begin("10.9.0.2/32")]);
+        let (changed, ended, summary) = Default::default();
+        let record = Record {
+            region,
+            seq: 1,
+            epoch: Epoch(1),
+            status: Ruling::Attack,
+            began,
+            changed,
+            ended,
+            summary,
+        };
+        let mut log = Self::default();
+        [Entry::Format3, Entry::Verdict(record)].iter().for_each(|entry| log.state.apply(entry));
+        log
+    }
+
+    /// `subject` is a prefix or an attack.
+    fn give(&mut self, kind: OrderKind, subject: &str, expires: Option<u64>) -> Given {
+        self.nonce += 1;
+        let (prefix, attack, expires) = (subject.parse().ok(), subject.parse().ok(), expires.map(UnixMs));
+        let (nonce, up_to) = (self.nonce.to_be_bytes(), Default::default());
+        let given = Given {
+            nonce,
+            kind,
+            prefix,
+            attack,
+            by: "noc".into(),
+            note: None,
+            at: UnixMs(1_000),
+            expires,
+            up_to,
+        };
+        self.state.apply(&Entry::Order(given.clone()));
+        given
+    }
+
+    fn takes(&mut self, kind: OrderKind, subject: &str) -> bool {
+        let given = self.give(kind, subject, None);
+        self.state.orders().with_nonce(given.nonce).is_some()
+    }
+
+    /// Those on top, and those beneath, as a server that starts from the checkpoint has them.
+    fn orders(&self, now: u64) -> [Vec<Order>; 2] {
+        let state = State::restore(&self.state.checkpoint()).unwrap();
+        assert_eq!(state.orders(), self.state.orders());
+        let page = state.orders().standing(UnixMs(now), |id| state.is_open(id));
+        [page.orders, page.replaced]
+    }
+
+    fn standing(&self, now: u64) -> [Vec<u64>; 2] {
+        self.orders(now).map(|orders| orders.iter().map(|order| order.id).collect())
+    }
+}
+
+fn host(k: usize) -> String {
+    format!("10.1.{}.{}/32", k / 256, k % 256)
+}
+
+#[test]
+fn an_order_stands_until_it_expires_or_a_later_one_ends_it() {
+    for mut log in [Log::default(), Log::new()] {
+        log.give(Divert, "10.0.0.0/16", None);
+        let blackhole = log.give(Blackhole, "10.0.1.1/32", None);
+        assert_eq!(log.standing(1_999)[0], [1, 2]);
+        log.give(Release, NET, Some(2_000));
+        log.state.apply(&Entry::Order(blackhole));
+        assert_eq!(log.standing(1_999)[0], [1, 3]);
+        let steps: [(_, _, &[u64]); 3] =
+            [(Pause, "", &[3, 4]), (Divert, "10.0.0.0/24", &[3, 4, 5]), (Resume, "", &[3, 5])];
+        for (kind, prefix, expected) in steps {
+            log.give(kind, prefix, None);
+            assert_eq!(log.standing(1_999)[0], expected, "after {kind:?}");
+        }
+        assert_eq!(log.standing(2_000)[0], [5]);
+    }
+}
+
+#[test]
+fn whatever_stands_outlasts_any_number_of_orders() {
+    for (kind, subject) in
+        [(Divert, NET), (Release, NET), (Acknowledge, "r-1-2"), (Confirm, "r-0-1"), (Resume, "")]
+    {
+        let mut log = Log::new();
+        let standing = [
+            (Pause, ""),
+            (Divert, "10.2.0.0/16"),
+            (Release, "10.3.0.0/16"),
+            (Confirm, "r-1-1"),
+            (Acknowledge, "r-1-1"),
+        ];
+        for (kind, subject) in standing.into_iter().skip(usize::from(kind == Resume)) {
+            log.give(kind, subject, None);
+        }
+        let [owed, _] = log.standing(1_000);
+        (0..4_100).for_each(|_| _ = log.give(kind, subject, None));
+        assert!(log.standing(1_000)[0].starts_with(&owed), "{kind:?}");
+        assert_eq!(log.state.orders().all().count(), 4_000 + owed.len(), "{kind:?}");
+    }
+}
+
+#[test]
+fn a_diversion_stays_beneath_a_later_order_and_resumes() {
+    for kind in [Blackhole, Divert] {
+        let mut log = Log::new();
+        log.give(Divert, NET, None);
+        log.give(kind, NET, Some(3_000));
+        log.give(kind, NET, Some(2_000));
+        assert_eq!([log.standing(1_999), log.standing(2_000)], [[vec![3], vec![1]], [vec![1], vec![]]]);
+        log.give(Release, NET, None);
+        assert_eq!(log.standing(1_999), [vec![4], vec![]]);
+    }
+}
+
+#[test]
+fn a_blackhole_that_a_diversion_replaced_never_comes_back_on_top() {
+    let mut log = Log::new();
+    log.give(Blackhole, NET, None);
+    log.give(Divert, NET, Some(2_000));
+    assert_eq!([log.standing(1_999), log.standing(2_000)], [[vec![2], vec![1]], [vec![], vec![1]]]);
+    assert_eq!(log.orders(2_000)[1][0].replaced_by, Some(2));
+}
+
+#[test]
+fn a_released_piece_is_noted_on_the_wider_order_for_good() {
+    let mut log = Log::new();
+    log.give(Blackhole, NET, None);
+    for piece in ["10.0.1.200/32", "10.0.1.128/25", "10.0.1.1/32", "10.0.1.129/32", "10.0.2.0/25"] {
+        log.give(Release, piece, Some(2_000));
+    }
+    assert_eq!(
+        log.orders(2_000)[0][0].released,
+        ["10.0.1.128/25", "10.0.1.1/32"].map(|it| it.parse().unwrap())
+    );
+}
+
+#[test]
+fn a_full_list_refuses_only_what_would_lengthen_it() {
+    let mut log = Log::new();
+    assert!((0..MOST_ROUTES).all(|k| log.takes(Divert, &host(k))));
+    let refused = log.give(Divert, NET, None);
+    assert!(log.takes(Blackhole, &host(0)));
+    assert_eq!(log.standing(1_000)[0].len(), MOST_ROUTES);
+    assert!((0..MOST_STANDING).all(|k| log.takes(Release, &host(MOST_ROUTES + k))));
+    assert!(!log.takes(Release, "10.5.0.0/16"));
+    assert!(log.takes(Release, &host(1)) && log.takes(Confirm, "r-1-1"));
+    // A copy that another member proposes finds room by now, but its giver has been told.
+    log.state = State::restore(&log.state.checkpoint()).unwrap();
+    log.state.apply(&Entry::Order(refused.clone()));
+    assert_eq!(log.state.orders().with_nonce(refused.nonce), None);
+    log.state.apply(&Entry::Order(Given { at: UnixMs(1_001), ..refused.clone() }));
+    assert!(log.state.orders().with_nonce(refused.nonce).is_some());
+    assert!(log.takes(Pause, "") && log.takes(Resume, ""));
+}
+
+#[test]
+fn what_the_log_has_seen_expire_stands_by_no_clock() {
+    let mut log = Log::new();
+    log.give(Divert, NET, Some(2_000));
+    log.give(Release, "10.3.0.0/16", Some(2_001));
+    log.state.apply(&Entry::Expired(UnixMs(2_000)));
+    log.give(Divert, "10.2.0.0/16", Some(1_500));
+    assert_eq!(log.standing(1_000)[0], [2, 3]);
+}
+
+#[test]
+fn a_log_of_format_2_keeps_the_orders_that_it_had() {
+    let mut log = Log::default();
+    log.give(Release, "10.3.0.0/16", None);
+    log.give(Divert, NET, None);
+    log.give(Blackhole, NET, Some(2_000));
+    log.give(Divert, "10.2.0.0/16", None);
+    (0..4_000).for_each(|_| _ = log.give(Resume, "", None));
+    log.state.apply(&Entry::Format3);
+    assert_eq!([log.standing(1_999), log.standing(2_000)], [[vec![3, 4], vec![]], [vec![4], vec![]]]);
+}
+
+#[test]
+fn the_stored_layout_does_not_change() {
+    let order = Given {
+        nonce: [0; 16],
+        attack: "r3-8-1".parse().ok(),
+        up_to: [("r3".parse().unwrap(), 8)].into(),
+        ..Log::default().give(Confirm, "10.0.1.1/32", None)
+    };
+    let stored = [
+        &[2][..],
+        &[0; 16],
+        b"\x03\x01\x00\x0a\x00\x01\x01\x20\x01\x06r3-8-1\x03noc\x00\xe8\x07\x00\x01\x02r3\x08",
+    ];
+    assert_eq!(Entry::Order(order).encode(), stored.concat());
+}
