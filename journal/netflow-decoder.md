@@ -41,6 +41,9 @@ where we had guessed 150. Everything had been inlined into one loop, which spill
   stands in; that lost a second at the wrap of 32 bits until a test began 20 s before it.
 - **Running totals** count only for the last active timeout. We learned from another collector's manual that Juniper's IPFIX has no other counters. No capture confirms how they behave.
 
+Outside tests showed that most of these guessed where an export was silent. Now [a process is known by its port too](bugs/two-ipfix-sessions.md), [a rate holds only for its own records](bugs/rate-of-another-sampler.md)
+and [while it is current](bugs/rate-outlived-its-sampling.md), [a record with no rate counts for itself](bugs/netflow5-rate-zero.md), [a zero needs proof](bugs/missing-tcp-flags.md), and [long flows are remembered](bugs/running-totals.md).
+
 ## Real exporters
 
 In a network namespace, with 3,000 packets a second of calm traffic, an NTP flood of 12,000, sampling of 1 in 10 and a timeout of 2 s. One run each, and no false alarm.

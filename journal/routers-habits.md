@@ -57,6 +57,11 @@ there were no lumps at all. Slowness is now judged by arrival. It takes three la
 A tunnel is opened only if both ends are the network's own. With the destination alone, anyone could flood a loopback with GRE and write any customer inside. For the same reason a header behind
 MPLS labels that passes its checksum is IP, before it is tried as a pseudowire: the source address 8.0.69.0 reads as an Ethernet type and an IPv4 header.
 
+## What outside tests changed
+
+Three of these decisions gave false clears, and were changed: [loss was taken for a habit](bugs/lost-datagrams-made-a-router-sparse.md), [a standing delay for a wrong clock](bugs/delayed-exports-read-clear.md),
+and [a cap with no sign for a small rise](bugs/hidden-sample-cap-read-clear.md).
+
 ## Still open
 
 None of this has met a hardware router. A LAG member is told from its samples alone, so between exactly two LAGs both directions count. Two ports whose pools happen to run level look like one shared pool,

@@ -16,11 +16,12 @@ const BEHIND: Duration = Duration::from_millis(20);
 /// A router's state is fetched from memory while this many datagrams before its own are read.
 const AHEAD: usize = 4;
 
-/// A datagram, when it arrived, and its router's place in the setup.
+/// A datagram, when it arrived, the UDP port that it came from, and its router's place in the setup.
 #[derive(Clone, Copy, Default)]
 pub struct Arrival<'a> {
     pub router: usize,
     pub at: Mono,
+    pub port: u16,
     pub bytes: &'a [u8],
 }
 
@@ -61,9 +62,9 @@ impl Cell {
         mut on_new: impl FnMut(usize),
     ) {
         arrivals.iter().take(AHEAD).for_each(|next| self.prefetch(next));
-        for (turn, &Arrival { router, at, bytes }) in arrivals.iter().enumerate() {
+        for (turn, &arrival) in arrivals.iter().enumerate() {
             arrivals.get(turn + AHEAD).into_iter().for_each(|next| self.prefetch(next));
-            if self.on_datagram(now, at, router, bytes, scratch) {
+            if self.on_datagram(now, arrival, scratch) {
                 on_new(turn);
             }
         }
@@ -76,16 +77,10 @@ impl Cell {
         self.reporter.prefetch(router);
     }
 
-    /// `router` is a place in the setup's routers. What cannot be read is counted there.
+    /// What cannot be read is counted for its router.
     /// False for a copy of an earlier datagram, and for one beyond the router's share.
-    pub fn on_datagram(
-        &mut self,
-        now: Mono,
-        arrived: Mono,
-        router: usize,
-        bytes: &[u8],
-        scratch: &mut Scratch,
-    ) -> bool {
+    pub fn on_datagram(&mut self, now: Mono, arrival: Arrival, scratch: &mut Scratch) -> bool {
+        let Arrival { router, at: arrived, port, bytes } = arrival;
         let exporter = &mut self.exporters[router];
         if exporter.share.has_more_than(0, arrived) {
             exporter.share.spend(arrived);
@@ -95,7 +90,7 @@ impl Cell {
             return false;
         }
         let deliver = |delivery: Delivery| self.reporter.on_delivery(router, &delivery);
-        exporter.router.on_datagram(arrived, bytes, scratch, deliver) != Err(Refused::Duplicate)
+        exporter.router.on_datagram(arrived, port, bytes, scratch, deliver) != Err(Refused::Duplicate)
     }
 
     /// Takes a router's decoder and link from a cell of the revision before.

@@ -149,7 +149,7 @@ fn main() {
             for (&router, (bytes, _)) in order.iter().zip(variants.iter().cycle()) {
                 routers[router].prefetch(bytes);
                 routers[router]
-                    .on_datagram(now, bytes, &mut scratch, |delivery| _ = black_box(delivery))
+                    .on_datagram(now, 0, bytes, &mut scratch, |delivery| _ = black_box(delivery))
                     .expect("a valid datagram");
             }
             ours.push(start.elapsed().as_nanos() as f64 / count as f64 / records);

@@ -4,6 +4,7 @@
 //! and reads no clock. A datagram's way: `sflow` or `netflow` decodes it and weighs its samples, `headers` finds each
 //! sample's victim, and `timing` gives them their span.
 
+mod background;
 mod batch;
 mod entrances;
 pub mod headers;

@@ -4,6 +4,8 @@ use floodwatch_model::link::Abstention;
 
 use crate::batch::Batch;
 
+/// A higher sampling rate is not credible, unless an sFlow pool bears it out.
+pub const MAX_PLAIN_RATE: u32 = 1 << 17;
 /// The shares are those of about this many samples.
 const MEMORY: f32 = 128.0;
 

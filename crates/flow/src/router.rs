@@ -9,6 +9,7 @@ use floodwatch_model::link::Abstention;
 use floodwatch_model::sample::Delivery;
 use floodwatch_model::time::Mono;
 
+use crate::background::Background;
 use crate::batch::Batch;
 use crate::headers::TunnelEnds;
 use crate::health::{Counters, Description, Format, Refused};
@@ -32,6 +33,7 @@ pub struct Router {
     /// The latest time that it was handed, so that it never sees time run backwards.
     now: Micros,
     quality: Quality,
+    background: Background,
     /// Apart, since it is larger than all the rest, and a fleet's state must stay in few pages.
     netflow: Option<Box<netflow::Feed>>,
     sflow: sflow::Feed,
@@ -40,8 +42,8 @@ pub struct Router {
 
 impl Router {
     pub fn new(tunnels: Arc<TunnelEnds>) -> Self {
-        let (quality, netflow, sflow, counters) = Default::default();
-        Self { tunnels, now: 0, quality, netflow, sflow, counters }
+        let (quality, background, netflow, sflow, counters) = Default::default();
+        Self { tunnels, now: 0, quality, background, netflow, sflow, counters }
     }
 
     pub fn set_tunnel_ends(&mut self, tunnels: Arc<TunnelEnds>) {
@@ -53,6 +55,7 @@ impl Router {
     pub fn prefetch(&self, datagram: &[u8]) {
         prefetch(&self.now);
         prefetch(&self.quality);
+        prefetch(&self.background);
         prefetch(&self.counters);
         match netflow::Message::begins(datagram) {
             true => self.netflow.as_deref().into_iter().for_each(prefetch),
@@ -60,7 +63,7 @@ impl Router {
         }
     }
 
-    /// Takes a datagram that arrived at `now`. An error may follow a delivery of its good samples.
+    /// Takes a datagram that arrived at `now`, from that UDP port. An error may follow a delivery of its good samples.
     ///
     /// A delivery without samples says that the link was idle. A sender's first 25 ms are not delivered,
     /// since nothing says how far back they reach. Each sample of a slow delivery covers its whole span.
@@ -68,11 +71,12 @@ impl Router {
     pub fn on_datagram(
         &mut self,
         now: Mono,
+        port: u16,
         datagram: &[u8],
         scratch: &mut Scratch,
         mut deliver: impl FnMut(Delivery),
     ) -> Result<(), Refused> {
-        let (span, result) = self.read(micros(now), datagram, scratch);
+        let (span, result) = self.read(micros(now), port, datagram, scratch);
         let mut give = |span: &Range<Micros>, samples, is_slow| {
             deliver(Delivery { from: mono(span.start), to: mono(span.end), samples, is_slow });
         };
@@ -89,6 +93,7 @@ impl Router {
     fn read(
         &mut self,
         now: Micros,
+        port: u16,
         bytes: &[u8],
         scratch: &mut Scratch,
     ) -> (Option<Range<Micros>>, Result<(), Refused>) {
@@ -100,13 +105,19 @@ impl Router {
         let (now, tunnels, counters, mut batch) =
             (self.now, &self.tunnels, &mut self.counters, Batch::default());
         let result = if is_netflow {
-            self.netflow
-                .get_or_insert_default()
-                .on_datagram(now, bytes, tunnels, scratch, counters, &mut batch)
+            self.netflow.get_or_insert_default().on_datagram(
+                now,
+                (port, bytes),
+                tunnels,
+                scratch,
+                counters,
+                &mut batch,
+            )
         } else {
             self.sflow.on_datagram(now, bytes, tunnels, scratch, counters, &mut batch)
         };
         self.quality.on_batch(&batch);
+        self.background.on_samples(now, &scratch.samples);
         counters.datagrams += 1;
         counters.samples += u64::from(batch.read);
         if batch.unreadable + batch.unrated > 0 {
@@ -130,14 +141,16 @@ impl Router {
         if known != Err(Abstention::NoSamples) {
             self.quality.check()?;
         }
-        if known.is_ok() && self.sflow.is_outrun(now) { Err(Abstention::NoRate) } else { known.map(mono) }
+        let is_short = || self.background.is_crowded_out || self.sflow.is_outrun(now);
+        if known.is_ok() && is_short() { Err(Abstention::NoRate) } else { known.map(mono) }
     }
 
     fn known_by_major(&self, now: Micros) -> Result<Micros, Abstention> {
         let cache = self.describe_cache(now);
         let major =
             MAJOR_SHARE * self.paces().map(|(_, pace)| pace.volume(now)).fold(volume(cache), f32::max);
-        let mut known = Err(if cache.is_some() { Abstention::Slow } else { Abstention::NoSamples });
+        let is_slow = cache.is_some() && self.netflow.as_ref().is_some_and(|feed| !feed.is_cache_cut());
+        let mut known = Err(if is_slow { Abstention::Slow } else { Abstention::NoSamples });
         for (_, pace) in self.paces().filter(|(_, pace)| pace.volume(now) >= major) {
             known = match (known, pace.known_until(now)) {
                 (Ok(one), Ok(other)) => Ok(other.max(one)),

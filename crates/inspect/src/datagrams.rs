@@ -1,7 +1,7 @@
 //! Takes the UDP datagrams out of captured frames, and joins those that came in fragments.
 
 use std::borrow::Cow;
-use std::net::IpAddr;
+use std::net::SocketAddr;
 
 use etherparse::defrag::IpDefragPool;
 use etherparse::{IpNumber, LaxIpSlice, SlicedPacket};
@@ -22,19 +22,24 @@ pub struct Datagrams {
 
 impl Datagrams {
     /// The sender and the payload of the datagram that this frame completes.
-    pub fn on_frame<'a>(&mut self, frame: &Frame<'a>) -> Option<(IpAddr, Cow<'a, [u8]>)> {
+    pub fn on_frame<'a>(&mut self, frame: &Frame<'a>) -> Option<(SocketAddr, Cow<'a, [u8]>)> {
         let bytes = ip_packet(frame.link, frame.bytes);
         let packet = LaxIpSlice::from_slice(bytes).ok().map(|(packet, _)| packet);
         let Some(packet) = packet.filter(|packet| packet.payload().ip_number == IpNumber::UDP) else {
             self.others += 1;
             return None;
         };
-        let payload = match (packet.payload().fragmented, &packet) {
-            (true, _) => self.join(bytes)?.get(UDP_HEADER_BYTES..)?.to_vec().into(),
-            (_, LaxIpSlice::Ipv4(ip)) => ip.payload().payload.get(UDP_HEADER_BYTES..)?.into(),
-            (_, LaxIpSlice::Ipv6(ip)) => ip.payload().payload.get(UDP_HEADER_BYTES..)?.into(),
+        let udp: Cow<[u8]> = match (packet.payload().fragmented, &packet) {
+            (true, _) => self.join(bytes)?.into(),
+            (_, LaxIpSlice::Ipv4(ip)) => ip.payload().payload.into(),
+            (_, LaxIpSlice::Ipv6(ip)) => ip.payload().payload.into(),
         };
-        Some((packet.source_addr(), payload))
+        let port = u16::from_be_bytes(*udp.first_chunk()?);
+        let payload = match udp {
+            Cow::Borrowed(udp) => udp.get(UDP_HEADER_BYTES..)?.into(),
+            Cow::Owned(udp) => udp.get(UDP_HEADER_BYTES..)?.to_vec().into(),
+        };
+        Some((SocketAddr::new(packet.source_addr(), port), payload))
     }
 
     fn join(&mut self, bytes: &[u8]) -> Option<Vec<u8>> {

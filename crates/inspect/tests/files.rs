@@ -156,6 +156,21 @@ fn flows_count_in_whatever_order_their_template_and_rate_come() {
 }
 
 #[test]
+fn records_are_read_by_the_template_that_was_in_force() {
+    let [_, template, data] = ipfix();
+    let [mut other_template, mut other_data] = [template.clone(), data.clone()];
+    // The counts of packets and of bytes change places.
+    for bytes in [&mut other_template, &mut other_data] {
+        let at = bytes.len() - 12;
+        bytes[at..at + 8].rotate_left(4);
+    }
+    for first in [[&template, &data], [&data, &template]] {
+        let frames = [first[0], first[1], &other_template, &other_data].map(Vec::clone);
+        assert_eq!(totals(&pcap(RAW, &frames), Flows), [6, 2000, 6, 0, 0]);
+    }
+}
+
+#[test]
 fn a_large_file_from_a_pipe_gives_its_busiest_prefix_and_its_sources() {
     struct Trickle<'a>(&'a [u8]);
     impl Read for Trickle<'_> {

@@ -22,6 +22,10 @@ impl Origin {
     pub fn ip(&self) -> IpAddr {
         self.sender.ip().to_canonical()
     }
+
+    pub fn port(&self) -> u16 {
+        self.sender.port()
+    }
 }
 
 /// The routes still choose the interface. `from` must be of the same family as `to`.

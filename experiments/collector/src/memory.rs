@@ -75,6 +75,7 @@ pub fn run(Options { dir, copies, gather_ms, prefixes }: Options) -> Result<()> 
                 let arrivals = own.iter().map(|(it, bytes)| Arrival {
                     router: places[&it.vantage].1,
                     at: Mono(it.at),
+                    port: 0,
                     bytes,
                 });
                 let (arrivals, mut asked): (Vec<_>, _) = (arrivals.collect(), None);

@@ -30,7 +30,7 @@ pub fn read_dump(mut from: impl BufRead, mut each: impl FnMut(Mono, VantageId, &
         from.read_exact(&mut datagram)?;
         let router = routers.entry(vantage).or_insert_with(|| Router::new(tunnels.clone()));
         // A collector only counts what it refuses.
-        let _ = router.on_datagram(Mono(now), &datagram, &mut scratch, |it| each(Mono(now), vantage, &it));
+        let _ = router.on_datagram(Mono(now), 0, &datagram, &mut scratch, |it| each(Mono(now), vantage, &it));
     }
     Ok(())
 }

@@ -43,15 +43,20 @@ fn samples(script: &Arc<Script>) -> Vec<(f64, usize, Sample)> {
     let (mut scratch, mut found) = (Scratch::default(), Vec::new());
     let victim = Sample::destination_of(VICTIM.parse().unwrap());
     for (at_s, router, bytes) in datagrams(script, 0..count, 75.0) {
-        let read =
-            decoders[router].on_datagram(Mono(Duration::from_secs_f64(at_s)), &bytes, &mut scratch, |it| {
+        let read = decoders[router].on_datagram(
+            Mono(Duration::from_secs_f64(at_s)),
+            0,
+            &bytes,
+            &mut scratch,
+            |it| {
                 found.extend(
                     it.samples
                         .iter()
                         .filter(|it| it.destination == victim && is_syn(it))
                         .map(|&it| (at_s, router, it)),
                 );
-            });
+            },
+        );
         assert!(read.is_ok() || at_s < 10.0, "{read:?} at {at_s} s, when every template has been sent");
     }
     found

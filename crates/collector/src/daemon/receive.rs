@@ -84,8 +84,8 @@ impl floodwatch_udp::Reader for Reader {
         let (clock, mut to_forward) = (clock::read(), Vec::new());
         self.pacer.on_read(clock.now.mono, clock.arrival(datagrams[0].arrived));
         let arrival = |&(place, index): &(Place, usize)| {
-            let Datagram { bytes, arrived, .. } = datagrams[index];
-            Arrival { router: place.router as usize, at: clock.arrival(arrived), bytes }
+            let Datagram { bytes, arrived, origin, .. } = datagrams[index];
+            Arrival { router: place.router as usize, at: clock.arrival(arrived), port: origin.port(), bytes }
         };
         let mut arrivals = Vec::with_capacity(sorted.len());
         for run in sorted.chunk_by(|a, b| a.0.cell == b.0.cell) {

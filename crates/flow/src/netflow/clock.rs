@@ -1,6 +1,6 @@
 //! Turns the times in an exporter's records into ages, so that its clock need not be right.
 
-use super::fields::TimeUnit;
+use super::fields::{Field, Fields, TimeUnit, Values};
 use super::message::Message;
 use crate::timing::{MILLISECOND, Micros, SECOND};
 
@@ -29,6 +29,25 @@ pub struct ExportTime {
     uptime_ms: Option<u32>,
 }
 
+/// How long before the export a flow began and ended, as far as its record says.
+#[derive(Default)]
+pub struct Times {
+    start_ms: Option<i64>,
+    end_ms: Option<i64>,
+    /// What tells its start from another's, as it was written. `None` if the record has no credible one.
+    pub written_start: Option<u64>,
+}
+
+impl Times {
+    /// With no end, a flow lasted until its export. One that seems to end after that keeps its length.
+    #[inline(always)]
+    pub fn ages_ms(&self, is_single: bool) -> Option<[u32; 2]> {
+        let end = self.end_ms.or(self.start_ms.map(|start| if is_single { start } else { 0 }))?;
+        let start = self.start_ms.unwrap_or(end).max(end).saturating_sub(end.min(0));
+        Some([start, end].map(|age| age.clamp(0, u32::MAX.into()) as u32))
+    }
+}
+
 impl Clock {
     /// A header's Unix time is in whole seconds. The datagram that came soonest after a second began gives the rest.
     #[inline]
@@ -37,10 +56,32 @@ impl Clock {
         ExportTime { unix_ms, uptime_ms: message.uptime_ms }
     }
 
-    /// How long before the export a flow's start and end lie. A time that lies after it has no age.
+    /// A time that is left zero says nothing, and nor does a start that lies after its end.
     #[inline(always)]
-    pub fn ages_ms(&mut self, now: Micros, export: ExportTime, unit: TimeUnit, times: [u64; 2]) -> [u32; 2] {
-        let ages = match unit {
+    pub fn times(
+        &mut self,
+        now: Micros,
+        export: ExportTime,
+        unit: Option<TimeUnit>,
+        fields: Fields,
+        values: &Values,
+    ) -> Times {
+        let Some(unit) = unit else { return Times::default() };
+        let is_given =
+            |field| fields.has(field) && (values[field] != 0 || unit == TimeUnit::MicrosBeforeExport);
+        let [start, end] = [Field::Start, Field::End].map(|field| is_given(field).then(|| values[field]));
+        let Some(newest) = end.or(start) else { return Times::default() };
+        let ages = self.ages_ms(now, export, unit, [start.unwrap_or(newest), newest]);
+        let duration = Some(values[Field::DurationMs].min(u32::MAX.into()) as i64).filter(|&it| it > 0);
+        let end_ms = end.map(|_| ages[1]).or(duration.map(|duration| ages[0].saturating_sub(duration)));
+        let start_ms = start.map(|_| ages[0]).or(duration.map(|duration| ages[1].saturating_add(duration)));
+        let start_ms = start_ms.filter(|&start| end_ms.is_none_or(|end| start >= end));
+        Times { start_ms, end_ms, written_start: start_ms.map(|_| start.unwrap_or(newest)) }
+    }
+
+    #[inline(always)]
+    fn ages_ms(&mut self, now: Micros, export: ExportTime, unit: TimeUnit, times: [u64; 2]) -> [i64; 2] {
+        match unit {
             TimeUnit::UptimeMs => {
                 let uptime = export.uptime_ms.unwrap_or_else(|| self.uptime_by(now, times[1] as u32));
                 times.map(|time| uptime.wrapping_sub(time as u32).cast_signed().into())
@@ -52,8 +93,7 @@ impl Clock {
                 export.unix_ms - seconds * 1000 - ((i64::from(time as u32) * 1000) >> 32)
             }),
             TimeUnit::MicrosBeforeExport => times.map(|time| (time / 1000) as i64),
-        };
-        ages.map(|age| age.clamp(0, u32::MAX.into()) as u32)
+        }
     }
 
     /// IPFIX's header has no uptime, so the newest end of any flow stands in for it.

@@ -2,186 +2,218 @@
 //!
 //! Work is linear in a datagram's length, and everything that a router can announce has a bound.
 
-use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
-
-use super::clock::{Clock, ExportTime};
+use super::clock::ExportTime;
 use super::fields::{Field, Values};
-use super::flow::{Flow, TRAFFIC_FIELDS};
-use super::message::{Domain, Message, is_padding, next_set, take_u16};
-use super::rates::{self, Found, RATE_FIELDS, Rates};
+use super::flow::{Counting, Flow, TRAFFIC_FIELDS};
+use super::message::{Message, is_padding, next_set, take_u16};
+use super::numbering::Step;
+use super::rates::{self, Origin, RATE_FIELDS};
+use super::sessions::{Admitted, Sessions};
 use super::template::{FIRST_ID, Template, V5};
-use super::templates::{SavedTemplate, Templates};
+use super::templates::Templates;
 use crate::headers::TunnelEnds;
 use crate::health::{Format, Refused};
 use crate::timing::Micros;
 
-pub const MAX_DOMAINS: usize = 64;
 /// A jumbo datagram of the smallest useful records holds fewer.
 const MAX_RECORDS: u32 = 2048;
+/// A set may be padded to a multiple of this (RFC 7011, section 3.3.1), and not every exporter pads with zeros.
+const ALIGNMENT: usize = 8;
 
 #[derive(Default)]
 pub struct Decoder {
-    templates: Templates,
-    rates: Rates,
-    pub(super) active_timeout_s: Option<u16>,
-    clocks: SmallVec<[(Domain, Clock); 1]>,
+    pub(super) templates: Templates,
+    pub(super) sessions: Sessions,
+    /// Changes with anything that a record's rate depends on.
+    revision: u64,
 }
 
-/// What is kept across a restart. A new layout needs a new variant.
-#[derive(Serialize, Deserialize)]
-enum Saved<R> {
-    First { templates: Vec<SavedTemplate>, rates: R, active_timeout_s: Option<u16> },
+/// A part of a datagram.
+pub enum Part<'a> {
+    /// A record that counts traffic.
+    Flow(Flow),
+    /// A whole set whose template has not come.
+    Unread(&'a [u8]),
+}
+
+/// A datagram that has been read.
+pub struct Decoded {
+    /// The number of all data records. A bad set is the error, but spoils no other.
+    pub records: Result<u32, Refused>,
+    pub(super) step: Step,
 }
 
 /// What the sets of one datagram share.
 struct Reading<'a> {
     now: Micros,
     message: &'a Message<'a>,
-    /// Its place in `clocks`.
-    clock: usize,
+    /// Of its session.
+    place: usize,
     export: ExportTime,
     tunnels: &'a TunnelEnds,
     records: u32,
 }
 
 impl Decoder {
-    /// Gives each record that counts traffic, and returns the number of all data records.
-    /// A bad set is the error, but spoils no other.
+    /// Finds the process that sent a datagram from this UDP port.
+    #[inline]
+    pub fn admit(&mut self, now: Micros, port: u16, message: &Message) -> Result<Admitted, Refused> {
+        let Self { templates, sessions, revision } = self;
+        let before = sessions.revision();
+        let has_template = |session| message.first_template().is_none_or(|id| templates.has((session, id)));
+        let admitted = sessions.admit(now, port, message, has_template);
+        if sessions.revision() != before {
+            templates.retain(|session| sessions.place_of(session).is_some());
+            *revision += 1;
+        }
+        admitted
+    }
+
+    /// Reads the datagram that has just been admitted.
     #[inline(always)]
-    pub fn decode(
+    pub fn decode<'a>(
         &mut self,
         now: Micros,
-        message: &Message,
+        Admitted { place, .. }: Admitted,
+        message: &Message<'a>,
         tunnels: &TunnelEnds,
-        mut each: impl FnMut(Flow),
-    ) -> Result<u32, Refused> {
-        let (format, clock) = (message.domain.format, self.clock_of(message.domain));
-        let export = self.clocks[clock].1.on_message(now, message);
-        let mut reading = Reading { now, message, clock, export, tunnels, records: 0 };
-        let (mut rest, mut result) = (message.body, Ok(()));
+        mut each: impl FnMut(Part<'a>),
+    ) -> Decoded {
+        let export = self.sessions.all[place].clock.on_message(now, message);
+        let mut reading = Reading { now, message, place, export, tunnels, records: 0 };
+        let (format, mut rest, mut result) = (message.domain.format, message.body, Ok(()));
         while !is_padding(rest) {
-            let (id, set) = match format {
-                Format::Netflow5 => (FIRST_ID, std::mem::take(&mut rest)),
-                _ => next_set(&mut rest).ok_or(Refused::Malformed)?,
+            let whole = rest;
+            let set = match format {
+                Format::Netflow5 => Some((FIRST_ID, std::mem::take(&mut rest))),
+                _ => next_set(&mut rest),
             };
-            result = result.and(match (format, id) {
+            let Some((id, set)) = set else {
+                result = Err(Refused::Malformed);
+                break;
+            };
+            let read = match (format, id) {
                 (Format::Netflow9, 0 | 1) | (Format::Ipfix, 2 | 3) => {
-                    self.learn(now, message.domain, id % 2 == 1, set)
+                    self.learn(now, place, id % 2 == 1, set)
                 }
                 (_, FIRST_ID..) => self.read_set(&mut reading, id, set, &mut each),
                 _ => Ok(()),
-            });
-        }
-        result.map(|()| reading.records)
-    }
-
-    #[inline]
-    fn clock_of(&mut self, domain: Domain) -> usize {
-        self.clocks.iter().position(|clock| clock.0 == domain).unwrap_or_else(|| {
-            if self.clocks.len() == MAX_DOMAINS {
-                self.clocks.remove(0);
+            };
+            if read == Err(Refused::NoTemplate) {
+                each(Part::Unread(&whole[..whole.len() - rest.len()]));
             }
-            self.clocks.push((domain, Clock::default()));
-            self.clocks.len() - 1
-        })
+            self.revision += u64::from(self.sessions.all[place].rates.settle());
+            result = result.and(read);
+        }
+        let (session, records) = (&mut self.sessions.all[place], result.map(|()| reading.records));
+        let step = session.numbering.on_read(message, records.ok());
+        session.rates.has_lost |= step.follows_loss;
+        Decoded { records, step }
     }
 
     #[inline(always)]
-    fn read_set(
+    fn read_set<'a>(
         &mut self,
         reading: &mut Reading,
         id: u16,
         mut set: &[u8],
-        each: &mut impl FnMut(Flow),
+        each: &mut impl FnMut(Part<'a>),
     ) -> Result<(), Refused> {
-        let Reading { now, message, export, tunnels, .. } = *reading;
+        let Reading { now, message, place, export, tunnels, .. } = *reading;
+        let Self { templates, sessions: Sessions { all: sessions, .. }, revision } = self;
         let (template, found, may_be_unsampled) = if message.domain.format == Format::Netflow5 {
-            (&*V5, &mut Found::default(), true)
+            (&*V5, &mut None, true)
         } else {
-            let known = self.templates.for_use(now, (message.domain, id)).ok_or(Refused::NoTemplate)?;
-            (&known.template, &mut known.rate, now >= known.unsampled_from && !self.rates.is_promised)
+            let known = templates.for_use(now, (sessions[place].id, id)).ok_or(Refused::NoTemplate)?;
+            (
+                &known.template,
+                &mut known.rate,
+                now >= known.unsampled_from && !sessions[place].rates.is_promised,
+            )
         };
         let Template { fields, time_unit, min_length, .. } = *template;
         // Records that do not fill their set were written by another template, whose announcement we missed.
-        if template.is_fixed() && !is_padding(&set[set.len() - set.len() % min_length..]) {
+        let left_over = &set[set.len() - set.len() % min_length..];
+        if template.is_fixed() && left_over.len() >= ALIGNMENT && !is_padding(left_over) {
             return Err(Refused::Malformed);
         }
-        let (clock, mut values) = (&mut self.clocks[reading.clock].1, Values::default());
-
-        let time = |own, other| if fields.has(own) { own } else { other };
-        let times = [time(Field::Start, Field::End), time(Field::End, Field::Start)];
-        while set.len() >= min_length && (set.len() > 8 || !is_padding(set)) {
+        let mut values = Values::default();
+        while set.len() >= min_length && (set.len() > ALIGNMENT || !is_padding(set)) {
             reading.records += 1;
             if reading.records > MAX_RECORDS || template.read(&mut set, &mut values).is_none() {
                 return Err(Refused::Malformed);
             }
+            let session = &mut sessions[place];
             if template.is_options {
-                self.rates.on_options(message.domain, fields, &values);
-                if let timeout @ 1.. = values[Field::ActiveTimeout] {
-                    self.active_timeout_s = u16::try_from(timeout).ok();
-                }
+                session.rates.on_options(now, fields, &values);
                 continue;
             }
-            let mut flow = Flow::of(fields, &values, tunnels);
+            let mut flow = Flow::of(fields, &values, tunnels, &mut session.shown);
             if !fields.has_any(TRAFFIC_FIELDS) || flow.packets == 0 {
                 continue;
             }
+            session.has_traffic = true;
+            let times = session.clock.times(now, export, time_unit, fields, &values);
+            let is_single = flow.packets == 1;
+            flow.ages_ms = times.ages_ms(is_single);
+            if !is_single || matches!(flow.counting, Counting::Update | Counting::Teardown) {
+                let timeout_ms = session.rates.timeout_ms(id);
+                session.long_flows.since_record_before(now, &mut flow, times.written_start, timeout_ms);
+                if flow.packets == 0 {
+                    continue;
+                }
+            }
+            flow.origin = Origin {
+                session: session.id,
+                template: id,
+                sampler: fields.has(Field::Sampler).then(|| values[Field::Sampler]),
+                interface: if flow.is_egress { values[Field::Output] } else { values[Field::Input] },
+            };
             flow.rate =
                 if fields.has_any(RATE_FIELDS) { rates::stated(fields, &values) } else { message.rate };
             if flow.rate.is_none() {
-                flow.rate = self.rates.find((message.domain, id), &values, found);
-                flow.seems_unsampled = may_be_unsampled && values[Field::Sampler] == 0;
+                let asked = (*revision, flow.origin);
+                flow.rate = match *found {
+                    Some((known, rate)) if known == asked => rate,
+                    _ => found.insert((asked, rates::find(sessions, &sessions[place], flow.origin))).1,
+                };
+                let signs = [Field::Sampler, Field::Rate, Field::Taken, Field::Probability];
+                flow.seems_unsampled = may_be_unsampled && signs.iter().all(|&field| values[field] == 0);
             }
-            if let Some(unit) = time_unit {
-                let [start, end] = clock.ages_ms(now, export, unit, [values[times[0]], values[times[1]]]);
-                flow.ages_ms = Some([start.max(end), end]);
-            }
-            each(flow);
+            each(Part::Flow(flow));
         }
         Ok(())
     }
 
     #[inline(never)]
-    fn learn(
-        &mut self,
-        now: Micros,
-        domain: Domain,
-        is_options: bool,
-        mut set: &[u8],
-    ) -> Result<(), Refused> {
+    fn learn(&mut self, now: Micros, place: usize, is_options: bool, mut set: &[u8]) -> Result<(), Refused> {
+        let session = &mut self.sessions.all[place];
         while set.len() > 4 && !is_padding(set) {
-            let id = take_u16(&mut set).ok_or(Refused::BadTemplate)?;
+            let key = (session.id, take_u16(&mut set).ok_or(Refused::BadTemplate)?);
             // A withdrawal, which has no meaning over UDP (RFC 7011, section 8.4).
-            if let (Format::Ipfix, Some(rest)) = (domain.format, set.strip_prefix(&[0, 0])) {
+            if let (Format::Ipfix, Some(rest)) = (session.domain.format, set.strip_prefix(&[0, 0])) {
                 set = rest;
                 continue;
             }
-            let template = self.templates.learn(now, (domain, id), is_options, &mut set)?;
-            self.rates.is_promised |= is_options && template.fields.has_any(RATE_FIELDS);
+            if !is_options && self.templates.has(key) {
+                session.rates.on_round(now);
+            }
+            let known = self.templates.learn(now, session.domain.format, key, is_options, &mut set)?;
+            session.rates.is_promised |= is_options && known.template.fields.has_any(RATE_FIELDS);
+            self.revision +=
+                u64::from(!is_options && !std::mem::replace(&mut session.describes_traffic, true));
         }
         Ok(())
     }
 
-    /// `None` if there is nothing to keep.
-    pub(crate) fn save(&self) -> Option<Vec<u8>> {
-        let templates = Some(self.templates.save()).filter(|templates| !templates.is_empty())?;
-        postcard::to_stdvec(&Saved::First {
-            templates,
-            rates: &self.rates,
-            active_timeout_s: self.active_timeout_s,
-        })
-        .ok()
+    /// The rate that has been announced by now for an earlier record.
+    pub fn rate_of(&self, flow: &Flow) -> Option<u32> {
+        let all = &self.sessions.all;
+        rates::find(all, &all[self.sessions.place_of(flow.origin.session)?], flow.origin)
     }
 
-    pub(crate) fn restore(bytes: &[u8]) -> Result<Self, Refused> {
-        let Saved::First { templates, rates, active_timeout_s } =
-            postcard::from_bytes(bytes).map_err(|_| Refused::Malformed)?;
-        Ok(Self {
-            templates: Templates::restore(templates)?,
-            rates,
-            active_timeout_s,
-            clocks: SmallVec::new(),
-        })
+    /// Changes when a template becomes known.
+    pub fn templates_learned(&self) -> u64 {
+        self.templates.learned
     }
 }

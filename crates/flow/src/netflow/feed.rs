@@ -9,9 +9,10 @@ use std::time::Duration;
 use floodwatch_model::sample::Sample;
 use smallvec::SmallVec;
 
-use super::decoder::{Decoder, MAX_DOMAINS};
+use super::decoder::{Decoder, Part};
 use super::flow::Flow;
-use super::message::{Domain, Message};
+use super::long_flows::MAX_TIMEOUT_MS;
+use super::message::Message;
 use super::stream::Stream;
 use crate::batch::Batch;
 use crate::entrances::Entrances;
@@ -19,10 +20,9 @@ use crate::headers::TunnelEnds;
 use crate::health::{Counters, Description, Format, Refused};
 
 use crate::scratch::Scratch;
-use crate::timing::{MAX_GAP, MILLISECOND, Micros, Pace, SECOND, seconds};
+use crate::timing::{Came, MAX_GAP, MILLISECOND, Micros, Pace, SECOND, seconds};
 
-/// The longest timeout that we support, and so the span of a flow that gives no times.
-const MAX_TIMEOUT: Micros = 60 * SECOND;
+const MAX_TIMEOUT: Micros = MAX_TIMEOUT_MS as Micros * MILLISECOND;
 /// A flow of many sampled packets is given as up to this many samples, since their number is evidence.
 const MAX_COPIES: u64 = 16;
 /// Flows share a delivery if their times differ by less than this, or than a sixteenth of their length.
@@ -40,6 +40,8 @@ pub struct Feed {
 struct Cache {
     format: Format,
     heard: Micros,
+    /// Whether datagrams were lost just before its latest.
+    follows_loss: bool,
     windows: [Window; 2],
 }
 
@@ -53,45 +55,52 @@ struct Window {
 
 impl Feed {
     pub fn paces(&self) -> impl Iterator<Item = (Format, &Pace)> + Clone {
-        self.streams.iter().map(|stream| (stream.domain.format, &stream.pace))
+        self.streams.iter().map(|stream| (stream.format, &stream.pace))
     }
 
     /// An error may come with the good records of the same datagram.
     pub fn on_datagram(
         &mut self,
         now: Micros,
-        bytes: &[u8],
+        (port, bytes): (u16, &[u8]),
         tunnels: &TunnelEnds,
         scratch: &mut Scratch,
         counters: &mut Counters,
         batch: &mut Batch,
     ) -> Result<(), Refused> {
         let message = Message::open(bytes)?;
-        let stream = stream_of(&mut self.streams, now, message.domain)?;
-        if stream.is_copy(&message) {
+        let admitted = self.decoder.admit(now, port, &message)?;
+        if admitted.is_copy {
             return Err(Refused::Duplicate);
         }
+        let place =
+            self.streams.iter().position(|stream| stream.session == admitted.id).unwrap_or_else(|| {
+                self.streams.retain(|stream| self.decoder.sessions.place_of(stream.session).is_some());
+                self.streams.push(Stream::new(now, admitted.id, message.domain.format));
+                self.streams.len() - 1
+            });
+        let stream = &mut self.streams[place];
         let (mut cached, mut at_once, mut rate) = (Window::default(), 0, 0);
-        let timeout_ms = self.decoder.active_timeout_s.map(|timeout| 1000 * u32::from(timeout));
-        let records = self.decoder.decode(
+        let decoded = self.decoder.decode(
             now,
+            admitted,
             &message,
             tunnels,
             #[inline(always)]
-            |flow| {
+            |part| {
+                let Part::Flow(flow) = part else { return };
                 batch.read += 1;
                 batch.unreadable += u32::from(!flow.is_readable);
                 let is_cached = stream.is_cached(now, &flow);
                 at_once += usize::from(!is_cached);
                 // Caches often count every packet. Whatever supports clear needs its rate said.
-                let Some(weight) = flow.rate.or((is_cached && flow.seems_unsampled).then_some(1)) else {
-                    return batch.unrated += 1;
-                };
+                batch.unrated += u32::from(flow.rate.is_none() && !(is_cached && flow.seems_unsampled));
+                // With no rate a record stands for its own packets at least, which can show a flood but no calm.
+                let weight = flow.rate.unwrap_or(1);
                 let memory = if is_cached { 2 * MAX_TIMEOUT } else { MAX_GAP };
                 if !self.entrances.counts(now, flow.is_egress.into(), flow.input, flow.is_egress, memory) {
                     counters.seen_twice += 1;
-                } else if is_cached {
-                    let flow = since_record_before(flow, timeout_ms);
+                } else if is_cached || flow.rate.is_none() {
                     cached.add(&flow, weight);
                     spread(now, &flow, weight, scratch);
                 } else {
@@ -100,9 +109,9 @@ impl Feed {
                 }
             },
         );
-        let has_skipped = stream.has_skipped(&message);
-        let lost = stream.lost_before(now, &message, records.ok());
-        stream.heard = now;
+        let (lost, lag) = (stream.lost_before(now, &decoded), stream.lag(now, &message));
+        let follows_loss = stream.has_skipped || decoded.step.follows_loss;
+        (stream.heard, stream.has_skipped) = (now, follows_loss && batch.read == 0);
         if at_once > 0 {
             let samples = at_once as f32 + lost as f32;
             if lost > 0 {
@@ -113,22 +122,39 @@ impl Feed {
                     .iter_mut()
                     .for_each(|it| it.weight = (it.weight as f32 * factor + 0.5) as u32);
             }
-            batch.span = stream.pace.place(now, now, at_once, samples, rate as f32, has_skipped && lost == 0);
+            batch.span = stream.pace.place(
+                now,
+                Came {
+                    sent: now,
+                    lag,
+                    count: at_once,
+                    samples,
+                    weight: rate as f32,
+                    follows_loss,
+                    is_cut: follows_loss && lost == 0,
+                },
+            );
         }
         if at_once < batch.read as usize {
-            self.note_cached(now, message.domain.format, cached);
+            self.note_cached(now, message.domain.format, follows_loss, cached);
         }
-        records.map(drop)
+        decoded.records.map(drop)
     }
 
-    fn note_cached(&mut self, now: Micros, format: Format, more: Window) {
+    fn note_cached(&mut self, now: Micros, format: Format, follows_loss: bool, more: Window) {
         let empty = Window { from: now, ..Window::default() };
         self.cache.take_if(|cache| now > cache.heard + 2 * MAX_TIMEOUT);
-        let cache = self.cache.get_or_insert(Cache { format, heard: now, windows: [empty; 2] });
+        let cache = self.cache.get_or_insert(Cache { format, heard: now, follows_loss, windows: [empty; 2] });
         if now > cache.windows[0].from + MAX_TIMEOUT {
             cache.windows = [empty, cache.windows[0]];
         }
-        (cache.format, cache.heard, cache.windows[0]) = (format, now, cache.windows[0].and(more));
+        (cache.format, cache.heard, cache.follows_loss) = (format, now, follows_loss);
+        cache.windows[0] = cache.windows[0].and(more);
+    }
+
+    /// Whether its cache's records are being lost, so that they may not show a flood.
+    pub fn is_cache_cut(&self) -> bool {
+        self.cache.as_ref().is_some_and(|cache| cache.follows_loss)
     }
 
     /// What its cache shows, if it has one that is still exporting.
@@ -157,8 +183,8 @@ impl Cache {
 impl Window {
     #[inline(always)]
     fn add(&mut self, flow: &Flow, rate: u32) {
-        let sampled = flow.packets.min(u32::MAX.into()) as u32 as f32;
-        let oldest_ms = flow.ages_ms.map_or((MAX_TIMEOUT / MILLISECOND) as u32, |[start, _]| start);
+        let sampled = flow.packets.min(u32::MAX.into()) as u32 as f32 * flow.recent;
+        let oldest_ms = flow.ages_ms.map_or(MAX_TIMEOUT_MS, |[start, _]| start);
         *self = self.and(Self { from: 0, sampled, packets: sampled * rate as f32, oldest_ms });
     }
 
@@ -174,46 +200,15 @@ impl Window {
     }
 }
 
-#[inline]
-fn stream_of(
-    streams: &mut SmallVec<[Stream; 1]>,
-    now: Micros,
-    domain: Domain,
-) -> Result<&mut Stream, Refused> {
-    if let Some(index) = streams.iter().position(|stream| stream.domain == domain) {
-        return Ok(&mut streams[index]);
-    }
-    if streams.len() == MAX_DOMAINS {
-        streams.retain(|stream| now <= stream.heard + MAX_TIMEOUT);
-    }
-    if streams.len() == MAX_DOMAINS {
-        return Err(Refused::TooManyStreams);
-    }
-    let index = streams.len();
-    streams.push(Stream::new(now, domain));
-    Ok(&mut streams[index])
-}
-
-/// Some routers repeat a long flow's first start in each of its records, and some its running totals too.
-#[inline(always)]
-fn since_record_before(mut flow: Flow, timeout_ms: Option<u32>) -> Flow {
-    let longest =
-        timeout_ms.unwrap_or(if flow.is_total { (MAX_TIMEOUT / MILLISECOND) as u32 } else { u32::MAX });
-    if let Some([start, end]) = flow.ages_ms.filter(|[start, end]| start - end > longest) {
-        flow.ages_ms = Some([end + longest, end]);
-        if flow.is_total {
-            flow.packets = flow.packets.saturating_mul(longest.into()) / u64::from(start - end);
-        }
-    }
-    flow
-}
-
 /// Adds a cached flow to the slow deliveries.
 #[inline(always)]
 fn spread(now: Micros, flow: &Flow, rate: u32, scratch: &mut Scratch) {
-    let untimed = [if flow.packets > 1 { MAX_TIMEOUT } else { SECOND }, 0];
-    let [start, end] = flow.ages_ms.map_or(untimed, |ages| ages.map(|age| Micros::from(age) * MILLISECOND));
+    let [start, end] =
+        flow.ages_ms.map_or([SECOND, 0], |ages| ages.map(|age| Micros::from(age) * MILLISECOND));
     let mut packets = flow.packets.saturating_mul(rate.into());
+    if flow.recent < 1.0 {
+        packets = (packets as f64 * f64::from(flow.recent)) as u64;
+    }
     // Our clock cannot say what came before its own start, so that part of the flow is left out.
     if start > now {
         packets = (packets as f64 * now.saturating_sub(end) as f64 / (start - end).max(1) as f64) as u64;
@@ -222,7 +217,7 @@ fn spread(now: Micros, flow: &Flow, rate: u32, scratch: &mut Scratch) {
     if copies == 0 {
         return;
     }
-    let weight = if copies == flow.packets && start <= now {
+    let weight = if copies == flow.packets && start <= now && flow.recent == 1.0 {
         rate.into()
     } else {
         packets.saturating_add(copies / 2) / copies

@@ -10,6 +10,11 @@ pub enum Field {
     Protocol,
     SourcePort,
     DestinationPort,
+    /// For one protocol, where a template has room for both.
+    TcpSourcePort,
+    TcpDestinationPort,
+    UdpSourcePort,
+    UdpDestinationPort,
     TcpFlags,
     FragmentOffset,
     FragmentFlags,
@@ -20,6 +25,8 @@ pub enum Field {
     OtherOctets,
     /// Since the flow began, where the others are since its record before.
     TotalPackets,
+    TotalOctets,
+    FirewallEvent,
     /// Of one packet: with its link's header, and without.
     FrameLength,
     IpLength,
@@ -27,7 +34,9 @@ pub enum Field {
     SectionLength,
     Start,
     End,
+    DurationMs,
     Input,
+    Output,
     Direction,
     Forwarding,
     Sampler,
@@ -67,15 +76,22 @@ impl Field {
             2 => Self::Packets,
             4 => Self::Protocol,
             6 => Self::TcpFlags,
-            7 | 180 | 182 => Self::SourcePort,
-            11 | 181 | 183 => Self::DestinationPort,
+            7 => Self::SourcePort,
+            11 => Self::DestinationPort,
+            180 => Self::UdpSourcePort,
+            181 => Self::UdpDestinationPort,
+            182 => Self::TcpSourcePort,
+            183 => Self::TcpDestinationPort,
             8 => Self::Source4,
             12 => Self::Destination4,
             10 => Self::Input,
+            14 => Self::Output,
+            161 => Self::DurationMs,
             22 | 150 | 152 | 154 | 156 | 158 => Self::Start,
             21 | 151 | 153 | 155 | 157 | 159 => Self::End,
-            23 | 85 | 231 | 352 => Self::OtherOctets,
+            23 | 231 | 352 => Self::OtherOctets,
             24 | 298 => Self::OtherPackets,
+            85 => Self::TotalOctets,
             86 => Self::TotalPackets,
             27 => Self::Source6,
             28 => Self::Destination6,
@@ -90,6 +106,7 @@ impl Field {
             145 => Self::Template,
             190 | 224 => Self::IpLength,
             197 => Self::FragmentFlags,
+            233 => Self::FirewallEvent,
             305 | 309 => Self::Taken,
             306 => Self::Skipped,
             310 => Self::Population,
@@ -154,19 +171,24 @@ impl Fields {
 }
 
 /// One record. What its template lacks is zero, or empty.
-#[derive(Default)]
 pub struct Values<'a> {
     /// A power of two long, so that a masked index needs no check.
-    numbers: [u64; 32],
+    numbers: [u64; 64],
     pub source6: u128,
     pub destination6: u128,
     pub section: &'a [u8],
 }
 
+impl Default for Values<'_> {
+    fn default() -> Self {
+        Self { numbers: [0; _], source6: 0, destination6: 0, section: &[] }
+    }
+}
+
 impl Values<'_> {
     #[inline(always)]
     pub fn set(&mut self, field: Field, number: u64) {
-        self.numbers[field as usize % 32] = number;
+        self.numbers[field as usize % 64] = number;
     }
 }
 
@@ -175,6 +197,6 @@ impl Index<Field> for Values<'_> {
 
     #[inline(always)]
     fn index(&self, field: Field) -> &u64 {
-        &self.numbers[field as usize % 32]
+        &self.numbers[field as usize % 64]
     }
 }

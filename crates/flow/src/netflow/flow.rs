@@ -3,16 +3,20 @@
 use floodwatch_model::sample::Sample;
 
 use super::fields::{Field, Fields, Values};
+use super::rates::Origin;
+use super::shown::{Element, Shown};
 use crate::headers::{self, Link, TCP_FLAGS, TunnelEnds, fold, framed, has_ports, mapped};
 
 const LARGEST_PACKET: u64 = 1500;
 /// The top two bits of a forwarding status (RFC 7270).
 const DROPPED: u64 = 2;
 const MORE_FRAGMENTS: u64 = 0x20;
+const FLOW_DELETED: u64 = 2;
 
 /// The fields of which a record needs one to count any traffic. Firewalls' and NATs' events have none.
-pub const TRAFFIC_FIELDS: [Field; 9] = [
+pub const TRAFFIC_FIELDS: [Field; 10] = [
     Field::TotalPackets,
+    Field::TotalOctets,
     Field::Packets,
     Field::Octets,
     Field::OtherPackets,
@@ -23,15 +27,30 @@ pub const TRAFFIC_FIELDS: [Field; 9] = [
     Field::IpSection,
 ];
 
+/// What a record's counts cover, as it is written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Counting {
+    /// What came since the flow's record before.
+    #[default]
+    Delta,
+    /// The whole flow so far.
+    Total,
+    /// A firewall's delta, and its last word on a flow, which may sum those up.
+    Update,
+    Teardown,
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Flow {
     /// With no weight yet, the mean length, and the TCP flags of all its packets together.
     pub sample: Sample,
-    /// As sampled.
+    /// As sampled, without those of the flow's earlier records that are remembered.
     pub packets: u64,
     pub bytes: u64,
-    /// Whether they include those of the flow's earlier records.
-    pub is_total: bool,
+    /// The share of them that is put down to `ages_ms`. The rest passed before.
+    pub(super) recent: f32,
+    pub(super) counting: Counting,
+    pub(super) origin: Origin,
     /// `None` until the router has announced it.
     pub rate: Option<u32>,
     /// Whether, lacking a rate, the router has long given no sign that it samples at all.
@@ -48,16 +67,17 @@ pub struct Flow {
 impl Flow {
     /// Without its rate and ages.
     #[inline(always)]
-    pub(super) fn of(fields: Fields, values: &Values, tunnels: &TunnelEnds) -> Self {
+    pub(super) fn of(fields: Fields, values: &Values, tunnels: &TunnelEnds, shown: &mut Shown) -> Self {
         let is_section = fields.has_any([Field::FrameSection, Field::IpSection]);
         let mut flow = if is_section {
             Self::of_section(fields, values, tunnels)
         } else {
-            Self::of_counts(fields, values, tunnels)
+            Self::of_counts(fields, values, tunnels, shown)
         };
         flow.sample.flags |= Sample::DISCARDED * u8::from(values[Field::Forwarding] >> 6 & 3 == DROPPED);
         Self {
             is_section,
+            recent: 1.0,
             input: values[Field::Input] as u32,
             is_egress: values[Field::Direction] == 1,
             ..flow
@@ -76,47 +96,103 @@ impl Flow {
     }
 
     #[inline(always)]
-    fn of_counts(fields: Fields, values: &Values, tunnels: &TunnelEnds) -> Self {
-        let octets =
-            either(either(values[Field::Octets], values[Field::OtherOctets]), values[Field::IpLength]);
-        let bytes = either(octets, values[Field::FrameLength]);
-        let packets = if fields.has_any([Field::Packets, Field::OtherPackets, Field::TotalPackets]) {
-            either(either(values[Field::Packets], values[Field::OtherPackets]), values[Field::TotalPackets])
-        } else if fields.has_any([Field::FrameLength, Field::IpLength]) {
-            1
-        } else {
-            bytes.div_ceil(LARGEST_PACKET)
-        };
-        let mean = if packets > 1 { bytes / packets } else { bytes };
+    fn of_counts(fields: Fields, values: &Values, tunnels: &TunnelEnds, shown: &mut Shown) -> Self {
+        let Counts { packets, bytes, length, is_total } = Counts::of(fields, values);
         // A template may have room for both families, and fill one.
-        let (source, mut destination) = match values[Field::Destination4] as u32 {
-            0 => (values.source6, values.destination6),
-            v4 => (mapped(values[Field::Source4] as u32), mapped(v4)),
+        let is_v6 = values[Field::Destination4] == 0;
+        let (source, mut destination) = match is_v6 {
+            true => (values.source6, values.destination6),
+            false => (mapped(values[Field::Source4] as u32), mapped(values[Field::Destination4] as u32)),
         };
         let protocol = values[Field::Protocol] as u8;
+        let is_tcp = protocol == Sample::TCP;
+        let (own_source, own_destination, element) = match is_tcp {
+            true => (Field::TcpSourcePort, Field::TcpDestinationPort, Element::TcpPorts),
+            false => (Field::UdpSourcePort, Field::UdpDestinationPort, Element::OtherPorts),
+        };
         // Where ICMP has no ports, exporters put its type and code.
-        let port = |field| values[field] as u16 * u16::from(has_ports(protocol));
-        let (source_port, destination_port) = (port(Field::SourcePort), port(Field::DestinationPort));
+        let port = |any, own| either(values[any], values[own]) as u16 * u16::from(has_ports(protocol));
+        let source_port = port(Field::SourcePort, own_source);
+        let destination_port = port(Field::DestinationPort, own_destination);
         if tunnels.joins(source, destination, protocol, destination_port) {
             destination = 0;
         }
         // Most exporters show a later fragment only by its lack of ports.
+        let has_port = source_port | destination_port != 0;
+        let is_tail = has_ports(protocol)
+            && fields.has_any([Field::SourcePort, own_source])
+            && shown.is_true(element, is_v6, has_port)
+            && !has_port;
         let is_fragment =
-            (fields.has(Field::SourcePort) & has_ports(protocol) & (source_port | destination_port == 0))
-                | (values[Field::FragmentOffset] | values[Field::FragmentFlags] & MORE_FRAGMENTS != 0);
-        let tcp_flags = (values[Field::TcpFlags] as u8 & TCP_FLAGS) * u8::from(protocol == Sample::TCP);
-        let sample = Sample {
-            destination,
-            source: fold(source),
-            weight: 0,
-            length: if octets > 0 { framed(mean) } else { mean.min(u16::MAX.into()) as u16 },
-            source_port,
-            destination_port,
-            protocol,
-            flags: tcp_flags | (Sample::FRAGMENT * u8::from(is_fragment)),
+            is_tail | (values[Field::FragmentOffset] | values[Field::FragmentFlags] & MORE_FRAGMENTS != 0);
+        let mut tcp_flags = (values[Field::TcpFlags] as u8 & TCP_FLAGS) * u8::from(is_tcp);
+        if is_tcp
+            && !is_tail
+            && !(fields.has(Field::TcpFlags) && shown.is_true(Element::TcpFlags, is_v6, tcp_flags != 0))
+        {
+            // As on nearly every packet of a connection.
+            tcp_flags = Sample::ACK;
+        }
+        let flags = tcp_flags | (Sample::FRAGMENT * u8::from(is_fragment));
+        let source = fold(source);
+        let sample =
+            Sample { destination, source, weight: 0, length, source_port, destination_port, protocol, flags };
+        let counting = match values[Field::FirewallEvent] {
+            FLOW_DELETED => Counting::Teardown,
+            _ if is_total => Counting::Total,
+            0 => Counting::Delta,
+            _ => Counting::Update,
         };
-        let is_total = fields.has(Field::TotalPackets) && !fields.has(Field::Packets);
-        Self { sample, packets, bytes, is_total, is_readable: destination != 0, ..Self::default() }
+        Self { sample, packets, bytes, counting, is_readable: destination != 0, ..Self::default() }
+    }
+
+    /// For a part of its packets.
+    pub(super) fn set_counts(&mut self, packets: u64, bytes: u64) {
+        (self.packets, self.bytes) = (packets, bytes);
+        if packets > 0 && bytes > 0 {
+            self.sample.length = framed(bytes / packets);
+        }
+    }
+}
+
+struct Counts {
+    packets: u64,
+    bytes: u64,
+    /// The mean.
+    length: u16,
+    is_total: bool,
+}
+
+impl Counts {
+    /// A delta of 0 is 0, so totals serve only where a template has no delta.
+    #[inline(always)]
+    fn of(fields: Fields, values: &Values) -> Self {
+        let (total_packets, total_octets) = (values[Field::TotalPackets], values[Field::TotalOctets]);
+        let delta_octets =
+            either(either(values[Field::Octets], values[Field::OtherOctets]), values[Field::IpLength]);
+        let has_delta_octets = fields.has_any([Field::Octets, Field::OtherOctets]);
+        let is_one = fields.has_any([Field::FrameLength, Field::IpLength]);
+        let (packets, octets, is_total) = if fields.has_any([Field::Packets, Field::OtherPackets]) {
+            let packets = either(values[Field::Packets], values[Field::OtherPackets]);
+            let by_totals =
+                || total_octets.checked_div(total_packets).map(|mean| mean.saturating_mul(packets));
+            (
+                packets,
+                if delta_octets > 0 { delta_octets } else { by_totals().unwrap_or(total_octets) },
+                false,
+            )
+        } else if fields.has(Field::TotalPackets) {
+            (total_packets, either(total_octets, delta_octets), true)
+        } else if is_one {
+            (1, either(delta_octets, total_octets), false)
+        } else {
+            let octets = if has_delta_octets { delta_octets } else { total_octets };
+            (octets.div_ceil(LARGEST_PACKET), octets, !has_delta_octets)
+        };
+        let bytes = either(octets, values[Field::FrameLength]);
+        let mean = if packets > 1 { bytes / packets } else { bytes };
+        let length = if octets > 0 { framed(mean) } else { mean.min(u16::MAX.into()) as u16 };
+        Self { packets, bytes, length, is_total }
     }
 }
 

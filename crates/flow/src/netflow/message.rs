@@ -2,11 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::template::FIRST_ID;
 use crate::health::{Format, Refused};
 
 pub const V5_RECORD_BYTES: usize = 48;
 
-/// One exporting process, such as a line card. Its templates and numbers are its own.
+/// What an exporting process calls itself. Two in one router can have the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Domain {
     pub format: Format,
@@ -14,13 +15,14 @@ pub struct Domain {
 }
 
 /// A datagram whose header has been read.
+#[derive(Clone, Copy)]
 pub struct Message<'a> {
     pub(super) domain: Domain,
     pub(super) sequence: u32,
     pub(super) unix_s: u32,
     /// IPFIX has none.
     pub(super) uptime_ms: Option<u32>,
-    /// Only NetFlow 5 has one here.
+    /// Only NetFlow 5 can have one here.
     pub(super) rate: Option<u32>,
     pub(super) body: &'a [u8],
 }
@@ -55,17 +57,49 @@ impl<'a> Message<'a> {
             sequence,
             unix_s,
             uptime_ms: word(1).filter(|_| format != Format::Ipfix),
-            rate: word(5).filter(|_| format == Format::Netflow5).map(|word| (word & 0x3fff).max(1)),
+            rate: word(5).map(|word| word & 0x3fff).filter(|&rate| format == Format::Netflow5 && rate > 0),
             body: bytes.get(body)?,
         })
+    }
+
+    /// The same header before other sets.
+    pub fn with_sets(self, body: &'a [u8]) -> Self {
+        Self { body, ..self }
+    }
+
+    #[inline]
+    fn first_set(&self) -> Option<u16> {
+        take_u16(&mut { self.body }).filter(|_| self.domain.format != Format::Netflow5)
+    }
+
+    /// Whether it begins with templates.
+    #[inline]
+    pub(super) fn announces(&self) -> bool {
+        self.first_set().is_some_and(|id| id < FIRST_ID)
+    }
+
+    /// The template that its first set needs.
+    pub(super) fn first_template(&self) -> Option<u16> {
+        self.first_set().filter(|&id| id >= FIRST_ID)
+    }
+
+    pub(super) fn has_records(&self) -> bool {
+        let mut rest = self.body;
+        !self.announces() || std::iter::from_fn(|| next_set(&mut rest)).any(|(id, _)| id >= FIRST_ID)
+    }
+
+    /// Whether a process that has just started would send it.
+    #[inline]
+    pub(super) fn is_first(&self) -> bool {
+        self.announces() && self.sequence <= 1
     }
 
     /// Tells a copy of this datagram from another, also where an exporter does not number them. Never zero.
     #[inline]
     pub(super) fn fingerprint(&self) -> u32 {
-        let ends = [self.body.first_chunk::<32>(), self.body.last_chunk()];
-        let words =
-            ends.into_iter().flatten().flat_map(|end| end.as_chunks().0).map(|&it| u32::from_ne_bytes(it));
+        let length = self.body.len();
+        let ends = [&self.body[..length.min(32)], &self.body[length.saturating_sub(32)..]];
+        let words = ends.into_iter().flat_map(|end| end.as_chunks().0).map(|&it| u32::from_ne_bytes(it));
         let seed = self.sequence.wrapping_mul(0x9e37_79b1)
             ^ self.unix_s
             ^ self.uptime_ms.unwrap_or(0).rotate_left(16);

@@ -1,93 +1,189 @@
-//! The sampling rates that a router has announced in options records, and which one a record falls under.
+//! The sampling rates and timeouts that one exporting process has announced, and which a record falls under.
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 use super::fields::{Field, Fields, Values};
-use super::message::Domain;
+use super::sessions::Session;
+use crate::quality::MAX_PLAIN_RATE;
+use crate::timing::{Micros, SECOND};
 
-const MAX_RATES: usize = 4096;
+const MAX_SCOPES: usize = 2048;
+/// What has missed so many of its announcements no longer holds.
+const MISSED: u32 = 3;
 pub const RATE_FIELDS: [Field; 3] = [Field::Rate, Field::Taken, Field::Probability];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-enum Scope {
+pub enum Scope {
     Sampler(u64),
     Template(u16),
     Interface(u64),
     Everything,
-    /// Whatever was announced last, for records that name no sampler.
-    Latest,
 }
 
-/// Each is filed under its domain and under none, since some routers announce their line cards' rates centrally.
-#[derive(Default, Serialize, Deserialize)]
+/// What a record says about where it was sampled.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Origin {
+    pub(super) session: u32,
+    pub(super) template: u16,
+    /// `None` if its template has no such element.
+    pub(super) sampler: Option<u64>,
+    /// Zero if it does not say.
+    pub(super) interface: u64,
+}
+
+/// A point in time, or a span, which is also counted in rounds of the traffic's templates. Exporters repeat both
+/// by the clock or by their datagrams, so neither count says alone that an announcement is overdue.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Time {
+    rounds: u32,
+    micros: Micros,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Rates {
-    known: HashMap<(Option<Domain>, Scope), u32>,
-    /// Counts the announcements.
-    #[serde(skip)]
-    revision: u64,
-    /// Whether a record's rate can depend on its interface.
-    by_interface: bool,
+    known: HashMap<Scope, Rate>,
+    /// The rate of all samplers, and of all interfaces, if they agree. It serves records that name none.
+    common: [Option<u32>; 2],
+    /// Active timeouts in seconds, by template or for all.
+    timeouts: HashMap<Option<u16>, u16>,
     /// Whether an options template has promised a rate.
     pub is_promised: bool,
+    /// The longest that it has taken to repeat a rate.
+    period: Option<Time>,
+    #[serde(skip)]
+    round: Time,
+    /// Whether datagrams have been lost in this round, which may have held announcements.
+    #[serde(skip)]
+    pub has_lost: bool,
+    #[serde(skip)]
+    is_changed: bool,
 }
 
-/// A rate, and the revision, sampler and interface for which it was looked up.
-#[derive(Default)]
-pub struct Found(Option<([u64; 3], Option<u32>)>);
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Rate {
+    /// `None` once it is overdue or taken back.
+    rate: Option<u32>,
+    #[serde(skip)]
+    announced: Option<Time>,
+}
 
 impl Rates {
-    pub fn on_options(&mut self, domain: Domain, fields: Fields, values: &Values) {
-        let Some(rate) = stated(fields, values) else { return };
-        let scope = if fields.has(Field::Sampler) {
-            Scope::Sampler(values[Field::Sampler])
-        } else if values[Field::Template] != 0 {
-            Scope::Template(values[Field::Template] as u16)
-        } else if values[Field::Input] != 0 {
-            self.by_interface = true;
-            Scope::Interface(values[Field::Input])
-        } else {
-            Scope::Everything
-        };
-        self.revision += 1;
+    pub fn on_options(&mut self, now: Micros, fields: Fields, values: &Values) {
+        let template = Some(values[Field::Template] as u16).filter(|&template| template != 0);
+        if let Ok(timeout @ 1..) = u16::try_from(values[Field::ActiveTimeout]) {
+            self.set_timeout(template, timeout);
+        }
+        if fields.has_any(RATE_FIELDS) {
+            let scope = match (template, values[Field::Input]) {
+                _ if fields.has(Field::Sampler) => Scope::Sampler(values[Field::Sampler]),
+                (Some(template), _) => Scope::Template(template),
+                (None, 0) => Scope::Everything,
+                (None, interface) => Scope::Interface(interface),
+            };
+            self.set(scope, stated(fields, values), Some(now));
+        }
+    }
+
+    pub fn set_timeout(&mut self, template: Option<u16>, seconds: u16) {
+        if self.timeouts.len() < MAX_SCOPES || self.timeouts.contains_key(&template) {
+            self.timeouts.insert(template, seconds);
+        }
+    }
+
+    pub fn set(&mut self, scope: Scope, rate: Option<u32>, now: Option<Micros>) {
         // Those in use are announced again.
-        if self.known.len() >= MAX_RATES && !self.known.contains_key(&(Some(domain), scope)) {
+        if self.known.len() >= MAX_SCOPES && !self.known.contains_key(&scope) {
             self.known.clear();
         }
-        for domain in [Some(domain), None] {
-            self.known.extend([((domain, scope), rate), ((domain, Scope::Latest), rate)]);
+        let announced = now.map(|micros| Time { micros, ..self.round });
+        let old = self.known.insert(scope, Rate { rate, announced });
+        self.is_changed |= old.is_none_or(|old| old.rate != rate);
+        if let Some((now, then)) = announced.zip(old.and_then(|old| old.announced))
+            && now.rounds > then.rounds
+        {
+            let Time { rounds, micros } = self.period.unwrap_or_default();
+            let (rounds, micros) =
+                (rounds.max(now.rounds - then.rounds), micros.max(now.micros - then.micros));
+            self.period = Some(Time { rounds, micros });
         }
     }
 
-    /// `found` spares the search while a template's records fall under the same rate.
-    #[inline(always)]
-    pub fn find(&self, template: (Domain, u16), values: &Values, found: &mut Found) -> Option<u32> {
-        let asked =
-            [self.revision, values[Field::Sampler], values[Field::Input] * u64::from(self.by_interface)];
-        match found.0 {
-            Some(([revision, sampler, input], rate)) if (revision, sampler, input) == asked.into() => rate,
-            _ => found.0.insert((asked, self.search(template, asked[1], asked[2]))).1,
+    /// A template for traffic has been repeated.
+    pub fn on_round(&mut self, now: Micros) {
+        if now < self.round.micros + SECOND / 2 {
+            return;
         }
+        let rounds = self.round.rounds + u32::from(!std::mem::take(&mut self.has_lost));
+        self.round = Time { rounds, micros: now };
+        let Some(period) = self.period else { return };
+        for it in self.known.values_mut().filter(|it| it.rate.is_some()) {
+            let then = *it.announced.get_or_insert(self.round);
+            if rounds - then.rounds > period.rounds.saturating_mul(MISSED)
+                && now - then.micros > period.micros.saturating_mul(MISSED.into())
+            {
+                (it.rate, self.is_changed) = (None, true);
+            }
+        }
+        self.is_promised &= !self.is_changed || self.known.values().any(|it| it.rate.is_some());
     }
 
-    #[inline(never)]
-    fn search(&self, (domain, template): (Domain, u16), sampler: u64, input: u64) -> Option<u32> {
-        let (own, sampler_scope) = (Some(domain), Scope::Sampler(sampler));
-        let narrowest_first = [
-            (own, sampler_scope),
-            (own, Scope::Template(template)),
-            (own, Scope::Interface(input)),
-            (own, Scope::Everything),
-            (None, sampler_scope),
-            (None, Scope::Interface(input)),
-            (None, Scope::Everything),
-        ];
-        let latest = [(own, Scope::Latest), (None, Scope::Latest)].into_iter().filter(|_| sampler == 0);
-        narrowest_first.into_iter().chain(latest).find_map(|key| self.known.get(&key).copied())
+    /// Call it after a set of announcements. True if any record's rate may have changed.
+    pub fn settle(&mut self) -> bool {
+        if self.is_changed {
+            let common = |is_of_kind: fn(&Scope) -> bool| {
+                let mut rates = self.known.iter().filter(|it| is_of_kind(it.0)).filter_map(|it| it.1.rate);
+                rates.next().filter(|&first| rates.all(|rate| rate == first))
+            };
+            self.common = [
+                common(|it| matches!(it, Scope::Sampler(_))),
+                common(|it| matches!(it, Scope::Interface(_))),
+            ];
+        }
+        std::mem::take(&mut self.is_changed)
+    }
+
+    pub fn timeout_ms(&self, template: u16) -> Option<u32> {
+        self.timeouts
+            .get(&Some(template))
+            .or(self.timeouts.get(&None))
+            .map(|&timeout| 1000 * u32::from(timeout))
+    }
+
+    fn of_scope(&self, scope: Scope) -> Option<u32> {
+        self.known.get(&scope)?.rate
+    }
+
+    fn of_sampler(&self, origin: Origin) -> Option<u32> {
+        self.of_scope(Scope::Sampler(origin.sampler?))
+    }
+
+    /// By the narrowest scope. Another process's templates are not the record's.
+    fn of(&self, origin: Origin, is_own: bool) -> Option<u32> {
+        self.of_sampler(origin)
+            .or_else(|| self.of_scope(Scope::Template(origin.template)).filter(|_| is_own))
+            .or_else(|| self.of_scope(Scope::Interface(origin.interface)))
+            .or_else(|| self.of_scope(Scope::Everything))
+            .or(self.common[0].filter(|_| origin.sampler.is_none()))
+            .or(self.common[1].filter(|_| origin.interface == 0))
     }
 }
 
-/// The rate that a record gives, in any of the ways of RFC 3954 and RFC 5477.
+/// The rate for a record of the session `own`. Some routers announce their line cards' rates centrally, from a
+/// process that exports no traffic. And a sampler has one number throughout a router.
+#[inline(never)]
+pub fn find(sessions: &[Session], own: &Session, origin: Origin) -> Option<u32> {
+    let lent = |other: &Session| match other.describes_traffic {
+        false => other.rates.of(origin, false),
+        true => other.rates.of_sampler(origin).filter(|_| other.domain != own.domain),
+    };
+    own.rates.of(origin, true).or_else(|| {
+        let lenders = sessions.iter().filter(|other| other.id != own.id);
+        lenders.filter_map(|other| Some((other.heard, lent(other)?))).max().map(|(_, rate)| rate)
+    })
+}
+
+/// The rate that a record gives, in any of the ways of RFC 3954 and RFC 5477, if it is credible.
 #[inline]
 pub fn stated(fields: Fields, values: &Values) -> Option<u32> {
     let taken = values[Field::Taken];
@@ -105,5 +201,5 @@ pub fn stated(fields: Fields, values: &Values) -> Option<u32> {
             u32::try_from(bits).map_or(f64::from_bits(bits), |bits| f32::from_bits(bits).into());
         (1.0 / probability).round() as u64
     };
-    u32::try_from(rate).ok().filter(|&rate| rate > 0)
+    u32::try_from(rate).ok().filter(|rate| (1..=MAX_PLAIN_RATE).contains(rate))
 }

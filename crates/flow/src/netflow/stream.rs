@@ -1,9 +1,10 @@
-//! One exporting process: whether it keeps a cache, and what its sequence numbers say.
+//! One session's records in time: whether they come from a cache, how late they are, and how many were lost.
 
+use super::decoder::Decoded;
 use super::flow::Flow;
-use super::message::{Domain, Message};
+use super::message::Message;
 use crate::health::Format;
-use crate::timing::{MAX_GAP, Micros, Pace, SECOND};
+use crate::timing::{Lag, MAX_GAP, Micros, Pace, SECOND};
 
 /// An exporter has no cache once this many records in a row were single, fresh packets.
 const SINGLES: u32 = 64;
@@ -17,46 +18,23 @@ const EXACT_DATAGRAMS: u8 = 8;
 const MAX_LOST_DATAGRAMS: f32 = 128.0;
 
 pub struct Stream {
-    pub domain: Domain,
+    pub session: u32,
+    pub format: Format,
     pub heard: Micros,
     /// Of the samples that it sends at once.
     pub pace: Pace,
+    /// Whether datagrams have been lost since its latest records of traffic.
+    pub has_skipped: bool,
+    lag: Option<Lag>,
     singles: u32,
     cached_until: Micros,
-    next_sequence: u32,
     exact: u8,
-    /// The latest datagram's number, and whether it followed the one before.
-    sequence: (u32, bool),
-    fingerprints: [u32; 8],
-    datagrams: u8,
 }
 
 impl Stream {
-    pub fn new(now: Micros, domain: Domain) -> Self {
-        let (pace, fingerprints) = Default::default();
-        Self {
-            domain,
-            heard: now,
-            pace,
-            singles: 0,
-            cached_until: 0,
-            next_sequence: 0,
-            exact: 0,
-            sequence: (0, false),
-            fingerprints,
-            datagrams: 0,
-        }
-    }
-
-    #[inline]
-    pub fn is_copy(&mut self, message: &Message) -> bool {
-        let fingerprint = message.fingerprint();
-        if self.fingerprints.contains(&fingerprint) {
-            return true;
-        }
-        self.datagrams = self.datagrams.wrapping_add(1);
-        self.fingerprints[usize::from(self.datagrams) % self.fingerprints.len()] = fingerprint;
-        false
+    pub fn new(now: Micros, session: u32, format: Format) -> Self {
+        let (pace, has_skipped, lag, singles, cached_until, exact) = Default::default();
+        Self { session, format, heard: now, pace, has_skipped, lag, singles, cached_until, exact }
     }
 
     /// Whether the record has waited in a cache, or may have.
@@ -65,8 +43,8 @@ impl Stream {
         if flow.is_section {
             return false;
         }
-        let [start, end] = flow.ages_ms.unwrap_or_default();
-        if (flow.packets > 1) | (start != end) | (end > FRESH_MS) {
+        let [start, _] = flow.ages_ms.unwrap_or_default();
+        if (flow.packets > 1) | (start > FRESH_MS) {
             (self.singles, self.cached_until) = (0, now + CACHE_MEMORY);
         }
         self.singles = self.singles.saturating_add(1);
@@ -77,31 +55,31 @@ impl Stream {
         now < self.cached_until || (1..=SINGLES).contains(&self.singles)
     }
 
-    /// Whether its numbers, which count datagrams or records, have just broken off.
+    /// How late the datagram is. IPFIX does not say, since it has no uptime.
     #[inline]
-    pub fn has_skipped(&mut self, message: &Message) -> bool {
-        let (last, was_orderly) = self.sequence;
-        let follows = message.sequence == last.wrapping_add(1) || message.sequence == self.next_sequence;
-        self.sequence = (message.sequence, follows);
-        was_orderly && !follows
+    pub fn lag(&mut self, now: Micros, message: &Message) -> Micros {
+        message
+            .uptime_ms
+            .map_or(0, |uptime| self.lag.get_or_insert_with(|| Lag::new(now, uptime)).of(now, uptime))
     }
 
-    /// The records that were lost just before this datagram, which holds `records` if all could be read.
+    /// The records that were lost just before this datagram.
     ///
     /// Only IPFIX numbers the records themselves, and not every exporter does so by the standard.
     #[inline]
-    pub fn lost_before(&mut self, now: Micros, message: &Message, records: Option<u32>) -> u32 {
-        let skipped = message.sequence.wrapping_sub(self.next_sequence);
-        let is_loss = self.exact >= EXACT_DATAGRAMS
-            && self.domain.format == Format::Ipfix
-            && now <= self.heard + MAX_GAP
-            && skipped as f32 <= MAX_LOST_DATAGRAMS * self.pace.fill();
-        self.exact = match (records, skipped) {
-            (Some(_), 0) => self.exact.saturating_add(1),
-            (Some(_), _) if is_loss => self.exact,
+    pub fn lost_before(&mut self, now: Micros, decoded: &Decoded) -> u32 {
+        let skipped = decoded.step.skipped_records;
+        let lost = skipped.filter(|&skipped| {
+            self.exact >= EXACT_DATAGRAMS
+                && self.format == Format::Ipfix
+                && now <= self.heard + MAX_GAP
+                && skipped as f32 <= MAX_LOST_DATAGRAMS * self.pace.fill()
+        });
+        self.exact = match (decoded.records, skipped) {
+            (Ok(_), Some(0)) => self.exact.saturating_add(1),
+            (Ok(_), _) if lost.is_some() => self.exact,
             _ => 0,
         };
-        self.next_sequence = message.sequence.wrapping_add(records.unwrap_or(0));
-        if is_loss { skipped } else { 0 }
+        lost.unwrap_or(0)
     }
 }

@@ -1,12 +1,10 @@
 //! The templates that one router has announced, in bounded room.
 
-use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::message::Domain;
-use super::rates::Found;
+use super::rates::Origin;
 use super::template::{FIRST_ID, Template};
-use crate::health::Refused;
+use crate::health::{Format, Refused};
 use crate::prefetch::prefetch;
 use crate::timing::{Micros, SECOND};
 
@@ -16,7 +14,8 @@ const MEMORY: Micros = 60 * SECOND;
 /// An exporter that has given no sign of sampling for this long, or for a round of its templates, does not sample.
 const RATE_WAIT: Micros = 20 * SECOND;
 
-pub type Key = (Domain, u16);
+/// A session, and its number for the template.
+pub type Key = (u32, u16);
 
 #[derive(Default)]
 pub struct Templates {
@@ -26,6 +25,8 @@ pub struct Templates {
     /// to share the cost of a cache miss.
     known: SmallVec<[Known; 2]>,
     swept: Micros,
+    /// How many have come that were not known.
+    pub learned: u64,
 }
 
 pub struct Known {
@@ -35,21 +36,18 @@ pub struct Known {
     bytes: Box<[u8]>,
     used: Micros,
     pub unsampled_from: Micros,
-    /// For its latest record.
-    pub rate: Found,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct SavedTemplate {
-    key: Key,
-    is_options: bool,
-    bytes: Box<[u8]>,
+    /// The decoder's revision and the origin of its latest record, and the rate that was found for those.
+    pub rate: Option<((u64, Origin), Option<u32>)>,
 }
 
 impl Templates {
     #[inline]
     fn search(&self, key: Key) -> Result<usize, usize> {
         self.index.binary_search_by_key(&key, |entry| entry.0)
+    }
+
+    pub fn has(&self, key: Key) -> bool {
+        self.search(key).is_ok()
     }
 
     #[inline]
@@ -65,21 +63,22 @@ impl Templates {
     pub fn learn(
         &mut self,
         now: Micros,
+        format: Format,
         key: Key,
         is_options: bool,
         set: &mut &[u8],
-    ) -> Result<&Template, Refused> {
+    ) -> Result<&mut Known, Refused> {
         // Whatever the new one is, the old one no longer holds.
         let (old, whole) = (self.remove(key), *set);
-        let template = Template::parse(key.0.format, is_options, set).ok_or(Refused::BadTemplate)?;
+        let template = Template::parse(format, is_options, set).ok_or(Refused::BadTemplate)?;
         if self.known.len() == MAX_TEMPLATES && now > self.swept + SECOND {
-            let stale = self.known.iter().filter(|known| now > known.used + MEMORY).map(|known| known.key);
-            stale.collect::<Vec<_>>().into_iter().for_each(|key| _ = self.remove(key));
+            self.remove_if(|known| now > known.used + MEMORY);
             self.swept = now;
         }
         if key.1 < FIRST_ID || self.known.len() == MAX_TEMPLATES {
             return Err(Refused::BadTemplate);
         }
+        self.learned += u64::from(old.is_none());
         let unsampled_from = match old {
             None => now + RATE_WAIT,
             // Exporters announce a template several times as they start, which is not yet a round.
@@ -88,9 +87,10 @@ impl Templates {
         };
         let bytes = whole[..whole.len() - set.len()].into();
         self.index.insert(self.search(key).unwrap_or_else(|place| place), (key, self.known.len() as u16));
-        let known = Known { key, template, bytes, used: now, unsampled_from, rate: Found::default() };
+        let known = Known { key, template, bytes, used: now, unsampled_from, rate: None };
+        let place = self.known.len();
         self.known.push(known);
-        Ok(&self.known[self.known.len() - 1].template)
+        Ok(&mut self.known[place])
     }
 
     fn remove(&mut self, key: Key) -> Option<Known> {
@@ -102,21 +102,20 @@ impl Templates {
         Some(removed)
     }
 
-    pub fn save(&self) -> Vec<SavedTemplate> {
-        let saved = |Known { key, template, bytes, .. }: &Known| SavedTemplate {
-            key: *key,
-            is_options: template.is_options,
-            bytes: bytes.clone(),
-        };
-        self.known.iter().map(saved).collect()
+    fn remove_if(&mut self, goes: impl Fn(&Known) -> bool) {
+        let keys: Vec<_> = self.known.iter().filter(|known| goes(known)).map(|known| known.key).collect();
+        keys.into_iter().for_each(|key| _ = self.remove(key));
     }
 
-    pub fn restore(saved: Vec<SavedTemplate>) -> Result<Self, Refused> {
-        let mut templates = Self::default();
-        for SavedTemplate { key, is_options, bytes } in saved {
-            templates.learn(0, key, is_options, &mut &bytes[..])?;
-        }
-        templates.known.iter_mut().for_each(|known| known.unsampled_from = 0);
-        Ok(templates)
+    /// Keeps those of these sessions.
+    #[cold]
+    pub fn retain(&mut self, stays: impl Fn(u32) -> bool) {
+        self.remove_if(|known| !stays(known.key.0));
+    }
+
+    /// Each with its number, whether it is for options, and its bytes.
+    pub fn announced_by(&self, session: u32) -> impl Iterator<Item = (u16, bool, Box<[u8]>)> {
+        let own = self.known.iter().filter(move |known| known.key.0 == session);
+        own.map(|known| (known.key.1, known.template.is_options, known.bytes.clone()))
     }
 }

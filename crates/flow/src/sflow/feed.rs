@@ -12,7 +12,7 @@ use crate::entrances::Entrances;
 use crate::headers::TunnelEnds;
 use crate::health::{Counters, Refused};
 use crate::scratch::Scratch;
-use crate::timing::{Arrival, MAX_GAP, Micros, Pace};
+use crate::timing::{Arrival, Came, MAX_GAP, Micros, Pace};
 
 #[derive(Default)]
 pub struct Feed {
@@ -56,6 +56,7 @@ impl Feed {
             Arrival::Next(lost) => Some(lost),
         };
         let sent = stream.uptime.sent(now, datagram.uptime_ms);
+        let lag = stream.lag.of(now, datagram.uptime_ms);
         let rate = stream.pace.weight().max(1.0);
         let decoded = read_samples(&datagram, tunnels, scratch, batch, &mut |count| {
             let sampled = self.samplers.packets_at(stream.id, count.port);
@@ -77,6 +78,9 @@ impl Feed {
             repeats += run.count * u32::from(run.is_repeat);
             all_rated &= rate > 0;
         }
+        // Some agents' datagram numbers skip with nothing lost.
+        stream.has_skipped |= lost > Some(0);
+        let follows_loss = stream.has_skipped && !self.samplers.are_unbroken(&scratch.samplers);
         // Each port notices a loss only at its own next sample, so the bound lingers. After an outage, a few
         // samples would stand for too much.
         let most_lost = 2.0 * lost.unwrap_or(0) as f32 * stream.pace.fill().max(read as f32);
@@ -101,7 +105,8 @@ impl Feed {
             let weight =
                 scratch.samples.last().map_or(rate, |last| last.weight as f32 * read as f32 / samples);
             let is_cut = most_lost > 0.0 && missed == 0.0;
-            batch.span = stream.pace.place(now, sent, read, samples, weight, is_cut);
+            let came = Came { sent, lag, count: read, samples, weight, follows_loss, is_cut };
+            (batch.span, stream.has_skipped) = (stream.pace.place(now, came), false);
         }
         decoded
     }

@@ -5,10 +5,8 @@
 
 use super::shortfall::{SLOWEST_COUNT, Shortfall, Tally};
 use super::wire::{Counts, Origin};
+use crate::quality::MAX_PLAIN_RATE;
 use crate::timing::{Micros, SECOND, TICK, seconds};
-
-/// A higher rate needs the pool's word.
-const MAX_PLAIN_RATE: u32 = 1 << 17;
 
 /// How a datagram's samples from one sampler are weighed.
 #[derive(Clone, Copy, Default)]
@@ -74,6 +72,11 @@ impl Sampler {
     #[inline]
     pub fn declared(&self) -> u32 {
         growth(self.newest.drops, self.settled.drops)
+    }
+
+    /// Whether its samples in the present datagram follow straight on from earlier ones.
+    pub fn is_unbroken(&self) -> bool {
+        self.packets > 0 && growth(self.newest.sequence, self.settled.sequence) == self.count
     }
 
     /// For a datagram that was overtaken: its samples count as themselves, and its running counts are old.

@@ -77,6 +77,11 @@ impl Samplers {
             && (sampler == output || self.all.get(usize::from(run.place)).is_some_and(is_lag_member))
     }
 
+    /// Whether the samplers at these places show that no sample is missing before the present datagram.
+    pub fn are_unbroken(&self, places: &[u16]) -> bool {
+        !places.is_empty() && places.iter().all(|&place| self.all[usize::from(place)].is_unbroken())
+    }
+
     /// The packets that a port's samples have stood for, if it takes any.
     pub fn packets_at(&self, stream: u32, port: u32) -> Option<u32> {
         self.places.get(&(stream, port)).map(|&place| self.all[usize::from(place)].packets)

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use super::wire::Datagram;
 use crate::health::Refused;
-use crate::timing::{MAX_GAP, Micros, Numbers, Pace, Uptime};
+use crate::timing::{Lag, MAX_GAP, Micros, Numbers, Pace, Uptime};
 
 const MAX_STREAMS: usize = 64;
 
@@ -20,9 +20,12 @@ pub struct Stream {
     pub drops: u32,
     /// Samples that missing datagrams may have held, and that no sampler has missed yet.
     pub missing: f32,
+    /// Whether datagrams have been lost since its latest samples.
+    pub has_skipped: bool,
     pub heard: Micros,
     pub numbers: Numbers,
     pub uptime: Uptime,
+    pub lag: Lag,
     pub pace: Pace,
 }
 
@@ -68,9 +71,11 @@ impl Streams {
             id: self.made,
             drops: 0,
             missing: 0.0,
+            has_skipped: false,
             heard: now,
             numbers: Numbers::new(datagram.sequence),
             uptime: Uptime::new(now, datagram.uptime_ms),
+            lag: Lag::new(now, datagram.uptime_ms),
             pace: Pace::default(),
         });
         Ok(&mut self.all[index])

@@ -1,5 +1,6 @@
 //! When a datagram's samples passed. A sample has no time of its own.
 
+mod lag;
 mod numbers;
 mod pace;
 mod uptime;
@@ -8,8 +9,9 @@ use std::time::Duration;
 
 use floodwatch_model::time::Mono;
 
+pub use self::lag::Lag;
 pub use self::numbers::{Arrival, Numbers};
-pub use self::pace::Pace;
+pub use self::pace::{Came, Pace};
 pub use self::uptime::Uptime;
 
 /// A time or a span of the monotonic clock. Whole words keep a router's state small and its arithmetic cheap.

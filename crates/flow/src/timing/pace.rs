@@ -31,6 +31,8 @@ const BRIDGED: Micros = 750 * MILLISECOND;
 const HOLD_DOWN: Micros = 30 * SECOND;
 /// So many lapses, each within half of that of the last, are a habit, where one or two are a fault.
 const HABIT: u8 = 3;
+/// A sender that has not paused for this long in all of `MAX_SILENCE` has shed its habit.
+const PROMPT: Micros = BRIDGED / 4;
 /// A dead sender's traffic is remembered this long, so that a quiet neighbour cannot vouch in its place.
 const DEAD_MEMORY_S: f32 = 60.0;
 
@@ -50,11 +52,29 @@ pub struct Pace {
     lumpy_rate: Option<f32>,
     /// Since when every lump has held more than usual.
     raised_since: Option<Micros>,
-    /// When its latest datagram arrived.
+    /// When its latest datagram arrived, and how late.
     arrived: Micros,
+    lag: Micros,
+    /// When its latest pause of over `PROMPT` ended.
+    prompt_since: Micros,
     /// Lapses of the lease in a row, and when the last one ended.
     lapses: (u8, Micros),
     held_down: Option<(Micros, Abstention)>,
+}
+
+/// How a datagram came, and what it holds.
+pub struct Came {
+    pub sent: Micros,
+    /// How long it waited on its way, which may be longer than `sent` is placed back.
+    pub lag: Micros,
+    /// Its own samples. With those that were lost or dropped they are `samples`, each of `weight` packets.
+    pub count: usize,
+    pub samples: f32,
+    pub weight: f32,
+    /// Whether its sender's numbers show that samples were lost just before it.
+    pub follows_loss: bool,
+    /// Whether datagrams were lost just before it, and `samples` does not make up for them.
+    pub is_cut: bool,
 }
 
 /// One datagram, and those that came close behind it. The default is the time before the first.
@@ -88,27 +108,24 @@ impl Pace {
         now.saturating_sub(self.last)
     }
 
-    /// The span of a datagram that was sent `at`, arrived `now`, and holds `count` samples. With those that were lost or
-    /// dropped they are `samples`, each of `weight` packets. `None` if nobody can say when they passed.
-    ///
-    /// `is_cut` says that datagrams were lost just before it, and that `samples` does not make up for them.
+    /// The span of a datagram that arrived `now`. `None` if nobody can say when its samples passed.
     #[inline]
-    pub fn place(
-        &mut self,
-        now: Micros,
-        at: Micros,
-        count: usize,
-        samples: f32,
-        weight: f32,
-        is_cut: bool,
-    ) -> Option<Range<Micros>> {
-        let at = at.max(self.last);
-        if now > std::mem::replace(&mut self.arrived, now) + BRIDGED / 2 && samples < 2.0 * count as f32 {
+    pub fn place(&mut self, now: Micros, came: Came) -> Option<Range<Micros>> {
+        let Came { sent, lag, count, samples, weight, follows_loss, is_cut } = came;
+        let (at, pause) = (sent.max(self.last), now - std::mem::replace(&mut self.arrived, now));
+        self.lag = lag;
+        if pause > PROMPT {
+            self.prompt_since = now;
+        }
+        if (follows_loss && pause > BRIDGED / 2) || now > self.prompt_since + MAX_SILENCE {
+            // What was lost in a pause may have been a flood, so the pause says nothing of the sender.
+            self.held_down = None;
+        } else if pause > BRIDGED / 2 && samples < 2.0 * count as f32 {
             self.after_pause(now);
         }
         if !self.lump.takes(at, self.last) {
             let before = self.lump.gap.end - self.lump.gap.start;
-            self.next_lump(at);
+            self.next_lump(at, follows_loss);
             if is_cut {
                 self.leave_out_cut(before, samples);
             }
@@ -165,7 +182,7 @@ impl Pace {
     }
 
     #[inline]
-    fn next_lump(&mut self, at: Micros) {
+    fn next_lump(&mut self, at: Micros, follows_loss: bool) {
         let (is_first, was_placed) = (self.lump.datagrams == 0, !self.lump.gap.is_empty());
         if was_placed {
             self.learn();
@@ -173,8 +190,9 @@ impl Pace {
         let silence = at - self.last;
         let expected = self.rate().map(|rate| rate * seconds(silence));
         let is_long = silence > MAX_SILENCE;
-        // One long silence of a busy sender is an outage. Two in a row are its new habit.
-        let is_outage = is_long && was_placed && expected.is_some_and(|samples| samples > self.surely_full());
+        // One long silence of a busy sender is an outage. Two in a row, with nothing lost, are its new habit.
+        let is_busy = was_placed && expected.is_some_and(|samples| samples > self.surely_full());
+        let is_outage = is_long && (follows_loss || is_busy);
         if is_first || is_outage {
             self.lump = Lump { gap: at..at, ..Lump::default() };
             return;
@@ -253,7 +271,7 @@ impl Pace {
             Some((until, Abstention::Sparse)) if now < until => Err(Abstention::Sparse),
             Some((until, reason)) if now < until && self.gap(now) <= MAX_SILENCE => Err(reason),
             _ if self.lump.gap.is_empty() || self.gap(now) > MAX_GAP => Err(Abstention::NoSamples),
-            _ => Ok(now.min(self.last)),
+            _ => Ok(now.min(self.last).min(self.arrived.saturating_sub(self.lag))),
         }
     }
 }

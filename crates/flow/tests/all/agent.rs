@@ -33,6 +33,8 @@ pub struct Agent {
     /// When, and how many packets a second.
     pub flood: (Range<u64>, f64),
     pub flood_port: u32,
+    /// How many /24s share the calm traffic, by the time.
+    pub blocks: fn(u64) -> usize,
     /// How many ports share the calm traffic.
     pub ports: u32,
     /// By the time.
@@ -59,6 +61,7 @@ impl Default for Agent {
             calm_pps: CALM_PPS,
             flood: (0..0, 0.0),
             flood_port: CALM_PORT,
+            blocks: |_| 1,
             ports: 1,
             rate: |_| 1000,
             limit: 1e9,
@@ -85,7 +88,9 @@ struct Port {
 
 impl Agent {
     pub fn run(&self, span_ms: Range<u64>) -> Vec<Arrival> {
-        let calm = raw_header(11, 100, &udp("192.0.2.1", "198.51.100.1", [443, 40_000], &[]));
+        let to =
+            |block| raw_header(11, 100, &udp("192.0.2.1", &format!("198.51.{block}.1"), [443, 40_000], &[]));
+        let calm: Vec<_> = (100..200).map(to).collect();
         let flood = raw_header(11, 64, &syn("192.0.2.1", VICTIM));
         let mut rng = SmallRng::seed_from_u64(self.seed);
         let mut ports: BTreeMap<u32, Port> = BTreeMap::new();
@@ -114,7 +119,11 @@ impl Agent {
                 let drops = if self.shares_drops { all_dropped } else { port.drops };
                 let head =
                     Head { sequence: port.sent, sampler: id, rate, pool, drops, input: id, output: 900 };
-                let record = if is_flood { &flood } else { &calm };
+                let record = if is_flood {
+                    &flood
+                } else {
+                    &calm[port.sent as usize * 7919 % 1009 % (self.blocks)(ms)]
+                };
                 held.extend((self.tell)(ms, head).into_iter().map(|head| head.sample(&[record])));
             }
             for port in ports.values_mut() {

@@ -16,12 +16,12 @@ fn section(_ms: u64) -> Vec<Element> {
 }
 
 /// A record of a router that has no cache.
-fn single(ms: u64) -> Vec<Element> {
+pub fn single(ms: u64) -> Vec<Element> {
     flow(9, 1, &[number(152, 8, UNIX_MS + ms), number(153, 8, UNIX_MS + ms)])
 }
 
 /// Sends seven records whenever the sFlow agent sends its seven samples. The rate comes at `rate_ms`.
-fn at_once(format: Format, record: fn(u64) -> Vec<Element>, rate_ms: u64, agent: &Agent) -> Vec<Arrival> {
+pub fn at_once(format: Format, record: fn(u64) -> Vec<Element>, rate_ms: u64, agent: &Agent) -> Vec<Arrival> {
     let mut exporter = Exporter::new(format);
     let rate = vec![number(1, 4, 77), number(34, 4, 1000)];
     let template = exporter.template(300, &record(0));
@@ -62,7 +62,9 @@ fn samples_whose_rate_is_late_abstain_and_then_show_no_jump() {
     for record in [section, single] {
         let trace = play(at_once(Ipfix, record, 3000, &Agent::default()));
         trace.assert_status(500..3000, Err(NoRate));
-        assert!(trace.given.iter().all(|given| given.arrived_ms >= 3000.0));
+        assert!(trace.given.iter().all(|given| given.arrived_ms >= 3000.0 || given.is_slow));
+        // Until then each record stands for its own packet.
+        trace.assert_steady(500..1900, CALM_PPS / 1000.0);
         trace.assert_steady(3100..8900, CALM_PPS);
         trace.assert_status(4500..9000, Ok(()));
     }
@@ -115,7 +117,7 @@ const NTP: Stamp =
     ([156, 157], 8, |ms, _| ((u128::from(UNIX_MS + ms + 2_208_988_800_000) << 32) / 1000) as u64);
 const DELTA: Stamp = ([158, 159], 4, |ms, sent| (sent - ms) * 1000);
 
-/// A cache that samples one in 100. A calm flow of 1,000 packets a second leaves it every 100 ms, and the
+/// A cache that samples one in 100. A calm flow of 2,000 packets a second leaves it every 100 ms, and the
 /// victim's of 200,000 at each timeout. `origin` is when the victim's record says that it began.
 fn cached(
     format: Format,
@@ -142,12 +144,13 @@ fn cached(
         };
         (sent * 1000, bytes)
     };
-    let mut arrivals: Vec<_> = (100..200_000).step_by(100).map(|ms| export(1, 1, ms - 100..ms, ms)).collect();
+    let mut records: Vec<_> = (100..200_000).step_by(100).map(|ms| (1, 2, ms - 100..ms, ms)).collect();
     for from in victim_ms.clone().step_by(timeout_ms as usize) {
         let to = victim_ms.end.min(from + timeout_ms);
-        arrivals.push(export(9, 2 * (to - from), origin(from)..to, from + timeout_ms + 50));
+        records.push((9, 2 * (to - from), origin(from)..to, from + timeout_ms + 50));
     }
-    arrivals
+    records.sort_by_key(|record| record.3);
+    records.into_iter().map(|(host, packets, span, sent)| export(host, packets, span, sent)).collect()
 }
 
 #[test]
@@ -166,9 +169,9 @@ fn a_cached_flow_is_spread_over_its_own_time_and_never_supports_clear() {
             println!("{format:?} {:?} {timeout_ms}", stamp.0);
             let trace = play(cached(format, stamp, timeout_ms, 10_000..100_000, |from| from));
             assert!(trace.given.iter().all(|given| given.is_slow));
-            trace.assert_steady(1000..9800, 1000.0);
-            trace.assert_steady(10_200..99_800, 201_000.0);
-            trace.assert_steady(100_200..199_000, 1000.0);
+            trace.assert_steady(1000..9800, 2000.0);
+            trace.assert_steady(10_200..99_800, 202_000.0);
+            trace.assert_steady(100_200..199_000, 2000.0);
             trace.assert_status(200..200_000, Err(Slow));
         }
     }
@@ -176,7 +179,7 @@ fn a_cached_flow_is_spread_over_its_own_time_and_never_supports_clear() {
 
 #[test]
 fn a_long_flow_that_repeats_its_first_start_is_spread_over_the_active_timeout() {
-    play(cached(Ipfix, UNIX, 10_000, 10_000..100_000, |_| 10_000)).assert_steady(10_200..99_800, 201_000.0);
+    play(cached(Ipfix, UNIX, 10_000, 10_000..100_000, |_| 10_000)).assert_steady(10_200..99_800, 202_000.0);
 }
 
 #[test]

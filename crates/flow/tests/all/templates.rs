@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use floodwatch_flow::Format::{Ipfix, Netflow5, Netflow9};
-use floodwatch_flow::netflow::{Decoder, Flow, Message};
+use floodwatch_flow::netflow::{Decoder, Flow, Message, Part};
 use floodwatch_flow::{Refused, Router, TunnelEnds};
 use floodwatch_model::sample::Sample;
 use netflow_parser::NetflowParser;
@@ -15,7 +15,16 @@ use crate::trace::{play, play_on};
 
 fn decode_at(decoder: &mut Decoder, second: u64, bytes: &[u8]) -> (Vec<Flow>, Result<u32, Refused>) {
     let (mut flows, tunnels) = (Vec::new(), TunnelEnds::new(["10.0.0.0/8".parse().unwrap()]));
-    let decode = |message| decoder.decode(second * 1_000_000, &message, &tunnels, |flow| flows.push(flow));
+    let each = |part| {
+        if let Part::Flow(flow) = part {
+            flows.push(flow);
+        }
+    };
+    let now = second * 1_000_000;
+    let decode = |message| {
+        let admitted = decoder.admit(now, 1, &message)?;
+        decoder.decode(now, admitted, &message, &tunnels, each).records
+    };
     let result = Message::open(bytes).and_then(decode);
     (flows, result)
 }
@@ -83,7 +92,9 @@ fn a_sections_padding_is_not_part_of_its_packet() {
 #[test]
 fn a_flow_shows_fragments_discards_ipv6_and_own_tunnels() {
     let flags = |first: &[Element]| one(&[first, &flow(9, 1, &[])].concat()).sample.flags;
-    assert_eq!(flags(&[number(7, 2, 0), number(11, 2, 0)]), Sample::FRAGMENT);
+    let mut records = vec![flow(9, 1, &[]); 20];
+    records[19][3..5].clone_from_slice(&[number(7, 2, 0), number(11, 2, 0)]);
+    assert_eq!(decode(Exporter::new(Ipfix), &[], &records)[19].sample.flags, Sample::FRAGMENT);
     assert_eq!(flags(&[number(88, 2, 185)]), Sample::FRAGMENT);
     assert_eq!(flags(&[number(89, 1, 0x81)]), Sample::DISCARDED);
     assert_eq!(flags(&[number(89, 1, 0x40), number(4, 1, 6), number(6, 2, 0xc2)]), Sample::SYN);
@@ -273,6 +284,20 @@ fn templates_and_rates_are_kept_across_a_restart() {
     assert!((0..saved.len()).all(|cut| router.restore(&saved[..cut]).is_err()) && router.save().is_none());
     router.restore(&saved).unwrap();
     play_on(router, arrivals).assert_steady(100..1900, 100_000.0);
+}
+
+/// 0.4.0 and 0.5.0 saved them, after the first of `mixed`.
+#[test]
+fn templates_and_rates_of_every_released_layout_are_restored() {
+    for saved in [&include_bytes!("../fixtures/templates-v1")[..], include_bytes!("../fixtures/templates-v2")]
+    {
+        let (mut exporter, mut router) = (Exporter::new(Ipfix), Router::new(Arc::default()));
+        let frame = ethernet(&[&[8, 0], &syn("192.0.2.1", VICTIM)]);
+        let set = data(301, &[vec![varying(315, &frame), number(22, 4, 0), number(10, 4, 3)]]);
+        let arrivals = (0..2000).map(|ms| (ms * 1000, exporter.message(ms, 1, &[&set]))).collect();
+        router.restore(saved).unwrap();
+        play_on(router, arrivals).assert_steady(100..1900, 100_000.0);
+    }
 }
 
 proptest! {

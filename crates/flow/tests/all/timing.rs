@@ -1,8 +1,10 @@
 //! When samples passed, and what a silence means.
 
+use std::ops::Range;
+
 use floodwatch_model::link::Abstention::{NoSamples, Slow, Sparse};
 
-use crate::agent::{Agent, CALM_PPS, Flush};
+use crate::agent::{Agent, CALM_PPS, Flush, renumbered};
 use crate::build::{Head, counter_sample, datagram, tagged};
 use crate::trace::{Arrival, play};
 
@@ -298,5 +300,100 @@ fn a_flood_that_follows_a_cut_is_not_dated_back_into_it() {
         let trace = play(arrivals);
         let first = trace.given.iter().find(|given| given.to_victim > 0.0).unwrap();
         assert!(first.span_ms.end > 7950.0, "seed {seed}, {cut_ms} ms: {:?}", first.span_ms);
+    }
+}
+
+/// Of what is sent in `cut_ms`, only the first datagram after each of `through_ms` arrives.
+pub fn drowned(mut arrivals: Vec<Arrival>, cut_ms: Range<u64>, through_ms: &[u64]) -> Vec<Arrival> {
+    let mut through = through_ms.iter().peekable();
+    arrivals.retain(|(micros, _)| {
+        !cut_ms.contains(&(micros / 1000)) || through.next_if(|&ms| micros / 1000 >= *ms).is_some()
+    });
+    arrivals
+}
+
+#[test]
+fn pauses_in_which_datagrams_were_lost_make_no_router_sparse_or_slow() {
+    for every_ms in [900, 2000, 3500, 6000] {
+        let through: Vec<_> = (1..5).map(|turn| 5000 + turn * every_ms).collect();
+        let trace = play(drowned(Agent::default().run(0..50_000), 5000..49_000, &through));
+        trace.assert_in_quorum(0..50_000);
+        trace.assert_status(through[3] + 1300..49_000, Err(NoSamples));
+        trace.assert_status(49_200..50_000, Ok(()));
+    }
+}
+
+#[test]
+fn a_sparse_or_slow_router_is_back_in_the_quorum_once_it_loses_datagrams() {
+    for (calm_pps, why) in [(300.0, Sparse), (5000.0, Slow)] {
+        let agent = Agent { calm_pps, flood: (40_000..50_000, 1e6), ..Agent::default() };
+        let trace = play(drowned(agent.run(0..50_000), 40_000..50_000, &[42_000]));
+        trace.assert_status(35_000..40_000, Err(why));
+        trace.assert_in_quorum(42_100..47_000);
+    }
+}
+
+#[test]
+fn a_router_whose_numbers_always_skip_can_still_be_sparse() {
+    let arrivals = Agent { calm_pps: 300.0, ..Agent::default() }.run(0..100_000);
+    play(renumbered(arrivals, |_, place| 3 * place)).assert_status(30_000..95_000, Err(Sparse));
+}
+
+#[test]
+fn a_router_that_is_prompt_again_has_shed_its_habit() {
+    let agent = Agent { calm_pps: 300.0, flood: (40_000..45_000, CALM_PPS), ..Agent::default() };
+    let trace = play(agent.run(0..45_000));
+    trace.assert_status(43_500..45_000, Ok(()));
+    trace.assert_status(46_300..49_000, Err(NoSamples));
+}
+
+/// Each datagram arrives later by what `delay_ms` gives for the time at which it was sent.
+pub fn delayed(mut arrivals: Vec<Arrival>, delay_ms: impl Fn(u64) -> u64) -> Vec<Arrival> {
+    arrivals.iter_mut().for_each(|(micros, _)| *micros += 1000 * delay_ms(*micros / 1000));
+    arrivals
+}
+
+#[test]
+fn delayed_samples_support_no_clear_for_as_long_as_the_delay_stands() {
+    for (uptime_grain_ms, delay_ms) in [(1, 1100), (1, 2500), (1, 5000), (1, 40_000), (1000, 1500)] {
+        // The queue builds up at once, or over ten times its length.
+        for ramp in [0, 10] {
+            println!("{uptime_grain_ms} {delay_ms} {ramp}");
+            let full_ms = 60_000 + ramp * delay_ms;
+            let agent = Agent { calm_pps: 100_000.0, uptime_grain_ms, ..Agent::default() };
+            let delay =
+                |ms: u64| (ms.saturating_sub(60_000) * delay_ms / (ramp * delay_ms).max(1)).min(delay_ms);
+            let trace = play(delayed(agent.run(0..full_ms + 300_000), delay));
+            trace.assert_status(1000..60_000, Ok(()));
+            trace.assert_status(full_ms + delay_ms + 1100..full_ms + 300_000, Err(NoSamples));
+            // Its floods still count.
+            assert!(trace.pps(full_ms + 60_000..full_ms + 70_000) > 80_000.0);
+        }
+    }
+}
+
+#[test]
+fn a_delay_that_is_over_or_a_reboot_behind_one_is_followed() {
+    let delay =
+        |ms: u64| if ms < 10_000 { 0 } else { 5000_u64.saturating_sub(ms.saturating_sub(30_000) / 2) };
+    play(delayed(Agent::default().run(0..50_000), delay)).assert_status(40_100..50_000, Ok(()));
+    let before = delayed(Agent::default().run(0..20_000), delay);
+    play([before, Agent::default().run(26_000..30_000)].concat()).assert_status(26_200..30_000, Ok(()));
+}
+
+#[test]
+fn a_clock_that_drifts_is_not_taken_for_a_queue() {
+    for (uptime_grain_ms, calm_pps) in [(1, 100_000.0), (1000, 100_000.0), (1000, 30_000.0)] {
+        for slow_ppm in [50, 2000, 6000, 9000, 15_000, 30_000, 100_000] {
+            let arrivals = Agent { calm_pps, uptime_grain_ms, ..Agent::default() }.run(0..600_000);
+            println!("{uptime_grain_ms} {calm_pps} {slow_ppm}");
+            // A stall of 3 s comes in between.
+            let delay = |ms: u64| {
+                ms * slow_ppm / 1_000_000 + 303_000_u64.saturating_sub(ms) * u64::from(ms > 300_000)
+            };
+            let trace = play(delayed(arrivals, delay));
+            trace.assert_status(5000..299_000, Ok(()));
+            trace.assert_status(345_000..600_000, Ok(()));
+        }
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use floodwatch_flow::{Router, Scratch};
 use floodwatch_model::link::Abstention;
+use floodwatch_model::sample::Sample;
 use floodwatch_model::time::{LEASE, Mono, TICK};
 
 use crate::build::{VICTIM, address};
@@ -26,6 +27,7 @@ pub struct Given {
     pub packets: f64,
     pub to_victim: f64,
     pub is_slow: bool,
+    pub samples: Vec<Sample>,
 }
 
 pub struct Trace {
@@ -39,17 +41,25 @@ pub fn play(arrivals: Vec<Arrival>) -> Trace {
     play_on(Router::new(Arc::default()), arrivals)
 }
 
+pub fn play_on(router: Router, arrivals: Vec<Arrival>) -> Trace {
+    play_from_ports(router, from_port(1, arrivals))
+}
+
+pub fn from_port(port: u16, arrivals: Vec<Arrival>) -> Vec<(u16, Arrival)> {
+    arrivals.into_iter().map(|arrival| (port, arrival)).collect()
+}
+
 /// Goes on for five seconds after the last arrival.
-pub fn play_on(mut router: Router, mut arrivals: Vec<Arrival>) -> Trace {
-    arrivals.sort_by_key(|arrival| arrival.0);
+pub fn play_from_ports(mut router: Router, mut arrivals: Vec<(u16, Arrival)>) -> Trace {
+    arrivals.sort_by_key(|(_, arrival)| arrival.0);
     let (mut scratch, mut given, mut statuses) = (Scratch::default(), Vec::new(), Vec::new());
-    let (victim, until_ms) = (address(VICTIM), arrivals.last().map_or(0, |last| last.0 / 1000) + 5000);
+    let (victim, until_ms) = (address(VICTIM), arrivals.last().map_or(0, |(_, last)| last.0 / 1000) + 5000);
     let ms_of = |time: Mono| (time.0.as_secs_f64() - START.as_secs_f64()) * 1000.0;
     let mut arrivals = arrivals.into_iter().peekable();
     for ms in (0..until_ms).step_by(10) {
-        while let Some((micros, bytes)) = arrivals.next_if(|arrival| arrival.0 <= ms * 1000) {
+        while let Some((port, (micros, bytes))) = arrivals.next_if(|(_, arrival)| arrival.0 <= ms * 1000) {
             let now = at(0) + Duration::from_micros(micros);
-            _ = router.on_datagram(now, &bytes, &mut scratch, |it| {
+            _ = router.on_datagram(now, port, &bytes, &mut scratch, |it| {
                 assert!(
                     it.from <= it.to && it.to <= now && it.samples.iter().all(|sample| sample.weight > 0)
                 );
@@ -64,6 +74,7 @@ pub fn play_on(mut router: Router, mut arrivals: Vec<Arrival>) -> Trace {
                     packets: sum(true),
                     to_victim: sum(false),
                     is_slow: it.is_slow,
+                    samples: it.samples.to_vec(),
                 });
             });
         }
@@ -114,6 +125,15 @@ impl Trace {
     pub fn assert_status(&self, span_ms: Range<u64>, expected: Result<(), Abstention>) {
         for ms in span_ms.step_by(10) {
             assert_eq!(self.statuses[ms as usize / 10], expected, "at {ms} ms");
+        }
+    }
+
+    /// A judge leaves a sparse or slow router out of the quorum for clear.
+    #[track_caller]
+    pub fn assert_in_quorum(&self, span_ms: Range<u64>) {
+        for ms in span_ms.step_by(10) {
+            let status = self.statuses[ms as usize / 10];
+            assert!(!matches!(status, Err(Abstention::Sparse | Abstention::Slow)), "{status:?} at {ms} ms");
         }
     }
 

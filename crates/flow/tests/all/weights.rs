@@ -69,6 +69,25 @@ fn a_burst_that_shows_only_in_the_pool_is_not_stretched() {
 }
 
 #[test]
+fn a_router_that_caps_its_samples_with_no_sign_abstains_while_a_flood_crowds_out_the_rest() {
+    let broad = Agent { blocks: |_| 60, flood: (20_000..200_000, FLOODED_PPS / 4.0), ..Agent::default() };
+    for limit in [500.0, 1000.0] {
+        let trace =
+            play(Agent { limit, drops_ms: None, has_false_pool: true, ..broad.clone() }.run(0..205_000));
+        trace.assert_status(100..20_000, Ok(()));
+        trace.assert_status(20_700..200_000, Err(NoRate));
+        trace.assert_status(200_800..205_000, Ok(()));
+    }
+    // Neither a flood that is weighed right nor a link with few destinations is held against a router.
+    for (limit, times) in [(1e9, 0.5), (1e9, 3.0), (1e9, 20.0), (500.0, 20.0)] {
+        let flood = (20_000..30_000, times * CALM_PPS);
+        play(Agent { limit, flood, ..broad.clone() }.run(0..40_000)).assert_status(100..40_000, Ok(()));
+    }
+    let narrow = Agent { blocks: |ms| 1 + ms as usize / 5000 % 4, ..Agent::default() };
+    play(narrow.run(0..40_000)).assert_status(100..40_000, Ok(()));
+}
+
+#[test]
 fn a_port_whose_counter_outruns_its_samples_abstains() {
     let agent = Agent { drops_ms: None, has_false_pool: true, poll_ms: Some(1000), ..limited() };
     let trace = play(agent.run(0..16_000));

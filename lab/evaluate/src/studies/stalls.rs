@@ -135,7 +135,7 @@ impl Trial {
                 let uptime_ms = if self.clock == Clock::Sampled { passed_ms } else { ms };
                 for Vantage { agent, router, link } in &mut vantages {
                     agent.play(level, uptime_ms as u32, &mut rng, |datagram| {
-                        let taken = router.on_datagram(now.mono, datagram, &mut scratch, |it| {
+                        let taken = router.on_datagram(now.mono, 0, datagram, &mut scratch, |it| {
                             link.on_counts(it.from, it.to, &Counts::of(it.samples));
                         });
                         taken.expect("a whole datagram");

@@ -67,7 +67,11 @@ impl Rig {
     pub fn on_datagram(&mut self, Datagram { at_s, router, bytes }: Datagram) {
         self.advance(at_s);
         let (now, (cell, router)) = (at(Duration::from_secs_f64(at_s)).mono, self.places[router]);
-        self.cells[cell].on_datagram(now, now, router, bytes, &mut self.scratch);
+        self.cells[cell].on_datagram(
+            now,
+            floodwatch_collector::Arrival { router, at: now, port: 0, bytes },
+            &mut self.scratch,
+        );
     }
 
     pub fn advance(&mut self, until_s: f64) {

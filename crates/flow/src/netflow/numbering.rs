@@ -1,0 +1,71 @@
+//! What one exporting process's sequence numbers say about copies and loss.
+//!
+//! They count datagrams, or the records before a datagram, or those up to its end. Some count nothing.
+
+use super::message::Message;
+
+/// Numbers show loss once so many datagrams in a row have followed each other.
+const PROOF: u8 = 8;
+
+#[derive(Default)]
+pub struct Numbering {
+    /// The latest datagram's number, and its records if all could be read.
+    latest: Option<(u32, Option<u32>)>,
+    /// Datagrams in a row that followed, up to `PROOF`, where it stays.
+    orderly: u8,
+    fingerprints: [u32; 8],
+    datagrams: u8,
+}
+
+/// How a datagram's number follows the one before.
+#[derive(Clone, Copy, Default)]
+pub struct Step {
+    /// Whether datagrams were lost in between.
+    pub follows_loss: bool,
+    /// How far it is beyond the records before it, if those could be read.
+    pub skipped_records: Option<u32>,
+}
+
+impl Numbering {
+    #[inline]
+    pub fn has_seen(&self, fingerprint: u32) -> bool {
+        self.fingerprints.contains(&fingerprint)
+    }
+
+    #[inline]
+    pub fn remember(&mut self, fingerprint: u32) {
+        self.datagrams = self.datagrams.wrapping_add(1);
+        self.fingerprints[usize::from(self.datagrams) % self.fingerprints.len()] = fingerprint;
+    }
+
+    /// How far the datagram's number is from the latest one, in either direction.
+    pub fn distance(&self, message: &Message) -> Option<u32> {
+        self.latest.map(|(latest, _)| message.sequence.wrapping_sub(latest).cast_signed().unsigned_abs())
+    }
+
+    #[inline]
+    pub fn is_next(&self, message: &Message) -> bool {
+        self.latest.is_some_and(|(latest, records)| {
+            let step = message.sequence.wrapping_sub(latest);
+            step == 1 || Some(step) == records
+        })
+    }
+
+    #[inline]
+    pub fn on_read(&mut self, message: &Message, records: Option<u32>) -> Step {
+        let is_next = self.is_next(message);
+        let Some((latest, Some(before))) = self.latest.replace((message.sequence, records)) else {
+            return Step::default();
+        };
+        let step = message.sequence.wrapping_sub(latest);
+        let follows = is_next || records.is_none_or(|own| step == own);
+        let is_proven = self.orderly == PROOF;
+        if !is_proven {
+            self.orderly = if follows { self.orderly + 1 } else { 0 };
+        }
+        Step {
+            follows_loss: is_proven && !follows && step.cast_signed() > 0,
+            skipped_records: Some(step.wrapping_sub(before)),
+        }
+    }
+}

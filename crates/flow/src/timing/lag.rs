@@ -1,0 +1,86 @@
+//! How long a sender's datagrams wait on their way, by its own uptime. Their calm is that much older.
+//!
+//! A standing queue looks just like a clock that has lost as much time at once. It is taken for the queue, which
+//! costs that router's calm, where the other guess would vouch for traffic that nobody has seen yet.
+
+use super::{MILLISECOND, Micros, SECOND};
+
+/// A clock is believed once it has run this long, and is surely slower than ours by no more than `PROVEN`.
+const PROBATION: Micros = 3 * SECOND;
+const PROVEN: f64 = 1.0 / 128.0;
+/// A lag that a lease can spare may be drift or a longer path, and fades at `FADING`. That outruns any believed clock.
+const SPARE: Micros = 250 * MILLISECOND;
+const FADING: f64 = 2.0 * PROVEN;
+/// A longer one fades only by the clock's measured drift, and by what a crystal can wander.
+const WANDER: f64 = 1e-4;
+/// With less lag than this, the clock's drift is being measured.
+const IN_STEP: Micros = 12 * MILLISECOND;
+/// No network holds a datagram for longer (RFC 793), so the clock has stood still.
+const LONGEST: Micros = 120 * SECOND;
+
+pub struct Lag {
+    uptime_ms: u32,
+    /// Every step of the uptime has been a multiple of this. Many move in whole seconds.
+    grain_ms: u32,
+    arrived: Micros,
+    /// When the uptime last stepped, and how much later that was than by the quickest path.
+    stepped: Option<Micros>,
+    behind: f64,
+    /// The uptime over which the drift was measured, and how much more time we counted.
+    kept: f64,
+    slip: f64,
+    /// The most that a step on probation may have come before the datagram that showed it.
+    doubt: Micros,
+    is_believed: bool,
+    lag: Micros,
+}
+
+impl Lag {
+    pub fn new(now: Micros, uptime_ms: u32) -> Self {
+        let (grain_ms, stepped, behind, kept, slip, doubt, is_believed, lag) = Default::default();
+        Self { uptime_ms, grain_ms, arrived: now, stepped, behind, kept, slip, doubt, is_believed, lag }
+    }
+
+    /// How late this datagram is at least.
+    #[inline]
+    pub fn of(&mut self, now: Micros, uptime_ms: u32) -> Micros {
+        let step_ms = uptime_ms.wrapping_sub(self.uptime_ms).cast_signed();
+        let gap = now - std::mem::replace(&mut self.arrived, now);
+        if step_ms > 0 {
+            self.uptime_ms = uptime_ms;
+            self.on_step(now, step_ms.unsigned_abs(), gap);
+        }
+        // Datagrams overtake each other by less than a clock is set back.
+        if step_ms < -((SPARE / MILLISECOND) as i32) || self.lag > LONGEST {
+            *self = Self::new(now, uptime_ms);
+        }
+        self.lag
+    }
+
+    #[inline]
+    fn on_step(&mut self, now: Micros, step_ms: u32, gap: Micros) {
+        let mut rest = if self.grain_ms == 1 { 0 } else { step_ms };
+        while rest > 0 {
+            (self.grain_ms, rest) = (rest, self.grain_ms % rest);
+        }
+        let Some(stepped) = self.stepped.replace(now) else { return };
+        let (step, elapsed) = (f64::from(step_ms) * MILLISECOND as f64, (now - stepped) as f64);
+        let unsure = gap.min(Micros::from(self.grain_ms) * MILLISECOND);
+        let fading = match self.is_believed {
+            false => 0.0,
+            true if self.lag < SPARE => FADING,
+            true => ((self.slip - (IN_STEP + self.doubt) as f64) / self.kept).max(0.0) + WANDER,
+        };
+        self.behind = (self.behind + elapsed - step * (1.0 + fading)).max(0.0);
+        let lag = if self.is_believed { (self.behind as Micros).saturating_sub(unsure) } else { 0 };
+        if lag.max(std::mem::replace(&mut self.lag, lag)) < IN_STEP {
+            (self.kept, self.slip) = (self.kept + step, self.slip + elapsed - step);
+        }
+        if !self.is_believed {
+            self.doubt = self.doubt.max(unsure);
+            if self.kept >= PROBATION as f64 && self.behind + self.doubt as f64 <= PROVEN * self.kept {
+                (self.is_believed, self.behind) = (true, 0.0);
+            }
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Each packet of a long flow counts once, over the time that it took.
+
+use floodwatch_flow::Format::Ipfix;
+
+use crate::exporter::*;
+use crate::trace::{Arrival, play};
+
+/// A flow begins at this time, and its records come each `TIMEOUT_MS`.
+const BEGAN_MS: u64 = 10_000;
+const TIMEOUT_MS: u64 = 5000;
+
+/// `more` gives the counts and times of the record that leaves at that time.
+fn records(until_ms: u64, more: impl Fn(u64) -> Vec<Element>) -> Vec<Arrival> {
+    let mut exporter = Exporter::new(Ipfix);
+    let export = |ms| {
+        let record = [&flow(9, 0, &[])[..5], &[number(34, 2, 1)], &more(ms)].concat();
+        (ms * 1000, exporter.message(ms, 1, &[&exporter.template(300, &record), &data(300, &[record])]))
+    };
+    (BEGAN_MS + TIMEOUT_MS..=until_ms).step_by(TIMEOUT_MS as usize).map(export).collect()
+}
+
+fn time(element: u16, ms: u64) -> Element {
+    number(element, 8, UNIX_MS + ms)
+}
+
+fn sum(arrivals: Vec<Arrival>) -> f64 {
+    play(arrivals).given.iter().map(|given| given.packets).sum()
+}
+
+#[test]
+fn running_totals_count_once_with_no_word_of_the_timeout() {
+    // It has 16 packets a millisecond, and a third as many from 60 s on.
+    let total = |ms: u64| 48 * (ms.min(60_000) - BEGAN_MS) + 16 * ms.saturating_sub(60_000);
+    let trace =
+        play(records(120_000, |ms| vec![number(86, 8, total(ms)), time(152, BEGAN_MS), time(153, ms)]));
+    trace.assert_steady(BEGAN_MS + 100..59_900, 48_000.0);
+    trace.assert_steady(60_100..119_000, 16_000.0);
+}
+
+#[test]
+fn totals_that_begin_again_in_each_record_count_whole() {
+    let total = |ms: u64| 80_000 + ms / TIMEOUT_MS * 7 % 5 * 16;
+    let trace =
+        play(records(120_000, |ms| vec![number(86, 8, total(ms)), time(152, BEGAN_MS), time(153, ms)]));
+    trace.assert_steady(45_000..119_000, 16_000.0);
+}
+
+#[test]
+fn a_record_with_half_its_times_is_spread_over_the_time_since_the_one_before() {
+    let kinds: [fn(u64) -> Vec<Element>; 7] = [
+        |ms| vec![time(152, ms - TIMEOUT_MS)],
+        |_| vec![time(152, BEGAN_MS)],
+        |ms| vec![time(152, BEGAN_MS), time(153, ms)],
+        |ms| vec![time(153, ms)],
+        |ms| vec![time(153, ms), number(161, 4, TIMEOUT_MS)],
+        |ms| vec![time(152, ms), time(153, ms - 1)],
+        |_| vec![number(152, 8, 0), number(153, 8, 0)],
+    ];
+    for (kind, times) in kinds.into_iter().enumerate() {
+        println!("kind {kind}");
+        let trace = play(records(90_000, |ms| [vec![number(2, 8, 80_000)], times(ms)].concat()));
+        // With no end of its own, a record is dated by a header that has whole seconds.
+        assert!((15_500.0..16_500.0).contains(&trace.pps(BEGAN_MS + TIMEOUT_MS..85_000)));
+        let spans = trace.given.iter().skip(1).map(|given| given.span_ms.end - given.span_ms.start);
+        assert!(
+            spans.clone().all(|span| (4000.0..6000.0).contains(&span)),
+            "{:?}",
+            spans.collect::<Vec<_>>()
+        );
+    }
+}
+
+#[test]
+fn a_timeout_holds_only_for_the_domain_that_announced_it() {
+    let mut other = Exporter { domain: 2, ..Exporter::new(Ipfix) };
+    let timeout = other.options(400, &[vec![number(1, 4, 77), number(36, 2, 1)]]);
+    let mut arrivals =
+        records(60_000, |ms| vec![number(2, 8, 80_000), time(152, ms - TIMEOUT_MS), time(153, ms)]);
+    arrivals.push((0, other.message(0, 1, &[&timeout])));
+    play(arrivals).assert_steady(BEGAN_MS + 100..59_000, 16_000.0);
+}
+
+#[test]
+fn a_delta_of_zero_counts_nothing_beside_its_total() {
+    let record =
+        |ms| vec![number(2, 8, if ms < 20_000 { 16 } else { 0 }), number(86, 8, 1_000_000), time(153, ms)];
+    assert_eq!(sum(records(20_000, record)), 16.0);
+}
+
+#[test]
+fn a_firewalls_teardown_does_not_count_its_updates_again() {
+    // Four updates of 1,600 packets, and then the last word: either the sum, or one more delta.
+    for (last, in_all) in [(7200, 7200.0), (800, 7200.0), (6400, 6400.0)] {
+        let record = |ms| {
+            let (event, packets) = if ms < 35_000 { (5, 1600) } else { (2, last) };
+            vec![
+                number(233, 1, event),
+                number(298, 8, packets),
+                number(231, 8, 500 * packets),
+                time(152, BEGAN_MS),
+            ]
+        };
+        assert_eq!(sum(records(35_000, record)), in_all);
+    }
+}

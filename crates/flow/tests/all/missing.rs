@@ -1,0 +1,139 @@
+//! What a flow record leaves out, or states beyond belief.
+
+use floodwatch_flow::Format::{Netflow5, Netflow9};
+use floodwatch_model::claim::Class;
+use floodwatch_model::link::Abstention::{NoRate, NoSamples, Slow};
+
+use crate::agent::Agent;
+use crate::exporter::*;
+use crate::flows::{at_once, single};
+use crate::timing::{delayed, drowned};
+use crate::trace::{Arrival, play};
+
+/// A datagram each 10 ms, with the one record that `record` gives for that time.
+pub fn each_10_ms(options: &[u8], until_ms: u64, record: impl Fn(u64) -> Vec<Element>) -> Vec<Arrival> {
+    let mut exporter = Exporter::new(Netflow9);
+    let export = |ms| {
+        let record = record(ms);
+        (
+            ms * 1000,
+            exporter.message(ms, 1, &[options, &exporter.template(300, &record), &data(300, &[record])]),
+        )
+    };
+    (0..until_ms).step_by(10).map(export).collect()
+}
+
+/// Of 100 records in a row, each of two packets of 500 bytes.
+fn classes(protocol: u64, more: impl Fn(u64) -> Vec<Element>) -> Vec<Class> {
+    let usual = flow(9, 2, &[number(34, 2, 1)]);
+    let record = |ms| [&usual[..2], &[number(4, 1, protocol)], &usual[5..], &more(ms / 10)].concat();
+    play(each_10_ms(&[], 1000, record)).given.iter().map(|given| Class::of(&given.samples[0])).collect()
+}
+
+fn ports(source: u64, destination: u64) -> Vec<Element> {
+    vec![number(7, 2, source), number(11, 2, destination)]
+}
+
+#[test]
+fn tcp_flags_that_are_absent_or_left_zero_are_no_null_flood() {
+    let flagged = |flags| [ports(40_000, 443), vec![number(6, 1, flags)]].concat();
+    assert_eq!(classes(6, |_| ports(40_000, 443)), [Class::Request; 100]);
+    assert_eq!(classes(6, |_| flagged(0)), [Class::Request; 100]);
+    assert_eq!(classes(6, |place| flagged(if place % 5 == 0 { 0x18 } else { 0 })), [Class::Request; 100]);
+    assert_eq!(classes(6, |place| flagged(if place < 30 { 0x18 } else { 0 }))[30..], [Class::OddFlags; 70]);
+}
+
+#[test]
+fn ports_that_are_left_zero_or_given_by_protocol_are_no_fragments() {
+    let both = |udp: u64, tcp: u64| {
+        vec![number(180, 2, udp), number(181, 2, udp / 2), number(182, 2, tcp), number(183, 2, tcp / 2)]
+    };
+    assert_eq!(classes(6, |_| both(0, 40_000)), [Class::Request; 100]);
+    assert_eq!(classes(17, |_| both(443, 0)), [Class::Quic; 100]);
+    assert!(!classes(17, |_| ports(0, 0)).contains(&Class::Tail));
+    assert!(!classes(6, |_| both(40_000, 0)[..2].to_vec()).contains(&Class::Tail));
+    assert_eq!(classes(6, |place| both(0, if place < 30 { 40_000 } else { 0 }))[30..], [Class::Tail; 70]);
+}
+
+#[test]
+fn netflow_5_with_no_rate_supports_no_clear_and_counts_its_own_packets() {
+    let mut exporter = Exporter::new(Netflow5);
+    let export = |ms: u64| {
+        let mut bytes = exporter.message(ms, 1, &[&v5_record(9, 1, [UPTIME_MS.wrapping_add(ms as u32); 2])]);
+        bytes[22..24].fill(0);
+        (ms * 1000, bytes)
+    };
+    let trace = play((0..9000).map(export).collect());
+    trace.assert_status(200..9000, Err(NoRate));
+    trace.assert_steady(1000..8000, 1000.0);
+}
+
+#[test]
+fn a_rate_beyond_belief_is_no_rate() {
+    let swapped = u64::from(100_u32.swap_bytes());
+    let options = Exporter::new(Netflow9).options(400, &[vec![number(1, 4, 77), number(34, 4, swapped)]]);
+    for (options, own) in [(&[][..], vec![number(34, 4, swapped)]), (&options, vec![])] {
+        let trace = play(each_10_ms(options, 40_000, |_| flow(9, 2, &own)));
+        trace.assert_status(1000..40_000, Err(NoRate));
+        assert_eq!(trace.given.iter().map(|given| given.packets).sum::<f64>(), 8000.0);
+    }
+}
+
+/// What ten packets count for.
+fn counted(options: &[Vec<Element>], more: &[Element]) -> f64 {
+    let options = Exporter::new(Netflow9).options(400, options);
+    play(each_10_ms(&options, 10, |_| flow(9, 10, more))).given.iter().map(|given| given.packets).sum()
+}
+
+#[test]
+fn a_rate_holds_only_for_the_sampler_or_interface_that_it_was_given_for() {
+    let sampler = |id, rate| vec![number(1, 4, 77), number(48, 1, id), number(34, 4, rate)];
+    assert_eq!(counted(&[sampler(1, 1000)], &[number(48, 1, 0)]), 10.0);
+    // A record that cannot name its sampler has the rate that they all have.
+    assert_eq!(counted(&[sampler(1, 1000), sampler(2, 1000)], &[]), 10_000.0);
+    assert_eq!(counted(&[sampler(1, 10), sampler(2, 1000)], &[]), 10.0);
+
+    let interfaces = [(7, 100), (5, 5000)].map(|(id, rate)| vec![number(2, 4, id), number(34, 4, rate)]);
+    let way =
+        |input, output, direction| [number(10, 4, input), number(14, 4, output), number(61, 1, direction)];
+    assert_eq!(counted(&interfaces, &way(5, 7, 1)), 1000.0);
+    assert_eq!(counted(&interfaces, &way(7, 5, 0)), 1000.0);
+    assert_eq!(counted(&interfaces[..1], &way(6, 7, 0)), 10.0);
+}
+
+#[test]
+fn one_packet_whose_start_and_end_differ_is_no_sign_of_a_cache() {
+    for length_ms in [1, 1000] {
+        let odd = flow(9, 1, &[number(152, 8, UNIX_MS + 3000 - length_ms), number(153, 8, UNIX_MS + 3000)]);
+        let mut arrivals = at_once(Netflow9, single, 0, &Agent::default());
+        let place = arrivals.partition_point(|arrival| arrival.0 < 3_000_000);
+        let (bytes, record) = (&mut arrivals[place].1, &data(300, &[odd])[4..]);
+        let at = bytes.len() - record.len();
+        bytes[at..].copy_from_slice(record);
+        play(arrivals).assert_status(500..9000, Ok(()));
+    }
+}
+
+#[test]
+fn a_few_trailing_bytes_cost_a_set_none_of_its_records() {
+    for trailing in 1..8 {
+        let (mut exporter, record) = (Exporter::new(Netflow9), flow(9, 10, &[number(34, 2, 1)]));
+        let template = exporter.template(300, &record);
+        let set = data(300, &[record, vec![(0, 0, vec![0xaa; trailing])]]);
+        assert_eq!(play(vec![(0, exporter.message(0, 1, &[&template, &set]))]).router.counters().samples, 1);
+    }
+}
+
+#[test]
+fn netflow_that_is_delayed_or_lost_supports_no_clear_and_stays_in_the_quorum() {
+    let steady = || at_once(Netflow9, single, 0, &Agent::default());
+    let trace = play(delayed(steady(), |ms| if ms < 4000 { 0 } else { 1500 }));
+    trace.assert_status(5000..10_500, Err(NoSamples));
+    play(drowned(steady(), 2000..9000, &[3000, 4000, 5000, 6000])).assert_in_quorum(1000..9000);
+
+    let cache = each_10_ms(&[], 20_000, |_| flow(9, 2, &[number(34, 2, 1)]));
+    let trace = play(drowned(cache, 5000..15_000, &[6000, 9000, 12_000]));
+    trace.assert_status(100..5000, Err(Slow));
+    trace.assert_in_quorum(6010..15_000);
+    trace.assert_status(15_100..20_000, Err(Slow));
+}

@@ -1,0 +1,89 @@
+//! Which process a datagram is from, and for how long its rates hold.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use floodwatch_flow::Format::{self, Ipfix, Netflow9};
+use floodwatch_flow::Router;
+
+use crate::exporter::*;
+use crate::trace::{Arrival, Trace, from_port, play_from_ports};
+
+/// Starts, and exports 1,000 sampled packets a second to `host`. It announces its template each second, and what
+/// `rate` gives for that time, each in a datagram of its own.
+fn process(format: Format, host: u8, span_ms: Range<u64>, rate: impl Fn(u64) -> Option<u64>) -> Vec<Arrival> {
+    let (mut exporter, mut arrivals) = (Exporter::new(format), Vec::new());
+    for ms in span_ms.clone().step_by(10) {
+        let record = flow(host, 10, &[number(158, 4, 10_000), number(159, 4, 0)]);
+        let mut sets = Vec::new();
+        if (ms - span_ms.start).is_multiple_of(1000) {
+            sets.push((0, exporter.template(300, &record)));
+            sets.extend(
+                rate(ms).map(|it| (1, exporter.options(400, &[vec![number(1, 4, 7), number(34, 4, it)]]))),
+            );
+        }
+        for (place, (records, set)) in (0..).zip(sets.into_iter().chain([(1, data(300, &[record]))])) {
+            arrivals.push((ms * 1000 + 10 * place, exporter.message(ms - span_ms.start, records, &[&set])));
+        }
+    }
+    arrivals
+}
+
+fn play(arrivals: Vec<(u16, Arrival)>) -> Trace {
+    play_from_ports(Router::new(Arc::default()), arrivals)
+}
+
+#[test]
+fn two_processes_with_one_domain_keep_their_own_rates() {
+    for (format, own) in [(Ipfix, Some(1)), (Netflow9, Some(1)), (Ipfix, None)] {
+        let sampled = from_port(1, process(format, 1, 0..9000, |_| Some(1000)));
+        let trace = play([from_port(2, process(format, 9, 0..9000, |_| own)), sampled].concat());
+        assert_eq!(trace.victim_pps(1000..8000).round(), 1000.0, "{format:?}");
+        trace.assert_steady(1000..8000, 1_001_000.0);
+    }
+}
+
+#[test]
+fn a_process_is_followed_from_port_to_port_and_its_copies_count_once() {
+    for format in [Ipfix, Netflow9] {
+        let sent = || process(format, 9, 0..9000, |_| Some(100));
+        let rebound = sent().into_iter().map(|it| (1 + u16::from(it.0 > 4_500_000), it));
+        play(rebound.collect()).assert_steady(100..8900, 100_000.0);
+        play((1..).zip(sent()).collect()).assert_steady(1100..8900, 100_000.0);
+
+        // Either way can be the quicker, and each loses some.
+        let way = |port: u16| {
+            let kept = (0_u64..).zip(sent()).filter(move |(place, _)| place % 7 != 2 + u64::from(port));
+            kept.map(move |(place, (micros, bytes))| (port, (micros + (place + u64::from(port)) % 2, bytes)))
+        };
+        let trace = play(way(1).chain(way(2)).collect());
+        assert_eq!(trace.pps(1100..8100).round(), 100_000.0, "{format:?}");
+    }
+}
+
+#[test]
+fn a_process_that_restarts_has_only_the_rate_that_it_announces_anew() {
+    for (format, port) in [(Ipfix, 1), (Ipfix, 2), (Netflow9, 1), (Netflow9, 2)] {
+        for rate in [Some(10), None] {
+            let before = from_port(1, process(format, 9, 0..9000, |_| Some(1000)));
+            let trace =
+                play([before, from_port(port, process(format, 9, 10_000..15_000, |_| rate))].concat());
+            trace.assert_steady(10_000..14_900, 1000.0 * rate.unwrap_or(1) as f64);
+        }
+    }
+}
+
+#[test]
+fn a_rate_ends_when_it_is_taken_back_or_no_longer_repeated() {
+    for (later, from_ms) in [(Some(0), 10_100), (None, 13_100)] {
+        let rate = |ms| if ms < 10_000 { Some(1000) } else { later };
+        let trace = play(from_port(1, process(Ipfix, 9, 0..20_000, rate)));
+        trace.assert_steady(100..9900, 1e6);
+        trace.assert_steady(from_ms..19_900, 1000.0);
+    }
+    // One that is announced only once, or seldom, stands.
+    for every_ms in [1_000_000, 15_000] {
+        let rate = |ms: u64| ms.is_multiple_of(every_ms).then_some(1000);
+        play(from_port(1, process(Ipfix, 9, 0..60_000, rate))).assert_steady(100..59_900, 1e6);
+    }
+}
