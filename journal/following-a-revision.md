@@ -43,6 +43,6 @@ a slower fetch, and because a new judge has none of the claims that the old one 
 It is an entry in the log, and not a revision: the command has no folder, and a revision from elsewhere would collide with the folder's next. Each change is a whole schedule with the next
 number. With a separate entry for each start and end, a start that was proposed late would undo its own end.
 
-f stays that of the whole group, since the liars may all be among those that remain. A collector's finding cannot be taken apart at the judge, so a flood is confirmed only if its routers,
-less those of its listed entrances that are out, are still more than f. If more routers see it than a claim lists, that errs towards confirming.
+f stays that of the whole group, since the liars may all be among those that remain. A collector's finding cannot be taken apart at the judge, so collectors
+[leave those routers out themselves](bugs/maintenance-counted.md).
 A cell with f or fewer routers left could only read unknown, so that is refused.

@@ -31,6 +31,7 @@ fn claim_calm(body: &mut [u8]) -> usize {
         key: "10.3.1.0/24".parse().unwrap(),
         calm_ms: 60_000,
         flooded_ms: None,
+        carpets: Vec::new(),
         is_cold: false,
         parts: Vec::new(),
     });

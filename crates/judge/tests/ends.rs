@@ -52,7 +52,14 @@ fn flood_claim(routers: &[VantageId], first_ms: u32) -> Claim {
     let entrances = routers.iter().map(|&vantage| (vantage, size)).collect();
     let (finding, tables) = (Some(finding), Vec::new());
     let part = Part { group: Group::Cell, finding, tables, size, routers: 4, entrances, is_slow: false };
-    Claim { key: victim, calm_ms: 20, flooded_ms: Some(20), is_cold: false, parts: vec![part] }
+    Claim {
+        key: victim,
+        calm_ms: 20,
+        flooded_ms: Some(20),
+        is_cold: false,
+        carpets: Vec::new(),
+        parts: vec![part],
+    }
 }
 
 fn at(passed: Duration) -> Now {
@@ -84,7 +91,14 @@ fn finds_calm(elsewhere: std::ops::Range<u32>, saw_one_before: bool) -> bool {
         hear(&mut judge, at(TICK), &own, &flood_claim(&own, 40)).unwrap();
     }
     judge.on_recorded(&open(host(), 10..14, at(TICK * 100).wall));
-    let calm = Claim { key: host(), calm_ms: 60_000, flooded_ms: None, is_cold: false, parts: Vec::new() };
+    let calm = Claim {
+        key: host(),
+        calm_ms: 60_000,
+        flooded_ms: None,
+        is_cold: false,
+        carpets: Vec::new(),
+        parts: Vec::new(),
+    };
     (100..500)
         .any(|tick| hear(&mut judge, at(TICK * tick), &own, &calm).is_some_and(|it| !it.calms.is_empty()))
 }
@@ -126,6 +140,7 @@ fn a_collectors_memory_of_a_whole_block_overrules_no_sighting_of_one_carpet() {
             calm_ms: 9000,
             flooded_ms: Some(9000),
             is_cold: false,
+            carpets: Vec::new(),
             parts: Vec::new(),
         };
         let calm = hear(&mut judge, now, &own, &claim).unwrap().calms[0];

@@ -1,8 +1,10 @@
 //! Weighs one key for each of its groups, and words the claim.
 
+mod carpets;
 mod gather;
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 
 use floodwatch_judge::victims::rule::{BURST_MS, Case, ROWS, combine, tables_add_up, unexplained};
 use floodwatch_judge::victims::split::depths;
@@ -13,8 +15,10 @@ use floodwatch_model::claim::{Class, Finding, Group, Part, Shape, Size, Table, W
 use floodwatch_model::groups::Tolerance;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::wire::note::Kinds;
+use ipnet::IpNet;
 
 use crate::classes::Care;
+use crate::key::Key;
 use crate::load::faded;
 use crate::prefixes::Prefixes;
 use crate::routers::{Millis, Router};
@@ -33,6 +37,8 @@ const STILL_FILLED: f32 = 0.4;
 pub struct Assessor<'a> {
     pub now: Millis,
     pub routers: &'a [Router],
+    /// Those in maintenance.
+    pub out: &'a BTreeSet<VantageId>,
     pub cell_roster: usize,
     pub tolerance: Tolerance,
     pub prefixes: &'a Prefixes,
@@ -70,9 +76,14 @@ impl Assessor<'_> {
         self.is_warm && watch.is_warm()
     }
 
+    fn is_guard(&self, watch: &Watch, vantage: VantageId) -> bool {
+        let mut guards = self.prefixes.owner(watch.owner).guards.iter();
+        guards.any(|&place| self.prefixes.guard(place).1.binary_search(&vantage).is_ok())
+    }
+
     /// What the first `windows` show.
     pub fn parts(&self, watch: &Watch, windows: usize) -> Vec<Part> {
-        let candidates = self.candidates(watch, windows);
+        let candidates = self.candidates(watch, windows, true);
         let is_limited = watch.key.is_host() && watch.owner.has_ceiling;
         if !is_limited && candidates[..windows].iter().all(|&classes| classes == 0) {
             return Vec::new();
@@ -99,8 +110,8 @@ impl Assessor<'_> {
             .map(|roster| self.tolerance.liars(roster))
             .min()
             .filter(|_| self.is_probing && !is_spread);
-        let is_guard = |router: usize| teams.iter().any(|team| team.has(self.routers[router].vantage));
-        let Some(mut entries) = self.gather(watch, windows, liars.unwrap_or(0), &is_guard) else {
+        let is_guard = |router: usize| self.is_guard(watch, self.routers[router].vantage);
+        let Some(mut entries) = self.gather(watch, windows, liars.unwrap_or(0), &is_guard, |_| true) else {
             return Vec::new();
         };
         self.backdate(&mut entries);
@@ -118,7 +129,15 @@ impl Assessor<'_> {
                 here: self.routers.len(),
             });
         }
-        teams.iter().filter_map(|team| self.part(watch, team, &strands, &candidates[..windows])).collect()
+        let (candidates, mut parts) = (&candidates[..windows], Vec::new());
+        for team in &teams {
+            let whole = self.part(watch, team, &strands, candidates, None);
+            match watch.key.is_host() {
+                true => parts.extend(whole),
+                false => parts.extend(self.carpets(watch, team, candidates, whole, &entries)),
+            }
+        }
+        parts
     }
 
     /// A log is in the order of arrival. A cached flow's sample belongs at the start of its span.
@@ -144,7 +163,7 @@ impl Assessor<'_> {
                 normals: normals.next_if(|run| run[0].router == router).unwrap_or_default(),
             })
         };
-        std::iter::from_fn(next).collect()
+        std::iter::from_fn(next).filter(|strand| !self.out.contains(&strand.router.vantage)).collect()
     }
 
     fn view<'a>(&'a self, watch: &'a Watch, team: &Team, strands: &[Strand<'a>], window: usize) -> View<'a> {
@@ -203,8 +222,16 @@ impl Assessor<'_> {
         strands.len() > most && strands.iter().filter(is_filled).count() > most
     }
 
-    /// None if the team shows nothing.
-    fn part(&self, watch: &Watch, team: &Team, strands: &[Strand], candidates: &[u32]) -> Option<Part> {
+    /// None if the team shows nothing. `inside` is as in a [`Case`].
+    fn part(
+        &self,
+        watch: &Watch,
+        team: &Team,
+        strands: &[Strand],
+        candidates: &[u32],
+        inside: Option<IpNet>,
+    ) -> Option<Part> {
+        let open: Vec<_> = watch.lately_named(self.now).map(Key::net).collect();
         let limits = &self.prefixes.owner(watch.owner).limits;
         let case = Case {
             key: watch.key.net(),
@@ -212,6 +239,8 @@ impl Assessor<'_> {
             liars: self.tolerance.liars(team.roster),
             selection: 0.0,
             is_ongoing: watch.is_attacked,
+            open: &open,
+            inside,
         };
         let is_limited = watch.key.is_host() && watch.owner.has_ceiling;
         let is_spread = team.here < team.roster && tables_add_up(team.here, team.roster, case.liars);
@@ -283,7 +312,7 @@ impl Assessor<'_> {
                     first_ms[window] = first_ms[window].max(Some(stretched(found.first_ms as u16, window)));
                     combine(&mut finding, found);
                 }
-                if found.is_some() && !is_confirmed {
+                if found.is_some() && !is_confirmed && inside.is_none() {
                     self.note_flooded(&case, &table);
                 }
                 if window == 0 && !is_confirmed {
@@ -318,11 +347,13 @@ impl Assessor<'_> {
         if let Some((place, members)) = team.guard {
             let unlisted =
                 members.iter().filter(|&&member| entrances.iter().all(|entrance| entrance.0 != member));
-            let hiding: Vec<_> = unlisted.filter(|&&member| (self.is_active)(place, member)).collect();
+            let hiding: Vec<_> =
+                unlisted.filter(|&&it| (self.is_active)(place, it) && !self.out.contains(&it)).collect();
             entrances.extend(hiding.into_iter().map(|&member| (member, Size::default())));
         }
         let left_out = finding.as_ref().map(|it| it.left_out as usize).filter(|&left_out| left_out > 0);
-        let size = trim::size(entrances.iter().map(|entrance| entrance.1), left_out.unwrap_or(case.liars));
+        let sizes = entrances.iter().map(|&(vantage, size)| (self.is_guard(watch, vantage), size));
+        let size = trim::size(sizes, left_out.unwrap_or(case.liars));
         entrances.sort_unstable_by(|a, b| b.1.pps.total_cmp(&a.1.pps));
         entrances.truncate(MAX_ENTRANCES);
         Some(Part { group: team.group, finding, tables, size, routers, entrances, is_slow })

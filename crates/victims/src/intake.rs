@@ -51,8 +51,8 @@ pub struct Intake {
     pub cares: [Care; CLASSES],
     pub counters: Counters,
     pub watches: Vec<Watch>,
-    /// The carpet that is being seen in each block that has one.
-    pub carpets: FxHashMap<Key, Key>,
+    /// The carpets that are being seen in each block that has any.
+    pub carpets: FxHashMap<Key, Vec<Key>>,
     /// By each key's digest, which is secret and long enough never to be another's.
     places: FxHashMap<u64, u32>,
     seed: u64,
@@ -124,7 +124,7 @@ impl Intake {
 
     /// Whether a carpet that is being seen has the key among its parts.
     pub fn is_covered(&self, key: Key, owner: Match) -> bool {
-        let mut carpets = key.blocks(owner.length).filter_map(|block| self.carpets.get(&block));
+        let mut carpets = key.blocks(owner.length).filter_map(|block| self.carpets.get(&block)).flatten();
         !self.carpets.is_empty() && carpets.any(|carpet| carpet.contains(key))
     }
 

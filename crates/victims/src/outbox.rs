@@ -187,7 +187,9 @@ pub fn adds_up(parts: &[Part]) -> bool {
 /// The claim as it reads `now`. Its calm is no longer for that: nothing has been weighed since.
 fn aged(item: &Item, now: Millis) -> Claim {
     let (mut claim, by) = (item.claim.clone(), now.saturating_sub(item.assessed));
-    claim.flooded_ms = claim.flooded_ms.map(|age| age.saturating_add(by.try_into().unwrap_or(u32::MAX)));
+    for age in claim.flooded_ms.iter_mut().chain(claim.carpets.iter_mut().map(|carpet| &mut carpet.1)) {
+        *age = age.saturating_add(by.try_into().unwrap_or(u32::MAX));
+    }
     // A judge that has missed a flood's start must still date it.
     let lasted = item.unanswered_since().map_or(0, |began| item.assessed - began);
     for finding in
@@ -254,7 +256,14 @@ mod tests {
         outbox.put(
             now,
             key,
-            Claim { key: key.net(), calm_ms: 0, flooded_ms: None, is_cold: false, parts: vec![part] },
+            Claim {
+                key: key.net(),
+                calm_ms: 0,
+                flooded_ms: None,
+                is_cold: false,
+                carpets: Vec::new(),
+                parts: vec![part],
+            },
             true,
             Answer::NotDue,
         );

@@ -16,6 +16,8 @@ pub struct Owner {
     pub limits: Limits,
     /// Places in [`Prefixes::guard`].
     pub guards: Vec<u32>,
+    /// The next shorter listed prefix around it.
+    around: Option<Match>,
 }
 
 /// An owner's place, and what each sample needs to know about it.
@@ -50,7 +52,9 @@ impl Prefixes {
         let guards = list.guards.iter().map(|guard| (Group::of(guard), guard.vantages.clone())).collect();
         let mut keys: Vec<_> = list.prefixes.iter().map(|prefix| (Key::of(prefix.net), prefix)).collect();
         keys.sort_by_key(|listed| listed.0);
-        let mut owners = vec![Owner::default()];
+        // The first has all addresses if there is no list, and otherwise the open attacks that the list leaves out.
+        let limits = Limits { is_exempt: !list.is_empty(), ..Limits::default() };
+        let mut owners = vec![Owner { limits, ..Owner::default() }];
         let mut ranges = vec![(0, list.is_empty().then(Match::default))];
         let mut around: Vec<(Key, Match)> = Vec::new();
         let close = |around: &mut Vec<(Key, Match)>, ranges: &mut Vec<_>, before: u128| {
@@ -69,7 +73,8 @@ impl Prefixes {
                 is_guarded,
                 has_ceiling,
             };
-            owners.push(Owner { limits: prefix.limits, guards: prefix.guards.clone() });
+            let (limits, guards) = (prefix.limits, prefix.guards.clone());
+            owners.push(Owner { limits, guards, around: around.last().map(|open| open.1) });
             ranges.push((key.first(), Some(found)));
             around.push((key, found));
         }
@@ -105,8 +110,8 @@ impl Prefixes {
 
     /// The longest prefix that covers all of `key`.
     pub(crate) fn owner_of(&self, key: Key) -> Option<Match> {
-        let inside = &self.matches[self.range_of(key.first())..=self.range_of(key.last())];
-        inside.iter().flatten().find(|owner| owner.length <= key.length()).copied()
+        let mut around = std::iter::successors(self.find(key.first()), |&found| self.owner(found).around);
+        around.find(|owner| owner.length <= key.length())
     }
 
     #[inline]
@@ -173,9 +178,7 @@ mod tests {
                 let found = prefixes.find(Key::of(address.into()).first());
                 prop_assert_eq!(found.map(|it| it.length), longest(&listed, address.into()));
             }
-            if let Some(owner) = prefixes.owner_of(Key::of(sought)) {
-                prop_assert_eq!(Some(owner.length), longest(&listed, sought));
-            }
+            prop_assert_eq!(prefixes.owner_of(Key::of(sought)).map(|it| it.length), longest(&listed, sought));
         }
     }
 }

@@ -1,7 +1,7 @@
 //! What the tracker knows about each router: whether it is heard, how it samples, and its share of memory.
 
 use branches::prefetch_read_data;
-use floodwatch_model::claim::{LONGEST_MS, Run};
+use floodwatch_model::claim::{LONGEST_MS, MOST_RUNS, Run};
 use floodwatch_model::names::VantageId;
 
 use crate::load::Load;
@@ -22,7 +22,6 @@ const SILENT_MS: u64 = 1500;
 const SLOW_SILENT_MS: u64 = 75_000;
 /// After a silence, a router's calm counts once it has been heard for this long.
 const RETURN_MS: u64 = 2000;
-const MOST_RUNS: usize = 32;
 
 pub struct Router {
     pub vantage: VantageId,
@@ -37,7 +36,7 @@ pub struct Router {
     pub flows: u32,
     /// For how long it has been heard, in this run and those before.
     pub heard_ms: u64,
-    /// The stretch of time in which it was last heard without a break.
+    /// When it was first heard after its last silence, and when it was last heard.
     stretch: Option<(Millis, Millis)>,
 }
 
@@ -67,20 +66,27 @@ impl Router {
     #[inline]
     pub fn on_heard(&mut self, from: Millis, to: Millis) {
         let (since, until) = match self.stretch {
-            Some(stretch) if from <= stretch.1 + self.patience() => stretch,
+            Some(stretch) if from <= stretch.1 + self.silent_ms() => stretch,
+            Some((_, until)) if from <= until + self.patience() => (from, until),
             _ => (from, from),
         };
         self.heard_ms += to.saturating_sub(until);
         self.stretch = Some((since, until.max(to)));
     }
 
+    /// After how long it is silent.
+    fn silent_ms(&self) -> u64 {
+        if self.is_slow { self.sweeps.overdue_ms() } else { SILENT_MS }
+    }
+
+    /// How long a gap can be that its next records account for.
     fn patience(&self) -> u64 {
         if self.is_slow { SLOW_SILENT_MS } else { SILENT_MS }
     }
 
     pub fn is_heard(&self, now: Millis) -> bool {
         self.stretch
-            .is_some_and(|(since, until)| now <= until + self.patience() && until >= since + RETURN_MS)
+            .is_some_and(|(since, until)| now <= until + self.silent_ms() && until >= since + RETURN_MS)
     }
 
     /// Whether its normals say anything.
@@ -98,15 +104,19 @@ impl Router {
     }
 }
 
-/// The routers for which claims say nothing. If they are scattered, the last run takes in some that are heard.
+/// The routers for which a page says nothing. If they are too scattered to list, pages take turns: each is exact in one
+/// stretch of the roster, and leaves out all before and after it. Judges add up whom they have heard.
 pub fn unheard(routers: &[Router], now: Millis) -> Vec<Run> {
     let runs =
         routers.chunk_by(|a, b| a.is_heard(now) == b.is_heard(now)).filter(|run| !run[0].is_heard(now));
     let mut runs: Vec<Run> = runs.map(|run| (run[0].vantage, run[run.len() - 1].vantage)).collect();
-    while runs.len() > MOST_RUNS {
-        let gap = |at: &usize| runs[*at].0.0 - runs[at - 1].1.0;
-        let nearest = (1..runs.len()).min_by_key(gap).expect("there are many runs");
-        runs[nearest - 1].1 = runs.remove(nearest).1;
+    if runs.len() > MOST_RUNS {
+        // Scrambled, or pages that go at a steady rhythm could always get the same turn.
+        let turn = (now.wrapping_mul(0x9e37_79b9_7f4a_7c15).swap_bytes() >> 8) as usize;
+        let first = turn % (runs.len() - 1).div_ceil(MOST_RUNS - 1) * (MOST_RUNS - 1);
+        let whole = (runs[0].0, runs[runs.len() - 1].1);
+        runs = runs[first.min(runs.len() - MOST_RUNS)..][..MOST_RUNS].to_vec();
+        (runs[0].0, runs[MOST_RUNS - 1].1) = whole;
     }
     runs
 }

@@ -40,6 +40,11 @@ impl Sweeps {
         self.period
     }
 
+    /// How long after its latest records the next are overdue. By then those have all been played.
+    pub fn overdue_ms(&self) -> u64 {
+        self.period + LEAST_MS / 2
+    }
+
     /// Whether a window can hold samples that were laid in the past.
     pub fn is_recent(&self, now: u64) -> bool {
         self.lump.is_some_and(|(_, latest)| now <= latest + u64::from(LONGEST_MS))

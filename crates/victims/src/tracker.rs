@@ -90,7 +90,7 @@ pub struct Tracker {
     doubted_until: Millis,
     /// When keys became suspect, within the last [`SUSPICION_MS`].
     suspicions: VecDeque<Millis>,
-    /// Its routers that the judges leave out.
+    /// Its routers that count for nothing. What they show is not learned either.
     in_maintenance: BTreeSet<VantageId>,
     hearing: Hearing,
     polled: Millis,
@@ -157,6 +157,9 @@ impl Tracker {
             (self.started, self.waking_until) = (Some(self.now), self.now + WAKING_MS);
         }
         let sender = &mut self.intake.routers[router];
+        if self.in_maintenance.contains(&sender.vantage) {
+            return;
+        }
         sender.is_slow = delivery.is_slow;
         if let Some(sample) = delivery.samples.first() {
             let gain = if sender.weight == 0.0 { 1.0 } else { 1.0 / 16.0 };
@@ -328,6 +331,7 @@ impl Tracker {
         let assessor = Assessor {
             now: self.now,
             routers: &intake.routers,
+            out: &self.in_maintenance,
             cell_roster: self.cell_roster,
             tolerance: self.tolerance,
             prefixes: &intake.prefixes,

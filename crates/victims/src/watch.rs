@@ -118,8 +118,10 @@ pub struct Watch {
     pub next_fold: Millis,
     /// When this tracker last saw a flood that it could confirm.
     pub flooded: Option<Millis>,
-    /// The victim in it that a judge last named, and when.
-    pub named: Option<(Key, Millis)>,
+    /// Likewise, each of the latest carpets in it. The newest is last.
+    pub carpets: Vec<(Key, Millis)>,
+    /// The victims in it that judges have lately named, and when.
+    named: Vec<(Key, Millis)>,
     /// When each of these routers last showed a flood all by itself.
     distrusted: Vec<(VantageId, Millis)>,
 }
@@ -146,7 +148,8 @@ impl Watch {
             next_fold: now + u64::from(LONGEST_MS) + FOLD_MS / 2,
             open: None,
             flooded: None,
-            named: None,
+            carpets: Vec::new(),
+            named: Vec::new(),
             distrusted: Vec::new(),
             is_attacked: false,
             is_volume: false,
@@ -218,9 +221,14 @@ impl Watch {
         (self.risen, self.fresh) = Default::default();
     }
 
-    /// The victim in it whose attack is surely still open. Judges do not say when one ends.
-    pub fn lately_named(&self, now: Millis) -> Option<Key> {
-        self.named.filter(|named| now < named.1 + NAMED_MS).map(|named| named.0)
+    pub fn on_named(&mut self, now: Millis, victim: Key) {
+        self.named.retain(|named| named.0 != victim && now < named.1 + NAMED_MS);
+        self.named.push((victim, now));
+    }
+
+    /// The victims in it whose attacks are surely still open. Judges do not say when one ends.
+    pub fn lately_named(&self, now: Millis) -> impl Iterator<Item = Key> {
+        self.named.iter().filter(move |named| now < named.1 + NAMED_MS).map(|named| named.0)
     }
 
     pub fn has_normal(&self) -> bool {

@@ -1,6 +1,6 @@
 //! One region's trackers and judge, and a ledger that records at once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Delivery;
 use floodwatch_model::time::{Mono, Now, UnixMs};
-use floodwatch_model::wire::note::{Kinds, Note};
+use floodwatch_model::wire::note::{Kinds, Maintenance, Note};
 use floodwatch_victims::{Prefixes, Tracker};
 use ipnet::IpNet;
 use serde::Serialize;
@@ -48,6 +48,8 @@ pub struct Region {
     pub is_cut_off: bool,
     /// The last flood that the judge told of.
     pub latest: Option<Flood>,
+    /// The routers that the notes say are in maintenance.
+    pub maintenance: BTreeSet<VantageId>,
     open: BTreeMap<IpNet, Flood>,
     next_note: Mono,
 }
@@ -72,8 +74,8 @@ impl Region {
         }
         let rosters: Vec<_> = cells.iter().map(|layout| &layout.cell).collect();
         let judge = Judge::new(rosters[0].region.clone(), &rosters, tolerance, list.clone());
-        let (traffic, explained, is_cut_off, latest, open, next_note) = Default::default();
-        Self { judge, trackers, traffic, explained, is_cut_off, latest, open, next_note }
+        let (traffic, explained, is_cut_off, latest, maintenance, open, next_note) = Default::default();
+        Self { judge, trackers, traffic, explained, is_cut_off, latest, maintenance, open, next_note }
     }
 
     /// `router` is a place among that tracker's routers.
@@ -142,7 +144,10 @@ impl Region {
     }
 
     fn tell(&mut self, now: Mono, victims: Vec<(IpNet, Kinds)>) {
-        let note = Note { victims, is_behind: self.judge.has_unrecorded(), ..Note::default() };
+        let out = self.maintenance.iter().copied().collect();
+        let (is_behind, maintenance) =
+            (self.judge.has_unrecorded(), Maintenance { out, ..Default::default() });
+        let note = Note { victims, is_behind, maintenance, ..Note::default() };
         for (_, tracker) in self.trackers.iter_mut().filter(|_| !self.is_cut_off) {
             tracker.on_note(now, &note);
         }

@@ -1,9 +1,12 @@
 //! Names the prefix that a flood is spread over, if it is spread.
 //!
 //! Diverting a prefix moves all its hosts, so the name must be as narrow as the flood, and many flooded hosts
-//! are not a carpet.
+//! are not a carpet. Each half of a name must stand without its loudest sixteenth. Where one does not, or both have
+//! an empty quarter, the halves are weighed apart.
 
-use std::net::{Ipv4Addr, Ipv6Addr};
+use std::collections::BTreeSet;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::ops::RangeInclusive;
 
 use floodwatch_model::claim::{Part, Row, Table};
 use ipnet::IpNet;
@@ -14,8 +17,8 @@ use super::trim::trimmed;
 const LEAST_BITS: u8 = 3;
 /// A flood on this share of a prefix is a carpet, however loud each host is.
 const DENSITY: f32 = 0.125;
-/// Each half must stand without this many of the prefix's sixteenths, the loudest.
-const LOUD_PARTS: usize = 2;
+/// The most carpets that are told apart in one block. More would be spread over it.
+pub const MOST: usize = 8;
 
 /// The lengths of the blocks in which carpets are sought, narrowest first. A carpet between two of them is
 /// found in the wider.
@@ -54,8 +57,69 @@ pub fn is_shown(key: IpNet, victim: IpNet, part: &Part) -> bool {
     part.tables.iter().any(is_wide) || part.finding.iter().any(|it| it.left_out > 0 && it.victim == victim)
 }
 
-/// `floors` is how many hosts the flood could hold at their floor.
-pub(super) fn name(key: IpNet, table: &Table, loudest: usize, floors: f32) -> Option<IpNet> {
+pub fn overlap(one: IpNet, other: IpNet) -> bool {
+    one.contains(&other) || other.contains(&one)
+}
+
+/// The `hosts` of a row that lie in `victim`, a carpet in the block `key`.
+pub fn hosts(key: IpNet, victim: IpNet) -> RangeInclusive<u16> {
+    let bits = |address| match address {
+        IpAddr::V4(address) => u128::from(address.to_bits()) << 96,
+        IpAddr::V6(address) => address.to_bits(),
+    };
+    let host = |address| (bits(address) << key.prefix_len() >> 112) as u16;
+    let depth = victim.prefix_len() - key.prefix_len();
+    host(victim.addr())..=host(victim.addr()) | u16::MAX.checked_shr(depth.into()).unwrap_or(0)
+}
+
+/// How much of a sender's size belongs to `victim`. One that has named no carpet itself gives the whole block's.
+pub(super) fn share(key: IpNet, victim: IpNet, part: &Part) -> f32 {
+    let listed = part.tables.iter().flat_map(|table| &table.rows).flat_map(|row| &row.hosts);
+    if victim == key || part.finding.is_some() || listed.clone().next().is_none() {
+        return 1.0;
+    }
+    let own = hosts(key, victim);
+    listed.clone().filter(|host| own.contains(host)).count() as f32 / listed.count() as f32
+}
+
+/// The part of a table that went to some of its hosts. What is normal or explained may all belong to that part.
+pub(super) fn cut(table: &Table, is_kept: impl Fn(u16) -> bool) -> Table {
+    let distinct = |hosts: &[u16]| hosts.iter().collect::<BTreeSet<_>>().len() as f32;
+    let part = |row: &Row| {
+        let hosts: Vec<_> = row.hosts.iter().copied().filter(|&host| is_kept(host)).collect();
+        let share = hosts.len() as f32 / row.hosts.len().max(1) as f32;
+        let samples = (row.samples as f32 * share) as u32;
+        Row {
+            samples,
+            packets: row.packets * share,
+            bits: row.bits * share,
+            sources: row.sources.iter().copied().take(samples as usize).collect(),
+            spread: (row.spread as f32 * distinct(&hosts) / distinct(&row.hosts).max(1.0)) as u32,
+            hosts,
+            ..*row
+        }
+    };
+    Table { rows: table.rows.iter().map(part).collect(), ..*table }
+}
+
+/// The narrowest prefix that has a table's flood in both of its halves.
+pub(super) struct Extent {
+    pub prefix: IpNet,
+    /// Whether the flood is spread over it.
+    pub is_carpet: bool,
+    /// If it may rather be a flood in each half, those. The louder is first.
+    pub halves: Vec<IpNet>,
+}
+
+/// `floors` is how many hosts the flood could hold at their floor. The carpets that are `open` keep their names
+/// on less, or a flood at the limit of one name would flap.
+pub(super) fn extent(
+    key: IpNet,
+    open: &[IpNet],
+    table: &Table,
+    loudest: usize,
+    floors: f32,
+) -> Option<Extent> {
     let count = |is_in: &dyn Fn(u16) -> bool| {
         let each = table.rows.iter().map(|row| row.hosts.iter().filter(|&&host| is_in(host)).count() as f32);
         trimmed(each, loudest)
@@ -80,14 +144,30 @@ pub(super) fn name(key: IpNet, table: &Table, loudest: usize, floors: f32) -> Op
             path = 2 * path + u32::from(halves[1] > halves[0]);
             continue;
         }
-        let part_of = |host: u16| u32::from(host) >> (12 - depth);
-        let mut parts: Vec<_> =
-            (16 * path..16 * path + 16).map(|at| (count(&|host| part_of(host) == at), at)).collect();
-        parts.sort_unstable_by(|a, b| b.0.total_cmp(&a.0));
-        let is_quiet = |host| parts[..LOUD_PARTS].iter().all(|part| part.1 != part_of(host));
-        let is_wide = [0, 1].map(|side| count(&|host| half_of(host) == 2 * path + side && is_quiet(host)));
-        let is_spread = is_spread(samples, normal, spread, (1u32 << (bits - depth)) as f32, floors);
-        return (is_spread && is_wide.into_iter().all(stands)).then(|| within(key, path, depth))?;
+        let (prefix, part_of) = (within(key, path, depth)?, |host: u16| u32::from(host) >> (12 - depth));
+        let parts: Vec<_> =
+            (16 * path..16 * path + 16).map(|at| count(&|host| part_of(host) == at)).collect();
+        let quiet = [0, 1].map(|side| {
+            let own = (0..8).map(|at| 8 * side + at);
+            let loudest = own.max_by(|&a, &b| parts[a as usize].total_cmp(&parts[b as usize]));
+            count(&|host| half_of(host) == 2 * path + side && Some(part_of(host) % 16) != loudest)
+        });
+        let is_open = open.contains(&prefix);
+        let is_wide = if is_open { quiet.into_iter().any(stands) } else { quiet.into_iter().all(stands) };
+        let is_lopsided = |side: u32| {
+            let [a, b] = [0, 1].map(|at| count(&|host| part_of(host) / 4 == 4 * path + 2 * side + at));
+            a.max(b) >= 12.0 && a.max(b) >= 8.0 * a.min(b)
+        };
+        let is_carpet =
+            is_wide && is_spread(samples, normal, spread, (1u32 << (bits - depth)) as f32, floors);
+        let may_be_two = match is_carpet {
+            true => !is_open && is_lopsided(0) && is_lopsided(1),
+            false => !is_wide || parts.iter().filter(|&&hosts| hosts == 0.0).count() >= 8,
+        };
+        let louder = u32::from(halves[1] > halves[0]);
+        let sides = [louder, 1 - louder].into_iter().filter(|_| may_be_two && depth < deepest);
+        let halves = sides.filter_map(|side| within(key, 2 * path + side, depth + 1)).collect();
+        return Some(Extent { prefix, is_carpet, halves });
     }
     None
 }

@@ -41,10 +41,11 @@ pub struct Dossier {
     weighed: (Mono, u32),
     /// When a sender last joined them, or began to confirm the flood.
     strengthened: Mono,
-    sighting: Option<Sighting>,
-    /// The latest confirmed one, for an attack that is recorded after its flood.
-    trace: Option<(Mono, Trace)>,
-    told: Option<(Mono, IpNet, Vec<Vector>)>,
+    /// A block can have several carpets.
+    sightings: Vec<Sighting>,
+    /// The latest confirmed ones, for an attack that is recorded after its flood.
+    traces: Vec<(Mono, Trace)>,
+    told: Vec<(Mono, IpNet, Vec<Vector>)>,
     open: Vec<Open>,
     /// The last end at these addresses, and how far the calm behind it reached. Only newer evidence is a new flood.
     ended: Option<(IpNet, UnixMs)>,
@@ -54,7 +55,7 @@ pub struct Dossier {
 
 impl Dossier {
     pub fn new(owner: Owner) -> Self {
-        let (words, weighed, strengthened, sighting, trace, told, open, ended) = Default::default();
+        let (words, weighed, strengthened, sightings, traces, told, open, ended) = Default::default();
         Self {
             owner,
             words,
@@ -62,8 +63,8 @@ impl Dossier {
             has_news: false,
             weighed,
             strengthened,
-            sighting,
-            trace,
+            sightings,
+            traces,
             told,
             open,
             ended,
@@ -93,7 +94,7 @@ impl Dossier {
         let (since, rows) = (now.since(self.weighed.0), self.weighed.1);
         let is_leisurely = since >= WEIGH_EVERY;
         let is_urgent = rows == 0 && (self.has_news || !self.is_open())
-            || now.since(self.strengthened) < URGENT_FOR && self.confirmed().is_none();
+            || now.since(self.strengthened) < URGENT_FOR && self.confirmed().next().is_none();
         if !(is_leisurely || is_urgent && since >= ROW_REST * rows) {
             return false;
         }
@@ -107,25 +108,26 @@ impl Dossier {
             return false;
         }
         let limits = groups.limits(self.owner);
-        let case = Case { key, limits: &limits, liars: 0, selection: 0.0, is_ongoing: self.is_open() };
-        self.sighting = Sighting::of(case, &words, &all).filter(|_| !limits.is_exempt);
+        let open: Vec<_> = self.open.iter().map(|open| open.trace.victim).collect();
+        let (limits, open, is_ongoing) = (&limits, &open[..], self.is_open());
+        let case = Case { key, limits, liars: 0, selection: 0.0, is_ongoing, open, inside: None };
+        self.sightings = if limits.is_exempt { Vec::new() } else { Sighting::all(case, &words, &all) };
         (self.is_stale, self.has_news) = (false, false);
         let tables = words.iter().flat_map(|word| &word.claim.parts).flat_map(|part| &part.tables);
         self.weighed = (now, (tables.map(|table| table.rows.len()).sum::<usize>() + words.len() / 8) as u32);
-        let Some(sighting) = self.sighting.as_ref().filter(|sighting| sighting.finding.is_confirmed) else {
-            return true;
-        };
-        let victim = sighting.finding.victim;
-        for open in self.open.iter_mut().filter(|open| victim.contains(&open.trace.victim)) {
-            open.trace.renew(sighting);
-            open.told_calm = None;
-        }
-        match &mut self.trace {
-            Some((at, trace)) if trace.victim == victim => {
-                trace.renew(sighting);
-                *at = now;
+        for sighting in self.sightings.iter().filter(|sighting| sighting.finding.is_confirmed) {
+            let victim = sighting.finding.victim;
+            for open in self.open.iter_mut().filter(|open| victim.contains(&open.trace.victim)) {
+                open.trace.renew(sighting);
+                open.told_calm = None;
             }
-            other => *other = Some((now, Trace::seen(victim, sighting))),
+            match self.traces.iter_mut().find(|(_, trace)| trace.victim == victim) {
+                Some((at, trace)) => {
+                    trace.renew(sighting);
+                    *at = now;
+                }
+                None => self.traces.push((now, Trace::seen(victim, sighting))),
+            }
         }
         true
     }
@@ -157,16 +159,17 @@ impl Dossier {
             }
             true
         });
-        self.trace.take_if(|(at, _)| now.since(*at) >= CALM_WORD_LIFE);
-        !self.words.is_empty() || !self.open.is_empty() || self.trace.is_some()
+        self.traces.retain(|(at, _)| now.since(*at) < CALM_WORD_LIFE);
+        self.told.retain(|told| now.since(told.0) < FLOOD_EVERY);
+        !self.words.is_empty() || !self.open.is_empty() || !self.traces.is_empty()
     }
 
-    pub fn confirmed(&self) -> Option<&Sighting> {
-        self.sighting.as_ref().filter(|sighting| sighting.finding.is_confirmed)
+    pub fn confirmed(&self) -> impl Iterator<Item = &Sighting> {
+        self.sightings.iter().filter(|sighting| sighting.finding.is_confirmed)
     }
 
     pub fn unconfirmed(&self) -> Option<Unconfirmed> {
-        let sighting = self.sighting.as_ref().filter(|sighting| !sighting.finding.is_confirmed)?;
+        let sighting = self.sightings.iter().find(|sighting| !sighting.finding.is_confirmed)?;
         let victim = sighting.finding.victim;
         let unconfirmed = Unconfirmed { victim, vantages: sighting.routers, bps: sighting.size.bps as u64 };
         // The loudest routers, or those that export late, can still show the flood whose attack has ended.
@@ -188,9 +191,9 @@ impl Dossier {
         self.open.iter().any(|open| open.trace.victim.contains(&victim))
     }
 
-    /// The confirmed flood, if it is time to tell it.
-    pub fn flood(&mut self, Now { wall, mono: now }: Now, groups: &Groups) -> Option<Flood> {
-        let sighting = self.sighting.as_ref().filter(|sighting| sighting.finding.is_confirmed)?;
+    /// The confirmed flood on `victim`, if it is time to tell it.
+    pub fn flood(&mut self, Now { wall, mono: now }: Now, victim: IpNet, groups: &Groups) -> Option<Flood> {
+        let sighting = self.sightings.iter().find(|sighting| sighting.finding.victim == victim)?;
         let finding = &sighting.finding;
         let are_among = |known: &[Vector]| finding.vectors.iter().all(|vector| known.contains(vector));
         let is_recorded =
@@ -204,13 +207,14 @@ impl Dossier {
         let ended = self.ended.filter(|ended| ended.0.contains(&finding.victim)).map(|ended| ended.1);
         // A sender saw it as recent, but its page may have been long on the way, and then held here.
         let is_over = !sighting.is_slow && latest + Duration::from_millis(RECENT_MS.into()) < wall;
-        if self.told.as_ref().is_some_and(was_told)
+        if self.told.iter().any(was_told)
             || is_over && !self.covers(finding.victim)
             || ended.is_some_and(|ended| latest <= ended)
         {
             return None;
         }
-        self.told = Some((now, finding.victim, finding.vectors.clone()));
+        self.told.retain(|told| told.1 != victim);
+        self.told.push((now, victim, finding.vectors.clone()));
         // A long window can reach back to the flood that ended, and then says nothing of this one's start.
         let first = ago(finding.first_ms.max(finding.latest_ms.into()));
         Some(Flood {
@@ -230,16 +234,16 @@ impl Dossier {
 
     /// The open attacks that may end, if it is time to tell them.
     pub fn calms(&mut self, now: Mono, groups: &Groups, calms: &mut Vec<Calm>) {
-        let flooded = self.confirmed().map(|sighting| sighting.finding.victim);
         for open in &mut self.open {
             let was_told = open.told_calm.is_some_and(|told| now.since(told) < CALM_EVERY);
-            if was_told || flooded.is_some_and(|victim| victim.contains(&open.trace.victim)) {
+            let sighting = self.sightings.iter().find(|it| it.finding.victim.contains(&open.trace.victim));
+            if was_told || sighting.is_some_and(|sighting| sighting.finding.is_confirmed) {
                 continue;
             }
             // What has not been added up yet may show the flood.
             let is_weighed = |word: &&Word| word.claim.parts.is_empty() || !self.is_stale;
             let words: Vec<_> = self.words.values().filter(is_weighed).collect();
-            let live = self.sighting.as_ref().map_or(&[][..], |sighting| &sighting.entrances);
+            let live = sighting.map_or(&[][..], |sighting| &sighting.entrances);
             if let Some(calm) = open.trace.calm(now, &words, live, groups, self.owner, open.began) {
                 open.told_calm = Some(now);
                 calms.push(calm);
@@ -252,13 +256,14 @@ impl Dossier {
             (open.began, open.vectors) = (flood.since, flood.vectors.clone());
             return;
         }
-        let seen = self.trace.take_if(|(_, trace)| trace.is_of(victim, flood.since));
+        let seen = self.traces.extract_if(.., |(_, trace)| trace.is_of(victim, flood.since)).next();
         let trace = seen.map_or_else(|| Trace::recorded(victim, flood), |seen| seen.1);
         self.open.push(Open { trace, began: flood.since, vectors: flood.vectors.clone(), told_calm: None });
     }
 
     pub fn on_ended(&mut self, victim: IpNet, at: UnixMs) {
         self.open.retain(|open| open.trace.victim != victim);
-        (self.ended, self.told) = (Some((victim, at)), None);
+        self.ended = Some((victim, at));
+        self.told.clear();
     }
 }

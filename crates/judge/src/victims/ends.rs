@@ -115,13 +115,14 @@ impl Trace {
         let is_judged = |word: &Word| {
             let mut cells = groups.of(owner, word.routers.first().copied().into_iter()).into_iter();
             self.stamp.is_none()
-                && remembered(word, began).is_some()
+                && remembered(word, began, self.victim).next().is_some()
                 && cells.any(|members| word.among(&members).count() > members.liars)
         };
         // A word that shows something counts only while it is among those that are added up.
         let is_calm = |word: &&Word| {
             (word.arrived >= seen + self.hold || is_judged(word))
-                && u128::from(word.claim.calm_ms) >= self.hold.as_millis()
+                && (word.floods_on(self.victim).map(|flood| flood.1).chain([word.claim.calm_ms]))
+                    .all(|calm_ms| u128::from(calm_ms) >= self.hold.as_millis())
                 && (word.claim.parts.is_empty() || now.since(word.arrived) < FRESH)
         };
         let words: Vec<_> = words.iter().copied().filter(is_calm).collect();
@@ -153,10 +154,10 @@ impl Trace {
         let at = theirs.clone().map(|word| word.arrived).max()?;
         let stamp = words::stamp(theirs.clone(), at, quorum)?;
         let trusted = theirs.filter(|word| word.among(quorum).count() > quorum.liars);
-        // In a wider block a sender may remember another carpet, so that is only a last resort.
-        let own = trusted.clone().filter(|word| word.claim.key == self.victim);
-        let last = own.filter_map(|word| remembered(word, began)).max().max(self.stamp);
-        let at_most = trusted.filter_map(|word| remembered(word, began)).max();
+        // A wider carpet may have been another flood, so that is only a last resort.
+        let floods = || trusted.clone().flat_map(|word| remembered(word, began, self.victim));
+        let last = floods().filter(|flood| flood.0 == self.victim).map(|flood| flood.1).max().max(self.stamp);
+        let at_most = floods().map(|flood| flood.1).max();
         Some(Calm {
             victim: self.victim,
             began,
@@ -191,7 +192,9 @@ impl Trace {
     }
 }
 
-/// When the sender last saw a flood on the word's key, if that was in the attack which `began` then.
-fn remembered(word: &Word, began: UnixMs) -> Option<UnixMs> {
-    Some(word.stamp - Duration::from_millis(word.claim.flooded_ms?.into())).filter(|&last| last >= began)
+/// When the sender last saw each flood on all of `victim`, if that was in the attack which `began` then.
+fn remembered(word: &Word, began: UnixMs, victim: IpNet) -> impl Iterator<Item = (IpNet, UnixMs)> {
+    let floods =
+        word.floods_on(victim).map(|(net, age)| (net, word.stamp - Duration::from_millis(age.into())));
+    floods.filter(move |flood| flood.1 >= began)
 }

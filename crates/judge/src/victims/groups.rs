@@ -95,7 +95,8 @@ impl Groups {
     }
 
     pub fn limits(&self, owner: Owner) -> Limits {
-        self.prefix(owner).map(|prefix| prefix.limits).unwrap_or_default()
+        let unlisted = Limits { is_exempt: !self.list.is_empty(), ..Limits::default() };
+        self.prefix(owner).map_or(unlisted, |prefix| prefix.limits)
     }
 
     /// The owner's guards in this region, and then the cells of `vantages`.
@@ -118,6 +119,6 @@ impl Groups {
 }
 
 impl Owner {
-    /// For an open attack whose prefix has left the list. It must still be able to end.
+    /// For an open attack whose prefix has left the list. It ends as if it were exempt.
     pub const NONE: Self = Self(None);
 }

@@ -171,15 +171,14 @@ impl Judge {
         for key in keys {
             let Some(dossier) = self.dossiers.get(&key) else { continue };
             // A carpet speaks for its parts while it is seen. After that, what is left of it begins anew.
-            let is_due = dossier.confirmed().map(|sighting| sighting.finding.victim).is_some_and(|victim| {
+            let is_due = |victim: &IpNet| {
                 let is_over =
-                    |wider: &Dossier| wider.confirmed().is_some_and(|it| it.finding.victim.contains(&victim));
-                dossier.covers(victim) || !self.wider(key, dossier.owner).any(is_over)
-            });
+                    |wider: &Dossier| wider.confirmed().any(|it| it.finding.victim.contains(victim));
+                dossier.covers(*victim) || !self.wider(key, dossier.owner).any(is_over)
+            };
+            let due: Vec<_> = dossier.confirmed().map(|it| it.finding.victim).filter(is_due).collect();
             let Some(dossier) = self.dossiers.get_mut(&key) else { continue };
-            if is_due {
-                floods.extend(dossier.flood(clocks, &self.groups));
-            }
+            floods.extend(due.into_iter().filter_map(|victim| dossier.flood(clocks, victim, &self.groups)));
             // Words that keep coming are up to date only just as they are weighed, which a round may never meet.
             if is_round || dossier.is_weighed_at(now) {
                 dossier.calms(now, &self.groups, &mut calms);
@@ -227,12 +226,12 @@ impl Judge {
     /// Lists the witnesses, and the unconfirmed floods. An empty list is told only once.
     fn survey(&mut self, now: Mono) -> Option<Vec<Unconfirmed>> {
         self.next_unconfirmed = now + UNCONFIRMED_EVERY;
-        let confirmed = || self.dossiers.values().filter_map(Dossier::confirmed);
+        let confirmed = || self.dossiers.values().flat_map(Dossier::confirmed);
         self.witnesses = confirmed().flat_map(|it| &it.entrances).map(|entrance| entrance.vantage).collect();
         self.has_more_witnesses = confirmed().any(|it| it.routers as usize > it.entrances.len());
         self.has_unrecorded = self.dossiers.iter().any(|(&key, dossier)| {
-            let mut around = self.wider(key, dossier.owner).chain([dossier]);
-            dossier.confirmed().is_some_and(|it| !around.any(|dossier| dossier.covers(it.finding.victim)))
+            let around = || self.wider(key, dossier.owner).chain([dossier]);
+            dossier.confirmed().any(|it| !around().any(|dossier| dossier.covers(it.finding.victim)))
         });
         let uncovered = |(&key, dossier): (&IpNet, &Dossier)| {
             let claim = dossier.unconfirmed()?;

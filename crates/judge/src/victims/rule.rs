@@ -28,6 +28,9 @@ const PROMISING_NATS: f32 = 6.0;
 /// Weighing so many rows again and again is worth no more than a millisecond saved.
 const ROWS_A_MS: usize = 128;
 
+/// How long two carpets have to show their own names, before the prefix around them is named.
+const HALVES_MS: u16 = 1000;
+
 /// The loudest rows of a table that are sent.
 pub const ROWS: usize = 24;
 
@@ -46,6 +49,19 @@ pub struct Case<'a> {
     pub selection: f32,
     /// Whether a flood on the key is confirmed already.
     pub is_ongoing: bool,
+    /// The carpets in it that are under attack.
+    pub open: &'a [IpNet],
+    /// A confirmed carpet that has all of the table's samples. They need not be spread over it.
+    pub inside: Option<IpNet>,
+}
+
+/// What a table shows without its loudest rows.
+struct Rise {
+    samples: f32,
+    unexplained: f32,
+    /// How many hosts it could hold at their floor.
+    floors: f32,
+    timing: Timing,
 }
 
 impl Case<'_> {
@@ -113,9 +129,34 @@ impl Case<'_> {
         let (samples, unexplained) = self.stands(loudest, table, demand)?;
         let timing = Timing::of(table, loudest)
             .filter(|timing| timing.first > timing.last.saturating_add(BURST_MS))?;
-        let is_host = self.key.prefix_len() == self.key.max_prefix_len();
-        let floors = || timing.multiple_of(tiers::floor(self.key.addr().into(), self.limits), table, loudest);
-        let victim = if is_host { self.key } else { carpet::name(self.key, table, loudest, floors())? };
+        let floors = timing.multiple_of(tiers::floor(self.key.addr().into(), self.limits), table, loudest);
+        let rise = Rise { samples, unexplained, floors, timing };
+        if let Some(victim) = self.inside.or(self.is_host().then_some(self.key)) {
+            return self.weigh_as(victim, loudest, table, demand, &rise);
+        }
+        let extent = carpet::extent(self.key, self.open, table, loudest, floors)?;
+        let half = |&half: &IpNet| {
+            let hosts = carpet::hosts(self.key, half);
+            self.weigh_without(loudest, &carpet::cut(table, |host| hosts.contains(&host)), demand)
+        };
+        let is_whole = extent.is_carpet && (extent.halves.is_empty() || rise.timing.first >= HALVES_MS);
+        let whole = || is_whole.then(|| self.weigh_as(extent.prefix, loudest, table, demand, &rise))?;
+        extent.halves.iter().find_map(half).or_else(whole)
+    }
+
+    fn is_host(&self) -> bool {
+        self.key.prefix_len() == self.key.max_prefix_len()
+    }
+
+    fn weigh_as(
+        &self,
+        victim: IpNet,
+        loudest: usize,
+        table: &Table,
+        demand: Demand,
+        &Rise { samples, unexplained, floors, ref timing }: &Rise,
+    ) -> Option<Finding> {
+        let is_host = self.is_host();
         let reaches = |limit| timing.reaches(limit, table, loudest);
         let normal = table.normal + trimmed(table.rows.iter().map(|row| row.normal.max(0.0)), loudest);
         let limit = tiers::limit(table.shape, victim, self.limits);
@@ -143,7 +184,7 @@ impl Case<'_> {
         // The longest window is for thin floods. A heavy one that is still on stands in the next, and one that is
         // over must not be revived by what little comes after it.
         let plenty = if self.is_ongoing { 2.0 * SHORTER } else { SHORTER };
-        let wanted = needed.max(if is_host { 32.0 } else { carpet::samples_needed(floors()).max(32.0) });
+        let wanted = needed.max(if is_host { 32.0 } else { carpet::samples_needed(floors).max(32.0) });
         if usize::from(table.window) + 1 == WINDOWS_MS.len()
             && unexplained >= plenty * wanted
             && self.rise(loudest, table) >= 2.0 * plenty * demand.nats
@@ -248,14 +289,15 @@ fn vectors(table: &Table, loudest: usize) -> Option<(Vec<Vector>, Vec<u16>)> {
     }
 }
 
-/// Adds another shape or window of the same key to what has been found. The surest counts alone.
+/// Adds another shape or window of the same key to what has been found. The surest counts alone, and of two
+/// carpets that lie apart the first.
 pub fn combine(found: &mut Option<Finding>, other: Finding) {
     let sureness = |it: &Finding| if it.is_confirmed { u64::MAX } else { it.left_out.into() };
     let Some(found) = found.as_mut().filter(|found| sureness(found) >= sureness(&other)) else {
         *found = Some(other);
         return;
     };
-    if sureness(found) == sureness(&other) {
+    if sureness(found) == sureness(&other) && carpet::overlap(found.victim, other.victim) {
         if other.victim.contains(&found.victim) {
             found.victim = other.victim;
         }
@@ -272,7 +314,7 @@ pub fn combine(found: &mut Option<Finding>, other: Finding) {
     }
 }
 
-pub(super) fn join<T: Ord + Copy>(set: &mut Vec<T>, more: &[T]) {
+pub fn join<T: Ord + Copy>(set: &mut Vec<T>, more: &[T]) {
     set.extend(more);
     set.sort_unstable();
     set.dedup();

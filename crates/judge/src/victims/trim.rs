@@ -72,16 +72,22 @@ pub fn share_out(lists: &mut [&mut Vec<u16>]) {
 
 /// A flood's size from the figures of the routers that carry the victim's traffic. The f largest and the f
 /// smallest count as the nearest that remains, so with `a` routers sharing evenly it is within f/a of the truth.
-pub fn size(sizes: impl Iterator<Item = Size> + Clone, liars: usize) -> Size {
+///
+/// Each figure says whether it is of the victim's guard. A packet passes an entrance and then the guard, so the
+/// two kinds are added up apart, and the larger sum stands.
+pub fn size(sizes: impl Iterator<Item = (bool, Size)> + Clone, liars: usize) -> Size {
     let sum = |figure: fn(Size) -> f32| {
-        let mut values: Vec<f32> = sizes.clone().map(|size| figure(size).max(0.0)).collect();
+        let mut values: Vec<f32> = sizes.clone().map(|size| figure(size.1).max(0.0)).collect();
         values.sort_unstable_by(f32::total_cmp);
-        if values.len() <= 2 * liars {
-            let most = values.len().checked_sub(liars + 1).map_or(f32::MAX, |place| UNEVEN * values[place]);
-            return values.iter().map(|value| value.min(most)).sum();
-        }
-        let (least, most) = (values[liars], values[values.len() - 1 - liars]);
-        values.iter().map(|value| value.clamp(least, most)).sum()
+        let (least, most) = match values.len().checked_sub(liars + 1) {
+            Some(place) if place >= liars => (values[liars], values[place]),
+            place => (0.0, place.map_or(f32::MAX, |place| UNEVEN * values[place])),
+        };
+        let sum = |is_guard| {
+            let own = sizes.clone().filter(|size| size.0 == is_guard);
+            own.map(|size| figure(size.1).max(least).min(most)).sum()
+        };
+        f32::max(sum(false), sum(true))
     };
     Size { pps: sum(|size| size.pps), bps: sum(|size| size.bps) }
 }
@@ -146,7 +152,7 @@ mod tests {
 
     #[test]
     fn a_size_counts_a_hider_and_an_inflater_as_their_neighbours() {
-        let pps = |each: &[f32]| size(each.iter().map(|&pps| Size { pps, bps: 0.0 }), 1).pps;
+        let pps = |each: &[f32]| size(each.iter().map(|&pps| (false, Size { pps, bps: 0.0 })), 1).pps;
         assert_eq!(
             [pps(&[0.0, 10.0, 10.0, 10.0]), pps(&[1e9, 10.0, 10.0, 10.0]), pps(&[30.0, 10.0])],
             [40.0; 3]

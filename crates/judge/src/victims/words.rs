@@ -8,15 +8,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_model::attack::{Basis, Entrance};
-use floodwatch_model::claim::{Claim, Finding, Group, Part, Row, Run, Size, Table};
+use floodwatch_model::claim::{
+    Claim, Finding, Group, LONGEST_MS, MOST_RUNS, Part, Row, Run, Size, Table, WINDOWS_MS,
+};
 
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{Mono, UnixMs};
+use ipnet::IpNet;
 
 use super::groups::{Members, holds};
-use super::rule::{Case, combine};
+use super::rule::{Case, combine, join};
 use super::split::{self, Share};
-use super::{carpet, trim};
+use super::{carpet, tiers, trim};
 
 /// For how long a claim can show a flood. Senders repeat theirs several times in that.
 pub const FRESH: Duration = Duration::from_millis(1500);
@@ -38,10 +41,12 @@ impl Word {
 
     /// Whether it hears all the routers that `other` does, and has the normal that `other` lacks.
     pub fn overrules(&self, other: &Self) -> bool {
+        // Lists that are this long go in turns, and cannot be compared.
+        let are_partial = self.unheard.len().min(other.unheard.len()) >= MOST_RUNS;
         other.claim.is_cold
             && !self.claim.is_cold
             && self.routers == other.routers
-            && self.unheard.iter().all(|run| other.unheard.contains(run))
+            && (are_partial || self.unheard.iter().all(|run| other.unheard.contains(run)))
     }
 
     /// Whether it finds what `held` did, whatever the figures.
@@ -50,6 +55,12 @@ impl Word {
             (part.group, part.finding.as_ref().map(|it| (it.victim, it.is_confirmed, &it.vectors)))
         }
         self.claim.parts.iter().map(gist).eq(held.claim.parts.iter().map(gist))
+    }
+
+    /// How long ago it last saw each flood that took in all of `victim`.
+    pub fn floods_on(&self, victim: IpNet) -> impl Iterator<Item = (IpNet, u32)> {
+        let whole = self.claim.flooded_ms.map(|age| (self.claim.key, age));
+        self.claim.carpets.iter().copied().chain(whole).filter(move |flood| flood.0.contains(&victim))
     }
 
     /// The group's members that it speaks for.
@@ -77,13 +88,33 @@ pub struct Sighting {
 }
 
 impl Sighting {
+    /// The confirmed floods on a key, and one that is unconfirmed. Each is sought without those before it.
+    pub fn all(case: Case, words: &[&Word], groups: &[Members]) -> Vec<Self> {
+        let (mut all, mut taken) = (Vec::<Self>::new(), Vec::new());
+        while let Some(next) = Self::of(case, words, groups, &taken) {
+            let Finding { victim, is_confirmed, .. } = next.finding;
+            if is_confirmed {
+                all.retain(|part| !victim.contains(&part.finding.victim));
+            }
+            all.push(next);
+            taken.push(victim);
+            if !is_confirmed || victim == case.key || taken.len() == carpet::MOST {
+                break;
+            }
+        }
+        all
+    }
+
     /// None unless some group shows a flood, confirmed or not. No group overrules another, and each has its own f.
-    pub fn of(case: Case, words: &[&Word], groups: &[Members]) -> Option<Self> {
-        let mut each: Vec<_> = groups.iter().filter_map(|members| Self::by(members, case, words)).collect();
+    fn of(case: Case, words: &[&Word], groups: &[Members], taken: &[IpNet]) -> Option<Self> {
+        let is_guard = |vantage| groups.iter().any(|it| it.group != Group::Cell && it.has(vantage));
+        let by = |members| Self::by(members, case, words, taken, &is_guard);
+        let mut each: Vec<_> = groups.iter().filter_map(by).collect();
         each.sort_by_key(|one| (!one.finding.is_confirmed, one.basis, std::cmp::Reverse(one.routers)));
         let mut each = each.into_iter();
         let mut all = each.next()?;
-        for other in each {
+        let victim = all.finding.victim;
+        for other in each.filter(|other| carpet::overlap(victim, other.finding.victim)) {
             // One packet passes an entrance and a guard, so their sizes are not added.
             if other.finding.is_confirmed == all.finding.is_confirmed {
                 all.size = match (all.is_size_sure, other.is_size_sure) {
@@ -116,9 +147,15 @@ impl Sighting {
         self.finding = found.expect("combining keeps a finding");
     }
 
-    fn by(members: &Members, case: Case, words: &[&Word]) -> Option<Self> {
+    fn by(
+        members: &Members,
+        case: Case,
+        words: &[&Word],
+        taken: &[IpNet],
+        is_guard: &dyn Fn(VantageId) -> bool,
+    ) -> Option<Self> {
         let key = case.key;
-        let voices: Vec<_> = words.iter().filter_map(|word| Voice::of(word, members)).collect();
+        let mut voices: Vec<_> = words.iter().filter_map(|word| Voice::of(word, members, taken)).collect();
         let at = voices.iter().map(|voice| voice.word.arrived).max()?;
         let (mut found, mut shares) = (None, Vec::new());
         for voice in &voices {
@@ -127,10 +164,12 @@ impl Sighting {
                 && finding.victim == finding.victim.trunc()
                 && carpet::key_of(finding.victim, key.prefix_len()) == key;
             if is_named_well && !finding.vectors.is_empty() {
-                finding.is_confirmed &= voice.members > members.liars;
+                finding.is_confirmed &=
+                    voice.members > members.liars && voice.stands_in_service(members, case, finding.victim);
                 age(&mut finding, at.since(voice.word.arrived));
                 if split::is_needed(members.liars)
                     && (1..voice.members).contains(&(finding.left_out as usize))
+                    && voice.stands_in_service(members, case, finding.victim)
                 {
                     shares.push(Share {
                         routers: &voice.word.routers,
@@ -152,30 +191,59 @@ impl Sighting {
                 tables.entry((table.shape, table.window)).or_default().push((voice, table));
             }
         }
+        let aside: Vec<_> = taken.iter().map(|&victim| carpet::hosts(key, victim)).collect();
+        let mut unnamed = Vec::new();
         for tables in tables.into_values() {
-            let (table, selection) = merge(&tables, members, at);
-            let finding = Case { liars: members.liars, selection, ..case }.weigh(&table);
+            let (mut table, selection) = merge(&tables, members, at);
+            if !taken.is_empty() {
+                table = carpet::cut(&table, |host| aside.iter().all(|hosts| !hosts.contains(&host)));
+            }
+            let case = Case { liars: members.liars, selection, ..case };
+            // A row that is cut keeps its times. What is left of a carpet must not make all of it look recent.
+            let is_long = WINDOWS_MS[usize::from(table.window)] == LONGEST_MS;
+            let is_revived = |it: &Finding| is_long && taken.iter().any(|part| it.victim.contains(part));
+            let finding = case.weigh(&table).filter(|it| !is_revived(it));
+            if !finding.as_ref().is_some_and(|finding| finding.is_confirmed) {
+                unnamed.push((case, table));
+            }
             finding.into_iter().for_each(|finding| combine(&mut found, finding));
         }
         let mut finding = found?;
+        let victim = finding.victim;
+        // A flood on a few of a carpet's hosts gets no attack of its own.
+        if finding.is_confirmed && victim.prefix_len() < victim.max_prefix_len() {
+            let hosts = carpet::hosts(key, victim);
+            for (case, table) in unnamed {
+                let inside = carpet::cut(&table, |host| hosts.contains(&host));
+                if let Some(more) =
+                    (Case { inside: Some(victim), ..case }).weigh(&inside).filter(|it| it.is_confirmed)
+                {
+                    join(&mut finding.vectors, &more.vectors);
+                    join(&mut finding.source_ports, &more.source_ports);
+                }
+            }
+        }
+        let is_its = |voice: &Voice| voice.part.finding.iter().all(|it| carpet::overlap(it.victim, victim));
+        if voices.iter().any(is_its) {
+            voices.retain(is_its);
+        }
 
         let mut entrances = BTreeMap::new();
         for voice in &voices {
+            let share = carpet::share(key, victim, voice.part);
             for &(vantage, size) in
                 voice.part.entrances.iter().filter(|entrance| voice.has(entrance.0, members))
             {
+                let size = Size { pps: size.pps * share, bps: size.bps * share };
                 entrances.entry(vantage).and_modify(|held| *held = larger(*held, size)).or_insert(size);
             }
         }
-        if let out @ 1.. = entrances.keys().filter(|vantage| members.out.contains(vantage)).count() {
-            let most = voices.iter().map(|voice| (voice.part.routers as usize).min(voice.members)).max()?;
-            finding.is_confirmed &=
-                most.max(entrances.len()).max(split_routers as usize) - out > members.liars;
-        }
         let trusted = || voices.iter().filter(|voice| voice.members > members.liars);
         let is_spread = voices.iter().all(|voice| voice.members < members.vantages.len());
-        let merged =
-            if is_spread { trim::size(entrances.values().copied(), members.liars) } else { Size::default() };
+        // As a confirmed flood stops, the liars may be all who are left.
+        let is_sized = is_spread && (entrances.len() > members.liars || !finding.is_confirmed);
+        let sizes = entrances.iter().map(|(&vantage, &size)| (is_guard(vantage), size));
+        let merged = if is_sized { trim::size(sizes, members.liars) } else { Size::default() };
         let entrance =
             |(vantage, size): (_, Size)| Entrance { vantage, pps: size.pps as u64, bps: size.bps as u64 };
         let entrances: Vec<_> =
@@ -217,7 +285,7 @@ pub fn stamp<'a>(
 
 /// Whether more of the group's members show something than may lie.
 pub fn outnumber_liars(words: &[&Word], members: &Members) -> bool {
-    words.iter().filter_map(|word| Voice::of(word, members)).map(|voice| voice.members).sum::<usize>()
+    words.iter().filter_map(|word| Voice::of(word, members, &[])).map(|voice| voice.members).sum::<usize>()
         > members.liars
 }
 
@@ -230,8 +298,11 @@ struct Voice<'a> {
 }
 
 impl<'a> Voice<'a> {
-    fn of(word: &'a Word, members: &Members) -> Option<Self> {
-        let part = word.claim.parts.iter().find(|part| part.group == members.group)?;
+    /// Its first part that is about none of the carpets that are `taken`.
+    fn of(word: &'a Word, members: &Members, taken: &[IpNet]) -> Option<Self> {
+        let is_taken = |finding: &Finding| taken.iter().any(|victim| victim.contains(&finding.victim));
+        let mut parts = word.claim.parts.iter().filter(|part| part.group == members.group);
+        let part = parts.find(|part| !part.finding.iter().any(is_taken))?;
         // A sender speaks for one cell at a time.
         let count = match members.group {
             Group::Cell => word.routers.len() * usize::from(members.has(*word.routers.first()?)),
@@ -241,7 +312,18 @@ impl<'a> Voice<'a> {
     }
 
     fn has(&self, vantage: VantageId, members: &Members) -> bool {
-        self.word.speaks_for(vantage) && members.has(vantage)
+        self.word.speaks_for(vantage) && members.has(vantage) && !members.out.contains(&vantage)
+    }
+
+    /// A sender leaves out the routers in maintenance once a note has told it of them. Until then the others
+    /// must pass the floor by their own figures.
+    fn stands_in_service(&self, members: &Members, case: Case, victim: IpNet) -> bool {
+        let serving = || self.part.entrances.iter().filter(|entrance| !members.out.contains(&entrance.0));
+        let sum = |figure: fn(Size) -> f32| trim::trimmed(serving().map(|it| figure(it.1)), members.liars);
+        let floor = tiers::floor(victim, case.limits);
+        serving().count() == self.part.entrances.len()
+            || sum(|size| size.pps) >= floor.pps
+            || sum(|size| size.bps) >= floor.bps
     }
 }
 

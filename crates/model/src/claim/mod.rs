@@ -32,9 +32,11 @@ pub struct Claim {
     pub calm_ms: u32,
     /// How long ago it last saw one, if it has since its start. That dates an end which no judge was there for.
     pub flooded_ms: Option<u32>,
+    /// Those two are about all of the key. This is how long ago it last saw each narrower carpet in it.
+    pub carpets: Vec<(IpNet, u32)>,
     /// Whether the sender has no normal for it, and so may take a standing service for a flood.
     pub is_cold: bool,
-    /// None, if no router shows anything.
+    /// None, if no router shows anything. In a block, a group has one for each carpet.
     pub parts: Vec<Part>,
 }
 
@@ -145,6 +147,8 @@ pub struct Row {
 
 /// The first and the last of a run of the sender's routers.
 pub type Run = (VantageId, VantageId);
+/// The most that a page lists.
+pub const MOST_RUNS: usize = 32;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Page {
@@ -238,6 +242,7 @@ mod tests {
             key: "2001:db8::/48".parse().unwrap(),
             calm_ms: 7,
             flooded_ms: Some(7),
+            carpets: Vec::new(),
             is_cold: false,
             parts: vec![part],
         };

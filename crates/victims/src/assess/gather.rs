@@ -14,9 +14,10 @@ const EACH: usize = 6;
 
 impl Assessor<'_> {
     /// For each window, the risen classes whose plain totals could be a flood. Liars can only add to those.
-    pub(super) fn candidates(&self, watch: &Watch, windows: usize) -> [u32; WINDOWS] {
+    /// A flood that `is_spread` must stand without a block's loudest host.
+    pub(super) fn candidates(&self, watch: &Watch, windows: usize, is_spread: bool) -> [u32; WINDOWS] {
         let (mut log, mut totals) = (watch.log.iter().rev().peekable(), [(0.0, 0.0); CLASSES]);
-        let (loudest, mut recent) = (loudest_host(watch), 0);
+        let (loudest, mut recent) = (loudest_host(watch).filter(|_| is_spread), 0);
         std::array::from_fn(|window| {
             let seconds = WINDOWS_MS[window] as f32 / 1e3;
             let is_worth = window < windows && (window + 1 < WINDOWS || watch.risen & recent != 0);
@@ -52,18 +53,20 @@ impl Assessor<'_> {
     ///
     /// Where a router has many, every so-manieth stands for those between. That is by its own count, so a liar
     /// cannot thin another's few. The routers that are `spared` can confirm a flood among themselves.
+    /// In a block it takes only the hosts that are `wanted`.
     pub(super) fn gather(
         &self,
         watch: &Watch,
         windows: usize,
         fewest: usize,
         spared: &dyn Fn(usize) -> bool,
+        wanted: impl Fn(u16) -> bool,
     ) -> Option<Vec<Entry>> {
         let start =
             |window: usize| watch.log.partition_point(|entry| entry.age(self.now) > WINDOWS_MS[window]);
         let bands: Vec<_> =
             (0..windows).map(|it| start(it)..it.checked_sub(1).map_or(watch.log.len(), start)).collect();
-        let band = |window: usize| watch.log.range(bands[window].clone()).rev();
+        let band = |window: usize| watch.log.range(bands[window].clone()).rev().filter(|it| wanted(it.host));
         if watch.log.len() - bands[windows - 1].start < self.routers.len().min(SHARED) / 4 {
             let mut entries: Vec<_> = (0..windows).flat_map(band).copied().collect();
             entries.sort_by_key(|entry| entry.router);

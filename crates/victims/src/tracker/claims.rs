@@ -9,7 +9,6 @@ use floodwatch_model::wire::note::{Kinds, Note};
 use ipnet::IpNet;
 
 use super::{REFRESH_MS, Rising, Tracker, millis};
-use crate::intake::Intake;
 use crate::key::Key;
 use crate::outbox::{Answer, adds_up};
 use crate::routers::Millis;
@@ -24,11 +23,18 @@ impl Tracker {
         // Where the group is spread, only the judges can name a carpet. Here it must still look as wide.
         let is_shown = |named: &Key| parts.iter().any(|part| carpet::is_shown(key.net(), named.net(), part));
         let named = watch.lately_named(now).filter(|named| !key.is_host() && is_shown(named));
-        let victims = confirmed.clone().map(|finding| Key::of(finding.victim));
-        match victims.chain(named).min_by_key(|it| it.length()).filter(|_| !key.is_host()) {
-            Some(carpet) => self.intake.carpets.insert(key, carpet),
-            None => self.intake.carpets.remove(&key),
+        let seen = confirmed.clone().filter(|_| !key.is_host());
+        let carpets: Vec<_> = seen.clone().map(|finding| Key::of(finding.victim)).chain(named).collect();
+        match carpets.is_empty() {
+            false => self.intake.carpets.insert(key, carpets),
+            true => self.intake.carpets.remove(&key),
         };
+        for finding in seen {
+            let (victim, at) = (Key::of(finding.victim), now.saturating_sub(finding.latest_ms.into()));
+            let before = watch.carpets.extract_if(.., |carpet| carpet.0 == victim).next();
+            watch.carpets.push((victim, before.map_or(at, |before| before.1.max(at))));
+        }
+        watch.carpets.drain(..watch.carpets.len().saturating_sub(carpet::MOST));
         let hold_ms = confirmed.clone().map(|finding| u64::from(finding.hold_ms)).min();
         let is_volume = confirmed.clone().any(|finding| finding.vectors.contains(&Vector::Volume));
         let latest = confirmed.map(|finding| now.saturating_sub(finding.latest_ms.into())).max();
@@ -65,7 +71,11 @@ impl Tracker {
             watch.learned = now;
         }
         let age = |at: Millis| now.saturating_sub(at).try_into().unwrap_or(u32::MAX);
-        let (calm_ms, flooded_ms) = (watch.flooded.max(self.started).map_or(0, age), watch.flooded.map(age));
+        let whole = watch.carpets.iter().find(|carpet| carpet.0 == key).map(|carpet| carpet.1);
+        let flooded = if key.is_host() { watch.flooded } else { whole };
+        let (calm_ms, flooded_ms) = (flooded.max(self.started).map_or(0, age), flooded.map(age));
+        let narrower = watch.carpets.iter().filter(|carpet| carpet.0 != key);
+        let carpets = narrower.map(|carpet| (carpet.0.net(), age(carpet.1))).collect();
         if watch.is_attacked && !was_attacked {
             self.on_attacked(place);
         }
@@ -77,7 +87,7 @@ impl Tracker {
                 false => Answer::NotDue,
             };
             let is_cold = !(self.intake.is_warm() && self.intake.watches[place].is_warm());
-            let claim = Claim { key: key.net(), calm_ms, flooded_ms, is_cold, parts };
+            let claim = Claim { key: key.net(), calm_ms, flooded_ms, carpets, is_cold, parts };
             self.outbox.put(now, key, claim, is_news, answer);
         } else {
             self.outbox.remove(key);
@@ -97,20 +107,14 @@ impl Tracker {
         }
     }
 
-    /// Whether judges will record its flood. That needs more routers in service than may lie, and no open attack
-    /// around it.
+    /// Whether judges will record its flood. That needs no open attack around it.
     fn is_recordable(&self, place: usize, part: &Part) -> bool {
-        let Intake { prefixes, watches, .. } = &self.intake;
-        let mut guards = prefixes.owner(watches[place].owner).guards.iter().map(|&it| prefixes.guard(it));
-        let roster = guards.find(|guard| guard.0 == part.group).map_or(self.cell_roster, |it| it.1.len());
-        let out = part.entrances.iter().filter(|it| self.in_maintenance.contains(&it.0)).count();
-        let serving = (part.routers as usize).max(part.entrances.len()) - out;
+        let watches = &self.intake.watches;
         let Watch { key, owner, .. } = watches[place];
         let blocks = key.blocks(owner.length).filter_map(|block| self.intake.place(block));
-        let around: Vec<_> = blocks.filter_map(|block| watches[block].lately_named(self.now)).collect();
+        let around: Vec<_> = blocks.flat_map(|block| watches[block].lately_named(self.now)).collect();
         let is_new = |finding: &Finding| around.iter().all(|it| !it.contains(Key::of(finding.victim)));
         part.finding.as_ref().is_some_and(|finding| finding.is_confirmed && is_new(finding))
-            && (out == 0 || serving > self.tolerance.liars(roster))
     }
 
     pub fn on_note(&mut self, now: Mono, note: &Note) {
@@ -130,7 +134,7 @@ impl Tracker {
         let watch = &mut self.intake.watches[place];
         // Two carpets can share a block, and a judge can lag behind another.
         watch.open = Some(watch.open.map_or(kinds, |held| held.and(kinds)));
-        watch.named = Some((Key::of(victim), self.now));
+        watch.on_named(self.now, Key::of(victim));
         let state = self.rising.entry(key).or_default();
         (state.named, state.is_answered) = (self.hearing.now(), self.now >= state.unanswered_until);
         if state.is_answered {

@@ -258,6 +258,7 @@ fn draw_claim(rng: &mut SmallRng, liar: u32) -> Claim {
         key,
         calm_ms,
         flooded_ms: Some(calm_ms),
+        carpets: vec![(net("10.1.2.0/25"), rng.random())],
         is_cold: calm_ms % 2 == 0,
         parts: rng.random_ratio(7, 8).then_some(part).into_iter().collect(),
     }

@@ -1,6 +1,7 @@
 //! Floods, services and liars against the trackers and the judge. Router 0 is the one that lies.
 
 mod caches;
+mod carpets;
 mod cuts;
 mod ends;
 mod floods;
@@ -8,5 +9,7 @@ mod liars;
 mod network;
 mod packets;
 mod restarts;
+mod revisions;
 mod services;
+mod silence;
 mod split;

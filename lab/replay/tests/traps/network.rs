@@ -103,6 +103,8 @@ pub struct Network {
     pub streams: Vec<Stream>,
     /// These routers deliver nothing.
     pub silent: Range<usize>,
+    /// Or only every so-manieth of them.
+    pub silent_step: usize,
     pub attacks: Vec<Attack>,
     pub unconfirmed: Vec<Unconfirmed>,
     setup: Setup,
@@ -125,6 +127,7 @@ impl Network {
             region: Region::new(&[layout], tolerance(&setup), &list, &Arc::new(Prefixes::new(&list))),
             streams: streams.into_iter().collect(),
             silent: 0..0,
+            silent_step: 1,
             attacks: Vec::new(),
             unconfirmed: Vec::new(),
             rng: SmallRng::seed_from_u64(setup.seed),
@@ -143,9 +146,8 @@ impl Network {
         while (self.millis as f64) < until_s * 1e3 {
             let (from, at) = (self.now(), self.millis as f64 / 1e3);
             self.millis += STEP_MS;
-            for router in
-                (0..self.setup.routers).filter(|router| !self.silent.contains(router)).collect::<Vec<_>>()
-            {
+            let (silent, step) = (self.silent.clone(), self.silent_step);
+            for router in (0..self.setup.routers).filter(|it| !(silent.contains(it) && it % step == 0)) {
                 self.deliver(router, from, at);
             }
             self.region.poll(self.now(), |event| match event {
@@ -211,6 +213,22 @@ impl Network {
             Judge::new(self.cell.region.clone(), &[&self.cell], tolerance(&self.setup), self.list.clone());
         self.region.open().for_each(|flood| judge.on_recorded(&Recorded::Open(flood.clone())));
         self.region.judge = judge;
+        self
+    }
+
+    /// As a revision does: the trackers keep what they have learned, and the judge is new.
+    pub fn relist(&mut self, listings: Vec<Listing>) -> &mut Self {
+        self.list = Arc::new(PrefixList::new(listings).unwrap());
+        let (prefixes, tolerance) = (Arc::new(Prefixes::new(&self.list)), tolerance(&self.setup));
+        for (routers, tracker) in &mut self.region.trackers {
+            tracker.revise(&mut Tracker::new(routers, self.setup.routers, tolerance, prefixes.clone(), 7));
+        }
+        self.restart_judge()
+    }
+
+    pub fn take_out(&mut self, routers: Range<u32>) -> &mut Self {
+        self.region.maintenance = routers.map(VantageId).collect();
+        self.region.judge.set_maintenance(Arc::new(self.region.maintenance.clone()));
         self
     }
 

@@ -85,6 +85,7 @@ fn the_luckiest_of_many_lone_vantages_do_not_add_up_to_a_rise() {
                 key: net(HOST),
                 calm_ms: 0,
                 flooded_ms: None,
+                carpets: Vec::new(),
                 is_cold: false,
                 parts: vec![part]
             }));

@@ -1,0 +1,181 @@
+//! A carpet gets no less visible from more flood, wherever the two lie.
+//!
+//! `CARPET_SEEDS=2000` searches for longer.
+
+use floodwatch_model::attack::Vector;
+use ipnet::{IpNet, Ipv4Subnets};
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::network::{Network, Setup, Stream, WARM, layouts, net, stream};
+use crate::packets::{ICMP, NTP, SYN, WEB};
+
+fn seeds() -> std::ops::Range<u64> {
+    0..std::env::var("CARPET_SEEDS").map_or(40, |count| count.parse().unwrap())
+}
+
+/// How much of `prefix` the attacks that are open at `time` cover.
+fn covered(network: &Network, prefix: IpNet, time: f64) -> f64 {
+    let open = network.attacks.iter().filter(|it| it.began <= time && it.ended.is_none_or(|end| end >= time));
+    let victims = IpNet::aggregate(&open.filter_map(|attack| attack.flood.victim).collect());
+    let share = |victim: &IpNet| match victim.contains(&prefix) {
+        true => 1.0,
+        false if prefix.contains(victim) => 0.5f64.powi((victim.prefix_len() - prefix.prefix_len()).into()),
+        false => 0.0,
+    };
+    victims.iter().map(share).sum()
+}
+
+/// Every tenth of a second.
+fn times(from_s: u32, until_s: u32) -> impl Iterator<Item = f64> {
+    (10 * from_s..10 * until_s).map(|tenths| f64::from(tenths) / 10.0)
+}
+
+fn draw_inside(rng: &mut SmallRng, block: IpNet, bits: u8) -> IpNet {
+    block.subnets(block.prefix_len() + bits).unwrap().nth(rng.random_range(0..1 << bits)).unwrap()
+}
+
+#[test]
+fn a_second_flood_in_its_block_neither_ends_a_carpet_nor_goes_unnamed() {
+    let blocks = [
+        ("10.1.2.0/24", 5),
+        ("10.1.16.0/20", 5),
+        ("10.1.0.0/16", 5),
+        ("2001:db8:7::/48", 10),
+        ("2001:db8::/32", 12),
+    ];
+    for seed in seeds() {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let &(block, deepest) = blocks.choose(rng).unwrap();
+        let [first, second] = [(); 2].map(|()| {
+            let bits = rng.random_range(1..=deepest);
+            draw_inside(rng, net(block), bits)
+        });
+        let second = if rng.random_ratio(1, 4) { second.addr().into() } else { second };
+        let (packet, times_louder) =
+            (*[SYN, NTP].choose(rng).unwrap(), *[0.5, 1.0, 40.0].choose(rng).unwrap());
+        let streams = [
+            Stream { to: first, ..stream(SYN, block, 1e6, 0..8, WARM..42.0) },
+            Stream { to: second, ..stream(packet, block, 1e6 * times_louder, 0..8, 32.0..42.0) },
+        ];
+        let setup = Setup { weight: 2048, seed, ..layouts().choose(rng).unwrap().clone() };
+        let mut network = Network::new(setup.clone(), streams);
+        network.run(48.0);
+        let all: Vec<_> = network.attacks.iter().map(|it| (it.flood.victim, it.began, it.ended)).collect();
+        let story = format!(
+            "seed {seed}: {first}, then {second} x{times_louder}, {} senders: {all:?}",
+            setup.senders
+        );
+        assert!(times(31, 42).all(|time| covered(&network, first, time) == 1.0), "{story}");
+        assert!(times(34, 42).all(|time| covered(&network, second, time) == 1.0), "{story}");
+        assert!(network.attacks.iter().all(|attack| attack.ended.is_some()), "{story}");
+    }
+}
+
+#[test]
+fn a_carpet_on_any_run_of_addresses_is_named_throughout() {
+    for seed in seeds() {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let (first, count) =
+            if seed == 0 { (108, 36) } else { (rng.random_range(0..1024), rng.random_range(24..300)) };
+        let ends = [first, first + count - 1].map(|at: u32| (0x0a01_1000 + at).into());
+        let pieces: Vec<IpNet> = Ipv4Subnets::new(ends[0], ends[1], 0).map(IpNet::from).collect();
+        let size = |piece: &IpNet| f64::from(1 << (32 - piece.prefix_len()));
+        let flood = |piece: &IpNet| stream(SYN, &piece.to_string(), 11e3 * size(piece), 0..8, WARM..45.0);
+        let mut network = Network::new(Setup { seed, ..Setup::default() }, pieces.iter().map(flood));
+        network.run(45.0);
+        let all: Vec<_> = network.attacks.iter().map(|it| (it.flood.victim, it.began, it.ended)).collect();
+        for time in times(32, 45) {
+            let named: f64 = pieces.iter().map(|&piece| size(&piece) * covered(&network, piece, time)).sum();
+            // Under eight addresses at either end are hosts, and these are under their floor.
+            assert!(named >= f64::from(count - 14), "seed {seed}: {ends:?} at {time}: {all:?}");
+        }
+    }
+}
+
+#[test]
+fn two_carpets_far_apart_keep_their_own_names_vectors_sizes_and_ends() {
+    let pairs = [
+        ["10.1.0.0/18", "10.1.192.0/19"],
+        ["10.1.2.16/28", "10.1.2.192/28"],
+        ["2001:db8:7:1000::/56", "2001:db8:7:c000::/56"],
+    ];
+    for setup in layouts() {
+        for [first, second] in pairs {
+            let streams =
+                [stream(SYN, first, 3e5, 0..8, WARM..36.0), stream(ICMP, second, 3e5, 0..8, WARM..44.0)];
+            let mut network = Network::new(Setup { weight: 256, ..setup.clone() }, streams);
+            network.run(50.0).attacks.sort_by_key(|attack| attack.flood.victim);
+            assert_eq!(network.victims(), [first, second].map(net), "{setup:?}");
+            for (attack, (vector, until_ms)) in
+                network.attacks.iter().zip([(Vector::Syn, 36_000), (Vector::Icmp, 44_000)])
+            {
+                let flood = &attack.flood;
+                let is_right = flood.vectors == [vector] && flood.rate.pps < 450_000;
+                assert!(is_right && flood.seen.0.abs_diff(until_ms) < 500, "{setup:?}: {attack:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn two_carpets_of_one_kind_are_not_named_by_the_prefix_around_them() {
+    let carpets = ["10.1.0.0/18", "10.1.192.0/18"];
+    let floods = carpets.map(|carpet| stream(SYN, carpet, 5e5, 0..8, WARM..40.0));
+    let mut victims = Network::new(Setup::default(), floods).run(40.0).victims();
+    victims.sort();
+    assert_eq!(victims, carpets.map(net));
+}
+
+#[test]
+fn a_carpet_that_narrows_inside_its_block_ends_and_what_is_left_begins() {
+    for setup in layouts() {
+        for (wide, narrow) in [("10.1.16.0/20", "10.1.16.0/23"), ("10.1.2.0/24", "10.1.2.64/26")] {
+            let streams =
+                [stream(SYN, wide, 6e5, 0..8, WARM..34.0), stream(SYN, narrow, 6e5, 0..8, 34.0..50.0)];
+            let mut network = Network::new(setup.clone(), streams);
+            assert_eq!(network.run(55.0).victims(), [wide, narrow].map(net), "{setup:?}");
+            let (wide, narrow) = (&network.attacks[0], &network.attacks[1]);
+            assert!(
+                wide.ended < Some(40.0) && narrow.began < wide.ended.unwrap() + 0.5,
+                "{wide:?} {narrow:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_flood_on_one_host_of_a_carpet_is_among_its_vectors() {
+    for setup in layouts() {
+        for carpet in ["10.1.2.0/24", "10.1.0.0/16"] {
+            let streams =
+                [stream(SYN, carpet, 8e5, 0..8, WARM..38.0), stream(NTP, "10.1.2.9", 4e6, 0..8, 33.0..38.0)];
+            let mut network = Network::new(setup.clone(), streams);
+            let flood = network.run(45.0).assert_one(carpet, WARM..30.5, 40.0..41.0);
+            assert_eq!(flood.vectors, [Vector::Syn, Vector::Ntp], "{setup:?}");
+        }
+    }
+}
+
+#[test]
+fn a_crowd_at_one_host_hides_no_carpet_around_it() {
+    let streams =
+        [stream(WEB, "10.1.2.9", 3e6, 0..8, WARM..40.0), stream(SYN, "10.1.2.0/24", 4e5, 0..8, 32.0..40.0)];
+    Network::new(Setup::default(), streams).run(46.0).assert_one("10.1.2.0/24", 32.0..33.0, 42.0..43.0);
+}
+
+#[test]
+fn a_carpet_on_a_few_ipv6_sites_stays_named() {
+    for carpet in ["2001:db8:10::/44", "2001:db8:10::/46"] {
+        for (seed, pps) in (0..4).zip([3e5, 1e6, 4e6, 2e7]) {
+            let setup = Setup { weight: 8192, seed, ..Setup::default() };
+            let mut network = Network::new(setup, [stream(NTP, carpet, pps, 0..8, WARM..60.0)]);
+            network.run(60.0);
+            let all: Vec<_> =
+                network.attacks.iter().map(|it| (it.flood.victim, it.began, it.ended)).collect();
+            assert!(all.iter().all(|it| it.2.is_none()), "{pps}: {all:?}");
+            assert_eq!(covered(&network, net(carpet), 36.0), 1.0, "{pps}: {all:?}");
+        }
+    }
+}

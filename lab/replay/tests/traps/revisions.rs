@@ -1,0 +1,82 @@
+//! What an operator changes takes effect on open attacks too.
+
+use floodwatch_model::groups::Listing;
+use floodwatch_model::names::VantageId;
+
+use crate::network::{ALWAYS, Network, Setup, WARM, layouts, net, stream};
+use crate::packets::{ICMP, SYN, WEB};
+
+const HOST: &str = "10.1.2.3";
+
+fn listed(prefixes: &[&str]) -> Vec<Listing> {
+    prefixes.iter().map(|prefix| Listing { net: net(prefix), ..Listing::default() }).collect()
+}
+
+#[test]
+fn a_carpet_ends_after_longer_prefixes_have_covered_it() {
+    let setup = Setup { listings: listed(&["10.1.2.0/23"]), ..Setup::default() };
+    let streams =
+        [stream(SYN, "10.1.2.0/23", 4e5, 0..8, WARM..33.0), stream(SYN, HOST, 4e5, 0..8, 45.0..47.0)];
+    let mut network = Network::new(setup, streams);
+    network.run(33.0).relist(listed(&["10.1.2.0/23", "10.1.2.0/24", "10.1.3.0/24"])).run(55.0);
+    assert_eq!(network.victims(), ["10.1.2.0/23", HOST].map(net));
+    assert!(network.attacks.iter().all(|attack| attack.ended.is_some()));
+}
+
+#[test]
+fn an_address_that_leaves_the_list_loses_its_attack_and_gets_no_other() {
+    for setup in layouts() {
+        let setup = Setup { listings: listed(&["10.1.0.0/16", "10.2.0.0/16"]), ..setup };
+        let flood = |when| stream(SYN, HOST, 2e6, 0..8, when);
+        let mut network = Network::new(setup, [flood(WARM..45.0), flood(50.0..55.0)]);
+        network.run(33.0).relist(listed(&["10.2.0.0/16"])).run(60.0);
+        network.assert_one(HOST, WARM..30.1, 33.0..37.0);
+    }
+}
+
+#[test]
+fn routers_in_maintenance_raise_nothing_beside_a_hosts_own_traffic() {
+    for setup in layouts() {
+        let streams = [stream(WEB, HOST, 2e5, 0..8, ALWAYS), stream(SYN, HOST, 1e6, 0..2, 32.0..40.0)];
+        Network::new(setup, streams).run(WARM).take_out(0..2).run(42.0).assert_calm();
+    }
+}
+
+#[test]
+fn nor_do_more_of_them_than_a_claim_lists() {
+    let setup = Setup { routers: 96, weight: 4096, ..Setup::default() };
+    let mut network = Network::new(setup, [stream(SYN, HOST, 4e6, 0..40, WARM..33.0)]);
+    network.run(20.0).take_out(0..40).run(34.0).assert_calm();
+}
+
+#[test]
+fn nor_before_their_collector_has_been_told() {
+    let streams = [stream(WEB, HOST, 1e5, 0..8, ALWAYS), stream(SYN, HOST, 1e6, 0..2, 32.0..40.0)];
+    let mut network = Network::new(Setup::default(), streams);
+    network.run(WARM).take_out(0..2).region.maintenance.clear();
+    network.run(42.0).assert_calm();
+}
+
+#[test]
+fn routers_in_maintenance_hold_nothing_and_do_not_learn_their_flood() {
+    for setup in layouts() {
+        let mut network = Network::new(setup, [stream(ICMP, HOST, 3e5, 0..3, WARM..400.0)]);
+        network.run(33.0).take_out(0..3).run(300.0).assert_one(HOST, WARM..30.3, 33.0..38.0);
+        assert_eq!(network.take_out(0..0).run(302.0).attacks.len(), 2);
+    }
+}
+
+#[test]
+fn a_guard_in_the_cell_of_the_entrances_does_not_double_the_size() {
+    let guards = vec![(6..8).map(VantageId).collect()];
+    let listings = vec![Listing { net: net("10.1.0.0/16"), guards, ..Listing::default() }];
+    for setup in layouts() {
+        for entrances in [0..2, 0..6] {
+            let flood = |routers| stream(SYN, HOST, 2e6, routers, WARM..34.0);
+            let setup = Setup { listings: listings.clone(), ..setup.clone() };
+            let mut network = Network::new(setup, [flood(entrances), flood(6..8)]);
+            let flood = network.run(40.0).assert_one(HOST, WARM..30.1, 36.0..37.0);
+            assert!((1.6e6..2.6e6).contains(&(flood.rate.pps as f64)), "{flood:?}");
+        }
+    }
+}
