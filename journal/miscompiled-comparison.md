@@ -38,7 +38,7 @@ the 325 files for one, dependencies included. The search found the small program
 | Turn the pass off | It takes a nightly flag |
 | Make release builds incremental | It hides the fault only where inlining brings it about |
 
-Repeat the search before a release, until the compiler is fixed. The lesson is to run the build that ships: until then, every figure at that size had come from a build that users never get.
+CI now [repeats the search](bugs/release-never-tested.md). The lesson is to run the build that ships: until then, every figure at that size had come from a build that users never get.
 
 With the cure, the same 100,000 vantages gave 22 wrong verdicts, and alarms 7 ms after their floods. That was the hosts' clocks, up to 150 ms apart, and generators that had started too late.
 With the clocks set, p99 was 125 ms and no verdict was wrong.

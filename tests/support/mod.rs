@@ -15,9 +15,9 @@ pub const FLOODWATCH: &str = env!("CARGO_BIN_EXE_floodwatch");
 pub const PATIENCE: Duration = Duration::from_secs(90);
 pub const PAUSE: Duration = Duration::from_millis(20);
 
-/// With these space-separated arguments, in `dir`.
+/// With these space-separated arguments, in `dir`. `TESTED_BINARY` names another build, such as the packaged one.
 pub fn floodwatch(dir: impl AsRef<Path>, arguments: &str) -> Command {
-    let mut command = Command::new(FLOODWATCH);
+    let mut command = Command::new(std::env::var_os("TESTED_BINARY").unwrap_or(FLOODWATCH.into()));
     command.current_dir(dir).args(arguments.split(' '));
     command
 }
