@@ -85,7 +85,7 @@ tests:
               summary: "b hears nothing from cell c0"
               action: "Check that the cell's collectors run, and can reach this server's reports port"
               runbook_url: file:///usr/share/doc/floodwatch/docs/operations.md#troubleshooting
-  - name: vantages are missing only if the best judge misses them, and they are not in maintenance
+  - name: vantages are missing only if the best judge misses them, and they are neither in maintenance nor only slow
     interval: 1m
     input_series:
       - {series: 'floodwatch_cell_vantages{instance="a",region="r0",cell="c0",state="calm"}', values: 100+0x10}
@@ -98,7 +98,11 @@ tests:
       - {series: 'floodwatch_cell_maintenance{instance="a",cell="c0"}', values: 0+0x10}
       - {series: 'floodwatch_cell_maintenance{instance="b",cell="c0"}', values: 0+0x10}
       - {series: 'floodwatch_cell_maintenance{instance="a",cell="c1"}', values: 0+0x10}
-      - {series: 'floodwatch_cell_maintenance{instance="a",cell="c2"}', values: 40+0x10}
+      - {series: 'floodwatch_cell_maintenance{instance="a",cell="c2"}', values: 20+0x10}
+      - {series: 'floodwatch_cell_slow{instance="a",cell="c0"}', values: 0+0x10}
+      - {series: 'floodwatch_cell_slow{instance="b",cell="c0"}', values: 0+0x10}
+      - {series: 'floodwatch_cell_slow{instance="a",cell="c1"}', values: 0+0x10}
+      - {series: 'floodwatch_cell_slow{instance="a",cell="c2"}', values: 20+0x10}
     alert_rule_test:
       - eval_time: 8m
         alertname: FloodwatchVantagesMissing

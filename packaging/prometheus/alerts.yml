@@ -154,7 +154,7 @@ groups:
         expr: >
           min by (region, cell) (label_replace(
             (sum without (state) (floodwatch_cell_vantages{state=~"late|silent"})
-              - on (instance, cell) group_left floodwatch_cell_maintenance)
+              - on (instance, cell) group_left () (floodwatch_cell_maintenance + floodwatch_cell_slow))
             / sum without (state) (floodwatch_cell_vantages),
             "region", "$1", "exported_region", "(.+)")) > 0.1
         for: 5m

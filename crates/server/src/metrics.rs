@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use floodwatch_config::ServerConfig;
 use floodwatch_model::attack::Attack;
+use floodwatch_model::link::Abstention;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::status::{Status, Statuses};
 use floodwatch_model::view::{CellView, VantageState, VantageView};
@@ -50,6 +51,7 @@ pub struct Metrics {
     deaf: Mutex<DeafCells>,
     cell_deaf: Labelled<Gauge>,
     cell_maintenance: Labelled<Gauge>,
+    cell_slow: Labelled<Gauge>,
     cell_suspects: Labelled<Gauge>,
     cell_unconfirmed: Labelled<Gauge>,
 }
@@ -148,6 +150,7 @@ impl Metrics {
             deaf: Mutex::default(),
             cell_deaf: add(r, "cell_deaf", "1 if this judge has heard none of the cell for 10 s"),
             cell_maintenance: add(r, "cell_maintenance", "Vantages that are out of service"),
+            cell_slow: add(r, "cell_slow", "Vantages whose exports arrive, but too late to show calm"),
             cell_suspects: add(r, "cell_suspects", "Vantages that persistently contradict their cell"),
             cell_unconfirmed: add(r, "cell_unconfirmed", "1 during a flood with too few witnesses"),
             revision,
@@ -206,8 +209,16 @@ impl Metrics {
 
     /// At each revision, since this server may no longer judge them. Those that it does are back in a moment.
     pub fn forget_cells(&self) {
-        let Self { cell_vantages, cell_deaf, cell_maintenance, cell_suspects, cell_unconfirmed, .. } = self;
-        [cell_vantages, cell_deaf, cell_maintenance, cell_suspects, cell_unconfirmed]
+        let Self {
+            cell_vantages,
+            cell_deaf,
+            cell_maintenance,
+            cell_slow,
+            cell_suspects,
+            cell_unconfirmed,
+            ..
+        } = self;
+        [cell_vantages, cell_deaf, cell_maintenance, cell_slow, cell_suspects, cell_unconfirmed]
             .into_iter()
             .for_each(Family::clear);
     }
@@ -215,6 +226,8 @@ impl Metrics {
     pub fn set_states(&self, cell: &CellName, states: &[VantageView]) {
         let out = states.iter().filter(|view| view.state == VantageState::Maintenance).count();
         get(&self.cell_maintenance, &[("cell", cell.as_str())]).set(out as i64);
+        let slow = states.iter().filter(|view| view.why == Some(Abstention::Slow)).count();
+        get(&self.cell_slow, &[("cell", cell.as_str())]).set(slow as i64);
     }
 
     pub fn set_view(&self, view: &CellView) {
