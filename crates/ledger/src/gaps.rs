@@ -16,6 +16,20 @@ pub struct Gap {
     pub last: Link,
 }
 
+/// A server's gaps, in few bytes. The default is none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Lack {
+    pub slots: u64,
+    fingerprint: u64,
+}
+
+impl Lack {
+    /// Whether its server is known to hold every slot that the other's does. To lack fewer proves nothing.
+    pub fn is_within(self, other: Self) -> bool {
+        self.slots == 0 || self == other
+    }
+}
+
 /// In ascending order, and apart from each other.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Gaps {
@@ -29,6 +43,18 @@ pub struct Gaps {
 impl Gaps {
     pub fn as_slice(&self) -> &[Gap] {
         &self.gaps
+    }
+
+    /// What is missing from either.
+    pub fn lack_with(&self, other: &Self) -> Lack {
+        let mut both = Self { gaps: self.gaps.clone(), ..Self::default() };
+        other.gaps.iter().for_each(|gap| both.add(*gap));
+        both.gaps.iter().fold(Lack::default(), |Lack { slots, fingerprint }, gap| {
+            let hash =
+                blake3::hash([fingerprint, gap.first, gap.last.number].map(u64::to_le_bytes).as_flattened());
+            let fingerprint = u64::from_le_bytes(std::array::from_fn(|k| hash.as_bytes()[k]));
+            Lack { slots: slots + (gap.last.number - gap.first + 1), fingerprint }
+        })
     }
 
     pub fn add(&mut self, mut gap: Gap) {

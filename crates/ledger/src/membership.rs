@@ -36,21 +36,28 @@ pub fn next(
     // Those who stay must be able to commit, and be a majority of the members that the operator wants.
     let can_spare =
         |leaver: &ServerName| remaining > wanted.len() / 2 && staying(leaver).len() > remaining / 2;
-    let can_retire = |leaver: &&ServerName| match beats.get(*leaver) {
-        None => can_spare(leaver),
-        Some(beat) => {
-            let has_history = staying(leaver).iter().filter(|other| other.missing <= beat.missing).count();
-            all.len() > wanted.len() && can_spare(leaver) && has_history > remaining / 2
-        }
+    // A leaver that is not heard may be alive, and may hold anything.
+    let has_handed_over = |leaver: &ServerName| {
+        let lacked = beats.get(leaver).map(|beat| beat.missing).unwrap_or_default();
+        let holders = staying(leaver).iter().filter(|beat| beat.missing.is_within(lacked)).count();
+        holders > members.voters.iter().filter(|voter| *voter != leaver).count() / 2
     };
+    let is_silent = |name: &ServerName| staying(name).iter().all(|beat| beat.silent.contains(name));
+    let can_retire = |leaver: &&ServerName| {
+        (all.len() > wanted.len() || !beats.contains_key(*leaver))
+            && can_spare(leaver)
+            && has_handed_over(leaver)
+    };
+    // One that is fenced and still heard, as with a full disk, can still be copied from.
+    let can_forget =
+        |leaver: &&ServerName| has_handed_over(leaver) || (!beats.contains_key(*leaver) && is_silent(leaver));
     let can_join =
         |name: &&ServerName| fit(name).is_some() && voters().all(|beat| !beat.silent.contains(*name));
-    let is_dead =
-        |name: &&ServerName| can_spare(name) && staying(name).iter().all(|beat| beat.silent.contains(*name));
+    let is_dead = |name: &&ServerName| can_spare(name) && is_silent(name);
 
     let mut next = members.clone();
     let unwanted = || members.voters.difference(wanted).filter(can_retire);
-    if let Some(name) = members.fenced.difference(wanted).next() {
+    if let Some(name) = members.fenced.difference(wanted).find(can_forget) {
         next.fenced.remove(name);
     } else if let Some(name) = unwanted().min_by_key(|name| fit(name).is_some()) {
         next.voters.remove(name);

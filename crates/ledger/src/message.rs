@@ -9,6 +9,7 @@ use crate::ballot::Tip;
 use crate::bodies::Piece;
 use crate::clocks::Stamp;
 use crate::durable::Checkpoint;
+use crate::gaps::Lack;
 use crate::incarnations::Incarnations;
 use crate::members::LedgerId;
 use crate::reads::ReadId;
@@ -108,8 +109,8 @@ pub struct Beat {
     pub voting: bool,
     /// An empty server takes up the sender's ledger when this many servers offer it.
     pub offers_needed: Option<u8>,
-    /// How many slots of history it lacks.
-    pub missing: u64,
+    /// The history that is not on its disk.
+    pub missing: Lack,
     /// The members that it has not heard to be fit for a minute.
     pub silent: BTreeSet<ServerName>,
 }

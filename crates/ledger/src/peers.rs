@@ -91,7 +91,7 @@ impl Peers {
     /// Those worth asking for history, with how many slots each lacks.
     pub fn sources(&self, ledger: Option<LedgerId>) -> Vec<(u64, &ServerName)> {
         let lively = self.iter().filter(|(_, peer)| peer.quiet_ticks < LIVELY_TICKS);
-        lively.filter_map(|(name, peer)| Some((peer.beat_in(ledger)?.missing, name))).collect()
+        lively.filter_map(|(name, peer)| Some((peer.beat_in(ledger)?.missing.slots, name))).collect()
     }
 
     /// The ledger that a server with an empty disk should take up. A lone survivor's is not taken: either most

@@ -11,6 +11,8 @@ use rand::{Rng, SeedableRng};
 use crate::promises::Promises;
 use crate::server::{Input, Server, Shape};
 
+const DATAGRAM_BYTES: usize = 1203;
+
 /// How long a message or a sync takes: `least`, plus up to `jitter`.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Pace {
@@ -21,6 +23,8 @@ pub struct Pace {
     pub repeat: f64,
     /// If it is set, messages queue behind each other.
     pub bytes_per_second: Option<f64>,
+    /// Datagrams and the stream then have a queue each, as where a large message waits in its sender's socket.
+    pub datagrams_overtake: bool,
 }
 
 impl Pace {
@@ -30,6 +34,7 @@ impl Pace {
         loss: 1.0,
         repeat: 0.0,
         bytes_per_second: None,
+        datagrams_overtake: false,
     };
 
     pub fn new(least: Duration, jitter: Duration) -> Self {
@@ -66,8 +71,8 @@ pub struct Cluster {
     /// By time, then by order of scheduling.
     events: BTreeMap<(Duration, u64), (usize, Input)>,
     scheduled: u64,
-    /// When each limited link will have sent what it was given.
-    busy_until: BTreeMap<(usize, usize), Duration>,
+    /// When each limited link will have sent what it was given, and the same of its datagrams if they overtake.
+    busy_until: BTreeMap<(usize, usize, bool), Duration>,
 }
 
 impl Cluster {
@@ -213,7 +218,8 @@ impl Cluster {
                 1 + usize::from(self.rng.random_bool(link.repeat))
             };
             let queue = link.bytes_per_second.map_or(Duration::ZERO, |rate| {
-                let busy_until = self.busy_until.entry((server, to)).or_default();
+                let overtakes = link.datagrams_overtake && size(&message) <= DATAGRAM_BYTES;
+                let busy_until = self.busy_until.entry((server, to, overtakes)).or_default();
                 *busy_until =
                     self.now.max(*busy_until) + Duration::from_secs_f64(size(&message) as f64 / rate);
                 *busy_until - self.now

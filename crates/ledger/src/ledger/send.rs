@@ -46,7 +46,7 @@ impl Ledger {
             fit: self.phase == Phase::Running && !is_stalled,
             voting,
             offers_needed,
-            missing: self.missing().iter().map(|gap| gap.last.number - gap.first + 1).sum(),
+            missing: self.meta.gaps.lack_with(&self.synced.gaps),
             silent: self.peers.silent(&self.setup.me),
         }
     }
