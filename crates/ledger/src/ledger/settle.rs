@@ -166,8 +166,8 @@ impl Ledger {
     }
 
     fn serve_reads(&mut self) {
-        // Its disk would count as lost if it were added now, so it must not yet say that it is ready.
-        let is_joining = !self.reads.any_done() && !self.synced.joined && self.is_wanted();
+        // Operators take a ready member for one that can stand in for another, so its vote must count first.
+        let is_joining = !self.reads.any_done() && self.is_wanted() && !self.is_voting();
         if self.is_recovering() || is_joining || self.head() != self.meta.tip.head {
             return;
         }
