@@ -8,6 +8,9 @@
 //! The restored machine may speak before it hears. Its messages then look delayed, so one that is much later
 //! than the last is dropped, until its sender shows that it has heard us since.
 //!
+//! A large message is late whenever it is sent, since heartbeats overtake it. Chosen slots are true whoever tells
+//! them, so they need no check. A late welcome is held, until a later message gives the same proof.
+//!
 //! A server that never heard it before has nothing to compare with. But every majority has a voter that
 //! welcomed its present life, and figures travel with that voter's promise, as incarnations do.
 //!
@@ -49,6 +52,16 @@ pub struct Stamp {
     echo: Option<(Start, Millis)>,
     figures: Vec<Figure>,
 }
+
+impl Stamp {
+    fn has_heard(&self, start: Start, since: Millis) -> bool {
+        self.echo.is_some_and(|echo| echo.0 == start && echo.1 > since)
+    }
+}
+
+/// The process that sent a late message, and our own clock when that came.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Doubt(Start, Millis);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Figure {
@@ -167,7 +180,7 @@ impl Clocks {
         let is_late = stamp.clock.saturating_add(LATE) < expected;
         if is_late {
             let since = *process.doubted.get_or_insert(ours);
-            if !stamp.echo.is_some_and(|echo| echo.0 == start && echo.1 > since) {
+            if !stamp.has_heard(start, since) {
                 return false;
             }
             process.delay = process.delay.saturating_add(expected - stamp.clock);
@@ -178,6 +191,15 @@ impl Clocks {
             (process.base, process.doubted) = ((stamp.clock, now), None);
         }
         true
+    }
+
+    pub fn doubt(&self, stamp: &Stamp, now: Mono) -> Doubt {
+        Doubt(stamp.start, self.ours(now))
+    }
+
+    /// Whether that process has heard us since, and has found no cause to recover.
+    pub fn dispels(&self, Doubt(start, since): Doubt, stamp: &Stamp) -> bool {
+        stamp.start == start && stamp.is_numbered && stamp.has_heard(self.start, since)
     }
 
     fn process(&mut self, member: &ServerName, start: Start, base: (Millis, Mono)) -> Option<&mut Process> {

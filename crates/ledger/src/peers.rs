@@ -7,8 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use floodwatch_model::names::ServerName;
 
 use crate::ballot::Tip;
+use crate::clocks::Doubt;
+use crate::incarnations::Incarnations;
 use crate::members::{LedgerId, Members};
-use crate::message::Beat;
+use crate::message::{Beat, Body};
 use crate::slot::Link;
 
 /// A heartbeat is believed for 2 s.
@@ -28,10 +30,14 @@ pub struct Peer {
     pub beat: Option<(Option<LedgerId>, Beat)>,
     /// Its history contradicts ours.
     pub has_diverged: bool,
+    /// A welcome that came late, with the incarnations that it named.
+    pub held: Option<Box<(Doubt, Incarnations, Body)>>,
     quiet_ticks: u32,
     unfit_ticks: u32,
     /// Until it may be sent a checkpoint again.
     pub checkpoint_ticks: u32,
+    /// It was sent the slots after this one, and gets them again only after so many ticks.
+    pub page: Option<(u64, u32)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -69,6 +75,7 @@ impl Peers {
         members.into_iter().flat_map(Members::all).for_each(|member| _ = self.entry(member));
         for (name, peer) in &mut self.0 {
             peer.checkpoint_ticks = peer.checkpoint_ticks.saturating_sub(1);
+            peer.page = peer.page.filter(|(_, ticks)| *ticks > 1).map(|(after, ticks)| (after, ticks - 1));
             peer.quiet_ticks = FRESH_TICKS.min(peer.quiet_ticks + 1);
             peer.beat.take_if(|_| peer.quiet_ticks == FRESH_TICKS);
             let is_member = members.is_some_and(|members| members.all().any(|member| member == name));

@@ -15,9 +15,10 @@ use crate::peers::Peer;
 use crate::planted::Bug;
 use crate::slot::{Hash, Link, Slot};
 
-/// A checkpoint may be large, so a peer waits a tick for each so many bytes before it gets another, up to a second.
-const CHECKPOINT_BYTES_PER_TICK: usize = 8 << 10;
-const CHECKPOINT_TICKS: usize = 20;
+/// A large answer is asked for again while it is on its way. So it is repeated only after a tick for each so many
+/// bytes, up to a second.
+const BYTES_PER_TICK: usize = 8 << 10;
+const MOST_TICKS: usize = 20;
 
 impl Ledger {
     /// `now` must have been read after the message arrived. An earlier time can make a machine seem to have
@@ -45,10 +46,34 @@ impl Ledger {
             return;
         }
         self.merge_lives(&lives);
-        if !self.planted.has(Bug::NoClockCheck) && !self.check_clocks(from, &stamp, &lives) {
-            return;
+        let is_checked = !self.planted.has(Bug::NoClockCheck);
+        if is_checked {
+            self.check_clocks(from, &stamp, &lives);
+        }
+        if matches!(body, Body::Slots(_) | Body::Checkpoint(_) | Body::Page { .. }) {
+            return self.on_body(from, body);
+        }
+        if is_checked && lives.of(from) == self.meta.lives.of(from) {
+            if !self.clocks.check_sender(from, &stamp, self.now)
+                && !self.planted.has(Bug::BelievesLateMessages)
+            {
+                if matches!(body, Body::Welcome { .. }) {
+                    let doubt = self.clocks.doubt(&stamp, self.now);
+                    self.peers.entry(from).held.get_or_insert_with(|| (doubt, lives, body).into());
+                }
+                return;
+            }
+            if let Some(held) =
+                self.peers.entry(from).held.take_if(|held| self.clocks.dispels(held.0, &stamp))
+            {
+                self.believe(from, &held.1, held.2);
+            }
         }
         self.open.is_vote_unwitnessed &= !self.is_voter(from);
+        self.believe(from, &lives, body);
+    }
+
+    fn believe(&mut self, from: &ServerName, lives: &Incarnations, body: Body) {
         let current = |server| lives.of(server) == self.meta.lives.of(server);
         let counts = match body {
             Body::Tip { .. } | Body::Reach { .. } => current(from),
@@ -60,8 +85,8 @@ impl Ledger {
         }
     }
 
-    /// Returns whether the message may be believed.
-    fn check_clocks(&mut self, from: &ServerName, stamp: &Stamp, lives: &Incarnations) -> bool {
+    /// Ours, and those that the sender has figures for.
+    fn check_clocks(&mut self, from: &ServerName, stamp: &Stamp, lives: &Incarnations) {
         if let Some(salt) = self.clocks.check_ours(from, stamp, self.now) {
             self.start_again(salt);
         }
@@ -70,10 +95,6 @@ impl Ledger {
                 self.clocks.check_others(&self.setup.me, stamp, [lives, &self.meta.lives], self.now);
             doubted.iter().for_each(|member| self.forget(member));
         }
-        let is_current = lives.of(from) == self.meta.lives.of(from);
-        !is_current
-            || self.clocks.check_sender(from, stamp, self.now)
-            || self.planted.has(Bug::BelievesLateMessages)
     }
 
     fn merge_lives(&mut self, lives: &Incarnations) {
@@ -92,7 +113,8 @@ impl Ledger {
 
     /// What a member said in a former life, it may no longer know.
     fn forget(&mut self, member: &ServerName) {
-        self.peers.entry(member).tip = None;
+        let peer = self.peers.entry(member);
+        (peer.tip, peer.held) = (None, None);
         self.reads.forget(member);
         if let Phase::Starting(recovery) = &mut self.phase {
             recovery.forget(member);
@@ -221,12 +243,17 @@ impl Ledger {
                 self.actions.push_back(Action::Load { to: from.clone(), range: after + 1..=after + 1 });
             }
         } else if let Some(slots) = self.chain.page_after(after) {
-            self.send(from, Body::Slots(slots));
+            let ticks = slots.iter().map(|slot| slot.bytes().len()).sum::<usize>() / BYTES_PER_TICK;
+            let sent = &mut self.peers.entry(from).page;
+            if sent.is_none_or(|(earlier, _)| earlier != after) {
+                *sent = (ticks > 0).then_some((after, ticks.min(MOST_TICKS) as u32));
+                self.send(from, Body::Slots(slots));
+            }
         } else if (self.is_voting() || is_stranded)
             && self.peers.entry(from).checkpoint_ticks == 0
             && let Some(checkpoint) = self.chain.checkpoint().cloned()
         {
-            let ticks = (checkpoint.state.len() / CHECKPOINT_BYTES_PER_TICK + 1).min(CHECKPOINT_TICKS);
+            let ticks = (checkpoint.state.len() / BYTES_PER_TICK + 1).min(MOST_TICKS);
             self.peers.entry(from).checkpoint_ticks = ticks as u32;
             self.send(from, Body::Checkpoint(checkpoint));
         }

@@ -134,7 +134,8 @@ impl Ledger {
         if self.synced.lives != self.meta.lives || self.synced.members.is_none() {
             return;
         }
-        for ((member, pass), nonce) in mem::take(&mut self.joiners) {
+        // An answer to a roll call serves for both, so it goes first: a slow link may drop the second.
+        for ((member, pass), nonce) in mem::take(&mut self.joiners).into_iter().rev() {
             let welcome = Welcome {
                 running: self.phase == Phase::Running,
                 joined: self.synced.joined,

@@ -122,6 +122,7 @@ impl Local {
     pub async fn answer(&self, tcp: TcpStream, from: IpAddr) -> Result<(Wire, Hello)> {
         let handshake = async {
             tcp.set_nodelay(true)?;
+            SockRef::from(&tcp).set_tcp_user_timeout(Some(STUCK))?;
             let tls = self.tls.lock().clone();
             let (stream, credential): (Stream, _) = match &tls {
                 Some(tls) => promptly(tls.accept(tcp)).await.map(|(stream, shown)| (stream, Some(shown)))?,

@@ -4,13 +4,14 @@
 //! After it, the server that dialled sends messages in postcard, and both send empty frames when idle.
 //! Or it sends one errand, and gets one answer.
 
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::{Bytes, BytesMut};
 use floodwatch_model::names::ServerName;
-use floodwatch_node::Message;
 use futures_util::{SinkExt, StreamExt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -18,6 +19,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use tokio_util::codec::{Framed, LengthDelimitedCodec};
+use tokio_util::io::InspectReader;
 
 use super::hello::Hello;
 use crate::backlog::Waiting;
@@ -32,9 +34,30 @@ pub const STUCK: Duration = Duration::from_secs(5);
 const MAX_HELLO_BYTES: usize = 32 << 10;
 /// A checkpoint, or a revision with its prefixes.
 pub const MAX_FRAME_BYTES: usize = 128 << 20;
+/// Only the ledger's answers are larger, and it asks again for any that is lost.
+const LARGE_BYTES: usize = 128 << 10;
+/// For the work of an errand. Its question and answer take as long as the link needs.
 const ERRAND_TIME: Duration = Duration::from_secs(30);
 
-pub struct Wire(Framed<Stream, LengthDelimitedCodec>);
+pub struct Wire(Framed<Stream, LengthDelimitedCodec>, Progress);
+
+/// Counts the bytes that have come.
+#[derive(Clone, Default)]
+struct Progress(Arc<AtomicUsize>);
+
+impl Progress {
+    /// Gives up once no byte has come for so long.
+    async fn wait<T>(&self, patience: Duration, step: impl Future<Output = T>) -> Option<T> {
+        let mut step = std::pin::pin!(step);
+        loop {
+            let before = self.0.load(Relaxed);
+            let done = timeout(patience, &mut step).await.ok();
+            if done.is_some() || self.0.load(Relaxed) == before {
+                return done;
+            }
+        }
+    }
+}
 
 /// All connections beat together, so that the thread wakes once for them.
 fn next_beat() -> Instant {
@@ -50,21 +73,22 @@ pub async fn promptly<T, E: Into<anyhow::Error>>(step: impl Future<Output = Resu
 impl Wire {
     /// Exchanges greetings. Each end sends its own before it judges, so both can log a conflict.
     pub async fn greet(stream: Stream, ours: &Hello) -> Result<(Self, Hello)> {
+        let progress = Progress::default();
+        let count = progress.0.clone();
+        let stream: Stream =
+            Box::new(InspectReader::new(stream, move |bytes| _ = count.fetch_add(bytes.len(), Relaxed)));
         let mut framed = LengthDelimitedCodec::builder().max_frame_length(MAX_HELLO_BYTES).new_framed(stream);
         promptly(framed.send(Bytes::from(serde_json::to_vec(ours)?))).await?;
         let frame = promptly(async { framed.next().await.context("it closed the connection") }).await?;
         const STRANGER: &str = "it sent no greeting: is it a server's peer port, with the same use of TLS?";
         let theirs = serde_json::from_slice(&frame.context(STRANGER)?).context(STRANGER)?;
         framed.codec_mut().set_max_frame_length(MAX_FRAME_BYTES);
-        Ok((Self(framed), theirs))
+        Ok((Self(framed, progress), theirs))
     }
 
     pub async fn ask<A: DeserializeOwned>(mut self, question: &impl Serialize) -> Result<A> {
-        let ask = async {
-            self.put(question).await?;
-            self.take().await
-        };
-        timeout(ERRAND_TIME, ask).await.ok().context("it does not answer")?
+        self.put(question).await?;
+        self.take().await
     }
 
     /// `answer` may block.
@@ -72,12 +96,9 @@ impl Wire {
         mut self,
         answer: impl FnOnce(Q) -> A + Send + 'static,
     ) -> Result<()> {
-        let serve = async {
-            let question = self.take().await?;
-            let answer = spawn_blocking(move || answer(question)).await?;
-            self.put(&answer).await
-        };
-        timeout(ERRAND_TIME, serve).await.ok().context("its errand took too long")?
+        let question = self.take().await?;
+        let answer = timeout(ERRAND_TIME, spawn_blocking(move || answer(question))).await;
+        self.put(&answer.ok().context("its errand took too long")??).await
     }
 
     fn put<T: Serialize>(&mut self, value: &T) -> impl Future<Output = Result<()>> + use<'_, T> {
@@ -86,7 +107,8 @@ impl Wire {
     }
 
     async fn take<T: DeserializeOwned>(&mut self) -> Result<T> {
-        let frame = self.0.next().await.context("it closed the connection")??;
+        let frame = self.1.wait(ERRAND_TIME, self.0.next()).await.context("it does not answer")?;
+        let frame = frame.context("it closed the connection")??;
         postcard::from_bytes(&frame).context("it sent a malformed message")
     }
 
@@ -94,7 +116,7 @@ impl Wire {
     /// shows that it has taken ours in. That calls `on_greeted`.
     pub async fn send_all(
         self,
-        queue: &mut mpsc::Receiver<Message>,
+        queue: &mut mpsc::Receiver<impl Serialize>,
         on_greeted: impl FnOnce(),
     ) -> Result<()> {
         let (mut sink, mut frames) = self.0.split();
@@ -104,8 +126,19 @@ impl Wire {
                 if next.is_none() {
                     sink.feed(Bytes::new()).await?;
                 }
+                // While a large frame holds up the link, its repeats queue. Sent too, they would breed more.
+                let mut overdue = 0_usize;
                 while let Some(message) = next {
-                    sink.feed(postcard::to_stdvec(&message)?.into()).await?;
+                    let frame = Bytes::from(postcard::to_stdvec(&message)?);
+                    let is_overdue = overdue > 0;
+                    overdue = overdue.saturating_sub(1);
+                    if frame.len() < LARGE_BYTES {
+                        sink.feed(frame).await?;
+                    } else if !is_overdue {
+                        let began = Instant::now();
+                        sink.send(frame).await?;
+                        overdue = if began.elapsed() > HEARTBEAT { queue.len() } else { 0 };
+                    }
                     next = queue.try_recv().ok();
                 }
                 sink.flush().await?;
@@ -150,8 +183,8 @@ impl Wire {
                 tokio::select! {
                     biased;
                     // The dialler decides when to give up. This only frees the place of one that has vanished.
-                    frame = timeout(10 * SILENCE, frames.next()) => {
-                        let Ok(Some(Ok(frame))) = frame else { break };
+                    frame = self.1.wait(10 * SILENCE, frames.next()) => {
+                        let Some(Some(Ok(frame))) = frame else { break };
                         if let Some(frame) = waiting.offer(frame).filter(|frame| !frame.is_empty()) {
                             hand_on(frame, None).await?;
                         }
@@ -168,5 +201,78 @@ impl Wire {
             Ok(())
         };
         tokio::select! { ended = receive => ended, never = beat => never }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, copy, duplex, split};
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// From the first to the second, it carries 10 KB a second.
+    async fn slow_link() -> (Wire, Wire) {
+        let ((first, near), (far, second)) = (duplex(1000), duplex(1000));
+        let ((mut from_first, mut to_first), (mut from_second, mut to_second)) = (split(near), split(far));
+        tokio::spawn(async move { copy(&mut from_second, &mut to_first).await });
+        tokio::spawn(async move {
+            let mut bytes = [0; 1000];
+            while let Ok(len @ 1..) = from_first.read(&mut bytes).await
+                && to_second.write_all(&bytes[..len]).await.is_ok()
+            {
+                sleep(Duration::from_millis(100)).await;
+            }
+        });
+        let hello = serde_json::from_slice(include_bytes!("../../tests/fixtures/hello-v2.json")).unwrap();
+        let ends = tokio::join!(Wire::greet(Box::new(first), &hello), Wire::greet(Box::new(second), &hello));
+        (ends.0.unwrap().0, ends.1.unwrap().0)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_errand_may_take_as_long_as_its_link_needs() {
+        let ((first, second), question) = (slow_link().await, vec![7_u8; 900_000]);
+        let (answer, _) =
+            tokio::join!(first.ask::<usize>(&question), second.answer(|bytes: Vec<u8>| bytes.len()));
+        assert_eq!(answer.unwrap(), question.len());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_link_ends_on_silence_and_not_on_a_long_frame() {
+        let ((mut first, second), began) = (slow_link().await, Instant::now());
+        let ((inputs, _inbox), turns) = (mpsc::channel(1), Arc::new(Semaphore::new(1)));
+        let send = async {
+            // The last byte never comes.
+            first
+                .0
+                .get_mut()
+                .write_all(&[&300_001_u32.to_be_bytes()[..], &[0; 300_000]].concat())
+                .await
+                .unwrap();
+            std::future::pending().await
+        };
+        let from = "s0".parse().unwrap();
+        tokio::select! { ended = second.receive_all(&from, &inputs, &turns) => ended.unwrap(), () = send => {} }
+        assert!((39..60).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn repeats_that_queued_behind_a_large_frame_are_not_sent() {
+        let ((first, second), (sender, mut queue)) = (slow_link().await, mpsc::channel(8));
+        for len in [200_000, 200_000, 5, 200_000, 6] {
+            sender.try_send(vec![0_u8; len]).unwrap();
+        }
+        let (mut sink, frames) = second.0.split();
+        let beat = async {
+            while sink.send(Bytes::new()).await.is_ok() {
+                sleep(HEARTBEAT).await;
+            }
+        };
+        let lens = frames.map(|frame| postcard::from_bytes::<Vec<u8>>(&frame.unwrap()).unwrap().len());
+        tokio::select! {
+            lens = lens.take(3).collect::<Vec<_>>() => assert_eq!(lens, [200_000, 5, 6]),
+            failed = first.send_all(&mut queue, || ()) => panic!("{failed:?}"),
+            () = beat => panic!("the link was closed"),
+        }
     }
 }
