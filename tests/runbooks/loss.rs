@@ -171,3 +171,28 @@ fn root_may_not_leave_its_files_in_the_folder_of_the_service() {
     assert!(site.ledger(0, "recover --from-nothing --accept-risk", 2).contains("sudo -u '#4711'"));
     assert!(!site.data(0).exists());
 }
+
+#[test]
+fn machines_that_are_rebuilt_from_the_deployments_folder_never_reuse_the_identity() {
+    let mut site = Site::write("http");
+    let files = TRIO.map(|k| site.path(&format!("server-s{k}.toml")));
+    let unspent = files.clone().map(|file| fs::read(file).unwrap());
+    let hand_out = || files.iter().zip(&unspent).for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
+    let found = |site: &mut Site| {
+        site.start(&TRIO);
+        let is_spent = |file| !fs::read_to_string(file).unwrap().contains("\nfounding_token");
+        wait_for("the founding", || files.iter().all(is_spent));
+        site.get(0, "/v1/regions").unwrap().json::<serde_json::Value>().unwrap()["ledger"].clone()
+    };
+    let first = found(&mut site);
+    site.wipe(&TRIO);
+    hand_out();
+    assert_ne!(found(&mut site), first);
+
+    // The deployment's steps end with this.
+    hand_out();
+    site.apply(0);
+    site.wipe(&TRIO);
+    site.start(&TRIO);
+    TRIO.iter().for_each(|&k| site.wait_for_reason(k, "no member holds a ledger"));
+}

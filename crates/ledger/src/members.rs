@@ -7,7 +7,7 @@ use std::str::FromStr;
 use floodwatch_model::names::ServerName;
 use serde::{Deserialize, Serialize};
 
-/// Tells one ledger from every other. It is drawn at random, and is the token that founds the ledger.
+/// Tells one ledger from every other. It is drawn at random when the ledger is founded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LedgerId(pub [u8; 16]);
 

@@ -109,10 +109,19 @@ pub struct Beat {
     pub voting: bool,
     /// An empty server takes up the sender's ledger when this many servers offer it.
     pub offers_needed: Option<u8>,
+    /// Only from a server that has no ledger.
+    pub blank: Option<Blank>,
     /// The history that is not on its disk.
     pub missing: Lack,
     /// The members that it has not heard to be fit for a minute.
     pub silent: BTreeSet<ServerName>,
+}
+
+/// What a server brings to a founding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Blank {
+    pub nonce: u64,
+    pub has_token: bool,
 }
 
 /// A server's synced promises, for one that is starting.

@@ -14,7 +14,7 @@ use crate::message::{Beat, Body};
 use crate::slot::Link;
 
 /// A heartbeat is believed for 2 s.
-const FRESH_TICKS: u32 = 40;
+pub const FRESH_TICKS: u32 = 40;
 /// A copy turns to another source after 300 ms.
 const LIVELY_TICKS: u32 = 6;
 /// A minute. While a member is fenced it cannot stand in for another that fails, so a reboot should not do it.

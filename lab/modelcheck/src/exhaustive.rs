@@ -16,7 +16,7 @@ use crate::bounds::{Bounds, Event};
 use crate::cluster::{Cluster, Pace};
 use crate::intern::{Id, Interner};
 use crate::promises::{Breach, Promises};
-use crate::server::{Effects, Input, Server, Shape};
+use crate::server::{Effects, Input, Server, Shape, TOKEN};
 
 const SAFE: &str = "the promises hold";
 const COMMITS: &str = "after every event, all servers are ready and hold a new slot";
@@ -81,11 +81,9 @@ impl Space {
     fn new(bounds: Bounds, bug: Option<Bug>) -> Self {
         let shape = Shape { bug, is_timeless: true, ..Shape::new(bounds.members, bounds.learners) };
         let mut cluster = Cluster::new(shape, Pace::default(), Pace::default(), 0);
-        for k in 0..shape.servers() {
-            cluster.servers[k].disk = shape.founded_disk();
-            if !bounds.first_boot {
-                cluster.apply(k, Input::Restart { disk: None, nonce: 0 });
-            }
+        for k in (0..shape.servers()).filter(|_| !bounds.first_boot) {
+            cluster.servers[k].disk = shape.founded_disk(TOKEN);
+            cluster.apply(k, Input::Restart { disk: None, nonce: 0 });
         }
         cluster.run_for(Duration::from_secs(1));
         // No timer fires here, and a learner's first read came before any member could answer it.
@@ -166,7 +164,7 @@ impl Space {
             Event::Read(k) => Some(vec![(k, Input::Read)]),
             Event::Tick(k) => Some(vec![(k, Input::Tick)]),
             Event::Crash(k) => Some(vec![(k, Input::Restart { disk: None, nonce })]),
-            Event::Wipe(k) => harm(k, self.shape.founded_disk()),
+            Event::Wipe(k) => harm(k, self.shape.founded_disk(TOKEN)),
             Event::Rollback(k) => harm(k, self.old_disks[k].clone()),
             Event::CrashAll => {
                 Some((0..self.bounds.members).map(|k| (k, Input::Restart { disk: None, nonce })).collect())

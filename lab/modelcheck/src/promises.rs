@@ -1,8 +1,8 @@
 //! The log's promises, judged only from what its callers are told, and the harm that it promises to bear.
 
-use floodwatch_ledger::{Members, ReadId, Slot};
+use floodwatch_ledger::{Link, Members, ReadId, Slot};
 
-use crate::server::{Effects, Server, Shape, index, name};
+use crate::server::{Effects, Server, Shape, TOKEN, index, name};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Breach {
@@ -31,7 +31,11 @@ pub struct Promises {
 
 impl Promises {
     pub fn new(shape: Shape) -> Self {
-        Self { shown: shape.founded_disk().slots.into_values().collect(), reads: Vec::new(), breach: None }
+        Self {
+            shown: shape.founded_disk(TOKEN).slots.into_values().collect(),
+            reads: Vec::new(),
+            breach: None,
+        }
     }
 
     /// How many slots were shown after the founding one.
@@ -87,7 +91,11 @@ impl Promises {
         }
         self.reads.extend(effects.began_read.map(|id| (server, id, self.shown.len() as u64)));
         effects.shown.iter().for_each(|slot| self.on_shown(slot));
-        for link in &effects.restored {
+        for (link, members) in &effects.restored {
+            // A founding shows nothing, so one that was not synced may be made again, under another identity.
+            if link.number == 1 && self.shown.len() == 1 {
+                self.shown = vec![Slot::after(Link::default(), Some(members), &[])];
+            }
             if self.shown.get(link.number as usize - 1).map(Slot::link) != Some(*link) {
                 self.breach = Some(Breach::Changed);
             }

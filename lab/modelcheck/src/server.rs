@@ -46,9 +46,9 @@ impl Shape {
     }
 
     /// The disk of a server that has heard of the ledger, and of nothing in it.
-    pub fn founded_disk(self) -> MemoryStore {
+    pub fn founded_disk(self, ledger: LedgerId) -> MemoryStore {
         let mut disk = MemoryStore::default();
-        disk.write(&Write::found(TOKEN, (0..self.members).map(name), Default::default(), &[]));
+        disk.write(&Write::found(ledger, (0..self.members).map(name), Default::default(), &[]));
         disk
     }
 }
@@ -123,7 +123,7 @@ pub struct Effects {
     pub sent: Vec<(usize, Message)>,
     pub writes: usize,
     pub shown: Vec<Slot>,
-    pub restored: Vec<Link>,
+    pub restored: Vec<(Link, Members)>,
     pub restarted: bool,
     pub began_read: Option<ReadId>,
     /// With the head's number at that moment.
@@ -303,7 +303,7 @@ impl Server {
             }
             Action::Restore(checkpoint) => {
                 self.want(checkpoint.state.first().copied().unwrap_or(0));
-                effects.restored.push(checkpoint.link);
+                effects.restored.push((checkpoint.link, checkpoint.members));
             }
             Action::Chosen(slot) => {
                 for entry in slot.entries().iter().filter(|entry| entry.first() == Some(&WANTED)) {

@@ -88,7 +88,7 @@ impl Script {
     }
 
     fn wipe(&mut self, member: usize, helpers: &[usize]) {
-        let disk = Shape::new(self.2, 1).founded_disk();
+        let disk = Shape::new(self.2, 1).founded_disk(self.0.promises.members().ledger);
         self.restart(member, Some(disk), helpers);
     }
 

@@ -121,6 +121,8 @@ pub struct Ledger {
     wanted: Option<BTreeSet<ServerName>>,
     /// An empty server takes one up before it holds any of it.
     ledger: Option<LedgerId>,
+    /// How long a founding has waited to hear from the learners.
+    ticks_awaited: u32,
     phase: Phase,
     /// May be ahead of the disk. Its head is ahead of the chain's only while damaged slots are fetched again.
     meta: Meta,
@@ -157,6 +159,7 @@ impl Ledger {
         let mut ledger = Self {
             wanted: None,
             ledger: None,
+            ticks_awaited: 0,
             phase: Phase::Starting(Recovery::first_round(synced.excused.clone())),
             meta: synced.clone(),
             synced,
@@ -309,6 +312,7 @@ impl Ledger {
 
     fn on_tick(&mut self) {
         self.open.waits.on_tick();
+        self.ticks_awaited += u32::from(self.awaits_a_server());
         self.writing.iter_mut().for_each(|(_, ticks)| *ticks = ticks.saturating_add(1));
         self.peers.on_tick(self.ledger, self.meta.members.as_ref());
         let head = self.head().number;

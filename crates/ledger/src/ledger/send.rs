@@ -7,7 +7,7 @@ use floodwatch_model::names::ServerName;
 use super::{Action, Ledger, Phase};
 use crate::bodies::Piece;
 use crate::members::Members;
-use crate::message::{Beat, Body, Message};
+use crate::message::{Beat, Blank, Body, Message};
 use crate::slot::{Hash, Slot};
 
 /// A disk that takes 5 s over a write is of no use to a commit.
@@ -46,6 +46,10 @@ impl Ledger {
             fit: self.phase == Phase::Running && !is_stalled,
             voting,
             offers_needed,
+            blank: self
+                .ledger
+                .is_none()
+                .then(|| Blank { nonce: self.setup.nonce, has_token: self.setup.token.is_some() }),
             missing: self.meta.gaps.lack_with(&self.synced.gaps),
             silent: self.peers.silent(&self.setup.me),
         }

@@ -259,7 +259,11 @@ impl Ledger {
         let is_news = meta.tip != self.synced.tip || self.phase == Phase::Saving;
         let was_voter = self.synced.members.iter().any(|members| members.voters.contains(&self.setup.me));
         self.open.is_vote_unwitnessed |= meta.tip.vote.is_some() && meta.tip.vote != self.synced.tip.vote;
+        let is_founding = self.synced.members.is_none() && meta.tip.head.number == 1;
         (self.synced, self.settled) = (meta, false);
+        if is_founding {
+            self.send_beats();
+        }
         if self.phase == Phase::Saving {
             self.phase = Phase::Running;
         }

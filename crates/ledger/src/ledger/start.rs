@@ -4,10 +4,11 @@ use std::mem;
 
 use floodwatch_model::names::ServerName;
 
-use super::{Ledger, Phase};
+use super::{Ledger, Phase, Setup};
 use crate::durable::{Checkpoint, Write};
+use crate::members::LedgerId;
 use crate::message::{Body, Welcome};
-use crate::peers::Peer;
+use crate::peers::{FRESH_TICKS, Peer};
 use crate::planted::Bug;
 use crate::recovery::{Quorum, Recovery};
 use crate::slot::Slot;
@@ -75,18 +76,51 @@ impl Ledger {
     /// An empty server takes up its peers' ledger. It founds one only by a token, and if nobody has any.
     pub(super) fn find_ledger(&mut self) {
         self.ledger = self.peers.offered_ledger().or(self.ledger);
-        let is_empty = |member: &ServerName| {
-            *member == self.setup.me || self.peers.get(member).is_some_and(Peer::is_empty)
-        };
-        let may_found = self.setup.members.contains(&self.setup.me)
-            && self.setup.members.iter().all(is_empty)
+        let is_first = self.ledger.is_none()
+            && !self.awaits_a_server()
             && !self.peers.iter().any(|(_, peer)| peer.is_foreign(None));
-        let Some(token) = self.setup.token.filter(|_| may_found && self.ledger.is_none()) else { return };
-        let Write { checkpoint, slots, .. } =
-            Write::found(token, self.setup.members.clone(), Default::default(), &[]);
-        self.ledger = Some(token);
+        let drawn = is_first.then(|| self.draw_identity()).flatten();
+        let Some(ledger) = drawn.or(self.ledger) else { return };
+        let Write { meta, checkpoint, slots } =
+            Write::found(ledger, self.setup.members.clone(), Default::default(), &[]);
+        // A founding slot is quicker made than fetched, if it comes out as a peer's head.
+        if drawn.is_none() && !self.peers.beats(self.ledger).any(|(_, beat)| beat.head == meta.head()) {
+            return;
+        }
+        self.ledger = Some(ledger);
         checkpoint.into_iter().for_each(|checkpoint| self.restore(checkpoint));
         slots.into_iter().for_each(|slot| self.chain.write_also(slot));
+    }
+
+    /// A learner may hold the history of members that have all lost theirs. But a founding does not need it to be up.
+    pub(super) fn awaits_a_server(&self) -> bool {
+        let Setup { me, members, servers, .. } = &self.setup;
+        let mut learners = servers.iter().filter(|server| *server != me && !members.contains(server));
+        self.ledger.is_none()
+            && self.ticks_awaited < FRESH_TICKS
+            && learners.any(|learner| self.peers.get(learner).is_none_or(|peer| peer.beat.is_none()))
+    }
+
+    /// Gives one if every member is empty, and this is the first with a token. So only one is drawn.
+    ///
+    /// Copies of a token outlive the founding, so the members' nonces make the identity new. Ours is left out unless we
+    /// are alone: if we lose our disk now and found again on late heartbeats, it must be the ledger that they took up.
+    fn draw_identity(&self) -> Option<LedgerId> {
+        let Setup { me, members, token, nonce, .. } = &self.setup;
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&token.filter(|_| members.contains(me))?.0);
+        for member in members.iter().filter(|member| *member != me) {
+            let blank = self.peers.get(member)?.beat.as_ref()?.1.blank?;
+            if blank.has_token && member < me {
+                return None;
+            }
+            hasher.update(&blank.nonce.to_le_bytes());
+        }
+        if members.len() == 1 {
+            hasher.update(&nonce.to_le_bytes());
+        }
+        let hash = hasher.finalize();
+        Some(LedgerId(std::array::from_fn(|k| hash.as_bytes()[k])))
     }
 
     /// A server recovers before it is made a voter, so that no commit waits for that.

@@ -7,7 +7,7 @@ use floodwatch_model::status::{Status, Statuses};
 use floodwatch_model::verdict::Ruling;
 use floodwatch_node::{Cursor, CursorError, Step, Subscriber};
 
-use crate::cluster::{A, Cluster, LEDGER};
+use crate::cluster::{A, Cluster};
 use crate::judge::east;
 
 /// Checks the stream's promises as it reads.
@@ -161,8 +161,9 @@ fn the_open_attacks_and_their_cursor_leave_no_gap() {
 fn a_cursor_of_another_ledger_is_refused_whenever_that_shows() {
     let mut cluster = Cluster::calm();
     let own = cluster.feed(0).cursor().unwrap().to_string();
-    let foreign: Cursor = own.replace(&LEDGER.to_string(), &"ab".repeat(16)).parse().unwrap();
-    let ahead: Cursor = format!("v2~{LEDGER}~999~0~").parse().unwrap();
+    let ledger = own.split('~').nth(1).unwrap();
+    let foreign: Cursor = own.replace(ledger, &"ab".repeat(16)).parse().unwrap();
+    let ahead: Cursor = format!("v2~{ledger}~999~0~").parse().unwrap();
     assert_eq!(Subscriber::new(Some(foreign), cluster.read(0)).unwrap_err(), CursorError::OtherLedger);
     assert_eq!(Subscriber::new(Some(ahead), cluster.read(0)).unwrap_err(), CursorError::Ahead);
     assert_eq!("v1~r0:5~".parse::<Cursor>(), Err(CursorError::OtherLedger));
