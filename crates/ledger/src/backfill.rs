@@ -4,6 +4,9 @@
 //! Several pages are asked for at once, and wait here until the one above them has come. As in TCP Vegas, the
 //! bytes asked for grow while pages come as fast as ever, and shrink when they start to queue. So a copy fills
 //! a link of any speed without holding up the votes on it.
+//!
+//! If no peer has a gap's last slot, nothing vouches for those below. Each peer then offers the last one that it has
+//! there, and the copy goes on from that *foothold*, on the peer's word.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -41,6 +44,8 @@ struct Page {
     turn: usize,
     /// Each peer that lacked it, or did not answer, counts once.
     failures: usize,
+    /// Every source has failed.
+    is_stuck: bool,
     state: State,
 }
 
@@ -48,6 +53,8 @@ struct Page {
 pub struct Backfill {
     /// By the number of their last slot.
     pages: BTreeMap<u64, Page>,
+    /// The highest that was offered since the last write.
+    foothold: Option<Slot>,
     window: usize,
     /// The mean of the last page.
     slot_bytes: usize,
@@ -58,8 +65,16 @@ pub struct Backfill {
 
 impl Default for Backfill {
     fn default() -> Self {
-        let (pages, quickest) = Default::default();
-        Self { pages, window: MIN_WINDOW, slot_bytes: MIN_WINDOW, quickest, latest: Duration::ZERO, turn: 0 }
+        let (pages, foothold, quickest) = Default::default();
+        Self {
+            pages,
+            foothold,
+            window: MIN_WINDOW,
+            slot_bytes: MIN_WINDOW,
+            quickest,
+            latest: Duration::ZERO,
+            turn: 0,
+        }
     }
 }
 
@@ -80,6 +95,16 @@ impl Backfill {
 
     fn patience(&self) -> Duration {
         PATIENCE.max(4 * self.latest)
+    }
+
+    /// Call it for the last slot of any page that comes.
+    pub fn on_offer(&mut self, slot: &Slot, gaps: &[Gap]) {
+        let is_stuck = |gap: &Gap| self.pages.get(&gap.last.number).is_some_and(|page| page.is_stuck);
+        let is_needed =
+            gaps.iter().any(|gap| (gap.first..gap.last.number).contains(&slot.number()) && is_stuck(gap));
+        if is_needed && self.foothold.as_ref().is_none_or(|other| other.number() < slot.number()) {
+            self.foothold = Some(slot.clone());
+        }
     }
 
     pub fn on_page(&mut self, from: &ServerName, last: u64, mut slots: Vec<Slot>, now: Mono) {
@@ -126,6 +151,11 @@ impl Backfill {
             bytes += slots.iter().map(|slot| slot.bytes().len()).sum::<usize>();
             taken.extend(slots);
         }
+        if let Some(slot) = self.foothold.take().filter(|slot| gaps.split(slot)) {
+            // What was asked for reached down past it.
+            self.pages.retain(|last, page| !(page.first..=*last).contains(&slot.number()));
+            taken.push(slot);
+        }
         Ok(taken)
     }
 
@@ -165,7 +195,7 @@ impl Backfill {
                 let mut page = before.remove(&last).unwrap_or_else(|| {
                     self.turn = (self.turn + 1) % fullest;
                     let first = gap.first.max(below.max(last.saturating_sub(span)) + 1);
-                    Page { first, turn: self.turn, failures: 0, state: State::Unasked(now) }
+                    Page { first, turn: self.turn, failures: 0, is_stuck: false, state: State::Unasked(now) }
                 });
                 if matches!(page.state, State::Asked(_, at) if now.since(at) > self.patience()) {
                     page.fail(now);
@@ -176,6 +206,7 @@ impl Backfill {
                     page.state = State::Unasked(now);
                 }
                 let is_stuck = page.failures >= sources.len();
+                page.is_stuck = is_stuck && !matches!(page.state, State::Held(_));
                 if matches!(page.state, State::Unasked(at) if !is_stuck || now.since(at) >= PATIENCE) {
                     let source = sources[(page.turn + page.failures) % sources.len()].1.clone();
                     page.state = State::Asked(source.clone(), now);
@@ -183,7 +214,7 @@ impl Backfill {
                 }
                 let next = page.first - 1;
                 self.pages.insert(last, page);
-                // A page that nobody has keeps no other gap waiting, and what lies below it cannot be checked.
+                // A page that nobody has keeps no other gap waiting, and what lies below it needs a foothold.
                 if is_stuck {
                     before.retain(|other, _| !(gap.first..last).contains(other));
                     break;

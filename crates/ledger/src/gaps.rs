@@ -105,6 +105,22 @@ impl Gaps {
         self.drop_settled();
     }
 
+    /// Takes a slot out of the middle of a gap, unless that would make too many. Whatever fills the rest must continue it.
+    pub fn split(&mut self, slot: &Slot) -> bool {
+        let is_around = |gap: &Gap| (gap.first..gap.last.number).contains(&slot.number());
+        let has_room = self.gaps.len().max(self.seams.len()) < MAX_GAPS;
+        let Some(at) =
+            self.gaps.iter().position(is_around).filter(|_| has_room && !self.contradicts(slot.prev()))
+        else {
+            return false;
+        };
+        let first = std::mem::replace(&mut self.gaps[at].first, slot.number() + 1);
+        self.add(Gap { first, last: slot.prev() });
+        self.seams.push(slot.link());
+        self.drop_settled();
+        true
+    }
+
     /// The slot at the end of a gap, if we kept it.
     pub fn spare(&self, last: Link) -> Option<Slot> {
         self.spares.iter().find(|spare| spare.link() == last).cloned()

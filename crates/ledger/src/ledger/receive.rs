@@ -162,9 +162,16 @@ impl Ledger {
             }
             Body::Fill { first, last } => {
                 self.actions.push_back(Action::Load { to: from.clone(), range: first..=last });
+                let lacked = self.missing().iter().find(|gap| (gap.first..=gap.last.number).contains(&last));
+                if let Some(foothold) = lacked.map(|gap| gap.first - 1).filter(|number| *number > 0) {
+                    self.actions.push_back(Action::Load { to: from.clone(), range: foothold..=foothold });
+                }
             }
             Body::Page { last, slots } if last > self.head().number => self.on_slots(from, slots),
-            Body::Page { last, slots } => self.backfill.on_page(from, last, slots, self.now),
+            Body::Page { last, slots } => {
+                slots.last().into_iter().for_each(|slot| self.backfill.on_offer(slot, self.meta.missing()));
+                self.backfill.on_page(from, last, slots, self.now);
+            }
             Body::Piece(_)
             | Body::Read { .. }
             | Body::Reach { .. }
