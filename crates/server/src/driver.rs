@@ -194,6 +194,7 @@ impl Driver {
     }
 
     fn publish(&mut self, feed: Arc<Feed>) {
+        self.metrics.disk.slots_missing.set(self.node.slots_missing() as i64);
         self.metrics.ready.set(feed.is_confirmed().into());
         self.pulse.beat(trouble(&feed));
         let last = self.feeds.send_replace(Some(feed.clone()));

@@ -57,6 +57,19 @@ fn lacking_fewer_slots_than_a_leaver_is_no_proof_of_holding_its_own() {
 }
 
 #[test]
+fn a_new_disk_counts_no_slot_missing_only_once_it_holds_them_all() {
+    for server in [2, 3] {
+        let mut cluster = ready(with_checkpoints(3, 1));
+        commit(&mut cluster, 0, 30);
+        cluster.open_only(wan(), |_, _| true);
+        cluster.disks[server] = Pace::new(40 * MS, Duration::ZERO);
+        wipe(&mut cluster, server);
+        assert!(cluster.run_until(5 * SECOND, |c| c.servers[server].ledger.slots_missing() == 0));
+        assert!(cluster.servers[server].disk.slots.values().eq(&cluster.promises.shown));
+    }
+}
+
+#[test]
 fn a_fenced_member_that_starts_is_ready_only_once_its_vote_counts() {
     let mut cluster = ready(Shape::new(3, 0));
     cut_off(&mut cluster, &[2]);

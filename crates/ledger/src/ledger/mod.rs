@@ -202,6 +202,11 @@ impl Ledger {
         self.meta.missing()
     }
 
+    /// How many slots of history are not on the disk yet. Until it has caught up it cannot tell, and says one at least.
+    pub fn slots_missing(&self) -> u64 {
+        self.meta.gaps.lack_with(&self.synced.gaps).slots.max((!self.reads.any_done()).into())
+    }
+
     /// Whether proposals have any effect here.
     pub fn is_voting(&self) -> bool {
         self.phase == Phase::Running && self.is_voter(&self.setup.me)

@@ -191,6 +191,11 @@ impl Node {
         self.log.missing()
     }
 
+    /// See [`Ledger::slots_missing`].
+    pub fn slots_missing(&self) -> u64 {
+        self.log.slots_missing()
+    }
+
     /// The time, as a majority of the members' clocks tell it.
     pub fn time(&mut self, now: Now) -> Time {
         match self.log.members() {

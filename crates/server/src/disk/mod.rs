@@ -52,6 +52,8 @@ impl Disk {
         metrics: DiskMetrics,
         inputs: mpsc::Sender<Input>,
     ) -> Result<(Self, Stored)> {
+        // Not measured is not whole. The node measures it.
+        metrics.slots_missing.set(1);
         let dir = &config.data_dir;
         let open = || {
             let host = host.clone();
@@ -134,7 +136,6 @@ fn keep_up(store: Store, metrics: DiskMetrics, tell: impl Fn(DiskEvent) + Send +
                 store.damaged().into_iter().map(DiskEvent::Damaged).for_each(&tell);
                 raise(&metrics.damage_found, store.damage().found());
                 raise(&metrics.damage_repaired, store.damage().repaired());
-                metrics.slots_missing.set(store.missing() as i64);
                 report_at = Instant::now() + LONGEST_REST;
             }
             thread::park_timeout(next.min(report_at).saturating_duration_since(Instant::now()));
