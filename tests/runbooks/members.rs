@@ -10,7 +10,7 @@ use floodwatch_model::verdict::Verdict;
 use nix::sys::signal::Signal;
 
 use crate::site::{Site, TRIO, server};
-use crate::support::{private_address, wait_for};
+use crate::support::{Process, floodwatch, private_address, wait_for};
 
 #[test]
 fn three_members_become_five_and_three_others_under_an_open_alarm() {
@@ -143,6 +143,26 @@ fn a_dead_member_is_replaced_under_another_name_and_then_at_another_address() {
     assert!(site.apply(0).contains("changes the addresses of server s1"));
     site.wait_until_reading(Status::Clear);
     site.kill(&[3]);
+    site.alarm_after(&past);
+}
+
+#[test]
+fn the_old_machine_of_a_member_that_has_moved_is_shut_out() {
+    let (mut site, past) = Site::with_history();
+    site.kill(&[2]);
+    fs::create_dir_all(site.path("old/data")).unwrap();
+    for name in ["cluster.toml", "server-s2.toml", "data/s2"] {
+        Site::copy(site.path(name), site.path("old").join(name));
+    }
+    site.wipe(&[2]);
+    site.revise(|file| file.servers[2] = server(2, "http"));
+    site.start(&[2]);
+    site.apply(0);
+    site.wait_until_reading(Status::Clear);
+
+    let _old = Process::start(&mut floodwatch(site.path("old"), "server --config server-s2.toml"));
+    [0, 1].into_iter().for_each(|k| site.wait_until_logged(k, "another machine has taken the place of s2"));
+    site.kill(&[1]);
     site.alarm_after(&past);
 }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use floodwatch_config::{Address, ServerConfig};
+use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::names::{ClusterName, ServerName};
 use floodwatch_record::Revision;
 use serde::{Deserialize, Serialize};
@@ -12,8 +13,8 @@ use super::datagrams::Key;
 /// The newest revision in the log, and the members, fenced ones too.
 pub type Logged = (Option<Revision>, BTreeSet<ServerName>);
 
-/// Rises when the framing or the encoding of messages changes.
-const PROTOCOL: u32 = 2;
+/// Rises when the framing or the encoding of messages changes, or the state that follows from a log.
+const PROTOCOL: u32 = 3;
 
 /// Sent as JSON, so that any two versions can at least tell each other why they disagree.
 #[derive(Clone, Serialize, Deserialize)]
@@ -39,6 +40,12 @@ pub struct Hello {
     /// A one-way function of the fleet secret.
     #[serde(with = "hex")]
     secret: [u8; 32],
+    /// The same of every generation in its file. Servers of one deployment share one, also during a rotation.
+    #[serde(default)]
+    secrets: BTreeSet<String>,
+    /// Drawn at each start. It tells two machines with one name apart.
+    #[serde(default)]
+    pub process: u64,
     /// Only from the server that dialled.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub datagrams: Option<Key>,
@@ -69,11 +76,16 @@ pub enum Conflict {
     Secret,
     #[error("revision {revision} of cluster.toml no longer lists {server}: stop that server")]
     Removed { server: ServerName, revision: u64 },
+    #[error("another machine has taken the place of {0}: stop this one, and erase its data folder")]
+    Replaced(ServerName),
 }
 
 impl Hello {
-    pub fn new(config: &ServerConfig) -> Self {
-        let ServerConfig { name, topology, cluster, peers, fleet_secret, .. } = config;
+    pub fn new(config: &ServerConfig, process: u64) -> Self {
+        let ServerConfig { name, topology, cluster, peers, fleet_secret, file, .. } = config;
+        let fingerprint =
+            |secret: &FleetSecret| blake3::derive_key("floodwatch fleet secret fingerprint v1", &secret.0);
+        let secrets = file.next.iter().map(|next| &next.fleet_secret).chain([&file.fleet_secret]);
         Self {
             protocol: PROTOCOL,
             cluster: topology.cluster().clone(),
@@ -85,7 +97,9 @@ impl Hello {
             logged: None,
             applied: false,
             topology: topology.digest(),
-            secret: blake3::derive_key("floodwatch fleet secret fingerprint v1", &fleet_secret.0),
+            secret: fingerprint(fleet_secret),
+            secrets: secrets.map(|secret| hex::encode(fingerprint(secret))).collect(),
+            process,
             datagrams: None,
             errand: false,
         }
@@ -105,9 +119,15 @@ impl Hello {
     /// Whether the peer knows that the ledger has gone on without this server.
     pub fn is_removed_by(&self, theirs: &Self) -> bool {
         (theirs.protocol, &theirs.cluster) == (self.protocol, &self.cluster)
+            && self.shares_a_secret(theirs)
             && theirs.applied
             && theirs.revision >= self.revision
             && !theirs.servers.contains(&self.server)
+    }
+
+    /// Names and revisions are no proof of one deployment, since most have the same.
+    fn shares_a_secret(&self, theirs: &Self) -> bool {
+        !self.secrets.is_disjoint(&theirs.secrets)
     }
 
     pub fn with_datagrams(self, key: Key) -> Self {
@@ -126,6 +146,8 @@ impl Hello {
             Err(Conflict::Protocol(theirs.protocol))
         } else if theirs.cluster != self.cluster {
             Err(Conflict::Cluster { ours: self.cluster.clone(), theirs: theirs.cluster.clone() })
+        } else if !self.shares_a_secret(theirs) {
+            Err(Conflict::Secret)
         } else if theirs.server == self.server {
             Err(Conflict::SameName)
         } else if same_revision && theirs.topology != self.topology {
@@ -146,7 +168,7 @@ mod tests {
 
     use super::*;
 
-    const FIXTURE: &[u8] = include_bytes!("../../tests/fixtures/hello-v2.json");
+    const FIXTURE: &[u8] = include_bytes!("../../tests/fixtures/hello-v3.json");
 
     fn name(text: &str) -> ServerName {
         text.parse().unwrap()
@@ -165,10 +187,12 @@ mod tests {
     fn an_earlier_release_is_told_apart_by_its_version() {
         let old = serde_json::from_slice(include_bytes!("../../tests/fixtures/hello-v1.json")).unwrap();
         assert_eq!(meet(|theirs| *theirs = old), Err(Conflict::Protocol(1)));
+        let old = serde_json::from_slice(include_bytes!("../../tests/fixtures/hello-v2.json")).unwrap();
+        assert_eq!(meet(|theirs| *theirs = old), Err(Conflict::Protocol(2)));
     }
 
     #[test]
-    fn version_2_is_what_this_release_speaks() {
+    fn version_3_is_what_this_release_speaks() {
         let hello: Hello = serde_json::from_slice(FIXTURE).unwrap();
         assert_eq!(hello.protocol, PROTOCOL);
         assert_eq!(serde_json::to_vec(&hello).unwrap(), FIXTURE.trim_ascii_end());
@@ -186,6 +210,17 @@ mod tests {
         assert!(!is_removed(8, 7, "s0"), "it is being added");
         assert!(!is_removed(6, 6, "s0"), "the peer's file was never applied");
         assert!(!is_removed(6, 7, "s9"), "it still votes");
+    }
+
+    #[test]
+    fn a_server_of_another_deployment_is_refused_and_removes_nobody() {
+        let theirs: Hello = serde_json::from_slice(FIXTURE).unwrap();
+        for (server, revision) in [("s9", 7), ("s9", 6), ("s1", 6), ("s1", 8)] {
+            let secrets = ["another".to_owned()].into();
+            let ours = Hello { server: name(server), revision, secret: [1; 32], secrets, ..theirs.clone() };
+            assert!(!ours.is_removed_by(&theirs));
+            assert_eq!(ours.check(&theirs), Err(Conflict::Secret));
+        }
     }
 
     #[test]
@@ -217,7 +252,7 @@ mod tests {
 
     #[test]
     fn mistakes_are_refused_by_kind() {
-        assert_eq!(meet(|h| h.protocol = 3), Err(Conflict::Protocol(3)));
+        assert_eq!(meet(|h| h.protocol = 4), Err(Conflict::Protocol(4)));
         assert!(matches!(meet(|h| h.cluster = "other".parse().unwrap()), Err(Conflict::Cluster { .. })));
         assert_eq!(meet(|h| h.server = name("s0")), Err(Conflict::SameName));
         assert_eq!(meet(|h| h.topology = [1; 32]), Err(Conflict::Topology(7)));

@@ -3,6 +3,8 @@
 //! A peer with a newer revision is also dialled, at the address that it gives. So a member that has moved
 //! is reached even while the log cannot commit the move without it. So is one that the log admits and our own
 //! file, which was never applied, does not list.
+//!
+//! Two machines may have one name, if the one that was replaced boots again. Only the one that we dial is heard.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -14,7 +16,7 @@ use floodwatch_model::topology::MAX_SERVERS;
 use floodwatch_node::Message;
 use parking_lot::Mutex;
 use tokio::net::UdpSocket;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tracing::{info, warn};
@@ -32,6 +34,8 @@ pub struct Links {
     socket: Option<Arc<UdpSocket>>,
     metrics: Arc<Metrics>,
     table: Mutex<Table>,
+    /// Tells of each change in whom we dial, or reach.
+    changes: watch::Sender<()>,
 }
 
 struct Table {
@@ -54,6 +58,9 @@ struct Dialler {
     datagrams: Arc<Datagrams>,
     /// Tells it that its peer is back.
     redial: Notify,
+    /// The greeting of the process that answers, while the link is up.
+    reached: Mutex<Option<Hello>>,
+    changes: watch::Sender<()>,
     metrics: LinkMetrics,
 }
 
@@ -65,7 +72,7 @@ impl Links {
         config: Arc<ServerConfig>,
     ) -> Self {
         let table = Table { config, greetings: BTreeMap::new(), links: BTreeMap::new() }.into();
-        let links = Self { local, socket, metrics, table };
+        let links = Self { local, socket, metrics, table, changes: Default::default() };
         links.align(&mut links.table.lock());
         links
     }
@@ -77,8 +84,9 @@ impl Links {
     }
 
     /// A peer has dialled this server, and proved its name.
-    pub fn on_greeted(&self, theirs: &Hello) {
+    pub fn on_greeted(&self, theirs: &Hello) -> Result<(), Conflict> {
         let mut table = self.table.lock();
+        table.check_machine(theirs)?;
         table.greetings.remove(&theirs.server);
         if table.greetings.len() < MAX_SERVERS {
             table.greetings.insert(theirs.server.clone(), theirs.clone());
@@ -87,6 +95,18 @@ impl Links {
         if let Some(Link { dialler, .. }) = table.links.get(&theirs.server) {
             theirs.datagrams.clone().into_iter().for_each(|key| dialler.datagrams.trust(key));
             dialler.redial.notify_waiters();
+        }
+        Ok(())
+    }
+
+    /// Ends when another machine has taken the place of the one that sent this greeting.
+    pub async fn until_replaced(&self, theirs: &Hello) -> Conflict {
+        let mut changes = self.changes.subscribe();
+        loop {
+            if let Err(conflict) = self.table.lock().check_machine(theirs) {
+                return conflict;
+            }
+            _ = changes.changed().await;
         }
     }
 
@@ -120,13 +140,22 @@ impl Links {
                 || Datagrams::new(self.socket.clone(), metrics.clone()).into(),
                 |old| old.datagrams.clone(),
             );
-            let dialler =
-                Arc::new(Dialler { peer: peer.clone(), address, datagrams, redial: Notify::new(), metrics });
+            let (redial, reached, changes) = (Notify::new(), Mutex::default(), self.changes.clone());
+            let dialler = Arc::new(Dialler {
+                peer: peer.clone(),
+                address,
+                datagrams,
+                redial,
+                reached,
+                changes,
+                metrics,
+            });
             let ((sender, queue), mut tasks) = (mpsc::channel(QUEUE), JoinSet::new());
             tasks.spawn(dialler.clone().keep_dialling(self.local.clone(), queue));
             tasks.spawn(dialler.datagrams.clone().keep_sending(count));
             links.insert(peer, Link { queue: sender, dialler, _tasks: tasks });
         }
+        self.changes.send_replace(());
     }
 
     pub fn addresses(&self) -> Vec<(ServerName, Address)> {
@@ -155,21 +184,40 @@ impl Links {
     }
 }
 
+impl Table {
+    fn check_machine(&self, theirs: &Hello) -> Result<(), Conflict> {
+        let listed = self.config.cluster.server(&theirs.server).ok();
+        let has_moved = theirs.revision < self.config.topology.revision()
+            && listed.is_some_and(|listed| Some(&listed.peer) != theirs.address.as_ref());
+        let reached = self.links.get(&theirs.server).map(|link| link.dialler.reached.lock());
+        let is_replaced = match reached.as_deref() {
+            // It may have two addresses, or have yet to hear of its new one.
+            Some(Some(reached)) if reached.process == theirs.process => false,
+            Some(Some(reached)) => has_moved || reached.revision >= theirs.revision,
+            _ => has_moved,
+        };
+        if is_replaced { Err(Conflict::Replaced(theirs.server.clone())) } else { Ok(()) }
+    }
+}
+
 impl Dialler {
     async fn keep_dialling(self: Arc<Self>, local: Arc<Local>, mut queue: mpsc::Receiver<Message>) {
-        let Self { peer, address, datagrams, redial, metrics } = &*self;
+        let Self { peer, address, datagrams, redial, reached, changes, metrics } = &*self;
         loop {
             let key = Key::random();
             let dialled = local.dial(peer, address, local.hello().with_datagrams(key.clone())).await;
             metrics.conflict.set(dialled.as_ref().is_err_and(|error| error.is::<Conflict>()).into());
             match dialled {
-                Ok((wire, at)) => {
+                Ok((wire, at, theirs)) => {
+                    *reached.lock() = Some(theirs);
+                    changes.send_replace(());
                     info!("linked to {peer}");
                     metrics.up.set(1);
                     if let Err(error) = wire.send_all(&mut queue, || datagrams.on_key_taken(at, key)).await {
                         warn!("lost the link to {peer}: {error:#}");
                     }
                     metrics.up.set(0);
+                    *reached.lock() = None;
                 }
                 Err(error) => {
                     if is_refusal(&error) {

@@ -50,7 +50,7 @@ impl Local {
         let tls = MutualTls::new(config).context("in [tls]").map_err(bad_configuration)?;
         expiry.set(tls.as_ref().map_or(0, |tls| tls.expiry));
         Ok(Self {
-            hello: watch::Sender::new(Hello::new(config)),
+            hello: watch::Sender::new(Hello::new(config, rand::random())),
             logged,
             applied,
             removed_by: SetOnce::new(),
@@ -73,7 +73,10 @@ impl Local {
             Err(why) => warn!("links keep their old certificate: {why:#}"),
         }
         // It hashes the whole topology, which no vote should wait for.
-        self.hello.send_replace(spawn_blocking(move || Hello::new(&config)).await.expect("a panic aborts"));
+        let process = self.hello.borrow().process;
+        self.hello.send_replace(
+            spawn_blocking(move || Hello::new(&config, process)).await.expect("a panic aborts"),
+        );
     }
 
     pub fn hello(&self) -> Hello {
@@ -91,13 +94,13 @@ impl Local {
         *self.removed_by.wait().await
     }
 
-    /// With the address that answered.
+    /// With the address that answered, and its greeting.
     pub async fn dial(
         &self,
         peer: &ServerName,
         address: &Address,
         ours: Hello,
-    ) -> Result<(Wire, SocketAddr)> {
+    ) -> Result<(Wire, SocketAddr, Hello)> {
         let known = dns::lookup(address).await?;
         self.doorman.expect(peer, known.iter().map(SocketAddr::ip).collect());
         // Each address has its turn, however many before it are silent.
@@ -116,7 +119,7 @@ impl Local {
         if theirs.server != *peer {
             return Err(Conflict::WrongServer { wanted: peer.clone(), found: theirs.server }.into());
         }
-        Ok((wire, answered))
+        Ok((wire, answered, theirs))
     }
 
     pub async fn answer(&self, tcp: TcpStream, from: IpAddr) -> Result<(Wire, Hello)> {

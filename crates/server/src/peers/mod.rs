@@ -107,7 +107,7 @@ impl Peers {
 
     /// Runs one errand, on a connection of its own, so that no vote waits behind it.
     pub async fn ask(&self, peer: &ServerName, address: &Address, errand: &Errand) -> Result<Outcome> {
-        let (wire, _) = self.0.local.dial(peer, address, self.0.local.hello().for_errand()).await?;
+        let (wire, ..) = self.0.local.dial(peer, address, self.0.local.hello().for_errand()).await?;
         match wire.ask::<Answer>(errand).await? {
             Ok(outcome) => Ok(outcome),
             Err(refusal) => bail!("{refusal}"),
@@ -129,10 +129,11 @@ impl Peers {
                 let own = self.clone();
                 return wire.answer(move |errand| errand::run(&*own.0.desk, errand)).await;
             }
-            links.on_greeted(&theirs);
+            links.on_greeted(&theirs)?;
             tokio::select! {
                 ended = wire.receive_all(&theirs.server, inputs, turns) => ended,
                 conflict = local.until_conflict(&theirs) => Err(conflict.into()),
+                conflict = links.until_replaced(&theirs) => Err(conflict.into()),
             }
         };
         if let Err(error) = served.await {

@@ -224,7 +224,7 @@ mod tests {
                 sleep(Duration::from_millis(100)).await;
             }
         });
-        let hello = serde_json::from_slice(include_bytes!("../../tests/fixtures/hello-v2.json")).unwrap();
+        let hello = serde_json::from_slice(include_bytes!("../../tests/fixtures/hello-v3.json")).unwrap();
         let ends = tokio::join!(Wire::greet(Box::new(first), &hello), Wire::greet(Box::new(second), &hello));
         (ends.0.unwrap().0, ends.1.unwrap().0)
     }
