@@ -3,9 +3,11 @@
 use std::fs;
 
 use floodwatch_model::status::Status;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 
 use crate::site::{Site, TRIO};
-use crate::support::wait_for;
+use crate::support::{Process, eventually, floodwatch, wait_for};
 
 fn edit(site: &Site, k: usize, name: &str, edit: impl FnOnce(&mut Vec<u8>)) {
     let mut bytes = fs::read(site.data(k).join(name)).unwrap();
@@ -111,4 +113,17 @@ fn show_and_backup_work_on_a_read_only_disk() {
     assert!(site.ledger(0, "show", 0).contains(&format!("verdicts on this disk: {}", past.len())));
     assert!(site.ledger(0, "backup b", 0).contains(&format!("wrote {} verdicts", past.len())));
     crate::support::run("umount", &data);
+}
+
+#[test]
+fn a_server_that_starts_on_a_full_disk_can_be_stopped() {
+    let site = Site::write("http");
+    let (log, journal) = (site.path("s0.log"), site.data(0).join("log/journal-a"));
+    fs::create_dir_all(journal.parent().unwrap()).unwrap();
+    std::os::unix::fs::symlink("/dev/full", journal).unwrap();
+    let mut command = floodwatch(site.path("."), "server --config server-s0.toml");
+    let mut server = Process::start(command.stderr(fs::File::create(log).unwrap()));
+    site.wait_until_logged(0, "disk is full");
+    kill(Pid::from_raw(server.0.id() as i32), Signal::SIGTERM).unwrap();
+    assert!(eventually("it to exit", || server.0.try_wait().unwrap()).success());
 }

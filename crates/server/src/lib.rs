@@ -68,9 +68,25 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
     memory::keep_trimming()?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let _inside = runtime.enter();
-    let (disk, stored) = Disk::open(&config, host, metrics.disk.clone(), inputs.clone())?;
+    let (files, gauges, events) = (config.clone(), metrics.disk.clone(), inputs.clone());
+    // It may wait for space, or check a long history.
+    let opening = spawn_blocking(move || {
+        let (disk, stored) = Disk::open(&files, host, gauges, events)?;
+        anyhow::Ok((Arc::new(Upgrade::open(disk.store().clone())?), disk, stored))
+    });
+    let mut is_reload_due = false;
+    let opened = runtime.block_on(async {
+        tokio::select! {
+            opened = opening => Some(opened.expect("a panic aborts")),
+            () = async { while signals.next().await == Signal::Reload { is_reload_due = true } } => None,
+        }
+    });
+    let Some(opened) = opened else {
+        runtime.shutdown_background();
+        return Ok(());
+    };
+    let (upgrade, disk, stored) = opened?;
     space::keep_measuring(config.data_dir.clone(), metrics.disk.clone())?;
-    let upgrade = Arc::new(Upgrade::open(disk.store().clone())?);
     let revisions = Arc::new(Revisions::open(config, disk.store().clone()).map_err(bad_configuration)?);
     let (config, desk) =
         (revisions.config(), desk::desk(disk.store().clone(), revisions.clone(), upgrade.clone()));
@@ -101,7 +117,7 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
     let following = revisions.clone().follow(peers.clone(), take);
     let (reloading, retiring, listening) = (revisions.clone(), revisions.clone(), peers.clone());
     let obey = async move {
-        while signals.next().await == Signal::Reload {
+        while std::mem::take(&mut is_reload_due) || signals.next().await == Signal::Reload {
             let revisions = reloading.clone();
             spawn_blocking(move || match revisions.reload() {
                 Ok(()) => info!("the secrets and certificates have been read again"),
