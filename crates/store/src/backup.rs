@@ -1,6 +1,6 @@
 //! Backups: JSON lines. A header, the history, and a checksum of all that.
 //!
-//! Format 1 has each region's verdicts in order. Format 2 has each slot as it is stored, followed by its
+//! Format 1 has each region's verdicts in order. Formats 2 and 3 have each slot as it is stored, followed by its
 //! verdicts as readers get them, so that `jq` reads either.
 //!
 //! A stopped server's backup ends with the slot that it voted for, if any. That may have been shown, or never chosen,
@@ -164,7 +164,7 @@ impl Backup {
             return Err(bad("its checksum is wrong"));
         }
         let ledger = header.ledger.and_then(|ledger| ledger.parse().ok());
-        if ledger.is_some() != (header.floodwatch_backup == FORMAT) {
+        if ledger.is_some() != (header.floodwatch_backup > 1) {
             return Err(bad("its header does not fit its format"));
         }
         Ok(Self { reader, lines: lines - 1, cluster: header.cluster, ledger })

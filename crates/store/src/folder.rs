@@ -19,7 +19,7 @@ use crate::error::{Result, StoreError};
 use crate::frame;
 use crate::overlay::Overlay;
 
-/// Holds all of format 2.
+/// Holds everything since format 2.
 const LOG: &str = "log";
 /// What releases up to 0.3.0 lock.
 const OLD_LOCK: &str = "ledger.lock";
@@ -104,7 +104,7 @@ impl Folder {
         Ok(Blocks { cached: Some(file.try_clone()?), disk: disk(file) })
     }
 
-    /// The names in the folder of format 2.
+    /// The names in that folder.
     pub(crate) fn names(&self) -> Vec<String> {
         let entries = fs::read_dir(self.dir.join(LOG)).into_iter().flatten().flatten();
         entries.filter_map(|entry| entry.file_name().into_string().ok()).collect()
@@ -158,7 +158,7 @@ impl Folder {
             Err(error) if error.kind() == ErrorKind::NotFound => return None,
             bytes => bytes.unwrap_or_default(),
         };
-        let copies: Vec<_> = frame::whole(&bytes).collect();
+        let copies: Vec<_> = frame::copies(&bytes);
         if copies.len() < 2 {
             self.damage.count(format_args!("the file {name} has {} of its 2 copies left", copies.len()));
             if let Some(copy) = copies.first().filter(|_| self.is_writable()) {

@@ -7,7 +7,7 @@
 use floodwatch_ledger::Write;
 use serde::{Deserialize, Serialize};
 
-use crate::error::{Result, StoreError};
+use crate::error::Result;
 use crate::folder::{Blocks, Folder, PAGE, encode};
 use crate::frame;
 
@@ -41,8 +41,8 @@ impl Journal {
     /// With the records that the other files may lack, oldest first. The newest is always among them.
     pub fn open(folder: &Folder) -> Result<(Self, Vec<Found>)> {
         let files = [folder.file(FILES[0])?, folder.file(FILES[1])?];
-        let (mut ends, mut records) = ([(0, 0); 2], Vec::new());
-        for (file, end) in files.iter().zip(&mut ends) {
+        let mut found = Vec::new();
+        for (nth, file) in files.iter().enumerate() {
             let len = file.len()? as usize;
             if folder.is_writable() {
                 // Page by page, or the kernel would cache it in larger pieces, and handle a whole one at each sync.
@@ -53,10 +53,18 @@ impl Journal {
             file.sync()?;
             file.uncache(0, len as u64);
             let bytes = file.read(0, len);
-            for framed in frame::whole(&bytes) {
-                // Its checksum is right, so this is no damage.
-                let record: Found = postcard::from_bytes(framed).map_err(|_| StoreError::LaterFormat)?;
-                *end = (*end).max((record.number, framed.as_ptr_range().end.addr() - bytes.as_ptr().addr()));
+            for frame in frame::scan(&bytes) {
+                // The label says the format. So this is a part of what a frame of format 2 held.
+                let Ok(record) = postcard::from_bytes::<Found>(&frame.bytes) else { continue };
+                found.push((nth, frame.end, frame.is_escaped, record));
+            }
+        }
+        // So is any frame of that format that claims to have come since.
+        let since = found.iter().filter(|(_, _, is_escaped, _)| *is_escaped).map(|(.., it)| it.number).min();
+        let (mut ends, mut records) = ([(0, 0); 2], Vec::new());
+        for (nth, end, is_escaped, record) in found {
+            if is_escaped || since.is_none_or(|since| record.number < since) {
+                ends[nth] = ends[nth].max((record.number, end));
                 records.push(record);
             }
         }
@@ -79,7 +87,7 @@ impl Journal {
     ) -> Result<u64> {
         let number = self.newest[self.current] + 1;
         let Write { meta, checkpoint, slots } = write;
-        let mut bytes = frame::twice(&encode(&Record { number, settled, meta, checkpoint, slots }));
+        let mut bytes = frame::twice_escaped(&encode(&Record { number, settled, meta, checkpoint, slots }));
         bytes.resize(bytes.len().next_multiple_of(PAGE), 0);
         let (mut file, mut offset) = (self.current, self.offset);
         if offset > 0 && offset + bytes.len() > FILE_BYTES {

@@ -53,7 +53,8 @@ pub fn write(folder: &Folder, cluster: &ClusterName) -> Result<()> {
         keep_earlier_releases_out(Database::create(&draft)?)?;
         fs::rename(draft, path)?;
     }
-    if folder.load::<u32>(LABEL).is_none() {
+    // Before any other write, so that the release of an earlier format refuses the folder from then on.
+    if folder.load::<u32>(LABEL) != Some(FORMAT) {
         folder.save(LABEL, &(FORMAT, cluster))?;
         folder.sync_folders()?;
     }

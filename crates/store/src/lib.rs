@@ -46,4 +46,4 @@ pub use store::Store;
 pub use upkeep::Upkeep;
 
 /// Of the files and the backups that this release writes.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;

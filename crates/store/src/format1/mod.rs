@@ -60,7 +60,7 @@ impl OldLedger {
         }
         match meta(&txn, "format")? {
             1 => {}
-            FORMAT => return Ok(None),
+            2..=FORMAT => return Ok(None),
             _ => return Err(StoreError::LaterFormat),
         }
         let mut tips = BTreeMap::new();

@@ -117,7 +117,7 @@ fn a_later_format_and_another_clusters_folder_are_refused_untouched() {
         fs::write(dir.path().join("ledger.redb"), bytes).unwrap();
         assert!(matches!(refusal(dir.path()), StoreError::LaterFormat));
     }
-    fs::copy(fixture("format-3"), new.path().join("log/format")).unwrap();
+    fs::copy(fixture("format-4"), new.path().join("log/format")).unwrap();
     assert!(matches!(refusal(new.path()), StoreError::LaterFormat));
 }
 
@@ -135,4 +135,28 @@ fn format_2_still_opens() {
     let (store, _) = open(dir.path());
     Backup::open(&fixture("backup-v2.jsonl")).unwrap().found(&store).unwrap().finish([me()]).unwrap();
     assert_eq!(history(&store, "r1").unwrap(), expected("r1", 9));
+}
+
+#[test]
+fn a_folder_of_format_2_is_labelled_3_at_its_first_write() {
+    let dir = copy_of(&fixture("data-v2"));
+    let format = || fs::read(dir.path().join("log/format")).unwrap()[16];
+    drop(Store::open(Folder::read_only(dir.path()).unwrap(), &cluster()).unwrap());
+    assert_eq!(format(), 2);
+    drop(open(dir.path()));
+    assert_eq!(format(), 3);
+}
+
+/// An IPv6 address can spell an empty frame. It is laid bare when the head of its record is overwritten.
+#[test]
+fn a_journal_of_format_2_opens_though_what_it_held_spells_frames() {
+    let dir = copy_of(&fixture("data-v2"));
+    let mut crc = crc32fast::Hasher::new_with_initial(2);
+    crc.update(&[0; 4]);
+    let address = [&b"\xf1FLOOD2\n\0\0\0\0"[..], &crc.finalize().to_le_bytes()].concat();
+    fs::write(dir.path().join("log/journal-b"), address.repeat(1000)).unwrap();
+    for count in [10, 11] {
+        let server = Server::with(dir.path(), 1);
+        assert_eq!(history(&server.store, "r0").unwrap(), expected("r0", count));
+    }
 }
