@@ -18,8 +18,8 @@ What changed is the state. It now holds the open attacks, and the **spans** of t
 | One watermark for each address: only evidence newer than the last end counts | Rejected on paper. Two servers keep different floods of one outage; if the later flood wins its slot, the earlier is lost. It also needs a special case for clocks that were set back. |
 | **Each ended attack's interval** | A flood is covered only if its last evidence lies in one. A cut-off judge's flood is recorded even after later attacks on that victim. It costs about 20 bytes an end in the checkpoint (worked out, not measured). |
 
-A span also covers a *wider* flood that is over. At first I let only wider attacks cover narrower floods, as for live ones. But a judge that is cut off is not
-told what is open, may name a /24 where the others named its hosts, and would then record that late as a second attack.
+A span covers only floods on its own victim or inside it. For a time it covered wider ones too, since a judge that is cut off may name a /24 where the others
+named its hosts. That [lost real carpets](bugs/kept-floods-lost.md). A kept flood [ends only on calm](bugs/kept-flood-ended-by-silence.md).
 
 ## A proposal may be chosen however late
 

@@ -60,9 +60,8 @@ A server that is alone cannot tell a stamp from the future. It merged such stamp
 | Keep the judges on the last agreed time while alone | Rejected on paper. A machine that was paused would then refuse every report. |
 | **Hold what is unchecked apart, and drop only that** | Chosen. Pending floods are not joined across a leap of over 2 s while that may be in the future. An open attack keeps such evidence beside the checked. Calm is ignored, since it is said again. |
 
-One case is left. If a site and its server are both 5 s ahead, and the outage outlasts those 5 s, the stamps have come true when they are checked. The flood is then recorded a second time,
-under the wrong date. Dropping what was ahead *of its arrival* would cure that, but would also drop every kept flood whenever most clocks are slow together, so I did not build it.
-It was 1 of 100,000 seeds that were bent towards long storms, wrong sites and returning floods.
+If a site and its server are both 5 s ahead, and the outage outlasts those 5 s, the stamps have come true when they are checked. Such evidence is now
+[dated by its arrival](bugs/stamps-that-come-true.md).
 
 A pending flood is dropped only while a majority answers, since messages that waited out a pause can put the time back (6869414).
 

@@ -50,6 +50,8 @@ pub struct Time {
     pub latest: UnixMs,
     /// Verdicts and orders are dated by this, and orders expire by it.
     pub best: UnixMs,
+    /// The last known time, carried on by the monotonic clock. It is behind if the machine has been paused since.
+    pub(crate) carried: Option<UnixMs>,
 }
 
 impl Time {
@@ -66,6 +68,16 @@ impl Time {
     /// Whether the time is known, and a right clock can have made `stamp`.
     pub(crate) fn allows(self, stamp: UnixMs) -> bool {
         self.is_known() && !self.is_future(stamp)
+    }
+
+    /// Whether either a wrong clock made `stamp`, or this machine stood still, which only a known time can tell.
+    pub(crate) fn is_ahead_of_carried(self, stamp: UnixMs) -> bool {
+        !self.is_known() && self.carried.is_some_and(|carried| stamp > carried + MAX_AHEAD)
+    }
+
+    /// The latest that it can be, if no member remembers a known time.
+    pub(crate) fn at_most(self) -> UnixMs {
+        if self.carried.is_some() || self.latest.0 == i64::MAX as u64 { self.best } else { self.latest }
     }
 
     /// Whether only a wrong clock can have made `stamp`.
@@ -134,8 +146,6 @@ pub(crate) struct Clock {
     stepped: i64,
     /// The time less the monotonic clock, when it was last known.
     carried: Option<i64>,
-    /// Whether the last reading was of a time that is known or carried.
-    is_anchored: bool,
     last_read: Moment,
     doubted_since: Option<i64>,
     peers: BTreeMap<ServerName, Peer>,
@@ -206,7 +216,6 @@ impl Clock {
             offset: None,
             stepped: 0,
             carried: None,
-            is_anchored: false,
             last_read: Moment::default(),
             doubted_since: None,
             peers: BTreeMap::new(),
@@ -344,11 +353,6 @@ impl Clock {
         (UnixMs(high.max(0) as u64), members.any(is_awaited))
     }
 
-    /// The latest that it can be, if no member remembers a known time. `time` is the last reading.
-    pub(crate) fn at_most(&self, time: Time) -> UnixMs {
-        if self.is_anchored || time.latest.0 == i64::MAX as u64 { time.best } else { time.latest }
-    }
-
     pub(crate) fn read<'a>(
         &mut self,
         now: Now,
@@ -370,10 +374,9 @@ impl Clock {
         let peers = members.filter(|_| !is_known).filter_map(|member| self.heard(now.mono, member));
         let theirs = peers.filter_map(|peer| Some(peer.wall(mono).0 + peer.newest.carried?));
         let carried = theirs.chain(self.carried.map(|carried| carried + mono)).max();
-        self.is_anchored = carried.is_some();
         let best = if low > 0 { carried.unwrap_or(low).min(high).max(low) } else { wall };
         let [earliest, latest, best] = [low, high, best].map(|ms| UnixMs(ms.max(0) as u64));
-        Time { mono: now.mono, earliest, latest, best }
+        Time { mono: now.mono, earliest, latest, best, carried: carried.map(|ms| UnixMs(ms.max(0) as u64)) }
     }
 }
 

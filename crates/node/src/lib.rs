@@ -4,6 +4,7 @@
 //! region's lease. What readers may be told leaves it as a [`Feed`], from which each [`Subscriber`] draws
 //! its stream. Nothing here does I/O or reads a clock.
 
+mod absent;
 mod action;
 mod attacks;
 mod backlog;

@@ -11,13 +11,13 @@ use floodwatch_record::{Given, Key, Revision};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Stamp;
-use crate::region::Episode;
+use crate::region::{Episode, Peak};
 use crate::views::States;
 
 /// What the items of one message may weigh. With the rest it then fits a datagram of 1,200 bytes.
 pub(crate) const PAGE_BYTES: usize = 1100;
 /// About what a message weighs without its items.
-const HEAD_BYTES: usize = 45;
+const HEAD_BYTES: usize = 46;
 
 /// Encoded with postcard. Any change needs a new version of the links.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +44,8 @@ pub(crate) struct Page {
     pub is_ready: bool,
     /// The sender's best estimate of the time.
     pub said: UnixMs,
+    /// The number of the schedule of maintenance that its judges know.
+    pub schedule: u64,
     pub items: Arc<[Item]>,
 }
 
@@ -69,6 +71,7 @@ pub(crate) enum Item {
     Given(Given),
     /// Likewise, a new schedule.
     Maintenance(floodwatch_record::Schedule),
+    Peaks(RegionName, Vec<Peak>),
 }
 
 impl Message {

@@ -1,6 +1,7 @@
 //! The judges' gauges. They inform operators and word a reason, and decide nothing.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -99,12 +100,13 @@ impl<K: Ord, T> Gauges<K, T> {
 pub(crate) struct Views {
     cells: Gauges<CellName, CellView>,
     states: Gauges<(CellName, u32), States>,
-    unconfirmed: Gauges<RegionName, Vec<Unconfirmed>>,
+    /// Each judge's, since each lists only the cells that it judges.
+    unconfirmed: BTreeMap<RegionName, Gauges<ServerName, Vec<Unconfirmed>>>,
 }
 
 impl Default for Views {
     fn default() -> Self {
-        let (cells, unconfirmed) = (Gauges::new(VIEW_LIFE), Gauges::new(VIEW_LIFE));
+        let (cells, unconfirmed) = (Gauges::new(VIEW_LIFE), BTreeMap::new());
         Self { cells, states: Gauges::new(STATES_LIFE), unconfirmed }
     }
 }
@@ -131,7 +133,8 @@ impl Views {
         region: &RegionName,
         list: &[Unconfirmed],
     ) {
-        self.unconfirmed.add(now, judge, region.clone(), list.len(), list.to_vec());
+        let lists = self.unconfirmed.entry(region.clone()).or_insert_with(|| Gauges::new(VIEW_LIFE));
+        lists.add(now, judge, judge.clone(), list.len(), list.to_vec());
     }
 
     pub(crate) fn view(&self, now: Mono, cell: &CellName) -> Option<&CellView> {
@@ -153,8 +156,14 @@ impl Views {
         states
     }
 
-    pub(crate) fn unconfirmed(&self, now: Mono, region: &RegionName) -> &[Unconfirmed] {
-        self.unconfirmed.get(now, region).map_or(&[], Vec::as_slice)
+    /// Of all judges, the best-supported first, and each victim once.
+    pub(crate) fn unconfirmed(&self, now: Mono, region: &RegionName) -> Vec<&Unconfirmed> {
+        let lists = self.unconfirmed.get(region).into_iter().flat_map(|lists| lists.held.values());
+        let mut all: Vec<_> = lists.filter(|held| now < held.expires).flat_map(|held| &held.gauge).collect();
+        all.sort_by_key(|flood| Reverse((flood.vantages, flood.bps)));
+        let mut victims = BTreeSet::new();
+        all.retain(|flood| victims.insert(flood.victim));
+        all
     }
 
     /// Why `cell` has no finding.

@@ -235,16 +235,12 @@ const MAX_SOURCE_PORTS: usize = 32;
 impl Profile {
     pub fn of(flood: &Flood) -> Self {
         let mut profile = Self::default();
-        profile.absorb(flood);
+        let entrances = || flood.entrances.iter().map(|entrance| entrance.vantage).collect();
+        profile.add(&flood.vectors, &flood.source_ports, flood.rate, flood.routers, entrances);
         profile
     }
 
-    /// Adds the flood's vectors, and takes its size and entrances if it is at a new peak.
-    pub fn absorb(&mut self, flood: &Flood) {
-        let entrances = || flood.entrances.iter().map(|entrance| entrance.vantage).collect();
-        self.add(&flood.vectors, &flood.source_ports, flood.rate, flood.routers, entrances);
-    }
-
+    /// Adds the other's vectors, and takes its size and entrances if it is at a new peak.
     pub fn merge(&mut self, other: &Self) {
         self.add(&other.vectors, &other.source_ports, other.peak, other.routers, || other.entrances.clone());
     }
@@ -263,6 +259,10 @@ impl Profile {
         if routers > self.routers || (routers == self.routers && rate.pps > self.peak.pps) {
             (self.routers, self.entrances) = (routers, entrances());
         }
+        self.raise(rate);
+    }
+
+    pub fn raise(&mut self, rate: Rate) {
         self.peak = Rate { pps: self.peak.pps.max(rate.pps), bps: self.peak.bps.max(rate.bps) };
     }
 

@@ -119,9 +119,9 @@ impl RegionState {
         self.victims.inside(victim)
     }
 
-    /// The remembered attacks that share an address with `victim`.
-    pub fn spans_at(&self, victim: IpNet) -> impl Iterator<Item = Span> {
-        self.spans.around(victim).chain(self.spans.inside(victim))
+    /// The remembered attacks on `victim`, or on a prefix that holds it.
+    pub fn spans_around(&self, victim: IpNet) -> impl Iterator<Item = Span> {
+        self.spans.around(victim)
     }
 
     /// All the remembered attacks, the last to end first.

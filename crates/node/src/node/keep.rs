@@ -1,58 +1,82 @@
-//! Keeps on disk the floods that cannot be recorded, so that they outlast a restart of every server.
+//! Keeps on disk the floods that cannot be recorded, and the peaks that are not yet, so that they outlast a restart
+//! of every server.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use floodwatch_model::names::RegionName;
-use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::time::{Mono, Now, UnixMs};
+use floodwatch_record::Begin;
 use serde::{Deserialize, Serialize};
 
 use super::Node;
 use crate::action::Action;
-use crate::region::Episode;
+use crate::clock::Time;
+use crate::region::{Episode, Peak, Source};
 
-/// Far longer than a commit takes, so that a working cluster never writes these.
+/// Far longer than a commit takes, so that a working cluster never writes a flood.
 const KEEP_AFTER: Duration = Duration::from_millis(250);
 const REWRITE_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Serialize, Deserialize)]
 enum Kept {
-    V1(Vec<(RegionName, Episode)>),
+    /// Each flood with when it was seen, when it was told, and whether it is unexplained.
+    V1(Vec<(RegionName, (Begin, UnixMs, UnixMs, bool))>),
+    V2(Vec<(RegionName, Episode)>, Vec<(RegionName, Vec<Peak>)>),
 }
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Keeper {
     on_disk: Bytes,
+    has_floods: bool,
     next_write: Mono,
 }
 
 impl Node {
     /// Bytes that cannot be read are passed over: the other servers that heard the floods keep them too.
     pub(super) fn take_kept(&mut self, now: Now, kept: Bytes) {
+        let from_v1 = |(name, (begin, seen, said, is_unexplained))| {
+            (
+                name,
+                Episode { is_unexplained, ..Episode::new(begin, seen, Source { said, schedule: u64::MAX }) },
+            )
+        };
+        let (floods, peaks) = match postcard::from_bytes(&kept) {
+            Ok(Kept::V1(floods)) => (floods.into_iter().map(from_v1).collect(), Vec::new()),
+            Ok(Kept::V2(floods, peaks)) => (floods, peaks),
+            Err(_) => Default::default(),
+        };
         let time = self.time(now);
-        for (name, episode) in postcard::from_bytes(&kept).map_or(Vec::new(), |Kept::V1(floods)| floods) {
+        (self.keeper.on_disk, self.keeper.has_floods) = (kept, !floods.is_empty());
+        for (name, episode) in floods {
             self.tell(time, &name, |region, state| region.on_kept(state, time, episode));
         }
-        self.keeper.on_disk = kept;
+        peaks.iter().for_each(|(name, peaks)| self.take_peaks(time, name, peaks));
     }
 
-    pub(super) fn keep_pending(&mut self, now: Mono) {
-        let is_stalled = self
-            .regions
-            .values()
-            .any(|region| region.stalled_for(now) >= KEEP_AFTER || region.doubtful().next().is_some());
-        if now < self.keeper.next_write || (!is_stalled && self.keeper.on_disk.is_empty()) {
+    pub(super) fn keep_pending(&mut self, time: Time) {
+        if time.mono < self.keeper.next_write {
             return;
         }
-        let owed = self
-            .regions
-            .iter()
-            .flat_map(|(name, region)| region.kept().map(|own| (name.clone(), own.clone())));
-        let bytes = match owed.collect::<Vec<_>>() {
-            floods if floods.is_empty() => Bytes::new(),
-            floods => postcard::to_stdvec(&Kept::V1(floods)).expect("floods are plain data").into(),
+        let keeps_floods = self.keeper.has_floods
+            || (self.regions.values()).any(|region| {
+                region.stalled_for(time.mono) >= KEEP_AFTER || region.doubtful(time).next().is_some()
+            });
+        let floods = self.regions.iter().filter(|_| keeps_floods);
+        let floods: Vec<_> = floods
+            .flat_map(|(name, region)| region.kept(time).map(|own| (name.clone(), own.clone())))
+            .collect();
+        let peaks =
+            self.regions.iter().map(|(name, region)| (name.clone(), region.peaks(self.state.region(name))));
+        let peaks: Vec<_> = peaks.filter(|(_, peaks)| !peaks.is_empty()).collect();
+        self.keeper.has_floods = !floods.is_empty();
+        let bytes = match floods.is_empty() && peaks.is_empty() {
+            true => Bytes::new(),
+            false => postcard::to_stdvec(&Kept::V2(floods, peaks)).expect("floods are plain data").into(),
         };
-        self.keeper.next_write = now + REWRITE_EVERY;
+        if !bytes.is_empty() {
+            self.keeper.next_write = time.mono + REWRITE_EVERY;
+        }
         if bytes != self.keeper.on_disk {
             self.keeper.on_disk = bytes.clone();
             self.actions.push_back(Action::Keep(bytes));

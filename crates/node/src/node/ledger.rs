@@ -8,6 +8,7 @@ use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_record::{Entry, Record, State};
 
 use super::Node;
+use crate::absent;
 use crate::action::Action;
 use crate::feed::{Shared, ShownSlot, Tail};
 use crate::message::Body;
@@ -46,7 +47,7 @@ impl Node {
             let old = old.region(name);
             let gone = old.open().iter().filter(|(key, _)| !new.open().contains_key(key));
             for (victim, began) in gone.filter_map(|(_, begin)| Some((begin.victim?, begin.began))) {
-                let at = new.spans_at(victim).map(|span| span.to).max().unwrap_or(began);
+                let at = new.spans_around(victim).map(|span| span.to).max().unwrap_or(began);
                 self.actions.push_back(Action::Recorded(name.clone(), Recorded::Ended { victim, at }));
             }
             let open = new.open().values().filter(|begin| begin.victim.is_some());
@@ -58,6 +59,7 @@ impl Node {
 
     fn apply(&mut self, now: Mono, slot: &Slot) {
         let revision = self.state.revision().map(|revision| revision.number);
+        let schedule = self.maintenance().number;
         let entries = slot.entries().iter().map(|bytes| {
             let entry = Entry::decode(bytes).expect(UNREADABLE);
             self.state.apply(&entry);
@@ -68,6 +70,9 @@ impl Node {
         let shown = ShownSlot { entries: entries.collect(), bytes: slot.bytes().len() };
         self.publisher.tail().push(shown);
         self.applied = slot.link();
+        if self.maintenance().number != schedule {
+            self.unreviewed.extend(self.regions.keys().cloned());
+        }
         self.on_applied(now, revision);
     }
 
@@ -114,9 +119,9 @@ impl Node {
         }
         let time = self.time(now);
         for name in std::mem::take(&mut self.unreviewed) {
-            self.regions.get_mut(&name).into_iter().for_each(|region| {
-                region.review(self.state.region(&name), time, self.quorum.is_in_touch(now.mono))
-            });
+            let Some(region) = self.regions.get_mut(&name) else { continue };
+            region.review(self.state.region(&name), time, self.quorum.is_in_touch(now.mono));
+            region.retain(now.mono, |episode| absent::counts(&self.topology, &self.state, &name, episode));
         }
     }
 

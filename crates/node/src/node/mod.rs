@@ -21,6 +21,7 @@ use floodwatch_record::{Given, Revision, State};
 
 use self::keep::Keeper;
 pub use self::orders::OrderError;
+use crate::absent;
 use crate::action::Action;
 use crate::clock::{Clock, Time};
 use crate::message::{Body, Message};
@@ -275,14 +276,18 @@ impl Node {
             Some(self.next_tick + TICK).filter(|&next| next > now.mono).unwrap_or(now.mono + TICK);
         let time = self.time(now);
         for (name, region) in &mut self.regions {
-            region.tick(self.state.region(name), time, self.quorum.is_in_touch(now.mono));
+            let state = self.state.region(name);
+            region.tick(state, time, self.quorum.is_in_touch(now.mono));
+            region.retain(now.mono, |episode| absent::counts(&self.topology, &self.state, name, episode));
+            self.actions
+                .extend(region.ask(state, time).into_iter().map(|it| Action::Recorded(name.clone(), it)));
         }
         self.time_out_reads(now);
         if self.ticks.is_multiple_of(TICKS_PER_HEARTBEAT) {
             self.quorum.begin_heartbeat(self.log.read(), now.mono);
         }
         self.send_news(now, time);
-        self.keep_pending(now.mono);
+        self.keep_pending(time);
         self.tell_alarms(now);
         self.ticks += 1;
         (self.proposal_due, self.is_feed_due) = (Some(now.mono), true);

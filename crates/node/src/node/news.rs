@@ -5,15 +5,17 @@ use std::time::Duration;
 use floodwatch_model::attack::VictimNews;
 use floodwatch_model::finding::Finding;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
-use floodwatch_model::time::{Now, TICK, UnixMs};
+use floodwatch_model::time::{Now, TICK};
+use floodwatch_model::verdict::Ruling;
 use floodwatch_model::view::{CellView, VantageView};
 use floodwatch_record::RegionState;
 
 use super::{Node, RelearnError};
+use crate::absent;
 use crate::action::Action;
 use crate::clock::Time;
 use crate::message::{Body, Item, PAGE_BYTES, Page, paginate};
-use crate::region::Region;
+use crate::region::{Episode, Peak, Region, Source, episode_of};
 use crate::views::{MAX_UNCONFIRMED, STATES_PER_PART, States};
 
 /// A peer sends news in every second tick at least, so this much silence is no accident.
@@ -22,21 +24,23 @@ const UNREACHABLE_AFTER: Duration = Duration::from_millis(500);
 const REPEATED_AT_ONCE: usize = 64;
 /// How many are sent to a peer that returns. That is some 40 datagrams.
 const GREETED_WITH: usize = 512;
+/// So many fit the smallest part that a link splits news into.
+const PEAKS_PER_ITEM: usize = 3;
 
 impl Node {
     /// Takes a finding about whole links, from one of this server's own judges.
     pub fn on_finding(&mut self, now: Now, finding: Finding) {
         let time = self.time(now);
-        let is_new = self.take_finding(time, &finding);
+        let is_new = self.take_finding(time, &finding, self.maintenance().number);
         self.outbox.add_finding(now.mono, finding, is_new);
     }
 
     /// Takes what one of this server's own judges says about a region's victims.
     pub fn on_victims(&mut self, now: Now, news: VictimNews) {
         let (VictimNews { region: name, floods, calms, unconfirmed }, time) = (news, self.time(now));
+        let source = self.source(time);
         for flood in floods {
-            let is_new =
-                self.tell(time, &name, |region, state| region.on_flood(state, time, &flood, time.best));
+            let is_new = self.tell(time, &name, |region, state| region.on_flood(state, time, &flood, source));
             self.outbox.add_flood(now.mono, &name, flood, is_new);
         }
         let calms = calms.into_iter().map(|calm| Item::Calm(name.clone(), calm));
@@ -77,7 +81,7 @@ impl Node {
         let judges = found.judges.clone();
         let order = Item::Relearn(cell.clone(), force);
         if judges.contains(&self.me) {
-            self.take(time, &self.me.clone(), time.best, &order);
+            self.take(time, &self.me.clone(), self.source(time), &order);
         }
         self.send_items(now, time, &judges, vec![order], Body::Order);
         Ok(judges.into_iter().filter(|judge| self.readiness(now, judge).is_some()).collect())
@@ -95,23 +99,39 @@ impl Node {
     pub(super) fn on_page(&mut self, now: Now, from: &ServerName, page: &Page) {
         self.peers.insert(from.clone(), (now.mono, page.is_ready));
         let time = self.time(now);
-        page.items.iter().for_each(|item| self.take(time, from, page.said, item));
+        let source = Source { said: page.said, schedule: page.schedule };
+        page.items.iter().for_each(|item| self.take(time, from, source, item));
+    }
+
+    fn source(&self, time: Time) -> Source {
+        Source { said: time.best, schedule: self.maintenance().number }
+    }
+
+    /// Whether a flood stands without the routers that its judge did not know to be in maintenance.
+    fn counts(&self, name: &RegionName, schedule: u64, episode: impl FnOnce() -> Episode) -> bool {
+        schedule >= self.maintenance().number || absent::counts(&self.topology, &self.state, name, &episode())
     }
 
     fn take_own(&mut self, time: Time, item: Item) {
-        self.take(time, &self.me.clone(), time.best, &item);
+        self.take(time, &self.me.clone(), self.source(time), &item);
         self.outbox.add(item);
     }
 
-    fn take(&mut self, time: Time, from: &ServerName, said: UnixMs, item: &Item) {
+    fn take(&mut self, time: Time, from: &ServerName, source: Source, item: &Item) {
+        let Source { said, schedule } = source;
         match item {
-            Item::Finding(finding) => _ = self.take_finding(time, finding),
+            Item::Finding(finding) => _ = self.take_finding(time, finding, schedule),
             Item::Flood(name, flood) => {
-                _ = self.tell(time, name, |r, state| r.on_flood(state, time, flood, said))
+                if self.counts(name, schedule, || Episode::of(flood, source)) {
+                    self.tell(time, name, |region, state| region.on_flood(state, time, flood, source));
+                }
             }
             Item::Pending(name, episode) => {
-                self.tell(time, name, |region, state| region.on_kept(state, time, episode.clone()));
+                if self.counts(name, episode.schedule, || episode.clone()) {
+                    self.tell(time, name, |region, state| region.on_kept(state, time, episode.clone()));
+                }
             }
+            Item::Peaks(name, peaks) => self.take_peaks(time, name, peaks),
             Item::Calm(name, calm) => {
                 if let Some(region) = self.regions.get_mut(name) {
                     region.on_calm(self.state.region(name), time, calm, said);
@@ -140,10 +160,20 @@ impl Node {
         }
     }
 
-    fn take_finding(&mut self, time: Time, finding: &Finding) -> bool {
+    fn take_finding(&mut self, time: Time, finding: &Finding, schedule: u64) -> bool {
         #[cfg(feature = "planted")]
         let finding = &*crate::planted::bend(self.bug, finding);
-        self.tell(time, &finding.region, |region, state| region.on_finding(state, time, finding))
+        let name = &finding.region;
+        (finding.ruling == Ruling::Clear || self.counts(name, schedule, || episode_of(finding, schedule)))
+            && self.tell(time, name, |region, state| region.on_finding(state, time, finding, schedule))
+    }
+
+    pub(super) fn take_peaks(&mut self, time: Time, name: &RegionName, peaks: &[Peak]) {
+        self.add_region(time.mono, name);
+        self.regions
+            .get_mut(name)
+            .into_iter()
+            .for_each(|region| region.on_peaks(self.state.region(name), peaks));
     }
 
     /// `news` says whether it was of a new flood. That is acted on at once, and all else at the next tick.
@@ -171,12 +201,13 @@ impl Node {
 
     /// A peer that returns may make a quorum at once, and would then date these floods by what little it has seen.
     pub(super) fn greet(&mut self, now: Now, peer: &ServerName) {
-        let kept = self.regions.iter().flat_map(|(name, region)| {
-            region.kept().map(|episode| Item::Pending(name.clone(), episode.clone()))
-        });
-        let items: Vec<_> = kept.take(GREETED_WITH).collect();
+        let time = self.time(now);
+        let kept = self.regions.iter().flat_map(|(name, region)| to_pending(name, region.kept(time)));
+        let mut items: Vec<_> = kept.take(GREETED_WITH).collect();
+        for (name, region) in &self.regions {
+            items.extend(to_peaks(name, &region.peaks(self.state.region(name))));
+        }
         if !items.is_empty() {
-            let time = self.time(now);
             self.send_items(now, time, std::slice::from_ref(peer), items, Body::Urgent);
         }
     }
@@ -184,13 +215,13 @@ impl Node {
     pub(super) fn send_news(&mut self, now: Now, time: Time) {
         let mut news = self.outbox.take_news(now.mono);
         let mut repeats = Vec::new();
-        for (name, region) in &self.regions {
+        for (name, region) in &mut self.regions {
+            news.extend(to_peaks(name, &region.take_peaks(self.state.region(name))));
             let word = Some(region.word(self.state.region(name), time.best))
                 .filter(|word| !word.is_empty() && self.log.is_voting());
             news.extend(word.map(|word| Item::Word(name.clone(), word)));
             if region.stalled_for(now.mono) >= TICK {
-                let owed = region.owed().take(REPEATED_AT_ONCE);
-                repeats.extend(owed.map(|episode| Item::Pending(name.clone(), episode.clone())));
+                repeats.extend(to_pending(name, region.owed()).take(REPEATED_AT_ONCE));
             }
         }
         self.wanted_revision
@@ -232,13 +263,28 @@ impl Node {
         items: Vec<Item>,
         body: fn(Page) -> Body,
     ) {
-        let (is_ready, me) = (self.is_ready(now), self.me.clone());
+        let (is_ready, me, Source { said, schedule }) =
+            (self.is_ready(now), self.me.clone(), self.source(time));
         let pages = paginate(items, PAGE_BYTES);
         // A peer's pages go together, so that it wakes once for them.
         for to in to.iter().filter(|&to| *to != me) {
             for items in &pages {
-                self.send(now, to.clone(), body(Page { is_ready, said: time.best, items: items.clone() }));
+                self.send(now, to.clone(), body(Page { is_ready, said, schedule, items: items.clone() }));
             }
         }
     }
+}
+
+/// Only this server can tell whether evidence was ahead when it came, so that waits for the time.
+fn to_pending<'a>(
+    name: &RegionName,
+    floods: impl Iterator<Item = &'a Episode>,
+) -> impl Iterator<Item = Item> {
+    floods
+        .filter(|episode| episode.ahead.is_none())
+        .map(|episode| Item::Pending(name.clone(), episode.clone()))
+}
+
+fn to_peaks(name: &RegionName, peaks: &[Peak]) -> impl Iterator<Item = Item> {
+    peaks.chunks(PEAKS_PER_ITEM).map(|some| Item::Peaks(name.clone(), some.to_vec()))
 }

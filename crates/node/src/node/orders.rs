@@ -38,7 +38,7 @@ impl Node {
         let time = self.time(now);
         given.at = time.best;
         // It must not run out early, whichever of the clocks turns out to be right.
-        given.expires = lasts.map(|lasts| self.clock.at_most(time) + lasts);
+        given.expires = lasts.map(|lasts| time.at_most() + lasts);
         if let Some(id) = &given.attack {
             let begin = self.state.region(&id.region).open().get(&Key::of(id));
             given.prefix = begin.ok_or_else(|| OrderError::NotOpen(id.clone()))?.victim;

@@ -19,6 +19,7 @@ use crate::cursor::{Cursor, Place};
 use crate::feed::Feed;
 use crate::quorum::Ticket;
 use crate::status::{self, Reason};
+use crate::views::MAX_UNCONFIRMED;
 
 /// A read waits for another member's clock, rather than lose more of its leases than this.
 const WORTH_A_WAIT: Duration = Duration::from_millis(250);
@@ -156,7 +157,7 @@ impl Node {
             },
         };
         let is_news = |flood: &&Unconfirmed| state.covering(flood.victim).next().is_none();
-        let unconfirmed = self.views.unconfirmed(time.mono, name).iter().filter(is_news).cloned().collect();
-        RegionStatus { unconfirmed, ..status }
+        let unconfirmed = self.views.unconfirmed(time.mono, name).into_iter().filter(is_news);
+        RegionStatus { unconfirmed: unconfirmed.take(MAX_UNCONFIRMED).cloned().collect(), ..status }
     }
 }

@@ -10,8 +10,9 @@ use floodwatch_model::verdict::{Evidence, FloodKind, Ruling};
 use floodwatch_record::{Begin, Change, End, Key, Profile, Record, RegionState};
 use ipnet::IpNet;
 
+use super::episode::{Episode, Standing};
 use super::links::{self, Links};
-use super::pending::{Episode, Pending, Standing};
+use super::pending::Pending;
 use super::watch::Watch;
 use crate::clock::Time;
 
@@ -73,9 +74,14 @@ impl<'a> Draft<'a> {
         self.finish()
     }
 
-    /// Floods that go on come before those that are over, which no one can act on. Those go oldest first, or
-    /// the horizon of the remembered ends could pass some that still wait.
-    pub(super) fn add_begins(&mut self, pending: &Pending, has_heard_all: bool) {
+    /// Floods that go on come before those that are over, which no one can act on. One that has fallen silent goes
+    /// on, unless its calm `is_awaited`.
+    pub(super) fn add_begins(
+        &mut self,
+        pending: &Pending,
+        has_heard_all: bool,
+        is_awaited: impl Fn(&Episode) -> bool,
+    ) {
         let time = self.time;
         let owed = pending.with(Standing::Owed);
         let is_named = |episode: &Episode| {
@@ -83,18 +89,22 @@ impl<'a> Draft<'a> {
                 || episode.is_unexplained
                 || !owed.clone().any(|other| other.begin.victim.is_some() && other.touches(episode))
         };
-        let (mut live, mut over): (Vec<_>, Vec<_>) = owed
-            .clone()
-            .filter(|own| is_named(own))
-            .partition(|own| own.is_live(time) && !pending.is_superseded(own));
+        // Others may yet tell of calm between two floods, or that a flood goes on. And no end is dated by doubtful clocks.
+        let is_due = |own: &&Episode| {
+            is_named(own) && !(time.is_known() && (own.ahead.is_some() || pending.follows_silence(own)))
+        };
+        let is_sure = has_heard_all && time.is_known();
+        let goes_on = |own: &&Episode| {
+            let is_silent = is_sure && !own.is_calm() && !is_awaited(own);
+            (own.is_live(time) || is_silent) && !pending.is_superseded(own)
+        };
+        let (mut live, mut over): (Vec<_>, Vec<_>) = owed.clone().filter(is_due).partition(goes_on);
         live.sort_by_key(|own| Reverse(own.begin.profile.peak.bps));
-        over.sort_by_key(|own| (own.begin.began, Reverse(own.begin.profile.peak.bps)));
-        // Silence does not show that a flood is over while the clocks disagree, or others have yet to tell of it.
         let is_followed = |own: &Episode| live.iter().any(|next| next.begin.victim == own.begin.victim);
-        over.retain(|own| match pending.is_superseded(own) {
-            true => has_heard_all || is_followed(own),
-            false => has_heard_all && time.is_known(),
+        over.retain(|own| {
+            own.is_calm() && (is_sure || pending.is_superseded(own) && (has_heard_all || is_followed(own)))
         });
+        over.sort_by_key(|own| (own.begin.began, Reverse(own.begin.profile.peak.bps)));
         self.add_all(live, true, BEGINS_BYTES);
         self.add_all(over, false, BEGINS_BYTES);
     }
@@ -116,8 +126,9 @@ impl<'a> Draft<'a> {
     }
 
     fn add(&mut self, episode: &Episode, is_live: bool) {
-        let earlier = episode.begin.victim.into_iter().flat_map(|victim| self.state.spans_at(victim));
-        let after = earlier.map(|span| span.to).filter(|&to| to < episode.seen).max().unwrap_or_default();
+        let covered = |victim| episode.covered_until(victim, self.state, self.watch, self.time);
+        let after =
+            episode.begin.victim.and_then(covered).filter(|&to| to < episode.seen).unwrap_or_default();
         // A record that began after its evidence would not cover it, and it would be recorded in every tick.
         let began = episode.begin.began.max(after).min(episode.seen);
         let begin = Begin { began, ..episode.begin.clone() };
@@ -165,7 +176,9 @@ impl<'a> Draft<'a> {
         };
         let sheltered = pending.with(Standing::Sheltered).filter(|own| own.seen + LEASE > calm_until);
         let mut left: Vec<_> = sheltered
-            .filter(|own| own.begin.victim.is_some_and(is_bared) && !pending.is_superseded(own))
+            .filter(|own| {
+                own.begin.victim.is_some_and(is_bared) && !own.is_calm() && !pending.is_superseded(own)
+            })
             .collect();
         left.sort_by_key(|own| Reverse(own.begin.profile.peak.bps));
         self.add_all(left, true, LISTS_BYTES);

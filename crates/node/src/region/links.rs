@@ -1,6 +1,6 @@
 //! What the judges of a region's cells say about whole links: the lease on calm, and floods with no victim.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use floodwatch_model::attack::{Basis, Flood, Rate, Vector};
@@ -20,6 +20,8 @@ pub(super) struct Links {
     calm: BTreeMap<CellName, Option<Finding>>,
     /// Each cell's newest attack finding. It counts even in a cell that is not configured here yet.
     floods: BTreeMap<CellName, Finding>,
+    /// The cells that have shown a flood, and no long calm since.
+    unsettled: BTreeSet<CellName>,
 }
 
 impl Links {
@@ -45,6 +47,7 @@ impl Links {
 
     /// Within a tick the judge that hears most is believed, and one that names a kind before one that does not.
     fn add_flood(&mut self, finding: &Finding) -> Option<Flood> {
+        self.unsettled.insert(finding.cell.clone());
         let held = self.floods.entry(finding.cell.clone()).or_insert_with(|| finding.clone());
         let (seen, valid_until) = (held.seen.max(finding.seen), held.valid_until.max(finding.valid_until));
         let rank = |f: &Finding| ((f.seen + TICK).min(seen), f.evidence.kind.is_some(), f.evidence.pps);
@@ -96,6 +99,28 @@ impl Links {
             }
             _ => Err(cell),
         })
+    }
+
+    /// Whether every cell has a finding of either kind.
+    pub(super) fn are_heard(&self, time: Time) -> bool {
+        let is_fresh = |finding: &Finding| finding.valid_until > time.latest;
+        let is_heard = |(cell, calm): (_, &Option<_>)| calm.iter().chain(self.floods.get(cell)).any(is_fresh);
+        self.has_cells() && self.calm.iter().all(is_heard)
+    }
+
+    /// Until when the cells that last showed a flood have been calm, if for long enough. All must be if it is not
+    /// known which those were. It needs no time, so that a server which is alone can tell that a kept flood is over.
+    pub(super) fn settle(&mut self) -> Option<UnixMs> {
+        let counts = |cell: &CellName| self.unsettled.is_empty() || self.unsettled.contains(cell);
+        let until = self.calm.iter().filter(|(cell, _)| counts(cell)).map(|(cell, calm)| {
+            let since = calm.as_ref()?.since.max(self.floods.get(cell).map_or(UnixMs(0), |flood| flood.seen));
+            Some(calm.as_ref()?.seen).filter(|&seen| seen >= since + CALM_BEFORE_CLEAR)
+        });
+        let until = until.min().flatten();
+        if until.is_some() || !self.calm.keys().any(counts) {
+            self.unsettled.clear();
+        }
+        until
     }
 
     /// From when until when every cell was calm, if that was long enough for an end. Any judge's attack

@@ -4,14 +4,16 @@
 //! and is made afresh from the state that won.
 
 mod draft;
+mod episode;
 mod links;
+mod peaks;
 mod pending;
 mod watch;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use floodwatch_model::attack::{Calm, Flood};
+use floodwatch_model::attack::{Calm, Flood, Recorded};
 use floodwatch_model::finding::Finding;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
@@ -20,10 +22,13 @@ use floodwatch_model::verdict::FloodKind;
 use floodwatch_record::{Key, Record, RegionState};
 
 use self::draft::Draft;
+pub(crate) use self::episode::{Episode, Source};
+use self::episode::{GAP, Outlook, Standing};
 use self::links::Links;
-pub(crate) use self::pending::Episode;
-use self::pending::{Pending, Standing};
-use self::watch::{Quiet, Watch};
+pub(crate) use self::peaks::Peak;
+use self::peaks::Peaks;
+use self::pending::Pending;
+use self::watch::{Quiet, Watch, attack_at};
 use crate::attacks::Open;
 use crate::clock::Time;
 use crate::status::{Lease, Reason};
@@ -37,6 +42,8 @@ const REST: Duration = Duration::from_millis(500);
 const FULL_VERDICT: usize = 50;
 /// How long after an outage the other servers have to say that a kept flood, or a part of a carpet, still goes on.
 const HEARING: Duration = Duration::from_millis(250);
+/// How long judges that are heard have to find a kept flood calm: the longest hold, and a lease for word of it.
+const CALM_AWAITED_FOR: Duration = Duration::from_secs(16);
 const SWEEP_EVERY: Duration = Duration::from_millis(250);
 /// How long a member's word stands. It is repeated each tick.
 const WORD_LIFE: Duration = Duration::from_millis(250);
@@ -63,6 +70,7 @@ pub(crate) struct Region {
     links: Links,
     pending: Pending,
     watch: Watch,
+    peaks: Peaks,
     /// Floods that were taken for part of an attack that has ended since, or may have, until the next review.
     orphans: Vec<Episode>,
     /// The other servers' words, sorted, and when each was said.
@@ -75,7 +83,11 @@ pub(crate) struct Region {
     owed_since: Option<Mono>,
     /// Since when a majority has answered without a break.
     in_touch_since: Option<Mono>,
+    /// Since when every cell has had a finding.
+    heard_since: Option<Mono>,
     unexplained_since: Option<(Mono, UnixMs)>,
+    /// The newest schedule of maintenance that a judge of the links' last flood knew.
+    links_schedule: u64,
     /// When a judge last told of a flood, or the region last had cells.
     last_alive: Mono,
     next_sweep: Mono,
@@ -88,13 +100,16 @@ impl Region {
             links: Links::default(),
             pending: Pending::default(),
             watch: Watch::default(),
+            peaks: Peaks::default(),
             orphans: Vec::new(),
             words: BTreeMap::new(),
             recorded: None,
             ended: None,
             owed_since: None,
             in_touch_since: None,
+            heard_since: None,
             unexplained_since: None,
+            links_schedule: 0,
             last_alive: now,
             next_sweep: now,
         }
@@ -104,30 +119,42 @@ impl Region {
         self.links.set_cells(cells);
     }
 
-    /// Returns whether it tells of a new flood, as do `on_flood` and `on_kept`.
-    pub(crate) fn on_finding(&mut self, state: &RegionState, time: Time, finding: &Finding) -> bool {
+    /// Returns whether it tells of a new flood, as do `on_flood` and `on_kept`. `schedule` is what its judge knew.
+    pub(crate) fn on_finding(
+        &mut self,
+        state: &RegionState,
+        time: Time,
+        finding: &Finding,
+        schedule: u64,
+    ) -> bool {
         let flood = (!time.is_future(finding.seen)).then(|| self.links.on_finding(finding)).flatten();
-        flood.is_some_and(|flood| self.on_flood(state, time, &flood, flood.seen))
+        let Some(flood) = flood else { return false };
+        self.links_schedule = self.links_schedule.max(schedule);
+        self.on_flood(state, time, &flood, Source { said: flood.seen, schedule })
     }
 
-    pub(crate) fn on_flood(&mut self, state: &RegionState, time: Time, flood: &Flood, said: UnixMs) -> bool {
+    pub(crate) fn on_flood(
+        &mut self,
+        state: &RegionState,
+        time: Time,
+        flood: &Flood,
+        source: Source,
+    ) -> bool {
         if time.is_future(flood.seen) {
             return false;
         }
         // The server that passed it on may have a wrong clock.
-        let said = if time.is_future(said) { time.best } else { said };
+        let said = if time.is_future(source.said) { time.best } else { source.said };
         self.last_alive = time.mono;
-        let mut since = flood.since;
-        if let Some(key) = state.key_of(flood.victim) {
-            let before = self.watch.on_flood(key, &state.open()[&key], time, flood, said);
-            if self.pending.is_in_touch {
+        let mut episode = Episode::of(flood, Source { said, ..source });
+        if let Some(key) = attack_at(state, flood.victim, flood.seen, time) {
+            let before = self.watch.on_flood(key, &state.open()[&key], time, flood, &episode);
+            if self.in_touch_since.is_some() {
                 return false;
             }
             // A judge that takes the attack for open may date a new flood by the old.
-            since = if since > before { since } else { flood.seen };
+            episode.begin.began = if flood.since > before { flood.since } else { flood.seen };
         }
-        let mut episode = Episode::of(flood, said);
-        episode.begin.began = since;
         self.on_episode(state, time, episode)
     }
 
@@ -138,15 +165,20 @@ impl Region {
     }
 
     fn on_episode(&mut self, state: &RegionState, time: Time, episode: Episode) -> bool {
-        let is_new = self.pending.add(episode, state, time);
+        let is_new = self.pending.add(episode, outlook(state, &self.watch, time, self.in_touch_since));
         if is_new {
             self.owed_since.get_or_insert(time.mono);
         }
         is_new
     }
 
-    /// Nothing ends while the time is not known, and no stamp can be checked. Calm and words are said again.
+    pub(crate) fn on_peaks(&mut self, state: &RegionState, peaks: &[Peak]) {
+        peaks.iter().for_each(|&peak| self.peaks.add(state, &mut self.watch, peak));
+    }
+
+    /// No attack ends while the time is not known, and no stamp can be checked. Calm and words are said again.
     pub(crate) fn on_calm(&mut self, state: &RegionState, time: Time, calm: &Calm, said: UnixMs) {
+        self.pending.on_calm(time, calm);
         let key = state.key_of(Some(calm.victim)).filter(|key| state.open()[key].began == calm.began);
         if let Some(key) = key.filter(|_| time.allows(calm.seen.max(said))) {
             // A sighting that a wrong clock stamped ahead is given as now, again and again.
@@ -188,8 +220,10 @@ impl Region {
         record.changed.iter().for_each(|change| self.watch.on_changed(change.key, &change.profile));
         for end in &record.ended {
             self.ended = Some(now);
-            self.orphans.extend(self.watch.on_ended(end.last.key).filter(|last| last.seen > end.calm_until));
+            let is_newer = |last: &Episode| last.seen > end.calm_until.min(end.ended + GAP);
+            self.orphans.extend(self.watch.on_ended(end.last.key).filter(is_newer));
         }
+        record.began.iter().for_each(|begin| self.pending.on_told(begin.victim));
         self.owed_since = self.owed_since.map(|_| now);
     }
 
@@ -200,20 +234,38 @@ impl Region {
 
     /// Holds the pending floods against the ledger and the time.
     pub(crate) fn review(&mut self, state: &RegionState, time: Time, is_in_touch: bool) {
-        if self.pending.is_in_touch && !is_in_touch {
+        if self.in_touch_since.is_some() && !is_in_touch {
             // So that they are kept, and their ends are dated rightly even if every server restarts.
             self.orphans.extend(self.watch.last_words());
         }
-        self.pending.is_in_touch = is_in_touch;
         self.in_touch_since = is_in_touch.then(|| self.in_touch_since.unwrap_or(time.mono));
-        self.orphans.drain(..).for_each(|episode| _ = self.pending.add(episode, state, time));
-        self.pending.review(state, time, |episode| self.watch.on_episode(state, time, &episode));
+        self.peaks.review(state, &mut self.watch);
+        let outlook = outlook(state, &self.watch, time, self.in_touch_since);
+        self.orphans.drain(..).for_each(|episode| _ = self.pending.add(episode, outlook));
+        self.pending.review(outlook).iter().for_each(|covered| self.watch.on_episode(state, time, covered));
+        self.note_debt(time.mono);
+    }
+
+    fn note_debt(&mut self, now: Mono) {
         let is_owed = self.owed().next().is_some();
-        self.owed_since = is_owed.then(|| self.owed_since.unwrap_or(time.mono));
+        self.owed_since = is_owed.then(|| self.owed_since.unwrap_or(now));
+    }
+
+    /// Drops the other pending floods.
+    pub(crate) fn retain(&mut self, now: Mono, keeps: impl Fn(&Episode) -> bool) {
+        self.pending.retain(keeps);
+        self.note_debt(now);
+    }
+
+    /// What this server's judges must be told of the kept floods. Call it after `tick`.
+    pub(crate) fn ask(&mut self, state: &RegionState, time: Time) -> Vec<Recorded> {
+        self.pending.ask(state, time)
     }
 
     pub(crate) fn tick(&mut self, state: &RegionState, time: Time, is_in_touch: bool) {
         self.links.expire(time);
+        self.links.settle().into_iter().for_each(|until| self.pending.on_links_calm(until));
+        self.heard_since = self.links.are_heard(time).then(|| self.heard_since.unwrap_or(time.mono));
         self.watch.expire(time);
         self.words.retain(|_, (_, said)| *said + LEASE > time.best && !time.is_future(*said));
         if time.mono >= self.next_sweep {
@@ -237,7 +289,7 @@ impl Region {
         let is_explained = |flood: &Flood, share: u32| {
             let pending = self.owed().filter(|episode| episode.is_live(time));
             let pending = pending.map(|episode| (&episode.begin, &episode.begin.profile));
-            self.watch.going_on(state).chain(pending).any(|(begin, profile)| {
+            self.watch.going_on(state, time, flood.seen).chain(pending).any(|(begin, profile)| {
                 let apart = begin.began.since(flood.since).max(flood.since.since(begin.began));
                 begin.victim.is_some() && (apart <= COINCIDENCE || profile.routers >= flood.routers / share)
             })
@@ -249,7 +301,8 @@ impl Region {
         if let Some((flood, (first, since))) = unexplained.zip(self.unexplained_since)
             && time.mono.since(first) >= UNEXPLAINED_FOR
         {
-            let episode = Episode::of(&Flood { since, ..flood.clone() }, flood.seen);
+            let source = Source { said: flood.seen, schedule: self.links_schedule };
+            let episode = Episode::of(&Flood { since, ..flood.clone() }, source);
             self.on_episode(state, time, Episode { is_unexplained: true, ..episode });
         }
         let Some(key) = open else { return };
@@ -265,14 +318,25 @@ impl Region {
         self.pending.with(Standing::Owed)
     }
 
-    /// The floods that are owed one if the attacks that cover them have ended meanwhile.
-    pub(crate) fn doubtful(&self) -> impl Iterator<Item = &Episode> {
-        self.pending.with(Standing::Doubtful)
+    /// The floods that are owed one if the attacks that cover them have ended meanwhile, or end too early.
+    pub(crate) fn doubtful(&self, time: Time) -> impl Iterator<Item = &Episode> {
+        let past = self.pending.with(Standing::Sheltered).filter(move |episode| !episode.is_live(time));
+        self.pending.with(Standing::Doubtful).chain(past)
     }
 
     /// What goes to disk in an outage.
-    pub(crate) fn kept(&self) -> impl Iterator<Item = &Episode> {
-        self.owed().chain(self.doubtful())
+    pub(crate) fn kept(&self, time: Time) -> impl Iterator<Item = &Episode> {
+        self.owed().chain(self.doubtful(time))
+    }
+
+    /// All that the ledger does not hold.
+    pub(crate) fn peaks(&self, state: &RegionState) -> Vec<Peak> {
+        self.peaks.all(state, &self.watch)
+    }
+
+    /// Those for this tick's news.
+    pub(crate) fn take_peaks(&mut self, state: &RegionState) -> Vec<Peak> {
+        self.peaks.news(state, &mut self.watch, MAX_WORD)
     }
 
     pub(crate) fn is_owed(&self) -> bool {
@@ -323,8 +387,13 @@ impl Region {
         if self.next_turn(state, time) > time.mono || (self.owed_since.is_none() && !is_rested(self.ended)) {
             return None;
         }
-        let has_heard_all = self.in_touch_since.is_some_and(|since| time.mono.since(since) >= HEARING);
-        draft.add_begins(&self.pending, has_heard_all);
+        let Outlook { has_heard_all, .. } = outlook(state, &self.watch, time, self.in_touch_since);
+        let is_awaited = |episode: &Episode| {
+            let asked = self.pending.asked_since(episode).unwrap_or(time.mono);
+            time.mono.since(asked) < HEARING
+                || self.heard_since.is_some_and(|heard| time.mono.since(heard.max(asked)) < CALM_AWAITED_FOR)
+        };
+        draft.add_begins(&self.pending, has_heard_all, is_awaited);
         if draft.is_empty() && !is_rested(self.ended) {
             return None;
         }
@@ -379,6 +448,22 @@ impl Region {
             .filter(|&until| until > time.latest)
             .ok_or(Reason::NoQuorum)
     }
+}
+
+fn outlook<'a>(
+    state: &'a RegionState,
+    watch: &'a Watch,
+    time: Time,
+    in_touch_since: Option<Mono>,
+) -> Outlook<'a> {
+    let has_heard_all = in_touch_since.is_some_and(|since| time.mono.since(since) >= HEARING);
+    Outlook { state, watch, time, is_in_touch: in_touch_since.is_some(), has_heard_all }
+}
+
+/// The finding as a flood with no victim.
+pub(crate) fn episode_of(finding: &Finding, schedule: u64) -> Episode {
+    let flood = Flood { since: finding.since, seen: finding.seen, ..links::flood_from(&finding.evidence) };
+    Episode::of(&flood, Source { said: finding.seen, schedule })
 }
 
 /// What the judges of a region's links must know of the ledger.

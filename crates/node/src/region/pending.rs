@@ -3,154 +3,43 @@
 //! Whether one is owed a verdict is a function of it and the ledger's state, and is worked out again
 //! whenever either changes. So a server that was cut off begins nothing twice, and loses nothing that only
 //! it saw.
+//!
+//! Silence ends none of them. Judges find calm only for open attacks, so they are told that a kept flood is one.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use floodwatch_model::attack::Flood;
-use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, UnixMs};
-use floodwatch_record::{Begin, RegionState, Span};
+use floodwatch_model::attack::{Calm, Recorded};
+use floodwatch_model::time::{Mono, UnixMs};
+use floodwatch_record::RegionState;
 use ipnet::IpNet;
-use serde::{Deserialize, Serialize};
 
+use super::episode::{Episode, GAP, Outlook, Standing};
 use crate::clock::Time;
 
-/// Floods on one victim that are closer than this are one attack, as they would be if it were open.
-const GAP: Duration = CALM_BEFORE_CLEAR;
 /// The most victims that wait in one region. Judges repeat those that are turned away.
 const MAX_VICTIMS: usize = 16_384;
 /// The most floods that wait for one victim. Further ones lengthen the last.
 const MAX_PER_VICTIM: usize = 16;
-/// How many of the last ends are searched for one that explains the links' flood.
-const RECENT_SPANS: usize = 256;
-
-/// One flood on one victim, merged over judges and ticks. Servers keep these on disk, in postcard.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Episode {
-    pub begin: Begin,
-    /// The end of its newest evidence.
-    pub seen: UnixMs,
-    /// When a judge last told of it. For cached flows that is well after `seen`.
-    pub said: UnixMs,
-    /// Of a flood with no victim: it is far larger than the victims' attacks beside it.
-    pub is_unexplained: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Standing {
-    Owed,
-    /// It is going on inside an open attack on a wider prefix, and begins if that ends.
-    Sheltered,
-    /// An attack covers it that may have ended since, for all that this server knows without a quorum.
-    Doubtful,
-    Covered,
-}
-
-impl Episode {
-    pub(super) fn of(flood: &Flood, said: UnixMs) -> Self {
-        // A server whose clock is slow may have passed it on.
-        let said = said.max(flood.seen);
-        Self { begin: Begin::of(flood), seen: flood.seen, said, is_unexplained: false }
-    }
-
-    /// `said` comes from a server's clock, which may have run ahead while it was alone. That is no reason to
-    /// doubt the evidence, which the sites stamped. A small jump of theirs is merged with what came before, which
-    /// must not be dropped for it.
-    fn mend(&mut self, time: Time) {
-        if time.is_future(self.seen) && !time.is_future(self.begin.began.max(self.seen - GAP)) {
-            self.seen = time.best.max(self.begin.began);
-        }
-        if time.is_future(self.said) {
-            self.said = self.seen;
-        }
-    }
-
-    /// Whether it may still be going on. One that is not is recorded as begun and ended at once.
-    pub(super) fn is_live(&self, time: Time) -> bool {
-        self.said + GAP > time.best
-    }
-
-    /// Until when another judge's word can be of the same flood. Only cached flows lag behind it.
-    pub(super) fn reach(&self) -> UnixMs {
-        (if self.begin.is_slow { self.seen.max(self.said) } else { self.seen }) + GAP
-    }
-
-    /// Whether an attack that began then can be of this flood. A stamp that was ahead may have dated both.
-    fn may_be_from(&self, began: UnixMs) -> bool {
-        began <= self.seen.max(self.begin.began) + GAP
-    }
-
-    pub(super) fn touches(&self, other: &Self) -> bool {
-        self.begin.began <= other.reach() && other.begin.began <= self.reach()
-    }
-
-    /// Evidence that leaps is held apart for as long as it may be from the future.
-    fn joins(&self, other: &Self, time: Time) -> bool {
-        let newest = self.seen.max(other.seen);
-        let is_past = time.allows(newest) || newest <= time.earliest + LEASE;
-        self.touches(other) && (is_past || self.seen <= other.reach() && other.seen <= self.reach())
-    }
-
-    fn merge(&mut self, other: &Self) {
-        self.begin.began = self.begin.began.min(other.begin.began);
-        self.begin.basis = self.begin.basis.min(other.begin.basis);
-        self.begin.is_slow &= other.begin.is_slow;
-        self.begin.profile.merge(&other.begin.profile);
-        (self.seen, self.said) = (self.seen.max(other.seen), self.said.max(other.said));
-        self.is_unexplained |= other.is_unexplained;
-    }
-
-    /// An end that lies in the future was dated by clocks that have since been put right. It speaks for
-    /// the floods of that time, but not for one that is seen now.
-    fn is_within(&self, span: Span, time: Time) -> bool {
-        let is_void = time.is_future(span.to) && self.said + LEASE > time.best;
-        self.may_be_from(span.from) && self.seen <= span.to && !is_void
-    }
-
-    fn standing(&self, state: &RegionState, time: Time, is_in_touch: bool) -> Standing {
-        let (victim, is_live) = (self.begin.victim, self.is_live(time));
-        let is_forgotten = !is_live && self.seen <= state.horizon() && !time.is_future(state.horizon());
-        let has_ended = match victim {
-            Some(victim) => state.spans_at(victim).any(|span| self.is_within(span, time)),
-            None => {
-                let counts = |span: &Span| span.victim.is_none() || !self.is_unexplained;
-                state.spans().take(RECENT_SPANS).filter(counts).any(|span| self.is_within(span, time))
-            }
-        };
-        if is_forgotten || has_ended {
-            return Standing::Covered;
-        }
-        let overlaps = |begin: &Begin| is_live || self.may_be_from(begin.began);
-        let has = |key| overlaps(&state.open()[&key]);
-        let is_open = state.key_of(victim).is_some_and(has)
-            || match victim {
-                // A judge that was cut off may have named the same flood more widely than the others did.
-                Some(victim) => !is_live && state.covering(victim).chain(state.inside(victim)).any(has),
-                None => !self.is_unexplained && state.open().values().any(|begin| overlaps(begin)),
-            };
-        let is_inside = is_live && victim.is_some_and(|victim| state.covering(victim).next().is_some());
-        match (is_open, is_inside) {
-            (false, false) => Standing::Owed,
-            _ if !is_in_touch => Standing::Doubtful,
-            (true, _) => Standing::Covered,
-            (false, true) => Standing::Sheltered,
-        }
-    }
-}
+/// Judges are asked about a flood only after this long without it. While it goes on unanswered, they repeat it
+/// in each tick, and collectors remember its start.
+const ASK_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Pending {
     /// Each victim's, oldest first.
     floods: BTreeMap<Option<IpNet>, Vec<(Episode, Standing)>>,
-    /// Whether a majority has just confirmed the state that they are held against.
-    pub is_in_touch: bool,
+    /// The victims whose calm is awaited, since when, and the date that the judges were given.
+    asked: BTreeMap<Option<IpNet>, (Mono, UnixMs)>,
 }
 
 impl Pending {
     /// Returns whether it is owed, and was not known.
-    pub(super) fn add(&mut self, mut episode: Episode, state: &RegionState, time: Time) -> bool {
+    pub(super) fn add(&mut self, mut episode: Episode, outlook: Outlook) -> bool {
+        let time = outlook.time;
+        episode.ahead = time.is_ahead_of_carried(episode.seen).then_some(time.mono);
         episode.mend(time);
-        let (victim, standing) = (episode.begin.victim, episode.standing(state, time, self.is_in_touch));
+        let (victim, standing) = (episode.begin.victim, episode.assess(outlook));
         let is_full = self.floods.len() >= MAX_VICTIMS && !self.floods.contains_key(&victim);
         if standing == Standing::Covered || is_full || time.is_future(episode.seen) {
             return false;
@@ -158,47 +47,132 @@ impl Pending {
         let floods = self.floods.entry(victim).or_default();
         let is_crowded = floods.len() >= MAX_PER_VICTIM;
         let same = floods.iter().position(|(own, _)| own.joins(&episode, time));
-        if let Some(place) = same.or(is_crowded.then(|| floods.len() - 1)) {
-            floods[place].0.merge(&episode);
-            // It may have bridged the gap to the next.
-            settle(floods, state, time, self.is_in_touch);
-            return false;
+        let same = same.or(is_crowded.then(|| floods.len() - 1));
+        match same {
+            Some(place) => floods[place].0.merge(&episode),
+            None => floods.push((episode, standing)),
         }
-        let place = floods.partition_point(|(own, _)| own.seen < episode.seen);
-        floods.insert(place, (episode, standing));
-        standing == Standing::Owed
+        // It may have bridged the gap to the next.
+        settle(floods, outlook);
+        same.is_none() && standing == Standing::Owed
     }
 
-    /// Hands over the floods that the ledger now covers.
-    pub(super) fn review(&mut self, state: &RegionState, time: Time, mut covered: impl FnMut(Episode)) {
+    /// Returns the floods that the ledger now covers.
+    pub(super) fn review(&mut self, outlook: Outlook) -> Vec<Episode> {
+        let mut covered = Vec::new();
         self.floods.retain(|_, floods| {
-            settle(floods, state, time, self.is_in_touch);
-            floods
-                .extract_if(.., |(_, standing)| *standing == Standing::Covered)
-                .for_each(|(own, _)| covered(own));
+            settle(floods, outlook);
+            covered.extend(floods.extract_if(.., |(_, it)| *it == Standing::Covered).map(|(own, _)| own));
             !floods.is_empty()
         });
+        covered
+    }
+
+    pub(super) fn retain(&mut self, keeps: impl Fn(&Episode) -> bool) {
+        self.floods.retain(|_, floods| {
+            floods.retain(|(own, _)| keeps(own));
+            !floods.is_empty()
+        });
+    }
+
+    /// Calm ends only the flood just before it. It says nothing of an earlier silence.
+    fn last_before(&mut self, victim: Option<IpNet>, at: UnixMs) -> Option<&mut Episode> {
+        self.floods.get_mut(&victim)?.iter_mut().map(|(own, _)| own).rfind(|own| own.start() < at)
+    }
+
+    /// A judge that is cut off may speak of an earlier attack, which came through other routers.
+    pub(super) fn on_calm(&mut self, time: Time, calm: &Calm) {
+        let Some(own) = self.last_before(Some(calm.victim), calm.seen) else { return };
+        let has_seen_it = calm.was_seen && calm.since >= own.begin.began;
+        if has_seen_it && calm.began <= own.reach() && calm.since < calm.seen && time.allows(calm.seen) {
+            own.seen = own.seen.max(calm.since);
+        }
+        if (has_seen_it || calm.began + GAP >= own.begin.began) && calm.since < calm.seen {
+            own.on_calm(calm.seen);
+        }
+    }
+
+    pub(super) fn on_links_calm(&mut self, until: UnixMs) {
+        self.last_before(None, until).into_iter().for_each(|own| own.on_calm(until));
+    }
+
+    /// What the judges must be told, so that they watch just the floods whose calm is awaited.
+    pub(super) fn ask(&mut self, state: &RegionState, time: Time) -> Vec<Recorded> {
+        let (mut before, mut told) = (std::mem::take(&mut self.asked), Vec::new());
+        for (&victim, floods) in self.floods.iter().filter(|(victim, _)| state.key_of(**victim).is_none()) {
+            let Some((own, standing)) = floods.last().filter(|(own, _)| !own.is_calm()) else { continue };
+            let is_silent = own.last_news() + ASK_AFTER <= time.best;
+            let is_due = is_silent && !(*standing == Standing::Sheltered && own.is_live(time));
+            let asked = before.remove(&victim);
+            if asked.is_none() && !is_due {
+                continue;
+            }
+            if victim.is_some() && asked.is_none_or(|(_, began)| began != own.begin.began) {
+                told.push(Recorded::Open(own.begin.to_flood()));
+            }
+            self.asked.insert(victim, (asked.map_or(time.mono, |(since, _)| since), own.begin.began));
+        }
+        for victim in before.into_keys().flatten().filter(|&victim| state.key_of(Some(victim)).is_none()) {
+            // Judges ignore what is older than an end, so only the ledger may date one.
+            let ends = state.spans_around(victim).filter(|span| span.victim == Some(victim));
+            told.push(Recorded::Ended { victim, at: ends.map(|span| span.to).max().unwrap_or_default() });
+        }
+        told
+    }
+
+    /// The ledger's word on the victim has replaced what the judges were told.
+    pub(super) fn on_told(&mut self, victim: Option<IpNet>) {
+        self.asked.remove(&victim);
+    }
+
+    pub(super) fn asked_since(&self, episode: &Episode) -> Option<Mono> {
+        self.asked.get(&episode.begin.victim).map(|&(since, _)| since)
     }
 
     pub(super) fn with(&self, wanted: Standing) -> impl Iterator<Item = &Episode> + Clone {
         self.floods.values().flatten().filter(move |(_, standing)| *standing == wanted).map(|(own, _)| own)
     }
 
-    /// Whether a later flood on its victim waits too. It is then over, whatever the clocks say.
+    fn beside(&self, episode: &Episode) -> impl Iterator<Item = &(Episode, Standing)> {
+        self.floods.get(&episode.begin.victim).into_iter().flatten()
+    }
+
+    /// Whether a later flood on its victim waits too. It is then not going on, whatever the clocks say.
     pub(super) fn is_superseded(&self, episode: &Episode) -> bool {
-        let floods = self.floods.get(&episode.begin.victim).into_iter().flatten();
-        floods.into_iter().any(|(own, _)| own.seen > episode.seen)
+        self.beside(episode).any(|(own, _)| own.seen > episode.seen)
+    }
+
+    /// Whether it is about to be joined to an earlier flood, unless another server tells of calm between them.
+    pub(super) fn follows_silence(&self, episode: &Episode) -> bool {
+        let earlier = self.beside(episode).filter(|(own, _)| own.seen < episode.seen);
+        earlier.last().is_some_and(is_unended)
     }
 }
 
+fn is_unended((episode, standing): &(Episode, Standing)) -> bool {
+    *standing == Standing::Owed && !episode.is_calm()
+}
+
 /// Brings one victim's floods up to date: each is believable, whole, and has its standing.
-fn settle(floods: &mut Vec<(Episode, Standing)>, state: &RegionState, time: Time, is_in_touch: bool) {
+fn settle(floods: &mut Vec<(Episode, Standing)>, outlook: Outlook) {
+    let time = outlook.time;
     // Without a quorum the time may come from messages that waited out a pause of this machine.
-    if is_in_touch {
+    if outlook.is_in_touch {
         floods.iter_mut().for_each(|(own, _)| own.mend(time));
         floods.retain(|(own, _)| !time.is_future(own.seen));
     }
     floods.sort_by_key(|(own, _)| own.begin.began);
     floods.dedup_by(|(next, _), (own, _)| own.joins(next, time).then(|| own.merge(next)).is_some());
-    floods.iter_mut().for_each(|(own, standing)| *standing = own.standing(state, time, is_in_touch));
+    floods.iter_mut().for_each(|(own, standing)| *standing = own.assess(outlook));
+    // An open attack would have lasted through the silence too. Until now, either part may have been recorded.
+    if outlook.has_heard_all && time.is_known() {
+        floods.dedup_by(|next, own| {
+            let is_one = is_unended(own) && next.1 != Standing::Covered;
+            if is_one {
+                own.0.merge(&next.0);
+                own.1 = own.0.assess(outlook);
+            }
+            is_one
+        });
+    }
 }

@@ -7,8 +7,9 @@ use std::time::Duration;
 use floodwatch_model::attack::{Flood, Rate};
 use floodwatch_model::time::{LEASE, Mono, UnixMs};
 use floodwatch_record::{Begin, Change, End, Key, Profile, RegionState};
+use ipnet::IpNet;
 
-use super::pending::Episode;
+use super::episode::{Episode, GAP};
 use crate::attacks::Open;
 use crate::clock::Time;
 
@@ -16,7 +17,7 @@ use crate::clock::Time;
 const SIZE_LIFE: Duration = Duration::from_millis(1250);
 /// One judge's calm counts only this long after the last flood that any judge saw. It is short of the calm
 /// that an end needs by what the judges' stamps differ.
-const VETO: Duration = Duration::from_millis(1500);
+pub(super) const VETO: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Debug)]
 struct Watched {
@@ -31,8 +32,8 @@ struct Watched {
     flood: Option<(Arc<Flood>, UnixMs)>,
     /// Whether that is its size now.
     is_sized: bool,
-    /// Whether any judge has told this server of the flood.
-    was_seen: bool,
+    /// What judges have told this server of the flood since it `resumed`.
+    recent: Option<Episode>,
 }
 
 /// A stretch in which a judge heard no flood.
@@ -54,6 +55,8 @@ pub(super) struct Total {
 pub(super) struct Watch {
     attacks: BTreeMap<Key, Watched>,
     changed: BTreeSet<Key>,
+    /// Those with a peak that the other servers have not been told of.
+    risen: BTreeSet<Key>,
     quiet: BTreeMap<Key, Quiet>,
     total: Total,
     /// The newest evidence of any victim's flood.
@@ -68,6 +71,7 @@ impl Watched {
     fn note_return(&mut self, since: UnixMs, seen: UnixMs) {
         if seen >= self.newest() + VETO {
             self.resumed = if since > self.newest() { since } else { seen };
+            self.recent.iter_mut().for_each(|recent| recent.begin.profile = Profile::default());
         }
     }
 
@@ -84,8 +88,9 @@ impl Watched {
 
     /// On its flood, if this server has been told of it.
     fn last_word(&self) -> Option<Episode> {
-        let (flood, said) = self.flood.as_ref().filter(|_| self.was_seen)?;
-        Some(Episode::of(&Flood { since: self.resumed, seen: self.newest(), ..Flood::clone(flood) }, *said))
+        let recent = self.recent.clone()?;
+        let (begin, seen) = (Begin { began: self.resumed, ..recent.begin }, self.newest());
+        Some(Episode { begin, seen, said: recent.said.max(seen), ..recent })
     }
 
     fn size(&self) -> Option<&Arc<Flood>> {
@@ -110,29 +115,30 @@ impl Watch {
             unchecked: None,
             flood: None,
             is_sized: false,
-            was_seen: false,
+            recent: None,
         })
     }
 
-    /// Takes in word that the flood was there from `since` to `seen`.
-    fn update(
-        &mut self,
-        key: Key,
-        begin: &Begin,
-        time: Time,
-        [since, seen]: [UnixMs; 2],
-        grow: impl FnOnce(&mut Profile),
-    ) {
-        let watched = self.entry(key, begin);
-        grow(Arc::make_mut(&mut watched.profile));
-        watched.note_return(since, seen);
+    fn update(&mut self, key: Key, begin: &Begin, time: Time, news: &Episode) {
+        let (watched, seen) = (self.entry(key, begin), news.seen);
+        let peak = watched.profile.peak;
+        Arc::make_mut(&mut watched.profile).merge(&news.begin.profile);
+        watched.note_return(news.begin.began, seen);
+        if seen >= watched.resumed {
+            let recent = watched.recent.get_or_insert_with(|| news.clone());
+            recent.merge(news);
+            recent.schedule = news.schedule;
+        }
         match time.is_known() {
             true => watched.seen = watched.seen.max(seen),
             false => watched.unchecked = Some((watched.newest().max(seen), time.mono)),
         }
-        watched.was_seen = true;
+        let has_risen = watched.profile.peak != peak;
         if watched.profile.outgrows(&begin.profile) {
             self.changed.insert(key);
+        }
+        if has_risen {
+            self.risen.insert(key);
         }
         if self.quiet.get(&key).is_some_and(|quiet| quiet.until < seen + VETO) {
             self.quiet.remove(&key);
@@ -149,26 +155,42 @@ impl Watch {
         begin: &Begin,
         time: Time,
         flood: &Flood,
-        said: UnixMs,
+        news: &Episode,
     ) -> UnixMs {
         let before = self.entry(key, begin).newest();
-        self.update(key, begin, time, [flood.since, flood.seen], |profile| profile.absorb(flood));
+        self.update(key, begin, time, news);
         let watched = self.entry(key, begin);
         if flood.seen >= watched.newest() || !watched.is_sized {
-            (watched.flood, watched.is_sized) = (Some((Arc::new(flood.clone()), said)), true);
+            (watched.flood, watched.is_sized) = (Some((Arc::new(flood.clone()), news.said)), true);
         }
         before
     }
 
     /// Takes a pending flood, if an open attack is its own.
     pub(super) fn on_episode(&mut self, state: &RegionState, time: Time, episode: &Episode) {
-        let Some(key) = state.key_of(episode.begin.victim) else { return };
-        let begin = &state.open()[&key];
-        if episode.seen >= begin.began && !time.is_future(episode.seen) {
-            self.update(key, begin, time, [episode.begin.began, episode.seen], |profile| {
-                profile.merge(&episode.begin.profile)
-            });
+        let victim = episode.begin.victim;
+        let Some(key) =
+            attack_at(state, victim, episode.seen, time).filter(|_| !time.is_future(episode.seen))
+        else {
+            return;
+        };
+        let (begin, began) = (&state.open()[&key], episode.begin.began);
+        let mut ended = victim.into_iter().flat_map(|victim| state.spans_around(victim));
+        // If it was merged with the last attack's flood, nothing tells whose vectors and size it has.
+        if began + GAP < begin.began && ended.any(|span| span.victim == victim && span.to > began + GAP) {
+            let begin_alone = Begin { profile: Profile::default(), ..episode.begin.clone() };
+            return self.update(key, begin, time, &Episode { begin: begin_alone, ..episode.clone() });
         }
+        self.update(key, begin, time, episode);
+    }
+
+    /// Another server has shown it, or this one before a restart.
+    pub(super) fn on_peak(&mut self, key: Key, begin: &Begin, peak: Rate) {
+        Arc::make_mut(&mut self.entry(key, begin).profile).raise(peak);
+    }
+
+    pub(super) fn take_risen(&mut self) -> BTreeSet<Key> {
+        std::mem::take(&mut self.risen)
     }
 
     pub(super) fn on_last_seen(&mut self, key: Key, begin: &Begin, seen: UnixMs) {
@@ -236,6 +258,11 @@ impl Watch {
                 watched.seen = time.best;
             }
             watched.flood.take_if(|(_, said)| time.is_future(*said));
+            watched
+                .recent
+                .iter_mut()
+                .filter(|it| time.is_future(it.said))
+                .for_each(|it| it.said = watched.seen);
             watched.is_sized = watched.flood.as_ref().is_some_and(|(_, said)| *said + SIZE_LIFE > time.best);
             if let Some(flood) = watched.size().filter(|_| Some(key) != state.key_of(None)) {
                 self.total.add(key, flood.rate);
@@ -265,12 +292,20 @@ impl Watch {
         self.changed.iter().copied()
     }
 
-    /// The open attacks that are not quiet, newest first.
+    /// The open attacks that are not quiet, newest first. While the time is not known none gets quiet, so they must
+    /// have been seen about `at`.
     pub(super) fn going_on<'a>(
         &'a self,
         state: &'a RegionState,
+        time: Time,
+        at: UnixMs,
     ) -> impl Iterator<Item = (&'a Begin, &'a Profile)> {
         let open = state.open().iter().rev().filter(|(key, _)| !self.quiet.contains_key(key));
+        let was_seen = move |key| {
+            let recent = self.attacks.get(key).and_then(|watched| watched.recent.as_ref());
+            recent.is_some_and(|recent| recent.reach() >= at)
+        };
+        let open = open.filter(move |(key, _)| time.is_known() || was_seen(key));
         open.map(|(key, begin)| (&**begin, self.profile(*key, begin)))
     }
 
@@ -327,4 +362,11 @@ impl Watch {
             .filter(|key| !state.open().contains_key(key))
             .collect()
     }
+}
+
+/// The open attack that news of that date belongs to. Older news is of an earlier flood, unless a wrong clock dated
+/// the attack.
+pub(super) fn attack_at(state: &RegionState, victim: Option<IpNet>, seen: UnixMs, time: Time) -> Option<Key> {
+    let is_its = |began| seen >= began || time.is_future(began);
+    state.key_of(victim).filter(|key| is_its(state.open()[key].began))
 }

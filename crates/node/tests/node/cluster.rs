@@ -188,7 +188,7 @@ impl Cluster {
         let (now, stamp) = (self.now(host), self.stamp(host));
         let Host { node, judge, .. } = &mut self.hosts[host];
         judge.findings(stamp).into_iter().for_each(|finding| node.on_finding(now, finding));
-        if !judge.links.is_empty() || !judge.floods.is_empty() {
+        if !judge.links.is_empty() || !judge.floods.is_empty() || !judge.seen.is_empty() {
             node.on_victims(now, judge.news(stamp, tick));
         }
     }

@@ -1,6 +1,6 @@
 //! Stands in for one server's judges. Region `east` has the cells `e1` and `e2`, and `west` has `w1`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use floodwatch_model::attack::{Basis, Calm, Entrance, Flood, Rate, Recorded, Vector, VictimNews};
 use floodwatch_model::finding::Finding;
@@ -51,8 +51,8 @@ pub struct Judge {
     /// The open attacks, and when it last saw each one's flood.
     pub open: BTreeMap<IpNet, UnixMs>,
     began: BTreeMap<IpNet, UnixMs>,
-    /// The victims whose floods it has seen since its start.
-    pub seen: BTreeSet<IpNet>,
+    /// The victims whose floods it has seen since its start, and when it last did.
+    pub seen: BTreeMap<IpNet, UnixMs>,
     pub alarm: Option<Alarm>,
     /// Whether it hears too little to find any victim calm.
     pub is_deaf: bool,
@@ -64,7 +64,8 @@ impl Judge {
     pub fn on_recorded(&mut self, now: UnixMs, recorded: Recorded) {
         match recorded {
             Recorded::Open(flood) => {
-                self.open.entry(flood.victim.unwrap()).or_insert(now);
+                let seen = self.seen.get(&flood.victim.unwrap()).filter(|&&seen| seen >= flood.since);
+                self.open.entry(flood.victim.unwrap()).or_insert(seen.copied().unwrap_or(now));
                 self.began.insert(flood.victim.unwrap(), flood.since);
             }
             Recorded::Ended { victim, .. } => _ = self.open.remove(&victim),
@@ -87,7 +88,7 @@ impl Judge {
         let mut news =
             VictimNews { region: east(), floods: Vec::new(), calms: Vec::new(), unconfirmed: None };
         for (victim, flood) in &self.floods {
-            self.seen.insert(*victim);
+            self.seen.insert(*victim, now);
             let is_open = self.open.get_mut(victim).map(|seen| *seen = now).is_some();
             if !is_open || tick.is_multiple_of(10) {
                 news.floods.push(Flood { seen: now, since: flood.since.min(now), ..flood.clone() });
@@ -105,7 +106,7 @@ impl Judge {
                     victim,
                     began,
                     since: *since,
-                    was_seen: self.seen.contains(&victim),
+                    was_seen: self.seen.contains_key(&victim),
                     seen: now,
                 });
             }

@@ -7,7 +7,7 @@ use crate::cluster::{A, B, Cluster, NET, ms, story};
 use crate::judge::{flood, net};
 
 /// `s0` judges alone, and has only just lost its quorum.
-fn in_outage() -> Cluster {
+pub fn in_outage() -> Cluster {
     let mut cluster = Cluster::calm();
     cluster.cut_off(&[1, 2]);
     cluster.run(250);
@@ -84,8 +84,8 @@ fn what_only_a_cut_off_judge_saw_is_recorded_though_the_history_has_passed_it() 
 }
 
 #[test]
-fn a_healed_judge_begins_nothing_that_was_recorded_under_any_name() {
-    for (healed, its_name, our_name) in [(2, A, A), (3, A, A), (3, NET, A), (3, A, NET)] {
+fn a_healed_judge_begins_nothing_that_was_recorded_under_its_name_or_a_wider() {
+    for (healed, its_name, our_name) in [(2, A, A), (3, A, A), (3, A, NET)] {
         let mut cluster = Cluster::calm();
         cluster.cut_off(&[healed]);
         cluster.flood(healed, its_name, 100_000);

@@ -2,6 +2,7 @@
 
 mod attacks;
 mod cluster;
+mod covered;
 mod dates;
 mod judge;
 mod kept;
@@ -9,5 +10,6 @@ mod leases;
 mod links;
 mod messages;
 mod orders;
+mod sizes;
 mod streams;
 mod time;

@@ -1,0 +1,288 @@
+//! One flood that the ledger may not hold yet, and whether the recorded attacks cover it.
+//!
+//! An attack covers a flood only if it covers both its addresses and its time. So one inside the flood's prefix
+//! never does, and one around it only for as long as its own flood went on.
+
+use std::time::Duration;
+
+use floodwatch_model::attack::Flood;
+use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, Mono, UnixMs};
+use floodwatch_record::{Begin, Key, RegionState, Span};
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+use super::watch::{VETO, Watch};
+use crate::clock::Time;
+
+/// Floods on one victim that are closer than this are one attack, as they would be if it were open.
+pub(super) const GAP: Duration = CALM_BEFORE_CLEAR;
+
+/// One flood on one victim, merged over judges and ticks. Servers keep these on disk, in postcard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Episode {
+    pub begin: Begin,
+    /// The end of its newest evidence.
+    pub seen: UnixMs,
+    /// When a judge last told of it. For cached flows that is well after `seen`.
+    pub said: UnixMs,
+    /// Of a flood with no victim: it is far larger than the victims' attacks beside it.
+    pub is_unexplained: bool,
+    /// Until when its routers are known to have been heard, and calm.
+    pub calm: UnixMs,
+    /// The newest schedule of maintenance that a judge of it knew.
+    pub schedule: u64,
+    /// How many attacks had ended in its region when it was last found that none of them covers it.
+    pub checked: Option<u64>,
+    /// When `seen` came, if the time was not known then and it lay ahead of the time that this server carried.
+    #[serde(skip)]
+    pub ahead: Option<Mono>,
+}
+
+/// When a server passed on its judge's word, and which schedule of maintenance it knew.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Source {
+    pub said: UnixMs,
+    pub schedule: u64,
+}
+
+/// What a flood is held against.
+#[derive(Clone, Copy)]
+pub(super) struct Outlook<'a> {
+    pub state: &'a RegionState,
+    pub watch: &'a Watch,
+    pub time: Time,
+    /// Whether a majority has just confirmed `state`.
+    pub is_in_touch: bool,
+    /// Whether it has for so long that the other servers have told what they keep.
+    pub has_heard_all: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Standing {
+    Owed,
+    /// It lies inside an open attack on a wider prefix, and is owed if that ends without having covered it.
+    Sheltered,
+    /// An attack covers it that may have ended since, for all that this server knows without a quorum.
+    Doubtful,
+    Covered,
+}
+
+impl Episode {
+    pub(crate) fn new(begin: Begin, seen: UnixMs, Source { said, schedule }: Source) -> Self {
+        // A server whose clock is slow may have passed it on.
+        let said = said.max(seen);
+        Self {
+            begin,
+            seen,
+            said,
+            is_unexplained: false,
+            calm: UnixMs(0),
+            schedule,
+            checked: None,
+            ahead: None,
+        }
+    }
+
+    pub(crate) fn of(flood: &Flood, source: Source) -> Self {
+        Self::new(Begin::of(flood), flood.seen, source)
+    }
+
+    /// `said` comes from a server's clock, which may have run ahead while it was alone. That is no reason to
+    /// doubt the evidence, which the sites stamped. A small jump of theirs is merged with what came before, which
+    /// must not be dropped for it. Evidence that was stamped ahead of its arrival is dated by that.
+    pub(super) fn mend(&mut self, time: Time) {
+        let (seen, was_calm) = (self.seen, self.is_calm());
+        if let Some(age) = self.ahead.take_if(|_| time.is_known()).map(|told| time.mono.since(told))
+            && time.is_future(self.seen + age)
+        {
+            (self.seen, self.said) = (time.best - age, time.best - age);
+            self.begin.began = self.begin.began.min(self.seen);
+        }
+        if time.is_future(self.seen) && !time.is_future(self.begin.began.max(self.seen - GAP)) {
+            self.seen = time.best.max(self.begin.began);
+        }
+        if time.is_future(self.said) {
+            self.said = self.seen;
+        }
+        if self.seen < seen {
+            self.calm = if was_calm { self.seen + GAP } else { UnixMs(0) };
+        }
+    }
+
+    /// Whether a judge has told of it just now. If not, it is over only once it `is_calm`.
+    pub(super) fn is_live(&self, time: Time) -> bool {
+        self.said + GAP > time.best
+    }
+
+    pub(super) fn is_calm(&self) -> bool {
+        self.calm >= self.seen + VETO
+    }
+
+    /// No more is noted than an end needs, so that calm which was stamped ahead says nothing of later evidence.
+    pub(super) fn on_calm(&mut self, until: UnixMs) {
+        if until >= self.seen + VETO {
+            self.calm = self.seen + GAP;
+        }
+    }
+
+    /// Only cached flows lag behind the word of them.
+    pub(super) fn last_news(&self) -> UnixMs {
+        if self.begin.is_slow { self.seen.max(self.said) } else { self.seen }
+    }
+
+    /// Until when another judge's word can be of the same flood.
+    pub(super) fn reach(&self) -> UnixMs {
+        self.last_news() + GAP
+    }
+
+    /// Whether an attack that began then can be of this flood. A stamp that was ahead may have dated both.
+    fn may_be_from(&self, began: UnixMs) -> bool {
+        began <= self.seen.max(self.begin.began) + GAP
+    }
+
+    pub(super) fn touches(&self, other: &Self) -> bool {
+        self.begin.began <= other.reach() && other.begin.began <= self.reach()
+    }
+
+    /// Evidence that leaps is held apart for as long as it may be from the future.
+    pub(super) fn joins(&self, other: &Self, time: Time) -> bool {
+        let newest = self.seen.max(other.seen);
+        let is_checked = self.ahead.or(other.ahead).is_none();
+        let is_past = is_checked && (time.allows(newest) || newest <= time.earliest + LEASE);
+        self.touches(other) && (is_past || self.seen <= other.reach() && other.seen <= self.reach())
+    }
+
+    pub(super) fn merge(&mut self, other: &Self) {
+        self.begin.began = self.begin.began.min(other.begin.began);
+        self.begin.basis = self.begin.basis.min(other.begin.basis);
+        self.begin.is_slow &= other.begin.is_slow;
+        self.begin.profile.merge(&other.begin.profile);
+        if other.seen > self.seen {
+            (self.seen, self.ahead) = (other.seen, other.ahead);
+        }
+        (self.said, self.calm) = (self.said.max(other.said), self.calm.max(other.calm));
+        (self.schedule, self.checked) = (self.schedule.max(other.schedule), self.checked.max(other.checked));
+        self.is_unexplained |= other.is_unexplained;
+    }
+
+    pub(super) fn start(&self) -> UnixMs {
+        self.begin.began.min(self.seen)
+    }
+
+    /// An end that lies in the future was dated by clocks that have since been put right. It speaks for
+    /// the floods of that time, but not for one that is seen now.
+    fn is_void(&self, span: Span, time: Time) -> bool {
+        time.is_future(span.to) && self.said + LEASE > time.best
+    }
+
+    /// Whether it is the ended attack's own flood, of which those who dated the attack may have heard less.
+    fn is_of(&self, span: Span, time: Time) -> bool {
+        let meets = self.may_be_from(span.from) && self.start() <= speaks_until(span);
+        meets && self.seen <= span.to && !self.is_void(span, time)
+    }
+
+    /// How far from its start the attacks on its victim or around it cover it without a gap.
+    pub(super) fn covered_until(
+        &self,
+        victim: IpNet,
+        state: &RegionState,
+        watch: &Watch,
+        time: Time,
+    ) -> Option<UnixMs> {
+        let ended = state.spans_around(victim).filter(|&span| !self.is_void(span, time));
+        let open = state.covering(victim).map(|key| (key, &state.open()[&key]));
+        let mut stretches: Vec<_> = ended.map(|span| (span.from, speaks_until(span))).collect();
+        stretches.extend(open.map(|(key, begin)| (begin.began, watch.last_seen(key, begin) + GAP)));
+        stretches.sort_unstable();
+        stretches.into_iter().fold(None, |covered, (from, until)| {
+            let at = covered.unwrap_or(self.start());
+            if from <= at + GAP && until >= at { Some(until) } else { covered }
+        })
+    }
+
+    /// Also notes what the ledger shows of it.
+    pub(super) fn assess(&mut self, outlook: Outlook) -> Standing {
+        let Outlook { state, time, .. } = outlook;
+        let is_unchecked = !self.checked.is_some_and(|ends| state.remembers_since(ends));
+        let is_forgotten = is_unchecked && self.seen <= state.horizon() && !time.is_future(state.horizon());
+        if is_forgotten && !self.is_live(time) {
+            return Standing::Covered;
+        }
+        self.checked = self.checked.max(Some(state.ends()));
+        let own = state.key_of(self.begin.victim).map(|key| state.open()[&key].began);
+        let is_own = own.is_some_and(|began| self.is_live(time) || self.may_be_from(began));
+        let Some(standing) = (match self.begin.victim {
+            Some(victim) => self.beside_others(victim, outlook),
+            None => self.beside_victims(outlook),
+        }) else {
+            return Standing::Covered;
+        };
+        // A later attack on its victim leaves it nothing but to have been over.
+        if own.is_some() && !is_own {
+            self.calm = self.seen + GAP;
+        }
+        match if is_own { Standing::Covered } else { standing } {
+            Standing::Owed => Standing::Owed,
+            _ if !outlook.is_in_touch => Standing::Doubtful,
+            standing => standing,
+        }
+    }
+
+    /// By the ended attacks on its victim, and all those around it. None if the ended ones cover it.
+    fn beside_others(
+        &mut self,
+        victim: IpNet,
+        Outlook { state, watch, time, .. }: Outlook,
+    ) -> Option<Standing> {
+        for span in state.spans_around(victim).filter(|span| span.victim == Some(victim)) {
+            if self.is_of(span, time) {
+                return None;
+            } else if !time.is_future(span.to) {
+                self.on_calm(span.to);
+            }
+        }
+        let covered = self.covered_until(victim, state, watch, time);
+        let is_covered = covered.is_some_and(|until| self.seen <= until);
+        let Some(oldest) = state.covering(victim).map(|key| state.open()[&key].began).min() else {
+            return (!is_covered).then_some(Standing::Owed);
+        };
+        let is_inside = state.covering(victim).any(|key| Some(key) != state.key_of(Some(victim)));
+        let may_be_covered = oldest <= covered.unwrap_or(self.start()) + GAP;
+        Some(match () {
+            () if is_covered && !self.is_live(time) => Standing::Covered,
+            () if is_inside && (self.is_live(time) || !self.is_calm() || may_be_covered) => {
+                Standing::Sheltered
+            }
+            () => Standing::Owed,
+        })
+    }
+
+    /// Likewise for a flood on whole links, which any attack of its time explains unless it is far larger.
+    fn beside_victims(&self, Outlook { state, watch, time, .. }: Outlook) -> Option<Standing> {
+        let counts = |span: &Span| span.victim.is_none() || !self.is_unexplained;
+        if state.spans().filter(counts).any(|span| self.is_of(span, time)) {
+            return None;
+        }
+        let open = state.open().iter().filter(|_| !self.is_unexplained);
+        let mut open =
+            open.filter(|(_, begin)| self.is_live(time) || self.may_be_from(begin.began)).peekable();
+        let lasted =
+            |(&key, begin): (&Key, &std::sync::Arc<Begin>)| self.start() <= watch.last_seen(key, begin) + GAP;
+        Some(match open.peek() {
+            None => Standing::Owed,
+            Some(_) if self.is_live(time) => Standing::Covered,
+            Some(_) => {
+                if open.any(lasted) {
+                    Standing::Covered
+                } else {
+                    Standing::Sheltered
+                }
+            }
+        })
+    }
+}
+
+/// Its flood's end, and the gap after that. The calm behind it may have been heard much later.
+fn speaks_until(span: Span) -> UnixMs {
+    span.to.min(span.to - span.calm + GAP)
+}

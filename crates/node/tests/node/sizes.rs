@@ -1,0 +1,95 @@
+//! An attack has the size and the vectors of its own flood, and its peak never falls.
+
+use floodwatch_model::attack::{Attack, Flood, Unconfirmed, Vector, VictimNews};
+
+use crate::cluster::{A, Cluster, ms};
+use crate::judge::{east, flood, net};
+
+fn open_on(cluster: &Cluster, host: usize) -> Attack {
+    cluster.hosts[host].node.open_attacks(None).unwrap().newest(None, 1).remove(0)
+}
+
+fn tell(cluster: &mut Cluster, host: usize, floods: Vec<Flood>, unconfirmed: Option<Vec<Unconfirmed>>) {
+    let now = cluster.now(host);
+    cluster.hosts[host]
+        .node
+        .on_victims(now, VictimNews { region: east(), floods, calms: Vec::new(), unconfirmed });
+}
+
+/// Ten times the size of the next.
+fn begin_ntp_flood(cluster: &mut Cluster) -> Flood {
+    let large = Flood { vectors: vec![Vector::Ntp], ..flood(net(A), 1_000_000, cluster.time()) };
+    cluster.hosts[0].judge.floods.insert(net(A), large.clone());
+    cluster.run(1000);
+    large
+}
+
+fn assert_is_the_second_flood(cluster: &Cluster) {
+    for attack in (0..4).map(|host| open_on(cluster, host)) {
+        assert_eq!((attack.vectors, attack.peak_pps), (vec![Vector::Syn], 100_000));
+    }
+}
+
+#[test]
+fn late_news_of_the_last_flood_is_not_added_to_the_next_attack() {
+    let mut cluster = Cluster::calm();
+    let large = begin_ntp_flood(&mut cluster);
+    cluster.pulse(0, A, 0);
+    cluster.flood(0, A, 100_000);
+    cluster.run(500);
+    tell(&mut cluster, 1, vec![Flood { seen: large.since + ms(900), ..large }], None);
+    cluster.run(1000);
+    assert_is_the_second_flood(&cluster);
+}
+
+#[test]
+fn a_server_that_missed_an_end_hands_the_next_attack_nothing_of_the_last() {
+    let mut cluster = Cluster::calm();
+    begin_ntp_flood(&mut cluster);
+    cluster.cut_off(&[2]);
+    cluster.stop(0, A);
+    cluster.run(5000);
+    cluster.flood(0, A, 100_000);
+    cluster.cut_off(&[1, 2]);
+    cluster.run(1500);
+    cluster.restart(2);
+    cluster.cut_off(&[]);
+    cluster.run(2000);
+    assert_is_the_second_flood(&cluster);
+}
+
+#[test]
+fn a_peak_that_was_shown_outlasts_restarts_and_gets_no_verdict_of_its_own() {
+    for are_disks_lost in [false, true] {
+        let mut cluster = Cluster::calm();
+        for pps in [100_000, 170_000, 80_000] {
+            cluster.flood(0, A, pps);
+            cluster.run(1000);
+        }
+        // One at a time with nothing kept, or all at once.
+        for host in 0..4 {
+            if are_disks_lost {
+                cluster.hosts[host].kept.clear();
+            }
+            cluster.restart(host);
+            cluster.run(if are_disks_lost { 1000 } else { 0 });
+        }
+        cluster.run(1000);
+        assert!((0..4).all(|host| open_on(&cluster, host).peak_pps == 170_000));
+        cluster.stop(0, A);
+        cluster.run(3000);
+        assert_eq!(cluster.history()[1].ended[0].peak_pps, 170_000);
+        assert!(cluster.hosts.iter().all(|host| host.kept.is_empty()));
+    }
+}
+
+#[test]
+fn a_status_lists_the_best_supported_unconfirmed_floods_of_all_judges() {
+    let mut cluster = Cluster::calm();
+    let unconfirmed = |k: u32| Unconfirmed { victim: net(&format!("10.0.0.{k}/32")), vantages: k, bps: 1 };
+    tell(&mut cluster, 0, Vec::new(), Some((1..=16).map(unconfirmed).collect()));
+    tell(&mut cluster, 3, Vec::new(), Some((16..=17).map(unconfirmed).collect()));
+    cluster.run(300);
+    let expected: Vec<_> = (2..=17).rev().map(unconfirmed).collect();
+    assert!((0..4).all(|host| cluster.east_on(host).unconfirmed == expected));
+}
