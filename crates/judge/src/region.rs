@@ -201,6 +201,12 @@ impl RegionJudge {
     /// As [`links::Judge::set_joining`].
     pub fn set_joining(&mut self, until: impl Fn(VantageId) -> Option<Mono>) {
         self.links.iter_mut().for_each(|judge| judge.set_joining(&until));
+        self.victims.set_joining(until);
+    }
+
+    /// As [`victims::Judge::succeed`].
+    pub fn succeed(&mut self, old: &Self) {
+        self.victims.succeed(&old.victims);
     }
 
     /// Passes an operator's order on to the cell's senders, if the cell is judged here.

@@ -1,5 +1,6 @@
-//! Which judge of a region may find a victim calm, and how a flood that returns is dated.
+//! Which judge of a region may find a victim calm, how a flood that returns is dated, and whose words it has room for.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +16,11 @@ use ipnet::IpNet;
 const START: UnixMs = UnixMs(1_000_000);
 
 fn judge_of_four() -> (Vec<VantageId>, Judge) {
-    let own: Vec<_> = (0..4).map(VantageId).collect();
+    judge_of(4)
+}
+
+fn judge_of(roster: u32) -> (Vec<VantageId>, Judge) {
+    let own: Vec<_> = (0..roster).map(VantageId).collect();
     let roster = own.iter().copied().map(Seat::new).collect();
     let cell = Cell { name: "c".parse().unwrap(), region: "r".parse().unwrap(), roster, judges: vec![] };
     let (tolerance, list) = (Tolerance { share: 0.25, most: None }, PrefixList::new(Vec::new()).unwrap());
@@ -143,7 +148,81 @@ fn a_collectors_memory_of_a_whole_block_overrules_no_sighting_of_one_carpet() {
             carpets: Vec::new(),
             parts: Vec::new(),
         };
-        let calm = hear(&mut judge, now, &own, &claim).unwrap().calms[0];
+        let calm = hear(&mut judge, now, &own, &claim).unwrap().calms.remove(0);
         assert_eq!((now.wall.since(calm.since).as_secs(), calm.was_seen), (9, is_sure));
     }
+}
+
+fn calm_claim() -> Claim {
+    Claim { calm_ms: 60_000, flooded_ms: None, parts: Vec::new(), ..flood_claim(&[], 0) }
+}
+
+#[test]
+fn after_ten_minutes_its_calm_says_that_it_has_only_given_up() {
+    let (own, judge) = judge_of_four();
+    let mut judge = judge.beside((10..14).map(VantageId).collect());
+    judge.on_recorded(&open(host(), 10..14, START));
+    let mut calms =
+        (0..620).filter_map(|s| hear(&mut judge, at(Duration::from_secs(s)), &own, &calm_claim()));
+    assert!(calms.find_map(|mut news| news.calms.pop()).unwrap().is_lapsed);
+}
+
+#[test]
+fn a_judge_says_that_it_holds_an_attack_from_within_a_second_of_silence_for_ten_minutes() {
+    let (own, mut judge) = judge_of_four();
+    hear(&mut judge, at(TICK), &own, &flood_claim(&own, 40)).unwrap();
+    judge.on_recorded(&open(host(), 0..4, START));
+    let holds = |&tick: &u32| judge.poll(at(TICK * tick)).is_some_and(|news| !news.holds.is_empty());
+    let ticks: Vec<_> = (2..13_000).filter(holds).collect();
+    assert!(ticks[0] <= 20 && ticks.windows(2).all(|pair| pair[1] - pair[0] <= 6), "{ticks:?}");
+    assert!((11_990..=12_001).contains(ticks.last().unwrap()));
+}
+
+#[test]
+fn no_end_waits_for_routers_that_have_just_been_added() {
+    let (own, mut judge) = judge_of(10);
+    judge.set_joining(|vantage| (vantage.0 >= 4).then_some(Mono(Duration::from_secs(600))));
+    hear(&mut judge, at(TICK), &own[..4], &flood_claim(&own[..4], 40)).unwrap();
+    judge.on_recorded(&open(host(), 0..4, START));
+    assert_eq!(hear(&mut judge, at(TICK * 50), &own[..4], &calm_claim()).unwrap().calms.len(), 1);
+}
+
+/// Router 0 alone shows a flood on each of `count` hosts.
+fn hear_decoys(judge: &mut Judge, routers: &[VantageId], count: u32) {
+    for address in 0..count {
+        let (key, mut page) = (IpAddr::V4(address.into()).into(), [0; MAX_PAGE]);
+        let mut writer = Writer::new(&mut page, &[]).unwrap();
+        assert!(writer.push(&unconfirmed_claim(key, routers[0], 1e12)));
+        let length = writer.written();
+        judge.on_page(at(TICK), 0, routers, START, &page[..length]).unwrap();
+    }
+}
+
+fn unconfirmed_claim(key: IpNet, router: VantageId, bps: f32) -> Claim {
+    let mut claim = Claim { key, ..flood_claim(&[router], 400) };
+    let part = &mut claim.parts[0];
+    (part.routers, part.size.bps) = (1, bps);
+    part.finding = part.finding.take().map(|finding| Finding { victim: key, is_confirmed: false, ..finding });
+    claim
+}
+
+#[test]
+fn a_liars_decoys_fill_only_its_own_share_of_a_judge() {
+    let (own, mut judge) = judge_of_four();
+    hear_decoys(&mut judge, &own, 40_000);
+    let news = hear(&mut judge, at(TICK), &own, &unconfirmed_claim(host(), own[1], 1e9)).unwrap();
+    assert!(news.unconfirmed.unwrap().iter().any(|flood| flood.victim == host()));
+
+    let (own, mut judge) = judge_of_four();
+    hear_decoys(&mut judge, &own, 40_000);
+    assert_eq!(hear(&mut judge, at(TICK), &own, &flood_claim(&own, 400)).unwrap().floods.len(), 1);
+}
+
+#[test]
+fn open_attacks_take_no_room_from_a_new_flood() {
+    let (own, mut judge) = judge_of_four();
+    (0..40_000).for_each(|address| judge.on_recorded(&open(IpAddr::V4(address.into()).into(), 0..4, START)));
+    hear_decoys(&mut judge, &own, 40_000);
+    let news = hear(&mut judge, at(TICK), &own, &unconfirmed_claim(host(), own[0], 1e9)).unwrap();
+    assert_eq!(news.unconfirmed.unwrap().len(), 1);
 }

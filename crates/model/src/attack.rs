@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -9,7 +10,8 @@ use smol_str::SmolStr;
 use utoipa::ToSchema;
 
 use crate::names::{RegionName, VantageId};
-use crate::time::UnixMs;
+use crate::time::{LEASE, UnixMs};
+use crate::wire::CellTag;
 
 /// Names an attack by the verdict that began it, and its place there: `r3-8-1`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -229,7 +231,7 @@ pub struct Flood {
 
 /// A judge's word that an open attack may end: its groups' quorums were heard and showed no flood,
 /// for as long as an end needs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Calm {
     pub victim: IpNet,
     /// The attack's date. A judge that is cut off may still speak of the last attack on that victim.
@@ -240,6 +242,43 @@ pub struct Calm {
     pub was_seen: bool,
     /// The end of the newest evidence.
     pub seen: UnixMs,
+    /// The cells in which it knows better than a judge that holds the attack.
+    pub vouches: Vec<Vouch>,
+    /// Whether it has only given up waiting for the witnesses. It may not know how lately others saw the flood.
+    pub is_lapsed: bool,
+}
+
+/// For how long silent witnesses hold an attack open.
+pub const SILENCE_HOLDS: Duration = Duration::from_secs(600);
+
+/// A judge's word that an open attack must not end, since too many of its witnesses are not heard to be calm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Hold {
+    pub victim: IpNet,
+    /// The attack's date.
+    pub began: UnixMs,
+    /// Where they are.
+    pub cell: CellTag,
+    /// When the first of them to fall silent carried the flood. None unless this judge has seen it.
+    pub carried: Option<UnixMs>,
+}
+
+/// A judge has heard calm from those in a cell who carried a flood.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Vouch {
+    pub cell: CellTag,
+    /// From when until when it saw who did. None if it hears nearly the whole cell, and need not know.
+    pub watched: Option<(UnixMs, UnixMs)>,
+}
+
+impl Vouch {
+    /// Whether the judge that holds the attack must be deaf, and not its witnesses silent.
+    pub fn lifts(&self, hold: &Hold) -> bool {
+        let knows = |((from, until), carried): ((UnixMs, UnixMs), UnixMs)| {
+            from <= carried + LEASE && carried <= until + LEASE
+        };
+        self.cell == hold.cell && self.watched.zip(hold.carried).is_none_or(knows)
+    }
 }
 
 /// A flood that is there only with its group's loudest routers. Liars can make one, so it is never recorded.
@@ -261,6 +300,8 @@ pub struct VictimNews {
     pub floods: Vec<Flood>,
     /// As soon as one holds, and then about four times a second until the attack has ended.
     pub calms: Vec<Calm>,
+    /// As often, from soon after a flood was last seen.
+    pub holds: Vec<Hold>,
     /// The best-supported ones, about four times a second. None leaves the last list standing.
     pub unconfirmed: Option<Vec<Unconfirmed>>,
 }

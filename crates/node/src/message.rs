@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use floodwatch_model::attack::{Calm, Flood, Unconfirmed};
+use floodwatch_model::attack::{Calm, Flood, Hold, Unconfirmed};
 use floodwatch_model::finding::Finding;
 use floodwatch_model::names::{CellName, RegionName};
 use floodwatch_model::time::UnixMs;
@@ -55,6 +55,7 @@ pub(crate) enum Item {
     Finding(Finding),
     Flood(RegionName, Flood),
     Calm(RegionName, Calm),
+    Hold(RegionName, Hold),
     Unconfirmed(RegionName, Vec<Unconfirmed>),
     /// A flood that is owed a verdict, from any server that knows of it.
     Pending(RegionName, Episode),

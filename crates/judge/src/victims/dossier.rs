@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use floodwatch_model::attack::{Calm, Flood, MAX_ENTRANCES, Rate, Unconfirmed, Vector};
+use floodwatch_model::attack::{Calm, Entrance, Flood, Hold, MAX_ENTRANCES, Rate, Unconfirmed, Vector};
 use floodwatch_model::time::{Mono, Now, TICK, UnixMs};
 use ipnet::IpNet;
+use rustc_hash::FxHashMap;
 
-use super::ends::Trace;
+use super::ends::{Hearing, Trace};
 use super::groups::{Groups, Owner};
 use super::rule::{Case, RECENT_MS};
 use super::words::{self, FRESH, Sighting, Word};
@@ -27,6 +28,7 @@ struct Open {
     began: UnixMs,
     vectors: Vec<Vector>,
     told_calm: Option<Mono>,
+    told_hold: Option<Mono>,
 }
 
 pub struct Dossier {
@@ -72,8 +74,7 @@ impl Dossier {
         }
     }
 
-    /// Whether the sender had no word here.
-    pub fn insert(&mut self, sender: u64, word: Word) -> bool {
+    pub fn insert(&mut self, sender: u64, word: Word) {
         let standing = |word: &Word| {
             word.claim.parts.iter().map(|it| it.finding.as_ref().map(|it| it.is_confirmed)).max()
         };
@@ -83,7 +84,6 @@ impl Dossier {
         if stands > held.as_ref().and_then(standing) {
             self.strengthened = arrived;
         }
-        held.is_none()
     }
 
     /// Adds up the words. False if that must wait.
@@ -115,15 +115,19 @@ impl Dossier {
         (self.is_stale, self.has_news) = (false, false);
         let tables = words.iter().flat_map(|word| &word.claim.parts).flat_map(|part| &part.tables);
         self.weighed = (now, (tables.map(|table| table.rows.len()).sum::<usize>() + words.len() / 8) as u32);
+        let is_heard = |vantage| {
+            let hears = |word: &Word| word.speaks_for(vantage) && !word.leaves_out(vantage);
+            self.words.values().any(|word| now.since(word.arrived) < FRESH && hears(word))
+        };
         for sighting in self.sightings.iter().filter(|sighting| sighting.finding.is_confirmed) {
             let victim = sighting.finding.victim;
             for open in self.open.iter_mut().filter(|open| victim.contains(&open.trace.victim)) {
-                open.trace.renew(sighting);
+                open.trace.renew(sighting, is_heard);
                 open.told_calm = None;
             }
             match self.traces.iter_mut().find(|(_, trace)| trace.victim == victim) {
                 Some((at, trace)) => {
-                    trace.renew(sighting);
+                    trace.renew(sighting, |_| true);
                     *at = now;
                 }
                 None => self.traces.push((now, Trace::seen(victim, sighting))),
@@ -146,15 +150,15 @@ impl Dossier {
         self.mistaken = mistaken.map(|(&sender, _)| sender).collect();
     }
 
-    /// Drops what has lapsed, and tells which senders' words those were. False if nothing is left.
-    pub fn expire(&mut self, now: Mono, mut on_dropped: impl FnMut(u64)) -> bool {
+    /// Drops what has lapsed, and hands over those words with their senders. False if nothing is left.
+    pub fn expire(&mut self, now: Mono, mut on_dropped: impl FnMut(u64, &Word)) -> bool {
         let life = if self.open.is_empty() { FRESH } else { CALM_WORD_LIFE };
         self.words.retain(|&sender, word| {
             let age = now.since(word.arrived);
             if age >= FRESH && !word.claim.parts.is_empty() || age >= life {
                 self.is_stale |= !word.claim.parts.is_empty();
                 self.has_news = true;
-                on_dropped(sender);
+                on_dropped(sender, word);
                 return false;
             }
             true
@@ -168,14 +172,15 @@ impl Dossier {
         self.sightings.iter().filter(|sighting| sighting.finding.is_confirmed)
     }
 
-    pub fn unconfirmed(&self) -> Option<Unconfirmed> {
+    /// With the routers that show it.
+    pub fn unconfirmed(&self) -> Option<(Unconfirmed, &[Entrance])> {
         let sighting = self.sightings.iter().find(|sighting| !sighting.finding.is_confirmed)?;
         let victim = sighting.finding.victim;
         let unconfirmed = Unconfirmed { victim, vantages: sighting.routers, bps: sighting.size.bps as u64 };
         // The loudest routers, or those that export late, can still show the flood whose attack has ended.
         let latest = sighting.stamp - Duration::from_millis(sighting.finding.latest_ms.into());
         let has_ended = self.ended.is_some_and(|ended| ended.0.contains(&victim) && latest <= ended.1);
-        (!self.covers(victim) && !has_ended).then_some(unconfirmed)
+        (!self.covers(victim) && !has_ended).then_some((unconfirmed, &sighting.entrances))
     }
 
     pub fn is_weighed_at(&self, now: Mono) -> bool {
@@ -232,21 +237,39 @@ impl Dossier {
         })
     }
 
-    /// The open attacks that may end, if it is time to tell them.
-    pub fn calms(&mut self, now: Mono, groups: &Groups, calms: &mut Vec<Calm>) {
-        for open in &mut self.open {
-            let was_told = open.told_calm.is_some_and(|told| now.since(told) < CALM_EVERY);
+    /// The open attacks that may end and those that must not, if it is time to tell them.
+    pub fn calms(&mut self, now: Mono, groups: &Groups, calms: &mut Vec<Calm>, holds: &mut Vec<Hold>) {
+        let is_due = |told: Option<Mono>| told.is_none_or(|told| now.since(told) >= CALM_EVERY);
+        for open in self.open.iter_mut().filter(|open| is_due(open.told_calm)) {
+            let hearing = Hearing { now, groups, owner: self.owner, began: open.began };
             let sighting = self.sightings.iter().find(|it| it.finding.victim.contains(&open.trace.victim));
-            if was_told || sighting.is_some_and(|sighting| sighting.finding.is_confirmed) {
-                continue;
+            if !sighting.is_some_and(|sighting| sighting.finding.is_confirmed) {
+                // What has not been added up yet may show the flood.
+                let is_weighed = |word: &&Word| word.claim.parts.is_empty() || !self.is_stale;
+                let words: Vec<_> = self.words.values().filter(is_weighed).collect();
+                let live = sighting.map_or(&[][..], |sighting| &sighting.entrances);
+                if let Some(calm) = open.trace.calm(hearing, &words, live) {
+                    open.told_calm = Some(now);
+                    calms.push(calm);
+                    continue;
+                }
             }
-            // What has not been added up yet may show the flood.
-            let is_weighed = |word: &&Word| word.claim.parts.is_empty() || !self.is_stale;
-            let words: Vec<_> = self.words.values().filter(is_weighed).collect();
-            let live = sighting.map_or(&[][..], |sighting| &sighting.entrances);
-            if let Some(calm) = open.trace.calm(now, &words, live, groups, self.owner, open.began) {
-                open.told_calm = Some(now);
-                calms.push(calm);
+            let held = if is_due(open.told_hold) { open.trace.holds(hearing) } else { Vec::new() };
+            open.told_hold = if held.is_empty() { open.told_hold } else { Some(now) };
+            holds.extend(held);
+        }
+    }
+
+    /// Those of its open attacks.
+    pub fn traces(&self) -> impl Iterator<Item = &Trace> {
+        self.open.iter().map(|open| &open.trace)
+    }
+
+    /// Takes what another judge has seen of the same open attacks.
+    pub fn succeed(&mut self, traces: &FxHashMap<IpNet, &Trace>) {
+        for open in &mut self.open {
+            if let Some(&trace) = traces.get(&open.trace.victim) {
+                open.trace = trace.clone();
             }
         }
     }
@@ -258,7 +281,13 @@ impl Dossier {
         }
         let seen = self.traces.extract_if(.., |(_, trace)| trace.is_of(victim, flood.since)).next();
         let trace = seen.map_or_else(|| Trace::recorded(victim, flood), |seen| seen.1);
-        self.open.push(Open { trace, began: flood.since, vectors: flood.vectors.clone(), told_calm: None });
+        self.open.push(Open {
+            trace,
+            began: flood.since,
+            vectors: flood.vectors.clone(),
+            told_calm: None,
+            told_hold: None,
+        });
     }
 
     pub fn on_ended(&mut self, victim: IpNet, at: UnixMs) {

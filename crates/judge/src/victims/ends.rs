@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use floodwatch_model::attack::{Calm, Entrance, Flood};
+use floodwatch_model::attack::{Calm, Entrance, Flood, Hold, SILENCE_HOLDS, Vouch};
 use floodwatch_model::claim::Group;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{LEASE, Mono, UnixMs};
@@ -13,150 +13,151 @@ use super::groups::{Groups, Members, Owner};
 use super::rule::hold_ms;
 use super::words::{self, FRESH, Sighting, Word};
 
-/// A router that falls silent keeps its last figures for this long.
-const KEPT: Duration = Duration::from_secs(600);
+/// A router that is heard, and has not been listed as an entrance for this long, is no witness.
 const LISTED: Duration = Duration::from_secs(4);
+/// From then on a judge says that it holds an attack. Servers believe no calm for twice as long.
+const OVERDUE: Duration = Duration::from_millis(700);
 /// Few routers sample more coarsely. It bounds how seldom a recorded flood was sampled.
 const COARSEST: f32 = 32_768.0;
 
+#[derive(Clone, Copy)]
+struct Witness {
+    vantage: VantageId,
+    pps: u64,
+    /// When it was last listed. None if only the ledger lists it.
+    listed: Option<Mono>,
+}
+
 /// The last that was seen of a flood.
+#[derive(Clone)]
 pub struct Trace {
     pub victim: IpNet,
     /// None until a restarted judge first has the time.
     seen: Option<Mono>,
-    /// None unless this judge has seen it.
-    stamp: Option<UnixMs>,
+    /// When this judge first and last saw it, if it has.
+    watched: Option<(UnixMs, UnixMs)>,
     hold: Duration,
-    witnesses: Vec<Entrance>,
-    /// When each of those was last listed.
-    listed: Vec<Mono>,
+    witnesses: Vec<Witness>,
     /// Whether more routers saw it than are listed.
     is_cut: bool,
     /// The routers that have since been heard, for long enough.
     heard: FxHashSet<VantageId>,
-    /// The witnesses among those that still saw the flood when they were last heard.
+    /// The witnesses that see the flood now, and those that still did when they were last heard.
+    live: FxHashSet<VantageId>,
     seeing: FxHashSet<VantageId>,
+}
+
+/// What an open attack is held against.
+#[derive(Clone, Copy)]
+pub struct Hearing<'a> {
+    pub now: Mono,
+    pub groups: &'a Groups,
+    pub owner: Owner,
+    /// The attack's date.
+    pub began: UnixMs,
 }
 
 impl Trace {
     pub fn seen(victim: IpNet, sighting: &Sighting) -> Self {
         let ago = Duration::from_millis(sighting.finding.latest_ms.into());
+        let hold_ms = sighting.finding.hold_ms.min(hold_ms(0.0, 0.0));
         Self {
-            victim,
             seen: Some(Mono(sighting.at.0.saturating_sub(ago))),
-            stamp: Some(sighting.stamp - ago),
-            hold: Duration::from_millis(sighting.finding.hold_ms.min(hold_ms(0.0, 0.0)).into()),
-            witnesses: sighting.entrances.clone(),
-            listed: vec![sighting.at; sighting.entrances.len()],
-            is_cut: sighting.routers as usize > sighting.entrances.len(),
-            heard: FxHashSet::default(),
-            seeing: FxHashSet::default(),
+            watched: Some((sighting.stamp - ago, sighting.stamp - ago)),
+            ..Self::new(victim, hold_ms, sighting.routers, &sighting.entrances, Some(sighting.at))
         }
     }
 
+    pub fn recorded(victim: IpNet, flood: &Flood) -> Self {
+        let hold_ms = hold_ms(flood.rate.pps as f32 / COARSEST, 0.0);
+        Self::new(victim, hold_ms, flood.routers, &flood.entrances, None)
+    }
+
+    fn new(victim: IpNet, hold_ms: u16, routers: u32, entrances: &[Entrance], listed: Option<Mono>) -> Self {
+        let (seen, watched, heard, live, seeing) = Default::default();
+        let witness = |&Entrance { vantage, pps, .. }| Witness { vantage, pps, listed };
+        let (witnesses, is_cut) =
+            (entrances.iter().map(witness).collect(), routers as usize > entrances.len());
+        let hold = Duration::from_millis(hold_ms.into());
+        Self { victim, seen, watched, hold, witnesses, is_cut, heard, live, seeing }
+    }
+
     /// As a flood slides out of the windows, they show it older and thinner than it was.
-    pub fn renew(&mut self, sighting: &Sighting) {
+    pub fn renew(&mut self, sighting: &Sighting, is_heard: impl Fn(VantageId) -> bool) {
         let mut next = Self::seen(self.victim, sighting);
-        // A router that falls silent leaves the list of entrances before it leaves the longest window.
+        // A router that falls silent leaves the list of entrances, though it may carry the flood as before.
         let places: FxHashMap<_, _> = next.witnesses.iter().map(|witness| witness.vantage).zip(0..).collect();
-        for (&witness, &listed) in self.witnesses.iter().zip(&self.listed) {
+        for &witness in &self.witnesses {
+            let is_within = |span| witness.listed.is_some_and(|listed| sighting.at.since(listed) < span);
             match places.get(&witness.vantage) {
-                Some(&place) => {
-                    next.witnesses[place] = std::cmp::max_by_key(witness, next.witnesses[place], |it| it.pps)
-                }
-                None if sighting.at.since(listed) < LISTED => {
-                    next.witnesses.push(witness);
-                    next.listed.push(listed);
+                Some(&place) => next.witnesses[place].pps = witness.pps.max(next.witnesses[place].pps),
+                None if is_within(LISTED) || is_within(SILENCE_HOLDS) && !is_heard(witness.vantage) => {
+                    next.witnesses.push(witness)
                 }
                 None => {}
             }
         }
         // Until now a new judge had only its own start to count from.
-        self.seen = self.stamp.and(self.seen);
+        self.seen = self.watched.and(self.seen);
+        let both = self.watched.zip(next.watched).map(|(was, is)| (was.0.min(is.0), was.1.max(is.1)));
         match (self.seen, next.seen) {
             (Some(seen), Some(again)) if again < seen + Duration::from_secs(1) && next.hold > self.hold => {}
-            _ => *self = Self { seen: self.seen.max(next.seen), stamp: self.stamp.max(next.stamp), ..next },
+            _ => *self = Self { seen: self.seen.max(next.seen), watched: both.or(next.watched), ..next },
         }
         self.heard.clear();
         self.seeing.clear();
     }
 
-    pub fn recorded(victim: IpNet, flood: &Flood) -> Self {
-        Self {
-            victim,
-            seen: None,
-            stamp: None,
-            hold: Duration::from_millis(hold_ms(flood.rate.pps as f32 / COARSEST, 0.0).into()),
-            witnesses: flood.entrances.clone(),
-            listed: Vec::new(),
-            is_cut: flood.routers as usize > flood.entrances.len(),
-            heard: FxHashSet::default(),
-            seeing: FxHashSet::default(),
-        }
+    fn stamp(&self) -> Option<UnixMs> {
+        self.watched.map(|(_, last)| last)
     }
 
     /// Whether it is of this attack. An earlier flood on its victim may have come through other routers.
     pub fn is_of(&self, victim: IpNet, began: UnixMs) -> bool {
-        self.victim == victim && self.stamp.is_some_and(|stamp| stamp + LEASE >= began)
+        self.victim == victim && self.stamp().is_some_and(|stamp| stamp + LEASE >= began)
     }
 
     /// Call it only while no group confirms the flood. `live` is what the loudest routers still show.
-    pub fn calm(
-        &mut self,
-        now: Mono,
-        words: &[&Word],
-        live: &[Entrance],
-        groups: &Groups,
-        owner: Owner,
-        began: UnixMs,
-    ) -> Option<Calm> {
+    pub fn calm(&mut self, hearing: Hearing, words: &[&Word], live: &[Entrance]) -> Option<Calm> {
+        let Hearing { now, groups, owner, began } = hearing;
         let seen = *self.seen.get_or_insert(now);
         // A sender that saw the flood by itself would see it still, so a new judge need not watch for itself.
         let is_judged = |word: &Word| {
             let mut cells = groups.of(owner, word.routers.first().copied().into_iter()).into_iter();
-            self.stamp.is_none()
+            self.watched.is_none()
                 && remembered(word, began, self.victim).next().is_some()
                 && cells.any(|members| word.among(&members).count() > members.liars)
         };
         // A word that shows something counts only while it is among those that are added up.
         let is_calm = |word: &&Word| {
+            let mut calms_ms = word.floods_on(self.victim).map(|flood| flood.1).chain([word.claim.calm_ms]);
             (word.arrived >= seen + self.hold || is_judged(word))
-                && (word.floods_on(self.victim).map(|flood| flood.1).chain([word.claim.calm_ms]))
-                    .all(|calm_ms| u128::from(calm_ms) >= self.hold.as_millis())
+                && calms_ms.all(|calm_ms| u128::from(calm_ms) >= self.hold.as_millis())
                 && (word.claim.parts.is_empty() || now.since(word.arrived) < FRESH)
         };
         let words: Vec<_> = words.iter().copied().filter(is_calm).collect();
-        let mut heard = FxHashSet::<VantageId>::default();
-        for word in &words {
-            let is_heard =
-                |vantage: &&VantageId| word.unheard.iter().all(|run| !(run.0..=run.1).contains(vantage));
-            heard.extend(word.routers.iter().filter(is_heard));
-        }
-        let is_live =
-            |was: &&Entrance| live.iter().any(|is| is.vantage == was.vantage && is.pps >= was.pps / 4);
-        self.seeing.retain(|vantage| !heard.contains(vantage));
-        let live: FxHashSet<_> =
-            self.witnesses.iter().filter(is_live).map(|witness| witness.vantage).collect();
-        self.seeing.extend(&live);
-        self.heard.extend(heard);
-        let is_kept = now.since(seen) < KEPT;
-        // Once the figures have lapsed, or if the roster has lost all who saw it, any cell will do.
-        let mut all = groups.of(owner, self.witnesses.iter().map(|witness| witness.vantage));
+        self.hear(&words, live);
+
+        let mut own = self.groups(hearing);
         let is_elsewhere = self.witnesses.iter().any(|witness| groups.elsewhere.contains(&witness.vantage));
-        if !is_kept || (!is_elsewhere && all.iter().all(|members| members.group != Group::Cell)) {
-            all = groups.of(owner, self.heard.iter().copied());
+        // If the roster has lost all who saw it, any cell will do.
+        if !is_elsewhere && own.iter().all(|members| members.group != Group::Cell) {
+            own = groups.all(owner);
         }
-        if is_kept && all.iter().any(|members| self.is_held(members, &live)) {
-            return None;
-        }
-        let quorum = all.iter().find(|members| self.is_quorum(members))?;
+        let is_quorum = |members: &Members| self.is_quorum(hearing, members);
+        let is_held = self.holders(hearing).next().is_some();
+        let quorum = own.into_iter().find(is_quorum).filter(|_| !is_held);
+        let is_lapsed = quorum.is_none() && now.since(seen) >= SILENCE_HOLDS;
+        let quorum =
+            &quorum.or_else(|| is_lapsed.then(|| groups.all(owner).into_iter().find(is_quorum))?)?;
         let theirs = words.iter().copied().filter(|word| word.among(quorum).next().is_some());
         let at = theirs.clone().map(|word| word.arrived).max()?;
         let stamp = words::stamp(theirs.clone(), at, quorum)?;
         let trusted = theirs.filter(|word| word.among(quorum).count() > quorum.liars);
         // A wider carpet may have been another flood, so that is only a last resort.
         let floods = || trusted.clone().flat_map(|word| remembered(word, began, self.victim));
-        let last = floods().filter(|flood| flood.0 == self.victim).map(|flood| flood.1).max().max(self.stamp);
+        let last =
+            floods().filter(|flood| flood.0 == self.victim).map(|flood| flood.1).max().max(self.stamp());
         let at_most = floods().map(|flood| flood.1).max();
         Some(Calm {
             victim: self.victim,
@@ -164,31 +165,103 @@ impl Trace {
             since: last.or(at_most).unwrap_or(stamp - at.since(seen)).min(stamp),
             was_seen: last.is_some(),
             seen: stamp,
+            vouches: self.vouches(hearing),
+            is_lapsed,
         })
     }
 
-    /// Whether the silent witnesses, with those that still see it, are more than the liars can be.
-    fn is_held(&self, members: &Members, live: &FxHashSet<VantageId>) -> bool {
-        let listed = || {
-            self.witnesses
-                .iter()
-                .filter(|witness| members.has(witness.vantage) && !members.out.contains(&witness.vantage))
-        };
-        let is_silent = |vantage: &VantageId| {
-            !self.heard.contains(vantage) || self.seeing.contains(vantage) && !live.contains(vantage)
-        };
-        if self.is_cut && members.group == Group::Cell && (1..=members.liars).contains(&listed().count()) {
-            return members.serving().filter(|vantage| is_silent(vantage)).count() > members.liars;
+    /// Takes the words that are calm.
+    fn hear(&mut self, words: &[&Word], live: &[Entrance]) {
+        let mut heard = FxHashSet::<VantageId>::default();
+        for word in words {
+            heard.extend(word.routers.iter().filter(|&&vantage| !word.leaves_out(vantage)));
         }
-        let is_live = |witness: &&Entrance| live.contains(&witness.vantage);
-        let (silent, heard): (Vec<_>, Vec<_>) = listed().partition(|witness| is_silent(&witness.vantage));
-        !silent.is_empty() && silent.len() + heard.into_iter().filter(is_live).count() > members.liars
+        let is_live =
+            |was: &&Witness| live.iter().any(|is| is.vantage == was.vantage && is.pps >= was.pps / 4);
+        self.live = self.witnesses.iter().filter(is_live).map(|witness| witness.vantage).collect();
+        self.seeing.retain(|vantage| !heard.contains(vantage));
+        self.seeing.extend(&self.live);
+        self.heard.extend(heard);
+    }
+
+    /// What to tell the other judges while it finds no calm, since they may not know the witnesses.
+    pub fn holds(&self, hearing: Hearing) -> Vec<Hold> {
+        let Hearing { now, groups, began, .. } = hearing;
+        let Some(seen) = self.seen.filter(|&seen| (OVERDUE..SILENCE_HOLDS).contains(&now.since(seen))) else {
+            return Vec::new();
+        };
+        let hold = |witness: Witness| {
+            let carried = self.stamp().zip(witness.listed).map(|(stamp, listed)| stamp - seen.since(listed));
+            Some(Hold { victim: self.victim, began, cell: groups.tag(witness.vantage)?, carried })
+        };
+        let mut holds: Vec<_> = self.holders(hearing).filter_map(hold).collect();
+        holds.dedup();
+        holds
+    }
+
+    /// The guards, and the cells of the witnesses.
+    fn groups<'a>(&self, Hearing { groups, owner, .. }: Hearing<'a>) -> Vec<Members<'a>> {
+        groups.of(owner, self.witnesses.iter().map(|witness| witness.vantage))
+    }
+
+    /// For each group that holds the attack, the witness that has been silent longest. A group does if its silent
+    /// witnesses, with those that still see the flood, are more than its liars can be.
+    fn holders(&self, hearing: Hearing) -> impl Iterator<Item = Witness> {
+        self.groups(hearing).into_iter().filter_map(move |members| {
+            let is_kept = |at: Option<Mono>| at.is_none_or(|at| hearing.now.since(at) < SILENCE_HOLDS);
+            let counts = |witness: &&Witness| {
+                members.has(witness.vantage)
+                    && !members.out.contains(&witness.vantage)
+                    && is_kept(witness.listed.or(self.seen))
+            };
+            let listed = self.witnesses.iter().filter(counts);
+            let silent = listed.clone().filter(|witness| self.is_silent(witness.vantage));
+            let count = listed.clone().count();
+            // The ledger lists who carried the flood at its start. Since then it may have moved to anyone.
+            let are_unknown = self.watched.is_none() || self.is_cut && count <= members.liars;
+            let is_held = if are_unknown && members.group == Group::Cell {
+                self.missing(hearing, &members) > members.liars
+            } else {
+                let is_unsettled =
+                    |it: &&Witness| self.is_silent(it.vantage) || self.live.contains(&it.vantage);
+                silent.clone().next().is_some() && listed.clone().filter(is_unsettled).count() > members.liars
+            };
+            silent.min_by_key(|witness| witness.listed).or(listed.clone().next()).copied().filter(|_| is_held)
+        })
+    }
+
+    fn is_silent(&self, vantage: VantageId) -> bool {
+        !self.heard.contains(&vantage) || self.seeing.contains(&vantage) && !self.live.contains(&vantage)
+    }
+
+    /// How many of those that are in service, and are not new, are silent.
+    fn missing(&self, Hearing { now, groups, .. }: Hearing, members: &Members) -> usize {
+        let is_due = |vantage: &&VantageId| groups.joining.get(vantage).is_none_or(|&until| now >= until);
+        members.serving().filter(|&&vantage| self.is_silent(vantage)).filter(is_due).count()
     }
 
     /// Half of a guard may stand by, with nothing to sample.
-    fn is_quorum(&self, members: &Members) -> bool {
+    fn is_quorum(&self, hearing: Hearing, members: &Members) -> bool {
         let heard = members.serving().filter(|vantage| self.heard.contains(vantage)).count();
-        heard > members.liars && (members.group != Group::Cell || 2 * heard >= members.serving().count())
+        heard > members.liars && (members.group != Group::Cell || heard >= self.missing(hearing, members))
+    }
+
+    fn vouches(&self, hearing: Hearing) -> Vec<Vouch> {
+        let (cells, guards): (Vec<_>, Vec<_>) =
+            hearing.groups.all(hearing.owner).into_iter().partition(|members| members.group == Group::Cell);
+        let is_whole = |members: &Members| self.missing(hearing, members) <= members.liars;
+        let vouch = |cell: &Members| {
+            let mut guards = guards.iter().filter(|guard| guard.vantages.iter().any(|&it| cell.has(it)));
+            let watched = match is_whole(cell) && guards.clone().all(is_whole) {
+                true => None,
+                false if self.is_quorum(hearing, cell) || guards.any(|it| self.is_quorum(hearing, it)) => {
+                    Some(self.watched?)
+                }
+                false => return None,
+            };
+            Some(Vouch { cell: hearing.groups.tag(*cell.vantages.first()?)?, watched })
+        };
+        cells.iter().filter_map(vouch).collect()
     }
 }
 

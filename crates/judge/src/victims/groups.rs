@@ -7,12 +7,15 @@ use floodwatch_model::attack::Basis;
 use floodwatch_model::claim::Group;
 use floodwatch_model::groups::{Limits, Prefix, PrefixList, Tolerance};
 use floodwatch_model::names::VantageId;
+use floodwatch_model::time::Mono;
 use floodwatch_model::topology::Cell;
+use floodwatch_model::wire::CellTag;
 use ipnet::IpNet;
 use rustc_hash::FxHashMap;
 
 pub struct Groups {
     cells: Vec<Vec<VantageId>>,
+    tags: Vec<CellTag>,
     cell_of: FxHashMap<VantageId, usize>,
     /// On the region's roster, in cells that other servers judge.
     pub elsewhere: BTreeSet<VantageId>,
@@ -20,6 +23,8 @@ pub struct Groups {
     list: Arc<PrefixList>,
     /// In maintenance. They neither confirm a flood nor hold one open, and the liars stay those of the whole group.
     pub out: Arc<BTreeSet<VantageId>>,
+    /// New to the roster, and until when no quorum waits for each.
+    pub joining: FxHashMap<VantageId, Mono>,
 }
 
 /// A cell or a guard.
@@ -62,16 +67,19 @@ pub struct Owner(Option<usize>);
 impl Groups {
     pub fn new(cells: &[&Cell], tolerance: Tolerance, list: Arc<PrefixList>) -> Self {
         let roster = |cell: &&Cell| cell.roster.iter().map(|seat| seat.vantage).collect();
+        let tags = cells.iter().map(|cell| CellTag::of(&cell.name)).collect();
         let cells: Vec<Vec<_>> = cells.iter().map(roster).collect();
         let seats =
             cells.iter().enumerate().flat_map(|(cell, roster)| roster.iter().map(move |&id| (id, cell)));
         Self {
             cell_of: seats.collect(),
             cells,
+            tags,
             elsewhere: BTreeSet::new(),
             tolerance,
             list,
             out: Arc::default(),
+            joining: FxHashMap::default(),
         }
     }
 
@@ -97,6 +105,20 @@ impl Groups {
     pub fn limits(&self, owner: Owner) -> Limits {
         let unlisted = Limits { is_exempt: !self.list.is_empty(), ..Limits::default() };
         self.prefix(owner).map_or(unlisted, |prefix| prefix.limits)
+    }
+
+    pub fn vantages(&self) -> impl Iterator<Item = VantageId> {
+        self.cell_of.keys().copied()
+    }
+
+    /// None unless its cell is judged here.
+    pub fn tag(&self, vantage: VantageId) -> Option<CellTag> {
+        self.cell_of.get(&vantage).map(|&cell| self.tags[cell])
+    }
+
+    /// The owner's guards, and all cells.
+    pub fn all(&self, owner: Owner) -> Vec<Members<'_>> {
+        self.of(owner, self.cells.iter().filter_map(|roster| roster.first().copied()))
     }
 
     /// The owner's guards in this region, and then the cells of `vantages`.

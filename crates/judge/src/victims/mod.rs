@@ -7,6 +7,7 @@ pub mod carpet;
 mod dossier;
 mod ends;
 mod groups;
+mod room;
 pub mod rule;
 pub mod split;
 pub mod tiers;
@@ -14,7 +15,6 @@ mod timing;
 pub mod trim;
 mod words;
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,17 +30,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::dossier::Dossier;
 use self::groups::{Groups, Owner};
+use self::room::{Sender, shortlist};
 use self::words::{FRESH, Word};
 
-/// The most keys on which one sender's word is held, so that no sender takes another's room.
-const WORDS_PER_SENDER: usize = 16_384;
-const MAX_UNCONFIRMED: usize = 16;
 const UNCONFIRMED_EVERY: Duration = Duration::from_millis(240);
-
-struct Sender {
-    routers: Arc<[VantageId]>,
-    words: usize,
-}
 
 /// Judges one region's victims.
 pub struct Judge {
@@ -95,8 +88,7 @@ impl Judge {
         page: &[u8],
     ) -> Result<(), BadPage> {
         let page = Page::decode(page)?;
-        let from =
-            self.senders.entry(sender).or_insert_with(|| Sender { routers: speaks_for.into(), words: 0 });
+        let from = self.senders.entry(sender).or_insert_with(|| Sender::new(speaks_for));
         let unheard: Arc<[_]> = page.unheard.into();
         for claim in page.claims {
             let key = claim.key;
@@ -105,9 +97,8 @@ impl Judge {
             // Pages overtake each other, and clocks step back.
             let is_older =
                 held.is_some_and(|held| stamp < held.stamp && now.mono.since(held.arrived) < FRESH);
-            let is_wanted = dossier.is_some_and(Dossier::is_open)
-                || !claim.parts.is_empty() && from.words < WORDS_PER_SENDER;
-            if is_older || held.is_none() && !is_wanted {
+            let is_open = dossier.is_some_and(Dossier::is_open);
+            if is_older || held.is_none() && claim.parts.is_empty() && !is_open {
                 continue;
             }
             let Some(owner) = dossier.map(|dossier| dossier.owner).or_else(|| self.groups.owner(key)) else {
@@ -117,6 +108,14 @@ impl Judge {
             if dossier.is_none() && !is_a_key {
                 continue;
             }
+            from.refund(held.and_then(|held| held.charged));
+            let charged = if is_open || claim.parts.is_empty() { Ok(None) } else { from.charge(&claim) };
+            let Ok(charged) = charged else {
+                // Its last word lapses, as if it had fallen silent.
+                let held = self.dossiers.get_mut(&key).and_then(|dossier| dossier.words.get_mut(&sender));
+                held.into_iter().for_each(|held| held.charged = None);
+                continue;
+            };
             let dossier = self.dossiers.entry(key).or_insert_with(|| Dossier::new(owner));
             let word = Word {
                 routers: from.routers.clone(),
@@ -124,8 +123,9 @@ impl Judge {
                 arrived: now.mono,
                 stamp,
                 claim,
+                charged,
             };
-            from.words += usize::from(dossier.insert(sender, word));
+            dossier.insert(sender, word);
             if !std::mem::replace(&mut dossier.is_stale, true) {
                 self.stale.push(key);
             }
@@ -167,7 +167,7 @@ impl Judge {
                 self.stale.push(key);
             }
         }
-        let (mut floods, mut calms) = (Vec::new(), Vec::new());
+        let (mut floods, mut calms, mut holds) = (Vec::new(), Vec::new(), Vec::new());
         for key in keys {
             let Some(dossier) = self.dossiers.get(&key) else { continue };
             // A carpet speaks for its parts while it is seen. After that, what is left of it begins anew.
@@ -181,16 +181,30 @@ impl Judge {
             floods.extend(due.into_iter().filter_map(|victim| dossier.flood(clocks, victim, &self.groups)));
             // Words that keep coming are up to date only just as they are weighed, which a round may never meet.
             if is_round || dossier.is_weighed_at(now) {
-                dossier.calms(now, &self.groups, &mut calms);
+                dossier.calms(now, &self.groups, &mut calms, &mut holds);
             }
         }
         let unconfirmed = (now >= self.next_unconfirmed).then(|| self.survey(now)).flatten();
-        let is_news = !floods.is_empty() || !calms.is_empty() || unconfirmed.is_some();
-        is_news.then(|| VictimNews { region: self.region.clone(), floods, calms, unconfirmed })
+        let is_news = !floods.is_empty() || !calms.is_empty() || !holds.is_empty() || unconfirmed.is_some();
+        is_news.then(|| VictimNews { region: self.region.clone(), floods, calms, holds, unconfirmed })
     }
 
     pub fn set_maintenance(&mut self, out: Arc<std::collections::BTreeSet<VantageId>>) {
         self.groups.out = out;
+    }
+
+    /// No end waits for a router that has just been added, up to the time that `until` gives.
+    pub fn set_joining(&mut self, until: impl Fn(VantageId) -> Option<Mono>) {
+        let joining = self.groups.vantages().filter_map(|vantage| Some((vantage, until(vantage)?)));
+        self.groups.joining = joining.collect();
+    }
+
+    /// Takes from the judge of the last revision who carried each open attack's flood, and when. Both must have
+    /// been told of those attacks.
+    pub fn succeed(&mut self, old: &Self) {
+        let mut traces = FxHashMap::default();
+        traces.extend(old.dossiers.values().flat_map(Dossier::traces).map(|trace| (trace.victim, trace)));
+        self.dossiers.values_mut().for_each(|dossier| dossier.succeed(&traces));
     }
 
     /// Whether the router carries a confirmed flood.
@@ -210,7 +224,7 @@ impl Judge {
     fn expire(&mut self, now: Mono) {
         let senders = &mut self.senders;
         let mut on_dropped =
-            |sender| senders.get_mut(&sender).into_iter().for_each(|sender| sender.words -= 1);
+            |sender, word: &Word| senders.get_mut(&sender).into_iter().for_each(|it| it.refund(word.charged));
         self.dossiers.retain(|_, dossier| dossier.expire(now, &mut on_dropped));
     }
 
@@ -233,19 +247,17 @@ impl Judge {
             let around = || self.wider(key, dossier.owner).chain([dossier]);
             dossier.confirmed().any(|it| !around().any(|dossier| dossier.covers(it.finding.victim)))
         });
-        let uncovered = |(&key, dossier): (&IpNet, &Dossier)| {
-            let claim = dossier.unconfirmed()?;
+        let uncovered = self.dossiers.iter().filter_map(|(&key, dossier)| {
+            let (claim, entrances) = dossier.unconfirmed()?;
             let is_over = |wider: &Dossier| {
                 wider.covers(claim.victim)
-                    || wider
-                        .unconfirmed()
-                        .is_some_and(|it| it.vantages >= claim.vantages && it.victim.contains(&claim.victim))
+                    || wider.unconfirmed().is_some_and(|(it, _)| {
+                        it.vantages >= claim.vantages && it.victim.contains(&claim.victim)
+                    })
             };
-            (!self.wider(key, dossier.owner).any(is_over)).then_some(claim)
-        };
-        let mut list: Vec<_> = self.dossiers.iter().filter_map(uncovered).collect();
-        list.sort_by_key(|claim| Reverse((claim.vantages, claim.bps)));
-        list.truncate(MAX_UNCONFIRMED);
+            (!self.wider(key, dossier.owner).any(is_over)).then_some((claim, entrances))
+        });
+        let list = shortlist(uncovered.collect());
         let had = std::mem::replace(&mut self.has_unconfirmed, !list.is_empty());
         (had || self.has_unconfirmed).then_some(list)
     }

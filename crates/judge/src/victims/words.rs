@@ -32,11 +32,18 @@ pub struct Word {
     pub arrived: Mono,
     pub stamp: UnixMs,
     pub claim: Claim,
+    /// The router whose room it takes, if any.
+    pub charged: Option<VantageId>,
 }
 
 impl Word {
     pub fn speaks_for(&self, vantage: VantageId) -> bool {
         holds(&self.routers, vantage)
+    }
+
+    /// Whether it says nothing for this one of its routers.
+    pub fn leaves_out(&self, vantage: VantageId) -> bool {
+        self.unheard.iter().any(|run| (run.0..=run.1).contains(&vantage))
     }
 
     /// Whether it hears all the routers that `other` does, and has the normal that `other` lacks.

@@ -37,18 +37,19 @@ impl Node {
 
     /// Takes what one of this server's own judges says about a region's victims.
     pub fn on_victims(&mut self, now: Now, news: VictimNews) {
-        let (VictimNews { region: name, floods, calms, unconfirmed }, time) = (news, self.time(now));
+        let (VictimNews { region: name, floods, calms, holds, unconfirmed }, time) = (news, self.time(now));
         let source = self.source(time);
         for flood in floods {
             let is_new = self.tell(time, &name, |region, state| region.on_flood(state, time, &flood, source));
             self.outbox.add_flood(now.mono, &name, flood, is_new);
         }
         let calms = calms.into_iter().map(|calm| Item::Calm(name.clone(), calm));
+        let holds = holds.into_iter().map(|hold| Item::Hold(name.clone(), hold));
         let unconfirmed = unconfirmed.map(|mut list| {
             list.truncate(MAX_UNCONFIRMED);
             Item::Unconfirmed(name.clone(), list)
         });
-        calms.chain(unconfirmed).for_each(|item| self.take_own(time, item));
+        holds.chain(calms).chain(unconfirmed).for_each(|item| self.take_own(time, item));
     }
 
     /// Takes the gauges of one of this server's own judges, about four times a second.
@@ -135,6 +136,11 @@ impl Node {
             Item::Calm(name, calm) => {
                 if let Some(region) = self.regions.get_mut(name) {
                     region.on_calm(self.state.region(name), time, calm, said);
+                }
+            }
+            Item::Hold(name, hold) => {
+                if let Some(region) = self.regions.get_mut(name) {
+                    region.on_hold(self.state.region(name), time, hold);
                 }
             }
             Item::Word(name, keys) => {

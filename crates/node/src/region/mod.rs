@@ -5,6 +5,7 @@
 
 mod draft;
 mod episode;
+mod holds;
 mod links;
 mod peaks;
 mod pending;
@@ -13,7 +14,7 @@ mod watch;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use floodwatch_model::attack::{Calm, Flood, Recorded};
+use floodwatch_model::attack::{Calm, Flood, Hold, Recorded, SILENCE_HOLDS};
 use floodwatch_model::finding::Finding;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
@@ -24,6 +25,7 @@ use floodwatch_record::{Key, Record, RegionState};
 use self::draft::Draft;
 pub(crate) use self::episode::{Episode, Source};
 use self::episode::{GAP, Outlook, Standing};
+use self::holds::Holds;
 use self::links::Links;
 pub(crate) use self::peaks::Peak;
 use self::peaks::Peaks;
@@ -71,6 +73,7 @@ pub(crate) struct Region {
     pending: Pending,
     watch: Watch,
     peaks: Peaks,
+    holds: Holds,
     /// Floods that were taken for part of an attack that has ended since, or may have, until the next review.
     orphans: Vec<Episode>,
     /// The other servers' words, sorted, and when each was said.
@@ -101,6 +104,7 @@ impl Region {
             pending: Pending::default(),
             watch: Watch::default(),
             peaks: Peaks::default(),
+            holds: Holds::default(),
             orphans: Vec::new(),
             words: BTreeMap::new(),
             recorded: None,
@@ -185,11 +189,22 @@ impl Region {
             if calm.was_seen && calm.since < calm.seen {
                 self.watch.on_last_seen(key, &state.open()[&key], calm.since);
             }
-            self.watch.on_quiet(
-                key,
-                &state.open()[&key],
-                Quiet { since: calm.since, until: calm.seen, said },
-            );
+            self.holds.on_calm(time.mono, key, &calm.vouches);
+            let (begin, quiet) = (&state.open()[&key], Quiet { since: calm.since, until: calm.seen, said });
+            let is_early = calm.is_lapsed && calm.seen < self.watch.last_seen(key, begin) + SILENCE_HOLDS;
+            if !is_early && !self.holds.is_held(key) {
+                self.watch.on_quiet(key, begin, quiet);
+            }
+        }
+    }
+
+    pub(crate) fn on_hold(&mut self, state: &RegionState, time: Time, hold: &Hold) {
+        if let Some(key) = state.key_of(Some(hold.victim)).filter(|key| state.open()[key].began == hold.began)
+        {
+            self.holds.on_hold(time.mono, key, *hold);
+            if self.holds.is_held(key) {
+                self.watch.on_held(key);
+            }
         }
     }
 
@@ -267,6 +282,7 @@ impl Region {
         self.links.settle().into_iter().for_each(|until| self.pending.on_links_calm(until));
         self.heard_since = self.links.are_heard(time).then(|| self.heard_since.unwrap_or(time.mono));
         self.watch.expire(time);
+        self.holds.expire(time.mono);
         self.words.retain(|_, (_, said)| *said + LEASE > time.best && !time.is_future(*said));
         if time.mono >= self.next_sweep {
             self.next_sweep = time.mono + SWEEP_EVERY;

@@ -208,6 +208,10 @@ impl Watch {
         }
     }
 
+    pub(super) fn on_held(&mut self, key: Key) {
+        self.quiet.remove(&key);
+    }
+
     /// The attack may end though its flood goes on.
     pub(super) fn on_explained(&mut self, key: Key, quiet: Quiet) {
         let held = self.quiet.entry(key).or_insert(quiet);

@@ -55,7 +55,13 @@ fn a_flood_whose_onset_was_stamped_ahead_of_its_evidence_is_recorded_once() {
     cluster.cut_off(&[0]);
     cluster.run(1500);
     let flood = Flood { since: cluster.time() + ms(8000), ..flood(net(A), 100_000, cluster.time()) };
-    let news = VictimNews { region: east(), floods: vec![flood], calms: Vec::new(), unconfirmed: None };
+    let news = VictimNews {
+        region: east(),
+        floods: vec![flood],
+        calms: Vec::new(),
+        holds: Vec::new(),
+        unconfirmed: None,
+    };
     let now = cluster.now(0);
     cluster.hosts[0].node.on_victims(now, news);
     cluster.run(5000);

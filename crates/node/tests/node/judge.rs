@@ -2,12 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use floodwatch_model::attack::{Basis, Calm, Entrance, Flood, Rate, Recorded, Vector, VictimNews};
+use floodwatch_model::attack::{
+    Basis, Calm, Entrance, Flood, Hold, Rate, Recorded, Vector, VictimNews, Vouch,
+};
 use floodwatch_model::finding::Finding;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, UnixMs};
 use floodwatch_model::verdict::{Evidence, FloodKind, Ruling};
+use floodwatch_model::wire::CellTag;
 use ipnet::IpNet;
 
 pub const CELLS: [&str; 3] = ["e1", "e2", "w1"];
@@ -58,6 +61,11 @@ pub struct Judge {
     pub is_deaf: bool,
     /// Whether it keeps a sighting that is stamped ahead, as the real one does.
     pub holds_stamps: bool,
+    /// The cell whose silent witnesses hold its open attacks, and the one that it hears whole.
+    pub held_by: Option<&'static str>,
+    pub hears: Option<&'static str>,
+    /// Whether its calm is only that it has given up waiting.
+    pub has_lapsed: bool,
 }
 
 impl Judge {
@@ -85,8 +93,13 @@ impl Judge {
 
     /// Unrecorded floods in each tick, and the rest twice a second.
     pub fn news(&mut self, now: UnixMs, tick: u64) -> VictimNews {
-        let mut news =
-            VictimNews { region: east(), floods: Vec::new(), calms: Vec::new(), unconfirmed: None };
+        let mut news = VictimNews {
+            region: east(),
+            floods: Vec::new(),
+            calms: Vec::new(),
+            holds: Vec::new(),
+            unconfirmed: None,
+        };
         for (victim, flood) in &self.floods {
             self.seen.insert(*victim, now);
             let is_open = self.open.get_mut(victim).map(|seen| *seen = now).is_some();
@@ -97,10 +110,23 @@ impl Judge {
         for (&victim, since) in &mut self.open {
             let began = self.began[&victim];
             if *since > now && self.holds_stamps {
-                news.calms.push(Calm { victim, began, since: now, was_seen: true, seen: now });
+                news.calms.push(Calm {
+                    victim,
+                    began,
+                    since: now,
+                    was_seen: true,
+                    seen: now,
+                    vouches: Vec::new(),
+                    is_lapsed: false,
+                });
                 continue;
             }
             *since = now.min(*since);
+            let tag = |cell: &str| CellTag::of(&cell.parse().unwrap());
+            if let Some(cell) = self.held_by {
+                news.holds.push(Hold { victim, began, cell: tag(cell), carried: Some(*since) });
+                continue;
+            }
             if !self.is_deaf && now >= *since + CALM_BEFORE_CLEAR {
                 news.calms.push(Calm {
                     victim,
@@ -108,6 +134,8 @@ impl Judge {
                     since: *since,
                     was_seen: self.seen.contains_key(&victim),
                     seen: now,
+                    vouches: self.hears.iter().map(|cell| Vouch { cell: tag(cell), watched: None }).collect(),
+                    is_lapsed: self.has_lapsed,
                 });
             }
         }

@@ -4,6 +4,7 @@ mod attacks;
 mod cluster;
 mod covered;
 mod dates;
+mod holds;
 mod judge;
 mod kept;
 mod leases;

@@ -148,6 +148,10 @@ impl Judges {
                     told.alarm.into_iter().for_each(|alarm| judge.set_alarm(alarm));
                     judge.set_maintenance(&self.out);
                     judge.set_joining(|vantage| *next.vantages.get(&vantage)?);
+                    let region = judge.assignment().region.clone();
+                    let old =
+                        self.current.regions().map(Mutex::lock).find(|old| old.assignment().region == region);
+                    old.into_iter().for_each(|old| judge.succeed(&old));
                 }
             }
         }

@@ -209,21 +209,27 @@ impl Network {
     }
 
     pub fn restart_judge(&mut self) -> &mut Self {
-        let mut judge =
-            Judge::new(self.cell.region.clone(), &[&self.cell], tolerance(&self.setup), self.list.clone());
-        self.region.open().for_each(|flood| judge.on_recorded(&Recorded::Open(flood.clone())));
-        self.region.judge = judge;
+        self.replace_judge();
         self
     }
 
-    /// As a revision does: the trackers keep what they have learned, and the judge is new.
+    fn replace_judge(&mut self) -> Judge {
+        let mut judge =
+            Judge::new(self.cell.region.clone(), &[&self.cell], tolerance(&self.setup), self.list.clone());
+        self.region.open().for_each(|flood| judge.on_recorded(&Recorded::Open(flood.clone())));
+        std::mem::replace(&mut self.region.judge, judge)
+    }
+
+    /// As a revision does: trackers and judge are new, and take over what is known.
     pub fn relist(&mut self, listings: Vec<Listing>) -> &mut Self {
         self.list = Arc::new(PrefixList::new(listings).unwrap());
         let (prefixes, tolerance) = (Arc::new(Prefixes::new(&self.list)), tolerance(&self.setup));
         for (routers, tracker) in &mut self.region.trackers {
             tracker.revise(&mut Tracker::new(routers, self.setup.routers, tolerance, prefixes.clone(), 7));
         }
-        self.restart_judge()
+        let old = self.replace_judge();
+        self.region.judge.succeed(&old);
+        self
     }
 
     pub fn take_out(&mut self, routers: Range<u32>) -> &mut Self {

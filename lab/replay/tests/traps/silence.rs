@@ -1,6 +1,6 @@
 //! Only the silence of a flood's own routers holds its attack, and it always does.
 
-use crate::network::{Cache, Network, Setup, WARM, stream};
+use crate::network::{Attack, Cache, Network, Setup, WARM, layouts, stream};
 use crate::packets::{NTP, SYN};
 
 const HOST: &str = "10.1.2.3";
@@ -23,5 +23,54 @@ fn caches_that_fall_silent_keep_their_attack_open() {
         network.run(150.0).silent = 1..4;
         network.run(200.0).silent = 0..0;
         network.run(300.0).assert_one(HOST, 120.0..131.0, 259.0..285.0);
+    }
+}
+
+/// A flood of twenty minutes, which enters through routers 0 to 2 and then through 3 to 5.
+fn moving_flood(setup: Setup) -> Network {
+    let flood = |routers, when| stream(SYN, HOST, 2e5, routers, when);
+    Network::new(setup, [flood(0..3, WARM..40.0), flood(3..6, 40.0..1200.0)])
+}
+
+#[test]
+fn a_new_judge_does_not_take_the_first_entrances_for_those_that_carry_the_flood_now() {
+    for setup in layouts() {
+        let mut network = moving_flood(setup);
+        network.run(50.0).silent = 3..6;
+        network.run(55.0).restart_judge().run(80.0).silent = 0..0;
+        assert!(
+            matches!(network.run(85.0).attacks[..], [Attack { ended: None, .. }]),
+            "{:?}",
+            network.attacks
+        );
+    }
+}
+
+#[test]
+fn ten_minutes_count_from_the_silence_and_not_from_the_start() {
+    let mut network = moving_flood(Setup::default());
+    network.run(900.0).silent = 3..6;
+    network.run(1100.0).silent = 0..0;
+    network.run(1210.0).assert_one(HOST, WARM..30.5, 1202.0..1203.0);
+}
+
+#[test]
+fn a_revision_neither_ends_an_attack_nor_makes_it_wait_for_routers_that_never_saw_it() {
+    for (silent, ended) in [(3..6, 649.9..654.0), (6..8, 54.0..55.0)] {
+        let mut network = moving_flood(Setup::default());
+        network.streams[1].when.end = 52.0;
+        network.run(50.0).silent = silent;
+        network.run(53.9).relist(Vec::new()).run(660.0).assert_one(HOST, WARM..30.5, ended);
+    }
+}
+
+#[test]
+fn witnesses_that_fall_silent_are_not_forgotten_while_others_go_on() {
+    for setup in layouts() {
+        let streams = [stream(SYN, HOST, 1e6, 0..3, WARM..80.0), stream(SYN, HOST, 1e6, 3..6, WARM..50.0)];
+        let mut network = Network::new(setup, streams);
+        network.run(35.0).silent = 0..3;
+        network.run(70.0).silent = 0..0;
+        network.run(90.0).assert_one(HOST, WARM..30.2, 82.0..83.0);
     }
 }

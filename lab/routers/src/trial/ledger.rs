@@ -41,7 +41,7 @@ impl Ledger {
     pub fn on_output(&mut self, now: UnixMs, output: Output, judges: &mut Judges) {
         match output {
             Output::Finding(finding) => self.on_finding(now, &finding, judges),
-            Output::Victims(VictimNews { region, floods, calms, unconfirmed }) => {
+            Output::Victims(VictimNews { region, floods, calms, unconfirmed, .. }) => {
                 let Some(judge) = judges.region(&region) else { return };
                 self.listed.extend(unconfirmed.into_iter().flatten().map(|claim| (now.into(), claim.victim)));
                 for calm in calms {

@@ -65,8 +65,13 @@ impl Judges {
         };
         (0..cell.roster.len()).for_each(|seat| links.on_report(now, 0, seat, stamp, word));
 
-        let mut news =
-            VictimNews { region: cell.region.clone(), floods: vec![], calms: vec![], unconfirmed: None };
+        let mut news = VictimNews {
+            region: cell.region.clone(),
+            floods: vec![],
+            calms: vec![],
+            holds: Vec::new(),
+            unconfirmed: None,
+        };
         for claim in report.claims.iter().filter(|claim| claim.latest < TICK) {
             let dossier = self.dossiers.entry((cell.region.clone(), claim.victim)).or_default();
             news.floods.extend(dossier.on_claim(now.mono, stamp, cell, claim));
@@ -88,7 +93,13 @@ impl Judges {
             self.dossiers.iter_mut().filter(|(_, dossier)| dossier.open.is_some())
         {
             let calms = dossier.calm(now.mono, now.wall, *victim, None).into_iter().collect();
-            self.news.push(VictimNews { region: region.clone(), floods: vec![], calms, unconfirmed: None });
+            self.news.push(VictimNews {
+                region: region.clone(),
+                floods: vec![],
+                calms,
+                holds: Vec::new(),
+                unconfirmed: None,
+            });
         }
     }
 
@@ -160,6 +171,8 @@ impl Dossier {
                 since: last.unwrap_or(since).min(stamp),
                 was_seen: last.is_some(),
                 seen: stamp,
+                vouches: Vec::new(),
+                is_lapsed: false,
             }
         })
     }

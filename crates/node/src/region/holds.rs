@@ -1,0 +1,46 @@
+//! Which attacks a judge holds open for their silent witnesses. No other judge's calm ends those, unless it has
+//! heard the same witnesses. A dead judge holds nothing, since each word soon lapses.
+
+use std::collections::BTreeMap;
+
+use floodwatch_model::attack::{Hold, Vouch};
+use floodwatch_model::time::{LEASE, Mono};
+use floodwatch_record::Key;
+
+/// Each word, and when it last came.
+#[derive(Clone, Debug, Default)]
+struct Words {
+    holds: Vec<(Hold, Mono)>,
+    vouches: Vec<(Vouch, Mono)>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Holds(BTreeMap<Key, Words>);
+
+impl Holds {
+    pub(super) fn on_hold(&mut self, now: Mono, key: Key, hold: Hold) {
+        renew(&mut self.0.entry(key).or_default().holds, hold, now);
+    }
+
+    pub(super) fn on_calm(&mut self, now: Mono, key: Key, vouches: &[Vouch]) {
+        vouches.iter().for_each(|&vouch| renew(&mut self.0.entry(key).or_default().vouches, vouch, now));
+    }
+
+    pub(super) fn is_held(&self, key: Key) -> bool {
+        let Some(Words { holds, vouches }) = self.0.get(&key) else { return false };
+        holds.iter().any(|(hold, _)| !vouches.iter().any(|(vouch, _)| vouch.lifts(hold)))
+    }
+
+    pub(super) fn expire(&mut self, now: Mono) {
+        self.0.retain(|_, Words { holds, vouches }| {
+            holds.retain(|(_, at)| now.since(*at) < LEASE);
+            vouches.retain(|(_, at)| now.since(*at) < LEASE);
+            !holds.is_empty() || !vouches.is_empty()
+        });
+    }
+}
+
+fn renew<T: PartialEq>(words: &mut Vec<(T, Mono)>, word: T, now: Mono) {
+    words.retain(|(known, _)| *known != word);
+    words.push((word, now));
+}
