@@ -161,7 +161,7 @@ impl Reporter {
             // A switch sends frames of its own to any port.
             vantage.has_had_traffic =
                 vantage.has_had_traffic || delivery.samples.iter().any(|it| it.destination != 0);
-            self.count(router, delivery.from, delivery.to, &Counts::of(delivery.samples));
+            self.count(router, delivery.from, delivery.to, &Counts::of(delivery.samples), delivery.samples);
         }
     }
 
@@ -169,11 +169,13 @@ impl Reporter {
     pub fn on_counts(&mut self, router: usize, from: Mono, to: Mono, counts: &Counts, samples: &[Sample]) {
         self.tracker.on_delivery(router, &Delivery { from, to, samples, is_slow: false });
         self.vantages[router].has_had_traffic |= counts.samples > 0.0;
-        self.count(router, from, to, counts);
+        self.count(router, from, to, counts, samples);
     }
 
-    fn count(&mut self, router: usize, from: Mono, to: Mono, counts: &Counts) {
+    fn count(&mut self, router: usize, from: Mono, to: Mono, counts: &Counts, samples: &[Sample]) {
         let vantage = &mut self.vantages[router];
+        let flooded = samples.iter().filter(|sample| self.tracker.is_flooded(sample.destination));
+        vantage.link.on_flooded(|| flooded.map(|sample| sample.weight as f32).sum());
         vantage.latest = vantage.latest.max(to);
         if vantage.link.on_counts(from, to, counts) {
             let place = self.pages.partition_point(|page| page.routers.end <= router);

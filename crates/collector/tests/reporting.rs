@@ -401,3 +401,20 @@ fn link_news_is_repeated_only_until_the_alarm_is_open() {
     let [heard, unheard] = [0.0, 1.0].map(news_with);
     assert!((1..=10).contains(&heard) && unheard >= 19, "{heard}, {unheard}");
 }
+
+#[test]
+fn links_with_no_baseline_do_not_learn_a_named_victims_flood() {
+    let mut rig = Rig::new(8, 8, Budget::MOST);
+    rig.flood_weight = 4000;
+    rig.play(20, 0);
+    rig.play(1, 1);
+    let recorded = Recorded::Open(rig.flood().unwrap());
+    rig.restart_judge();
+    rig.judges.regions()[0].on_recorded(&recorded);
+    rig.restart_collector(false);
+    rig.play(20, 1);
+    rig.play(10, 0);
+    assert_eq!(rig.rulings().last(), Some(&Ruling::Clear));
+    rig.play(1, 1);
+    assert_eq!(rig.rulings().last(), Some(&Ruling::Attack));
+}

@@ -62,6 +62,8 @@ pub enum Alarm {
     Closed,
     /// The flood is a class of packets, which shows even to a vantage that has no normal.
     Class,
+    /// It is the one class that can be much of a link's usual traffic too.
+    SmallUdp,
     /// The flood may have the normal mix.
     Volume,
 }
@@ -71,6 +73,7 @@ impl Alarm {
     pub fn of(kind: Option<FloodKind>) -> Self {
         match kind {
             None | Some(FloodKind::Volume) => Self::Volume,
+            Some(FloodKind::Udp | FloodKind::Carpet) => Self::SmallUdp,
             Some(_) => Self::Class,
         }
     }

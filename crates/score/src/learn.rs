@@ -24,6 +24,11 @@ const SUSPECT: f32 = 0.7;
 const WARY_SPEED: f32 = SPEED / 5.0;
 /// A first normal is taken to be this many standard errors above what was seen.
 const DOUBT: f32 = 1.0;
+/// In a flood of another class, short UDP is taken for normal up to this part of the packets in no class. That
+/// allows for a link that is half games and calls.
+const SMALL_UDP: f32 = 0.25;
+/// With more of its packets going to flooded victims, a lesson does not show what is normal.
+const MOST_FLOODED: f32 = 0.25;
 
 /// The sum of some deliveries.
 #[derive(Clone, Copy, Debug, Default)]
@@ -50,9 +55,15 @@ impl Sum {
         self.pps() * (1.0 + DOUBT / self.samples.max(1.0).sqrt())
     }
 
-    fn without_classes(&self) -> Self {
-        let mut packets = [0.0; AXES];
-        packets[Axis::Packets as usize] = unclassed(self.packets);
+    fn small_udp_pps(&self) -> f32 {
+        self.pps().as_array_ref()[Axis::SmallUdp as usize]
+    }
+
+    /// Short UDP stays, up to `small_udp` times the rest.
+    fn without_classes(&self, small_udp: f32) -> Self {
+        let (mut packets, rest) = ([0.0; AXES], unclassed(self.packets));
+        let kept = (self.small_udp_pps() * self.seconds).min(small_udp * rest);
+        (packets[Axis::Packets as usize], packets[Axis::SmallUdp as usize]) = (rest + kept, kept);
         Self { packets: packets.into(), ..*self }
     }
 }
@@ -68,6 +79,10 @@ pub(crate) struct Learner {
     alarm: Alarm,
     /// The most packets a second in any lesson while the link had no normal.
     peak_pps: f32,
+    /// The packets of this lesson that went to flooded victims, while the link has no normal.
+    flooded: f32,
+    /// The short UDP that its first normal left out, until that flood has gone.
+    left_out_pps: f32,
     is_ordered: bool,
 }
 
@@ -76,6 +91,10 @@ impl Learner {
         self.word = Some((now, alarm));
         self.alarm = self.alarm.max(alarm);
         self.is_ordered &= alarm == Alarm::Closed;
+    }
+
+    pub fn on_flooded(&mut self, packets: f32) {
+        self.flooded += packets;
     }
 
     pub fn is_alarmed(&self) -> bool {
@@ -103,13 +122,21 @@ impl Learner {
         // An open alarm stands until the judges take it back.
         let alarm = std::mem::replace(&mut self.alarm, word.unwrap_or_default());
         let lesson = std::mem::take(&mut self.lesson);
+        if std::mem::take(&mut self.flooded) > MOST_FLOODED * all_of(lesson.packets) && limits.is_none() {
+            self.last = None;
+            return None;
+        }
         let before = self.last.replace((lesson, alarm));
         let Some(limits) = limits else {
             return is_heard.then(|| self.first_normal(&lesson, alarm))?;
         };
         if alarm != Alarm::Closed {
-            return None;
+            // What is left of the short UDP may be the usual, and would hold the alarm open for good.
+            let has_gone = lesson.small_udp_pps() < OUTAGE * self.left_out_pps;
+            self.left_out_pps = if has_gone { 0.0 } else { self.left_out_pps };
+            return has_gone.then(|| lesson.without_classes(SMALL_UDP).as_normal());
         }
+        self.left_out_pps = 0.0;
         match before {
             // The lesson before this one, since a flood may have begun too lately for the judges to say so.
             Some((before, Alarm::Closed)) if self.is_ordered && is_heard => {
@@ -130,10 +157,14 @@ impl Learner {
         self.peak_pps = self.peak_pps.max(all_of(lesson.pps()));
         match alarm {
             Alarm::Closed => Some(lesson.as_normal()),
-            Alarm::Class => Some(lesson.without_classes().as_normal()),
+            Alarm::Class => Some(lesson.without_classes(SMALL_UDP).as_normal()),
+            Alarm::SmallUdp => {
+                self.left_out_pps = lesson.small_udp_pps();
+                Some(lesson.without_classes(0.0).as_normal())
+            }
             // Only a fall shows that such a flood has ended.
             Alarm::Volume => (all_of(lesson.as_normal()) < OUTAGE * self.peak_pps)
-                .then(|| lesson.without_classes().as_normal()),
+                .then(|| lesson.without_classes(SMALL_UDP).as_normal()),
         }
     }
 }

@@ -192,6 +192,15 @@ impl Link {
         }
     }
 
+    /// A link with no baseline learns none while much of its traffic goes to flooded victims. `packets` counts
+    /// that in the next counts, and is not called once there is a baseline.
+    #[inline]
+    pub fn on_flooded(&mut self, packets: impl FnOnce() -> f32) {
+        if !self.is_warm {
+            self.learner.on_flooded(packets());
+        }
+    }
+
     /// Takes today's traffic as normal, within two lessons. Nothing happens if an alarm is open, or
     /// opens meanwhile.
     pub fn relearn(&mut self) {

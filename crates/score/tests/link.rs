@@ -35,13 +35,15 @@ struct Player {
     span_ms: u64,
     /// What the judges say after each span.
     word: Option<Alarm>,
+    /// Short UDP on top of any load, as a multiple of normal.
+    small_udp: f64,
     rng: SmallRng,
 }
 
 impl Player {
     fn cold(sampling: f64, span_ms: u64) -> Self {
         let (link, rng) = (Link::new(None, ROSTER), SmallRng::seed_from_u64(1));
-        Self { link, ms: 10_000, sampling, span_ms, word: Some(Alarm::Closed), rng }
+        Self { link, ms: 10_000, sampling, span_ms, word: Some(Alarm::Closed), small_udp: 0.0, rng }
     }
 
     fn warm(sampling: f64, span_ms: u64) -> Self {
@@ -57,9 +59,12 @@ impl Player {
             mean => self.rng.sample(Poisson::new(mean).unwrap()) as f32,
         };
         let (syn, others) = (draw(normal * SYN_SHARE + syn), draw(normal * (1.0 - SYN_SHARE)));
+        let small_udp = draw(self.small_udp);
+        let others = others + small_udp;
         let mut counts = Counts { samples: syn + others, ..Counts::default() };
         counts.packets[Axis::Packets as usize] = (syn + others) * self.sampling as f32;
         counts.packets[Axis::Syn as usize] = syn * self.sampling as f32;
+        counts.packets[Axis::SmallUdp as usize] = small_udp * self.sampling as f32;
         counts
     }
 
@@ -285,6 +290,18 @@ fn a_restart_in_mid_flood_never_votes_calm() {
             }
         }
         assert_eq!(player.is_witness(), has_baseline || alarm == Alarm::Class);
+        player.play(8000, CALM);
+        assert!(player.is_calm(), "{alarm:?}");
+    }
+}
+
+#[test]
+fn a_cold_start_in_a_flood_does_not_take_the_usual_short_udp_for_one() {
+    for (flood, small_udp, alarm) in [(SYN_FLOOD, 0.6, Alarm::Class), (CALM, 3.0, Alarm::SmallUdp)] {
+        let mut player = Player { word: Some(alarm), small_udp, ..Player::cold(1000.0, 10) };
+        player.play(5000, flood);
+        assert!(player.play(20_000, flood).iter().all(|&it| it));
+        player.small_udp = 0.6;
         player.play(8000, CALM);
         assert!(player.is_calm(), "{alarm:?}");
     }

@@ -371,6 +371,13 @@ impl Tracker {
         since.map(|since| Mono(Duration::from_millis(since)))
     }
 
+    /// Whether the address is a victim now, or lies in one.
+    pub fn is_flooded(&self, address: u128) -> bool {
+        let (intake, host) = (&self.intake, Key::host(address));
+        intake.place(host).is_some_and(|place| intake.watches[place].is_attacked)
+            || intake.prefixes.find(address).is_some_and(|owner| intake.is_covered(host, owner))
+    }
+
     /// Whether the next samples may confirm a flood, so that none of them should wait.
     pub fn is_hurried(&self) -> bool {
         self.ripe.is_some_and(|ripe| self.now < ripe + ROUND_MS)

@@ -146,7 +146,7 @@ impl Judge {
         let is_new = self.alarm(now) == Alarm::Closed;
         let finding = self.judge(now)?;
         if is_new && self.bounds.liars <= FEW_LIARS && finding.ruling == Ruling::Attack {
-            let wait = if self.alarm(now) == Alarm::Class { VICTIM_WAIT } else { VOLUME_WAIT };
+            let wait = if self.alarm(now) == Alarm::Volume { VOLUME_WAIT } else { VICTIM_WAIT };
             self.held = Some((now.mono + wait, finding));
             return None;
         }

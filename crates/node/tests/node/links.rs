@@ -16,7 +16,7 @@ fn a_flood_with_no_victim_is_an_attack_until_every_cell_has_been_calm_for_two_se
     cluster.run(5000);
     let evidence = &cluster.history()[0].evidence;
     assert_eq!((evidence.kind, evidence.witnesses, evidence.roster), (Some(FloodKind::Udp), 90, 100));
-    assert_eq!(cluster.hosts[0].judge.alarm, Some(Alarm::Class));
+    assert_eq!(cluster.hosts[0].judge.alarm, Some(Alarm::SmallUdp));
     cluster.find(3, "e2", None);
     cluster.run(1950);
     assert_eq!(cluster.story(), story(&["+links"]));
