@@ -12,7 +12,7 @@ use crate::absent;
 use crate::action::Action;
 use crate::feed::{Shared, ShownSlot, Tail};
 use crate::message::Body;
-use crate::region::{Jury, links_alarm};
+use crate::region::Jury;
 
 /// The chain's hashes vouch for these bytes. Skipping them would fork this server's state.
 const UNREADABLE: &str = "the ledger was written by a later release: upgrade this server";
@@ -105,8 +105,9 @@ impl Node {
 
     /// A cold link learns its normal only on the word that no alarm is open, so that needs a quorum.
     pub(super) fn tell_alarms(&mut self, now: Now) {
+        let time = self.time(now);
         for name in self.topology.regions().iter().filter(|_| self.quorum.confirmed_for(now.mono).is_some()) {
-            let alarm = links_alarm(self.state.region(name));
+            let alarm = self.regions[name].links_alarm(self.state.region(name), time);
             if self.alarms.insert(name.clone(), alarm) != Some(alarm) {
                 self.actions.push_back(Action::Alarm(name.clone(), alarm));
             }

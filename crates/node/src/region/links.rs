@@ -22,6 +22,8 @@ pub(super) struct Links {
     floods: BTreeMap<CellName, Finding>,
     /// The cells that have shown a flood, and no long calm since.
     unsettled: BTreeSet<CellName>,
+    /// The cells that have shown a flood in the present attack on whole links.
+    hit: BTreeSet<CellName>,
 }
 
 impl Links {
@@ -48,6 +50,7 @@ impl Links {
     /// Within a tick the judge that hears most is believed, and one that names a kind before one that does not.
     fn add_flood(&mut self, finding: &Finding) -> Option<Flood> {
         self.unsettled.insert(finding.cell.clone());
+        self.hit.insert(finding.cell.clone());
         let held = self.floods.entry(finding.cell.clone()).or_insert_with(|| finding.clone());
         let (seen, valid_until) = (held.seen.max(finding.seen), held.valid_until.max(finding.valid_until));
         let rank = |f: &Finding| ((f.seen + TICK).min(seen), f.evidence.kind.is_some(), f.evidence.pps);
@@ -93,10 +96,7 @@ impl Links {
     /// The shortest of the cells' leases, or a cell that has none.
     pub(super) fn calm_lease(&self, time: Time) -> Result<UnixMs, &CellName> {
         self.calm.iter().try_fold(UnixMs(u64::MAX), |shortest, (cell, calm)| match calm {
-            // The time can come back between two ticks, before `expire` has seen it.
-            Some(calm) if calm.valid_until > time.latest && !time.is_future(calm.seen) => {
-                Ok(shortest.min(calm.valid_until))
-            }
+            Some(calm) if is_leased(calm, time) => Ok(shortest.min(calm.valid_until)),
             _ => Err(cell),
         })
     }
@@ -123,15 +123,36 @@ impl Links {
         until
     }
 
-    /// From when until when every cell was calm, if that was long enough for an end. Any judge's attack
-    /// finding restarts the wait, so one that hears less overrules no one.
+    /// Call it while no attack on whole links is open.
+    pub(super) fn forget_hits(&mut self) {
+        self.hit.retain(|cell| self.floods.contains_key(cell));
+    }
+
+    /// Since when the cells that were hit have been calm, if it is known which, and that is long enough.
+    pub(super) fn over_since(&self, time: Time) -> Option<UnixMs> {
+        Some(self.calm_of(time, |cell| self.hit.contains(cell))?.0)
+    }
+
+    /// When the flood was over, and until when every cell was calm, if that was long enough for an end.
     pub(super) fn long_calm(&self, time: Time) -> Option<(UnixMs, UnixMs)> {
-        self.calm_lease(time).ok()?;
-        let cells = self.calm.values().flatten();
-        let seen = cells.clone().map(|calm| calm.seen).min()?;
-        let since = cells.map(|calm| calm.since).chain(self.floods.values().map(|flood| flood.seen)).max()?;
+        let (since, until) = self.calm_of(time, |_| true)?;
+        Some((self.over_since(time).unwrap_or(since), until))
+    }
+
+    /// Any judge's attack finding restarts the wait, so one that hears less overrules no one.
+    fn calm_of(&self, time: Time, counts: impl Fn(&CellName) -> bool) -> Option<(UnixMs, UnixMs)> {
+        let cells = self.calm.iter().filter(|(cell, _)| counts(cell));
+        let cells = cells.map(|(_, calm)| calm.as_ref().filter(|calm| is_leased(calm, time)));
+        let seen = cells.clone().map(|calm| Some(calm?.seen)).min()??;
+        let since = cells.flatten().map(|calm| calm.since);
+        let since = since.chain(self.floods.values().map(|flood| flood.seen)).max()?;
         (seen >= since + CALM_BEFORE_CLEAR).then_some((since, seen))
     }
+}
+
+/// The time can come back between two ticks, before `expire` has seen it.
+fn is_leased(calm: &Finding, time: Time) -> bool {
+    calm.valid_until > time.latest && !time.is_future(calm.seen)
 }
 
 fn near(a: &Finding, b: &Finding) -> bool {

@@ -321,12 +321,19 @@ impl Region {
             let episode = Episode::of(&Flood { since, ..flood.clone() }, source);
             self.on_episode(state, time, Episode { is_unexplained: true, ..episode });
         }
-        let Some(key) = open else { return };
+        let Some(key) = open else { return self.links.forget_hits() };
         if let Some(flood) = flood.filter(|_| is_replaced) {
             self.watch.on_explained(key, Quiet { since: flood.seen, until: flood.seen, said: time.best });
         } else if let Some((since, until)) = self.links.long_calm(time) {
             self.watch.on_quiet(key, &state.open()[&key], Quiet { since, until, said: time.best });
         }
+    }
+
+    /// What the judges of its links must know of the ledger. The attack ends only once every cell is calm, which
+    /// one with no baseline cannot be before it may learn. So it may, as soon as the flood is over where it was.
+    pub(crate) fn links_alarm(&self, state: &RegionState, time: Time) -> Alarm {
+        let key = state.key_of(None).filter(|_| self.links.over_since(time).is_none());
+        key.map_or(Alarm::Closed, |key| Alarm::of(FloodKind::of(None, &state.open()[&key].profile.vectors)))
     }
 
     /// The floods that are owed a verdict.
@@ -480,12 +487,6 @@ fn outlook<'a>(
 pub(crate) fn episode_of(finding: &Finding, schedule: u64) -> Episode {
     let flood = Flood { since: finding.since, seen: finding.seen, ..links::flood_from(&finding.evidence) };
     Episode::of(&flood, Source { said: finding.seen, schedule })
-}
-
-/// What the judges of a region's links must know of the ledger.
-pub(crate) fn links_alarm(state: &RegionState) -> Alarm {
-    let open = state.key_of(None).map(|key| &state.open()[&key].profile.vectors);
-    open.map_or(Alarm::Closed, |vectors| Alarm::of(FloodKind::of(None, vectors)))
 }
 
 /// At most how long a message from a member is on its way.

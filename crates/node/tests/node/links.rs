@@ -118,3 +118,28 @@ fn relearning_reaches_the_cells_judges_but_needs_force_under_an_alarm() {
     cluster.settle();
     assert_eq!(cluster.hosts.iter().map(|host| host.relearned.len()).collect::<Vec<_>>(), [2, 0, 0, 2]);
 }
+
+#[test]
+fn a_cell_that_was_never_flooded_may_learn_once_the_flood_is_over_and_does_not_date_its_end() {
+    let mut cluster = Cluster::calm();
+    cluster.find(0, "e1", Some(Attack));
+    cluster.find(0, "e2", None);
+    cluster.run(5000);
+    assert_ne!(cluster.hosts[0].judge.alarm, Some(Alarm::Closed));
+    cluster.find(0, "e1", Some(Clear));
+    let stopped = cluster.time();
+    cluster.run(30_000);
+    assert_eq!((cluster.story(), cluster.hosts[0].judge.alarm), (story(&["+links"]), Some(Alarm::Closed)));
+    cluster.find(0, "e2", Some(Clear));
+    cluster.run(3000);
+    assert_eq!(cluster.history()[1].ended[0].ended_ms, stopped);
+}
+
+#[test]
+fn a_flooded_cell_that_falls_silent_may_not() {
+    let mut cluster = Cluster::calm();
+    cluster.find(0, "e1", Some(Attack));
+    cluster.find(0, "e1", None);
+    cluster.run(30_000);
+    assert_ne!(cluster.hosts[0].judge.alarm, Some(Alarm::Closed));
+}

@@ -11,9 +11,10 @@ fn open_on(cluster: &Cluster, host: usize) -> Attack {
 
 fn tell(cluster: &mut Cluster, host: usize, floods: Vec<Flood>, unconfirmed: Option<Vec<Unconfirmed>>) {
     let now = cluster.now(host);
-    cluster.hosts[host]
-        .node
-        .on_victims(now, VictimNews { region: east(), floods, calms: Vec::new(), unconfirmed });
+    cluster.hosts[host].node.on_victims(
+        now,
+        VictimNews { region: east(), floods, calms: Vec::new(), holds: Vec::new(), unconfirmed },
+    );
 }
 
 /// Ten times the size of the next.
