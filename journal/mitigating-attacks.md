@@ -52,7 +52,21 @@ With a hold of 3 s and 2 s to see the end, an unbroken flood was released 7 time
 (computed). Four times gives 5, 19 and 69 s, and a test holds those. A floor of a minute after the first return would give one release, but overrules an operator
 who chose a short hold. No rule gives none: only a release can tell a hidden flood from one that has ended.
 
-A new attack within the hold inherits the old one's vectors, peak and confirmation. Otherwise an attacker who adds a vector would lift the rule that hides the first.
+A new attack within the hold keeps what is in force. Otherwise an attacker who adds a vector would lift the rule that hides the first. It first did so by inheriting the old one's
+vectors, peak and confirmation, which [earned blackholes that nobody had allowed](bugs/confirmation-carried-over.md).
+
+## What no controller can do
+
+- **Tell a hidden flood from one that has ended.** If routers sample after they divert or discard, both give the same samples for as long as the route stands. A controller that ever
+  withdraws after the one also does after the other.
+- **Never withdraw after a new alarm.** An alarm can be recorded while the withdrawal is on its way, however fresh the status that allowed it. A server that was just cut off widens that
+  window to its lease of 1 s. Waiting a lease longer only moves the window. The route comes back as soon as the alarm is read.
+- **Order two controllers' events at a receiver that does not.** A release can be delayed after it has left. Only the receiver can drop it, which the relay does by its epoch, and Alertmanager cannot.
+
+## The reference model
+
+`plan/tests/model.rs` says in four rules what must be in force, and the plan is held against it after each step of 2,000 seeded histories (`SEEDS` sets the number). It has attacks, orders,
+reloads, crashes and unknown regions. Budgets and failing outputs are left to `random.rs`. It found three faults in the first version of the fixes, which the tests written for the reported bugs had all passed.
 
 ## Flowspec that spares the victim
 
@@ -87,4 +101,4 @@ A relay of 0.3 lives until ExaBGP restarts, so plain routes keep their line. Upg
 - A restart sent its unacknowledged withdrawals before it knew the open attacks. An outside check saw a victim that was under attack again lose its route for 0.06 s, and for over 2 s at a slow output.
   The plan's tests could not, since they handed it the open attacks before its first delivery. Waiting without a limit would keep an emptied `allow` from withdrawing anything while the cluster is down.
   Seven runs of that check were then repeated, and six held. `five-die-in-commit` still broke `releases_wait_for_the_hold`, by 0.2 to 0.5 s. In the case that was traced, the second flood had also ended while the
-  controller was down, and a missed flood holds no route. The check is unchanged, and this is open.
+  controller was down, and a missed flood held no route. [It does now](bugs/unseen-flood-kept-no-hold.md).

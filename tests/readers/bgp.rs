@@ -7,9 +7,13 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 
-use crate::harness::{A, B, Bench, finish};
+use nix::sys::signal::Signal;
+
+use crate::harness::{A, B, Bench, finish, signal};
 use crate::support::{FLOODWATCH, Process, enter_private_network};
 
+const ODD: &str =
+    "!0x0/0x8 && !0x0/0x2 || !0x0/0x8 && !0x0/0x4 || !0x0/0x2 && !0x0/0x1 || !0x0/0x2 && !0x0/0x4";
 const V6: &str = "2001:db8:7::/48";
 
 struct Lab {
@@ -113,6 +117,17 @@ impl Lab {
     }
 
     #[track_caller]
+    fn until_the_states_are(&self, expected: &[&str]) {
+        self.bench.until(&format!("the routes read {expected:?}"), || {
+            self.bench.cluster.world().diversions.iter().map(|own| &own["state"]).eq(expected)
+        });
+    }
+
+    fn edit(&self, file: &str, old: &str, new: &str) {
+        self.bench.write(file, &self.bench.read(file).replace(old, new));
+    }
+
+    #[track_caller]
     fn until_the_router_has(&self, prefixes: &[&str]) {
         self.bench.until(&format!("the router has just {prefixes:?}"), || {
             let table = self.table();
@@ -174,16 +189,18 @@ fn a_slow_controllers_withdrawal_never_reaches_the_router() {
     let _running = (lab.bird(), lab.exabgp(), lab.bench.controller("state"));
     lab.bench.cluster.attack("r0", &[A]);
     lab.until_the_router_has(&[A]);
+    // The relay hangs up on everybody when it first sees the session.
+    lab.until_the_states_are(&["announced"]);
     let mut slow = BufReader::new(UnixStream::connect(lab.bench.path("relay.sock")).unwrap());
-    let mut order = |verb, prefix| {
+    let mut order = |verb, prefix, answer| {
         writeln!(slow.get_mut(), "v1 7 {verb} route {prefix} next-hop 192.0.2.66").unwrap();
-        assert_eq!(slow.by_ref().lines().next().unwrap().unwrap(), "done");
+        assert_eq!(slow.by_ref().lines().next().unwrap().unwrap(), answer);
     };
-    order("withdraw", A);
+    order("withdraw", A, "kept");
     lab.bench.until("the relay keeps it", || lab.bench.read("exabgp.err").contains(&format!("kept {A}")));
-    order("announce", B);
+    order("announce", B, "done");
     lab.until_the_router_has(&[A, B]);
-    order("withdraw", B);
+    order("withdraw", B, "done");
     lab.bench.cluster.clear("r0");
     lab.until_the_router_has(&[]);
 }
@@ -218,13 +235,15 @@ fn flowspec_rules_pass_validation_and_match_the_vectors() {
     lab.until_the_rules_are(&[
         "dst 198.51.100.7/32; proto 6; tcp flags !0x0/0x2 && 0x0/0x10",
         "dst 198.51.100.7/32; proto 6; tcp flags !0x0/0x10 && 0x0/0x2 && 0x0/0x4",
+        &format!("dst 198.51.100.7/32; proto 6; tcp flags {ODD}"),
+        &format!("dst 2001:db8:8::/48; next header 6; tcp flags {ODD}"),
         "dst 198.51.100.7/32; proto 1",
         "dst 2001:db8:8::/48; next header 6; tcp flags !0x0/0x2 && 0x0/0x10",
         "dst 2001:db8:8::/48; next header 6; tcp flags !0x0/0x10 && 0x0/0x2 && 0x0/0x4",
         "dst 2001:db8:8::/48; next header 58",
     ]);
     // 125,000 bytes a second, as a float.
-    assert_eq!(lab.table().matches("(generic, 0x80060000, 0x47f42400)").count(), 6);
+    assert_eq!(lab.table().matches("(generic, 0x80060000, 0x47f42400)").count(), 8);
     lab.bench.cluster.clear("r0");
     lab.until_the_rules_are(&[]);
 }
@@ -280,4 +299,49 @@ fn routes_return_soon_after_a_reset_though_exabgp_keeps_none() {
     let back = Instant::now();
     lab.until_the_router_has(&[A]);
     assert!(back.elapsed() < Duration::from_secs(5), "{:?}", back.elapsed());
+}
+
+#[test]
+#[ignore = "needs exabgp and bird2"]
+fn a_route_reads_announced_only_while_a_session_carries_its_family() {
+    let lab = Lab::new("");
+    lab.edit("bird.conf", "ipv6 { import all; export none; };", "");
+    let _running = (lab.exabgp(), lab.bench.controller("state"));
+    lab.bench.cluster.attack("r0", &[A, V6]);
+    lab.bench.until("it finds no session", || lab.bench.read("state.err").contains("no BGP session"));
+    lab.until_the_states_are(&["sending", "sending"]);
+    let bird = lab.bird();
+    lab.until_the_router_has(&[A]);
+    lab.until_the_states_are(&["announced", "sending"]);
+    drop(bird);
+    lab.until_the_states_are(&["sending", "sending"]);
+}
+
+#[test]
+#[ignore = "needs exabgp and bird2"]
+fn a_mistyped_neighbor_is_corrected_at_once_or_after_a_drain() {
+    for is_drained in [false, true] {
+        let lab = Lab::new("neighbor = '127.0.0.9'");
+        let (_running, controller) = ((lab.bird(), lab.exabgp()), lab.bench.controller("state"));
+        lab.bench.cluster.attack("r0", &[A]);
+        // A try that is under way may yet be taken, so a reload can be refused for a moment.
+        lab.bench.until("ExaBGP refuses it", || lab.bench.read("state.err").contains("ExaBGP refused"));
+        if is_drained {
+            lab.edit("rules.toml", "neighbor", "actions = []\nneighbor");
+            signal(&controller, Signal::SIGHUP);
+            lab.until_the_states_are(&[]);
+        }
+        lab.edit("rules.toml", "actions = []", "");
+        lab.edit("rules.toml", "127.0.0.9", "127.0.0.1");
+        lab.bench.until("it takes the new rules", || {
+            signal(&controller, Signal::SIGHUP);
+            std::thread::sleep(Duration::from_millis(300));
+            lab.table().contains(A)
+        });
+        lab.until_the_states_are(&["announced"]);
+        drop(controller);
+        let _controller = lab.bench.controller("state");
+        lab.bench.cluster.clear("r0");
+        lab.until_the_router_has(&[]);
+    }
 }

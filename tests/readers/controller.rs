@@ -261,7 +261,7 @@ fn it_refuses_to_start_where_it_could_strand_routes() {
     bench.write("rules.toml", LOGGER);
     bench.write("state/state.jsonl", &bench.read("state/state.jsonl").replacen("route", "r0ute", 1));
     start().assert_refused("to start afresh");
-    bench.write("state/state.jsonl", "{\"version\":3}\n");
+    bench.write("state/state.jsonl", "{\"version\":4}\n");
     start().assert_refused("upgrade Floodwatch");
 }
 
@@ -290,4 +290,29 @@ fn bad_rules_are_refused_by_name() {
         bench.write("rules.toml", rules);
         bench.run("controller --rules rules.toml --state-dir state").assert_refused(message);
     }
+}
+
+#[test]
+fn a_run_and_its_children_die_with_a_controller_that_is_killed() {
+    let bench = with_logger("timeout_s = 3600");
+    // The controller starts the run's warden before it writes the run's input.
+    bench.script("log.sh", "[ $2 = divert ] || exit 0; cat > /dev/null; sleep 60 & echo $! > child; wait");
+    let controller = bench.controller("state");
+    bench.cluster.attack("r0", &[A]);
+    bench.until("the run has a child", || bench.read("child").ends_with('\n'));
+    signal(&controller, Signal::SIGKILL);
+    let stat = format!("/proc/{}/stat", bench.read("child").trim());
+    bench.until("that is dead", || !std::fs::read_to_string(&stat).is_ok_and(|own| !own.contains(") Z ")));
+}
+
+#[test]
+fn no_event_is_sent_on_a_connection_that_a_firewall_may_have_forgotten() {
+    let (bench, heard) = (Bench::new(), Arc::new(Mutex::new(Vec::new())));
+    let own = heard.clone();
+    let hear = async move |headers: HeaderMap| own.lock().unwrap().push(headers.get("connection").cloned());
+    let url = bench.cluster.serve(Router::new().route("/", post(hear)));
+    bench.write("rules.toml", &format!("[output.hook]\nkind = 'webhook'\nurl = '{url}'"));
+    let _controller = bench.controller("state");
+    bench.until("two verdicts arrive", || heard.lock().unwrap().len() >= 2);
+    assert!(heard.lock().unwrap().iter().all(|header| header.as_ref().is_some_and(|own| own == "close")));
 }

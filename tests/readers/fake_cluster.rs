@@ -61,6 +61,8 @@ pub struct World {
     /// Those of the attacks to come. With none, they are SYN floods.
     pub vectors: Vec<&'static str>,
     pub orders: Vec<Value>,
+    /// The last list of routes that a controller has sent.
+    pub diversions: Vec<Value>,
     /// How far its readers' clocks are ahead of the cluster's.
     pub readers_ahead: Duration,
 }
@@ -187,6 +189,7 @@ impl World {
             epoch: confirmed.then_some(head.epoch),
             alarm_open: confirmed.then_some(head.status == Ruling::Attack),
             valid_until_ms: known.then_some(now_ms + LEASE),
+            cached_only: false,
             unconfirmed: self.unconfirmed.clone(),
         });
         let regions = regions.filter(|status| !self.lacks_r0[server] || status.region.as_str() != "r0");
@@ -210,12 +213,19 @@ fn api(server: Server) -> Router {
             get(async move || Json(json!({"vantages": [vantage(1, Some("edge1")), vantage(2, None)]}))),
         )
         .route("/v1/orders", get(orders))
-        .route("/v1/controllers/{name}", put(async || StatusCode::NO_CONTENT))
+        .route("/v1/controllers/{name}", put(report))
         .route("/v1/stream", get(events))
         .route("/v1/admin/cells/{cell}/relearn", post(relearn))
         .route("/v1/admin/backup", post(backup))
         .layer(from_fn_with_state(server.clone(), gate))
         .with_state(server)
+}
+
+async fn report(State((_, world)): State<Server>, body: axum::body::Bytes) -> StatusCode {
+    if let Value::Array(diversions) = serde_json::from_slice::<Value>(&body).unwrap()["diversions"].take() {
+        world.lock().unwrap().diversions = diversions;
+    }
+    StatusCode::NO_CONTENT
 }
 
 async fn gate(State((index, world)): State<Server>, request: Request, next: Next) -> Response {

@@ -31,6 +31,7 @@ fn statuses(ms: u64, seq: u64, clock_error: i64) -> Statuses {
         epoch: Some(Epoch(seq)),
         alarm_open: Some(attack),
         valid_until_ms: Some(UnixMs(T0 + ms + LEASE_LEFT)),
+        cached_only: false,
         unconfirmed: Vec::new(),
     };
     Statuses { regions: vec![status], now_ms: at(ms, clock_error).wall, ledger: None }
@@ -55,6 +56,15 @@ fn attack(seq: u64) -> Verdict {
 
 fn read(board: &Board, now: Now) -> RegionStatus {
     board.statuses(now).remove(0)
+}
+
+#[test]
+fn only_a_server_that_is_talking_says_that_cached_flows_alone_make_it_unknown() {
+    let (mut board, mut said) = (Board::default(), statuses(0, 1, 0));
+    let region = &mut said.regions[0];
+    (region.status, region.valid_until_ms, region.cached_only) = (Status::Unknown, None, true);
+    board.on_statuses(at(0, 0), 0, &said);
+    assert_eq!([500, 1_500].map(|ms| read(&board, at(ms, 0)).cached_only), [true, false]);
 }
 
 #[test]

@@ -7,7 +7,7 @@ use floodwatch_client::table;
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::Action;
 use floodwatch_model::names::RegionName;
-use floodwatch_model::time::Epoch;
+use floodwatch_model::time::{Epoch, UnixMs};
 use floodwatch_model::verdict::{FloodKind, Verdict};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize, Serializer};
@@ -25,7 +25,7 @@ pub struct Target {
 }
 
 /// What is done to a target's traffic.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Measure {
     pub action: Action,
     /// What a Flowspec rule lets through. With none it discards.
@@ -56,11 +56,23 @@ pub struct Route {
     pub by: Option<SmolStr>,
 }
 
+/// Why a route is withdrawn. One cause can put a route in force several times, and this tells its withdrawals apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Ending {
+    /// Its hold or its order has ended, so that cause is spent.
+    Over,
+    /// This order overrules it.
+    Order(u64),
+    /// This controller's own budget or rules took away the place that it was given at this time.
+    Own(UnixMs),
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum News {
     Verdict(Arc<Verdict>),
     Announce(Route),
-    Withdraw(Route),
+    Withdraw(Route, Ending),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,6 +80,8 @@ pub struct Event {
     pub news: News,
     /// Whether this only says again what the output has acknowledged, in case it has forgotten.
     pub repeat: bool,
+    /// For an output that tells how things stand: those of the open attacks in the verdict's region.
+    pub victims: Vec<IpNet>,
 }
 
 impl News {
@@ -80,7 +94,7 @@ impl News {
                 Action::Blackhole => "blackhole",
                 Action::Flowspec => "filter",
             },
-            Self::Withdraw(route) => match route.measure.action {
+            Self::Withdraw(route, _) => match route.measure.action {
                 Action::Divert => "release",
                 Action::Blackhole => "unblackhole",
                 Action::Flowspec => "unfilter",
@@ -88,18 +102,23 @@ impl News {
         }
     }
 
-    /// Made of ledger facts alone, so it is the same on every retry and from every controller. The epoch
+    /// The same on every retry and, but for [`Ending::Own`], from every controller. The epoch
     /// keeps keys apart when a restored ledger uses a `seq` again.
     pub fn key(&self) -> String {
         match self {
             Self::Verdict(verdict) => {
                 format!("verdict:{}:{}:{}", verdict.region, verdict.seq, verdict.epoch.0)
             }
-            Self::Announce(route) | Self::Withdraw(route) => {
+            Self::Announce(route) | Self::Withdraw(route, _) => {
                 let (Cause { region, seq, epoch, .. }, Target { prefix, filter }) =
                     (&route.cause, route.target);
                 let filter = filter.map(|filter| format!(":{filter}").replace(' ', "-")).unwrap_or_default();
-                format!("{}:{region}:{seq}:{}:{prefix}{filter}", self.name(), epoch.0)
+                let early = match self {
+                    Self::Withdraw(_, Ending::Order(id)) => format!(":order-{id}"),
+                    Self::Withdraw(_, Ending::Own(since)) => format!(":since-{}", since.0),
+                    _ => String::new(),
+                };
+                format!("{}:{region}:{seq}:{}:{prefix}{filter}{early}", self.name(), epoch.0)
             }
         }
     }
@@ -118,7 +137,7 @@ impl Serialize for Event {
         let (event, key, repeat) = (self.news.name(), self.news.key(), self.repeat);
         match &self.news {
             News::Verdict(fields) => Json { event, fields, key, repeat }.serialize(serializer),
-            News::Announce(fields) | News::Withdraw(fields) => {
+            News::Announce(fields) | News::Withdraw(fields, _) => {
                 Json { event, fields, key, repeat }.serialize(serializer)
             }
         }
@@ -138,7 +157,7 @@ impl fmt::Display for News {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Route { target, measure, cause, by, .. } = match self {
             Self::Verdict(verdict) => return write!(f, "report {}", table::verdict_line(verdict)),
-            Self::Announce(route) | Self::Withdraw(route) => route,
+            Self::Announce(route) | Self::Withdraw(route, _) => route,
         };
         let rule = rule(*target, *measure).map(|rule| format!(": {rule}")).unwrap_or_default();
         let by = by.as_ref().map(|by| format!(", by {by}")).unwrap_or_default();

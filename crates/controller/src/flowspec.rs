@@ -22,6 +22,9 @@ pub struct Match {
     pub source_port: Option<u16>,
     pub longer_than: Option<u16>,
     pub tcp_flags: Option<TcpFlags>,
+    /// As against `fragment`, which is any later one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub first_fragment: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -40,6 +43,8 @@ pub enum TcpFlags {
     SynAck,
     Ack,
     Rst,
+    /// SYN or RST, with flags that they never come with.
+    Odd,
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -56,11 +61,11 @@ pub fn cover(vectors: &[Vector], source_ports: &[u16], is_broad: bool) -> Cover 
         Match { longer_than: (!is_broad).then_some(LONGEST_ORDINARY_LATER_FRAGMENT), ..udp_fragments() };
     for &vector in vectors {
         let mut matches = narrow(vector, fragments);
-        if matches.is_empty() && is_broad {
-            matches = broad(vector, source_ports);
-        }
-        // An attacker who sends bare fragments chooses their length.
-        let is_missed = matches.is_empty() || (vector == Vector::Fragment && !is_broad);
+        // A flood's answers can be as short as ordinary ones, and its fragments of any length and protocol.
+        let is_missed = matches.is_empty() || matches!(vector, Vector::Dns | Vector::Fragment);
+        let broader = if is_broad && is_missed { broad(vector, source_ports) } else { Vec::new() };
+        let is_missed = is_missed && broader.is_empty();
+        matches.extend(broader);
         cover.missed.extend(is_missed.then_some(vector));
         cover.matches.extend(matches);
     }
@@ -84,7 +89,12 @@ fn broad(vector: Vector, source_ports: &[u16]) -> Vec<Match> {
     vec![match vector {
         Vector::Syn => tcp(TcpFlags::Syn),
         Vector::SynAck => tcp(TcpFlags::SynAck),
-        Vector::Ack => tcp(TcpFlags::Ack),
+        Vector::Ack => return vec![tcp(TcpFlags::Ack), tcp(TcpFlags::Odd)],
+        Vector::Dns => udp_from(53),
+        Vector::Fragment => {
+            let first = Match { first_fragment: true, ..all(Protocol::Udp) };
+            return vec![first, Match { fragment: true, ..all(Protocol::Tcp) }];
+        }
         Vector::Rst => tcp(TcpFlags::Rst),
         Vector::Tcp => all(Protocol::Tcp),
         Vector::Udp => all(Protocol::Udp),
@@ -92,8 +102,7 @@ fn broad(vector: Vector, source_ports: &[u16]) -> Vec<Match> {
         Vector::Gre => all(Protocol::Gre),
         // Its port may be that of a service which the victim uses, such as QUIC or IPsec.
         Vector::Reflection => {
-            let ports = source_ports.iter().filter(|&port| REFLECTORS.iter().all(|(known, _)| known != port));
-            return ports.flat_map(|&port| [udp_from(port), udp_fragments()]).collect();
+            return source_ports.iter().flat_map(|&port| [udp_from(port), udp_fragments()]).collect();
         }
         // A rule for these would match everything, and be a blackhole without its safeguards.
         _ => return Vec::new(),
@@ -120,6 +129,7 @@ impl fmt::Display for Match {
             self.tcp_flags.as_ref().map(word),
             self.source_port.map(|port| format!("from port {port}")),
             self.fragment.then(|| "fragments".into()),
+            self.first_fragment.then(|| "first fragments".into()),
             self.longer_than.map(|bytes| format!("over {bytes} bytes")),
         ];
         f.write_str(&words.into_iter().flatten().collect::<Vec<_>>().join(" "))
@@ -129,25 +139,103 @@ impl fmt::Display for Match {
 #[cfg(test)]
 mod tests {
     use Vector::*;
+    use floodwatch_model::claim::Class;
+    use floodwatch_model::sample::Sample;
 
     use super::*;
 
     fn words(vectors: &[Vector], is_broad: bool) -> (Vec<String>, Vec<Vector>) {
-        let Cover { matches, missed } = cover(vectors, &[53, 443], is_broad);
+        let Cover { matches, missed } = cover(vectors, &[443], is_broad);
         (matches.iter().map(ToString::to_string).collect(), missed)
+    }
+
+    fn matches(rule: &Match, packet: &Sample) -> bool {
+        let has = |flags: u8| packet.flags & flags == flags;
+        let is_later = has(Sample::FRAGMENT) && packet.source_port == 0;
+        let flags = |flags| match flags {
+            TcpFlags::Syn => has(Sample::SYN) && !has(Sample::ACK),
+            TcpFlags::SynAck => has(Sample::SYN | Sample::ACK),
+            TcpFlags::Ack => has(Sample::ACK) && !has(Sample::SYN) && !has(Sample::RST),
+            TcpFlags::Rst => has(Sample::RST),
+            TcpFlags::Odd => {
+                let with_syn = [Sample::PSH, Sample::FIN, Sample::RST].map(|other| Sample::SYN | other);
+                with_syn.into_iter().any(has) || has(Sample::PSH | Sample::RST)
+            }
+        };
+        rule.protocol.is_none_or(|own| {
+            [Sample::TCP, Sample::UDP, Sample::ICMP, Sample::GRE][own as usize] == packet.protocol
+        }) && (!rule.fragment || is_later)
+            && (!rule.first_fragment || (has(Sample::FRAGMENT) && !is_later))
+            && rule.source_port.is_none_or(|port| port == packet.source_port)
+            && rule.longer_than.is_none_or(|bytes| packet.length - 14 > bytes)
+            && rule.tcp_flags.is_none_or(flags)
+    }
+
+    /// With the vector that a flood of each is given.
+    fn packets() -> impl Iterator<Item = (Sample, Vector)> {
+        let ports = REFLECTORS.map(|(port, _)| port).into_iter().chain([0, 443, 40_000]);
+        let udp = ports.flat_map(|port| [0, Sample::FRAGMENT].map(|flags| (Sample::UDP, port, flags)));
+        let tcp =
+            (0..32).map(|flags| (Sample::TCP, 40_000, flags)).chain([(Sample::TCP, 0, Sample::FRAGMENT)]);
+        let kinds = udp.chain(tcp).chain([(Sample::ICMP, 0, 0), (Sample::GRE, 0, 0)]);
+        let all = kinds.flat_map(|(protocol, source_port, flags)| {
+            let destination_port = if source_port == 0 { 0 } else { 50_000 };
+            let like = Sample { protocol, source_port, destination_port, flags, ..Sample::default() };
+            (60..=1_514).map(move |length| Sample { length, ..like })
+        });
+        all.map(|packet| {
+            let vector = match Class::of(&packet) {
+                Class::Amplified => REFLECTORS[Class::reflector(packet.source_port).unwrap()].1,
+                Class::Service if packet.source_port == 53 => Dns,
+                Class::Syn => Syn,
+                Class::SynAck => SynAck,
+                Class::Rst => Rst,
+                Class::Ack | Class::Bulk | Class::Request => Ack,
+                Class::OddFlags => Tcp,
+                Class::Head | Class::Tail => Fragment,
+                Class::Quic | Class::Service | Class::Udp => Udp,
+                Class::Icmp => Icmp,
+                Class::Gre => Gre,
+                Class::Download | Class::Other => Volume,
+            };
+            (packet, vector)
+        })
+    }
+
+    #[test]
+    fn a_vector_is_covered_only_if_its_rules_match_every_packet_that_detection_counts_as_it() {
+        for ((packet, vector), is_broad) in packets().flat_map(|own| [(own, false), (own, true)]) {
+            let Cover { matches: rules, missed } = cover(&[vector], &[], is_broad);
+            let is_matched = rules.iter().any(|rule| matches(rule, &packet));
+            assert!(is_matched || !missed.is_empty(), "{vector:?}, broad {is_broad}: {packet:?}");
+        }
+    }
+
+    #[test]
+    fn without_broad_no_rule_matches_what_detection_takes_for_ordinary() {
+        let vectors = Vec::from_iter(BTreeSet::from_iter(packets().map(|(_, vector)| vector)));
+        let rules = cover(&vectors, &[443], false).matches;
+        for (packet, _) in
+            packets().filter(|(own, _)| !matches!(Class::of(own), Class::Amplified | Class::Tail))
+        {
+            assert!(!rules.iter().any(|rule| matches(rule, &packet)), "{packet:?}");
+        }
     }
 
     #[test]
     fn amplification_gets_a_rule_for_each_port_and_one_for_later_fragments() {
         let rules =
             ["udp from port 53 over 1280 bytes", "udp from port 11211", "udp fragments over 900 bytes"];
-        assert_eq!(words(&[Dns, Memcached], false), (rules.map(String::from).into(), vec![]));
+        assert_eq!(words(&[Dns, Memcached], false), (rules.map(String::from).into(), vec![Dns]));
     }
 
     #[test]
     fn the_short_fragments_of_a_victims_own_tunnels_are_taken_only_if_asked_for() {
         assert_eq!(words(&[Fragment], false), (vec!["udp fragments over 900 bytes".into()], vec![Fragment]));
-        assert_eq!(words(&[Fragment], true), (vec!["udp fragments".into()], vec![]));
+        assert_eq!(
+            words(&[Fragment], true),
+            (["udp first fragments", "tcp fragments", "udp fragments"].map(String::from).into(), vec![])
+        );
         assert_eq!(words(&[Cldap], true).0, ["udp from port 389", "udp fragments"]);
     }
 

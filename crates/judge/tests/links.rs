@@ -219,6 +219,15 @@ fn routers_that_can_never_vote_do_not_deny_the_quorum() {
 }
 
 #[test]
+fn the_view_says_whether_calm_and_cached_routers_make_a_quorum_together() {
+    for (slow, calm, expected) in [(100, 0, true), (50, 20, true), (50, 5, false), (25, 0, false)] {
+        let mut court = Court::of_100();
+        court.hear(0..slow, LinkReport::Abstaining(Abstention::Slow)).hear(slow..slow + calm, CALM).ruling();
+        assert_eq!(court.judge.view(court.now).calm_or_cached, expected, "{slow} and {calm}");
+    }
+}
+
+#[test]
 fn the_view_says_why_most_abstain() {
     let mut court = Court::of_100();
     court.hear(0..10, COLD).hear(10..40, LinkReport::Abstaining(Abstention::Slow));

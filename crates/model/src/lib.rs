@@ -7,6 +7,7 @@ pub mod finding;
 pub mod groups;
 pub mod keys;
 pub mod link;
+pub mod listed;
 pub mod mitigation;
 pub mod names;
 pub mod sample;

@@ -31,6 +31,9 @@ pub struct RegionStatus {
     pub alarm_open: Option<bool>,
     /// After this the region is unknown.
     pub valid_until_ms: Option<UnixMs>,
+    /// Whether it is unknown only because its routers export cached flows. They would show a flood, but late.
+    #[serde(default)]
+    pub cached_only: bool,
     /// The best-supported floods that too few routers show to confirm them. Never scrub on one.
     #[serde(default)]
     pub unconfirmed: Vec<Unconfirmed>,

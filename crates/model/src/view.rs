@@ -54,6 +54,9 @@ pub struct CellView {
     pub witnesses: u32,
     pub witnesses_needed: u32,
     pub clear_quorum: u32,
+    /// Whether the calm vantages and those whose cached exports are arriving would make a quorum together.
+    #[serde(default)]
+    pub calm_or_cached: bool,
     pub distance: Deviations,
     /// Null while too few are heard for the distance test.
     pub distance_threshold: Option<Deviations>,

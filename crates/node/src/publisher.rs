@@ -122,6 +122,7 @@ mod tests {
                 epoch: Some(Epoch(ms)),
                 alarm_open: Some(region < alarms_at(ms)),
                 valid_until_ms: Some(UnixMs(ms + 1000)),
+                cached_only: false,
                 unconfirmed: Vec::new(),
             };
             let statuses =

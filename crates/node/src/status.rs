@@ -72,6 +72,7 @@ pub(crate) fn confirmed(region: &RegionName, state: &RegionState, lease: &Lease)
         epoch: state.head().map(|head| head.epoch),
         alarm_open: Some(state.is_alarm_open()),
         valid_until_ms: lease.as_ref().ok().copied(),
+        cached_only: false,
         unconfirmed: Vec::new(),
     }
 }
@@ -86,6 +87,7 @@ pub(crate) fn unconfirmed(region: &RegionName, was_alarm_open: bool, reason: &Re
         epoch: None,
         alarm_open: was_alarm_open.then_some(true),
         valid_until_ms: None,
+        cached_only: false,
         unconfirmed: Vec::new(),
     }
 }

@@ -77,6 +77,7 @@ fn status(verdict: &Verdict, ms: u64) -> RegionStatus {
         epoch: Some(verdict.epoch),
         alarm_open: Some(attack),
         valid_until_ms: Some(UnixMs(T0 + ms + 900)),
+        cached_only: false,
         unconfirmed: vec![],
     }
 }

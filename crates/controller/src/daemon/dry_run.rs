@@ -14,7 +14,7 @@ use crate::plan::Plan;
 use crate::rules::{Profile, Rules, Verdicts};
 use crate::state::{Claim, Fact, Phase, Victim};
 
-/// A real service can look like these, so they are attacks only above the victim's ceiling.
+/// A real service can look like these.
 const LIKE_A_SERVICE: [Vector; 3] = [Vector::Udp, Vector::Tcp, Vector::Volume];
 
 /// Keeps one output of each sort that would act differently. Only the first prints the verdicts.
@@ -57,7 +57,8 @@ struct Customer {
     peak_pps: u64,
     peak_bps: u64,
     /// What would have let pass, with room to spare, all its floods that may have been a real service.
-    ceiling: Option<Rate>,
+    /// A ceiling would not: some shapes are attacks from the floor, and all traffic is above a ceiling that is set.
+    floor: Option<Rate>,
 }
 
 impl Tally {
@@ -107,9 +108,9 @@ impl Tally {
         customer.peak_pps = customer.peak_pps.max(claim.peak.pps);
         customer.peak_bps = customer.peak_bps.max(claim.peak.bps);
         if claim.attack.is_some() && claim.vectors.iter().all(|vector| LIKE_A_SERVICE.contains(vector)) {
-            let ceiling = customer.ceiling.get_or_insert_default();
-            ceiling.pps = ceiling.pps.max(with_room(claim.peak.pps));
-            ceiling.bps = ceiling.bps.max(with_room(claim.peak.bps));
+            let floor = customer.floor.get_or_insert_default();
+            floor.pps = floor.pps.max(with_room(claim.peak.pps));
+            floor.bps = floor.bps.max(with_room(claim.peak.bps));
         }
     }
 
@@ -135,20 +136,33 @@ impl fmt::Display for Tally {
         let row = |own: &Customer| {
             let counts = [own.attacks, own.diversions, own.blackholes, own.rules, own.proposed];
             let [attacks, diversions, blackholes, rules, proposed] = counts.map(|count| count.to_string());
-            let ceiling = own.ceiling.map_or("-".into(), |Rate { pps, bps }| words::size(pps, bps));
+            let floor = own.floor.map_or("-".into(), |Rate { pps, bps }| words::size(pps, bps));
             let (name, peak) =
                 (own.customer.as_deref().unwrap_or("-").into(), words::size(own.peak_pps, own.peak_bps));
-            [name, attacks, diversions, blackholes, rules, proposed, peak, ceiling]
+            [name, attacks, diversions, blackholes, rules, proposed, peak, floor]
         };
         let heading =
-            ["CUSTOMER", "ATTACKS", "DIVERTED", "BLACKHOLED", "RULES", "TO CONFIRM", "PEAK", "CEILING"];
+            ["CUSTOMER", "ATTACKS", "DIVERTED", "BLACKHOLED", "RULES", "TO CONFIRM", "PEAK", "FLOOR"];
         write!(f, "\n{}", table::columns(heading, self.customers.values().map(row)))?;
-        if self.customers.values().any(|customer| customer.ceiling.is_some()) {
+        if self.customers.values().any(|customer| customer.floor.is_some()) {
             writeln!(
                 f,
-                "\nFloods with a ceiling may have been real traffic. If so, set it in the prefix list."
+                "\nFloods with a floor may have been real traffic. If so, set it in the prefix list."
             )?;
         }
         Ok(())
     }
+}
+
+#[cfg(test)]
+#[test]
+fn what_may_be_a_service_is_advised_a_floor_and_no_ceiling() {
+    let region: floodwatch_model::names::RegionName = "r0".parse().unwrap();
+    let cause = crate::event::Cause { epoch: Default::default(), region: region.clone(), seq: 1, kind: None };
+    let (attack, peak) = ("r0-1-1".parse().ok(), Rate { pps: 8_500, bps: 100_000_000 });
+    let claim = Claim { attack, vectors: vec![Vector::Udp], peak, ..Claim::bare(cause) };
+    let mut tally = Tally::default();
+    tally.on_claim(Victim { region, net: Default::default(), is_confirmed: true }, &claim, false);
+    assert!(tally.to_json().contains(r#""floor":{"#) && tally.to_string().contains("FLOOR"));
+    assert!(!(tally.to_json() + &tally.to_string()).to_lowercase().contains("ceiling"));
 }

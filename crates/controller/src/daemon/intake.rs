@@ -8,17 +8,18 @@ use anyhow::{Context, Result};
 use floodwatch_client::cli::ClusterArgs;
 use floodwatch_client::{AttackFeed, AttackUpdate, Client, Error, clock};
 use floodwatch_model::attack::Attack;
+use floodwatch_model::listed::PrefixPage;
 use floodwatch_model::mitigation::OrderPage;
 use floodwatch_model::names::RegionName;
-use floodwatch_model::status::Status;
 use floodwatch_model::verdict::Verdict;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use crate::plan::Plan;
+use crate::plan::{Plan, is_watched};
 
 const ORDERS_EVERY: Duration = Duration::from_millis(250);
 const SIZES_EVERY: Duration = Duration::from_secs(1);
+const PREFIXES_EVERY: Duration = Duration::from_secs(1);
 const PAUSE_AFTER_FAILED_READ: Duration = Duration::from_millis(200);
 /// After an outage, attacks wait at most this long for the orders that were given meanwhile.
 const WAIT_FOR_ORDERS: Duration = Duration::from_secs(1);
@@ -32,6 +33,7 @@ pub enum Input {
     Orders(Result<OrderPage, Error>),
     PastOrders(OrderPage),
     Sizes(Vec<Attack>),
+    Prefixes(Result<PrefixPage, Error>),
     History((RegionName, u64), Vec<Verdict>),
     /// A client with a new token, or None if the old one works after all.
     Access(Result<Option<Client>>),
@@ -49,6 +51,13 @@ pub struct Intake {
     reading: BTreeSet<(RegionName, u64)>,
     is_sizing: bool,
     is_refused: bool,
+    is_listing: bool,
+    /// Until then the board has only what the plan had seen before.
+    has_statuses: bool,
+    /// Of the prefix list that the plan has been given.
+    revision: Option<u64>,
+    /// That a policy's customer is not in that list.
+    pub misnamed: Option<String>,
 }
 
 impl Intake {
@@ -68,6 +77,10 @@ impl Intake {
             reading,
             is_sizing,
             is_refused,
+            is_listing: false,
+            has_statuses: false,
+            revision: None,
+            misnamed: None,
         };
         intake.read_orders(Duration::ZERO);
         intake
@@ -92,7 +105,8 @@ impl Intake {
             Input::Feed(AttackUpdate::Verdict { verdict, age }) if self.behind_since.is_none() => {
                 plan.on_verdict(verdict, age)
             }
-            Input::Feed(AttackUpdate::Verdict { .. } | AttackUpdate::Statuses) => {}
+            Input::Feed(AttackUpdate::Verdict { .. }) => {}
+            Input::Feed(AttackUpdate::Statuses) => self.has_statuses = true,
             Input::Feed(AttackUpdate::Replaced) => _ = self.behind_since.get_or_insert_with(Instant::now),
             Input::Feed(AttackUpdate::Trouble(error)) => {
                 tracing::warn!("{error}");
@@ -107,12 +121,15 @@ impl Intake {
                 }
                 // What is under way may be of the old ledger.
                 (self.tasks, self.reading, self.is_sizing, self.is_refused) = Default::default();
+                (self.is_listing, self.revision) = (false, None);
                 self.read_orders(Duration::ZERO);
             }
             Input::Orders(answer) => {
                 match answer {
                     Ok(page) => {
-                        plan.on_orders(page.orders);
+                        let mut orders = [page.orders, page.replaced].concat();
+                        orders.sort_by_key(|order| order.id);
+                        plan.on_orders(orders, page.now_ms);
                         if self.orders_read.replace(Instant::now()).is_none() {
                             self.read_past_orders();
                         }
@@ -126,9 +143,27 @@ impl Intake {
                 self.is_sizing = false;
                 plan.on_sizes(&attacks);
             }
+            Input::Prefixes(answer) => {
+                self.is_listing = false;
+                match answer {
+                    Ok(PrefixPage { revision, prefixes: Some(prefixes) }) => {
+                        self.revision = Some(revision);
+                        plan.on_prefixes(prefixes);
+                        self.misnamed = plan.misnamed();
+                        self.misnamed.iter().for_each(|words| tracing::warn!("{words}"));
+                    }
+                    // Servers that have not been upgraded yet name only the victim's customer.
+                    Err(error)
+                        if is_refused_with(&error, &[404]) && !plan.rules().policies.is_list_known() =>
+                    {
+                        plan.on_prefixes(Vec::new());
+                    }
+                    _ => {}
+                }
+            }
             Input::History(asked, page) => {
                 self.reading.remove(&asked);
-                plan.on_history(page);
+                plan.on_history(&asked.0, page);
             }
             Input::Access(client) => {
                 self.is_refused = false;
@@ -144,7 +179,7 @@ impl Intake {
 
     /// Call it after each input, and several times a second. Returns whether it has more to do at once.
     pub fn review(&mut self, plan: &mut Plan) -> bool {
-        let statuses = self.feed.board().statuses(clock::now());
+        let statuses = if self.has_statuses { self.feed.board().statuses(clock::now()) } else { Vec::new() };
         let knows_orders = self.orders_read.is_some_and(|read| read.elapsed() < WAIT_FOR_ORDERS);
         let is_due = |since: &mut Instant| {
             (knows_orders && !statuses.is_empty()) || since.elapsed() >= WAIT_FOR_ORDERS
@@ -152,11 +187,11 @@ impl Intake {
         if let Some(open) = self.feed.open()
             && self.behind_since.take_if(is_due).is_some()
         {
-            plan.on_open_attacks(open.values(), &statuses);
+            plan.on_open_attacks(open.values());
         }
         let is_current = self.feed.is_current() && self.behind_since.is_none();
         plan.on_statuses(&statuses, is_current);
-        if is_current && knows_orders && statuses.iter().any(|status| status.status != Status::Unknown) {
+        if is_current && knows_orders && statuses.iter().any(is_watched) {
             self.in_touch = Instant::now();
         }
         self.read_what_is_missing(plan);
@@ -204,6 +239,19 @@ impl Intake {
                 Input::History(asked, page)
             });
         }
+        if plan.rules().policies.name_customers() && !std::mem::replace(&mut self.is_listing, true) {
+            let (client, revision) = (self.client.clone(), self.revision);
+            self.tasks.spawn(async move {
+                let query = revision.map(|revision| format!("?after={revision}")).unwrap_or_default();
+                let answer: Result<PrefixPage, _> = client.fetch(&format!("/v1/prefixes{query}")).await;
+                match &answer {
+                    Ok(PrefixPage { prefixes: Some(_), .. }) => {}
+                    Ok(_) => sleep(PREFIXES_EVERY).await,
+                    Err(_) => sleep(PAUSE_AFTER_FAILED_READ).await,
+                }
+                Input::Prefixes(answer)
+            });
+        }
         if plan.needs_sizes() && !std::mem::replace(&mut self.is_sizing, true) {
             let client = self.client.clone();
             self.tasks.spawn(async move {
@@ -214,7 +262,7 @@ impl Intake {
     }
 
     fn check_access(&mut self, error: &Error) {
-        if !is_about_the_token(error) || std::mem::replace(&mut self.is_refused, true) {
+        if !is_refused_with(error, &[401, 403]) || std::mem::replace(&mut self.is_refused, true) {
             return;
         }
         let (args, old) = (self.args.clone(), self.client.clone());
@@ -222,10 +270,10 @@ impl Intake {
     }
 }
 
-fn is_about_the_token(error: &Error) -> bool {
+fn is_refused_with(error: &Error, statuses: &[u16]) -> bool {
     match error {
-        Error::Refused { status, .. } => matches!(status.as_u16(), 401 | 403),
-        Error::AllFailed(errors) => errors.iter().any(is_about_the_token),
+        Error::Refused { status, .. } => statuses.contains(&status.as_u16()),
+        Error::AllFailed(errors) => errors.iter().any(|error| is_refused_with(error, statuses)),
         Error::Settings(_) | Error::Unavailable { .. } => false,
     }
 }

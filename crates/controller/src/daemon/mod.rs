@@ -162,7 +162,7 @@ impl Controller {
             }
             match outcome {
                 Some(Outcome::Of(delivery, outcome)) => self.plan.on_outcome(&delivery, outcome),
-                Some(Outcome::Reset(output)) => self.plan.on_output_reset(&output),
+                Some(Outcome::Reset(output)) => self.plan.on_output_reset(&output, true),
                 None => {}
             }
             let has_more = self.intake.review(&mut self.plan);
@@ -206,7 +206,7 @@ impl Controller {
             let ((rules, built), intake) =
                 (self.settings.load(&self.outputs)?, self.intake.renewed(&self.plan)?);
             self.plan.set_rules(rules)?;
-            self.outputs.install(built).iter().for_each(|output| self.plan.on_output_reset(output));
+            self.outputs.install(built).iter().for_each(|output| self.plan.on_output_reset(output, false));
             self.intake = intake;
             anyhow::Ok(())
         };
@@ -233,7 +233,12 @@ impl Controller {
                 (status.revision, status.diversions) =
                     (self.plan.revision(), Arc::new(self.plan.diversions()));
             }
-            status.trouble = self.intake.trouble().or(unsaved).or_else(|| self.bad_rules.clone());
+            status.trouble = self
+                .intake
+                .trouble()
+                .or(unsaved)
+                .or_else(|| self.bad_rules.clone())
+                .or_else(|| self.intake.misnamed.clone());
             (status.at, status.outputs) = (Some(Instant::now()), self.plan.outputs());
             status.deliveries.clone_from(&self.outputs.counts);
         });

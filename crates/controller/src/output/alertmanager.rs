@@ -10,11 +10,11 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use floodwatch_client::clock;
 use floodwatch_client::table::{summary, timestamp};
-use floodwatch_model::verdict::Ruling;
+use floodwatch_model::verdict::{Evidence, Ruling};
 use serde_json::json;
 
 use super::webhook::Webhook;
-use crate::event::News;
+use crate::event::{Event, News};
 use crate::rules::Hook;
 
 /// With no end of its own, an alert would read "resolved" five minutes after the controller died.
@@ -29,13 +29,15 @@ pub fn new(hook: &Hook, folder: &Path) -> Result<Webhook> {
     Webhook::new(&hook, folder)
 }
 
-pub async fn deliver(webhook: &Webhook, news: &News) -> Result<()> {
+pub async fn deliver(webhook: &Webhook, Event { news, victims, .. }: &Event) -> Result<()> {
     let News::Verdict(verdict) = news else { return Ok(()) };
     let (region, decided) = (&verdict.region, verdict.epoch.start());
+    let targets = if victims.is_empty() { &verdict.evidence.targets } else { victims };
+    let evidence = Evidence { targets: targets.clone(), ..verdict.evidence };
     let (ends, text) = match verdict.status {
         Ruling::Attack => (
             clock::now().wall.max(decided) + FIRES_FOR,
-            format!("{region} is under attack: {}", summary(&verdict.evidence, TARGETS_IN_SUMMARY)),
+            format!("{region} is under attack: {}", summary(&evidence, TARGETS_IN_SUMMARY)),
         ),
         Ruling::Clear => (decided, format!("{region} is clear")),
     };

@@ -14,8 +14,11 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::unix::pipe;
 use tokio::process::Child;
 
+use super::Refused;
 use crate::event::{Event, News};
 
+/// Waits in a run's process group for the end of its input, which comes when the controller dies in any way.
+const WARDEN: [&str; 3] = ["/bin/sh", "-c", "read _; kill -9 0"];
 const MAX_LINE_BYTES: u64 = 1_000;
 
 pub struct Command {
@@ -38,7 +41,7 @@ impl Command {
                 ("attack", verdict.region.to_string())
             }
             News::Verdict(verdict) => ("clear", verdict.region.to_string()),
-            news @ (News::Announce(route) | News::Withdraw(route)) => {
+            news @ (News::Announce(route) | News::Withdraw(route, _)) => {
                 (news.name(), route.target.prefix.to_string())
             }
         };
@@ -52,13 +55,25 @@ impl Command {
             .stderr(says)
             .process_group(0)
             .spawn();
-        let mut group = Group(child.with_context(|| format!("cannot run {}", self.program.display()))?);
+        let mut group =
+            Group(child.with_context(|| Refused(format!("cannot run {}", self.program.display())))?);
+        let warden = tokio::process::Command::new(WARDEN[0])
+            .args(&WARDEN[1..])
+            .env_clear()
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .process_group(group.0.id().expect("it has not been waited for").cast_signed())
+            .spawn();
+        let mut warden = warden.with_context(|| format!("cannot run {}", WARDEN[0]))?;
         tokio::spawn(log(pipe::Receiver::from_owned_fd(said.into())?));
         let mut stdin = group.0.stdin.take().expect("it was piped");
         // A program may go by its arguments alone, and exit without reading.
         _ = stdin.write_all(format!("{}\n", serde_json::to_string(event)?).as_bytes()).await;
         drop(stdin);
         let status = group.0.wait().await?;
+        // What a finished run leaves behind is its own affair.
+        warden.start_kill()?;
         ensure!(status.success(), "{} ended with {status}", self.program.display());
         Ok(())
     }

@@ -6,15 +6,16 @@ use std::collections::BTreeSet;
 use std::future::pending;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, bail};
 use futures_util::{SinkExt, StreamExt};
 use ipnet::IpNet;
 use tokio::net::UnixStream;
 use tokio::sync::{mpsc, oneshot};
 
+use super::{Down, Refused};
 use crate::event::{News, Route};
 use crate::flowspec::{Match, Protocol, TcpFlags};
-use crate::relay::{Connection, Line, connection};
+use crate::relay::{Connection, DONE, DOWN, ERROR, KEPT, Line, connection};
 use crate::rules::{Community, Peering};
 
 type Request = (Line, oneshot::Sender<Result<String>>);
@@ -33,13 +34,22 @@ impl ExaBgp {
     }
 
     pub async fn deliver(&self, news: &News) -> Result<()> {
-        let (News::Announce(route) | News::Withdraw(route)) = news else { return Ok(()) };
-        let line = self.line(route, matches!(news, News::Announce(_)));
+        let (News::Announce(route) | News::Withdraw(route, _)) = news else { return Ok(()) };
+        let is_announcement = matches!(news, News::Announce(_));
+        let line = self.line(route, is_announcement);
         let (text, (reply, answer)) = (line.for_exabgp(), oneshot::channel());
         _ = self.requests.send((line, reply)).await;
-        let is_done = answer.await?? == "done";
-        ensure!(is_done, "ExaBGP refused {text:?}: does the neighbor's api section list the relay?");
-        Ok(())
+        match answer.await??.as_str() {
+            DONE => Ok(()),
+            // It refuses only what it cannot read or has no neighbor for, and so cannot have announced.
+            ERROR if !is_announcement => Ok(()),
+            ERROR => bail!(Refused(format!(
+                "ExaBGP refused {text:?}: does the neighbor's api section list the relay?"
+            ))),
+            DOWN => bail!(Down("ExaBGP has it, but no BGP session that can carry it is up".into())),
+            KEPT => bail!("another controller on this ExaBGP wants it for a newer attack"),
+            other => bail!("the relay said {other:?}"),
+        }
     }
 
     /// A withdrawal has the same attributes, for then ExaBGP keeps it and the next announcement in order.
@@ -73,7 +83,8 @@ impl ExaBgp {
     }
 }
 
-fn flow(prefix: IpNet, Match { protocol, source_port, longer_than, tcp_flags, fragment }: Match) -> String {
+fn flow(prefix: IpNet, filter: Match) -> String {
+    let Match { protocol, source_port, longer_than, tcp_flags, fragment, first_fragment } = filter;
     let is_v4 = prefix.addr().is_ipv4();
     let number = |protocol| match protocol {
         Protocol::Icmp if is_v4 => 1,
@@ -87,6 +98,7 @@ fn flow(prefix: IpNet, Match { protocol, source_port, longer_than, tcp_flags, fr
         TcpFlags::SynAck => "syn&ack",
         TcpFlags::Ack => "ack&!syn&!rst",
         TcpFlags::Rst => "rst",
+        TcpFlags::Odd => "push&syn push&rst syn&fin syn&rst",
     };
     let words = [
         Some(format!("flow route destination {prefix}")),
@@ -95,6 +107,7 @@ fn flow(prefix: IpNet, Match { protocol, source_port, longer_than, tcp_flags, fr
         tcp_flags.map(|own| format!("tcp-flags [ {} ]", flags(own))),
         longer_than.map(|bytes| format!("packet-length >{bytes}")),
         fragment.then(|| "fragment [ is-fragment ]".into()),
+        first_fragment.then(|| "fragment [ first-fragment ]".into()),
     ];
     words.into_iter().flatten().collect::<Vec<_>>().join(" ")
 }
@@ -116,7 +129,7 @@ async fn converse(socket: PathBuf, mut requests: mpsc::Receiver<Request>, on_res
                 let was_connected = relay.is_some();
                 let answer = tokio::select! {
                     answer = ask(&socket, &mut relay, &line) => answer,
-                    () = reply.closed() => Err(anyhow::anyhow!("it took too long")),
+                    () = reply.closed() => Err(anyhow!("it took too long")),
                 };
                 let has_failed = answer.is_err();
                 _ = reply.send(answer);
@@ -135,10 +148,11 @@ async fn ask(socket: &Path, relay: &mut Option<Connection>, line: &Line) -> Resu
     let relay = match relay {
         Some(relay) => relay,
         None => {
-            let stream = UnixStream::connect(socket).await;
-            relay.insert(connection(
-                stream.with_context(|| format!("no relay at {}: is ExaBGP running?", socket.display()))?,
-            ))
+            let stream = UnixStream::connect(socket).await.map_err(|error| {
+                let absent = format!("no relay at {}", socket.display());
+                anyhow!(Down(format!("is ExaBGP running?: {error}"))).context(Refused(absent))
+            });
+            relay.insert(connection(stream?))
         }
     };
     relay.send(line.to_string()).await?;

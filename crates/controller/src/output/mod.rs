@@ -22,6 +22,16 @@ use crate::event::{Event, News};
 use crate::plan::Failure;
 use crate::rules::Destination;
 
+/// Marks an error after which the far end is certain not to have acted.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Refused(String);
+
+/// Marks an error that says that the far end has no route in force.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Down(String);
+
 pub enum Output {
     Command(Command),
     Webhook(Webhook),
@@ -60,7 +70,7 @@ impl Output {
             match self {
                 Self::Command(command) => command.deliver(event).await,
                 Self::Webhook(webhook) => webhook.post(event, &event.news.key()).await,
-                Self::Alertmanager(webhook) => alertmanager::deliver(webhook, &event.news).await,
+                Self::Alertmanager(webhook) => alertmanager::deliver(webhook, event).await,
                 Self::ExaBgp(exabgp) => exabgp.deliver(&event.news).await,
                 Self::Syslog(syslog) => syslog.deliver(&event.news).await,
                 Self::DryRun { json, name } => print(event, *json, name.as_deref()),
@@ -71,6 +81,8 @@ impl Output {
         outcome.map_err(|error| Failure {
             why: format!("{error:#}"),
             retry_after: error.downcast_ref::<Busy>().map(|busy| busy.retry_after),
+            is_refusal: error.is::<Refused>(),
+            is_down: error.is::<Down>(),
         })
     }
 }

@@ -3,12 +3,13 @@
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow, bail};
 use floodwatch_config::{Url, read_text};
 use reqwest::StatusCode;
-use reqwest::header::{HeaderMap, RETRY_AFTER};
+use reqwest::header::{CONNECTION, HeaderMap, RETRY_AFTER};
 use serde::Serialize;
 
+use super::Refused;
 use crate::rules::Hook;
 
 /// A receiver that asks for longer is tried then all the same, since floods wait meanwhile.
@@ -38,12 +39,20 @@ impl Webhook {
 
     /// Anything but a 2xx is a failure. A 4xx may come from a bad deployment, and must not lose an event.
     pub async fn post(&self, body: &impl Serialize, key: &str) -> Result<()> {
-        let request = self.http.post(self.url.clone()).header("Idempotency-Key", key).json(body);
+        // Nothing tells a connection that a firewall has forgotten from a slow receiver, so none is used twice.
+        let request = self.http.post(self.url.clone()).header(CONNECTION, "close");
         // Many services put the secret in the URL, so it stays out of the log.
-        let response = request.send().await.map_err(reqwest::Error::without_url)?;
+        let response = match request.header("Idempotency-Key", key).json(body).send().await {
+            Err(error) if error.is_connect() => bail!(Refused(format!("{:#}", anyhow!(error.without_url())))),
+            outcome => outcome.map_err(reqwest::Error::without_url)?,
+        };
         match (response.status(), retry_after(response.headers(), SystemTime::now())) {
             (status, _) if status.is_success() => Ok(()),
             (status, Some(retry_after)) => Err(Busy { status, retry_after }.into()),
+            // A conflict may mean that it has the route already.
+            (status, None) if status.is_client_error() && status != StatusCode::CONFLICT => {
+                bail!(Refused(format!("the answer was {status}")))
+            }
             (status, None) => bail!("the answer was {status}"),
         }
     }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use floodwatch_model::attack::Rate;
+use floodwatch_model::attack::{AttackId, Rate};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{RegionStatus, Status};
 
@@ -31,6 +31,7 @@ pub struct Claims {
     all: BTreeMap<Victim, (Claim, Option<Duration>)>,
     regions: BTreeMap<RegionName, Region>,
     missed: usize,
+    undated: BTreeSet<AttackId>,
 }
 
 #[derive(Debug, Default)]
@@ -54,6 +55,16 @@ impl Claims {
         self.all.iter().map(|(victim, (claim, _))| (victim, claim))
     }
 
+    pub fn to_vec(&self) -> Vec<(Victim, Claim)> {
+        self.iter().map(|(victim, claim)| (victim.clone(), claim.clone())).collect()
+    }
+
+    /// Each region's first attack whose verdict must be read.
+    pub fn undated(&self) -> impl Iterator<Item = &AttackId> {
+        let mut last = None;
+        self.undated.iter().filter(move |id| last.replace(&id.region) != Some(&id.region))
+    }
+
     pub fn missed(&self) -> usize {
         self.missed
     }
@@ -73,12 +84,14 @@ impl Claims {
         let is_missed = |claim: &Claim| usize::from(matches!(claim.phase, Phase::Missed(_)));
         if let Some((old, end)) = &old {
             self.missed -= is_missed(old);
+            old.attack.iter().for_each(|id| _ = self.undated.remove(id));
             end.iter().for_each(|&end| _ = region.ends.remove(&(end, victim.clone())));
         }
         if let Some(claim) = claim {
             let end = end_of_phase(victim, &claim, rules);
             region.ends.extend(end.map(|end| (end, victim.clone())));
             self.missed += is_missed(&claim);
+            self.undated.extend(claim.attack.clone().filter(|_| claim.is_undated));
             self.all.insert(victim.clone(), (claim, end));
         }
         old.map(|(claim, _)| claim)
@@ -92,15 +105,14 @@ impl Claims {
         passed: Duration,
         effects: &mut Effects,
     ) -> Vec<Victim> {
-        let is_known = |status: &RegionStatus| status.status != Status::Unknown;
         let listed: BTreeMap<_, _> =
-            statuses.iter().map(|status| (&status.region, is_known(status))).collect();
+            statuses.iter().map(|status| (&status.region, is_watched(status))).collect();
         for &name in listed.keys() {
             self.regions.entry(name.clone()).or_default().calm.unlisted = Duration::ZERO;
         }
         let mut due = Vec::new();
         for (name, region) in &mut self.regions {
-            if !listed.contains_key(name) && statuses.iter().any(is_known) {
+            if !listed.contains_key(name) && statuses.iter().any(is_watched) {
                 region.calm.unlisted = (region.calm.unlisted + passed).min(DROPPED_AFTER);
             }
             let is_dropped = region.calm.unlisted >= DROPPED_AFTER && !statuses.is_empty();
@@ -121,6 +133,11 @@ impl Claims {
     }
 }
 
+/// Whether a flood in the region would be seen. Cached flows show it as late as they showed the last one's end.
+pub fn is_watched(status: &RegionStatus) -> bool {
+    status.status != Status::Unknown || status.cached_only
+}
+
 fn end_of_phase(victim: &Victim, claim: &Claim, rules: &Rules) -> Option<Duration> {
     let own = policies(victim, claim, rules).map(|policy| policy.hold().unwrap_or(rules.hold)).max();
     let hold = own.unwrap_or(rules.hold);
@@ -136,7 +153,7 @@ fn end_of_phase(victim: &Victim, claim: &Claim, rules: &Rules) -> Option<Duratio
     }
 }
 
-/// Adds what `other` shows. Nothing is taken away, since a rule that is in force may be hiding its vector.
+/// Adds what `other` shows of the same attack. Nothing is taken away, since a rule that is in force may be hiding its vector.
 pub fn absorb(claim: &mut Claim, other: &Claim) {
     claim.vectors.extend(&other.vectors);
     claim.vectors.sort_unstable();

@@ -8,6 +8,8 @@ mod claims;
 mod decide;
 mod effects;
 mod inputs;
+mod lives;
+mod orders;
 mod outlet;
 mod reports;
 mod route;
@@ -15,27 +17,28 @@ mod table;
 mod trail;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use floodwatch_client::Seen;
+use floodwatch_model::listed::Listed;
 use floodwatch_model::mitigation::{Action, Diversion, DiversionState, Order, OutputStatus};
 use floodwatch_model::names::RegionName;
-use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::time::{Mono, Now, UnixMs};
 use ipnet::IpNet;
 use smol_str::SmolStr;
 
 use self::claims::Claims;
-use self::decide::Decision;
+pub use self::claims::is_watched;
+use self::decide::{Decision, Place};
 use self::effects::Effects;
 use self::outlet::Outlet;
 pub use self::outlet::{Delivery, Failure};
-use self::route::Source;
+use self::route::{Reason, Source, Told};
 use self::trail::{Start, Trail};
-use crate::event::Target;
-use crate::rules::Rules;
-use crate::state::{Claim, Fact, Phase, State, Victim};
+use crate::event::{Ending, News};
+use crate::rules::{Rules, Verdicts};
+use crate::state::{Claim, Customers, Fact, Phase, Sent, State, Victim};
 
 /// A victim may be under attack again. But rules that forbid a route must withdraw it even with no cluster to ask.
 const WAIT_FOR_ATTACKS: std::time::Duration = std::time::Duration::from_secs(3);
@@ -45,37 +48,52 @@ pub struct Plan {
     rules: Rules,
     claims: Claims,
     orders: Vec<Order>,
+    /// The cluster's time, when the monotonic clock read so.
+    cluster_time: Option<(UnixMs, Mono)>,
+    /// As it was last saved.
+    skew_ms: Option<i64>,
+    customers: Customers,
     last_order: Option<u64>,
     /// The orders after this one may have come and gone while the controller was away.
     unswept_after: Option<u64>,
     /// What each claim and order has asked of the outputs.
     asked: BTreeMap<Source, Asked>,
-    /// The open attacks that a policy would act on if they were larger.
-    small: BTreeSet<Victim>,
+    /// The victims of open attacks, and those of unconfirmed floods.
+    attacked: BTreeSet<Victim>,
     unconfirmed: BTreeSet<Victim>,
-    /// The attacks that were recorded late and may be over, with when to act on each all the same.
+    /// When each region was last known, by the cluster's clock.
+    watched: BTreeMap<RegionName, UnixMs>,
+    /// The regions that are no longer listed, and when their last verdicts were looked for.
+    removed: BTreeMap<RegionName, Told>,
+    /// The attacks that may be over, being late or from before a restart, or whose verdict is being read, with when to act on each all the same.
     held_up: BTreeMap<Victim, Mono>,
     outlets: BTreeMap<SmolStr, Outlet>,
     /// Through the verdicts that came while the controller was away.
     sweep: Trail,
+    /// Holds stand still until `sweep` has caught up, or until then.
+    catches_up_until: Option<Mono>,
+    /// Whether it has yet to catch up for the first time.
+    is_starting: bool,
+    /// Since when the cluster has told of verdicts that the plan has not acted on.
+    behind_since: Option<Mono>,
     reviewed: Option<Mono>,
     tickets: u64,
-    /// After a start with withdrawals left over, nothing is sent until the open attacks are known, or until then.
+    /// After a start with withdrawals left over, nothing is sent until the plan has caught up, or until then.
     waits_until: Option<Mono>,
     effects: Effects,
 }
 
 #[derive(Debug, Default)]
 struct Asked {
-    targets: Vec<(SmolStr, Target)>,
+    places: Vec<Place>,
     notes: Vec<Arc<Diversion>>,
 }
 
 impl Plan {
-    pub fn new(now: Now, controller: SmolStr, rules: Rules, state: State) -> Result<Self> {
-        let State { claims, calms, routes, marks, orders, last_order, past } = state;
-        let placed = routes.iter().filter(|(_, sent)| sent.since_ms.is_some());
-        check_no_orphans(&rules, placed.map(|((output, _), sent)| (output, sent.neighbor)))?;
+    pub fn new(now: Now, controller: SmolStr, mut rules: Rules, state: State) -> Result<Self> {
+        let State { claims, calms, routes, marks, orders, last_order, customers, skew_ms, past } = state;
+        check_no_orphans(&rules, routes.iter().map(|((output, _), sent)| (output, sent)))?;
+        rules.policies.set_list(&customers);
         let outlets = rules.profiles.iter().map(|(name, profile)| {
             (SmolStr::from(name), Outlet::new(name.into(), profile.clone(), rules.repeat))
         });
@@ -84,13 +102,22 @@ impl Plan {
             rules,
             claims: Claims::default(),
             orders,
+            cluster_time: skew_ms
+                .map(|skew_ms| (UnixMs(now.wall.0.saturating_add_signed(skew_ms)), now.mono)),
+            skew_ms,
+            customers,
             last_order,
             unswept_after: last_order,
             asked: BTreeMap::new(),
-            small: BTreeSet::new(),
+            attacked: BTreeSet::new(),
+            watched: BTreeMap::new(),
+            removed: BTreeMap::new(),
             unconfirmed: BTreeSet::new(),
             held_up: BTreeMap::new(),
             sweep: Trail::new(None, Start::Next),
+            catches_up_until: None,
+            is_starting: true,
+            behind_since: Some(now.mono),
             reviewed: None,
             tickets: 0,
             waits_until: None,
@@ -99,15 +126,23 @@ impl Plan {
         };
         calms.into_iter().for_each(|(region, calm)| plan.claims.restore_calm(region, calm));
         for (victim, claim) in claims {
+            // It may have ended meanwhile, and must get nothing new because a pause has run out or the rules differ.
+            plan.held_up
+                .extend((claim.phase == Phase::Open).then(|| (victim.clone(), now.mono + WAIT_FOR_ATTACKS)));
             plan.claims.set(&victim, Some(claim), &plan.rules);
         }
-        plan.decide_all("");
-        for ((output, target), sent) in routes {
-            match plan.outlets.get_mut(&output) {
-                Some(outlet) => outlet.table.restore(target, sent, &mut plan.effects),
+        plan.decide_all(&Reason::default());
+        for ((output, target), mut sent) in routes {
+            let has_moved = has_moved(&plan.rules, &output, &sent);
+            match plan.outlets.get_mut(&output).filter(|_| !has_moved) {
+                Some(outlet) => {
+                    sent.receiver = Some(outlet.profile.receiver.clone());
+                    outlet.table.restore(target, sent, &mut plan.effects);
+                }
                 None => plan.effects.facts.push(Fact::Route(output, target, None)),
             }
         }
+        plan.expire_orders();
         for ((reader, region), mark) in marks {
             match reader.as_ref().map(|name| plan.outlets.get_mut(name).and_then(|own| own.reports.as_mut()))
             {
@@ -131,20 +166,43 @@ impl Plan {
     }
 
     /// What the new rules no longer permit is withdrawn at once, even in a flood.
-    pub fn set_rules(&mut self, rules: Rules) -> Result<()> {
-        let in_use = self.outlets.iter().flat_map(|(name, outlet)| {
-            let (routes, rules, _) = outlet.table.load();
-            std::iter::repeat_n((name, outlet.profile.neighbor), routes + rules)
-        });
-        check_no_orphans(&rules, in_use)?;
+    pub fn set_rules(&mut self, mut rules: Rules) -> Result<()> {
+        let sent = self.outlets.iter().flat_map(|(name, own)| own.table.sent().map(move |sent| (name, sent)));
+        check_no_orphans(&rules, sent)?;
+        rules.policies.set_list(&self.customers);
+        for (name, outlet) in &mut self.outlets {
+            if rules.profiles.get(name.as_str()).is_none_or(|new| new.receiver != outlet.profile.receiver) {
+                outlet.table.abandon(&mut self.effects);
+            }
+        }
         self.outlets.retain(|name, _| rules.profiles.contains_key(name.as_str()));
         for (name, profile) in &rules.profiles {
             let new = || Outlet::new(name.into(), profile.clone(), rules.repeat);
             self.outlets.entry(name.into()).or_insert_with(new).configure(profile.clone(), rules.repeat);
         }
         self.rules = rules;
-        self.decide_all("the rules have changed");
+        self.decide_all(&Reason::own("the rules have changed"));
         Ok(())
+    }
+
+    /// The cluster's prefix list.
+    pub fn on_prefixes(&mut self, prefixes: Vec<Listed>) {
+        let customers = self.rules.policies.select(prefixes);
+        if customers != self.customers {
+            self.effects.facts.push(Fact::Customers(customers.clone()));
+            self.rules.policies.set_list(&customers);
+            self.customers = customers;
+            self.decide_all(&Reason::own("the prefix list has changed"));
+        }
+    }
+
+    /// That a policy is for nobody, whose victims then get another's.
+    pub fn misnamed(&self) -> Option<String> {
+        let names =
+            Vec::from_iter(self.rules.policies.strangers(&self.customers).map(|name| format!("{name:?}")));
+        (!names.is_empty()).then(|| {
+            format!("a policy is for {}, but the prefix list has no such customer", names.join(", "))
+        })
     }
 
     /// Gives out the free places, and returns what can be sent now.
@@ -156,7 +214,13 @@ impl Plan {
         }
         for outlet in self.outlets.values_mut() {
             outlet.table.admit(&mut self.effects);
-            while let Some(delivery) = outlet.next(self.tickets, &mut self.effects) {
+            while let Some(mut delivery) = outlet.next(self.tickets, &mut self.effects) {
+                if let (News::Verdict(verdict), Verdicts::Latest) =
+                    (&delivery.event.news, outlet.profile.verdicts)
+                {
+                    let attacked = self.attacked.iter().filter(|victim| victim.region == verdict.region);
+                    delivery.event.victims = attacked.map(|victim| victim.net).collect();
+                }
                 self.tickets += 1;
                 deliveries.push(delivery);
             }
@@ -175,21 +239,16 @@ impl Plan {
         }
     }
 
-    /// The output has lost what it was told.
-    pub fn on_output_reset(&mut self, output: &str) {
+    /// The output must be told everything again. If it `is_lost`, it no longer has it.
+    pub fn on_output_reset(&mut self, output: &str, is_lost: bool) {
         if let Some(outlet) = self.outlets.get_mut(output) {
-            outlet.table.forget(&mut self.effects);
+            outlet.table.forget(is_lost, &mut self.effects);
         }
     }
 
     /// What has changed since the last call. Save it before the deliveries that came with it are made.
     pub fn take_facts(&mut self) -> Vec<Fact> {
         std::mem::take(&mut self.effects.facts)
-    }
-
-    /// The regions whose history must be read, and after which `seq`.
-    pub fn missing(&self) -> BTreeSet<(RegionName, u64)> {
-        self.trails().flat_map(Trail::missing).map(|(region, after)| (region.clone(), after)).collect()
     }
 
     /// The newest verdict of each region that is known to exist.
@@ -201,7 +260,7 @@ impl Plan {
 
     /// Whether the sizes of the open attacks could change anything.
     pub fn needs_sizes(&self) -> bool {
-        !self.small.is_empty() || self.outlets.values().any(|outlet| outlet.table.load().2 > 0)
+        !self.attacked.is_empty() && self.rules.bounds.allowed().next().is_some()
     }
 
     pub fn outputs(&self) -> Vec<OutputStatus> {
@@ -230,18 +289,16 @@ impl Plan {
         self.outlets.values().filter_map(|outlet| Some(&outlet.reports.as_ref()?.trail)).chain([&self.sweep])
     }
 
-    fn decide_all(&mut self, reason: &str) {
-        let claims: Vec<_> =
-            self.claims.iter().map(|(victim, claim)| (victim.clone(), claim.clone())).collect();
-        for (victim, claim) in claims {
+    fn decide_all(&mut self, reason: &Reason) {
+        for (victim, claim) in self.claims.to_vec() {
             self.claims.set(&victim, Some(claim), &self.rules);
             self.decide(&victim, reason);
         }
-        self.orders.clone().iter().for_each(|order| self.obey(order, reason));
+        self.obey_all(reason);
     }
 
     /// The one way in which a claim changes. `reason` explains what is withdrawn for it.
-    fn set_claim(&mut self, victim: &Victim, claim: Option<Claim>, reason: &str) {
+    fn set_claim(&mut self, victim: &Victim, claim: Option<Claim>, reason: &Reason) {
         if self.claims.get(victim) != claim.as_ref() {
             self.effects.facts.push(Fact::Claim(victim.clone(), claim.clone()));
             self.claims.set(victim, claim, &self.rules);
@@ -249,55 +306,58 @@ impl Plan {
         }
     }
 
-    fn decide(&mut self, victim: &Victim, reason: &str) {
-        let claim =
-            self.claims.get(victim).filter(|claim| claim.is_live() && !self.held_up.contains_key(victim));
-        let decided = claim.map(|claim| decide::for_claim(victim, claim, &self.rules, &self.orders));
-        let (mut decision, open) =
-            (decided.unwrap_or_default(), claim.filter(|claim| claim.phase == Phase::Open));
-        for (set, is_in) in [
-            (&mut self.small, decision.is_below_a_threshold && victim.is_confirmed),
-            (&mut self.unconfirmed, !victim.is_confirmed),
-        ] {
-            _ = if is_in && open.is_some() { set.insert(victim.clone()) } else { set.remove(victim) };
-        }
-        decision.notes.retain(|_| open.is_some());
+    fn decide(&mut self, victim: &Victim, reason: &Reason) {
+        // A withdrawal from before a crash waits until it is known whether the flood has been back.
+        let counts = |claim: &&Claim| self.is_starting || !matches!(claim.phase, Phase::Released(_));
+        let claim = self.claims.get(victim).filter(counts);
+        let open = claim.filter(|claim| claim.phase == Phase::Open);
+        let is_acting = open.is_some() && !self.held_up.contains_key(victim);
+        let decided =
+            claim.map(|claim| decide::for_claim(victim, claim, is_acting, &self.rules, &self.orders));
+        let mut decision = decided.unwrap_or_default();
+        let set = if victim.is_confirmed { &mut self.attacked } else { &mut self.unconfirmed };
+        _ = if open.is_some() { set.insert(victim.clone()) } else { set.remove(victim) };
+        decision.notes.retain(|_| is_acting);
         let (attacks, customer) =
             (open.and_then(|own| own.attack.clone()), open.and_then(|own| own.customer.clone()));
         let about = Diversion { attacks: attacks.into_iter().collect(), customer, ..self.blank(victim.net) };
         self.ask(Source::Victim(victim.clone()), decision, &about, reason);
     }
 
-    fn obey(&mut self, order: &Order, reason: &str) {
-        if let Some(prefix) = order.prefix {
-            let about = Diversion { by: Some(order.by.clone()), ..self.blank(prefix) };
-            self.ask(Source::Order(order.id), decide::for_order(order, &self.rules), &about, reason);
-        }
-    }
-
     /// Replaces all that `source` has asked for. Its notes are made from `about`.
-    fn ask(&mut self, source: Source, decision: Decision, about: &Diversion, reason: &str) {
-        let (old, effects) = (self.asked.remove(&source).unwrap_or_default(), &mut self.effects);
-        let reason = decision.overruled.as_deref().unwrap_or(reason);
-        for (output, target) in old.targets.into_iter().filter(|own| !decision.wants.contains_key(own)) {
+    fn ask(&mut self, source: Source, decision: Decision, about: &Diversion, reason: &Reason) {
+        let (mut old, effects) = (self.asked.remove(&source).unwrap_or_default(), &mut self.effects);
+        old.places.retain(|own| !decision.wants.contains_key(own));
+        let places: Vec<_> = decision.wants.keys().cloned().collect();
+        // The new wants come first, so that no route is left to another source in between.
+        for ((output, target, measure), want) in decision.wants {
             if let Some(outlet) = self.outlets.get_mut(&output) {
-                outlet.table.unwant(target, &source, reason, effects);
+                outlet.table.want(target, (source.clone(), measure), want, effects);
             }
         }
-        let targets: Vec<_> = decision.wants.keys().cloned().collect();
-        for ((output, target), want) in decision.wants {
+        let reason = match (&decision.overruled, reason.ending) {
+            // An older order may have taken the route away once before, and its key is spent.
+            (Some(own @ Reason { ending: Some(Ending::Order(id)), .. }), Some(Ending::Order(first)))
+                if *id >= first =>
+            {
+                own
+            }
+            (_, Some(Ending::Order(_))) => &Reason::own("an order has changed"),
+            _ => reason,
+        };
+        for (output, target, measure) in old.places {
             if let Some(outlet) = self.outlets.get_mut(&output) {
-                outlet.table.want(target, source.clone(), want, effects);
+                outlet.table.unwant(target, &(source.clone(), measure), reason, effects);
             }
         }
         let note =
             |(action, state, why)| Arc::new(Diversion { action, state, reason: Some(why), ..about.clone() });
         let notes: Vec<_> = decision.notes.into_iter().map(note).collect();
         for note in notes.iter().filter(|note| !old.notes.contains(note)) {
-            let verb = if note.state == DiversionState::Proposed {
-                "waiting for a person to confirm"
-            } else {
-                "refusing"
+            let verb = match note.state {
+                DiversionState::Proposed => "waiting for a person to confirm",
+                DiversionState::Queued => "waiting to",
+                _ => "refusing",
             };
             tracing::warn!(
                 "{verb} {} {}: {}",
@@ -307,8 +367,8 @@ impl Plan {
             );
         }
         effects.revision += u64::from(notes != old.notes);
-        if !targets.is_empty() || !notes.is_empty() {
-            self.asked.insert(source, Asked { targets, notes });
+        if !places.is_empty() || !notes.is_empty() {
+            self.asked.insert(source, Asked { places, notes });
         }
     }
 
@@ -330,22 +390,28 @@ impl Plan {
     }
 }
 
-/// Removing an output, or pointing it at another neighbor, must not strand its routes. `in_use` has the
-/// output's name and neighbor for each.
-fn check_no_orphans<'a>(
-    rules: &Rules,
-    in_use: impl Iterator<Item = (&'a SmolStr, Option<IpAddr>)>,
-) -> Result<()> {
-    let is_kept = |&(output, neighbor): &(&SmolStr, _)| {
-        rules.profiles.get(output.as_str()).is_some_and(|profile| profile.neighbor == neighbor)
-    };
-    let orphans: Vec<_> = in_use.filter(|route| !is_kept(route)).map(|(output, _)| output).collect();
-    if let Some(&output) = orphans.first() {
+fn has_moved(rules: &Rules, output: &str, sent: &Sent) -> bool {
+    rules.profiles.get(output).is_none_or(|profile| match &sent.receiver {
+        Some(receiver) => *receiver != profile.receiver,
+        None => sent.since_ms.is_some() && sent.neighbor != profile.neighbor,
+    })
+}
+
+/// Removing an output, or pointing it at another receiver, must not strand its routes.
+fn check_no_orphans<'a>(rules: &Rules, routes: impl Iterator<Item = (&'a SmolStr, &'a Sent)>) -> Result<()> {
+    let orphans = routes.filter(|(output, sent)| sent.may_be_in_force() && has_moved(rules, output, sent));
+    let (given_up, orphans): (Vec<_>, Vec<_>) =
+        orphans.partition(|(output, _)| rules.give_up.iter().any(|name| name == *output));
+    if let Some(&(output, _)) = orphans.first() {
         bail!(
-            "the state lists {} diverted prefixes, but no output has that name and neighbor: put output.{output} \
-             back as it was, with `actions = []` until they are withdrawn",
-            orphans.iter().filter(|&&other| other == output).count()
+            "the state lists {} diverted prefixes, but no output has that name and receiver: put output.{output} \
+             back as it was, with `actions = []` until they are withdrawn, or if its receiver is gone add \
+             `give_up = [\"{output}\"]`",
+            orphans.iter().filter(|(other, _)| *other == output).count()
         );
+    }
+    for (output, sent) in given_up {
+        tracing::warn!("giving up {} at the former receiver of output {output}", sent.route.target.prefix);
     }
     Ok(())
 }

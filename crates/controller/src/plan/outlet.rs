@@ -36,6 +36,10 @@ pub struct Failure {
     pub why: String,
     /// The far end has asked to be left alone for so long.
     pub retry_after: Option<Duration>,
+    /// Whether it is certain that the far end did not act on it.
+    pub is_refusal: bool,
+    /// Whether the far end has no route in force.
+    pub is_down: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,15 +48,23 @@ enum Turn {
     Verdict,
 }
 
-const TURNS: [Turn; 7] = [
-    Turn::Route(Urgency::New),
-    Turn::Route(Urgency::Restore),
-    Turn::Route(Urgency::Withdraw),
-    Turn::Route(Urgency::Retry),
-    Turn::Verdict,
-    Turn::Route(Urgency::Sweep),
-    Turn::Route(Urgency::Remind),
+/// Of one rank, what has been due for longest goes first, so that retries starve nothing.
+const TURNS: [&[Turn]; 5] = [
+    &[Turn::Route(Urgency::New)],
+    &[Turn::Route(Urgency::Restore)],
+    &[Turn::Route(Urgency::Withdraw)],
+    &[Turn::Verdict, Turn::Route(Urgency::Retry), Turn::Route(Urgency::Remind)],
+    &[Turn::Route(Urgency::Sweep)],
 ];
+
+/// When a turn can be taken.
+#[derive(Clone, Copy, Debug)]
+struct Due {
+    at: Mono,
+    /// When it would have been, were the output idle.
+    since: Mono,
+    is_retry: bool,
+}
 
 #[derive(Debug)]
 struct Flight {
@@ -69,7 +81,8 @@ pub struct Outlet {
     pub table: Table,
     pub reports: Option<Reports>,
     flights: BTreeMap<u64, Flight>,
-    /// Until when all that is not new must wait, and until when everything must.
+    /// Until when retries must wait, until when all that is not new must, and until when everything must.
+    retries_from: Mono,
     paused_until: Mono,
     closed_until: Mono,
     /// When the routes that have been sent would all have gone, at an even pace.
@@ -88,6 +101,7 @@ impl Outlet {
             table,
             reports,
             flights,
+            retries_from: paused_until,
             paused_until,
             closed_until,
             paced_until,
@@ -110,8 +124,10 @@ impl Outlet {
     /// `ticket` must be new.
     pub fn next(&mut self, ticket: u64, effects: &mut Effects) -> Option<Delivery> {
         let now = effects.now.mono;
-        let (turn, is_retry) = TURNS.into_iter().find_map(|turn| {
-            self.due(turn).filter(|&(due, _)| due <= now).map(|(_, is_retry)| (turn, is_retry))
+        let (turn, Due { is_retry, .. }) = TURNS.into_iter().find_map(|rank| {
+            let ready =
+                rank.iter().filter_map(|&turn| Some((turn, self.due(turn).filter(|due| due.at <= now)?)));
+            ready.min_by_key(|(_, due)| due.since)
         })?;
         let event = match turn {
             Turn::Verdict => self.reports.as_mut()?.start(self.repeat)?,
@@ -127,24 +143,24 @@ impl Outlet {
 
     /// When `next` has something, unless an outcome comes first.
     pub fn next_timer(&self) -> Option<Mono> {
-        TURNS.into_iter().filter_map(|turn| self.due(turn)).map(|(due, _)| due).min()
+        TURNS.into_iter().flatten().filter_map(|&turn| self.due(turn)).map(|due| due.at).min()
     }
 
     fn gap(&self) -> Duration {
         Duration::from_secs(1) / self.profile.pace
     }
 
-    /// With whether it has failed before.
-    fn due(&self, turn: Turn) -> Option<(Mono, bool)> {
-        let (due, is_retry) = match turn {
+    fn due(&self, turn: Turn) -> Option<Due> {
+        let (since, paced, is_retry) = match turn {
             Turn::Verdict => {
-                self.reports.as_ref()?.first(self.repeat).map(|(due, _, failed, _)| (due, failed))?
+                let (due, _, has_failed, _) = self.reports.as_ref()?.first(self.repeat)?;
+                (due, Mono::default(), has_failed)
             }
             Turn::Route(urgency) => {
                 // What can wait leaves half of a burst to what cannot.
                 let burst = if urgency <= Urgency::Retry { BURST } else { BURST / 2 };
                 let paced = Mono(self.paced_until.0.saturating_sub(burst.saturating_sub(self.gap())));
-                (self.table.due(urgency)?.max(paced), urgency == Urgency::Retry)
+                (self.table.due(urgency)?, paced, urgency == Urgency::Retry)
             }
         };
         let is_new = turn == Turn::Route(Urgency::New);
@@ -158,19 +174,22 @@ impl Outlet {
         let waits = self.flights.values().filter(|own| !is_new || !(self.profile.overlaps || own.is_retry));
         let alone = waits.map(|flight| flight.began + PATIENCE).max().unwrap_or_default();
         let paused = if is_new { Mono::default() } else { self.paused_until };
-        (!is_full).then(|| (due.max(alone).max(paused).max(self.closed_until), is_retry))
+        let retries_from = if is_retry { self.retries_from } else { Mono::default() };
+        let at = since.max(paced).max(alone).max(paused).max(retries_from).max(self.closed_until);
+        (!is_full).then_some(Due { at, since, is_retry })
     }
 
     pub fn on_outcome(&mut self, delivery: &Delivery, outcome: Result<(), Failure>, effects: &mut Effects) {
         let (Some(flight), now) = (self.flights.remove(&delivery.ticket), effects.now.mono) else { return };
         match (&delivery.event.news, &mut self.reports) {
             (News::Verdict(verdict), Some(reports)) => reports.on_outcome(verdict, outcome.is_ok(), effects),
-            (news, _) => self.table.on_outcome(news, outcome.is_ok(), effects),
+            (news, _) => self.table.on_outcome(news, outcome.as_ref().err(), effects),
         }
-        let Err(Failure { why, retry_after }) = outcome else { return };
+        let Err(Failure { why, retry_after, .. }) = outcome else { return };
         // One that hung has had its pause already.
         let pause = PAUSE_AFTER_FAILURE.saturating_sub(now.since(flight.began));
-        self.paused_until = now + pause;
+        // That something fails again says nothing of the rest.
+        *(if flight.is_retry { &mut self.retries_from } else { &mut self.paused_until }) = now + pause;
         let closed_for = retry_after.or(flight.is_new.then_some(pause)).unwrap_or_default();
         (self.closed_until, self.error) = (self.closed_until.max(now + closed_for), Some(why));
     }

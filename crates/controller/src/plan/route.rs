@@ -1,14 +1,16 @@
 //! One route or rule at one output: who wants it, and what the output has been told.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::DiversionState;
 use floodwatch_model::time::Mono;
+use ipnet::IpNet;
 use smol_str::SmolStr;
 
-use crate::event::{Cause, Measure, Route, Target};
+use crate::event::{Cause, Ending, Measure, Route, Target};
 use crate::state::{Sent, Victim};
 
 const FIRST_REMINDER: Duration = Duration::from_secs(1);
@@ -19,7 +21,8 @@ const MOST_ATTACKS: usize = 32;
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Source {
     Victim(Victim),
-    Order(u64),
+    /// All the orders for a prefix.
+    Orders(IpNet),
 }
 
 /// Who gets a place in a budget.
@@ -51,13 +54,33 @@ impl Rank {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Want {
-    pub measure: Measure,
     pub rank: Rank,
+    /// Whether the victim's attack has ended.
     pub is_over: bool,
+    /// Whether it counts only while just that is in force.
+    pub only_keeps: bool,
     pub cause: Cause,
     pub attack: Option<AttackId>,
     pub customer: Option<SmolStr>,
     pub by: Option<SmolStr>,
+}
+
+/// Why a want went.
+#[derive(Clone, Debug, Default)]
+pub struct Reason {
+    pub words: String,
+    /// None if it is this controller's own doing.
+    pub ending: Option<Ending>,
+}
+
+impl Reason {
+    pub fn over(words: impl Into<String>) -> Self {
+        Self { words: words.into(), ending: Some(Ending::Over) }
+    }
+
+    pub fn own(words: &str) -> Self {
+        Self { words: words.into(), ending: None }
+    }
 }
 
 /// When an output first and last acknowledged something.
@@ -109,18 +132,22 @@ pub enum Urgency {
 
 #[derive(Debug, Default)]
 pub struct Entry {
-    pub wants: BTreeMap<Source, Want>,
+    pub wants: BTreeMap<(Source, Measure), Want>,
     pub sent: Option<Sent>,
     /// For the cause in `sent`, or for an earlier one.
     pub told: Option<(Cause, Told)>,
     /// Whether the output has yet to acknowledge it for the first time.
     pub is_new: bool,
+    /// Whether the output is known not to have it, or to be down, since it last acknowledged it.
+    pub is_lost: bool,
+    /// Whether the output cannot have it, unless by the try that is under way.
+    pub is_untouched: bool,
     /// Whether it must make room, though it is wanted.
     pub is_displaced: bool,
     pub is_in_flight: bool,
     pub retry: Option<Retry>,
     /// Why the last want went.
-    pub reason: Option<String>,
+    pub reason: Option<Reason>,
 }
 
 impl Entry {
@@ -129,36 +156,40 @@ impl Entry {
         self.sent.as_ref().is_some_and(|sent| sent.since_ms.is_some())
     }
 
-    fn counted(&self) -> impl Iterator<Item = &Want> {
+    fn counted(&self) -> impl Iterator<Item = (Measure, &Want)> {
         let in_force = self.sent.as_ref().filter(|_| self.has_place()).map(|sent| sent.route.measure);
-        self.wants.values().filter(move |want| !want.is_over || Some(want.measure) == in_force)
+        let all = self.wants.iter().map(|(&(_, measure), want)| (measure, want));
+        all.filter(move |&(measure, want)| !want.only_keeps || Some(measure) == in_force)
     }
 
-    /// A person's order goes before any policy, and a blackhole before a diversion.
-    pub fn best(&self) -> Option<&Want> {
-        self.counted().max_by_key(|want| (want.rank.class == Class::Ordered, want.measure.action, want.rank))
+    /// A person's order goes before any policy, and then the sterner measure.
+    pub fn best(&self) -> Option<(Measure, &Want)> {
+        self.counted().max_by_key(|(measure, want)| {
+            (want.rank.class == Class::Ordered, measure.action, Reverse(measure.rate_bps), want.rank)
+        })
     }
 
     pub fn rank(&self) -> Option<Rank> {
-        self.counted().map(|want| want.rank).max()
+        self.counted().map(|(_, want)| want.rank).max()
     }
 
+    /// Whether it is to be announced if it is not in force.
     pub fn is_live(&self) -> bool {
-        self.wants.values().any(|want| !want.is_over)
+        self.wants.values().any(|want| !want.only_keeps)
     }
 
     /// Whether what was sent must be withdrawn.
     pub fn is_leaving(&self) -> bool {
         let Some(sent) = &self.sent else { return false };
         match self.best() {
-            Some(best) => self.has_place() && (self.is_displaced || best.measure != sent.route.measure),
+            Some((measure, _)) => self.has_place() && (self.is_displaced || measure != sent.route.measure),
             None => true,
         }
     }
 
     /// What to say of it now. Its cause never goes back, so a withdrawal is as new as every announcement.
     pub fn route(&self, target: Target) -> Option<Route> {
-        let (best, sent) = (self.best()?, self.sent.as_ref().map(|sent| &sent.route));
+        let ((measure, best), sent) = (self.best()?, self.sent.as_ref().map(|sent| &sent.route));
         let causes = self.wants.values().map(|want| &want.cause).chain(sent.map(|sent| &sent.cause));
         let mut attacks = sent.map(|sent| sent.attacks.clone()).unwrap_or_default();
         attacks.extend(self.wants.values().filter_map(|want| want.attack.clone()));
@@ -167,14 +198,7 @@ impl Entry {
         attacks.drain(..attacks.len().saturating_sub(MOST_ATTACKS));
         let customer =
             best.customer.clone().or_else(|| self.wants.values().find_map(|want| want.customer.clone()));
-        Some(Route {
-            target,
-            measure: best.measure,
-            cause: causes.max()?.clone(),
-            attacks,
-            customer,
-            by: best.by.clone(),
-        })
+        Some(Route { target, measure, cause: causes.max()?.clone(), attacks, customer, by: best.by.clone() })
     }
 
     /// What must be sent for it next, and from when.
@@ -197,8 +221,10 @@ impl Entry {
     pub fn state(&self) -> Option<DiversionState> {
         Some(match self.has_place() {
             true if self.is_leaving() => DiversionState::Withdrawing,
-            true if self.told.is_none() && (self.is_new || self.retry.is_some()) => DiversionState::Sending,
-            true if self.is_live() => DiversionState::Announced,
+            true if self.told.is_none() && (self.is_new || self.is_lost || self.retry.is_some()) => {
+                DiversionState::Sending
+            }
+            true if self.counted().any(|(_, want)| !want.is_over) => DiversionState::Announced,
             true => DiversionState::Held,
             false if self.is_live() => DiversionState::Queued,
             false => return None,

@@ -18,8 +18,9 @@ use floodwatch_model::time::Mono;
 use smol_str::SmolStr;
 
 use super::effects::Effects;
-use super::route::{Entry, Rank, Retry, Source, Told, Urgency, Want};
-use crate::event::{Event, News, Route, Target, rule};
+use super::outlet::Failure;
+use super::route::{Entry, Rank, Reason, Retry, Source, Told, Urgency, Want};
+use crate::event::{Ending, Event, Measure, News, Route, Target, rule};
 use crate::rules::Profile;
 use crate::state::{Fact, Sent};
 
@@ -37,6 +38,9 @@ pub struct Table {
     repeat: Duration,
     replaces: bool,
     neighbor: Option<IpAddr>,
+    receiver: SmolStr,
+    /// Whether routes from before a restart are taken to be in force, though the output has not said so.
+    trusts_restored: bool,
     entries: BTreeMap<Target, (Entry, Filed)>,
     jobs: BTreeMap<Urgency, BTreeSet<Job>>,
     /// For routes, and for Flowspec rules.
@@ -78,37 +82,66 @@ impl Table {
     pub fn configure(&mut self, profile: &Profile, repeat: Duration) {
         (self.budgets[0].most, self.budgets[1].most) = (profile.max_routes, profile.max_rules);
         (self.repeat, self.replaces, self.neighbor) = (repeat, profile.replaces, profile.neighbor);
+        self.receiver = profile.receiver.clone();
     }
 
     /// What was sent before a restart. Call it after that entry's wants are set.
     pub fn restore(&mut self, target: Target, sent: Sent, effects: &mut Effects) {
-        self.change(target, effects, |entry| entry.sent = Some(sent));
-    }
-
-    pub fn want(&mut self, target: Target, source: Source, want: Want, effects: &mut Effects) {
-        self.change(target, effects, |entry| _ = entry.wants.insert(source, want));
-    }
-
-    pub fn unwant(&mut self, target: Target, source: &Source, reason: &str, effects: &mut Effects) {
+        self.trusts_restored = true;
         self.change(target, effects, |entry| {
-            entry.wants.remove(source);
-            entry.reason = Some(reason.into());
+            (entry.is_untouched, entry.is_new) = (sent.is_refused, sent.is_refused);
+            entry.sent = Some(sent);
         });
+    }
+
+    pub fn want(&mut self, target: Target, by: (Source, Measure), want: Want, effects: &mut Effects) {
+        self.change(target, effects, |entry| _ = entry.wants.insert(by, want));
+    }
+
+    pub fn unwant(&mut self, target: Target, by: &(Source, Measure), reason: &Reason, effects: &mut Effects) {
+        self.change(target, effects, |entry| {
+            entry.wants.remove(by);
+            entry.reason = Some(reason.clone());
+        });
+    }
+
+    /// Whether just that has a place.
+    pub fn has(&self, target: Target, measure: Measure) -> bool {
+        let sent = self.entries.get(&target).and_then(|(entry, _)| entry.sent.as_ref());
+        sent.is_some_and(|sent| sent.since_ms.is_some() && sent.route.measure == measure)
+    }
+
+    pub fn sent(&self) -> impl Iterator<Item = &Sent> {
+        self.entries.values().filter_map(|(entry, _)| entry.sent.as_ref())
     }
 
     /// Has `route` withdrawn unless it is wanted, since another controller may have announced it.
-    pub fn sweep(&mut self, route: Route, effects: &mut Effects) {
+    pub fn sweep(&mut self, route: Route, reason: &Reason, effects: &mut Effects) {
         let has_room = self.entries.len() < MOST_ENTRIES_TO_SWEEP;
         self.change(route.target, effects, |entry| match &mut entry.sent {
             Some(sent) => sent.route.cause = route.cause.max(sent.route.cause.clone()),
-            None => entry.sent = has_room.then_some(Sent { route, since_ms: None, neighbor: None }),
+            None => {
+                (entry.sent, entry.reason) = (has_room.then(|| Sent::new(route, None)), Some(reason.clone()))
+            }
         });
     }
 
-    /// The output has lost what it was told, or would be told it differently now.
-    pub fn forget(&mut self, effects: &mut Effects) {
+    /// The output would be told everything differently now, or `is_lost`: it no longer has what it was told.
+    pub fn forget(&mut self, is_lost: bool, effects: &mut Effects) {
+        self.change_all(effects, |entry| {
+            (entry.told, entry.retry) = (None, None);
+            entry.is_lost |= is_lost;
+        });
+    }
+
+    /// The output leads to another receiver now, which has none of it.
+    pub fn abandon(&mut self, effects: &mut Effects) {
+        self.change_all(effects, |entry| (entry.sent, entry.is_displaced) = (None, false));
+    }
+
+    fn change_all(&mut self, effects: &mut Effects, change: impl Fn(&mut Entry)) {
         for target in self.entries.keys().copied().collect::<Vec<_>>() {
-            self.change(target, effects, |entry| (entry.told, entry.retry) = (None, None));
+            self.change(target, effects, &change);
         }
     }
 
@@ -132,8 +165,14 @@ impl Table {
         let (first, last) = (budget.queued.last().copied(), budget.placed.first().copied());
         let is_over = budget.placed.len() > budget.most;
         if let Some((_, Reverse(target))) = first.filter(|_| budget.used() < budget.most) {
+            let receiver = Some(self.receiver.clone());
             self.change(target, effects, |entry| {
-                entry.sent = entry.route(target).map(|route| Sent { route, since_ms, neighbor });
+                entry.is_untouched = entry.sent.is_none();
+                entry.sent = entry.route(target).map(|route| Sent {
+                    neighbor,
+                    receiver,
+                    ..Sent::new(route, since_ms)
+                });
                 (entry.is_new, entry.told, entry.retry) = (true, None, None);
             });
         } else if let Some((rank, target)) = last
@@ -173,33 +212,57 @@ impl Table {
         let (_, target) = self.first(urgency)?;
         self.change(target, effects, |entry| {
             entry.is_in_flight = true;
-            let route = entry.sent.as_ref()?.route.clone();
-            if !entry.is_leaving() {
-                return Some(Event { news: News::Announce(route), repeat: entry.told.is_some() });
+            let (is_leaving, is_wanted) = (entry.is_leaving(), entry.best().is_some());
+            let sent = entry.sent.as_mut()?;
+            if !is_leaving {
+                (sent.is_refused, sent.ending) = (false, None);
+                return Some(Event {
+                    news: News::Announce(sent.route.clone()),
+                    repeat: entry.told.is_some(),
+                    victims: Vec::new(),
+                });
             }
+            let known = entry.reason.as_ref().and_then(|reason| reason.ending).filter(|_| !is_wanted);
+            let ending =
+                *sent.ending.get_or_insert(known.or(sent.since_ms.map(Ending::Own)).unwrap_or(Ending::Over));
             // Whatever the outcome, the output may no longer have it.
             (entry.told, entry.is_new) = (None, true);
-            Some(Event { news: News::Withdraw(route), repeat: false })
+            Some(Event {
+                news: News::Withdraw(sent.route.clone(), ending),
+                repeat: false,
+                victims: Vec::new(),
+            })
         })
     }
 
     /// Wants may have come and gone while the event was on its way.
-    pub fn on_outcome(&mut self, news: &News, is_done: bool, effects: &mut Effects) {
-        let (News::Announce(route) | News::Withdraw(route)) = news else { return };
+    pub fn on_outcome(&mut self, news: &News, failure: Option<&Failure>, effects: &mut Effects) {
+        let (News::Announce(route) | News::Withdraw(route, _)) = news else { return };
+        let (is_done, is_refusal) = (failure.is_none(), failure.is_some_and(|failure| failure.is_refusal));
+        if failure.is_some_and(|failure| failure.is_down) && std::mem::take(&mut self.trusts_restored) {
+            self.change_all(effects, |entry| entry.is_lost |= entry.told.is_none());
+        }
         let (now, shown) =
             (effects.now, self.entries.get(&route.target).and_then(|(_, filed)| filed.shown.clone()));
         let is_gone = self.change(route.target, effects, |entry| {
             entry.is_in_flight = false;
             entry.retry = (!is_done).then(|| Retry::again(entry.retry, now.mono));
+            if failure.is_some_and(|failure| failure.is_down) {
+                entry.told = None;
+            }
             let is_current = entry.sent.as_ref().is_some_and(|sent| sent.route.measure == route.measure);
+            if let (News::Announce(_), Some(sent)) = (news, &mut entry.sent) {
+                entry.is_untouched &= is_refusal;
+                sent.is_refused = entry.is_untouched;
+            }
             match news {
                 News::Announce(_) if is_done && is_current => {
                     let before = entry.told.take().filter(|(cause, _)| *cause == route.cause);
                     entry.told =
                         Some((route.cause.clone(), Told::again(before.map(|(_, told)| told), now.mono)));
-                    entry.is_new = false;
+                    (entry.is_new, entry.is_lost) = (false, false);
                 }
-                News::Withdraw(_) if is_done && entry.is_leaving() => {
+                News::Withdraw(..) if is_done && entry.is_leaving() => {
                     entry.is_displaced = false;
                     return entry.sent.take().is_some_and(|sent| sent.since_ms.is_some());
                 }
@@ -221,6 +284,7 @@ impl Table {
 
     pub fn has_withdrawals(&self) -> bool {
         self.budgets.iter().any(|budget| !budget.leaving.is_empty())
+            || self.sent().any(|sent| sent.ending.is_some())
     }
 
     pub fn is_failing(&self) -> bool {
@@ -243,6 +307,9 @@ impl Table {
         let (before, was_leaving) = (entry.sent.clone(), entry.is_leaving());
         let outcome = change(&mut entry);
         self.follow_wants(target, &mut entry);
+        if entry.is_leaving() && entry.sent.as_ref().is_some_and(|sent| sent.is_refused) {
+            (entry.sent, entry.is_displaced, entry.retry) = (None, false, None);
+        }
         if entry.is_leaving() != was_leaving {
             entry.retry = None;
         }
@@ -316,7 +383,7 @@ impl Table {
             DiversionState::Withdrawing if entry.best().is_some() => {
                 Some("another action replaces it".into())
             }
-            DiversionState::Withdrawing => entry.reason.clone(),
+            DiversionState::Withdrawing => entry.reason.as_ref().map(|reason| reason.words.clone()),
             _ => None,
         };
         Some(Diversion {

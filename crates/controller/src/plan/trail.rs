@@ -17,7 +17,7 @@ const MOST_KEPT: usize = 1_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Start {
-    /// After the verdict that is the latest when it first meets a region.
+    /// After the verdict that is the latest at its first start. A region that is added later is read whole.
     Next,
     /// With that verdict.
     Latest,
@@ -30,6 +30,8 @@ pub struct Trail {
     reader: Option<SmolStr>,
     start: Start,
     regions: BTreeMap<RegionName, Lane>,
+    /// Whether it knows which regions there were at its first start.
+    has_started: bool,
 }
 
 #[derive(Debug, Default)]
@@ -41,12 +43,13 @@ struct Lane {
 
 impl Trail {
     pub fn new(reader: Option<SmolStr>, start: Start) -> Self {
-        Self { reader, start, regions: BTreeMap::new() }
+        Self { reader, start, regions: BTreeMap::new(), has_started: false }
     }
 
     pub fn restore(&mut self, region: RegionName, mark: Mark) {
         if self.start != Start::AlwaysLatest {
             self.regions.insert(region, Lane { mark, kept: VecDeque::new() });
+            self.has_started = true;
         }
     }
 
@@ -54,12 +57,28 @@ impl Trail {
         self.regions.iter().map(|(region, lane)| (region, lane.mark))
     }
 
+    /// All the regions that the cluster has.
+    pub fn on_regions<'a>(&mut self, regions: impl Iterator<Item = &'a RegionName>, effects: &mut Effects) {
+        if !self.has_started {
+            for region in Vec::from_iter(regions.filter(|&region| !self.regions.contains_key(region))) {
+                self.rewind(region, effects);
+            }
+            self.has_started = !self.regions.is_empty();
+        }
+    }
+
     /// The region's newest verdict, or that it has none.
     pub fn on_head(&mut self, region: &RegionName, head: Option<(u64, Epoch)>, effects: &mut Effects) {
-        let seq = head.map_or(0, |(seq, _)| seq);
-        let Some(lane) = self.regions.get_mut(region) else {
-            let done = if self.start == Start::Next { seq } else { seq.saturating_sub(1) };
-            self.regions.insert(region.clone(), Lane { mark: Mark { done, head }, kept: VecDeque::new() });
+        let (seq, known) = (head.map_or(0, |(seq, _)| seq), self.regions.get_mut(region));
+        let is_added = known.is_none() && self.has_started && self.start != Start::AlwaysLatest;
+        let Some(lane) = known.filter(|lane| !lane.mark.waits) else {
+            let done = match self.start {
+                _ if is_added => 0,
+                Start::Next => seq,
+                Start::Latest | Start::AlwaysLatest => seq.saturating_sub(1),
+            };
+            let mark = Mark { done, head, waits: false };
+            self.regions.insert(region.clone(), Lane { mark, kept: VecDeque::new() });
             return self.save(region, effects);
         };
         lane.mark.head = lane.mark.head.max(head);
@@ -95,6 +114,10 @@ impl Trail {
             .map(|(region, lane)| (region, lane.mark.done))
     }
 
+    pub fn is_behind(&self) -> bool {
+        self.marks().any(|(_, mark)| mark.head.is_some_and(|(seq, _)| seq > mark.done))
+    }
+
     /// Moves past `verdict`, if that is its region's next.
     pub fn pass(&mut self, verdict: &Arc<Verdict>, effects: &mut Effects) {
         let Some(lane) = self.regions.get_mut(&verdict.region) else { return };
@@ -104,9 +127,10 @@ impl Trail {
         }
     }
 
-    /// The ledger no longer holds what was read of this region.
+    /// Has it start afresh from the region's latest verdict.
     pub fn rewind(&mut self, region: &RegionName, effects: &mut Effects) {
-        self.regions.remove(region);
+        let mark = Mark { waits: true, ..Mark::default() };
+        self.regions.insert(region.clone(), Lane { mark, kept: VecDeque::new() });
         self.save(region, effects);
     }
 

@@ -23,6 +23,12 @@ pub struct Line {
 }
 
 impl Line {
+    /// As ExaBGP names it.
+    pub fn family(&self) -> String {
+        let (version, is_rule) = (if self.what.contains(':') { 6 } else { 4 }, self.what.starts_with("flow"));
+        format!("ipv{version} {}", if is_rule { "flow" } else { "unicast" })
+    }
+
     pub fn for_exabgp(&self) -> String {
         let neighbor = self.neighbor.map(|address| format!("neighbor {address} ")).unwrap_or_default();
         let verb = if self.announce { "announce" } else { "withdraw" };
@@ -68,27 +74,69 @@ impl FromStr for Line {
     }
 }
 
-/// For each route in force, the newest attack that it was announced for.
-///
-/// A withdrawal that names an older attack was decided before its sender had read of the newer one. That
-/// sender, or any other that lives, withdraws the route again when the newer attack has ended.
+/// A connection's number.
+pub type Controller = u64;
+
+/// ExaBGP has long since sent so many withdrawals.
+const MOST_WITHDRAWN: usize = 100_000;
+
+/// What ExaBGP has been told of each route, and by whom.
 #[derive(Debug, Default)]
-pub struct Fence(BTreeMap<(Option<IpAddr>, String), Epoch>);
+pub struct Fence {
+    routes: BTreeMap<(Option<IpAddr>, String), Passed>,
+    withdrawn: usize,
+}
+
+#[derive(Debug, Default)]
+struct Passed {
+    attributes: String,
+    is_announced: bool,
+    /// The newest attack that each controller has announced it for.
+    wanted: BTreeMap<Controller, Epoch>,
+}
 
 impl Fence {
-    pub fn admits(&mut self, line: &Line) -> bool {
-        let key = (line.neighbor, line.what.clone());
-        let newer = self.0.get(&key).is_some_and(|&newest| newest > line.epoch);
-        match (line.announce, newer) {
-            (true, false) => _ = self.0.insert(key, line.epoch),
-            (false, false) => _ = self.0.remove(&key),
-            (_, true) => {}
+    /// The lines to give ExaBGP for this one.
+    ///
+    /// None for a withdrawal while another controller is there that wants the route for a newer attack, since it was
+    /// decided before its sender had read of that.
+    ///
+    /// ExaBGP 4.2 files what it has yet to send by attributes, and sends the files in any order. Only a withdrawal
+    /// takes a route out of its former file, so one goes before each change of attributes.
+    pub fn pass(&mut self, sender: Controller, line: &Line) -> Vec<Line> {
+        if self.withdrawn >= MOST_WITHDRAWN {
+            self.routes.retain(|_, passed| passed.is_announced);
+            self.withdrawn = 0;
         }
-        line.announce || !newer
+        let fresh = || Passed { attributes: line.attributes.clone(), ..Passed::default() };
+        let passed = self.routes.entry((line.neighbor, line.what.clone())).or_insert_with(fresh);
+        let mut lines = Vec::new();
+        if line.announce {
+            let epoch = passed.wanted.entry(sender).or_insert(line.epoch);
+            *epoch = line.epoch.max(*epoch);
+            lines.extend(
+                (passed.attributes != line.attributes).then(|| Line { announce: false, ..line.clone() }),
+            );
+        } else {
+            passed.wanted.remove(&sender);
+            if passed.wanted.values().any(|&newest| newest > line.epoch) {
+                return lines;
+            }
+            passed.wanted.clear();
+            self.withdrawn += 1;
+        }
+        (passed.attributes, passed.is_announced) = (line.attributes.clone(), line.announce);
+        lines.push(line.clone());
+        lines
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    /// Its routes stay, but nobody is left to withdraw them after its attacks.
+    pub fn on_gone(&mut self, controller: Controller) {
+        self.routes.values_mut().for_each(|passed| _ = passed.wanted.remove(&controller));
+    }
+
+    pub fn has_routes(&self) -> bool {
+        self.routes.values().any(|passed| passed.is_announced)
     }
 }
 
@@ -123,7 +171,34 @@ mod tests {
             ),
         ] {
             let line: Line = text.parse().unwrap();
-            assert_eq!((line.to_string(), fence.admits(&line)), (text, is_admitted));
+            let lines = fence.pass(line.announce.into(), &line);
+            assert_eq!((line.to_string(), !lines.is_empty()), (text, is_admitted));
+        }
+    }
+
+    #[test]
+    fn a_controller_that_is_gone_keeps_no_other_from_withdrawing() {
+        let (mut fence, newer) = (Fence::default(), VERSION_1.parse::<Line>().unwrap());
+        let older = Line { announce: false, epoch: Epoch(7), ..newer.clone() };
+        fence.pass(1, &newer);
+        assert_eq!(fence.pass(2, &older), []);
+        fence.on_gone(1);
+        assert_eq!(fence.pass(2, &older), [older]);
+    }
+
+    #[test]
+    fn a_change_of_attributes_is_preceded_by_a_withdrawal_with_the_new_ones() {
+        let mut fence = Fence::default();
+        for (verb, hop, expected) in [
+            ("announce", 66, &["announce"][..]),
+            ("announce", 66, &["announce"]),
+            ("announce", 99, &["withdraw", "announce"]),
+            ("withdraw", 99, &["withdraw"]),
+            ("announce", 66, &["withdraw", "announce"]),
+        ] {
+            let text = |verb| format!("v1 7 {verb} route 203.0.113.0/24 next-hop 192.0.2.{hop}");
+            let lines = fence.pass(1, &text(verb).parse().unwrap());
+            assert!(lines.iter().map(Line::to_string).eq(expected.iter().copied().map(text)), "{lines:?}");
         }
     }
 
@@ -151,7 +226,7 @@ mod tests {
             for (announce, epoch) in lines {
                 let line = Line { announce, epoch: Epoch(epoch), ..VERSION_1.parse().unwrap() };
                 let due = announce || announced.iter().all(|&earlier| earlier <= epoch);
-                prop_assert_eq!(fence.admits(&line), due);
+                prop_assert_eq!(!fence.pass(announce.into(), &line).is_empty(), due);
                 if announce {
                     announced.push(epoch);
                 } else if due {

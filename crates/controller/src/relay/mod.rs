@@ -6,7 +6,7 @@
 mod line;
 mod sessions;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::Path;
@@ -20,9 +20,9 @@ use tokio::sync::{Mutex, mpsc, watch};
 use tokio::time::{sleep, timeout};
 use tokio_util::codec::{Framed, LinesCodec};
 
-use self::line::Fence;
 pub use self::line::Line;
-use self::sessions::{QUESTION, Sessions};
+use self::line::{Controller, Fence};
+use self::sessions::{ABOUT_FAMILIES, ABOUT_SESSIONS, Sessions};
 
 const MAX_LINE_BYTES: usize = 4_096;
 const MAX_CONTROLLERS: usize = 64;
@@ -30,7 +30,15 @@ const MAX_CONTROLLERS: usize = 64;
 const ANSWER_WITHIN: Duration = Duration::from_millis(500);
 const ASK_EVERY: Duration = Duration::from_secs(1);
 
-/// A [`Line`] goes one way, and ExaBGP's answer, `done` or `error`, comes back.
+/// ExaBGP's own answers.
+pub const DONE: &str = "done";
+pub const ERROR: &str = "error";
+/// ExaBGP has the route, and no session to send it on.
+pub const DOWN: &str = "down";
+/// Another controller wants the route for a newer attack, so it is not withdrawn.
+pub const KEPT: &str = "kept";
+
+/// A [`Line`] goes one way, and one of those answers comes back.
 pub type Connection = Framed<UnixStream, LinesCodec>;
 
 pub fn connection(stream: UnixStream) -> Connection {
@@ -40,21 +48,30 @@ pub fn connection(stream: UnixStream) -> Connection {
 /// Runs until ExaBGP closes standard input.
 pub async fn run(socket: &Path) -> Result<()> {
     let listener = listen(socket).await.with_context(|| format!("cannot listen on {}", socket.display()))?;
-    let ((answer, answers), fresh_sessions) = (mpsc::channel(1), watch::Sender::new(()));
-    let announcing_since = Cell::new(Instant::now());
-    let exabgp = Mutex::new(ExaBgp { answers, fence: Fence::default(), acknowledges: true });
+    let ((answer, answers), changes) = (mpsc::channel(1), watch::Sender::new(()));
+    let (sessions, announcing_since) = (RefCell::default(), Cell::new(Instant::now()));
+    let exabgp = Mutex::new(ExaBgp {
+        answers,
+        fence: Fence::default(),
+        acknowledges: true,
+        sessions: &sessions,
+        announcing_since: &announcing_since,
+        asked: None,
+        changes: &changes,
+    });
     let accepted =
         stream::unfold(listener, async |listener| Some((listener.accept().await.ok()?.0, listener)));
-    let serving = accepted.for_each_concurrent(MAX_CONTROLLERS, async |stream| {
-        let served = serve(connection(stream), &exabgp, fresh_sessions.subscribe(), &announcing_since).await;
-        if let Err(error) = served {
-            tracing::warn!("dropped a controller: {error:#}");
-        }
-    });
+    let serving =
+        accepted.zip(stream::iter(0..)).for_each_concurrent(MAX_CONTROLLERS, async |(stream, number)| {
+            if let Err(error) = serve(connection(stream), number, &exabgp, changes.subscribe()).await {
+                tracing::warn!("dropped a controller: {error:#}");
+            }
+            exabgp.lock().await.fence.on_gone(number);
+        });
     tokio::select! {
         () = serving => anyhow::bail!("cannot accept on {}", socket.display()),
-        ended = ask_about_sessions(&exabgp) => ended,
-        ended = read_answers(answer, &fresh_sessions, &announcing_since) => ended,
+        ended = keep_asking(&exabgp) => ended,
+        ended = read_answers(answer, &sessions, &announcing_since) => ended,
     }
 }
 
@@ -71,29 +88,26 @@ async fn listen(socket: &Path) -> Result<UnixListener> {
 /// Reads all the time, because ExaBGP blocks, BGP sessions and all, on a child that does not.
 async fn read_answers(
     answer: mpsc::Sender<String>,
-    fresh_sessions: &watch::Sender<()>,
+    sessions: &RefCell<Sessions>,
     announcing_since: &Cell<Instant>,
 ) -> Result<()> {
-    let (mut lines, mut sessions) = (BufReader::new(stdin()).lines(), Sessions::default());
+    let mut lines = BufReader::new(stdin()).lines();
     while let Some(line) = lines.next_line().await? {
-        if line == "done" || line == "error" {
+        if line == DONE || line == ERROR {
             _ = answer.try_send(line);
-        } else if sessions.on_line(Instant::now(), announcing_since.get(), &line) {
-            tracing::info!(
-                "a BGP session has started afresh, so the controllers will announce their routes again"
-            );
-            fresh_sessions.send_replace(());
+        } else {
+            sessions.borrow_mut().on_line(Instant::now(), announcing_since.get(), &line);
         }
     }
     Ok(())
 }
 
-async fn ask_about_sessions(exabgp: &Mutex<ExaBgp>) -> Result<()> {
+async fn keep_asking(exabgp: &Mutex<ExaBgp<'_>>) -> Result<()> {
     loop {
         sleep(ASK_EVERY).await;
         let mut exabgp = exabgp.lock().await;
-        if !exabgp.fence.is_empty() {
-            exabgp.tell(QUESTION).await?;
+        if exabgp.fence.has_routes() {
+            exabgp.ask_about_sessions().await?;
         }
     }
 }
@@ -101,42 +115,78 @@ async fn ask_about_sessions(exabgp: &Mutex<ExaBgp>) -> Result<()> {
 /// A controller takes the end of its connection as the sign to announce everything again.
 async fn serve(
     mut controller: Connection,
-    exabgp: &Mutex<ExaBgp>,
-    mut fresh_sessions: watch::Receiver<()>,
-    announcing_since: &Cell<Instant>,
+    number: Controller,
+    exabgp: &Mutex<ExaBgp<'_>>,
+    mut changes: watch::Receiver<()>,
 ) -> Result<()> {
     loop {
         let text = tokio::select! {
-            _ = fresh_sessions.changed() => None,
+            biased;
+            _ = changes.changed() => None,
             text = controller.next() => text.transpose()?,
         };
         let Some(text) = text else { return Ok(()) };
         // Answers do not say what they answer, so one line is in flight at a time.
-        let (line, mut exabgp) = (text.parse()?, exabgp.lock().await);
-        if exabgp.fence.is_empty() {
-            announcing_since.set(Instant::now());
-        }
-        let answer = exabgp.obey(&line).await?;
-        drop(exabgp);
+        let line = text.parse()?;
+        let answer = exabgp.lock().await.obey(number, &line).await?;
         controller.send(answer).await?;
     }
 }
 
-struct ExaBgp {
+struct ExaBgp<'a> {
     answers: mpsc::Receiver<String>,
     fence: Fence,
     /// False from a missing answer until the next that comes. With `api.ack` off there is none.
     acknowledges: bool,
+    sessions: &'a RefCell<Sessions>,
+    announcing_since: &'a Cell<Instant>,
+    /// When it was last asked about its sessions.
+    asked: Option<Instant>,
+    changes: &'a watch::Sender<()>,
 }
 
-impl ExaBgp {
-    async fn obey(&mut self, line: &Line) -> Result<String> {
-        if !self.fence.admits(line) {
+impl ExaBgp<'_> {
+    async fn obey(&mut self, controller: Controller, line: &Line) -> Result<String> {
+        let is_stale = self.asked.is_none_or(|asked| asked.elapsed() > 2 * ASK_EVERY);
+        if is_stale {
+            self.announcing_since.set(Instant::now());
+        }
+        let mut answer = KEPT.into();
+        for line in self.fence.pass(controller, line) {
+            answer = self.tell(&line.for_exabgp()).await?;
+        }
+        if answer == KEPT {
             let what = line.what.trim_start_matches("route ");
             tracing::info!("kept {what}: it was announced for a newer attack than its withdrawal names");
-            return Ok("done".into());
         }
-        self.tell(&line.for_exabgp()).await
+        if !line.announce || answer != DONE {
+            return Ok(answer);
+        }
+        if is_stale {
+            self.ask_about_sessions().await?;
+        }
+        let is_carried = self.sessions.borrow().carry(line.neighbor, &line.family());
+        Ok(if is_carried == Some(false) { DOWN.into() } else { answer })
+    }
+
+    async fn ask_about_sessions(&mut self) -> Result<()> {
+        let now = Instant::now();
+        let before = self.asked.replace(now);
+        self.tell(ABOUT_SESSIONS).await?;
+        // With no acknowledgement to end it, only the answer to the question before is sure to be whole.
+        if let Some(asked) = if self.acknowledges { Some(now) } else { before } {
+            self.sessions.borrow_mut().on_answered(asked);
+        }
+        if self.sessions.borrow().lack_families() {
+            self.tell(ABOUT_FAMILIES).await?;
+        }
+        if self.sessions.borrow_mut().take_change() {
+            tracing::info!(
+                "a BGP session has ended or begun, so the controllers will announce their routes again"
+            );
+            self.changes.send_replace(());
+        }
+        Ok(())
     }
 
     /// A line that gets no answer counts as done: it is in ExaBGP's pipe, and only ExaBGP's end loses it.
@@ -154,6 +204,6 @@ impl ExaBgp {
             }
         }
         self.acknowledges = false;
-        Ok("done".into())
+        Ok(DONE.into())
     }
 }

@@ -1,41 +1,98 @@
-//! Notices that a BGP session has started afresh, from ExaBGP's answer to `show neighbor summary`.
+//! Which BGP sessions are up, and with which families, from ExaBGP's answers to `show neighbor`.
 //!
-//! With `adj-rib-out false` ExaBGP then sends nothing again by itself. It reports such changes unasked only if its
-//! configuration says so, whereas it always answers this.
+//! With `adj-rib-out false` ExaBGP sends nothing again by itself when a session starts afresh. It reports such changes
+//! unasked only if its configuration says so, whereas it always answers these questions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
-pub const QUESTION: &str = "show neighbor summary";
+pub const ABOUT_SESSIONS: &str = "show neighbor summary";
+pub const ABOUT_FAMILIES: &str = "show neighbor extensive";
 /// Its times are whole seconds.
 const SLACK: Duration = Duration::from_millis(1_500);
 
-/// When each neighbor's session began.
 #[derive(Debug, Default)]
-pub struct Sessions(BTreeMap<IpAddr, Instant>);
+pub struct Sessions {
+    up: BTreeMap<IpAddr, Session>,
+    /// Whether ExaBGP has ever begun a summary. Until then nothing is known.
+    answers: bool,
+    /// The neighbor that a long answer is about.
+    subject: Option<IpAddr>,
+    has_changed: bool,
+}
+
+#[derive(Debug)]
+struct Session {
+    began: Instant,
+    listed: Instant,
+    /// Those that both sides have. None until they have been read.
+    families: Option<BTreeSet<String>>,
+}
 
 impl Sessions {
-    /// Takes a line such as `192.0.2.1  64500  0:00:02 established  4  4`, and returns whether that session is new.
-    /// The first sight of one counts as new if it began after `announcing_since`.
-    pub fn on_line(&mut self, now: Instant, announcing_since: Instant, line: &str) -> bool {
-        let Some((peer, began)) = read(line).and_then(|(peer, age)| Some((peer, now.checked_sub(age)?)))
-        else {
-            return false;
-        };
-        let known = self.0.get(&peer).map(|&known| known + SLACK);
-        let is_new = began > known.unwrap_or(announcing_since);
-        if is_new || known.is_none() {
-            self.0.insert(peer, began);
+    /// Takes any line of an answer. The first sight of a session is no change if that began before `announcing_since`.
+    pub fn on_line(&mut self, now: Instant, announcing_since: Instant, line: &str) {
+        let words: Vec<_> = line.split_whitespace().collect();
+        match words[..] {
+            ["Peer", "AS", ..] => self.answers = true,
+            ["Neighbor", peer] => self.subject = peer.parse().ok(),
+            [version @ ("ipv4" | "ipv6"), kind, local, remote, ..] => {
+                let Some(session) = self.subject.and_then(|peer| self.up.get_mut(&peer)) else { return };
+                let family = format!("{version} {}", kind.trim_end_matches(':'));
+                session
+                    .families
+                    .get_or_insert_default()
+                    .extend(([local, remote] == ["enabled"; 2]).then_some(family));
+            }
+            _ => {
+                let Some((peer, began)) =
+                    read(&words).and_then(|(peer, age)| Some((peer, now.checked_sub(age)?)))
+                else {
+                    return;
+                };
+                match self.up.get_mut(&peer).filter(|known| began <= known.began + SLACK) {
+                    Some(known) => known.listed = now,
+                    None => {
+                        let was_known =
+                            self.up.insert(peer, Session { began, listed: now, families: None }).is_some();
+                        self.has_changed |= was_known || began > announcing_since;
+                    }
+                }
+            }
         }
-        is_new
+    }
+
+    /// The sessions that no summary has listed since `asked` are down.
+    pub fn on_answered(&mut self, asked: Instant) {
+        let count = self.up.len();
+        self.up.retain(|_, session| session.listed >= asked);
+        self.has_changed |= self.up.len() < count;
+    }
+
+    /// Whether a session has ended or started afresh since the last call.
+    pub fn take_change(&mut self) -> bool {
+        std::mem::take(&mut self.has_changed)
+    }
+
+    pub fn lack_families(&self) -> bool {
+        self.up.values().any(|session| session.families.is_none())
+    }
+
+    /// Whether a route of this family reaches `neighbor`, or with none any. None if ExaBGP does not tell.
+    pub fn carry(&self, neighbor: Option<IpAddr>, family: &str) -> Option<bool> {
+        let mut sessions = self.up.iter().filter(|&(&peer, _)| neighbor.is_none_or(|own| own == peer));
+        let has_family = |session: &Session| session.families.as_ref().is_none_or(|all| all.contains(family));
+        self.answers.then(|| sessions.any(|(_, session)| has_family(session)))
     }
 }
 
-fn read(line: &str) -> Option<(IpAddr, Duration)> {
-    let words: Vec<_> = line.split_whitespace().collect();
-    let [peer, _, age @ .., "established", _, _] = &words[..] else { return None };
+/// A line such as `192.0.2.1  64500  0:00:02 established  4  4`.
+fn read(words: &[&str]) -> Option<(IpAddr, Duration)> {
+    let [peer, _, age @ .., "established", _, _] = words else { return None };
     let (days, clock) = match age {
+        // So it gives an age of under a second.
+        ["down"] => (0, &"0"),
         [clock] => (0, clock),
         [days, _, clock] => (days.parse::<u32>().ok()?, clock),
         _ => return None,
@@ -46,18 +103,42 @@ fn read(line: &str) -> Option<(IpAddr, Duration)> {
 }
 
 #[cfg(test)]
-#[test]
-fn a_session_is_new_once_each_time_that_it_starts() {
-    let (mut sessions, start) = (Sessions::default(), Instant::now() + Duration::from_secs(200_000));
-    for (second, line, is_new) in [
-        (1, "Peer            AS        up/down state       |     #sent     #recvd", false),
-        (1, "192.0.2.1       64500 1 day, 0:00:02 established           4          4", false),
-        (2, "192.0.2.1       64500 1 day, 0:00:02 established           4          4", false),
-        (3, "192.0.2.1       64500        down idle                  0          0", false),
-        (9, "192.0.2.1       64500     0:00:00 established           4          4", true),
-        (10, "192.0.2.1       64500     0:00:00 established           4          4", false),
-        (10, "2001:db8::1     64500     0:00:03 established           4          4", true),
-    ] {
-        assert_eq!(sessions.on_line(start + Duration::from_secs(second), start, line), is_new, "{line}");
+mod tests {
+    use super::*;
+
+    const HEADING: &str = "Peer            AS        up/down state       |     #sent     #recvd";
+
+    #[test]
+    fn a_session_is_new_once_each_time_that_it_starts() {
+        let (mut sessions, start) = (Sessions::default(), Instant::now() + Duration::from_secs(200_000));
+        for (second, line, is_new) in [
+            (1, HEADING, false),
+            (1, "192.0.2.1       64500 1 day, 0:00:02 established           4          4", false),
+            (2, "192.0.2.1       64500 1 day, 0:00:02 established           4          4", false),
+            (3, "192.0.2.1       64500        down idle                  0          0", false),
+            (9, "192.0.2.1       64500     0:00:00 established           4          4", true),
+            (10, "192.0.2.1       64500     0:00:00 established           4          4", false),
+            (10, "2001:db8::1     64500     0:00:03 established           4          4", true),
+        ] {
+            sessions.on_line(start + Duration::from_secs(second), start, line);
+            assert_eq!(sessions.take_change(), is_new, "{line}");
+        }
+    }
+
+    #[test]
+    fn a_route_is_carried_only_by_a_session_that_is_up_and_has_its_family() {
+        let (mut sessions, now) = (Sessions::default(), Instant::now() + Duration::from_secs(100));
+        assert_eq!(sessions.carry(None, "ipv4 unicast"), None);
+        let families = "Neighbor 192.0.2.1\n ipv4 unicast: enabled enabled disabled\n ipv4 flow: enabled disabled disabled";
+        for line in [HEADING, "192.0.2.1 64500 0:00:09 established 4 4"].into_iter().chain(families.lines()) {
+            sessions.on_line(now, now, line);
+        }
+        sessions.on_answered(now);
+        let carried =
+            ["ipv4 unicast", "ipv4 flow", "ipv6 unicast"].map(|family| sessions.carry(None, family));
+        assert_eq!((carried, sessions.take_change()), ([true, false, false].map(Some), false));
+        assert_eq!(sessions.carry("192.0.2.9".parse().ok(), "ipv4 unicast"), Some(false));
+        sessions.on_answered(now + Duration::from_secs(1));
+        assert_eq!((sessions.carry(None, "ipv4 unicast"), sessions.take_change()), (Some(false), true));
     }
 }

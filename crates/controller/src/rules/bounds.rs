@@ -2,7 +2,7 @@
 
 use ipnet::IpNet;
 
-use super::prefix_map::{PrefixMap, overlaps, widened};
+use super::prefix_map::{PrefixMap, halves, overlaps, widened};
 
 /// A prefix length for each family.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,7 +74,7 @@ impl Bounds {
                 continue;
             }
             match self.never.inside(piece).next() {
-                Some(_) => pieces.extend(piece.subnets(piece.prefix_len() + 1).into_iter().flatten()),
+                Some(_) => pieces.extend(halves(piece)),
                 None => prefixes.push(piece),
             }
         }

@@ -20,8 +20,8 @@ pub use self::bounds::{Bounds, Lengths};
 pub use self::community::Community;
 use self::outputs::OutputEntry;
 pub use self::outputs::{Destination, Hook, Peering, Profile, Verdicts};
-pub use self::policy::{Policies, Policy};
-pub use self::prefix_map::overlaps;
+pub use self::policy::{Policies, Policy, Zone};
+pub use self::prefix_map::{halves, overlaps};
 pub use self::values::hold;
 use self::values::{MONTH_S, check_prefixes, seconds};
 
@@ -40,6 +40,7 @@ struct RulesFile {
     max_hold_s: f64,
     repeat_s: f64,
     timeout_s: f64,
+    give_up: Vec<String>,
     policy: Vec<Policy>,
     output: BTreeMap<String, OutputEntry>,
 }
@@ -58,6 +59,7 @@ impl Default for RulesFile {
             max_hold_s: 7_200.0,
             repeat_s: 60.0,
             timeout_s: 10.0,
+            give_up: Vec::new(),
             policy: Vec::new(),
             output: BTreeMap::new(),
         }
@@ -75,6 +77,8 @@ pub struct Rules {
     /// How often an output is reminded of what is in force.
     pub repeat: Duration,
     pub timeout: Duration,
+    /// The outputs whose former receiver is gone, and need not confirm a withdrawal.
+    pub give_up: Vec<String>,
     pub profiles: BTreeMap<String, Profile>,
     pub destinations: BTreeMap<String, Destination>,
     /// Of an output with the file's own budgets.
@@ -127,7 +131,8 @@ impl RulesFile {
         let policies = Policies::new(self.policy)?;
         for (policy, number) in policies.written().iter().zip(1..) {
             for action in policy.action().into_iter().chain(policy.otherwise) {
-                let is_taken = profiles.is_empty() || profiles.values().any(|own| own.does(action).is_some());
+                let could = |own: &Profile| own.does(action).is_some() || own.drained.contains(&action);
+                let is_taken = profiles.is_empty() || profiles.values().any(could);
                 ensure!(
                     is_taken,
                     "policy {number} asks for {action}, but no output has an [output.NAME.{action}] table"
@@ -141,6 +146,7 @@ impl RulesFile {
             max_hold: seconds("max_hold_s", self.max_hold_s, 0.0, MONTH_S)?,
             repeat: seconds("repeat_s", self.repeat_s, 1.0, 3_600.0)?,
             timeout: seconds("timeout_s", self.timeout_s, 0.1, 3_600.0)?,
+            give_up: self.give_up,
             profiles,
             destinations,
             plain,

@@ -9,6 +9,7 @@ use floodwatch_config::{Address, Url};
 use floodwatch_model::mitigation::Action;
 use ipnet::IpNet;
 use serde::Deserialize;
+use smol_str::SmolStr;
 
 use super::bounds::{Bounds, Lengths};
 use super::community::{BLACKHOLE, Community};
@@ -92,6 +93,24 @@ pub enum Destination {
     SyslogServer(Address),
 }
 
+impl Destination {
+    /// The same for as long as it leads to one receiver. A digest, since a URL may hold a secret.
+    fn receiver(&self) -> SmolStr {
+        let words = match self {
+            Self::Command { program, args } => serde_json::json!(["command", program, args]),
+            Self::Webhook(Hook { url, .. }) => {
+                let port = url.port_or_known_default();
+                serde_json::json!(["webhook", url.host_str(), port, url.path(), url.query()])
+            }
+            Self::ExaBgp(Peering { socket, neighbor, .. }) => serde_json::json!(["exabgp", socket, neighbor]),
+            Self::Alertmanager(_) | Self::SyslogSocket(_) | Self::SyslogServer(_) => {
+                return SmolStr::default();
+            }
+        };
+        blake3::hash(words.to_string().as_bytes()).to_hex()[..16].into()
+    }
+}
+
 /// Which verdicts an output gets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdicts {
@@ -107,6 +126,8 @@ pub struct Profile {
     pub kind: &'static str,
     /// The actions that it takes, and how far it widens a victim for each.
     pub actions: BTreeMap<Action, Lengths>,
+    /// Those that it would take but for `actions = []`.
+    pub drained: Vec<Action>,
     /// Whether it blackholes what a policy diverts, as `blackhole = true` asks.
     pub blackholes_diversions: bool,
     pub max_routes: usize,
@@ -121,6 +142,8 @@ pub struct Profile {
     pub replaces: bool,
     /// The one BGP neighbor that it speaks to.
     pub neighbor: Option<IpAddr>,
+    /// Stands for whoever gets its routes.
+    pub receiver: SmolStr,
 }
 
 impl Profile {
@@ -129,6 +152,7 @@ impl Profile {
         Self {
             kind: "command",
             actions: ACTIONS.map(|action| (action, default_lengths(action))).into(),
+            drained: Vec::new(),
             blackholes_diversions: false,
             max_routes,
             max_rules,
@@ -138,10 +162,11 @@ impl Profile {
             overlaps: false,
             replaces: false,
             neighbor: None,
+            receiver: SmolStr::default(),
         }
     }
 
-    /// What it does when it is asked for `action`.
+    /// What it does when a policy asks for `action`.
     pub fn does(&self, action: Action) -> Option<(Action, Lengths)> {
         let action =
             if self.blackholes_diversions && action == Action::Divert { Action::Blackhole } else { action };
@@ -219,6 +244,7 @@ impl OutputEntry {
         let (has_routes, has_rules) = (takes(&ACTIONS[..2]), takes(&ACTIONS[2..]));
         profile.max_routes *= usize::from(has_routes);
         profile.max_rules *= usize::from(has_rules);
+        profile.receiver = destination.receiver();
         Ok((profile, destination))
     }
 
@@ -245,6 +271,10 @@ impl OutputEntry {
         let named = self.actions.take();
         let usual = || ACTIONS.into_iter().filter(|action| !is_bgp || tables.contains_key(action)).collect();
         let is_drained = named.as_ref().is_some_and(Vec::is_empty);
+        if is_drained {
+            profile.drained = usual();
+            profile.drained.extend(profile.blackholes_diversions.then_some(Action::Divert));
+        }
         let actions: Vec<_> = named.unwrap_or_else(usual);
         let allowed: Vec<_> = bounds.allowed().collect();
         ensure!(

@@ -1,16 +1,19 @@
 //! Which action a victim gets, from what size, and whether a person must confirm it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_model::attack::Rate;
+use floodwatch_model::listed::Listed;
 use floodwatch_model::mitigation::Action;
 use ipnet::IpNet;
 use serde::Deserialize;
+use smol_str::{SmolStr, StrExt};
 
-use super::prefix_map::PrefixMap;
+use super::prefix_map::{PrefixMap, halves};
 use super::values::{check_prefixes, hold};
+use crate::state::Customers;
 
 /// A `[[policy]]` table.
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -108,10 +111,31 @@ pub struct Policies {
     all: Vec<Policy>,
     /// Places in `all`.
     by_prefix: PrefixMap<Vec<usize>>,
-    by_customer: BTreeMap<String, Vec<usize>>,
+    /// By the name in lower case.
+    by_customer: BTreeMap<SmolStr, Vec<usize>>,
+    /// Whose each prefix is, as far as `by_customer` needs it.
+    listed: PrefixMap<Option<SmolStr>>,
+    is_list_known: bool,
     general: Vec<usize>,
     /// How many of `all` the file has.
     written: usize,
+}
+
+/// Addresses that all have the same policies.
+#[derive(Clone, Copy, Debug)]
+pub struct Zone<'a> {
+    pub net: IpNet,
+    /// Whether these are the policies for everybody.
+    pub is_general: bool,
+    places: &'a [usize],
+    all: &'a [Policy],
+}
+
+impl<'a> Zone<'a> {
+    pub fn policies(&self) -> impl Iterator<Item = &'a Policy> + use<'a> {
+        let all = self.all;
+        self.places.iter().map(move |&place| &all[place])
+    }
 }
 
 impl Policies {
@@ -126,7 +150,7 @@ impl Policies {
                 .flatten()
                 .for_each(|&prefix| by_prefix.entry(prefix).or_default().push(place));
             for customer in policy.customers.iter().flatten() {
-                by_customer.entry(customer.clone()).or_default().push(place);
+                by_customer.entry(customer.to_ascii_lowercase_smolstr()).or_default().push(place);
             }
             general.extend((policy.prefixes.is_none() && policy.customers.is_none()).then_some(place));
         }
@@ -134,17 +158,75 @@ impl Policies {
             general.push(written);
             all.push(Policy::default());
         }
-        Ok(Self { all, by_prefix: PrefixMap::new(by_prefix), by_customer, general, written })
+        let (listed, is_list_known) = (PrefixMap::new(BTreeMap::new()), by_customer.is_empty());
+        Ok(Self {
+            all,
+            by_prefix: PrefixMap::new(by_prefix),
+            by_customer,
+            listed,
+            is_list_known,
+            general,
+            written,
+        })
     }
 
     pub fn written(&self) -> &[Policy] {
         &self.all[..self.written]
     }
 
-    /// All those of the longest prefix that has one; or else the customer's; or else those for everybody.
-    pub fn of(&self, victim: IpNet, customer: Option<&str>) -> impl Iterator<Item = &Policy> + use<'_> {
-        let own = self.by_prefix.around(victim).next_back().map(|(_, places)| places);
-        let places = own.or_else(|| self.by_customer.get(customer?)).unwrap_or(&self.general);
-        places.iter().map(|&place| &self.all[place])
+    pub fn name_customers(&self) -> bool {
+        !self.by_customer.is_empty()
+    }
+
+    /// Whether it can tell the policies of every address.
+    pub fn is_list_known(&self) -> bool {
+        self.is_list_known
+    }
+
+    /// What these policies need of the cluster's prefix list.
+    pub fn select(&self, mut prefixes: Vec<Listed>) -> Customers {
+        for listed in &mut prefixes {
+            listed.customer = listed.customer.take().map(|name| name.to_ascii_lowercase_smolstr());
+        }
+        let is_named =
+            |own: &&Listed| own.customer.as_ref().is_some_and(|name| self.by_customer.contains_key(name));
+        let named: PrefixMap<()> = prefixes.iter().filter(is_named).map(|own| own.prefix).collect();
+        prefixes.retain(|own| named.covers(own.prefix));
+        Customers { names: self.by_customer.keys().cloned().collect(), prefixes }
+    }
+
+    pub fn set_list(&mut self, Customers { names, prefixes }: &Customers) {
+        self.is_list_known = self.by_customer.keys().all(|name| names.contains(name));
+        self.listed = PrefixMap::new(prefixes.iter().map(|own| (own.prefix, own.customer.clone())).collect());
+    }
+
+    /// The customers that a policy names and the prefix list does not.
+    pub fn strangers<'a>(&'a self, customers: &'a Customers) -> impl Iterator<Item = &'a SmolStr> {
+        let listed: BTreeSet<_> = customers.prefixes.iter().filter_map(|own| own.customer.as_ref()).collect();
+        self.by_customer.keys().filter(move |name| customers.names.contains(*name) && !listed.contains(name))
+    }
+
+    /// The policies of all of `net`, which is `victim` or lies in it or beside it: those of the longest prefix that
+    /// has one; or else the customer's; or else those for everybody. The victim's attack says who its `customer` is.
+    pub fn of(&self, net: IpNet, victim: IpNet, customer: Option<&str>) -> Zone<'_> {
+        let listed = self.listed.around(net).next_back();
+        let is_victims = victim.contains(&net) && listed.is_none_or(|(own, _)| own.contains(&victim));
+        let named = customer.filter(|_| is_victims).map(str::to_ascii_lowercase_smolstr);
+        let name = named.as_ref().or_else(|| listed?.1.as_ref());
+        let own = self.by_prefix.around(net).next_back().map(|(_, places)| places);
+        let own = own.or_else(|| self.by_customer.get(name?));
+        Zone { net, is_general: own.is_none(), places: own.unwrap_or(&self.general), all: &self.all }
+    }
+
+    /// Cuts `net` wherever the policies may change. The other arguments are as for `of`.
+    pub fn zones(&self, net: IpNet, victim: IpNet, customer: Option<&str>) -> Vec<Zone<'_>> {
+        let (mut zones, mut uncut) = (Vec::new(), vec![net]);
+        while let Some(net) = uncut.pop() {
+            match self.by_prefix.divides(net) || self.listed.divides(net) {
+                true => uncut.extend(halves(net)),
+                false => zones.push(self.of(net, victim, customer)),
+            }
+        }
+        zones
     }
 }

@@ -27,6 +27,11 @@ impl<T> PrefixMap<T> {
         self.items.range(net..).map(|(own, _)| *own).take_while(move |own| net.contains(own))
     }
 
+    /// Whether any is narrower than `net`, and inside it.
+    pub fn divides(&self, net: IpNet) -> bool {
+        self.inside(net).any(|own| own != net)
+    }
+
     pub fn covers(&self, net: IpNet) -> bool {
         self.around(net).next().is_some()
     }
@@ -50,4 +55,9 @@ pub fn widened(net: IpNet, length: u8) -> IpNet {
 /// Two prefixes are either nested or apart.
 pub fn overlaps(a: IpNet, b: IpNet) -> bool {
     a.contains(&b) || b.contains(&a)
+}
+
+/// None for a host.
+pub fn halves(net: IpNet) -> impl Iterator<Item = IpNet> {
+    net.subnets(net.prefix_len() + 1).into_iter().flatten()
 }

@@ -1,11 +1,12 @@
 //! What the controller remembers through a crash, as facts of which the last word counts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_model::attack::{AttackId, Rate, Vector};
+use floodwatch_model::listed::Listed;
 use floodwatch_model::mitigation::{Diversion, Order};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::{Epoch, UnixMs};
@@ -13,7 +14,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::event::{Cause, Route, Target};
+use crate::event::{Cause, Ending, Route, Target};
 
 /// How many withdrawn routes are remembered, for post-mortems.
 pub const MOST_PAST: usize = 2_000;
@@ -41,9 +42,18 @@ pub struct Claim {
     pub phase: Phase,
     /// How many times running the flood has come back once its routes were gone.
     pub returns: u8,
-    /// Whether the controller was away when it ended, and so cannot be sure what was done for it.
+    /// Whether the controller was away for part of it, and so cannot be sure what was done for it.
+    #[serde(default, alias = "ended_unseen")]
+    pub is_unseen: bool,
+    /// Whether the epoch in `cause` is only a lower bound, since the verdict that began it has not been read.
     #[serde(default)]
-    pub ended_unseen: bool,
+    pub is_undated: bool,
+    /// Of the verdict that ended it.
+    #[serde(default)]
+    pub ended: Option<Epoch>,
+    /// The attacks in whose hold it began, the newest first. Each keeps what it had earned and is still in force.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier: Vec<Claim>,
     /// The order that confirmed it, and who gave that.
     pub confirmed: Option<(u64, SmolStr)>,
 }
@@ -66,14 +76,22 @@ impl Claim {
             cause,
             phase,
             returns,
-            ended_unseen: false,
+            is_unseen: false,
+            is_undated: false,
+            ended: None,
+            earlier: Vec::new(),
             confirmed,
         }
     }
 
-    /// Whether its attack is open, or its hold runs.
-    pub fn is_live(&self) -> bool {
-        matches!(self.phase, Phase::Open | Phase::Held(_))
+    /// A restored ledger may use an id again.
+    pub fn is_of_attack(&self, other: &Self) -> bool {
+        self.attack == other.attack && self.began_ms == other.began_ms
+    }
+
+    /// Its own attack, and then the earlier ones.
+    pub fn attacks(&self) -> impl Iterator<Item = &Self> {
+        std::iter::once(self).chain(&self.earlier)
     }
 }
 
@@ -104,6 +122,34 @@ pub struct Sent {
     /// None for a route that only another controller can have announced.
     pub since_ms: Option<UnixMs>,
     pub neighbor: Option<IpAddr>,
+    /// As in the output's profile. None if an earlier release recorded it.
+    #[serde(default)]
+    pub receiver: Option<SmolStr>,
+    /// Whether the receiver has refused every try, and so cannot have it.
+    #[serde(default)]
+    pub is_refused: bool,
+    /// Set when its withdrawal is first tried, so that each retry has the same key.
+    #[serde(default)]
+    pub ending: Option<Ending>,
+}
+
+impl Sent {
+    pub fn new(route: Route, since_ms: Option<UnixMs>) -> Self {
+        Self { route, since_ms, neighbor: None, receiver: None, is_refused: false, ending: None }
+    }
+
+    pub fn may_be_in_force(&self) -> bool {
+        self.since_ms.is_some() && !self.is_refused
+    }
+}
+
+/// The part of the cluster's prefix list that the policies need.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Customers {
+    /// The names that were looked for, in lower case.
+    pub names: BTreeSet<SmolStr>,
+    /// Their prefixes, and all that are listed inside those.
+    pub prefixes: Vec<Listed>,
 }
 
 /// How far a reader has got in a region's history.
@@ -112,6 +158,9 @@ pub struct Mark {
     pub done: u64,
     /// The `seq` and epoch of the newest verdict known to exist.
     pub head: Option<(u64, Epoch)>,
+    /// Whether the reader has yet to learn which verdict is the latest, and starts there.
+    #[serde(default)]
+    pub waits: bool,
 }
 
 /// None takes the thing away.
@@ -128,6 +177,9 @@ pub enum Fact {
     /// The highest `id` of an order that has been read.
     LastOrder(u64),
     Past(Arc<Diversion>),
+    Customers(Customers),
+    /// By how many milliseconds the cluster's time is ahead of this machine's.
+    Skew(i64),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -138,6 +190,8 @@ pub struct State {
     pub marks: BTreeMap<(Option<SmolStr>, RegionName), Mark>,
     pub orders: Vec<Order>,
     pub last_order: Option<u64>,
+    pub customers: Customers,
+    pub skew_ms: Option<i64>,
     pub past: std::collections::VecDeque<Arc<Diversion>>,
 }
 
@@ -156,6 +210,8 @@ impl State {
             Fact::Mark(reader, region, mark) => set(&mut self.marks, (reader, region), mark),
             Fact::Orders(orders) => self.orders = orders,
             Fact::LastOrder(id) => self.last_order = Some(id),
+            Fact::Customers(customers) => self.customers = customers,
+            Fact::Skew(skew_ms) => self.skew_ms = Some(skew_ms),
             Fact::Past(diversion) => {
                 self.past.push_back(diversion);
                 self.past.drain(..self.past.len().saturating_sub(MOST_PAST));
@@ -175,7 +231,8 @@ impl State {
             .chain(
                 self.marks.into_iter().map(|((reader, region), mark)| Fact::Mark(reader, region, Some(mark))),
             )
-            .chain([Fact::Orders(self.orders)])
+            .chain([Fact::Orders(self.orders), Fact::Customers(self.customers)])
+            .chain(self.skew_ms.map(Fact::Skew))
             .chain(self.last_order.map(Fact::LastOrder))
             .chain(self.past.into_iter().map(Fact::Past))
     }

@@ -1,4 +1,5 @@
-//! The state file: a header, and then a line of facts for each change, which counts whole or not at all.
+//! The state file: a header, and then a line for each change, with a checksum and its facts. A line counts whole
+//! or not at all.
 //!
 //! A thread of its own writes it, so a slow or full disk delays no decision. When the file has doubled, or a
 //! write has failed, that thread writes it anew from its own copy of the state.
@@ -10,36 +11,63 @@ use std::sync::mpsc::{self, RecvTimeoutError, TrySendError};
 use std::time::{Duration, Instant};
 use std::{iter, mem, thread};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use floodwatch_config::replace_durably;
 use tokio::sync::watch;
 
 use super::facts::{Fact, State};
+use crate::event::News;
 
-const HEADER: &str = "{\"version\":2}\n";
+const HEADER: &str = "{\"version\":3}\n";
+/// Its lines are bare facts.
+const HEADER_2: &str = "{\"version\":2}\n";
+/// Of `["0123456789abcdef",`.
+const SUM_BYTES: usize = 20;
 const QUEUE: usize = 4_096;
 /// About a gigabyte. Only a disk that hangs for days lets so many wait.
 const MOST_WAITING: usize = 4_000_000;
 const SMALLEST_REWRITE_BYTES: usize = 1 << 20;
 const RETRY_EVERY: Duration = Duration::from_secs(1);
 
-/// A last line without its end was cut off by a crash, and nothing was done on its word.
+/// A last line without its end was cut off by a crash, and nothing was done on its word. The error for a damaged
+/// line lists the routes of the sound ones, for a person to withdraw.
 pub fn read(path: &Path) -> Result<State> {
     let (mut file, mut line) = (BufReader::new(File::open(path)?), Vec::new());
     file.read_until(b'\n', &mut line)?;
-    ensure!(line == HEADER.as_bytes(), "it is damaged, or a later release wrote it: upgrade Floodwatch");
-    let mut state = State::default();
+    let has_sums = line == HEADER.as_bytes();
+    ensure!(
+        has_sums || line == HEADER_2.as_bytes(),
+        "it is damaged, or a later release wrote it: upgrade Floodwatch"
+    );
+    let (mut state, mut damaged) = (State::default(), None);
     for number in 2.. {
         line.clear();
         file.read_until(b'\n', &mut line)?;
-        if !line.ends_with(b"\n") {
-            break;
+        let Some((&end, text)) = line.split_last() else { break };
+        let json = if has_sums { checked(text) } else { Some(text) };
+        match (json.and_then(|json| serde_json::from_slice::<Vec<Fact>>(json).ok()), end) {
+            (Some(facts), b'\n') => facts.into_iter().for_each(|fact| state.apply(fact)),
+            (None, b'\n') | (Some(_), _) => damaged = damaged.or(Some(number)),
+            (None, _) => {}
         }
-        let facts: Vec<Fact> =
-            serde_json::from_slice(&line).with_context(|| format!("line {number} is damaged"))?;
-        facts.into_iter().for_each(|fact| state.apply(fact));
     }
-    Ok(state)
+    let Some(number) = damaged else { return Ok(state) };
+    let routes = state.routes.iter().filter(|(_, sent)| sent.may_be_in_force());
+    let routes =
+        routes.map(|((output, _), sent)| format!("{} at {output}", News::Announce(sent.route.clone())));
+    bail!(
+        "line {number} is damaged. The other lines have these in force: [{}]",
+        Vec::from_iter(routes).join("; ")
+    )
+}
+
+fn checked(line: &[u8]) -> Option<&[u8]> {
+    let (start, json) = line.strip_suffix(b"]")?.split_at_checked(SUM_BYTES)?;
+    (start == sum(json).as_bytes()).then_some(json)
+}
+
+fn sum(json: &[u8]) -> String {
+    format!("[\"{}\",", &blake3::hash(json).to_hex()[..16])
 }
 
 #[derive(Clone, Debug, Default)]
@@ -159,8 +187,8 @@ impl Writer {
 fn lines(changes: impl Iterator<Item = impl serde::Serialize>) -> Vec<u8> {
     let mut text = Vec::new();
     for change in changes {
-        serde_json::to_writer(&mut text, &change).expect("facts are plain data");
-        text.push(b'\n');
+        let json = serde_json::to_vec(&change).expect("facts are plain data");
+        text.extend([sum(&json).as_bytes(), &json, b"]\n"].concat());
     }
     text
 }

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use floodwatch_config::{make_private_folder, read_text};
 use floodwatch_model::mitigation::Action;
 
-pub use self::facts::{Calm, Claim, Fact, MOST_PAST, Mark, Phase, Sent, State, Victim};
+pub use self::facts::{Calm, Claim, Customers, Fact, MOST_PAST, Mark, Phase, Sent, State, Victim};
 pub use self::journal::{Journal, Progress};
 use crate::rules::Rules;
 
@@ -79,12 +79,15 @@ impl StateDir {
 
 #[cfg(test)]
 mod tests {
+    use floodwatch_model::mitigation::DiversionState;
     use proptest::prelude::*;
 
     use super::*;
+    use crate::plan::Plan;
 
     const VERSION_1: &str = include_str!("../../tests/fixtures/state-v1.json");
     const VERSION_1_OWING: &str = include_str!("../../tests/fixtures/state-v1-owing.json");
+    const VERSION_3: &str = include_str!("../../tests/fixtures/state-v3.jsonl");
     const VERSION_2: &str = include_str!("../../tests/fixtures/state-v2.jsonl");
 
     fn load(name: &str, text: &[u8]) -> Result<State> {
@@ -94,7 +97,7 @@ mod tests {
     }
 
     #[test]
-    fn opens_version_1_and_keeps_it_as_version_2() {
+    fn opens_version_1_and_keeps_it_as_version_3() {
         for (text, done) in [(VERSION_1, 7), (VERSION_1_OWING, 4)] {
             let folder = tempfile::tempdir().unwrap();
             fs::write(folder.path().join("bgp.json"), text).unwrap();
@@ -122,6 +125,29 @@ mod tests {
         assert!(load(FILE, VERSION_2.replacen("claim", "clam", 1).as_bytes()).is_err());
     }
 
+    #[test]
+    fn a_file_of_version_2_keeps_its_routes_for_the_rest_of_their_hold() {
+        let text = "allow = ['10.0.0.0/8']\n[[policy]]\naction = 'flowspec'\nbroad = true\nrate_bps = 1e6\nconfirm = true
+            [output.out]\nkind = 'command'\nprogram = 'x'";
+        let (rules, state) = (Rules::parse(text).unwrap(), load(FILE, VERSION_2.as_bytes()).unwrap());
+        let plan = Plan::new(Default::default(), "test".into(), rules, state).unwrap();
+        assert_eq!(plan.diversions().iter().filter(|own| own.state == DiversionState::Held).count(), 2);
+    }
+
+    #[test]
+    fn opens_version_3_and_believes_no_flipped_bit() {
+        let State { claims, routes, customers, skew_ms, .. } = load(FILE, VERSION_3.as_bytes()).unwrap();
+        assert!(claims.values().any(|claim| !claim.earlier.is_empty()) && routes.len() == 2);
+        assert!(!customers.prefixes.is_empty() && skew_ms.is_some());
+        let dir = tempfile::tempdir().unwrap();
+        for at in (0..VERSION_3.len()).rev().step_by(7) {
+            let mut text = VERSION_3.as_bytes().to_vec();
+            text[at] ^= 1 << (at % 8);
+            fs::write(dir.path().join(FILE), text).unwrap();
+            assert!(journal::read(&dir.path().join(FILE)).is_err(), "byte {at}");
+        }
+    }
+
     proptest! {
         #[test]
         fn a_cut_off_old_file_is_never_taken_for_an_empty_one(len in 0..VERSION_1.trim_end().len()) {
@@ -129,9 +155,14 @@ mod tests {
         }
 
         #[test]
-        fn a_change_that_a_crash_cut_off_counts_not_at_all(len in VERSION_2.find('\n').unwrap() + 1..VERSION_2.len()) {
-            let whole = VERSION_2[..len].rfind('\n').unwrap() + 1;
-            let [cut, whole] = [len, whole].map(|len| load(FILE, &VERSION_2.as_bytes()[..len]).unwrap());
+        fn a_change_that_a_crash_cut_off_counts_not_at_all(
+            text in prop::sample::select(vec![VERSION_2, VERSION_3]),
+            part in 0.0..1.0,
+        ) {
+            let first = text.find('\n').unwrap() + 1;
+            let len = first + (part * (text.len() - first) as f64) as usize;
+            let whole = text[..len].rfind('\n').unwrap() + 1;
+            let [cut, whole] = [len, whole].map(|len| load(FILE, &text.as_bytes()[..len]).unwrap());
             prop_assert_eq!(cut, whole);
         }
     }

@@ -45,13 +45,13 @@ pub fn migrate(state: &mut State, output: &str, action: Action, text: &str) -> R
     for (region, Cursor { verdict, delivered, owed }) in cursors {
         let head = Some((verdict.seq, verdict.epoch));
         let done = verdict.seq.saturating_sub(if delivered { 0 } else { owed.saturating_add(1) });
-        state.marks.insert((Some(output.into()), region.clone()), Mark { done, head });
-        state.marks.entry((None, region)).or_insert(Mark { done: verdict.seq, head });
+        state.marks.insert((Some(output.into()), region.clone()), Mark { done, head, waits: false });
+        state.marks.entry((None, region)).or_insert(Mark { done: verdict.seq, head, waits: false });
     }
     for (prefix, OldClaim { cause, regions, diverted }) in claims {
         let began_ms = cause.epoch.start();
         let phase = if diverted { Phase::Held(Duration::ZERO) } else { Phase::Missed(Duration::ZERO) };
-        let claim = Claim { phase, ..Claim::bare(cause.clone()) };
+        let claim = Claim { phase, is_unseen: !diverted, ..Claim::bare(cause.clone()) };
         for region in regions {
             let victim = Victim { region, net: prefix, is_confirmed: true };
             if diverted || !state.claims.contains_key(&victim) {
@@ -61,9 +61,7 @@ pub fn migrate(state: &mut State, output: &str, action: Action, text: &str) -> R
         if diverted {
             let (target, measure) = (Target { prefix, filter: None }, Measure { action, rate_bps: None });
             let route = Route { target, measure, cause, attacks: Vec::new(), customer: None, by: None };
-            state
-                .routes
-                .insert((output.into(), target), Sent { route, since_ms: Some(began_ms), neighbor: None });
+            state.routes.insert((output.into(), target), Sent::new(route, Some(began_ms)));
         }
     }
     Ok(())

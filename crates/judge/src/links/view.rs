@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use floodwatch_model::link::Abstention;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{LEASE, Mono, Now};
 use floodwatch_model::verdict::{Evidence, Ruling};
 use floodwatch_model::view::{Abstaining, CellView, MAX_SUSPECTS, VantageState};
 
-use super::Judge;
+use super::{Bounds, Judge};
 
 /// The distance can be most of the cost of a tick, so one that is only shown may be this old. Dissent
 /// is marked as often.
@@ -89,12 +90,21 @@ impl Judge {
             witnesses: evidence.witnesses,
             witnesses_needed: bounds.witnesses_needed as u32,
             clear_quorum: bounds.clear_quorum as u32,
+            calm_or_cached: self.is_calm_or_cached(now),
             distance: evidence.distance,
             distance_threshold: bounds.distance_threshold(count.heard()).map(|most| f64::from(most).into()),
             unconfirmed: is_unconfirmed.then(|| Evidence { kind: Some(class.kind()), ..evidence }),
             suspect_count: suspects.clone().count() as u32,
             suspects: suspects.take(MAX_SUSPECTS).collect(),
         }
+    }
+
+    fn is_calm_or_cached(&self, now: Now) -> bool {
+        let count =
+            |why| (0..self.seats.len()).filter(|&seat| self.abstention(now, seat) == Some(why)).count();
+        let slow = count(Abstention::Slow);
+        let serving = (self.count.serving + slow).saturating_sub(count(Abstention::Sparse));
+        self.count.calm + slow >= Bounds::in_service(self.seats.len(), serving, self.tolerance).clear_quorum
     }
 
     fn abstaining(&self, now: Now) -> Option<Abstaining> {

@@ -41,8 +41,8 @@ pub enum Class {
 
 /// Resolvers ask for at most 1,232 bytes (DNS flag day 2020), and few answers come near that.
 const LARGE_DNS: u16 = 1200;
-/// Time is told in 90 bytes, or some 270 with NTS.
-const LARGE_NTP: u16 = 300;
+/// Time is told in 90 bytes, or some 270 with NTS. The Flowspec rule for `ntp` starts here: over 300 bytes of IP.
+const LARGE_NTP: u16 = 315;
 /// IPv6, a VLAN tag and 40 bytes of options still fit.
 const BARE_ACK: u16 = 122;
 pub const FULL_SEGMENT: u16 = 1200;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use floodwatch_ledger::{ReadId, Standing};
 use floodwatch_model::attack::Unconfirmed;
+use floodwatch_model::link::Abstention;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::status::{RegionStatus, Statuses};
 use floodwatch_model::time::Now;
@@ -149,7 +150,13 @@ impl Node {
         let status = match self.quorum.confirmed_for(time.mono) {
             Some(confirmed_for) => {
                 let explain = |cell: &CellName| self.views.explain(time.mono, &self.topology, cell);
-                status::confirmed(name, state, &self.regions[name].lease(state, time, confirmed_for, explain))
+                let lease = self.regions[name].lease(state, time, confirmed_for, explain);
+                let is_watched = |cell: &Cell| {
+                    self.views.view(time.mono, &cell.name).is_some_and(|view| view.calm_or_cached)
+                };
+                let cached_only = matches!(lease, Err(Reason::Abstaining(_, Abstention::Slow, _)))
+                    && self.topology.cells_of(name).all(is_watched);
+                RegionStatus { cached_only, ..status::confirmed(name, state, &lease) }
             }
             None => match self.standing() {
                 Standing::Ready => status::unconfirmed(name, state.is_alarm_open(), &Reason::NoQuorum),

@@ -115,31 +115,50 @@ fn every_server_shows_the_vantages_as_the_judge_that_hears_most_does() {
     }
 }
 
-#[test]
-fn unknown_names_a_router_that_abstains_and_says_why() {
-    let mut cluster = Cluster::calm();
-    cluster.find(0, "e2", None);
-    cluster.run(1000);
-    let view = CellView {
+fn abstaining(cell: &str, why: Abstention, calm_or_cached: bool) -> CellView {
+    CellView {
         region: east(),
-        cell: "e2".parse().unwrap(),
+        cell: cell.parse().unwrap(),
         roster: 1,
         calm: 0,
         anomalous: 0,
         late: 0,
         silent: 1,
-        abstaining: Some(Abstaining { why: Abstention::NoRate, count: 1, vantage: VantageId(1) }),
+        abstaining: Some(Abstaining { why, count: 1, vantage: VantageId(1) }),
         witnesses: 0,
         witnesses_needed: 1,
         clear_quorum: 1,
+        calm_or_cached,
         distance: Default::default(),
         distance_threshold: None,
         unconfirmed: None,
         suspect_count: 0,
         suspects: Vec::new(),
-    };
+    }
+}
+
+#[test]
+fn unknown_says_when_cached_flows_are_its_only_reason() {
+    let mut cluster = Cluster::calm();
+    ["e1", "e2"].into_iter().for_each(|cell| cluster.find(0, cell, None));
+    for is_second_watched in [true, false] {
+        cluster.run(3000);
+        let now = cluster.now(0);
+        cluster.hosts[0].node.on_view(now, abstaining("e1", Abstention::Slow, true));
+        cluster.hosts[0].node.on_view(now, abstaining("e2", Abstention::Slow, is_second_watched));
+        cluster.run(300);
+        let status = cluster.east_on(2);
+        assert_eq!((status.status, status.cached_only), (Unknown, is_second_watched));
+    }
+}
+
+#[test]
+fn unknown_names_a_router_that_abstains_and_says_why() {
+    let mut cluster = Cluster::calm();
+    cluster.find(0, "e2", None);
+    cluster.run(1000);
     let now = cluster.now(0);
-    cluster.hosts[0].node.on_view(now, view);
+    cluster.hosts[0].node.on_view(now, abstaining("e2", Abstention::NoRate, false));
     cluster.run(100);
     let reason = cluster.east_on(2).reason.unwrap();
     assert!(reason.ends_with("such as vantage 1, whose samples have no credible sampling rate"), "{reason}");

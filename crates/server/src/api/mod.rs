@@ -13,6 +13,7 @@ mod metered;
 mod openapi;
 mod orders;
 mod page;
+mod prefixes;
 mod regions;
 mod room;
 mod serve;
@@ -117,6 +118,7 @@ fn router(api: Arc<Api>) -> Router {
         .route("/v1/attacks", get(attacks::list))
         .route("/v1/vantages", get(vantages::list))
         .route("/v1/diversions", get(diversions::list))
+        .route("/v1/prefixes", get(prefixes::list))
         .route("/v1/orders", get(orders::list))
         .route("/metrics", get(state::metrics))
         .route_layer(only(Role::Read));

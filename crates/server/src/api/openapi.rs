@@ -6,7 +6,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 
 use super::{
-    admin, apply, attacks, diversions, maintenance, orders, regions, sizes, state, stream, vantages,
+    admin, apply, attacks, diversions, maintenance, orders, prefixes, regions, sizes, state, stream, vantages,
 };
 
 #[derive(OpenApi)]
@@ -30,6 +30,7 @@ use super::{
         maintenance::change,
         orders::list,
         orders::give,
+        prefixes::list,
         state::cluster,
         state::metrics,
         state::healthz,

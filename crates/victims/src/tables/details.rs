@@ -93,7 +93,11 @@ impl View<'_> {
             return;
         }
         let mut reflected = [0; 32];
-        for entry in shaped.iter().filter(|entry| matches!(entry.class, Amplified | Service)) {
+        // The rule for `ntp` spares short packets, so a flood of those must not get that name.
+        for entry in shaped
+            .iter()
+            .filter(|own| own.class == Amplified || (own.class == Service && own.source_port != 123))
+        {
             Class::reflector(entry.source_port).into_iter().for_each(|place| reflected[place] += 1);
         }
         let named = (0..).zip(reflected).filter(|&(_, count)| count > shaped.len() / 16);

@@ -80,3 +80,15 @@ fn an_output_keeps_its_pace_and_reminders_leave_room_for_a_new_route() {
     rig.begin("10.0.1.7");
     assert_eq!(rig.count("divert"), 51);
 }
+
+#[test]
+fn an_attack_is_displaced_by_its_size_now_and_not_by_that_in_its_verdict() {
+    let mut rig = Rig::new("max_routes = 1");
+    begin_at(&mut rig, "10.0.1.7", 100);
+    assert!(rig.plan.needs_sizes());
+    let mut sizes = Vec::from_iter(rig.open.values().cloned());
+    sizes[0].bps = 110_000_000_000;
+    rig.plan.on_sizes(&sizes);
+    begin_at(&mut rig, "10.0.2.7", 210);
+    rig.has(&[A]);
+}

@@ -104,7 +104,7 @@ fn an_output_that_has_lost_its_routes_gets_them_at_once() {
     let attacks = [rig.begin("10.0.1.7"), rig.begin("10.0.2.7")];
     rig.end(&attacks[0]);
     rig.in_force.clear();
-    rig.plan.on_output_reset("out");
+    rig.plan.on_output_reset("out", true);
     rig.settle();
     rig.has(&[A, B]);
 }
@@ -126,4 +126,65 @@ fn alertmanager_gets_only_how_things_stand_and_a_clear_again_only_while_it_is_kn
     rig.begin("10.0.1.7");
     rig.wait(5);
     assert_eq!(rig.tries, 8);
+}
+
+#[test]
+fn any_number_of_failing_routes_starve_no_verdict_and_no_reminder() {
+    let mut rig = Rig::new("");
+    rig.fails = vec![" 10.8."];
+    (0..60).for_each(|k| _ = rig.begin(&format!("10.8.{k}.7")));
+    rig.wait(30);
+    rig.begin("10.0.1.7");
+    rig.wait_ms(200);
+    assert_eq!(rig.count("verdict"), 61);
+    rig.in_force.clear();
+    rig.wait(2);
+    rig.has(&[A]);
+}
+
+#[test]
+fn a_region_that_is_added_after_the_first_start_is_reported_whole() {
+    let mut rig = Rig::new("");
+    rig.is_up = false;
+    let attack = rig.begin_with("r2", "10.0.1.7", |_| {});
+    rig.end(&attack);
+    rig.restart();
+    assert_eq!(rig.told, ["verdict r2 1", "verdict r2 2"]);
+}
+
+#[test]
+fn the_last_verdict_of_a_removed_region_is_reported() {
+    for output in ["", "[output.out]\nkind = 'alertmanager'\nurl = 'http://localhost'"] {
+        let mut rig = Rig::new(output);
+        let attack = rig.begin("10.0.1.7");
+        rig.unlisted.insert("r0");
+        rig.wait(2);
+        rig.is_up = false;
+        rig.end(&attack);
+        rig.is_up = true;
+        rig.wait(3);
+        assert_eq!(rig.told.last().unwrap(), "verdict r0 2");
+    }
+}
+
+#[test]
+fn after_an_outage_a_route_still_comes_before_its_verdict() {
+    let mut rig = Rig::new("");
+    rig.is_up = false;
+    rig.begin("10.0.1.7");
+    rig.plan.on_statuses(&rig.statuses(), false);
+    rig.read_history();
+    rig.flush();
+    rig.plan.on_open_attacks(rig.open.values());
+    rig.settle();
+    assert_eq!(rig.told, [&format!("divert {A}"), "verdict r0 1"]);
+}
+
+#[test]
+fn alertmanager_is_told_the_victims_of_the_regions_open_attacks() {
+    let mut rig = Rig::new("[output.out]\nkind = 'alertmanager'\nurl = 'http://localhost'");
+    rig.begin_with("r1", "10.0.3.7", |_| {});
+    let attacks = ["10.0.1.7", "10.0.1.8", "10.0.2.7"].map(|victim| rig.begin(victim));
+    rig.end(&attacks[1]);
+    assert_eq!(rig.victims, ["10.0.1.7", "10.0.2.7"].map(super::rig::net));
 }

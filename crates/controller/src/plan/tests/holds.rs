@@ -67,7 +67,7 @@ fn nothing_is_released_while_the_plan_is_behind() {
     let mut rig = Rig::new("hold_s = 0");
     let attack = rig.begin("10.0.1.7");
     rig.open.remove(&attack);
-    rig.plan.on_open_attacks(rig.open.values(), &[]);
+    rig.plan.on_open_attacks(rig.open.values());
     rig.plan.on_statuses(&rig.statuses(), false);
     assert_eq!(rig.plan.deliveries(), []);
     rig.settle();

@@ -1,9 +1,12 @@
 mod budgets;
 mod deliveries;
 mod holds;
+mod limits;
+mod model;
 mod policies;
 mod random;
 mod rig;
+mod withdrawals;
 
 const A: &str = "10.0.1.0/24";
 const B: &str = "10.0.2.0/24";

@@ -29,6 +29,7 @@ fn a_prefixs_policy_goes_before_its_customers_and_that_before_everybodys() {
         "[[policy]]\naction = 'none'\n{BLACKHOLE}customers = ['acme']\n[[policy]]\nprefixes = ['10.0.0.0/22']
         [[policy]]\nprefixes = ['10.0.2.0/24']\naction = 'none'"
     ));
+    rig.list(&[("10.0.0.0/22", "acme"), ("10.5.0.0/24", "acme")]);
     for victim in ["10.0.1.7", "10.0.2.7", "10.5.0.7"] {
         rig.begin_with("r0", victim, |began| began.customer = Some("acme".into()));
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use floodwatch_client::begun;
 use floodwatch_model::attack::{Attack, AttackId, Basis, Unconfirmed, Vector};
+use floodwatch_model::listed::Listed;
 use floodwatch_model::mitigation::{Action, DiversionState, Order, OrderKind};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{RegionStatus, Status};
@@ -33,17 +34,27 @@ pub struct Rig {
     pub open: BTreeMap<AttackId, Attack>,
     pub orders: Vec<Order>,
     pub unknown: BTreeSet<&'static str>,
+    /// Whether cached flows are the only reason for that.
+    pub is_cached: bool,
+    pub prefixes: Option<Vec<Listed>>,
     pub unlisted: BTreeSet<&'static str>,
     pub unconfirmed: Vec<Unconfirmed>,
     /// What the output has, and all that it has been told, without reminders.
     pub in_force: BTreeMap<Target, (Action, Option<String>)>,
     pub told: Vec<String>,
+    /// What an output would have that skips a withdrawal whose key it knows.
+    pub in_force_by_key: BTreeSet<Target>,
+    pub keys: BTreeSet<String>,
     /// The output fails, or never answers, each event that says one of these.
     pub fails: Vec<&'static str>,
+    /// Whether a failure is certain to have had no effect.
+    pub refuses: bool,
     pub hangs: Vec<&'static str>,
     pub hung: Vec<Delivery>,
     pub tries: usize,
-    given: u64,
+    /// Of the last event.
+    pub victims: Vec<IpNet>,
+    pub given: u64,
 }
 
 /// `more` is added to rules that allow 10.0.0.0/8 and hold for 10 s.
@@ -61,11 +72,15 @@ pub fn net(text: &str) -> IpNet {
 
 impl Rig {
     pub fn new(more: &str) -> Self {
+        Self::with(rules(more))
+    }
+
+    pub fn with(rules: Rules) -> Self {
         let now = Now { wall: UnixMs(1_800_000_000_000), ..Now::default() } + Duration::from_secs(1_000);
         let (saved, ledger, open, orders, unknown, unlisted, unconfirmed, in_force, told) =
             Default::default();
         let (is_disk_full, fails, hangs, hung, tries, given) = Default::default();
-        let plan = Plan::new(now, "test".into(), rules(more), State::default()).unwrap();
+        let plan = Plan::new(now, "test".into(), rules, State::default()).unwrap();
         let mut rig = Self {
             plan,
             now,
@@ -86,7 +101,14 @@ impl Rig {
             hung,
             tries,
             given,
+            is_cached: false,
+            prefixes: None,
+            in_force_by_key: BTreeSet::new(),
+            keys: BTreeSet::new(),
+            refuses: false,
+            victims: Vec::new(),
         };
+        rig.plan.on_open_attacks(rig.open.values());
         rig.settle();
         rig
     }
@@ -129,6 +151,31 @@ impl Rig {
         self.record(id.region.clone(), |verdict| verdict.ended.push(ended));
     }
 
+    /// A flood that was over before it could be recorded.
+    pub fn come_and_go(&mut self, victim: &str) {
+        self.is_up = false;
+        let id = self.begin(victim);
+        self.end(&id);
+        let (Some(last), Some(first)) = (self.ledger.pop(), self.ledger.pop()) else { unreachable!() };
+        self.is_up = true;
+        self.record(id.region, |verdict| (verdict.began, verdict.ended) = (first.began, last.ended));
+    }
+
+    /// Each prefix of the cluster's list, with its customer.
+    pub fn list(&mut self, rows: &[(&str, &str)]) {
+        let listed = |&(prefix, customer): &(&str, &str)| Listed {
+            prefix: net(prefix),
+            customer: Some(customer.into()),
+        };
+        self.prefixes = Some(rows.iter().map(listed).collect());
+        self.settle();
+    }
+
+    pub fn reload(&mut self, more: &str) {
+        self.plan.set_rules(rules(more)).unwrap();
+        self.settle();
+    }
+
     pub fn record(&mut self, region: RegionName, fill: impl FnOnce(&mut Verdict)) {
         let seq = self.head(&region).map_or(1, |head| head.seq + 1);
         let epoch = self
@@ -147,30 +194,54 @@ impl Rig {
         }
     }
 
-    /// `about` is a prefix, an open attack's id, or nothing.
     pub fn order(&mut self, kind: OrderKind, about: &str) {
+        self.give(kind, about, None);
+        self.wait_ms(100);
+    }
+
+    /// As the ledger takes it. `about` is a prefix, an open attack's id, or nothing.
+    pub fn give(&mut self, kind: OrderKind, about: &str, lasts: Option<Duration>) {
+        use OrderKind::{Blackhole, Divert, Pause, Release};
         self.given += 1;
         let attack: Option<AttackId> = about.parse().ok();
         let prefix = attack
             .as_ref()
             .map_or_else(|| (!about.is_empty()).then(|| net(about)), |id| self.open[id].victim);
-        let up_to = self.ledger.iter().map(|verdict| (verdict.region.clone(), verdict.seq)).collect();
+        let nests = |a: Option<IpNet>, b: Option<IpNet>| a.zip(b).is_some_and(|(a, b)| a.contains(&b));
+        let is_attacked = |region: &RegionName| {
+            let mut open = self.open.values().filter(|own| own.region == *region);
+            open.any(|own| nests(own.victim, prefix) || nests(prefix, own.victim))
+        };
+        let heads = self.ledger.iter().filter(|verdict| is_attacked(&verdict.region));
+        let up_to = heads.map(|verdict| (verdict.region.clone(), verdict.seq)).collect();
         let (id, by, given_ms) = (self.given, "noc".into(), self.now.wall);
+        self.orders.retain_mut(|old| {
+            match (kind, old.kind) {
+                (Pause, Divert | Blackhole | Pause) => return false,
+                (Blackhole, Blackhole) => return old.prefix != prefix,
+                (Release, Divert | Blackhole | Release) if nests(prefix, old.prefix) => return false,
+                (Release, Divert | Blackhole) if nests(old.prefix, prefix) => old.released.extend(prefix),
+                (Divert, Blackhole) if old.prefix == prefix => old.replaced_by = Some(id),
+                _ => {}
+            }
+            true
+        });
+        let (note, ended_by, replaced_by, released) = Default::default();
+        let expires_ms = lasts.map(|lasts| given_ms + lasts);
         self.orders.push(Order {
             id,
             kind,
             prefix,
             attack,
             by,
-            note: None,
+            note,
             given_ms,
-            expires_ms: None,
-            ended_by: None,
-            replaced_by: None,
-            released: Vec::new(),
+            expires_ms,
+            ended_by,
+            replaced_by,
+            released,
             up_to,
         });
-        self.wait_ms(100);
     }
 
     fn head(&self, region: &RegionName) -> Option<&Verdict> {
@@ -193,38 +264,68 @@ impl Rig {
                 epoch: head.map(|head| head.epoch),
                 alarm_open: Some(is_open),
                 valid_until_ms: None,
+                cached_only: self.is_cached,
                 unconfirmed: if name == "r0" { self.unconfirmed.clone() } else { Vec::new() },
                 region,
             }
         };
-        ["r0", "r1"].into_iter().filter(|name| !self.unlisted.contains(name)).map(status).collect()
+        let added = self.head(&"r2".parse().unwrap()).map(|_| "r2");
+        ["r0", "r1"]
+            .into_iter()
+            .chain(added)
+            .filter(|name| !self.unlisted.contains(name))
+            .map(status)
+            .collect()
     }
 
     /// Does all that can be done at this moment.
     pub fn settle(&mut self) {
-        self.plan.on_orders(self.orders.clone());
+        self.read_orders();
+        self.prefixes.iter().for_each(|prefixes| self.plan.on_prefixes(prefixes.clone()));
         loop {
             self.plan.on_statuses(&self.statuses(), true);
-            for (region, after) in self.plan.missing() {
-                let page =
-                    self.ledger.iter().filter(|verdict| verdict.region == region && verdict.seq > after);
-                self.plan.on_history(page.take(50).cloned().collect());
-            }
-            let (has_swept, deliveries) = (self.plan.sweep_one(), self.plan.deliveries());
-            let facts = self.plan.take_facts();
-            facts.into_iter().filter(|_| !self.is_disk_full).for_each(|fact| self.saved.apply(fact));
-            if !has_swept && deliveries.is_empty() {
+            // Each of the three may leave work for the others.
+            if !(self.read_history() | self.plan.sweep_one() | self.flush()) {
                 return;
             }
+        }
+    }
+
+    fn read_orders(&mut self) {
+        self.orders.retain(|order| order.expires_ms.is_none_or(|expires| self.now.wall < expires));
+        self.plan.on_orders(self.orders.clone(), Some(self.now.wall));
+    }
+
+    /// Returns whether that changed what is missing.
+    pub fn read_history(&mut self) -> bool {
+        let missing = self.plan.missing();
+        for (region, after) in &missing {
+            let page = self.ledger.iter().filter(|verdict| verdict.region == *region && verdict.seq > *after);
+            self.plan.on_history(region, page.take(50).cloned().collect());
+        }
+        missing != self.plan.missing()
+    }
+
+    /// Saves the facts and makes the deliveries, and returns whether there were any.
+    pub fn flush(&mut self) -> bool {
+        let mut has_any = false;
+        loop {
+            let (deliveries, facts) = (self.plan.deliveries(), self.plan.take_facts());
+            facts.into_iter().filter(|_| !self.is_disk_full).for_each(|fact| self.saved.apply(fact));
+            if deliveries.is_empty() {
+                return has_any;
+            }
+            has_any = true;
             deliveries.into_iter().for_each(|delivery| self.deliver(delivery));
         }
     }
 
     fn deliver(&mut self, delivery: Delivery) {
         self.tries += 1;
+        self.victims.clone_from(&delivery.event.victims);
         let line = match &delivery.event.news {
             News::Verdict(verdict) => format!("verdict {} {}", verdict.region, verdict.seq),
-            news @ (News::Announce(route) | News::Withdraw(route)) => {
+            news @ (News::Announce(route) | News::Withdraw(route, _)) => {
                 format!("{} {}", news.name(), route.target.prefix)
             }
         };
@@ -232,7 +333,9 @@ impl Rig {
             return self.hung.push(delivery);
         }
         if self.fails.iter().any(|words| line.contains(words)) {
-            return self.plan.on_outcome(&delivery, Err(Failure::default()));
+            return self
+                .plan
+                .on_outcome(&delivery, Err(Failure { is_refusal: self.refuses, ..Failure::default() }));
         }
         self.obey(&delivery);
         self.told.extend((!delivery.event.repeat).then_some(line));
@@ -240,13 +343,18 @@ impl Rig {
     }
 
     pub fn obey(&mut self, delivery: &Delivery) {
+        let is_new = self.keys.insert(delivery.event.news.key());
         match &delivery.event.news {
             News::Announce(route) => {
+                self.in_force_by_key.insert(route.target);
                 _ = self
                     .in_force
                     .insert(route.target, (route.measure.action, rule(route.target, route.measure)))
             }
-            News::Withdraw(route) => _ = self.in_force.remove(&route.target),
+            News::Withdraw(route, _) => {
+                self.in_force.remove(&route.target);
+                self.in_force_by_key.retain(|own| !is_new || *own != route.target);
+            }
             News::Verdict(_) => {}
         }
     }
@@ -257,23 +365,30 @@ impl Rig {
 
     pub fn wait_ms(&mut self, ms: u32) {
         for _ in 0..ms / STEP.as_millis() as u32 {
-            self.now = self.now + STEP;
-            self.plan.set_time(self.now);
-            if self.is_up {
-                self.settle();
-            }
+            self.leap(STEP);
         }
     }
 
-    pub fn restart(&mut self) {
+    pub fn leap(&mut self, time: Duration) {
+        self.now = self.now + time;
+        self.plan.set_time(self.now);
+        if self.is_up {
+            self.settle();
+        }
+    }
+
+    pub fn restart_without_cluster(&mut self) {
         self.plan =
             Plan::new(self.now, "test".into(), self.plan.rules().clone(), self.saved.clone()).unwrap();
         (self.is_up, self.is_disk_full) = (true, false);
         self.hung.clear();
-        // The daemon delivers what it can before the cluster has answered.
-        self.plan.deliveries().into_iter().for_each(|delivery| self.deliver(delivery));
-        self.plan.on_orders(self.orders.clone());
-        self.plan.on_open_attacks(self.open.values(), &self.statuses());
+        self.flush();
+    }
+
+    pub fn restart(&mut self) {
+        self.restart_without_cluster();
+        self.read_orders();
+        self.plan.on_open_attacks(self.open.values());
         self.settle();
     }
 

@@ -1,0 +1,309 @@
+//! A reference model of what must be in force, and the plan held against it on seeded histories of attacks,
+//! orders, reloads, crashes and outages. It shares no code with the plan.
+//!
+//! - An open attack gets what it has earned by its own size, routers and confirmation.
+//! - An ended attack keeps what it had earned and has been in force since, until its victim's hold is over.
+//! - A release takes away what the attacks before it had earned inside it.
+//! - Of a prefix's orders the newest that the rules accept counts, and goes before any policy.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use floodwatch_model::attack::AttackId;
+use floodwatch_model::mitigation::Action::{self, Blackhole, Divert};
+use floodwatch_model::mitigation::OrderKind;
+use ipnet::IpNet;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::rig::{Rig, net, rules};
+
+const HOLD_S: u32 = 3;
+const BANK: &str = "10.0.1.0/25";
+const VICTIMS: [&str; 4] = ["10.0.1.7/32", "10.0.1.200/32", "10.0.1.0/24", "10.0.2.7/32"];
+const ORDERED: [&str; 4] = ["10.0.1.0/24", "10.0.1.7/32", "10.0.2.0/24", "10.0.0.0/16"];
+
+type Route = (IpNet, Action);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Policies {
+    Divert,
+    /// A diversion if a person agrees, and a blackhole for a large attack through three routers.
+    Ladder,
+    /// A blackhole, if a person agrees to that of a small one, but nothing for the bank.
+    SpareTheBank,
+    /// The output cannot blackhole, and the bank is not diverted.
+    NoBlackholes,
+}
+
+impl Policies {
+    const ALL: [Self; 4] = [Self::Divert, Self::Ladder, Self::SpareTheBank, Self::NoBlackholes];
+
+    fn text(self, is_bgp: bool) -> String {
+        let spared = "[[policy]]\ncustomers = ['Bank']\naction = 'none'";
+        let policies = match self {
+            Self::Divert => String::new(),
+            Self::Ladder => {
+                "[[policy]]\nconfirm = true\n[[policy]]\naction = 'blackhole'\nfrom_bps = 5\nmin_routers = 3"
+                    .into()
+            }
+            Self::SpareTheBank => format!(
+                "{spared}\n[[policy]]\naction = 'blackhole'\nfrom_bps = 5\n[[policy]]\naction = 'blackhole'\nconfirm = true"
+            ),
+            Self::NoBlackholes => spared.into(),
+        };
+        let bgp =
+            "kind = 'exabgp'\nsocket = 's'\nnext_hop_v4 = '192.0.2.1'\nblackhole.next_hop_v4 = '192.0.2.2'";
+        let output = if is_bgp { bgp } else { "kind = 'command'\nprogram = 'x'" };
+        let actions = if self == Self::NoBlackholes { "actions = ['divert']" } else { "" };
+        format!("hold_s = {HOLD_S}\nmax_hold_s = {HOLD_S}\n{policies}\n[output.out]\n{output}\n{actions}")
+    }
+
+    fn earned(self, attack: &Attack) -> Vec<Route> {
+        let (victim, is_confirmed) = (attack.victim, attack.confirmed.is_some());
+        let wide = IpNet::new_assert(victim.addr(), 24).trunc();
+        let but_the_bank = |prefix: IpNet| match prefix.contains(&net(BANK)) {
+            _ if net(BANK).contains(&victim) => None,
+            true => Some(net("10.0.1.128/25")),
+            false => Some(prefix),
+        };
+        let (diverted, blackholed) = match self {
+            Self::Divert => (Some(wide), None),
+            Self::Ladder => {
+                let is_blackholed = attack.bps >= 5 && (attack.routers >= 3 || is_confirmed);
+                (is_confirmed.then_some(wide), is_blackholed.then_some(victim))
+            }
+            Self::SpareTheBank => (None, but_the_bank(victim).filter(|_| attack.bps >= 5 || is_confirmed)),
+            Self::NoBlackholes => (but_the_bank(wide), None),
+        };
+        diverted
+            .map(|prefix| (prefix, Divert))
+            .into_iter()
+            .chain(blackholed.map(|prefix| (prefix, Blackhole)))
+            .collect()
+    }
+}
+
+#[derive(Debug)]
+struct Attack {
+    id: AttackId,
+    victim: IpNet,
+    bps: u64,
+    routers: u32,
+    /// The number of the last order before it.
+    after_order: u64,
+    confirmed: Option<u64>,
+    /// What is left of its victim's hold. None while it is open.
+    hold_s: Option<u32>,
+    /// What it has earned, and has been in force ever since.
+    keeps: Vec<Route>,
+}
+
+struct Model {
+    rig: Rig,
+    policies: Policies,
+    is_bgp: bool,
+    attacks: Vec<Attack>,
+    orders: u64,
+    in_force: BTreeMap<IpNet, Action>,
+}
+
+impl Model {
+    fn play(&mut self, random: &mut StdRng) -> String {
+        let (rig, region) = (&mut self.rig, *["r0", "r1"].choose(random).unwrap());
+        let open = Vec::from_iter(self.attacks.iter_mut().filter(|own| own.hold_s.is_none()));
+        let some = random.random_range(0..open.len().max(1));
+        match (random.random_range(0..20), open.into_iter().nth(some)) {
+            (0..5, _) => return self.begin_or_end(region, VICTIMS.choose(random).unwrap(), random),
+            (5..7, Some(attack)) => {
+                let (region, victim) = (attack.id.region.to_string(), attack.victim.to_string());
+                return self.begin_or_end(&region, &victim, random);
+            }
+            (7, Some(attack)) if rig.is_up => {
+                (attack.bps, attack.routers) = (attack.bps + 3, attack.routers + 1);
+                let grown = rig.open.get_mut(&attack.id).unwrap();
+                (grown.peak_bps, grown.routers) = (attack.bps, attack.routers);
+                if rig.plan.needs_sizes() {
+                    rig.plan.on_sizes(std::slice::from_ref(grown));
+                }
+                return format!("{} grows", attack.id);
+            }
+            (8..10, Some(attack)) if rig.is_up => {
+                self.orders += 1;
+                attack.confirmed = Some(self.orders);
+                rig.give(OrderKind::Confirm, &attack.id.to_string(), None);
+            }
+            (10..13, _) => {
+                use OrderKind::{Blackhole, Divert, Pause, Release};
+                let kind = *[Divert, Divert, Blackhole, Blackhole, Release, Release, Release, Pause]
+                    .choose(random)
+                    .unwrap();
+                let prefix = if kind == Pause { "" } else { ORDERED.choose(random).unwrap() };
+                self.orders += 1;
+                rig.give(kind, prefix, Some(Duration::from_secs(random.random_range(1..12))));
+            }
+            (13, _) => {
+                _ = rig.unknown.remove(region) || rig.unknown.insert(region);
+                return format!("unknown: {:?}", rig.unknown);
+            }
+            (14, _) => {
+                rig.is_up = false;
+                return "stop".into();
+            }
+            (15, _) if rig.is_up => {
+                self.policies = *Policies::ALL.choose(random).unwrap();
+                // Of a victim's attacks that earned the same, only the newest is sure to be judged by the new rules.
+                let mut victims = BTreeSet::new();
+                for attack in self.attacks.iter_mut().rev() {
+                    if !victims.insert((attack.id.region.clone(), attack.victim)) {
+                        attack.keeps.clear();
+                    }
+                }
+                rig.reload(&self.policies.text(self.is_bgp));
+                return format!("{:?}", self.policies);
+            }
+            (15 | 16, _) => {
+                rig.restart();
+                return "restart".into();
+            }
+            _ => {
+                self.wait_a_second();
+                return "wait".into();
+            }
+        }
+        format!("{:?}", rig.orders.last().map(|own| (own.id, own.kind, own.prefix, own.expires_ms)))
+    }
+
+    fn begin_or_end(&mut self, region: &str, victim: &str, random: &mut StdRng) -> String {
+        let is_its = |own: &Attack| own.id.region.as_str() == region && own.victim == net(victim);
+        match self.attacks.iter().find(|own| is_its(own) && own.hold_s.is_none()) {
+            Some(Attack { id, .. }) => {
+                let words = format!("{id} ends");
+                self.rig.end(id);
+                self.attacks.iter_mut().filter(|own| is_its(own)).for_each(|own| own.hold_s = Some(HOLD_S));
+                words
+            }
+            None => {
+                let (bps, routers) = (random.random_range(1..9), random.random_range(2..4));
+                let id =
+                    self.rig.begin_with(region, victim, |began| (began.bps, began.routers) = (bps, routers));
+                let (victim, after_order) = (net(victim), self.orders);
+                let (confirmed, hold_s, keeps) = Default::default();
+                self.attacks.push(Attack { id, victim, bps, routers, after_order, confirmed, hold_s, keeps });
+                format!("{} on {victim}: {bps} bit/s, {routers} routers", self.attacks.last().unwrap().id)
+            }
+        }
+    }
+
+    fn wait_a_second(&mut self) {
+        self.rig.leap(Duration::from_secs(1));
+        let open = self.attacks.iter().filter(|own| own.hold_s.is_none());
+        let open = Vec::from_iter(open.map(|own| (own.id.region.clone(), own.victim)));
+        for attack in &mut self.attacks {
+            let stands_still = !self.rig.is_up
+                || self.rig.unknown.contains(attack.id.region.as_str())
+                || open.contains(&(attack.id.region.clone(), attack.victim));
+            attack.hold_s = attack.hold_s.map(|left| left - u32::from(!stands_still));
+        }
+        self.attacks.retain(|own| own.hold_s != Some(0));
+    }
+
+    fn unreleased(&self, attack: &Attack) -> Vec<Route> {
+        let mut earned = self.policies.earned(attack);
+        for order in &self.rig.orders {
+            let is_about_it = order.id > attack.after_order && Some(order.id) > attack.confirmed;
+            earned.retain(|(prefix, _)| match (order.kind, order.prefix) {
+                (OrderKind::Release, Some(released)) if is_about_it => {
+                    let touches = released.contains(&attack.victim) || attack.victim.contains(&released);
+                    !(touches && (released.contains(&attack.victim) || released.contains(prefix)))
+                }
+                (kind, _) => kind != OrderKind::Pause,
+            });
+        }
+        earned
+    }
+
+    fn ordered(&self, prefix: IpNet) -> Option<Action> {
+        self.rig.orders.iter().rev().filter(|own| own.prefix == Some(prefix)).find_map(|order| {
+            match order.kind {
+                OrderKind::Divert => Some(Divert),
+                OrderKind::Blackhole
+                    if order.replaced_by.is_none() && self.policies != Policies::NoBlackholes =>
+                {
+                    Some(Blackhole)
+                }
+                _ => None,
+            }
+        })
+    }
+
+    /// An ended attack may also keep what it had earned, if somebody else has put that in force since.
+    fn check(&mut self) -> Result<(), String> {
+        let before = std::mem::take(&mut self.in_force);
+        self.in_force =
+            self.rig.in_force.iter().map(|(target, (action, _))| (target.prefix, *action)).collect();
+        if !self.is_bgp && !self.rig.in_force_by_key.iter().eq(self.rig.in_force.keys()) {
+            return Err(format!("a key was used twice: {:?}", self.rig.keys));
+        }
+        let (mut must, mut may) = (Vec::new(), Vec::new());
+        for place in 0..self.attacks.len() {
+            let mut earned = self.unreleased(&self.attacks[place]);
+            let attack = &mut self.attacks[place];
+            if attack.hold_s.is_some() {
+                may.extend(
+                    earned.iter().filter(|(prefix, action)| before.get(prefix) == Some(action)).copied(),
+                );
+                earned.retain(|route| attack.keeps.contains(route));
+            }
+            must.extend(earned.iter().copied());
+            earned.retain(|(prefix, action)| self.in_force.get(prefix) == Some(action));
+            attack.keeps = earned;
+        }
+        let prefixes = must.iter().map(|&(prefix, _)| prefix).chain(self.in_force.keys().copied());
+        for prefix in prefixes.chain(ORDERED.map(net)) {
+            let sternest =
+                |routes: &[Route]| routes.iter().filter(|own| own.0 == prefix).map(|own| own.1).max();
+            let right = [sternest(&must), sternest(&must).max(sternest(&may))]
+                .map(|own| self.ordered(prefix).or(own));
+            let got = self.in_force.get(&prefix).copied();
+            if !right.contains(&got) {
+                return Err(format!("{prefix} has {got:?}, and should have one of {right:?}"));
+            }
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn the_plan_has_in_force_what_the_model_says() {
+    let seeds = std::env::var("SEEDS").map_or(2_000, |count| count.parse().unwrap());
+    for seed in 0..seeds {
+        let mut random = StdRng::seed_from_u64(seed);
+        let (policies, is_bgp) = (*Policies::ALL.choose(&mut random).unwrap(), random.random());
+        let mut rig = Rig::with(rules(&policies.text(is_bgp)));
+        rig.list(&[(BANK, "bank"), ("10.0.0.0/16", "others")]);
+        let mut model =
+            Model { rig, policies, is_bgp, attacks: Vec::new(), orders: 0, in_force: BTreeMap::new() };
+        let mut history = vec![format!("{policies:?}, BGP {is_bgp}")];
+        for _ in 0..80 {
+            // No two things happen in one tick, so their order is plain from their dates.
+            model.rig.now.wall.0 += 100;
+            model.rig.plan.set_time(model.rig.now);
+            history.push(model.play(&mut random));
+            if model.rig.is_up {
+                model.rig.settle();
+                model
+                    .check()
+                    .unwrap_or_else(|why| panic!("seed {seed}: {why}, after\n{}", history.join("\n")));
+            }
+        }
+        let Model { mut rig, .. } = model;
+        rig.unknown.clear();
+        rig.restart();
+        rig.open.clone().keys().for_each(|id| rig.end(id));
+        (0..30).for_each(|_| rig.leap(Duration::from_secs(1)));
+        assert!(rig.in_force.is_empty() && rig.saved.routes.is_empty(), "seed {seed}");
+        assert!(is_bgp || rig.in_force_by_key.is_empty(), "seed {seed}: {:?}", rig.in_force_by_key);
+    }
+}

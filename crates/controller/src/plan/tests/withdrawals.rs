@@ -1,0 +1,261 @@
+//! No route is left behind, and none goes before its time.
+
+use std::time::Duration;
+
+use floodwatch_model::attack::Unconfirmed;
+use floodwatch_model::mitigation::DiversionState::{Announced, Sending};
+use floodwatch_model::mitigation::OrderKind::{Blackhole, Confirm, Divert, Pause, Release};
+
+use super::rig::{COMMAND, Rig, net, rules};
+use super::{A, B};
+use crate::plan::Plan;
+
+const SECONDS_5: Option<Duration> = Some(Duration::from_secs(5));
+const ELSEWHERE: &str = "[output.out]\nkind = 'command'\nprogram = 'y'";
+
+#[test]
+fn a_hold_runs_where_cached_flows_are_the_only_reason_for_unknown() {
+    let mut rig = Rig::new("");
+    let attack = rig.begin("10.0.1.7");
+    rig.end(&attack);
+    rig.unknown.insert("r0");
+    rig.wait(20);
+    rig.has(&[A]);
+    rig.is_cached = true;
+    rig.wait(11);
+    rig.has(&[]);
+}
+
+#[test]
+fn an_attack_has_one_key_whenever_the_controller_started() {
+    let keys = [true, false].map(|is_up| {
+        let mut rig = Rig::new("");
+        rig.is_up = is_up;
+        rig.begin_with("r0", "10.0.1.7", |began| began.began_ms.0 -= 400);
+        rig.wait(1);
+        rig.begin("10.0.2.7");
+        rig.restart();
+        rig.keys
+    });
+    assert_eq!(keys[0], keys[1]);
+}
+
+#[test]
+fn each_withdrawal_of_one_attacks_route_has_its_own_key() {
+    let mut rig = Rig::new("max_routes = 1");
+    let attack = rig.begin("10.0.1.7");
+    for (kind, about) in [(Pause, ""), (Divert, B), (Pause, ""), (Divert, B)] {
+        rig.give(kind, about, SECONDS_5);
+        rig.wait(1);
+        assert!(rig.in_force_by_key.iter().all(|own| own.prefix != net(A)));
+        rig.wait(5);
+        rig.has(&[A]);
+    }
+    rig.end(&attack);
+    rig.wait(11);
+    assert!(rig.in_force_by_key.is_empty());
+}
+
+#[test]
+fn a_timed_order_ends_with_no_cluster_whatever_this_machines_clock_says() {
+    for is_restarted in [false, true] {
+        let mut rig = Rig::new("");
+        rig.begin("10.0.2.7");
+        rig.give(Blackhole, "10.0.1.7", SECONDS_5);
+        rig.give(Divert, B, SECONDS_5);
+        let mut now = rig.now;
+        now.wall.0 += 3_600_000;
+        rig.plan.set_time(now);
+        rig.plan.on_orders(rig.orders.clone(), Some(rig.now.wall));
+        rig.flush();
+        if is_restarted {
+            rig.plan = Plan::new(now, "test".into(), rules(""), rig.saved.clone()).unwrap();
+        }
+        for (second, expected) in [(4, &["10.0.1.7/32 blackhole", B][..]), (7, &[B])] {
+            rig.plan.set_time(now + Duration::from_secs(second));
+            rig.plan.on_statuses(&[], false);
+            rig.flush();
+            rig.has(expected);
+        }
+    }
+}
+
+#[test]
+fn a_refused_order_ends_nothing_and_only_a_diversion_resumes() {
+    let mut rig = Rig::new(&format!("{COMMAND}actions = ['divert']"));
+    rig.order(Divert, A);
+    rig.order(Blackhole, A);
+    assert_eq!((rig.count("divert"), rig.count("release")), (1, 0));
+    for (first, then, expected) in [(Divert, Blackhole, &[A][..]), (Blackhole, Divert, &[])] {
+        let mut rig = Rig::new("");
+        rig.order(first, A);
+        rig.give(then, A, SECONDS_5);
+        rig.wait(6);
+        rig.has(expected);
+    }
+}
+
+#[test]
+fn a_piece_of_an_order_is_released_for_good() {
+    let mut rig = Rig::new("never = ['10.0.1.0/26']");
+    rig.order(Divert, A);
+    rig.give(Release, "10.0.1.128/25", SECONDS_5);
+    rig.wait(6);
+    rig.has(&["10.0.1.64/26"]);
+}
+
+#[test]
+fn a_release_covers_an_unconfirmed_flood_that_may_be_older() {
+    let mut rig = Rig::new("[[policy]]\nunconfirmed = true");
+    let flood = |victim| Unconfirmed { victim: net(victim), vantages: 1, bps: 1 };
+    (rig.is_up, rig.unconfirmed) = (false, vec![flood("10.0.1.7")]);
+    rig.order(Release, "10.0.0.0/16");
+    rig.restart();
+    rig.wait(1);
+    rig.unconfirmed.push(flood("10.0.2.7"));
+    rig.wait(1);
+    rig.has(&[B]);
+}
+
+#[test]
+fn what_was_announced_on_a_full_disk_and_released_meanwhile_goes_at_the_next_start() {
+    let mut rig = Rig::new("");
+    rig.is_disk_full = true;
+    rig.begin("10.0.1.7");
+    rig.is_up = false;
+    rig.order(Release, "10.0.1.7");
+    rig.restart();
+    rig.has(&[]);
+}
+
+#[test]
+#[should_panic(expected = "a route is left behind")]
+fn known_bug_an_unconfirmed_flood_on_a_full_disk_is_forgotten_in_a_crash() {
+    let mut rig = Rig::new("[[policy]]\nunconfirmed = true");
+    rig.is_disk_full = true;
+    rig.unconfirmed = vec![Unconfirmed { victim: net("10.0.1.7"), vantages: 1, bps: 1 }];
+    rig.wait(1);
+    rig.unconfirmed.clear();
+    rig.restart();
+    rig.wait(60);
+    assert!(rig.in_force.is_empty(), "a route is left behind");
+}
+
+#[test]
+fn an_output_with_routes_leads_elsewhere_only_once_its_receiver_is_given_up() {
+    let mut rig = Rig::new("");
+    rig.begin("10.0.1.7");
+    assert!(rig.plan.set_rules(rules(ELSEWHERE)).is_err());
+    assert!(Plan::new(rig.now, "test".into(), rules(ELSEWHERE), rig.saved.clone()).is_err());
+    let given_up = format!("give_up = ['out']\n{ELSEWHERE}");
+    assert!(Plan::new(rig.now, "test".into(), rules(&given_up), rig.saved.clone()).is_ok());
+    rig.in_force.clear();
+    rig.reload(&given_up);
+    rig.has(&[A]);
+}
+
+#[test]
+fn only_a_route_that_was_refused_every_time_needs_no_withdrawal() {
+    for was_ever_in_doubt in [false, true] {
+        let mut rig = Rig::new("");
+        (rig.fails, rig.refuses) = (vec![A], !was_ever_in_doubt);
+        let attack = rig.begin("10.0.1.7");
+        rig.refuses = true;
+        rig.wait(5);
+        let moved = Plan::new(rig.now, "test".into(), rules(ELSEWHERE), rig.saved.clone());
+        rig.end(&attack);
+        rig.wait(11);
+        assert_eq!([moved.is_ok(), rig.saved.routes.is_empty()], [!was_ever_in_doubt; 2]);
+    }
+}
+
+#[test]
+fn an_output_is_drained_though_a_policy_needs_it() {
+    let bgp = "[output.out]\nkind = 'exabgp'\nsocket = 's'\nnext_hop_v4 = '192.0.2.66'\n";
+    for output in [COMMAND, bgp] {
+        let mut rig = Rig::new(&format!("[[policy]]\n{output}"));
+        rig.begin("10.0.1.7");
+        rig.reload(&format!("[[policy]]\n{output}actions = []"));
+        rig.has(&[]);
+    }
+}
+
+#[test]
+fn no_route_reads_announced_at_an_output_that_has_lost_them() {
+    let mut rig = Rig::new("");
+    (0..50).for_each(|k| _ = rig.begin(&format!("10.1.{k}.7")));
+    rig.fails = vec![""];
+    rig.plan.on_output_reset("out", true);
+    rig.settle();
+    assert_eq!([Announced, Sending].map(|state| rig.reasons(state).len()), [0, 50]);
+}
+
+#[test]
+fn a_release_of_one_host_leaves_a_carpets_route_to_its_next_attack() {
+    let mut rig = Rig::new("[[policy]]\nconfirm = true");
+    let first = rig.begin(A);
+    rig.order(Confirm, &first.to_string());
+    rig.order(Release, "10.0.1.7");
+    rig.end(&first);
+    rig.begin(A);
+    rig.has(&[A]);
+}
+
+#[test]
+fn an_attack_that_is_recorded_after_a_release_gets_its_hold() {
+    let mut rig = Rig::new("");
+    rig.order(Release, A);
+    let attack = rig.begin_with("r0", "10.0.1.7", |began| began.began_ms.0 -= 5_000);
+    rig.end(&attack);
+    rig.wait(9);
+    rig.has(&[A]);
+}
+
+#[test]
+fn a_flood_that_fell_in_an_outage_starts_the_hold_again() {
+    for victim in ["10.0.1.7", "10.0.1.8"] {
+        let mut rig = Rig::new("");
+        let first = rig.begin("10.0.1.7");
+        rig.end(&first);
+        rig.wait(8);
+        rig.come_and_go(victim);
+        rig.come_and_go("10.0.2.7");
+        rig.wait(9);
+        rig.has(&[A]);
+        rig.wait(2);
+        rig.has(&[]);
+    }
+}
+
+#[test]
+fn a_withdrawal_from_before_a_crash_waits_out_the_hold_of_a_flood_that_was_missed() {
+    let mut rig = Rig::new("");
+    let first = rig.begin("10.0.1.7");
+    rig.fails = vec!["release"];
+    rig.end(&first);
+    rig.wait(12);
+    rig.is_up = false;
+    let missed = rig.begin("10.0.1.7");
+    rig.end(&missed);
+    rig.fails.clear();
+    rig.restart_without_cluster();
+    rig.plan.set_time(rig.now + Duration::from_secs(30));
+    rig.flush();
+    rig.restart();
+    rig.wait(9);
+    assert_eq!(rig.count("release"), 0);
+    rig.wait(2);
+    rig.has(&[]);
+}
+
+#[test]
+fn a_confirmation_from_before_a_restore_takes_back_no_later_release() {
+    let mut rig = Rig::new("[[policy]]\nconfirm = true");
+    let attack = rig.begin("10.0.1.7");
+    rig.given = 50;
+    rig.order(Confirm, &attack.to_string());
+    (rig.given, rig.orders) = (0, Vec::new());
+    rig.plan.on_rewound(&attack.region);
+    rig.order(Release, A);
+    rig.has(&[]);
+}
