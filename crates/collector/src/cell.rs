@@ -90,7 +90,11 @@ impl Cell {
             return false;
         }
         let deliver = |delivery: Delivery| self.reporter.on_delivery(router, &delivery);
-        exporter.router.on_datagram(arrived, port, bytes, scratch, deliver) != Err(Refused::Duplicate)
+        let result = exporter.router.on_datagram(arrived, port, bytes, scratch, deliver);
+        if exporter.router.is_partial() {
+            self.reporter.on_partial(router);
+        }
+        result != Err(Refused::Duplicate)
     }
 
     /// Takes a router's decoder and link from a cell of the revision before.

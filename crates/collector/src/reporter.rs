@@ -165,6 +165,12 @@ impl Reporter {
         }
     }
 
+    /// Its deliveries so far have shown only a part of its traffic, so nothing that was learned from them holds.
+    pub(crate) fn on_partial(&mut self, router: usize) {
+        self.tracker.make_cold(router);
+        self.vantages[router].link = Link::new(None, self.roster);
+    }
+
     /// For a source that counts all of its packets, and describes only some of them.
     pub fn on_counts(&mut self, router: usize, from: Mono, to: Mono, counts: &Counts, samples: &[Sample]) {
         self.tracker.on_delivery(router, &Delivery { from, to, samples, is_slow: false });

@@ -13,4 +13,9 @@ pub struct Batch {
     pub read: u32,
     pub unreadable: u32,
     pub unrated: u32,
+    /// Of those that were read: the ones with a sampling rate above 1, and those that were taken for unsampled.
+    pub scaled: u32,
+    pub guessed: u32,
+    /// About how many more had no template.
+    pub unread: u32,
 }

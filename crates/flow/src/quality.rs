@@ -25,8 +25,12 @@ impl Quality {
     #[inline]
     pub fn on_batch(&mut self, batch: &Batch) {
         self.unreadable.add(batch.unreadable, batch.read, 0.5);
-        // A sample with no rate may stand for any number of packets.
-        self.unrated.add(batch.unrated, batch.read, 0.125);
+        // A record with no rate or no template may stand for any number of packets.
+        self.unrated.add(batch.unrated + batch.unread, batch.read + batch.unread, 0.125);
+    }
+
+    pub fn is_unscaled(&self) -> bool {
+        self.unrated.is_high
     }
 
     pub fn check(&self) -> Result<(), Abstention> {

@@ -117,6 +117,9 @@ impl Router {
             self.sflow.on_datagram(now, bytes, tunnels, scratch, counters, &mut batch)
         };
         self.quality.on_batch(&batch);
+        if let Some(feed) = self.netflow.as_mut().filter(|_| is_netflow) {
+            feed.coverage.on_batch(now, &batch, self.quality.is_unscaled());
+        }
         self.background.on_samples(now, &scratch.samples);
         counters.datagrams += 1;
         counters.samples += u64::from(batch.read);
@@ -146,11 +149,13 @@ impl Router {
     }
 
     fn known_by_major(&self, now: Micros) -> Result<Micros, Abstention> {
-        let cache = self.describe_cache(now);
-        let major =
-            MAJOR_SHARE * self.paces().map(|(_, pace)| pace.volume(now)).fold(volume(cache), f32::max);
-        let is_slow = cache.is_some() && self.netflow.as_ref().is_some_and(|feed| !feed.is_cache_cut());
-        let mut known = Err(if is_slow { Abstention::Slow } else { Abstention::NoSamples });
+        let major = MAJOR_SHARE * self.paces().map(|(_, pace)| pace.volume(now)).fold(0.0, f32::max);
+        // A flood on the cache's ports would show only after its timeout, whatever the other ports say.
+        if self.describe_cache(now).is_some_and(|cache| volume(Some(cache)) >= major) {
+            let is_cut = self.netflow.as_ref().is_some_and(|feed| feed.is_cache_cut());
+            return Err(if is_cut { Abstention::NoSamples } else { Abstention::Slow });
+        }
+        let mut known = Err(Abstention::NoSamples);
         for (_, pace) in self.paces().filter(|(_, pace)| pace.volume(now) >= major) {
             known = match (known, pace.known_until(now)) {
                 (Ok(one), Ok(other)) => Ok(other.max(one)),
@@ -172,6 +177,13 @@ impl Router {
             .chain(self.netflow.iter().flat_map(|it| it.paces()))
     }
 
+    /// Whether much of its traffic has lately been missing from its deliveries, for want of a template or a rate.
+    /// What was learned from them would then make a flood of the whole.
+    #[inline]
+    pub fn is_partial(&self) -> bool {
+        self.netflow.as_ref().is_some_and(|feed| feed.coverage.is_partial)
+    }
+
     pub fn counters(&self) -> &Counters {
         &self.counters
     }
@@ -191,7 +203,7 @@ impl Router {
                 }
             });
         let cache = self.describe_cache(now);
-        at_once.filter(|_| volume(at_once) >= MAJOR_SHARE * volume(cache)).or(cache)
+        at_once.filter(|_| cache.is_none() || MAJOR_SHARE * volume(at_once) > volume(cache)).or(cache)
     }
 
     /// Its templates and sampling rates, which a router may take half an hour to repeat. `None` if it has none.
@@ -201,7 +213,9 @@ impl Router {
 
     /// Takes back what [`Self::save`] gave, before the first datagram. An error changes nothing.
     pub fn restore(&mut self, saved: &[u8]) -> Result<(), Refused> {
-        self.netflow.get_or_insert_default().decoder = netflow::Decoder::restore(saved)?;
+        let decoder = netflow::Decoder::restore(saved)?;
+        let feed = self.netflow.get_or_insert_default();
+        (feed.decoder, feed.coverage) = (decoder, netflow::Coverage::restored());
         Ok(())
     }
 }

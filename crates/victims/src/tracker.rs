@@ -179,6 +179,11 @@ impl Tracker {
         }
     }
 
+    /// The router's normals say nothing, and are learned anew.
+    pub fn make_cold(&mut self, router: usize) {
+        self.intake.routers[router].heard_ms = 0;
+    }
+
     /// Call it after each batch of deliveries, and at least every 10 ms.
     pub fn poll(&mut self, now: Mono) {
         self.now = self.now.max(millis(now));

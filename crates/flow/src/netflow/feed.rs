@@ -9,6 +9,7 @@ use std::time::Duration;
 use floodwatch_model::sample::Sample;
 use smallvec::SmallVec;
 
+use super::coverage::Coverage;
 use super::decoder::{Decoder, Part};
 use super::flow::Flow;
 use super::long_flows::MAX_TIMEOUT_MS;
@@ -25,12 +26,15 @@ use crate::timing::{Came, MAX_GAP, MILLISECOND, Micros, Pace, SECOND, seconds};
 const MAX_TIMEOUT: Micros = MAX_TIMEOUT_MS as Micros * MILLISECOND;
 /// A flow of many sampled packets is given as up to this many samples, since their number is evidence.
 const MAX_COPIES: u64 = 16;
+/// A usual length of a record, for sets that cannot be read.
+const RECORD_BYTES: usize = 64;
 /// Flows share a delivery if their times differ by less than this, or than a sixteenth of their length.
 const SAME_TIME: Micros = 20 * MILLISECOND;
 
 #[derive(Default)]
 pub struct Feed {
     pub decoder: Decoder,
+    pub coverage: Coverage,
     streams: SmallVec<[Stream; 1]>,
     entrances: Entrances,
     cache: Option<Cache>,
@@ -69,7 +73,9 @@ impl Feed {
         batch: &mut Batch,
     ) -> Result<(), Refused> {
         let message = Message::open(bytes)?;
-        let admitted = self.decoder.admit(now, port, &message)?;
+        let unread = |bytes: &[u8]| bytes.len().div_ceil(RECORD_BYTES) as u32;
+        let admitted =
+            self.decoder.admit(now, port, &message).inspect_err(|_| batch.unread = unread(message.body))?;
         if admitted.is_copy {
             return Err(Refused::Duplicate);
         }
@@ -88,13 +94,20 @@ impl Feed {
             tunnels,
             #[inline(always)]
             |part| {
-                let Part::Flow(flow) = part else { return };
+                let flow = match part {
+                    Part::Flow(flow) => flow,
+                    Part::Unread(set) => return batch.unread += unread(set),
+                };
                 batch.read += 1;
                 batch.unreadable += u32::from(!flow.is_readable);
                 let is_cached = stream.is_cached(now, &flow);
                 at_once += usize::from(!is_cached);
                 // Caches often count every packet. Whatever supports clear needs its rate said.
-                batch.unrated += u32::from(flow.rate.is_none() && !(is_cached && flow.seems_unsampled));
+                match flow.rate {
+                    Some(rate) => batch.scaled += u32::from(rate > 1),
+                    None if is_cached && flow.seems_unsampled => batch.guessed += 1,
+                    None => batch.unrated += 1,
+                }
                 // With no rate a record stands for its own packets at least, which can show a flood but no calm.
                 let weight = flow.rate.unwrap_or(1);
                 let memory = if is_cached { 2 * MAX_TIMEOUT } else { MAX_GAP };
@@ -102,7 +115,10 @@ impl Feed {
                     counters.seen_twice += 1;
                 } else if is_cached || flow.rate.is_none() {
                     cached.add(&flow, weight);
-                    spread(now, &flow, weight, scratch);
+                    // If there is no cache after all, these would be played over a minute, and outlast their flood.
+                    if !stream.is_on_trial(now) {
+                        spread(now, &flow, weight, scratch);
+                    }
                 } else {
                     rate = weight;
                     scratch.samples.push(Sample { weight, ..flow.sample });

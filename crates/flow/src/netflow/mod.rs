@@ -1,6 +1,7 @@
 //! NetFlow 5 and 9 (RFC 3954) and IPFIX (RFC 7011), which differ in little but their headers.
 
 mod clock;
+mod coverage;
 mod decoder;
 mod feed;
 mod fields;
@@ -16,6 +17,7 @@ mod stream;
 mod template;
 mod templates;
 
+pub(crate) use self::coverage::Coverage;
 pub use self::decoder::{Decoded, Decoder, Part};
 pub(crate) use self::feed::Feed;
 pub use self::flow::Flow;

@@ -3,6 +3,7 @@
 //! They count datagrams, or the records before a datagram, or those up to its end. Some count nothing.
 
 use super::message::Message;
+use crate::health::Format;
 
 /// Numbers show loss once so many datagrams in a row have followed each other.
 const PROOF: u8 = 8;
@@ -58,7 +59,11 @@ impl Numbering {
             return Step::default();
         };
         let step = message.sequence.wrapping_sub(latest);
-        let follows = is_next || records.is_none_or(|own| step == own);
+        // Those that count records do not agree on whether options are among them.
+        let counts_records = message.domain.format != Format::Netflow9;
+        let follows = is_next
+            || records
+                .is_none_or(|own| step == own || (counts_records && (1..=own.max(before)).contains(&step)));
         let is_proven = self.orderly == PROOF;
         if !is_proven {
             self.orderly = if follows { self.orderly + 1 } else { 0 };

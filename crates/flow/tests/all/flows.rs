@@ -71,6 +71,11 @@ fn samples_whose_rate_is_late_abstain_and_then_show_no_jump() {
 }
 
 #[test]
+fn the_first_records_of_an_exporter_with_no_cache_are_not_played_as_cached_flows() {
+    assert!(play(at_once(Ipfix, single, 0, &Agent::default())).given.iter().all(|given| !given.is_slow));
+}
+
+#[test]
 fn ipfix_makes_up_for_loss_if_it_numbers_its_records_and_counts_copies_once() {
     let mut arrivals = at_once(Ipfix, section, 0, &flooded());
     let mut place = 0;
@@ -234,10 +239,11 @@ fn a_flow_that_is_exported_on_its_way_in_and_out_counts_once() {
 }
 
 #[test]
-fn samples_vouch_for_a_router_unless_most_of_its_traffic_is_in_a_cache() {
+fn samples_vouch_for_a_router_only_if_little_of_its_traffic_is_in_a_cache() {
     let cache = |victim_ms| cached(Netflow9, UPTIME, 1000, victim_ms, |from| from);
     let small = Agent { calm_pps: 4000.0, rate: |_| 10, ..Agent::default() };
-    play([small.run(0..9000), cache(0..0)].concat()).assert_status(500..9000, Ok(()));
+    play([Agent::default().run(0..9000), cache(0..0)].concat()).assert_status(500..9000, Ok(()));
+    play([small.run(0..9000), cache(0..0)].concat()).assert_status(1500..9000, Err(Slow));
     play([small.run(0..9000), cache(0..9000)].concat()).assert_status(1500..9000, Err(Slow));
 }
 

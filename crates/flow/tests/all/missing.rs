@@ -1,6 +1,6 @@
 //! What a flow record leaves out, or states beyond belief.
 
-use floodwatch_flow::Format::{Netflow5, Netflow9};
+use floodwatch_flow::Format::{Ipfix, Netflow5, Netflow9};
 use floodwatch_model::claim::Class;
 use floodwatch_model::link::Abstention::{NoRate, NoSamples, Slow};
 
@@ -136,4 +136,49 @@ fn netflow_that_is_delayed_or_lost_supports_no_clear_and_stays_in_the_quorum() {
     trace.assert_status(100..5000, Err(Slow));
     trace.assert_in_quorum(6010..15_000);
     trace.assert_status(15_100..20_000, Err(Slow));
+}
+
+#[test]
+fn a_router_whose_records_are_partly_unread_supports_no_clear_and_teaches_no_normal() {
+    let mut exporter = Exporter::new(Netflow9);
+    let options = exporter.options(400, &[vec![number(1, 4, 77), number(34, 4, 1000)]]);
+    // The second template, which has most of the records, first comes after 5 s.
+    let export = |ms: u64| {
+        let templates = [300, 301].map(|id| exporter.template(id, &single(ms)));
+        let records = [data(300, &[single(ms)]), data(301, &vec![single(ms); 4])].concat();
+        let known = templates[..1 + usize::from(ms >= 5000)].concat();
+        (ms * 1000, exporter.message(ms, 6, &[&options, &known, &records]))
+    };
+    let arrivals: Vec<_> = (0..9000).step_by(10).map(export).collect();
+    assert!(play(arrivals[..499].to_vec()).router.is_partial());
+    let trace = play(arrivals);
+    trace.assert_status(1000..5000, Err(NoRate));
+    trace.assert_status(6500..9000, Ok(()));
+    assert!(!trace.router.is_partial());
+}
+
+#[test]
+fn a_cache_that_seemed_unsampled_teaches_anew_from_its_first_rate() {
+    let arrivals =
+        each_10_ms(&[], 60_000, |ms| flow(9, 2, &[number(34, 4, if ms < 40_000 { 0 } else { 1000 })]));
+    let is_partial = |until_ms: usize| play(arrivals[..until_ms / 10].to_vec()).router.is_partial();
+    assert_eq!([39_000, 40_010, 45_000].map(is_partial), [false, true, false]);
+}
+
+/// As softflowd's do.
+#[test]
+fn numbers_that_count_up_to_a_datagrams_end_and_leave_options_out_show_no_loss() {
+    let (mut exporter, record) = (Exporter::new(Ipfix), flow(9, 2, &[]));
+    let options = exporter.options(400, &[vec![number(1, 4, 77), number(34, 4, 10)]]);
+    let heading = [exporter.template(300, &record), options].concat();
+    let export = |turn: u64| {
+        let (count, heading) =
+            (2 + turn as usize * 5 % 7, if turn.is_multiple_of(16) { &heading[..] } else { &[] });
+        exporter.sequence += count as u32;
+        (
+            turn * 100_000,
+            exporter.message(turn * 100, 0, &[heading, &data(300, &vec![record.clone(); count])]),
+        )
+    };
+    play((0..100).map(export).collect()).assert_status(100..9900, Err(Slow));
 }

@@ -1,6 +1,6 @@
 //! A restart may cost time, never a right answer.
 
-use crate::network::{ALWAYS, Network, Setup, WARM, layouts, net, stream};
+use crate::network::{ALWAYS, Cache, Network, Setup, Stream, WARM, layouts, net, stream};
 use crate::packets::{GAME, GRE_HUB, ICMP, NTP, SYN, WEB};
 
 const HOST: &str = "10.1.2.3";
@@ -65,6 +65,19 @@ fn a_flood_that_is_there_from_a_cold_start_is_found() {
             network.run(70.0).assert_one(HOST, 0.0..1.0, 62.0..63.0);
         }
     }
+}
+
+#[test]
+fn a_rate_that_comes_late_makes_no_flood_of_a_standing_service() {
+    let cache = Some(Cache { sweep_ms: 1000, has_long_flows: false });
+    // Until 120 s each sample stands for itself.
+    let unrated = Stream { weight: Some(1), ..stream(GRE_HUB, "10.1.9.9", 200.0, 0..8, 0.0..120.0) };
+    let rated = stream(GRE_HUB, "10.1.9.9", 2e5, 0..8, 120.0..f64::MAX);
+    let streams = [unrated, rated, stream(NTP, HOST, 2e6, 0..8, 130.0..140.0)];
+    let mut network = Network::new(Setup { cache, ..Setup::default() }, streams);
+    let tracker = &mut network.run(120.0).region.trackers[0].1;
+    (0..8).for_each(|router| tracker.make_cold(router));
+    assert_eq!(network.run(260.0).victims(), [net(HOST)]);
 }
 
 #[test]

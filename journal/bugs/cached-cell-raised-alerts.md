@@ -1,0 +1,13 @@
+# A healthy cell of cached exporters fired three alerts for good
+
+**Found by.** A deployment from the manual, by a model.
+
+**How it showed.** `FloodwatchJudgeDeaf`, `FloodwatchVantagesMissing` and `FloodwatchRegionUnknown` fired while the cell's floods were being recorded.
+
+**Cause.** A cell's gauges count an abstaining router as silent, and such a region is unknown by design.
+
+**Fix.** A cell with any abstention is heard. The gauges `cell_slow` and `region_cached_only` tell the other two alerts what is normal.
+
+**Cost.** None.
+
+**Test.** `crates/server/src/deaf.rs`, and `packaging/prometheus/alerts.test.yml`.
