@@ -98,3 +98,17 @@ fn an_old_disk_of_another_history_is_refused() {
     assert!(site.run("server --config server-s2.toml", 2).contains("have different histories"));
     site.alarm_after(&past);
 }
+
+#[test]
+fn every_member_holds_the_whole_history_before_it_joins_the_upgraded_ledger() {
+    let mut site = old_site();
+    site.start(&TRIO);
+    // s2 lacks the last verdicts. It has converted its own, and fetched the rest.
+    site.wait_until_logged(2, "is no longer used");
+    site.wipe(&[0, 1]);
+    site.kill(&[2]);
+    site.ledger(2, "backup all", 0);
+    let exported = site.run("ledger export all", 0);
+    let held: Vec<Verdict> = exported.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    assert!(held.starts_with(&served()));
+}

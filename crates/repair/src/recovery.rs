@@ -82,8 +82,8 @@ pub fn recover(config: &ServerConfig, from_nothing: bool, accepted: bool) -> Res
         Holds::Old(old) => {
             let mut founding = Founding::anew(&store)?;
             let votes = old.summary().tips.values().flat_map(|tip| &tip.vote);
-            let mut verdicts = old.verdicts().chain(votes.map(|vote| Ok(vote.ballot.verdict.clone())));
-            verdicts.try_for_each(|verdict| founding.push_old(verdict?))?;
+            let voted: Vec<_> = votes.map(|vote| vote.ballot.verdict.clone()).collect();
+            old.verdicts_with(&voted).try_for_each(|verdict| founding.push_old(verdict?))?;
             founding
         }
     };
@@ -142,6 +142,7 @@ fn found(config: &ServerConfig, store: &Store, mut founding: Founding) -> Result
         ),
         _ => {
             store.hold_revision(own.number, &file)?;
+            founding.end_slot()?;
             founding.push(&Entry::Revision(own.clone()))?;
             own
         }

@@ -18,6 +18,7 @@ pub fn desk(store: Store, revisions: Arc<Revisions>, upgrade: Arc<Upgrade>) -> i
             }
             Errand::DescribeDisk => upgrade.describe(),
             Errand::FetchOld { region, after } => Outcome::Old(upgrade.old_page(&region, after)?),
+            Errand::FetchSlots(last) => Outcome::Slots(store.load(1..=last)),
             Errand::FetchVerdict { region, seq } => {
                 Outcome::Verdict(store.verdicts(&region, seq.saturating_sub(1), 1)?.pop())
             }

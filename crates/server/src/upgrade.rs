@@ -1,8 +1,9 @@
-//! Carries the ledger of an earlier release over to format 2, before the node starts.
+//! Carries the ledger of an earlier release over to the present format, before the node starts.
 //!
 //! The members tell each other how their old histories end. One of them converts the whole, and founds a ledger on
-//! it. Every other server checks that its own verdicts are there, and then joins as an empty disk does. The
-//! old files never change, so a crash at any point only starts this again.
+//! it. Every other server checks that its own verdicts are there, converts them to the same slots, and fetches those that
+//! differ. A first start needs every member, so the ledger begins with its history on all their disks. An old disk that
+//! comes later joins as an empty one does. The old files never change, so a crash at any point only starts this again.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,11 +11,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use floodwatch_config::ServerConfig;
-use floodwatch_ledger::Stored;
+use floodwatch_ledger::{Slot, Stored};
 use floodwatch_model::names::{RegionName, ServerName, list};
 use floodwatch_store::format1::{self, OldLedger, Plan, Summary, Verdict};
 use floodwatch_store::{Founding, Store, StoreError, Upkeep};
 use futures_util::future::join_all;
+use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tracing::{error, info, warn};
@@ -25,7 +27,7 @@ const RETRY: Duration = Duration::from_millis(100);
 
 pub struct Upgrade {
     store: Store,
-    /// Only if the disk did not belong to a ledger of format 2 at the start.
+    /// Only if the disk did not belong to a ledger of a later format at the start.
     old: Option<OldLedger>,
     is_damaged: bool,
 }
@@ -62,7 +64,7 @@ impl Upgrade {
 
     pub fn describe(&self) -> Outcome {
         match self.store.ledger() {
-            Some(_) => Outcome::NewDisk,
+            Some(_) => Outcome::NewDisk(self.store.founding_slot()),
             None => Outcome::OldDisk(self.old.as_ref().map(|old| old.summary().clone())),
         }
     }
@@ -109,16 +111,30 @@ impl Upgrade {
         let (mut disks, mut absent, mut upgraded) = (BTreeMap::new(), Vec::new(), Vec::new());
         for (peer, answer) in others.into_iter().zip(answers) {
             match answer {
-                Ok(Outcome::NewDisk) => upgraded.push(peer),
+                Ok(Outcome::NewDisk(founding)) => upgraded.push((peer, founding)),
                 Ok(Outcome::OldDisk(disk)) => _ = disks.insert(peer.clone(), disk),
                 _ => absent.push(peer),
             }
         }
         let mut setback = Setback::Wait(format!("waiting for ledger members {}", list(&absent)));
-        for peer in &upgraded {
-            match check_heads(own, peer, async |errand| ask(peer, errand).await).await {
-                Err(wait @ Setback::Wait(_)) => setback = wait,
-                checked => return checked.map(|()| None),
+        upgraded.sort_by_key(|(_, founding)| founding.is_none());
+        for (peer, founding) in &upgraded {
+            match (check_heads(own, peer, async |errand| ask(peer, errand).await).await, founding.clone()) {
+                (Err(wait @ Setback::Wait(_)), _) => setback = wait,
+                (Ok(()), Some(founding)) => {
+                    let (this, peers) = (self.clone(), peers.clone());
+                    let (peer, address) = ((*peer).clone(), config.peers[*peer].clone());
+                    let fetch = move |last| match Handle::current().block_on(peers.ask(
+                        &peer,
+                        &address,
+                        &Errand::FetchSlots(last),
+                    )) {
+                        Ok(Outcome::Slots(page)) if !page.is_empty() => Ok(page),
+                        _ => Err(Setback::Wait(format!("{peer} did not send its slots"))),
+                    };
+                    return spawn_blocking(move || this.convert_like(&founding, fetch)).await?.map(Some);
+                }
+                (checked, _) => return checked.map(|()| None),
             }
         }
         if !absent.is_empty() || !upgraded.is_empty() {
@@ -148,7 +164,7 @@ impl Upgrade {
             }
         }
         let mut founding = Founding::anew(&self.store)?;
-        for verdict in self.old.iter().flat_map(OldLedger::verdicts).chain(rest.into_iter().map(Ok)) {
+        for verdict in self.old.iter().flat_map(|old| old.verdicts_with(&rest)) {
             let verdict = verdict?;
             for (server, head) in heads.get(&(verdict.region.clone(), verdict.seq)).into_iter().flatten() {
                 ensure!(**head == verdict, "{}: empty the data folder that is wrong", differs(head, server));
@@ -157,6 +173,22 @@ impl Upgrade {
         }
         let stored = founding.finish(disks.keys().cloned())?;
         Upkeep::finish(&self.store)?;
+        Ok(stored)
+    }
+
+    fn convert_like(
+        &self,
+        slot: &Slot,
+        fetch: impl Fn(u64) -> Result<Vec<Slot>, Setback>,
+    ) -> Result<Stored, Setback> {
+        info!("converting this server's copy of the ledger of an earlier release");
+        let mut founding = Founding::anew(&self.store)?;
+        for verdict in self.old.iter().flat_map(|old| old.verdicts_with(&[])) {
+            founding.push_old(verdict?)?;
+        }
+        let stored = founding.finish_like(slot, fetch)?;
+        Upkeep::finish(&self.store)?;
+        info!("{} stays as it is, and is no longer used", format1::FILE);
         Ok(stored)
     }
 }

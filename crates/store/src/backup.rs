@@ -6,13 +6,15 @@
 //! A stopped server's backup ends with the slot that it voted for, if any. That may have been shown, or never chosen,
 //! so it is marked, has no lines of verdicts, and counts only for a recovery.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Read, Seek, Write};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use floodwatch_ledger::{LedgerId, Meta, Slot};
-use floodwatch_model::names::ClusterName;
+use floodwatch_model::names::{ClusterName, RegionName};
 use floodwatch_model::verdict::Verdict;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -182,8 +184,29 @@ impl Backup {
         Ok(self.lines(false)?.map(|line| parse(&line?, "a line is not a verdict")))
     }
 
+    /// In the order of a conversion.
     pub(crate) fn old_verdicts(&mut self) -> Result<impl Iterator<Item = Result<format1::Verdict>>> {
-        Ok(self.lines(false)?.map(|line| parse(&line?, "a line is not a verdict")))
+        #[derive(Deserialize)]
+        struct Line {
+            region: RegionName,
+        }
+        const COMPLAINT: &str = "a line is not a verdict";
+        self.reader.rewind()?;
+        let (mut offset, mut regions) = (read_line(&mut self.reader)?.len() as u64, BTreeMap::new());
+        for _ in 0..self.lines {
+            let line = read_line(&mut self.reader)?;
+            regions.entry(parse::<Line>(&line, COMPLAINT)?.region).or_insert((offset, 0)).1 += 1;
+            offset += line.len() as u64;
+        }
+        let file = self.reader.get_ref();
+        let verdicts_of = |(region, (first, count))| {
+            let mut reader = BufReader::new(Cursor(file, first));
+            let all = std::iter::repeat_with(move || {
+                parse::<format1::Verdict>(&read_line(&mut reader)?, COMPLAINT)
+            });
+            all.filter(move |verdict| !verdict.as_ref().is_ok_and(|it| it.region != region)).take(count)
+        };
+        Ok(format1::by_time(regions.into_iter().map(verdicts_of).collect()))
     }
 
     /// One unbroken chain from the first slot, each with whether it is known to be chosen.
@@ -196,6 +219,15 @@ impl Backup {
             last = slot.link();
             Ok((slot, !unconfirmed))
         }))
+    }
+}
+
+/// One of several places at which a file is read.
+struct Cursor<'a>(&'a File, u64);
+
+impl Read for Cursor<'_> {
+    fn read(&mut self, bytes: &mut [u8]) -> std::io::Result<usize> {
+        self.0.read_at(bytes, self.1).inspect(|&len| self.1 += len as u64)
     }
 }
 

@@ -2,27 +2,23 @@
 
 use std::mem;
 
-use bytes::Bytes;
 use floodwatch_ledger::{Gap, LedgerId, Link, Slot, Stored, Write};
 use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_record::{Entry, Record, State};
 
 use crate::archive::Reading;
 use crate::error::{Result, StoreError};
+use crate::packer::Packer;
 use crate::{Store, format1};
 
-/// Reading one verdict costs its whole slot.
-const SLOT_BYTES: usize = 4 << 10;
 const SLOTS_PER_WRITE: usize = 64;
 
 /// Nothing of it counts until [`Self::finish`] has returned.
 pub struct Founding {
     store: Store,
     state: State,
-    base: Link,
+    packer: Packer,
     missing: Vec<Gap>,
-    entries: Vec<Bytes>,
-    entry_bytes: usize,
     slots: Vec<Slot>,
 }
 
@@ -42,16 +38,8 @@ impl Founding {
         let mut founding = start.unwrap_or_else(|| Self::at(store, Link::default(), State::default()));
         // A disk without a journal cannot tell what it lacks. The scrub will.
         let missing = stored.meta.iter().flat_map(|meta| meta.missing());
-        founding.missing.extend(missing.filter(|gap| gap.last.number <= founding.base.number));
-        loop {
-            let page =
-                store.0.archive.page(founding.base.number + 1..store.0.archive.end()?, Reading::Forwards);
-            if page.is_empty()
-                || !page.iter().all(|slot| slot.as_ref().is_some_and(|slot| founding.adopt(slot)))
-            {
-                break;
-            }
-        }
+        founding.missing.extend(missing.filter(|gap| gap.last.number <= founding.packer.base.number));
+        founding.adopt_archive(store.0.archive.end()?);
         if let Some(voted) = stored.meta.as_ref().and_then(|meta| meta.voted())
             && founding.adopt(voted)
         {
@@ -61,18 +49,30 @@ impl Founding {
     }
 
     fn at(store: &Store, base: Link, state: State) -> Self {
-        let (missing, entries, slots) = Default::default();
-        Self { store: store.clone(), state, base, missing, entries, entry_bytes: 0, slots }
+        let mut packer = Packer::default();
+        packer.base = base;
+        Self { store: store.clone(), state, packer, missing: Vec::new(), slots: Vec::new() }
+    }
+
+    /// The stored slots before `end`, as far as they follow each other.
+    fn adopt_archive(&mut self, end: u64) {
+        loop {
+            let page = self.store.0.archive.page(self.base().number + 1..end, Reading::Forwards);
+            if page.is_empty() || !page.iter().all(|slot| slot.as_ref().is_some_and(|slot| self.adopt(slot)))
+            {
+                return;
+            }
+        }
     }
 
     fn adopt(&mut self, slot: &Slot) -> bool {
-        let follows = slot.prev() == self.base;
+        let follows = slot.prev() == self.packer.base;
         if follows {
             slot.entries()
                 .iter()
                 .flat_map(|entry| Entry::decode(entry))
                 .for_each(|entry| self.state.apply(&entry));
-            self.base = slot.link();
+            self.packer.base = slot.link();
         }
         follows
     }
@@ -83,7 +83,7 @@ impl Founding {
 
     /// The last slot so far.
     pub fn base(&self) -> Link {
-        self.base
+        self.packer.base
     }
 
     /// Zero before the region's first verdict.
@@ -92,7 +92,7 @@ impl Founding {
     }
 
     pub fn push_old(&mut self, verdict: format1::Verdict) -> Result<()> {
-        self.push(&Entry::Verdict(Record::migrated(&verdict.into())))
+        self.push(&verdict.into_entry())
     }
 
     pub fn push(&mut self, entry: &Entry) -> Result<()> {
@@ -103,23 +103,44 @@ impl Founding {
             }
         }
         self.state.apply(entry);
-        let entry = Bytes::from(entry.encode());
-        self.entry_bytes += entry.len();
-        self.entries.push(entry);
-        if self.entry_bytes >= SLOT_BYTES {
-            self.end_slot()?;
-        }
-        Ok(())
+        self.packer.push(entry).map_or(Ok(()), |slot| self.write(slot))
     }
 
     /// Puts the entries since the last call in a slot of their own.
     pub fn end_slot(&mut self) -> Result<()> {
-        if !self.entries.is_empty() {
-            let slot = Slot::after(self.base, None, &mem::take(&mut self.entries));
-            (self.base, self.entry_bytes) = (slot.link(), 0);
-            self.write(slot)?;
+        self.packer.end_slot().map_or(Ok(()), |slot| self.write(slot))
+    }
+
+    fn flush(&mut self) -> Result<()> {
+        self.end_slot()?;
+        self.store.0.archive.put(&mem::take(&mut self.slots))
+    }
+
+    /// Makes this history that of `founding`, the slot by which another member has founded a ledger. Where the two
+    /// differ, `fetch` must give that member's page of slots up to a number.
+    pub fn finish_like<E: From<StoreError>>(
+        mut self,
+        founding: &Slot,
+        fetch: impl Fn(u64) -> Result<Vec<Slot>, E>,
+    ) -> Result<Stored, E> {
+        self.flush()?;
+        let mut last = founding.prev();
+        while last.number > 0 && self.store.archived(last.number).is_none_or(|own| own.link() != last) {
+            let page = fetch(last.number)?;
+            let is_chained = page.windows(2).all(|pair| pair[1].prev() == pair[0].link());
+            if !is_chained || page.last().map(Slot::link) != Some(last) {
+                return Err(StoreError::Incomplete.into());
+            }
+            self.store.0.archive.put(&page)?;
+            last = page[0].prev();
         }
-        Ok(())
+        if self.base() != founding.prev() {
+            self = Self::at(&self.store, Link::default(), State::default());
+            self.adopt_archive(founding.number());
+        }
+        let members = founding.members().filter(|_| self.base() == founding.prev());
+        let members = members.ok_or(StoreError::Incomplete)?;
+        Ok(self.finish_as(members.ledger, members.voters.iter().cloned())?)
     }
 
     /// It must follow the last.
@@ -147,13 +168,13 @@ impl Founding {
         ledger: LedgerId,
         voters: impl IntoIterator<Item = ServerName>,
     ) -> Result<Stored> {
-        self.end_slot()?;
-        self.store.0.archive.put(&self.slots)?;
+        self.flush()?;
         self.store.0.archive.sync()?;
-        let write = Write::found(ledger, voters, (self.base, self.state.checkpoint().into()), &self.missing);
+        let write =
+            Write::found(ledger, voters, (self.packer.base, self.state.checkpoint().into()), &self.missing);
         self.store.write(&write)?;
         let mut mark = self.store.0.index.mark.lock();
-        if mark.link.number > self.base.number {
+        if mark.link.number > self.packer.base.number {
             // It holds verdicts that were given up.
             *mark = Default::default();
         }

@@ -39,6 +39,18 @@ impl Store {
         self.read(number..=number, Reading::Forwards).pop().ok_or(StoreError::Incomplete)
     }
 
+    /// Whether this disk's history is known to have that slot, held or not.
+    pub(crate) fn vouches_for(&self, link: Link) -> bool {
+        let ends_a_gap = self.0.held.lock().missing.iter().any(|gap| gap.last == link);
+        ends_a_gap || self.slot(link.number + 1).is_ok_and(|next| next.prev() == link)
+    }
+
+    /// The slot that founded the ledger, if this disk has all before it and none after.
+    pub fn founding_slot(&self) -> Option<Slot> {
+        let head = self.slot(self.head().number).ok().filter(|_| self.missing() == 0)?;
+        (head.members()?.founded == head.number()).then_some(head)
+    }
+
     /// The answer to the log's `Load`: about a page from the end of the range, in ascending order.
     pub fn load(&self, range: RangeInclusive<u64>) -> Vec<Slot> {
         self.read(range, Reading::Backwards)

@@ -26,6 +26,7 @@ mod journal;
 mod keys;
 mod label;
 mod overlay;
+mod packer;
 mod queries;
 mod restore;
 mod revisions;

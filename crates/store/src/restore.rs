@@ -1,6 +1,9 @@
 //! Takes what a stopped server lacks from a backup. Nothing that it holds is ever changed.
 
+use floodwatch_ledger::Slot;
+
 use crate::error::{Result, StoreError};
+use crate::packer::Packer;
 use crate::{Backup, Founding, Store, Upkeep};
 
 impl Backup {
@@ -19,7 +22,7 @@ impl Backup {
     /// Those past its head count only for a recovery. A backup of an earlier ledger, or of format 1, must be a beginning of the disk's history.
     pub fn mend(&mut self, store: &Store) -> Result<(u64, u64)> {
         if self.ledger.is_none() {
-            return self.compare_verdicts(store).map(|()| (0, 0));
+            return self.mend_from_old(store);
         }
         // The last slot's hash vouches for all before it.
         let mut is_vouched = false;
@@ -52,6 +55,36 @@ impl Backup {
                 store.0.archive.put(&[slot])?;
                 added += 1;
             }
+        }
+        store.0.archive.sync().map(|()| (added, last))
+    }
+
+    /// The slots that a conversion makes of its verdicts.
+    fn old_slots(&mut self) -> Result<impl Iterator<Item = Result<Slot>>> {
+        let (mut verdicts, mut packer) = (self.old_verdicts()?, Packer::default());
+        Ok(std::iter::from_fn(move || {
+            let filled =
+                verdicts.find_map(|it| it.map(|verdict| packer.push(&verdict.into_entry())).transpose());
+            filled.or_else(|| packer.end_slot().map(Ok))
+        }))
+    }
+
+    /// The disk's history may have had later verdicts in the last of those slots. So they count as far as it vouches.
+    fn mend_from_old(&mut self, store: &Store) -> Result<(u64, u64)> {
+        let (mut added, mut last) = (0, 0);
+        for slot in self.old_slots()? {
+            let link = slot?.link();
+            last = if store.vouches_for(link) { link.number } else { last };
+        }
+        for slot in self.old_slots()?.take(last as usize) {
+            let slot = slot?;
+            if store.slot(slot.number()).is_err() {
+                store.0.archive.put(&[slot])?;
+                added += 1;
+            }
+        }
+        if added == 0 {
+            self.compare_verdicts(store)?;
         }
         store.0.archive.sync().map(|()| (added, last))
     }

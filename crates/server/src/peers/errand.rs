@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use bytes::Bytes;
+use floodwatch_ledger::Slot;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::verdict::Verdict;
 use floodwatch_store::Digest;
@@ -27,18 +28,21 @@ pub enum Errand {
         region: RegionName,
         seq: u64,
     },
+    /// A page of slots, from this one backwards.
+    FetchSlots(u64),
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Outcome {
     Held,
     Revision(Bytes),
-    /// It belongs to a ledger of format 2.
-    NewDisk,
+    /// It belongs to a ledger of a later format than 1. With the founding slot, while that is its last.
+    NewDisk(Option<Slot>),
     /// It does not, and has this in format 1.
     OldDisk(Option<Summary>),
     Old(Vec<format1::Verdict>),
     Verdict(Option<Verdict>),
+    Slots(Vec<Slot>),
 }
 
 /// A refusal is in words for the operator.

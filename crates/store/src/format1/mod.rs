@@ -1,9 +1,10 @@
 //! The ledger of releases 0.1.0 to 0.3.0: postcard records in redb tables. It is only ever read.
 
+mod order;
 mod settle;
 mod verdict;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind::{InvalidData, UnexpectedEof};
 use std::path::Path;
 
@@ -13,6 +14,7 @@ use redb::{Database, ReadTransaction, ReadableDatabase, ReadableTable, TableDefi
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::order::by_time;
 pub use self::settle::{End, Plan, Unsettled, settle};
 pub use self::verdict::*;
 use crate::FORMAT;
@@ -100,14 +102,26 @@ impl OldLedger {
 
     /// Region by region, oldest first.
     pub fn verdicts(&self) -> impl Iterator<Item = Result<Verdict>> {
-        self.summary.heads().flat_map(move |head| {
-            let mut page = Vec::new().into_iter();
-            (1..=head.seq).map(move |seq| {
-                if page.len() == 0 {
-                    page = self.page(&head.region, seq - 1)?.into_iter();
-                }
-                page.next().ok_or_else(|| corrupt(format!("verdict {seq} of {} is missing", head.region)))
-            })
+        self.summary.tips.keys().flat_map(|region| self.verdicts_of(region))
+    }
+
+    /// In the order of a conversion, with `rest`: later verdicts, of which each region's are in order.
+    pub fn verdicts_with<'a>(&'a self, rest: &'a [Verdict]) -> impl Iterator<Item = Result<Verdict>> {
+        let regions: BTreeSet<_> = self.summary.tips.keys().chain(rest.iter().map(|it| &it.region)).collect();
+        let all_of = |region| {
+            self.verdicts_of(region)
+                .chain(rest.iter().filter(move |it| it.region == *region).cloned().map(Ok))
+        };
+        by_time(regions.into_iter().map(all_of).collect())
+    }
+
+    fn verdicts_of(&self, region: &RegionName) -> impl Iterator<Item = Result<Verdict>> {
+        let mut page = Vec::new().into_iter();
+        (1..=self.summary.tips.get(region).map_or(0, Tip::seq)).map(move |seq| {
+            if page.len() == 0 {
+                page = self.page(region, seq - 1)?.into_iter();
+            }
+            page.next().ok_or_else(|| corrupt(format!("verdict {seq} of {region} is missing")))
         })
     }
 }

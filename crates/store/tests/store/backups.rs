@@ -7,7 +7,7 @@ use floodwatch_store::{Backup, Folder, Founding, Store, StoreError};
 use tempfile::{NamedTempFile, tempdir};
 
 use crate::formats::fixture;
-use crate::server::{Server, cluster, copy_of, expected, files, history, keep_up, me, open};
+use crate::server::{REGIONS, Server, cluster, copy_of, expected, files, history, keep_up, me, open};
 
 fn backup_of(store: &Store) -> Backup {
     let file = NamedTempFile::new().unwrap();
@@ -86,6 +86,38 @@ fn a_backup_of_another_ledger_with_the_same_name_is_refused() {
         assert!(matches!(backup.mend(&ours), Err(StoreError::Foreign(_))));
     }
     assert!(files(dirs[0].path())["log/slots"] == before);
+}
+
+/// As 0.3.0 wrote it, once each region had that many verdicts.
+fn old_backup(count: u64) -> Backup {
+    let lines = fs::read_to_string(fixture("backup-v1.jsonl")).unwrap();
+    let mut lines = lines.split_inclusive('\n');
+    let mut text = lines.next().unwrap().to_owned();
+    let mut verdict: serde_json::Value = lines.next().unwrap().parse().unwrap();
+    for (region, seq) in REGIONS.into_iter().flat_map(|region| (1..=count).map(move |seq| (region, seq))) {
+        (verdict["region"], verdict["seq"], verdict["epoch"]) = (region.into(), seq.into(), (9 * seq).into());
+        text += &format!("{verdict}\n");
+    }
+    let file = NamedTempFile::new().unwrap();
+    fs::write(&file, format!("{text}{{\"blake3\":\"{}\"}}\n", blake3::hash(text.as_bytes()))).unwrap();
+    Backup::open(file.path()).unwrap()
+}
+
+#[test]
+fn a_backup_from_before_the_upgrade_supplies_the_slots_that_were_made_of_its_verdicts() {
+    let dir = tempdir().unwrap();
+    let (store, _) = open(dir.path());
+    old_backup(900).found(&store).unwrap().finish([me()]).unwrap();
+    let whole = REGIONS.map(|name| history(&store, name).unwrap());
+    drop(store);
+    let mut bytes = fs::read(dir.path().join("log/slots")).unwrap();
+    let half = bytes.len() / 2;
+    bytes[..half].fill(0);
+    fs::write(dir.path().join("log/slots"), bytes).unwrap();
+
+    let (store, _) = open(dir.path());
+    assert!(old_backup(800).mend(&store).unwrap().0 > 0);
+    assert!(REGIONS.map(|name| history(&store, name).unwrap()) == whole);
 }
 
 #[test]
