@@ -103,6 +103,8 @@ pub enum Body {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Beat {
     pub head: Link,
+    /// The number of the head on its disk.
+    pub synced: u64,
     /// It has recovered, and its disk takes writes.
     pub fit: bool,
     /// It has recovered, and is a voter.

@@ -117,7 +117,7 @@ impl Driver {
             while let Some(action) = self.node.poll(self.clock.now()) {
                 self.act(action);
             }
-            self.revisions.on_logged(self.node.revision(), self.node.members());
+            self.revisions.on_logged(self.node.revision(), self.node.needed().collect());
             let now = self.clock.now();
             let time = self.node.time(now);
             self.cluster_clock.set(time);

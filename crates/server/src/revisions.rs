@@ -10,7 +10,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use floodwatch_config::{Address, ClusterFile, ServerConfig, parse_toml};
-use floodwatch_ledger::Members;
 use floodwatch_model::names::{ServerName, list};
 use floodwatch_record::Revision;
 use floodwatch_store::{RevisionFile, Store, digest_of};
@@ -103,8 +102,8 @@ impl Revisions {
     }
 
     /// What the node knows now. It is cheap if nothing has changed.
-    pub fn on_logged(&self, revision: Option<&Revision>, members: Option<&Members>) {
-        let members = || members.into_iter().flat_map(Members::all);
+    pub fn on_logged(&self, revision: Option<&Revision>, members: BTreeSet<&ServerName>) {
+        let members = || members.iter().copied();
         self.logged.send_if_modified(|logged| {
             let is_news = logged.0.as_ref() != revision || !logged.1.iter().eq(members());
             if is_news {

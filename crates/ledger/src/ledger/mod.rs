@@ -130,6 +130,8 @@ pub struct Ledger {
     synced: Meta,
     /// With how many ticks it has taken.
     writing: Option<(Meta, u32)>,
+    /// Former members, with the slot that removed each, until a majority has that on disk.
+    leavers: BTreeMap<ServerName, u64>,
     chain: Chain,
     open: OpenSlot,
     bodies: Bodies,
@@ -164,6 +166,7 @@ impl Ledger {
             meta: synced.clone(),
             synced,
             writing: None,
+            leavers: BTreeMap::new(),
             chain: Chain::default(),
             open: OpenSlot::default(),
             bodies: Bodies::default(),
@@ -195,6 +198,12 @@ impl Ledger {
     /// Those who decide the next slot. None until this server holds a ledger.
     pub fn members(&self) -> Option<&Members> {
         self.meta.members.as_ref()
+    }
+
+    /// The servers that must not be retired: the members, and those that a start may still wait for. Until a majority
+    /// has the slot of a removal on disk, and not just a vote for it, a crash would bring the leaver back.
+    pub fn needed(&self) -> impl Iterator<Item = &ServerName> {
+        self.members().into_iter().flat_map(Members::all).chain(self.leavers.keys())
     }
 
     /// The history that is still to be filled in, in ascending order.
@@ -326,6 +335,17 @@ impl Ledger {
             recovery.on_tick();
         }
         self.send_beats();
+        self.release_leavers();
+    }
+
+    fn release_leavers(&mut self) {
+        let Some(members) = self.meta.members.as_ref().filter(|_| !self.leavers.is_empty()) else { return };
+        let theirs = self.peers.beats(self.ledger).map(|(name, beat)| (name, beat.synced));
+        let all = theirs.chain([(&self.setup.me, self.synced.tip.head.number)]);
+        let synced: Vec<_> =
+            all.filter(|(name, _)| members.voters.contains(*name)).map(|(_, head)| head).collect();
+        self.leavers
+            .retain(|_, slot| synced.iter().filter(|head| **head >= *slot).count() < members.majority());
     }
 
     /// Something has begun that a lost message would hold up.

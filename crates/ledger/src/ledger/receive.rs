@@ -307,7 +307,11 @@ impl Ledger {
             self.meta.tip = Tip::at(head);
             self.meta.bodies.clear();
             if self.meta.members.as_ref() != self.chain.members() {
-                self.meta.members = self.chain.members().cloned();
+                let before = std::mem::replace(&mut self.meta.members, self.chain.members().cloned());
+                let stays =
+                    |name: &ServerName| self.meta.members.iter().flat_map(Members::all).any(|it| it == name);
+                let gone = before.iter().flat_map(Members::all).filter(|name| !stays(name));
+                self.leavers.extend(gone.map(|name| (name.clone(), head.number)));
                 self.reads.ask_again();
             }
         }

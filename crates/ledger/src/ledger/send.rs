@@ -6,7 +6,6 @@ use floodwatch_model::names::ServerName;
 
 use super::{Action, Ledger, Phase};
 use crate::bodies::Piece;
-use crate::members::Members;
 use crate::message::{Beat, Blank, Body, Message};
 use crate::slot::{Hash, Slot};
 
@@ -28,8 +27,7 @@ impl Ledger {
     }
 
     fn others(&self) -> BTreeSet<ServerName> {
-        let members = self.members().into_iter().flat_map(Members::all);
-        members.chain(&self.setup.servers).filter(|server| **server != self.setup.me).cloned().collect()
+        self.needed().chain(&self.setup.servers).filter(|server| **server != self.setup.me).cloned().collect()
     }
 
     pub(super) fn beat(&self) -> Beat {
@@ -43,6 +41,7 @@ impl Ledger {
         let is_stalled = self.writing.as_ref().is_some_and(|(_, ticks)| *ticks > STALLED_TICKS);
         Beat {
             head: self.meta.tip.head,
+            synced: self.synced.tip.head.number,
             fit: self.phase == Phase::Running && !is_stalled,
             voting,
             offers_needed,

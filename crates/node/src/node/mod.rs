@@ -183,6 +183,11 @@ impl Node {
         self.log.members()
     }
 
+    /// See [`Ledger::needed`].
+    pub fn needed(&self) -> impl Iterator<Item = &ServerName> {
+        self.log.needed()
+    }
+
     pub fn standing(&self) -> Standing {
         self.log.standing()
     }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::datagrams::Key;
 
-/// The newest revision in the log, and the members, fenced ones too.
+/// The newest revision in the log, and the members, with those that are fenced or not yet safely removed.
 pub type Logged = (Option<Revision>, BTreeSet<ServerName>);
 
 /// Rises when the framing or the encoding of messages changes, or the state that follows from a log.
