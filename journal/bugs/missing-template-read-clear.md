@@ -11,7 +11,7 @@ Gbit/s. When the template came, calm traffic raised an attack on whole links.
 start learning afresh. One that has been whole before has up to 30 s of credit, so that a restarting exporter keeps its normals.
 
 **What did not work.** Delivering a partial router's samples as cached flows would have kept them from the link with no new signal. But a cache's
-first lump is played over a minute, which [repeats a flood](first-records-replayed-a-flood.md).
+first lump is played over a minute, which [can repeat a flood](first-records-replayed-a-flood.md).
 
 **Cost.** A partial router is no witness on whole links, and is cold for victims.
 

@@ -64,7 +64,8 @@ pub struct Intake {
     /// When each router last sampled each guard's prefixes.
     active: FxHashMap<(u32, VantageId), Millis>,
     /// Cached flows, which are played over as long as they took. So their rate is the true one.
-    flows: BTreeMap<Millis, Vec<(u32, Sample)>>,
+    /// Each with its router, and whether only a guess at that one's sweeps puts it so late.
+    flows: BTreeMap<Millis, Vec<(u32, Sample, bool)>>,
     /// The median router's sampling weight, and the router that has been heard longest.
     pub weight: f32,
     eldest: usize,

@@ -15,6 +15,8 @@ pub struct Sweeps {
     /// When the present lump began, and when its latest record came.
     lump: Option<(u64, u64)>,
     period: u64,
+    /// Whether a second lump has shown the period.
+    pub is_measured: bool,
 }
 
 impl Sweeps {
@@ -31,7 +33,7 @@ impl Sweeps {
                 if now >= latest + LEAST_MS / 2
                     || now >= began + (self.period / 2).clamp(LEAST_MS, SENDING_MS) =>
             {
-                self.period = (now - began).clamp(LEAST_MS, MOST_MS);
+                (self.period, self.is_measured) = ((now - began).clamp(LEAST_MS, MOST_MS), true);
                 now
             }
             Some((began, _)) => began,

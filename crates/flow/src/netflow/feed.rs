@@ -115,10 +115,7 @@ impl Feed {
                     counters.seen_twice += 1;
                 } else if is_cached || flow.rate.is_none() {
                     cached.add(&flow, weight);
-                    // If there is no cache after all, these would be played over a minute, and outlast their flood.
-                    if !stream.is_on_trial(now) {
-                        spread(now, &flow, weight, scratch);
-                    }
+                    spread(now, &flow, weight, scratch);
                 } else {
                     rate = weight;
                     scratch.samples.push(Sample { weight, ..flow.sample });

@@ -51,13 +51,8 @@ impl Stream {
         self.singles <= SINGLES || now < self.cached_until
     }
 
-    /// Whether it has sent only a few single packets, which says nothing yet.
-    pub fn is_on_trial(&self, now: Micros) -> bool {
-        (1..=SINGLES).contains(&self.singles) && now >= self.cached_until
-    }
-
     pub fn has_cache(&self, now: Micros) -> bool {
-        now < self.cached_until || self.is_on_trial(now)
+        now < self.cached_until || (1..=SINGLES).contains(&self.singles)
     }
 
     /// How late the datagram is. IPFIX does not say, since it has no uptime.

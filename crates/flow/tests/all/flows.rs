@@ -71,11 +71,6 @@ fn samples_whose_rate_is_late_abstain_and_then_show_no_jump() {
 }
 
 #[test]
-fn the_first_records_of_an_exporter_with_no_cache_are_not_played_as_cached_flows() {
-    assert!(play(at_once(Ipfix, single, 0, &Agent::default())).given.iter().all(|given| !given.is_slow));
-}
-
-#[test]
 fn ipfix_makes_up_for_loss_if_it_numbers_its_records_and_counts_copies_once() {
     let mut arrivals = at_once(Ipfix, section, 0, &flooded());
     let mut place = 0;

@@ -17,7 +17,7 @@ const MOST_FLOW_MS: u64 = 300_000;
 impl Intake {
     pub fn on_flows(&mut self, now: Millis, router: u32, span: u64, samples: &[Sample]) {
         let sweep_ms = self.routers[router as usize].sweeps.on_records(now);
-        let span = span.max(sweep_ms).min(MOST_FLOW_MS);
+        let (own_span, span) = (span, span.max(sweep_ms).min(MOST_FLOW_MS));
         for sample in samples {
             // One push among a flow's full segments marks the whole record, so it says nothing.
             let is_bulk = sample.length >= FULL_SEGMENT && sample.flags & Sample::SYN == 0;
@@ -31,16 +31,21 @@ impl Intake {
                 self.on_samples(router, at.saturating_sub(span - BACKDATED_MS), now, &[sample]);
             } else {
                 from.flows += 1;
-                self.flows.entry(at - at % 16).or_default().push((router, sample));
+                let is_guess = !from.sweeps.is_measured && at > now + own_span;
+                self.flows.entry(at - at % 16).or_default().push((router, sample, is_guess));
             }
         }
     }
 
     pub fn play_flows(&mut self, now: Millis) {
         while let Some(due) = self.flows.first_entry().filter(|first| *first.key() <= now) {
-            for (router, sample) in due.remove() {
-                self.routers[router as usize].flows -= 1;
-                self.on_samples(router, now, now, &[sample]);
+            for (router, sample, is_guess) in due.remove() {
+                let from = &mut self.routers[router as usize];
+                from.flows -= 1;
+                // Newer records have taken over, and these would outlast their flood.
+                if !is_guess || (from.is_slow && !from.sweeps.is_measured) {
+                    self.on_samples(router, now, now, &[sample]);
+                }
             }
         }
     }

@@ -41,7 +41,7 @@ impl Intake {
             watch.log.retain_mut(|entry| stays(&mut entry.router));
             watch.normals.retain_mut(|own| stays(&mut own.router));
         }
-        self.flows.values_mut().for_each(|flows| flows.retain_mut(|(router, _)| stays(router)));
+        self.flows.values_mut().for_each(|flows| flows.retain_mut(|(router, ..)| stays(router)));
         let eldest = (0..self.routers.len()).max_by_key(|&place| self.routers[place].heard_ms);
         self.eldest = eldest.unwrap_or(0);
     }

@@ -1,5 +1,9 @@
 //! Routers that export cached flows, in lumps.
 
+use floodwatch_model::sample::{Delivery, Sample};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
 use crate::network::{ALWAYS, Cache, Network, Setup, stream};
 use crate::packets::{GAME, NTP};
 
@@ -32,4 +36,30 @@ fn a_new_service_below_the_ceiling_is_no_flood_however_seldom_the_cache_is_swept
             .run(400.0)
             .assert_calm();
     }
+}
+
+#[test]
+fn a_flood_in_the_first_lump_after_a_restart_is_not_played_for_a_minute() {
+    let mut network = Network::new(
+        cached(1000, false),
+        [stream(GAME, HOST, 1e4, 0..8, ALWAYS), stream(NTP, HOST, 4e7, 0..8, 120.0..131.0)],
+    );
+    network.run(130.0).restart(true).run(220.0).assert_one(HOST, 120.0..122.0, 131.0..140.0);
+}
+
+#[test]
+fn nor_are_the_first_records_of_a_router_that_turns_out_to_have_no_cache() {
+    let mut network = Network::new(Setup::default(), [stream(NTP, HOST, 4e6, 0..8, 40.0..43.0)]);
+    let now = network.run(42.0).restart(true).now();
+    let destination = Sample::destination_of(HOST.parse().unwrap());
+    let mut rng = SmallRng::seed_from_u64(1);
+    let samples = [(); 64].map(|()| Sample { destination, weight: 16_000, ..NTP(&mut rng) });
+    for router in 0..8 {
+        network.region.on_delivery(
+            0,
+            router,
+            &Delivery { from: now, to: now, samples: &samples, is_slow: true },
+        );
+    }
+    network.run(120.0).assert_one(HOST, 40.0..40.2, 43.0..50.0);
 }
