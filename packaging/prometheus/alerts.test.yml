@@ -11,6 +11,9 @@ tests:
       - {series: 'floodwatch_region_alarm_open{instance="a",region="r1"}', values: 1+0x10}
       - {series: 'floodwatch_region_status{instance="a",region="r0",status="unknown"}', values: 0+0x10}
       - {series: 'floodwatch_region_status{instance="b",region="r0",status="unknown"}', values: 1+0x10}
+      # Its routers export cached flows, so it never reads clear.
+      - {series: 'floodwatch_region_status{instance="a",region="r2",status="unknown"}', values: 1+0x10}
+      - {series: 'floodwatch_region_cached_only{instance="a",region="r2"}', values: 1+0x10}
     alert_rule_test:
       - {eval_time: 5m, alertname: FloodwatchRegionUnknown}
       - {eval_time: 5m, alertname: FloodwatchNoServerReady}

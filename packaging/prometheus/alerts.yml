@@ -22,6 +22,8 @@ groups:
         expr: >
           min by (region) (label_replace(
             floodwatch_region_status{status="unknown"}, "region", "$1", "exported_region", "(.+)")) == 1
+          unless max by (region) (label_replace(
+            floodwatch_region_cached_only, "region", "$1", "exported_region", "(.+)")) == 1
         for: 1m
         labels: {severity: critical}
         annotations:

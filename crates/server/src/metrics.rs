@@ -45,6 +45,7 @@ pub struct Metrics {
     link_detoured: Labelled<Counter>,
     region_status: Labelled<Gauge>,
     region_alarm_open: Labelled<Gauge>,
+    region_cached_only: Labelled<Gauge>,
     region_unconfirmed: Labelled<Gauge>,
     region_seq: Labelled<Gauge>,
     cell_vantages: Labelled<Gauge>,
@@ -144,6 +145,11 @@ impl Metrics {
             link_detoured: add(r, "link_messages_detoured", "Messages that came from the peer by UDP"),
             region_status: add(r, "region_status", "1 for the region's status, 0 for the others"),
             region_alarm_open: add(r, "region_alarm_open", "1 if the newest known verdict is an attack"),
+            region_cached_only: add(
+                r,
+                "region_cached_only",
+                "1 if it is unknown only because its routers export cached flows",
+            ),
             region_unconfirmed: add(r, "region_unconfirmed", "Floods that too few routers show to confirm"),
             region_seq: add(r, "region_seq", "The seq of the newest confirmed verdict"),
             cell_vantages: add(r, "cell_vantages", "Vantages in each state, by this server's judge"),
@@ -188,7 +194,9 @@ impl Metrics {
 
     fn set_statuses(&self, statuses: &Statuses, is_current: bool) {
         // A region that a new revision has dropped must not keep its last status.
-        for family in [&self.region_status, &self.region_alarm_open, &self.region_unconfirmed] {
+        for family in
+            [&self.region_status, &self.region_alarm_open, &self.region_cached_only, &self.region_unconfirmed]
+        {
             family.clear();
         }
         for status in &statuses.regions {
@@ -201,6 +209,7 @@ impl Metrics {
                 get(&self.region_status, &[region, ("status", name)]).set((reads == one).into());
             }
             get(&self.region_alarm_open, &[region]).set((status.alarm_open == Some(true)).into());
+            get(&self.region_cached_only, &[region]).set(status.cached_only.into());
             if let Some(seq) = status.seq {
                 get(&self.region_seq, &[region]).set(seq as i64);
             }
