@@ -46,7 +46,7 @@ there were no lumps at all. Slowness is now judged by arrival. It takes three la
 ## Weights
 
 - **Loss needs two witnesses,** a gap in the datagrams' numbers and one in the port's own, and the pool may overrule both. A port learns of a loss only at its next sample, and heaping
-  it there would make a spike after each outage. So it counts only in proportion to the span. The cost: with 24 ports and half of the datagrams lost, calm reads 0.67 of the truth. A flooded port is in every datagram, and reads right.
+  it there would make a spike after each outage. So it counts only in proportion to the span. With 24 ports and half of the datagrams lost, calm then read 0.67 of the truth, until [the rest was owed](bugs/losses-on-many-ports.md). A flooded port is in every datagram, and reads right.
 - **Drops were believed only as far as the pool agreed,** for fear of agents that repeat one count on all ports. But the common pool is just samples times rate. A repeated count shows itself otherwise: it never steps
   back from one sample to the next.
 - **Our first fix failed the very case that it was for,** at 0.02 of the flood. The new check of the rate against the pool counted the drops, found too few packets for them, and lowered the rate.

@@ -88,8 +88,10 @@ class Templated:
         if self.sections:
             return struct.pack("!IH", 1, max(60, p.length + 14)) + p.frame()
         flow = p.source + p.destination + struct.pack("!BHHBIII", p.protocol, *p.ports, p.tcp_flags, 1, p.length, 1)
-        now = struct.pack("!Q", int(time.time() * 1000)) if self.version == 10 else struct.pack("!I", uptime_ms())
-        return flow + now + now
+        return flow + self.stamp() + self.stamp()
+
+    def stamp(self) -> bytes:
+        return struct.pack("!Q", int(time.time() * 1000)) if self.version == 10 else struct.pack("!I", uptime_ms())
 
     def templates(self) -> bytes:
         ipfix = self.version == 10

@@ -63,13 +63,14 @@ impl Feed {
             self.ports.get_or_insert_default().on_count(now, count, sampled, rate);
         });
         let (read, mut repeats, mut all_rated) = (scratch.samples.len(), 0, true);
-        let mut trail = DropTrail { latest: stream.drops, only_grew: true };
+        let mut trail = DropTrail { latest: stream.drops, only_grew: true, lost: lost.unwrap_or(0) };
         scratch.samplers.clear();
         for run in &mut scratch.runs {
             let Origin { sampler, input, output, rate } = run.origin;
             trail = DropTrail {
                 latest: run.last.drops,
                 only_grew: trail.only_grew && run.first.drops >= trail.latest,
+                ..trail
             };
             run.place = self.samplers.note(now, stream.id, run, &mut scratch.samplers);
             // Nothing says on which way a packet that turns round was sampled.

@@ -59,6 +59,8 @@ pub struct Context<'a> {
     pub dropped: f32,
     /// Samples that the stream's missing datagrams can explain.
     pub missing: &'a mut f32,
+    /// Takes the lost ones that are not counted here.
+    pub owed: &'a mut f32,
 }
 
 impl Sampler {
@@ -87,7 +89,7 @@ impl Sampler {
 
     /// Weighs its samples in the present datagram, and gives the number that were lost before them.
     #[inline]
-    pub fn settle(&mut self, Context { now, gap, dropped, missing }: Context) -> f32 {
+    pub fn settle(&mut self, Context { now, gap, dropped, missing, owed }: Context) -> f32 {
         let (count, numbered) = (self.count as f32, growth(self.newest.sequence, self.settled.sequence));
         let packets = growth(self.newest.pool, self.settled.pool);
         let is_pool_fresh = self.pool.made == 0 && packets > 0;
@@ -104,6 +106,7 @@ impl Sampler {
             *missing -= lost;
             part.made += lost;
             counted += lost * share(self.heard);
+            *owed += lost * (1.0 - share(self.heard));
         }
         if dropped > 0.0 {
             part.believed = dropped * share(std::mem::replace(&mut self.drops_grew, now));

@@ -32,6 +32,8 @@ pub struct DropTrail {
     pub latest: u32,
     /// A count that all ports repeat never steps back from one sample to the next.
     pub only_grew: bool,
+    /// The datagrams that went missing just before it.
+    pub lost: u32,
 }
 
 impl Samplers {
@@ -146,7 +148,13 @@ impl Samplers {
             let sampler = &mut self.all[usize::from(place)];
             let dropped =
                 if is_shared { in_all * sampler.count as f32 / count } else { sampler.declared() as f32 };
-            let lost = sampler.settle(Context { now, gap, dropped, missing: &mut stream.missing });
+            let lost = sampler.settle(Context {
+                now,
+                gap,
+                dropped,
+                missing: &mut stream.missing,
+                owed: &mut stream.owed,
+            });
             if lost + dropped > 0.0 {
                 counters.lost += lost as u64;
                 counters.dropped += dropped as u64;
@@ -154,6 +162,14 @@ impl Samplers {
             if sampler.is_window_over(now) {
                 self.end_window(now, usize::from(place));
             }
+        }
+        // What is owed goes where datagrams are missing, as far as they are not made up for.
+        if stream.owed > 0.0 && count > 0.0 {
+            let samplers = seen.iter().map(|&place| &self.all[usize::from(place)]);
+            let counted: f32 = samplers.map(|it| it.count as f32 * it.weight.factor).sum();
+            let paid = ((1.0 + trail.lost as f32) * count - counted).clamp(0.0, stream.owed);
+            seen.iter().for_each(|&place| self.all[usize::from(place)].weight.factor += paid / count);
+            stream.owed = if gap > MAX_GAP { 0.0 } else { (0.875 * (stream.owed - paid)).floor() };
         }
     }
 

@@ -20,6 +20,8 @@ pub struct Stream {
     pub drops: u32,
     /// Samples that missing datagrams may have held, and that no sampler has missed yet.
     pub missing: f32,
+    /// Samples that ports have missed over a longer time than their datagram's span, and that have not counted yet.
+    pub owed: f32,
     /// Whether datagrams have been lost since its latest samples.
     pub has_skipped: bool,
     pub heard: Micros,
@@ -71,6 +73,7 @@ impl Streams {
             id: self.made,
             drops: 0,
             missing: 0.0,
+            owed: 0.0,
             has_skipped: false,
             heard: now,
             numbers: Numbers::new(datagram.sequence),

@@ -3,6 +3,7 @@ mod build;
 mod exporter;
 mod flows;
 mod headers;
+mod known_bugs;
 mod long_flows;
 mod missing;
 mod sessions;

@@ -107,11 +107,7 @@ fn lost_datagrams_are_made_up_for_and_copies_count_once() {
         let trace = play([arrivals.clone(), arrivals].concat());
         trace.assert_steady(5100..11_900, FLOODED_PPS);
         let calm = trace.pps(500..4500) / CALM_PPS;
-        // A port that is in few datagrams learns of its losses too late to place them all.
-        assert!(
-            (if ports > 1 { 0.6 } else { 0.8 }..1.15).contains(&calm),
-            "{loss} lost, {ports} ports: {calm}"
-        );
+        assert!((0.8..1.15).contains(&calm), "{loss} lost, {ports} ports: {calm}");
         assert!(trace.router.counters().refused().any(|it| it == ("duplicate", copies)));
     }
 }

@@ -1,0 +1,16 @@
+# Four faults that an export gives no way to see
+
+**Found by.** The decoder's author, and the author of its later fixes, both models.
+
+**How it showed.** A packet between exactly two LAGs, or on a hairpin, counts twice if both directions are sampled. IPFIX behind a queue supports
+clear. A hidden cap on samples shows only on a link with many destinations. With no TCP flags a SYN flood is called an ACK flood, so its Flowspec rule
+matches nothing.
+
+**Cause.** A member that samples LAG 1 to LAG 2 on the way out sends the same fields as one that samples it on the way in. IPFIX has only a wall
+clock, whose step back, or leap second, looks just like a queue, and would hit all routers at once. With few destinations, one download that replaces
+another looks just like a flood that crowds it out. A 40-byte TCP packet may carry any flags.
+
+**Fix.** None yet. The first three are argued, not tried: the two cases send the same bytes. sFlow's LAG counters would settle the first, where a
+router sends them. The last needs a class and a vector for TCP of unknown flags, which changes the reports and the stored normals.
+
+**Test.** `crates/flow/tests/all/known_bugs.rs`, each expected to fail.
