@@ -8,7 +8,7 @@
 
 **Fix** When the relay hangs up, every route reads `sending` at once. The relay reads which sessions are up and their families, hangs up when one ends, and answers `down` for a route that none carries.
 
-**What did not work** Nothing else was tried.
+**What did not work** The relay can hang up right after an answer, and the controller could take in the two the other way round. The route then counted as told until its next reminder. Two tests with a real ExaBGP failed by chance on that. An acknowledgement from before a reset now counts for nothing.
 
 **Cost** The first route after a quiet time waits for ExaBGP's answer about its sessions before it is acknowledged, which holds up the second. ExaBGP's answer does not say which neighbors list the relay, so with no `neighbor` any session counts. Tried with ExaBGP 4.2 only.
 

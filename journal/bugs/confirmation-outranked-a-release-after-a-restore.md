@@ -2,7 +2,7 @@
 
 **Found by** reading the code, in an independent test of the controller, run by a model.
 
-**How it showed** It was a lead, and was not run on real processes.
+**How it showed** A second test showed it on real processes: after a restore, `release` exited 0 and a confirmed blackhole stayed.
 
 **Cause** A confirmation takes back the releases with lower numbers, and a restored ledger uses numbers again.
 

@@ -345,3 +345,24 @@ fn a_mistyped_neighbor_is_corrected_at_once_or_after_a_drain() {
         lab.until_the_router_has(&[]);
     }
 }
+
+#[test]
+#[ignore = "needs exabgp and bird2"]
+fn a_controller_that_missed_a_flood_does_not_withdraw_what_another_still_holds() {
+    let lab = Lab::new("");
+    let _daemons = (lab.bird(), lab.exabgp());
+    let hasty = lab.bench.controller("hasty");
+    lab.bench.until("it has its place in r0", || {
+        lab.bench.read("hasty/state.jsonl").contains(r#""r0",{"done":1,"#)
+    });
+    drop(hasty);
+    lab.edit("rules.toml", "hold_s = 0.2", "hold_s = 3600");
+    let _patient = lab.bench.controller("patient");
+    lab.bench.cluster.attack("r0", &[A]);
+    lab.until_the_states_are(&["announced"]);
+    lab.bench.cluster.clear("r0");
+    lab.edit("rules.toml", "hold_s = 3600", "hold_s = 0.2");
+    let _hasty = lab.bench.controller("hasty");
+    lab.bench.until("the relay keeps it", || lab.bench.read("hasty.err").contains("still wants it"));
+    lab.until_the_router_has(&[A]);
+}

@@ -316,3 +316,13 @@ fn no_event_is_sent_on_a_connection_that_a_firewall_may_have_forgotten() {
     bench.until("two verdicts arrive", || heard.lock().unwrap().len() >= 2);
     assert!(heard.lock().unwrap().iter().all(|header| header.as_ref().is_some_and(|own| own == "close")));
 }
+
+#[test]
+fn reports_take_up_a_replaced_token_where_reading_needs_none() {
+    let bench = with_logger("");
+    let _controller = bench.controller("state");
+    bench.cluster.world().report_token = Some("replaced");
+    bench.write("reader.toml", &bench.read("reader.toml").replace(crate::fake_cluster::TOKEN, "replaced"));
+    bench.cluster.attack("r0", &[A]);
+    bench.until("the route is reported", || !bench.cluster.world().diversions.is_empty());
+}

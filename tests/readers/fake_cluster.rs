@@ -58,6 +58,8 @@ pub struct World {
     pub lacks_r0: [bool; 3],
     /// Takes the place of `TOKEN`.
     pub token: Option<&'static str>,
+    /// If controllers' reports need another.
+    pub report_token: Option<&'static str>,
     /// Those of the attacks to come. With none, they are SYN floods.
     pub vectors: Vec<&'static str>,
     pub orders: Vec<Value>,
@@ -229,7 +231,8 @@ async fn report(State((_, world)): State<Server>, body: axum::body::Bytes) -> St
 }
 
 async fn gate(State((index, world)): State<Server>, request: Request, next: Next) -> Response {
-    let token = world.lock().unwrap().token.unwrap_or(TOKEN);
+    let own = world.lock().unwrap().report_token.filter(|_| request.method() == "PUT");
+    let token = own.or(world.lock().unwrap().token).unwrap_or(TOKEN);
     if request.headers().get("authorization").is_none_or(|header| *header != format!("Bearer {token}")) {
         return (StatusCode::UNAUTHORIZED, Json(json!({"error": "wrong token"}))).into_response();
     }

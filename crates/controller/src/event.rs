@@ -62,6 +62,8 @@ pub struct Route {
 pub enum Ending {
     /// Its hold or its order has ended, so that cause is spent.
     Over,
+    /// The same, of a route that only another controller, or this one on a full disk, can have announced.
+    Stray,
     /// This order overrules it.
     Order(u64),
     /// This controller's own budget or rules took away the place that it was given at this time.

@@ -270,7 +270,7 @@ impl Intake {
     }
 }
 
-fn is_refused_with(error: &Error, statuses: &[u16]) -> bool {
+pub fn is_refused_with(error: &Error, statuses: &[u16]) -> bool {
     match error {
         Error::Refused { status, .. } => statuses.contains(&status.as_u16()),
         Error::AllFailed(errors) => errors.iter().any(|error| is_refused_with(error, statuses)),

@@ -222,7 +222,12 @@ impl Controller {
 
     fn start_reports(&mut self) {
         if let Memory::Disk { .. } = self.memory {
-            self.reports = start_reports(&self.intake.client, &self.settings.name, &self.status.subscribe());
+            self.reports = start_reports(
+                &self.settings.cluster,
+                &self.intake.client,
+                &self.settings.name,
+                &self.status.subscribe(),
+            );
         }
     }
 

@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use floodwatch_client::cli::ClusterArgs;
 use floodwatch_client::{Client, Error};
 use floodwatch_model::mitigation::{ControllerReport, Diversion, MAX_REPORT_BYTES, OutputStatus};
 use smol_str::SmolStr;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep};
+
+use super::intake::is_refused_with;
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// After a report, the next waits this many times as long as that took, so that long lists cost a server little.
@@ -29,14 +32,25 @@ pub struct Status {
 }
 
 /// They end with the set.
-pub fn start_reports(client: &Client, name: &str, status: &watch::Receiver<Status>) -> JoinSet<()> {
+pub fn start_reports(
+    args: &Arc<ClusterArgs>,
+    client: &Client,
+    name: &str,
+    status: &watch::Receiver<Status>,
+) -> JoinSet<()> {
     (0..client.servers().len())
-        .map(|server| report(client.clone(), server, name.into(), status.clone()))
+        .map(|server| report(args.clone(), client.clone(), server, name.into(), status.clone()))
         .collect()
 }
 
 /// Each report waits for a new status, so a controller whose loop is stuck is seen to be down.
-async fn report(client: Client, server: usize, name: String, mut statuses: watch::Receiver<Status>) {
+async fn report(
+    args: Arc<ClusterArgs>,
+    mut client: Client,
+    server: usize,
+    name: String,
+    mut statuses: watch::Receiver<Status>,
+) {
     let (mut taken, mut tried) = (None, None::<Instant>);
     while statuses.changed().await.is_ok() {
         let Status { trouble, outputs, revision, diversions, .. } = statuses.borrow_and_update().clone();
@@ -66,6 +80,13 @@ async fn report(client: Client, server: usize, name: String, mut statuses: watch
                     tracing::warn!("cannot report what is diverted: {error}");
                 }
                 sleep(REPORT_EVERY).await;
+                // Where reading needs no token, only a report shows that it has been replaced.
+                if is_refused_with(&error, &[401, 403])
+                    && let Ok(renewed) = args.client()
+                    && renewed.servers() == client.servers()
+                {
+                    client = renewed.as_controller();
+                }
             }
         }
     }

@@ -7,13 +7,14 @@ use std::future::pending;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail};
+use floodwatch_model::time::Epoch;
 use futures_util::{SinkExt, StreamExt};
 use ipnet::IpNet;
 use tokio::net::UnixStream;
 use tokio::sync::{mpsc, oneshot};
 
 use super::{Down, Refused};
-use crate::event::{News, Route};
+use crate::event::{Ending, News, Route};
 use crate::flowspec::{Match, Protocol, TcpFlags};
 use crate::relay::{Connection, DONE, DOWN, ERROR, KEPT, Line, connection};
 use crate::rules::{Community, Peering};
@@ -36,7 +37,11 @@ impl ExaBgp {
     pub async fn deliver(&self, news: &News) -> Result<()> {
         let (News::Announce(route) | News::Withdraw(route, _)) = news else { return Ok(()) };
         let is_announcement = matches!(news, News::Announce(_));
-        let line = self.line(route, is_announcement);
+        let mut line = self.line(route, is_announcement);
+        // That says nothing of the flood, so it must not take the route from a controller that knows more.
+        if let News::Withdraw(_, Ending::Stray | Ending::Own(_)) = news {
+            line.epoch = Epoch(0);
+        }
         let (text, (reply, answer)) = (line.for_exabgp(), oneshot::channel());
         _ = self.requests.send((line, reply)).await;
         match answer.await??.as_str() {
@@ -47,7 +52,7 @@ impl ExaBgp {
                 "ExaBGP refused {text:?}: does the neighbor's api section list the relay?"
             ))),
             DOWN => bail!(Down("ExaBGP has it, but no BGP session that can carry it is up".into())),
-            KEPT => bail!("another controller on this ExaBGP wants it for a newer attack"),
+            KEPT => bail!("another controller on this ExaBGP still wants it"),
             other => bail!("the relay said {other:?}"),
         }
     }

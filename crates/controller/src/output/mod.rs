@@ -60,7 +60,9 @@ impl Output {
             Destination::Webhook(hook) => Self::Webhook(Webhook::new(hook, folder)?),
             Destination::Alertmanager(hook) => Self::Alertmanager(alertmanager::new(hook, folder)?),
             Destination::ExaBgp(peering) => Self::ExaBgp(ExaBgp::new(peering, folder, on_reset)),
-            Destination::SyslogSocket(socket) => Self::Syslog(Syslog::Local(folder.join(socket))),
+            Destination::SyslogSocket(socket) => {
+                Self::Syslog(Syslog::Local(folder.join(socket), Default::default()))
+            }
             Destination::SyslogServer(address) => Self::Syslog(Syslog::Remote(address.clone())),
         })
     }

@@ -8,6 +8,7 @@ use floodwatch_client::{clock, table, words};
 use floodwatch_config::Address;
 use floodwatch_daemon::dns;
 use tokio::net::{UdpSocket, UnixDatagram};
+use tokio::sync::Mutex;
 
 use crate::event::News;
 
@@ -18,7 +19,8 @@ const NOTICE: u8 = 3 * 8 + 5;
 const MAX_BYTES: usize = 2_048;
 
 pub enum Syslog {
-    Local(PathBuf),
+    /// Lines take turns, so that a daemon which has stopped reading ties up one socket.
+    Local(PathBuf, Mutex<()>),
     Remote(Address),
 }
 
@@ -40,10 +42,12 @@ impl Syslog {
         let cut = |line: &String| line.floor_char_boundary(MAX_BYTES);
         match self {
             // What listens on /dev/log adds the time and the host, and journald reads no other form.
-            Self::Local(path) => {
+            Self::Local(path, turn) => {
                 let line = format!("<{priority}>floodwatch[{pid}]: {text}");
-                let sent = UnixDatagram::unbound()?.send_to(&line.as_bytes()[..cut(&line)], path).await;
-                sent.with_context(|| format!("no syslog at {}", path.display()))?;
+                let (_turn, socket) = (turn.lock().await, UnixDatagram::unbound()?);
+                // Only a connected socket can wait for room. Any other always seems to have some.
+                socket.connect(path).with_context(|| format!("no syslog at {}", path.display()))?;
+                socket.send(&line.as_bytes()[..cut(&line)]).await?;
             }
             // RFC 5424.
             Self::Remote(address) => {
@@ -65,4 +69,21 @@ impl Syslog {
 pub fn host_name() -> String {
     let name = nix::unistd::gethostname().unwrap_or_default().to_string_lossy().into_owned();
     if floodwatch_model::mitigation::is_controller_name(&name) { name } else { "localhost".into() }
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn a_daemon_that_does_not_read_ties_up_one_socket() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("log");
+    let _daemon = UnixDatagram::bind(&path).unwrap();
+    let syslog = Syslog::Local(path, Mutex::default());
+    let files = || std::fs::read_dir("/proc/self/fd").unwrap().count();
+    let mut lines = Vec::from_iter((0..900).map(|_| Box::pin(syslog.send(NOTICE, "id", "text"))));
+    let before = files();
+    for line in &mut lines {
+        _ = futures_util::FutureExt::now_or_never(line);
+    }
+    // Other tests open a few files meanwhile.
+    assert!(files() < before + 200);
 }

@@ -82,7 +82,7 @@ fn want_of(victim: &Victim, claim: &Claim) -> Want {
         is_over,
         only_keeps: is_over,
         cause: claim.cause.clone(),
-        attack: claim.attack.clone(),
+        attack: claim.attack.clone().filter(|_| !claim.is_of_old_ledger),
         customer: claim.customer.clone(),
         by: None,
     }

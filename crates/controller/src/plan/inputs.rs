@@ -12,12 +12,12 @@ use floodwatch_model::time::{Epoch, LEASE, UnixMs};
 use floodwatch_model::verdict::{Began, FloodKind, Verdict};
 use ipnet::IpNet;
 
-use super::Plan;
 use super::claims::{absorb, is_watched, larger};
 use super::decide;
 use super::effects::Effects;
 use super::route::{Reason, Told};
 use super::trail::Trail;
+use super::{Plan, Wait};
 use crate::event::Cause;
 use crate::state::{Claim, Phase, Victim};
 
@@ -55,7 +55,12 @@ impl Plan {
             let claim = claim_of(attack, (attack.id.seq, attack.began_ms.epoch()));
             let claim = Claim { is_undated: true, is_unseen: self.is_starting, ..claim };
             if self.is_news(&victim, &claim) {
-                self.held_up.insert(victim.clone(), now + WAIT_FOR_VERDICT);
+                // One that no judge sees may be long over, as in a ledger that was restored from a backup.
+                let wait = match (attack.pps, attack.bps) {
+                    (0, 0) => Wait::ForEnd(now + WAIT_FOR_END),
+                    _ => Wait::ForNews(now + WAIT_FOR_VERDICT),
+                };
+                self.held_up.insert(victim.clone(), wait);
             }
             self.begin(&victim, claim);
             if self.is_starting && self.claims.get(&victim).is_some_and(|own| !own.is_undated) {
@@ -65,7 +70,8 @@ impl Plan {
     }
 
     fn act_on(&mut self, victim: &Victim) {
-        if self.held_up.remove(victim).is_some() {
+        if let Some(Wait::ForNews(_)) = self.held_up.get(victim) {
+            self.held_up.remove(victim);
             self.decide(victim, &Reason::default());
         }
     }
@@ -91,7 +97,7 @@ impl Plan {
                 continue;
             }
             if age > HELD_UP_AFTER && self.is_news(&victim, &claim) {
-                self.held_up.insert(victim.clone(), self.effects.now.mono + WAIT_FOR_END);
+                self.held_up.insert(victim.clone(), Wait::ForEnd(self.effects.now.mono + WAIT_FOR_END));
             } else if self.is_news(&victim, &claim)
                 || self.claims.get(&victim).is_some_and(|own| own.is_undated)
             {
@@ -145,8 +151,8 @@ impl Plan {
                     continue;
                 };
                 let claim = Claim { cause, is_undated: false, ..claim.clone() };
-                self.held_up.remove(&victim);
                 self.set_claim(&victim, Some(claim), &Reason::default());
+                self.act_on(&victim);
             }
         }
         if self.follows_history() {
@@ -170,8 +176,10 @@ impl Plan {
             let earlier = claim.earlier.iter_mut().map(|own| &mut own.confirmed);
             earlier.chain([&mut claim.confirmed]).flatten().for_each(|(id, _)| *id = 0);
             claim.is_undated &= victim.region != *region;
+            claim.is_of_old_ledger |= victim.region == *region;
             self.set_claim(&victim, Some(claim), &Reason::default());
         }
+        self.outlets.values_mut().for_each(|outlet| outlet.table.forget_attacks(region, &mut self.effects));
     }
 
     /// What the regions read now. Call it at least once a second, for the holds to run at full speed. They stand
@@ -179,7 +187,11 @@ impl Plan {
     pub fn on_statuses(&mut self, statuses: &[RegionStatus], is_current: bool) {
         let now = self.effects.now.mono;
         self.expire_orders();
-        for (victim, _) in self.held_up.extract_if(.., |_, until| *until <= now).collect::<Vec<_>>() {
+        for (victim, _) in self
+            .held_up
+            .extract_if(.., |_, (Wait::ForEnd(until) | Wait::ForNews(until))| *until <= now)
+            .collect::<Vec<_>>()
+        {
             self.decide(&victim, &Reason::default());
         }
         let is_confirmed = |status: &&RegionStatus| status.seq.is_some() || status.alarm_open == Some(false);

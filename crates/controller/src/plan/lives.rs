@@ -24,7 +24,7 @@ impl Plan {
                 let news =
                     std::mem::replace(&mut claim, Claim { phase: Phase::Open, ended: None, ..old.clone() });
                 absorb(&mut claim, &news);
-                claim.is_unseen |= news.is_unseen;
+                (claim.is_unseen, claim.is_of_old_ledger) = (claim.is_unseen || news.is_unseen, false);
                 if claim.is_undated && !news.is_undated {
                     (claim.cause, claim.is_undated) = (news.cause, false);
                 }

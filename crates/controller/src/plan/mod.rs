@@ -65,8 +65,8 @@ pub struct Plan {
     watched: BTreeMap<RegionName, UnixMs>,
     /// The regions that are no longer listed, and when their last verdicts were looked for.
     removed: BTreeMap<RegionName, Told>,
-    /// The attacks that may be over, being late or from before a restart, or whose verdict is being read, with when to act on each all the same.
-    held_up: BTreeMap<Victim, Mono>,
+    /// The open attacks that only keep what is in force, for now.
+    held_up: BTreeMap<Victim, Wait>,
     outlets: BTreeMap<SmolStr, Outlet>,
     /// Through the verdicts that came while the controller was away.
     sweep: Trail,
@@ -81,6 +81,15 @@ pub struct Plan {
     /// After a start with withdrawals left over, nothing is sent until the plan has caught up, or until then.
     waits_until: Option<Mono>,
     effects: Effects,
+}
+
+/// Each with when the attack is acted on all the same.
+#[derive(Clone, Copy, Debug)]
+enum Wait {
+    /// It is old news, and may be over.
+    ForEnd(Mono),
+    /// For the cluster to list it after a restart, or for the verdict that began it.
+    ForNews(Mono),
 }
 
 #[derive(Debug, Default)]
@@ -127,8 +136,10 @@ impl Plan {
         calms.into_iter().for_each(|(region, calm)| plan.claims.restore_calm(region, calm));
         for (victim, claim) in claims {
             // It may have ended meanwhile, and must get nothing new because a pause has run out or the rules differ.
-            plan.held_up
-                .extend((claim.phase == Phase::Open).then(|| (victim.clone(), now.mono + WAIT_FOR_ATTACKS)));
+            plan.held_up.extend(
+                (claim.phase == Phase::Open)
+                    .then(|| (victim.clone(), Wait::ForNews(now.mono + WAIT_FOR_ATTACKS))),
+            );
             plan.claims.set(&victim, Some(claim), &plan.rules);
         }
         plan.decide_all(&Reason::default());

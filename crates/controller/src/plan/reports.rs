@@ -46,6 +46,9 @@ impl Reports {
             let status = statuses.iter().find(|status| status.region == *name);
             region.still_holds = match verdict.status {
                 Ruling::Attack => !is_dropped(name) && status.is_none_or(|own| own.seq <= Some(verdict.seq)),
+                Ruling::Clear if verdict.seq == 0 => {
+                    status.is_some_and(|own| own.seq.is_none() && own.alarm_open == Some(false))
+                }
                 Ruling::Clear => {
                     status.is_some_and(|own| own.status == Status::Clear && own.seq == Some(verdict.seq))
                 }
@@ -98,6 +101,12 @@ impl Reports {
 
     pub fn rewind(&mut self, region: &RegionName, effects: &mut Effects) {
         self.trail.rewind(region, effects);
-        self.regions.entry(region.clone()).or_default().told = None;
+        let own = self.regions.entry(region.clone()).or_default();
+        // The new ledger may have no verdict with which to end the alert.
+        own.told = own.told.take().map(|(verdict, _)| {
+            let clear = Verdict::plain(region.clone(), 0, verdict.epoch, Ruling::Clear, Default::default());
+            (Arc::new(clear), Told::again(None, effects.now.mono))
+        });
+        own.still_holds = false;
     }
 }

@@ -1,11 +1,11 @@
 //! One route or rule at one output: who wants it, and what the output has been told.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use floodwatch_model::attack::AttackId;
-use floodwatch_model::mitigation::DiversionState;
+use floodwatch_model::mitigation::{Action, DiversionState};
 use floodwatch_model::time::Mono;
 use ipnet::IpNet;
 use smol_str::SmolStr;
@@ -142,9 +142,13 @@ pub struct Entry {
     pub is_lost: bool,
     /// Whether the output cannot have it, unless by the try that is under way.
     pub is_untouched: bool,
+    /// Whether an order has put a blackhole in the place of a diversion, which a hold then still keeps.
+    pub covers_diversion: bool,
     /// Whether it must make room, though it is wanted.
     pub is_displaced: bool,
     pub is_in_flight: bool,
+    /// Whether the output was reset or replaced after the last event had left.
+    pub is_overtaken: bool,
     pub retry: Option<Retry>,
     /// Why the last want went.
     pub reason: Option<Reason>,
@@ -159,7 +163,27 @@ impl Entry {
     fn counted(&self) -> impl Iterator<Item = (Measure, &Want)> {
         let in_force = self.sent.as_ref().filter(|_| self.has_place()).map(|sent| sent.route.measure);
         let all = self.wants.iter().map(|(&(_, measure), want)| (measure, want));
-        all.filter(move |&(measure, want)| !want.only_keeps || Some(measure) == in_force)
+        all.filter(move |&(measure, want)| self.asks(measure, want) || Some(measure) == in_force)
+    }
+
+    fn asks(&self, measure: Measure, want: &Want) -> bool {
+        !want.only_keeps || (self.covers_diversion && measure.action == Action::Divert)
+    }
+
+    /// Call it after each change, before what is sent follows the wants.
+    pub fn note_cover(&mut self) {
+        let is_for_victim = |(source, measure): &(Source, Measure)| {
+            matches!(source, Source::Victim(_)) && measure.action == Action::Divert
+        };
+        if self.has_place()
+            && self.sent.as_ref().is_some_and(|sent| sent.route.measure.action == Action::Divert)
+        {
+            self.covers_diversion = self.best().is_some_and(|(measure, want)| {
+                want.rank.class == Class::Ordered && measure.action == Action::Blackhole
+            });
+        }
+        self.covers_diversion &= self.wants.keys().any(is_for_victim);
+        self.sent.iter_mut().for_each(|sent| sent.covers_diversion = self.covers_diversion);
     }
 
     /// A person's order goes before any policy, and then the sterner measure.
@@ -175,7 +199,7 @@ impl Entry {
 
     /// Whether it is to be announced if it is not in force.
     pub fn is_live(&self) -> bool {
-        self.wants.values().any(|want| !want.only_keeps)
+        self.wants.iter().any(|(&(_, measure), want)| self.asks(measure, want))
     }
 
     /// Whether what was sent must be withdrawn.
@@ -195,6 +219,12 @@ impl Entry {
         attacks.extend(self.wants.values().filter_map(|want| want.attack.clone()));
         attacks.sort_by(|a, b| (a.seq, a).cmp(&(b.seq, b)));
         attacks.dedup();
+        // The oldest go, but first those that have ended.
+        let open = BTreeSet::from_iter(
+            self.wants.values().filter(|own| !own.is_over).filter_map(|own| own.attack.as_ref()),
+        );
+        let excess = attacks.len().saturating_sub(MOST_ATTACKS);
+        attacks.extract_if(.., |id| !open.contains(id)).take(excess).for_each(drop);
         attacks.drain(..attacks.len().saturating_sub(MOST_ATTACKS));
         let customer =
             best.customer.clone().or_else(|| self.wants.values().find_map(|want| want.customer.clone()));

@@ -13,8 +13,10 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_model::mitigation::{Diversion, DiversionState};
+use floodwatch_model::mitigation::{Action, Diversion, DiversionState};
+use floodwatch_model::names::RegionName;
 use floodwatch_model::time::Mono;
+use ipnet::IpNet;
 use smol_str::SmolStr;
 
 use super::effects::Effects;
@@ -50,8 +52,8 @@ pub struct Table {
 #[derive(Debug, Default)]
 struct Budget {
     most: usize,
-    /// Those that have a place and are wanted.
-    placed: BTreeSet<(Rank, Target)>,
+    /// Those that have a place and are wanted. Of one victim's rules, the one that would be sent last yields first.
+    placed: BTreeSet<(Rank, IpNet, Reverse<Target>)>,
     queued: BTreeSet<(Rank, Reverse<Target>)>,
     /// Those that have a place until their withdrawal is acknowledged, and those of them that have not failed.
     leaving: BTreeSet<Target>,
@@ -90,6 +92,7 @@ impl Table {
         self.trusts_restored = true;
         self.change(target, effects, |entry| {
             (entry.is_untouched, entry.is_new) = (sent.is_refused, sent.is_refused);
+            entry.covers_diversion = sent.covers_diversion;
             entry.sent = Some(sent);
         });
     }
@@ -105,10 +108,19 @@ impl Table {
         });
     }
 
-    /// Whether just that has a place.
+    /// Whether just that has a place, or had it until an order covered it.
     pub fn has(&self, target: Target, measure: Measure) -> bool {
-        let sent = self.entries.get(&target).and_then(|(entry, _)| entry.sent.as_ref());
-        sent.is_some_and(|sent| sent.since_ms.is_some() && sent.route.measure == measure)
+        self.entries.get(&target).is_some_and(|(entry, _)| {
+            let is_sent = entry.sent.as_ref().is_some_and(|sent| sent.route.measure == measure);
+            (entry.has_place() && is_sent) || (entry.covers_diversion && measure.action == Action::Divert)
+        })
+    }
+
+    /// The region's ids may be used again.
+    pub fn forget_attacks(&mut self, region: &RegionName, effects: &mut Effects) {
+        self.change_all(effects, |entry| {
+            entry.sent.iter_mut().for_each(|sent| sent.route.attacks.retain(|id| id.region != *region));
+        });
     }
 
     pub fn sent(&self) -> impl Iterator<Item = &Sent> {
@@ -129,14 +141,16 @@ impl Table {
     /// The output would be told everything differently now, or `is_lost`: it no longer has what it was told.
     pub fn forget(&mut self, is_lost: bool, effects: &mut Effects) {
         self.change_all(effects, |entry| {
-            (entry.told, entry.retry) = (None, None);
+            (entry.told, entry.retry, entry.is_overtaken) = (None, None, true);
             entry.is_lost |= is_lost;
         });
     }
 
     /// The output leads to another receiver now, which has none of it.
     pub fn abandon(&mut self, effects: &mut Effects) {
-        self.change_all(effects, |entry| (entry.sent, entry.is_displaced) = (None, false));
+        self.change_all(effects, |entry| {
+            (entry.sent, entry.is_displaced, entry.covers_diversion) = (None, false, false)
+        });
     }
 
     fn change_all(&mut self, effects: &mut Effects, change: impl Fn(&mut Entry)) {
@@ -175,16 +189,18 @@ impl Table {
                 });
                 (entry.is_new, entry.told, entry.retry) = (true, None, None);
             });
-        } else if let Some((rank, target)) = last
+        } else if let Some((rank, _, Reverse(target))) = last
             && (is_over
                 || budget.freeing.is_empty()
                     && budget.displaced.len() < MOST_DISPLACED
                     && first.is_some_and(|(queued, _)| queued.displaces(rank)))
         {
             self.change(target, effects, |entry| (entry.is_displaced, entry.retry) = (true, None));
-        } else if let Some(&target) = budget.displaced.first()
-            && first.is_none()
-            && budget.placed.len() < budget.most
+        } else if budget.placed.len() < budget.most
+            && let Some(&target) = budget
+                .displaced
+                .iter()
+                .find(|&own| first.is_none_or(|(queued, _)| !queued.displaces(self.entries[own].1.rank)))
         {
             self.change(target, effects, |entry| entry.is_displaced = false);
         } else {
@@ -211,7 +227,7 @@ impl Table {
     pub fn start(&mut self, urgency: Urgency, effects: &mut Effects) -> Option<Event> {
         let (_, target) = self.first(urgency)?;
         self.change(target, effects, |entry| {
-            entry.is_in_flight = true;
+            (entry.is_in_flight, entry.is_overtaken) = (true, false);
             let (is_leaving, is_wanted) = (entry.is_leaving(), entry.best().is_some());
             let sent = entry.sent.as_mut()?;
             if !is_leaving {
@@ -223,8 +239,12 @@ impl Table {
                 });
             }
             let known = entry.reason.as_ref().and_then(|reason| reason.ending).filter(|_| !is_wanted);
-            let ending =
-                *sent.ending.get_or_insert(known.or(sent.since_ms.map(Ending::Own)).unwrap_or(Ending::Over));
+            let ending = match (sent.since_ms, known) {
+                (None, None | Some(Ending::Over)) => Ending::Stray,
+                (_, Some(known)) => known,
+                (Some(since), None) => Ending::Own(since),
+            };
+            let ending = *sent.ending.get_or_insert(ending);
             // Whatever the outcome, the output may no longer have it.
             (entry.told, entry.is_new) = (None, true);
             Some(Event {
@@ -256,7 +276,7 @@ impl Table {
                 sent.is_refused = entry.is_untouched;
             }
             match news {
-                News::Announce(_) if is_done && is_current => {
+                News::Announce(_) if is_done && is_current && !entry.is_overtaken => {
                     let before = entry.told.take().filter(|(cause, _)| *cause == route.cause);
                     entry.told =
                         Some((route.cause.clone(), Told::again(before.map(|(_, told)| told), now.mono)));
@@ -306,6 +326,7 @@ impl Table {
         self.unfile(target, &filed);
         let (before, was_leaving) = (entry.sent.clone(), entry.is_leaving());
         let outcome = change(&mut entry);
+        entry.note_cover();
         self.follow_wants(target, &mut entry);
         if entry.is_leaving() && entry.sent.as_ref().is_some_and(|sent| sent.is_refused) {
             (entry.sent, entry.is_displaced, entry.retry) = (None, false, None);
@@ -348,7 +369,7 @@ impl Table {
             self.jobs.entry(*urgency).or_default().remove(job);
         }
         let budget = &mut self.budgets[usize::from(target.filter.is_some())];
-        budget.placed.remove(&(filed.rank, target));
+        budget.placed.remove(&(filed.rank, target.prefix, Reverse(target)));
         budget.queued.remove(&(filed.rank, Reverse(target)));
         for set in [&mut budget.leaving, &mut budget.freeing, &mut budget.displaced] {
             set.remove(&target);
@@ -363,7 +384,7 @@ impl Table {
             budget.freeing.extend(entry.retry.is_none().then_some(target));
             budget.displaced.extend((entry.is_displaced && entry.best().is_some()).then_some(target));
         } else if entry.has_place() {
-            budget.placed.insert((rank, target));
+            budget.placed.insert((rank, target.prefix, Reverse(target)));
         } else if entry.is_live() {
             budget.queued.insert((rank, Reverse(target)));
         }

@@ -72,12 +72,13 @@ impl Trail {
         let (seq, known) = (head.map_or(0, |(seq, _)| seq), self.regions.get_mut(region));
         let is_added = known.is_none() && self.has_started && self.start != Start::AlwaysLatest;
         let Some(lane) = known.filter(|lane| !lane.mark.waits) else {
+            let owed_after = self.regions.get(region).map_or(u64::MAX, |lane| lane.mark.done);
             let done = match self.start {
                 _ if is_added => 0,
                 Start::Next => seq,
                 Start::Latest | Start::AlwaysLatest => seq.saturating_sub(1),
             };
-            let mark = Mark { done, head, waits: false };
+            let mark = Mark { done: done.min(owed_after), head, waits: false };
             self.regions.insert(region.clone(), Lane { mark, kept: VecDeque::new() });
             return self.save(region, effects);
         };
@@ -127,9 +128,11 @@ impl Trail {
         }
     }
 
-    /// Has it start afresh from the region's latest verdict.
+    /// Has it start afresh from the region's latest verdict, or from the first that it was still owed.
     pub fn rewind(&mut self, region: &RegionName, effects: &mut Effects) {
-        let mark = Mark { waits: true, ..Mark::default() };
+        let done =
+            self.regions.get(region).filter(|_| self.start != Start::AlwaysLatest).map(|lane| lane.mark.done);
+        let mark = Mark { done: done.unwrap_or(u64::MAX), head: None, waits: true };
         self.regions.insert(region.clone(), Lane { mark, kept: VecDeque::new() });
         self.save(region, effects);
     }

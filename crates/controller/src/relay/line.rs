@@ -23,6 +23,11 @@ pub struct Line {
 }
 
 impl Line {
+    /// By the community of RFC 7999.
+    fn is_blackhole(&self) -> bool {
+        self.attributes.split(' ').any(|word| word == "65535:666")
+    }
+
     /// As ExaBGP names it.
     pub fn family(&self) -> String {
         let (version, is_rule) = (if self.what.contains(':') { 6 } else { 4 }, self.what.starts_with("flow"));
@@ -74,8 +79,12 @@ impl FromStr for Line {
     }
 }
 
-/// A connection's number.
-pub type Controller = u64;
+/// One connection. Each output of a controller has its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Controller {
+    pub number: u64,
+    pub process: Option<i32>,
+}
 
 /// ExaBGP has long since sent so many withdrawals.
 const MOST_WITHDRAWN: usize = 100_000;
@@ -91,8 +100,8 @@ pub struct Fence {
 struct Passed {
     attributes: String,
     is_announced: bool,
-    /// The newest attack that each controller has announced it for.
-    wanted: BTreeMap<Controller, Epoch>,
+    /// What each has announced, with the epoch of its newest attack.
+    wanted: BTreeMap<Controller, Line>,
 }
 
 impl Fence {
@@ -100,6 +109,9 @@ impl Fence {
     ///
     /// None for a withdrawal while another controller is there that wants the route for a newer attack, since it was
     /// decided before its sender had read of that.
+    ///
+    /// A peer has one route for a prefix. Where two outputs of one controller want it, the blackhole goes first, and the
+    /// one that is left takes the place of the one that is withdrawn.
     ///
     /// ExaBGP 4.2 files what it has yet to send by attributes, and sends the files in any order. Only a withdrawal
     /// takes a route out of its former file, so one goes before each change of attributes.
@@ -110,24 +122,29 @@ impl Fence {
         }
         let fresh = || Passed { attributes: line.attributes.clone(), ..Passed::default() };
         let passed = self.routes.entry((line.neighbor, line.what.clone())).or_insert_with(fresh);
-        let mut lines = Vec::new();
+        let before = passed.wanted.remove(&sender).map(|own| own.epoch);
+        let is_sibling = |&(other, own): &(&Controller, &Line)| {
+            other.process.is_some() && other.process == sender.process && own.attributes != line.attributes
+        };
+        let sibling = passed.wanted.iter().find(is_sibling).map(|(_, own)| own);
+        let chosen = sibling
+            .filter(|own| !line.announce || (own.is_blackhole() && !line.is_blackhole()))
+            .unwrap_or(line)
+            .clone();
         if line.announce {
-            let epoch = passed.wanted.entry(sender).or_insert(line.epoch);
-            *epoch = line.epoch.max(*epoch);
-            lines.extend(
-                (passed.attributes != line.attributes).then(|| Line { announce: false, ..line.clone() }),
-            );
-        } else {
-            passed.wanted.remove(&sender);
-            if passed.wanted.values().any(|&newest| newest > line.epoch) {
-                return lines;
+            passed
+                .wanted
+                .insert(sender, Line { epoch: line.epoch.max(before.unwrap_or(line.epoch)), ..line.clone() });
+        } else if !chosen.announce {
+            if passed.wanted.values().any(|other| other.epoch > line.epoch) {
+                return Vec::new();
             }
             passed.wanted.clear();
             self.withdrawn += 1;
         }
-        (passed.attributes, passed.is_announced) = (line.attributes.clone(), line.announce);
-        lines.push(line.clone());
-        lines
+        let is_changed = chosen.announce && passed.attributes != chosen.attributes;
+        (passed.attributes, passed.is_announced) = (chosen.attributes.clone(), chosen.announce);
+        is_changed.then(|| Line { announce: false, ..chosen.clone() }).into_iter().chain([chosen]).collect()
     }
 
     /// Its routes stay, but nobody is left to withdraw them after its attacks.
@@ -148,6 +165,27 @@ mod tests {
 
     const VERSION_1: &str =
         "v1 35982912004 announce route 2001:db8:7::/48 next-hop 2001:db8::66 community [ 1:2 ]";
+
+    fn from(number: u64) -> Controller {
+        Controller { number, process: None }
+    }
+
+    #[test]
+    fn of_two_outputs_to_one_peer_the_blackhole_goes_first_and_the_diversion_comes_back() {
+        let (divert, blackhole) = ("next-hop 192.0.2.66", "next-hop 192.0.2.99 community [ 65535:666 ]");
+        let mut fence = Fence::default();
+        for (number, verb, attributes, expected) in [
+            (1, "announce", divert, Some(divert)),
+            (2, "announce", blackhole, Some(blackhole)),
+            (1, "announce", divert, Some(blackhole)),
+            (2, "withdraw", blackhole, Some(divert)),
+            (1, "withdraw", divert, None),
+        ] {
+            let line = format!("v1 7 {verb} route 203.0.113.0/24 {attributes}").parse().unwrap();
+            let last = fence.pass(Controller { number, process: Some(1) }, &line).pop().unwrap();
+            assert_eq!(last.announce.then_some(&*last.attributes), expected);
+        }
+    }
 
     #[test]
     fn reads_and_writes_version_1() {
@@ -171,7 +209,7 @@ mod tests {
             ),
         ] {
             let line: Line = text.parse().unwrap();
-            let lines = fence.pass(line.announce.into(), &line);
+            let lines = fence.pass(from(line.announce.into()), &line);
             assert_eq!((line.to_string(), !lines.is_empty()), (text, is_admitted));
         }
     }
@@ -180,10 +218,10 @@ mod tests {
     fn a_controller_that_is_gone_keeps_no_other_from_withdrawing() {
         let (mut fence, newer) = (Fence::default(), VERSION_1.parse::<Line>().unwrap());
         let older = Line { announce: false, epoch: Epoch(7), ..newer.clone() };
-        fence.pass(1, &newer);
-        assert_eq!(fence.pass(2, &older), []);
-        fence.on_gone(1);
-        assert_eq!(fence.pass(2, &older), [older]);
+        fence.pass(from(1), &newer);
+        assert_eq!(fence.pass(from(2), &older), []);
+        fence.on_gone(from(1));
+        assert_eq!(fence.pass(from(2), &older), [older]);
     }
 
     #[test]
@@ -197,7 +235,7 @@ mod tests {
             ("announce", 66, &["withdraw", "announce"]),
         ] {
             let text = |verb| format!("v1 7 {verb} route 203.0.113.0/24 next-hop 192.0.2.{hop}");
-            let lines = fence.pass(1, &text(verb).parse().unwrap());
+            let lines = fence.pass(from(1), &text(verb).parse().unwrap());
             assert!(lines.iter().map(Line::to_string).eq(expected.iter().copied().map(text)), "{lines:?}");
         }
     }
@@ -226,7 +264,7 @@ mod tests {
             for (announce, epoch) in lines {
                 let line = Line { announce, epoch: Epoch(epoch), ..VERSION_1.parse().unwrap() };
                 let due = announce || announced.iter().all(|&earlier| earlier <= epoch);
-                prop_assert_eq!(!fence.pass(announce.into(), &line).is_empty(), due);
+                prop_assert_eq!(!fence.pass(from(announce.into()), &line).is_empty(), due);
                 if announce {
                     announced.push(epoch);
                 } else if due {

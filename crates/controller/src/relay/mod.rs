@@ -63,10 +63,13 @@ pub async fn run(socket: &Path) -> Result<()> {
         stream::unfold(listener, async |listener| Some((listener.accept().await.ok()?.0, listener)));
     let serving =
         accepted.zip(stream::iter(0..)).for_each_concurrent(MAX_CONTROLLERS, async |(stream, number)| {
-            if let Err(error) = serve(connection(stream), number, &exabgp, changes.subscribe()).await {
+            // A process in another namespace reads as 0.
+            let process = stream.peer_cred().ok().and_then(|peer| peer.pid()).filter(|&pid| pid != 0);
+            let sender = Controller { number, process };
+            if let Err(error) = serve(connection(stream), sender, &exabgp, changes.subscribe()).await {
                 tracing::warn!("dropped a controller: {error:#}");
             }
-            exabgp.lock().await.fence.on_gone(number);
+            exabgp.lock().await.fence.on_gone(sender);
         });
     tokio::select! {
         () = serving => anyhow::bail!("cannot accept on {}", socket.display()),
@@ -115,7 +118,7 @@ async fn keep_asking(exabgp: &Mutex<ExaBgp<'_>>) -> Result<()> {
 /// A controller takes the end of its connection as the sign to announce everything again.
 async fn serve(
     mut controller: Connection,
-    number: Controller,
+    sender: Controller,
     exabgp: &Mutex<ExaBgp<'_>>,
     mut changes: watch::Receiver<()>,
 ) -> Result<()> {
@@ -128,7 +131,7 @@ async fn serve(
         let Some(text) = text else { return Ok(()) };
         // Answers do not say what they answer, so one line is in flight at a time.
         let line = text.parse()?;
-        let answer = exabgp.lock().await.obey(number, &line).await?;
+        let answer = exabgp.lock().await.obey(sender, &line).await?;
         controller.send(answer).await?;
     }
 }

@@ -48,6 +48,9 @@ pub struct Claim {
     /// Whether the epoch in `cause` is only a lower bound, since the verdict that began it has not been read.
     #[serde(default)]
     pub is_undated: bool,
+    /// Whether the ledger has been restored since, so that its id may now be another attack's.
+    #[serde(default)]
+    pub is_of_old_ledger: bool,
     /// Of the verdict that ended it.
     #[serde(default)]
     pub ended: Option<Epoch>,
@@ -78,6 +81,7 @@ impl Claim {
             returns,
             is_unseen: false,
             is_undated: false,
+            is_of_old_ledger: false,
             ended: None,
             earlier: Vec::new(),
             confirmed,
@@ -128,6 +132,9 @@ pub struct Sent {
     /// Whether the receiver has refused every try, and so cannot have it.
     #[serde(default)]
     pub is_refused: bool,
+    /// Whether it is a blackhole that an order has put in the place of a diversion.
+    #[serde(default)]
+    pub covers_diversion: bool,
     /// Set when its withdrawal is first tried, so that each retry has the same key.
     #[serde(default)]
     pub ending: Option<Ending>,
@@ -135,7 +142,15 @@ pub struct Sent {
 
 impl Sent {
     pub fn new(route: Route, since_ms: Option<UnixMs>) -> Self {
-        Self { route, since_ms, neighbor: None, receiver: None, is_refused: false, ending: None }
+        Self {
+            route,
+            since_ms,
+            neighbor: None,
+            receiver: None,
+            is_refused: false,
+            covers_diversion: false,
+            ending: None,
+        }
     }
 
     pub fn may_be_in_force(&self) -> bool {
@@ -158,7 +173,7 @@ pub struct Mark {
     pub done: u64,
     /// The `seq` and epoch of the newest verdict known to exist.
     pub head: Option<(u64, Epoch)>,
-    /// Whether the reader has yet to learn which verdict is the latest, and starts there.
+    /// Whether the reader has yet to learn which verdict is the latest. It starts there, or after `done` if that is earlier.
     #[serde(default)]
     pub waits: bool,
 }

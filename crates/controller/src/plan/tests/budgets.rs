@@ -1,6 +1,9 @@
+use std::collections::BTreeSet;
+
+use floodwatch_model::attack::Vector;
 use floodwatch_model::mitigation::{DiversionState, OrderKind};
 
-use super::rig::{COMMAND, Rig, rules};
+use super::rig::{COMMAND, Rig, net, rules};
 use super::{A, B, C};
 
 fn begin_at(rig: &mut Rig, victim: &str, gigabits: u64) {
@@ -91,4 +94,40 @@ fn an_attack_is_displaced_by_its_size_now_and_not_by_that_in_its_verdict() {
     rig.plan.on_sizes(&sizes);
     begin_at(&mut rig, "10.0.2.7", 210);
     rig.has(&[A]);
+}
+
+#[test]
+fn one_new_attack_costs_one_route_though_withdrawals_fail_for_a_while() {
+    let mut rig = Rig::new("max_routes = 10");
+    (0..10).for_each(|k| begin_at(&mut rig, &format!("10.1.{k}.7"), 1));
+    rig.fails = vec!["release"];
+    begin_at(&mut rig, "10.0.1.7", 10);
+    rig.wait(2);
+    rig.fails.clear();
+    rig.wait(5);
+    assert_eq!((rig.count("release"), rig.in_force.len()), (1, 10));
+}
+
+#[test]
+fn a_victim_that_must_give_up_a_rule_keeps_the_one_for_its_port() {
+    let mut rig = Rig::new("max_rules = 3\n[[policy]]\naction = 'flowspec'");
+    for (victim, bps) in [("10.0.1.7", 1), ("10.0.2.7", 10)] {
+        rig.begin_with("r0", victim, |began| (began.vectors, began.bps) = (vec![Vector::Ntp], bps));
+    }
+    assert!(rig.in_force.keys().any(|own| own.prefix == net("10.0.1.7") && !own.filter.unwrap().fragment));
+}
+
+#[test]
+#[should_panic(expected = "the peer has more than its budget")]
+fn known_bug_two_controllers_can_pass_the_budget_of_a_peer_that_they_share() {
+    let rigs = [true, false].map(|is_up| {
+        let mut rig = Rig::new("max_routes = 1");
+        rig.is_up = is_up;
+        begin_at(&mut rig, "10.0.1.7", 10);
+        begin_at(&mut rig, "10.0.2.7", 15);
+        rig.restart();
+        rig
+    });
+    let routes = BTreeSet::from_iter(rigs.iter().flat_map(|rig| rig.in_force.keys()));
+    assert!(routes.len() <= 1, "the peer has more than its budget");
 }

@@ -1,7 +1,10 @@
 use std::time::Duration;
 
+use floodwatch_model::verdict::Ruling;
+
 use super::rig::Rig;
 use super::{A, B};
+use crate::event::News;
 use crate::plan::Failure;
 
 #[test]
@@ -187,4 +190,38 @@ fn alertmanager_is_told_the_victims_of_the_regions_open_attacks() {
     let attacks = ["10.0.1.7", "10.0.1.8", "10.0.2.7"].map(|victim| rig.begin(victim));
     rig.end(&attacks[1]);
     assert_eq!(rig.victims, ["10.0.1.7", "10.0.2.7"].map(super::rig::net));
+}
+
+#[test]
+fn verdicts_that_were_owed_before_a_recovery_are_still_delivered() {
+    let mut rig = Rig::new("");
+    rig.fails = vec!["verdict"];
+    (1..=4).for_each(|k| _ = rig.begin(&format!("10.0.{k}.7")));
+    rig.restore(4);
+    rig.fails.clear();
+    rig.wait(3);
+    assert_eq!(rig.count("verdict"), 4);
+}
+
+#[test]
+fn an_alert_ends_though_the_restored_ledger_has_no_verdict_of_its_region() {
+    let mut rig = Rig::new("[output.out]\nkind = 'alertmanager'\nurl = 'http://localhost'");
+    rig.begin("10.0.1.7");
+    rig.open.clear();
+    rig.restore(0);
+    rig.hangs = vec!["verdict"];
+    rig.wait(2);
+    assert!(matches!(&rig.hung[0].event.news, News::Verdict(verdict) if verdict.status == Ruling::Clear));
+}
+
+#[test]
+fn an_acknowledgement_from_before_a_reset_counts_for_nothing() {
+    let mut rig = Rig::new("");
+    rig.hangs = vec!["divert"];
+    rig.begin("10.0.1.7");
+    rig.hangs.clear();
+    rig.plan.on_output_reset("out", true);
+    rig.plan.on_outcome(&rig.hung.remove(0), Ok(()));
+    rig.settle();
+    rig.has(&[A]);
 }

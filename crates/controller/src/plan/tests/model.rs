@@ -2,7 +2,8 @@
 //! orders, reloads, crashes and outages. It shares no code with the plan.
 //!
 //! - An open attack gets what it has earned by its own size, routers and confirmation.
-//! - An ended attack keeps what it had earned and has been in force since, until its victim's hold is over.
+//! - An ended attack keeps what it had earned and has been in force since, until its victim's hold is over. A
+//!   diversion outlasts an ordered blackhole of its prefix.
 //! - A release takes away what the attacks before it had earned inside it.
 //! - Of a prefix's orders the newest that the rules accept counts, and goes before any policy.
 
@@ -107,6 +108,8 @@ struct Model {
     attacks: Vec<Attack>,
     orders: u64,
     in_force: BTreeMap<IpNet, Action>,
+    /// The prefixes that have been blackholed ever since an order replaced their diversion.
+    covered: BTreeSet<IpNet>,
 }
 
 impl Model {
@@ -246,20 +249,30 @@ impl Model {
         if !self.is_bgp && !self.rig.in_force_by_key.iter().eq(self.rig.in_force.keys()) {
             return Err(format!("a key was used twice: {:?}", self.rig.keys));
         }
+        let covering = BTreeSet::from_iter(
+            ORDERED.map(net).into_iter().filter(|&own| self.ordered(own) == Some(Blackhole)),
+        );
+        let was_in_force = |&&(prefix, action): &&Route| {
+            before.get(&prefix) == Some(&action) || (action == Divert && self.covered.contains(&prefix))
+        };
         let (mut must, mut may) = (Vec::new(), Vec::new());
         for place in 0..self.attacks.len() {
             let mut earned = self.unreleased(&self.attacks[place]);
             let attack = &mut self.attacks[place];
             if attack.hold_s.is_some() {
-                may.extend(
-                    earned.iter().filter(|(prefix, action)| before.get(prefix) == Some(action)).copied(),
-                );
+                may.extend(earned.iter().filter(was_in_force).copied());
                 earned.retain(|route| attack.keeps.contains(route));
             }
             must.extend(earned.iter().copied());
-            earned.retain(|(prefix, action)| self.in_force.get(prefix) == Some(action));
+            earned.retain(|route @ (prefix, action)| {
+                let is_covered =
+                    *action == Divert && covering.contains(prefix) && attack.keeps.contains(route);
+                self.in_force.get(prefix) == Some(action) || is_covered
+            });
             attack.keeps = earned;
         }
+        self.covered.extend(covering.iter().filter(|own| before.get(own) == Some(&Divert)));
+        self.covered.retain(|own| self.in_force.get(own) == Some(&Blackhole));
         let prefixes = must.iter().map(|&(prefix, _)| prefix).chain(self.in_force.keys().copied());
         for prefix in prefixes.chain(ORDERED.map(net)) {
             let sternest =
@@ -283,8 +296,15 @@ fn the_plan_has_in_force_what_the_model_says() {
         let (policies, is_bgp) = (*Policies::ALL.choose(&mut random).unwrap(), random.random());
         let mut rig = Rig::with(rules(&policies.text(is_bgp)));
         rig.list(&[(BANK, "bank"), ("10.0.0.0/16", "others")]);
-        let mut model =
-            Model { rig, policies, is_bgp, attacks: Vec::new(), orders: 0, in_force: BTreeMap::new() };
+        let mut model = Model {
+            rig,
+            policies,
+            is_bgp,
+            attacks: Vec::new(),
+            orders: 0,
+            in_force: BTreeMap::new(),
+            covered: BTreeSet::new(),
+        };
         let mut history = vec![format!("{policies:?}, BGP {is_bgp}")];
         for _ in 0..80 {
             // No two things happen in one tick, so their order is plain from their dates.

@@ -171,6 +171,14 @@ impl Rig {
         self.settle();
     }
 
+    /// The cluster now has another ledger, with so many of this one's verdicts.
+    pub fn restore(&mut self, verdicts: usize) {
+        self.ledger.truncate(verdicts);
+        self.plan.on_rewound(&"r0".parse().unwrap());
+        self.plan.on_open_attacks(self.open.values());
+        self.settle();
+    }
+
     pub fn reload(&mut self, more: &str) {
         self.plan.set_rules(rules(more)).unwrap();
         self.settle();

@@ -259,3 +259,46 @@ fn a_confirmation_from_before_a_restore_takes_back_no_later_release() {
     rig.order(Release, A);
     rig.has(&[]);
 }
+
+#[test]
+fn a_held_diversion_is_back_when_an_ordered_blackhole_ends() {
+    let mut rig = Rig::new("");
+    let attack = rig.begin("10.0.1.7");
+    rig.end(&attack);
+    rig.give(Blackhole, A, SECONDS_5);
+    rig.wait(1);
+    rig.restart();
+    rig.wait(5);
+    rig.has(&[A]);
+    rig.wait(5);
+    rig.has(&[]);
+}
+
+#[test]
+fn an_attack_that_a_backup_has_as_open_is_given_time_to_end() {
+    let mut rig = Rig::new("");
+    rig.is_up = false;
+    let [old, _] = ["10.0.1.7", "10.0.2.7"].map(|victim| rig.begin(victim));
+    rig.open.values_mut().for_each(|attack| (attack.pps, attack.bps) = (0, 0));
+    rig.is_up = true;
+    rig.restore(2);
+    rig.wait(2);
+    rig.end(&old);
+    rig.wait(2);
+    rig.has(&[B]);
+}
+
+#[test]
+fn a_route_lists_its_open_attacks_and_none_of_a_ledger_that_is_gone() {
+    let mut rig = Rig::new("");
+    let long = rig.begin("10.0.1.7");
+    for _ in 0..40 {
+        let short = rig.begin("10.0.1.8");
+        rig.end(&short);
+    }
+    assert!(rig.plan.diversions()[0].attacks.contains(&long));
+    rig.end(&long);
+    rig.restore(0);
+    rig.restart();
+    assert_eq!(rig.plan.diversions()[0].attacks, []);
+}
