@@ -53,7 +53,7 @@ In all, 124 runs had five members and 66 had three. They had 3,838 faults, of wh
 | | found | what came of it |
 |---|---|---|
 | 1 | `backup` failed if its server died in mid-copy (seed 130, and `five-power-copying`). | Fixed: it goes on to the next server. Both then held. |
-| 2 | Two of five clocks that jump ahead shield each other, since a server yields only if it is ahead of every peer (seed 147). Both read unknown until the fault ends; alarms stay on time. | Open: `limits/two-clocks-ahead.toml` fails. A lone clock yields in 0.55 s by design, so the audit now excuses that much unknown, and seed 147's step of 0.3 s with it. At first it waived the deadline too, which a second reader refused. |
+| 2 | Two of five clocks that jump ahead shield each other, since a server yields only if it is ahead of every peer (seed 147). Both read unknown until the fault ends; alarms stay on time. | Cured by [one estimate of time](one-time.md): `two-clocks-ahead.toml` holds. A lone clock yields in 0.55 s by design, so the audit now excuses that much unknown, and seed 147's step of 0.3 s with it. At first it waived the deadline too, which a second reader refused. |
 | 3 | A controller whose two servers stopped hearing the other three released two prefixes, 0.4 and 0.7 s after new alarms on them (seed 157). | Its clear lease was valid, so the promises allow it. The check was written for three servers, where it cannot happen; it now allows one lease if there are more, and two are faulty. |
 | 4 | Judges that started 60 ms after a UDP flood had ended called it `volume` (seed 185). | A kind now needs votes, or is null. The seed then held, in one run. |
 

@@ -47,6 +47,9 @@ struct Attack<'a> {
 
 impl Insider {
     pub fn on_output(&mut self, told: UnixUs, server: usize, output: &Output) {
+        if let Output::Finding(it) = output {
+            self.hearings.entry((it.region.clone(), server)).or_default().push(told);
+        }
         let (region, floods) = match output {
             Output::Finding(it) => {
                 (&it.region, Vec::from_iter((it.ruling == Ruling::Attack).then_some((None, it.seen))))
@@ -65,6 +68,19 @@ impl Insider {
         // Nothing is owed for a stamp from the future, or from when the time was lost.
         let owed = self.time_lost..told + TICK;
         self.sightings.extend(floods.into_iter().map(sighting).filter(|it| owed.contains(&it.seen)));
+    }
+
+    /// Whether some server saw the victim flooded before `span`, and then heard its region all through that.
+    fn has_heard(&self, region: &RegionName, victim: Option<IpNet>, span: Span) -> bool {
+        let saw = self
+            .sightings
+            .iter()
+            .filter(|it| it.region == *region && it.victim == victim && it.seen <= span.start);
+        saw.filter_map(|it| self.hearings.get(&(region.clone(), it.server))).any(|times| {
+            let during = times.iter().copied().filter(|&at| span.contains(at)).chain([span.end]);
+            let mut last = span.start;
+            during.into_iter().all(|at| at.since(std::mem::replace(&mut last, at)) <= 3 * TICK)
+        })
     }
 
     /// The server has lost its memory, and its disk too unless that `was_sound` up to some time.
@@ -115,23 +131,25 @@ impl Insider {
                 continue;
             }
             flaws.extend(
-                flaw(&attacks, place, &own, slack, is_plain)
-                    .or_else(|| late_end(&attacks, attack, &own, slack, truth, script))
-                    .map(|(promise, what)| (promise, format!("{} {what}", attack.id))),
+                flaw(&attacks, place, &own, slack, is_plain, |span| {
+                    self.has_heard(region, attack.victim, span)
+                })
+                .or_else(|| late_end(&attacks, attack, &own, slack, truth, script))
+                .map(|(promise, what)| (promise, format!("{} {what}", attack.id))),
             );
         }
         let is_recorded = |sighting: &Sighting| {
-            let meets = |(a, b): (IpNet, IpNet)| a.contains(&b) || b.contains(&a);
+            let holds = |(attacked, seen): (IpNet, IpNet)| attacked.contains(&seen);
             let names = |attack: &&Attack| {
-                sighting.victim.is_none() || attack.victim.zip(sighting.victim).is_some_and(meets)
+                sighting.victim.is_none() || attack.victim.zip(sighting.victim).is_some_and(holds)
             };
-            // A victim's attack stands for a flood on whole links, or on a part of it, for as long as it is open.
-            // So it does for what was seen in an outage, which those who date its end may not have heard.
+            // An attack stands for a flood on whole links for as long as it is open. So it does for its own flood in an
+            // outage, which those who date its end may not have heard.
             let is_unheard = truth.outages.iter().any(|outage| outage.contains(sighting.told));
             let until = |attack: &Attack| {
                 attack
                     .closed
-                    .filter(|_| is_unheard || sighting.victim != attack.victim || attack.victim.is_none())
+                    .filter(|_| sighting.victim.is_none() || is_unheard && sighting.victim == attack.victim)
                     .unwrap_or_default()
             };
             let reach = |attack: &Attack| {
@@ -196,6 +214,7 @@ fn flaw(
     own: &[&Victim],
     slack: Duration,
     is_plain: bool,
+    was_heard: impl Fn(Span) -> bool,
 ) -> Option<(Promise, &'static str)> {
     let (attack, earlier) = (&attacks[place], &attacks[..place]);
     let floods: Vec<_> = own.iter().map(|flood| flood.span).collect();
@@ -208,9 +227,9 @@ fn flaw(
         return Some((Promise::Progress, "was never ended"));
     }
     let victim = attack.victim?;
-    // An attack that was never open ends where its judges stopped hearing, so its flood may need a second.
     let is_same =
         |other: &&Attack| other.victim == attack.victim && flood_at(other.span.start) == Some(first);
+    // Of two parts that different servers kept, one may be recorded before the other is known.
     let repeats = |other: &Attack| {
         other.closed.is_some() || widened(other.span, LEASE).overlaps(attack.span.extended(TICK))
     };
@@ -220,13 +239,22 @@ fn flaw(
         return Some((Promise::NoFalseAlarm, "records a flood again"));
     }
     let Some(closed) = attack.closed else {
+        if is_plain
+            && is_alone
+            && first.contains(attack.opened + slack)
+            && earlier.iter().filter(is_same).count() == 0
+        {
+            return Some((Promise::NoFalseClear, "was recorded as over in mid-flood"));
+        }
         let mut starts = floods
             .iter()
             .map(|flood| flood.start)
             .filter(|&start| start > first.end && start < attack.span.end);
         let is_after_calm = |start: UnixUs| {
             let calm = Span::new(start - CALM_BEFORE_CLEAR - slack, start);
+            // Silence ends nothing, so calm that no judge could hear parts no floods.
             !floods.iter().any(|flood| flood.overlaps(calm))
+                && was_heard(Span::new(first.end, first.end + calm.length()))
         };
         return starts.any(is_after_calm).then_some((Promise::Records, "merges two floods"));
     };

@@ -2,6 +2,7 @@
 
 mod change;
 mod members;
+mod outage;
 mod traffic;
 mod victims;
 
@@ -43,6 +44,8 @@ pub enum Weather {
     Rebound,
     /// Few links are open at a time, and members lose the votes that they have just synced. It binds as a storm.
     Siege,
+    /// No server reaches another for some 8 s, and some restart meanwhile. Only safety binds, until the healing.
+    Outage,
 }
 
 /// The sizes that the scenario and the configuration must agree on.
@@ -86,7 +89,11 @@ pub fn is_siege(seed: u64) -> bool {
 }
 
 pub fn needs_a_script(seed: u64) -> bool {
-    matches!(seed % 16, 4 | 9) || seed % 64 == 12
+    matches!(seed % 16, 4 | 9) || seed % 64 == 12 || is_outage(seed)
+}
+
+fn is_outage(seed: u64) -> bool {
+    seed % 32 == 10
 }
 
 fn parts_of(topology: &Topology) -> Parts {
@@ -110,6 +117,7 @@ impl Plan {
             _ if seed % 16 == 4 => Weather::Members(Move::draw(rng)),
             _ if seed % 16 == 9 => Weather::Orders,
             _ if seed % 64 == 12 => Weather::Bereaved,
+            _ if is_outage(seed) => Weather::Outage,
             0..3 => Weather::Fair,
             3 => Weather::Change(Change::draw(rng)),
             _ => Weather::Storm,
@@ -142,6 +150,7 @@ impl Plan {
             Weather::Orders => plan.add_orders(rng),
             Weather::Bereaved => plan.add_bereavement(rng),
             Weather::Siege => plan.add_to_all(Harm::Besieged, run),
+            Weather::Outage => plan.add_outage(rng),
             Weather::Rebound => {}
         }
         plan.add_victims(trouble, rng);
@@ -307,6 +316,7 @@ impl Shape {
         let duration = match weather {
             Weather::Change(_) => change::STEP * servers as u32 + ms(500),
             Weather::Rebound => ms(3500),
+            Weather::Outage => outage::OUTAGE_TAKES,
             Weather::Members(_) => members::MOVE_TAKES,
             Weather::Bereaved => members::BEREAVEMENT_TAKES,
             _ => ms(rng.random_range(1500..4500)),

@@ -39,6 +39,14 @@ pub struct Blow {
     is_timed: Option<bool>,
 }
 
+impl Blow {
+    /// One that no deadline binds, and no whole link shows.
+    pub(super) fn untimed(cell: usize, victim: IpNet, span: Span, vector: Vector, lag: Duration) -> Self {
+        let (victim, is_timed) = (Some(victim), Some(false));
+        Self { cell, victim, span, vector, pps: 1000, fills_links: false, lag, blind: None, is_timed }
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Script {
     pub blows: Vec<Blow>,
