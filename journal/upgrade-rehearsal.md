@@ -34,7 +34,7 @@ that depends most on what the old release had not saved.
 - The order matters less than we feared. The old ExaBGP relay took the new controller's routes, old files served for every daemon, and the first `init --update` can come last.
 - Going back worked as the runbook says, and cost the verdicts since the upgrade and the vantages' baselines.
 - An attack on whole links printed as "not seen now", with "0 pps", while it went on. It has no size, and now says so.
-- When the converted /24 gives way to its host, the same verdict can begin an attack on whole links, which ends half a second later. It diverts nothing, and was left.
+- When the converted /24 gives way to its host, the same verdict can begin an attack on whole links, which ends half a second later. [Fixed](bugs/nameless-attack-as-a-carpet-narrows.md).
 
 A deployment of 50 routers on two collectors then worked at the first try from the docs, which lacked only the router's side of the BGP session. It became
 [the worked incident](../docs/incident.md). The same model ran it and edited the docs, and it had seen the project's plans, so it was no true newcomer.

@@ -43,7 +43,7 @@ const CLAIM_PAGE_LEN: usize = 1200;
 const SNAPSHOTS_PER_NOTE: u32 = 10;
 /// A note that answers an older page than this is taken for a replay.
 const NOTE_LIFE: Duration = Duration::from_secs(2);
-/// Each judge dates an order to relearn by when it got it.
+/// An order to relearn that is given again so soon, as to a second server, counts once.
 const SAME_ORDER_MS: u64 = 1000;
 
 pub struct Setup {

@@ -15,6 +15,7 @@ use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
 use floodwatch_model::topology::{Cell, Collector, Parts, Seat, Server, Topology};
 use floodwatch_model::verdict::Ruling;
 use floodwatch_model::wire::budget::Budget;
+use floodwatch_model::wire::note::{Note, Relearn};
 use floodwatch_model::wire::{CellTag, DropReason, Envelope, Kind};
 use floodwatch_victims::Prefixes;
 use rand::prelude::*;
@@ -42,6 +43,7 @@ struct Rig {
     /// How far apart its victims' addresses are.
     apart: u32,
     sent: Vec<Vec<u8>>,
+    last_note: Vec<u8>,
     outputs: Vec<Output>,
 }
 
@@ -107,6 +109,7 @@ impl Rig {
             flood_weight: 1000,
             apart: 1 << 12,
             sent: Vec::new(),
+            last_note: Vec::new(),
             outputs: Vec::new(),
         }
     }
@@ -155,7 +158,10 @@ impl Rig {
                 let [arrives, returns] = [(); 2].map(|()| !rng.random_bool(*loss));
                 let is_claim = Envelope::parse(datagram).unwrap().header.kind == Kind::Claims;
                 let arrives = arrives && !(is_claim && *loses_claims);
-                let answer = |note: &[u8]| assert!(!returns || reporter.on_note(now, note).is_ok());
+                let answer = |note: &[u8]| {
+                    self.last_note = note.to_vec();
+                    assert!(!returns || reporter.on_note(now, note).is_ok());
+                };
                 assert!(!arrives || judges.on_datagram(now, datagram, answer).is_ok());
             }
             judges.poll(now, |output| outputs.push(output));
@@ -417,4 +423,17 @@ fn links_with_no_baseline_do_not_learn_a_named_victims_flood() {
     assert_eq!(rig.rulings().last(), Some(&Ruling::Clear));
     rig.play(1, 1);
     assert_eq!(rig.rulings().last(), Some(&Ruling::Attack));
+}
+
+#[test]
+fn an_order_to_relearn_that_comes_late_is_passed_on_under_its_own_date_or_not_at_all() {
+    for (age_s, is_passed_on) in [(7, true), (10, false)] {
+        let mut rig = Rig::new(4, 4, Budget::MOST);
+        let order = Relearn { at: rig.now.wall - Duration::from_secs(age_s), is_forced: true };
+        rig.judges.regions()[0].relearn(rig.now.mono, &"edge".parse().unwrap(), order);
+        rig.play(2, 0);
+        let (envelope, key) = (Envelope::parse(&rig.last_note), SECRET.collector_key(CollectorId(1), 0));
+        let note = Note::read(envelope.unwrap().open(&key.into()).unwrap()).unwrap();
+        assert_eq!(note.relearn, is_passed_on.then_some(order));
+    }
 }

@@ -147,8 +147,11 @@ impl RegionJudge {
             victims.extend(self.newest.iter().filter_map(|victim| Some((*victim, *self.open.get(victim)?))));
         }
         let cell = self.assignment.sources[source].cell;
-        let relearn =
-            self.orders[cell].filter(|(_, at)| now.mono.since(*at) < ORDER_LASTS).map(|(ordered, _)| ordered);
+        // An order may have waited for this server. The page's stamp has just vouched for the time.
+        let is_recent = |(order, came): &(Relearn, Mono)| {
+            now.wall.since(order.at).max(now.mono.since(*came)) < ORDER_LASTS
+        };
+        let relearn = self.orders[cell].filter(is_recent).map(|(order, _)| order);
         let alarm = self.alarm.map(|alarm| alarm.max(self.links[cell].alarm(now)));
         let SourceState { out, out_from, .. } = &mut self.sources[source];
         let out = out.range(*out_from..).take(MAX_OUT).copied().collect();
@@ -210,9 +213,9 @@ impl RegionJudge {
     }
 
     /// Passes an operator's order on to the cell's senders, if the cell is judged here.
-    pub fn relearn(&mut self, now: Now, cell: &CellName, is_forced: bool) {
+    pub fn relearn(&mut self, now: Mono, cell: &CellName, order: Relearn) {
         if let Some(place) = self.assignment.cells.iter().position(|known| known.name == *cell) {
-            self.orders[place] = Some((Relearn { at: now.wall, is_forced }, now.mono));
+            self.orders[place] = Some((order, now));
         }
     }
 

@@ -82,6 +82,7 @@ fn open(victim: IpNet, routers: std::ops::Range<u32>, began: UnixMs) -> Recorded
         routers: 4,
         entrances: routers.map(entrance).collect(),
         rate: Rate { pps: 4 << 20, bps: 4 << 29 },
+        cells: Vec::new(),
         is_slow: false,
         since: began,
         seen: began,

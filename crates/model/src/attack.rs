@@ -201,6 +201,26 @@ pub struct Entrance {
     pub bps: u64,
 }
 
+/// What enters through one cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CellSize {
+    /// The first vantage on its roster.
+    pub cell: VantageId,
+    pub rate: Rate,
+    pub routers: u32,
+}
+
+impl CellSize {
+    /// The rates, and the routers.
+    pub fn sum<'a>(cells: impl IntoIterator<Item = &'a Self>) -> (Rate, u32) {
+        cells.into_iter().fold(Default::default(), |(Rate { pps, bps }, routers), cell| {
+            let rate =
+                Rate { pps: pps.saturating_add(cell.rate.pps), bps: bps.saturating_add(cell.rate.bps) };
+            (rate, cell.routers.saturating_add(routers))
+        })
+    }
+}
+
 /// The most entrances that a flood lists, loudest first.
 pub const MAX_ENTRANCES: usize = 32;
 
@@ -221,6 +241,8 @@ pub struct Flood {
     pub entrances: Vec<Entrance>,
     /// The best estimate of its size now.
     pub rate: Rate,
+    /// The parts of that which may be added to those of other cells.
+    pub cells: Vec<CellSize>,
     /// Whether only cached flows show it.
     pub is_slow: bool,
     /// When it began.

@@ -8,6 +8,7 @@ use floodwatch_ledger::Write;
 use floodwatch_model::attack::Recorded;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
+use floodwatch_model::wire::note::Relearn;
 use floodwatch_record::Revision;
 
 use crate::feed::Feed;
@@ -28,8 +29,8 @@ pub enum Action {
     Publish(Arc<Feed>),
     /// Answers every read up to and including `up_to`.
     Answer { up_to: Ticket, feed: Arc<Feed> },
-    /// Tell this server's judge of the cell to let its vantages relearn, with `force` even under an alarm.
-    Relearn { cell: CellName, force: bool },
+    /// Tell this server's judge of the cell to let its vantages relearn.
+    Relearn(CellName, Relearn),
     /// For this server's judge of the region, if it has one. All open attacks are told at a start.
     Recorded(RegionName, Recorded),
     /// For its judges of the region's links: whether the ledger holds their attack open.

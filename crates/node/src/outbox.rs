@@ -47,6 +47,11 @@ impl Outbox {
         }
     }
 
+    /// Stops repeating the floods on whole links. Those that go on are found again in the next tick.
+    pub(crate) fn forget_floods(&mut self) {
+        self.findings.retain(|(_, ruling), _| *ruling == Ruling::Clear);
+    }
+
     pub(crate) fn add(&mut self, item: Item) {
         self.routine.push(item);
     }

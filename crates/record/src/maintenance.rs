@@ -75,10 +75,13 @@ impl Absences {
         }
     }
 
-    /// The vantages that were out all the time `from` one moment `to` another, by a schedule after the `known` one.
-    pub fn unknown_to(&self, known: u64, from: UnixMs, to: UnixMs) -> impl Iterator<Item = VantageId> {
-        let holds = move |it: &Absence| it.number > known && it.from <= from && to < it.until;
-        self.0.iter().filter(move |(_, absences)| absences.iter().any(holds)).map(|(&vantage, _)| vantage)
+    /// The number of the schedule by which the vantage was out all the time `from` one moment `to` another.
+    pub fn of(&self, vantage: VantageId, from: UnixMs, to: UnixMs) -> Option<u64> {
+        Some(self.0.get(&vantage)?.iter().find(|it| it.from <= from && to < it.until)?.number)
+    }
+
+    pub fn vantages(&self) -> impl Iterator<Item = VantageId> {
+        self.0.keys().copied()
     }
 }
 

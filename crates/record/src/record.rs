@@ -198,6 +198,7 @@ impl Begin {
             routers,
             entrances: entrances.into_iter().map(|vantage| Entrance { vantage, pps: 0, bps: 0 }).collect(),
             rate: peak,
+            cells: Vec::new(),
             is_slow: self.is_slow,
             since: self.began,
             seen: self.began,

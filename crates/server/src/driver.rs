@@ -183,9 +183,9 @@ impl Driver {
                     _ = reply.send(feed.clone());
                 }
             }
-            Action::Relearn { cell, force } => {
+            Action::Relearn(cell, order) => {
                 info!("an operator has told cell {cell} to relearn");
-                self.ingest.relearn(&cell, force);
+                self.ingest.relearn(&cell, order);
             }
             Action::Recorded(region, recorded) => self.ingest.on_recorded(&region, recorded),
             Action::Alarm(region, alarm) => self.ingest.set_alarm(&region, alarm),

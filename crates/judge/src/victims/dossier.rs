@@ -231,6 +231,7 @@ impl Dossier {
             routers: sighting.routers,
             entrances: sighting.entrances.iter().take(MAX_ENTRANCES).copied().collect(),
             rate: Rate { pps: sighting.size.pps as u64, bps: sighting.size.bps as u64 },
+            cells: sighting.cells.clone(),
             is_slow: sighting.is_slow,
             since: if ended.is_some_and(|ended| first <= ended) { latest } else { first },
             seen: latest,

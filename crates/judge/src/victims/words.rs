@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_model::attack::{Basis, Entrance};
+use floodwatch_model::attack::{Basis, CellSize, Entrance, Rate};
 use floodwatch_model::claim::{
     Claim, Finding, Group, LONGEST_MS, MOST_RUNS, Part, Row, Run, Size, Table, WINDOWS_MS,
 };
@@ -88,6 +88,8 @@ pub struct Sighting {
     pub size: Size,
     /// Whether enough routers carry it that liars cannot inflate the size.
     is_size_sure: bool,
+    /// The cells that confirm it, but for those with its guard's routers, which see the others' packets again.
+    pub cells: Vec<CellSize>,
     pub routers: u32,
     /// The loudest first.
     pub entrances: Vec<Entrance>,
@@ -118,10 +120,14 @@ impl Sighting {
         let by = |members| Self::by(members, case, words, taken, &is_guard);
         let mut each: Vec<_> = groups.iter().filter_map(by).collect();
         each.sort_by_key(|one| (!one.finding.is_confirmed, one.basis, std::cmp::Reverse(one.routers)));
+        let victim = each.first()?.finding.victim;
+        each.retain(|other| carpet::overlap(victim, other.finding.victim));
+        let is_guard_sure =
+            each.iter().any(|it| it.basis == Basis::Guard && it.finding.is_confirmed && it.is_size_sure);
+        let are_cells_sure = each.iter().all(|it| it.cells.is_empty() || it.is_size_sure);
         let mut each = each.into_iter();
         let mut all = each.next()?;
-        let victim = all.finding.victim;
-        for other in each.filter(|other| carpet::overlap(victim, other.finding.victim)) {
+        for other in each {
             // One packet passes an entrance and a guard, so their sizes are not added.
             if other.finding.is_confirmed == all.finding.is_confirmed {
                 all.size = match (all.is_size_sure, other.is_size_sure) {
@@ -134,8 +140,13 @@ impl Sighting {
             }
             all.routers = all.routers.max(other.routers);
             all.entrances.extend(other.entrances);
+            all.cells.extend(other.cells);
             all.add(other.finding, other.at);
         }
+        all.cells.retain(|_| are_cells_sure || !is_guard_sure);
+        let (Rate { pps, bps }, routers) = CellSize::sum(&all.cells);
+        (all.size, all.routers) =
+            (larger(all.size, Size { pps: pps as f32, bps: bps as f32 }), all.routers.max(routers));
         all.entrances.sort_unstable_by_key(|entrance| (entrance.vantage, std::cmp::Reverse(entrance.pps)));
         all.entrances.dedup_by_key(|entrance| entrance.vantage);
         all.entrances.sort_by_key(|entrance| std::cmp::Reverse(entrance.pps));
@@ -257,13 +268,19 @@ impl Sighting {
             entrances.into_iter().map(entrance).filter(|entrance| entrance.pps > 0).collect();
         let routers = voices.iter().map(|voice| voice.part.routers.min(voice.members as u32));
         let routers = routers.fold(split_routers.max(entrances.len() as u32), u32::max);
+        let size = trusted().map(|voice| voice.part.size).fold(larger(merged, split_size), larger);
+        let is_added = finding.is_confirmed
+            && members.group == Group::Cell
+            && !entrances.iter().any(|it| is_guard(it.vantage));
+        let rate = Rate { pps: size.pps as u64, bps: size.bps as u64 };
         Some(Self {
+            cells: Vec::from_iter(is_added.then(|| CellSize { cell: members.vantages[0], rate, routers })),
             finding,
             at,
             is_size_sure: routers as usize > 2 * members.liars && !(is_spread && split_routers > 0),
             stamp: stamp(voices.iter().map(|voice| voice.word), at, members)?,
             basis: members.basis(),
-            size: trusted().map(|voice| voice.part.size).fold(larger(merged, split_size), larger),
+            size,
             routers,
             entrances,
             is_slow: voices

@@ -54,6 +54,9 @@ impl Node {
             let told = open.map(|begin| Action::Recorded(name.clone(), Recorded::Open(begin.to_flood())));
             self.actions.extend(told);
         }
+        if self.maintenance().number != old.maintenance().number {
+            self.on_rescheduled(now, old.maintenance().number);
+        }
         self.on_applied(now, old.revision().map(|revision| revision.number));
     }
 
@@ -71,7 +74,7 @@ impl Node {
         self.publisher.tail().push(shown);
         self.applied = slot.link();
         if self.maintenance().number != schedule {
-            self.unreviewed.extend(self.regions.keys().cloned());
+            self.on_rescheduled(now, schedule);
         }
         self.on_applied(now, revision);
     }

@@ -1,9 +1,14 @@
 //! A schedule of maintenance on its way into the log.
 
-use floodwatch_model::time::Now;
+use std::time::Duration;
+
+use floodwatch_model::time::{Mono, Now};
 use floodwatch_record::Schedule;
 
 use super::Node;
+
+/// What a judge says for this long after a change of the schedule may be from before it.
+const JUDGES_LAG: Duration = Duration::from_millis(250);
 
 impl Node {
     /// The one in force.
@@ -21,6 +26,20 @@ impl Node {
         if self.wanted_maintenance.number < schedule.number {
             self.wanted_maintenance = schedule;
         }
+    }
+
+    pub(super) fn on_rescheduled(&mut self, now: Mono, before: u64) {
+        let (earlier, changed) = self.last_schedule;
+        self.last_schedule = (if now.since(changed) < JUDGES_LAG { earlier } else { before }, now);
+        // They would go out under the new number.
+        self.outbox.forget_floods();
+        self.unreviewed.extend(self.regions.keys().cloned());
+    }
+
+    /// The number of the newest schedule that this server's judges must have known for what they say now.
+    pub(super) fn judges_schedule(&self, now: Mono) -> u64 {
+        let (before, changed) = self.last_schedule;
+        if now.since(changed) < JUDGES_LAG { before } else { self.maintenance().number }
     }
 
     pub(super) fn owed_maintenance(&self) -> Option<Schedule> {

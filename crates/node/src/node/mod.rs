@@ -70,6 +70,8 @@ pub struct Node {
     wanted_revision: Option<Revision>,
     wanted_orders: Vec<Given>,
     wanted_maintenance: floodwatch_record::Schedule,
+    /// The number of the schedule before the one in force, and when that changed here.
+    last_schedule: (u64, Mono),
     clock: Clock,
     quorum: Quorum,
     regions: BTreeMap<RegionName, Region>,
@@ -107,6 +109,7 @@ impl Node {
             wanted_revision: None,
             wanted_orders: Vec::new(),
             wanted_maintenance: Default::default(),
+            last_schedule: (0, now.mono),
             clock: Clock::new(nonce),
             quorum: Quorum::default(),
             regions: BTreeMap::new(),

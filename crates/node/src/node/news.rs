@@ -8,6 +8,7 @@ use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::time::{Now, TICK};
 use floodwatch_model::verdict::Ruling;
 use floodwatch_model::view::{CellView, VantageView};
+use floodwatch_model::wire::note::Relearn;
 use floodwatch_record::RegionState;
 
 use super::{Node, RelearnError};
@@ -31,8 +32,9 @@ impl Node {
     /// Takes a finding about whole links, from one of this server's own judges.
     pub fn on_finding(&mut self, now: Now, finding: Finding) {
         let time = self.time(now);
-        let is_new = self.take_finding(time, &finding, self.maintenance().number);
-        self.outbox.add_finding(now.mono, finding, is_new);
+        if let Some(is_new) = self.take_finding(time, &finding, self.judges_schedule(now.mono)) {
+            self.outbox.add_finding(now.mono, finding, is_new);
+        }
     }
 
     /// Takes what one of this server's own judges says about a region's victims.
@@ -40,6 +42,9 @@ impl Node {
         let (VictimNews { region: name, floods, calms, holds, unconfirmed }, time) = (news, self.time(now));
         let source = self.source(time);
         for flood in floods {
+            if !self.counts(&name, || Episode::of(&flood, source)) {
+                continue;
+            }
             let is_new = self.tell(time, &name, |region, state| region.on_flood(state, time, &flood, source));
             self.outbox.add_flood(now.mono, &name, flood, is_new);
         }
@@ -105,12 +110,12 @@ impl Node {
     }
 
     fn source(&self, time: Time) -> Source {
-        Source { said: time.best, schedule: self.maintenance().number }
+        Source { said: time.best, schedule: self.judges_schedule(time.mono) }
     }
 
-    /// Whether a flood stands without the routers that its judge did not know to be in maintenance.
-    fn counts(&self, name: &RegionName, schedule: u64, episode: impl FnOnce() -> Episode) -> bool {
-        schedule >= self.maintenance().number || absent::counts(&self.topology, &self.state, name, &episode())
+    /// Whether a flood stands without the routers that were in maintenance.
+    fn counts(&self, name: &RegionName, episode: impl FnOnce() -> Episode) -> bool {
+        self.maintenance().number == 0 || absent::counts(&self.topology, &self.state, name, &episode())
     }
 
     fn take_own(&mut self, time: Time, item: Item) {
@@ -123,12 +128,12 @@ impl Node {
         match item {
             Item::Finding(finding) => _ = self.take_finding(time, finding, schedule),
             Item::Flood(name, flood) => {
-                if self.counts(name, schedule, || Episode::of(flood, source)) {
+                if self.counts(name, || Episode::of(flood, source)) {
                     self.tell(time, name, |region, state| region.on_flood(state, time, flood, source));
                 }
             }
             Item::Pending(name, episode) => {
-                if self.counts(name, episode.schedule, || episode.clone()) {
+                if self.counts(name, || episode.clone()) {
                     self.tell(time, name, |region, state| region.on_kept(state, time, episode.clone()));
                 }
             }
@@ -154,7 +159,7 @@ impl Node {
                 self.views.add_states(time.mono, from, (cell.clone(), *part), states)
             }
             Item::Relearn(cell, force) => {
-                self.actions.push_back(Action::Relearn { cell: cell.clone(), force: *force })
+                self.actions.push_back(Action::Relearn(cell.clone(), Relearn { at: said, is_forced: *force }))
             }
             Item::Given(given) => self.want_order(given.clone()),
             Item::Maintenance(schedule) => self.want_maintenance(schedule.clone()),
@@ -166,12 +171,13 @@ impl Node {
         }
     }
 
-    fn take_finding(&mut self, time: Time, finding: &Finding, schedule: u64) -> bool {
+    /// Whether it is of a new flood. None if it does not count.
+    fn take_finding(&mut self, time: Time, finding: &Finding, schedule: u64) -> Option<bool> {
         #[cfg(feature = "planted")]
         let finding = &*crate::planted::bend(self.bug, finding);
         let name = &finding.region;
-        (finding.ruling == Ruling::Clear || self.counts(name, schedule, || episode_of(finding, schedule)))
-            && self.tell(time, name, |region, state| region.on_finding(state, time, finding, schedule))
+        (finding.ruling == Ruling::Clear || self.counts(name, || episode_of(finding, schedule)))
+            .then(|| self.tell(time, name, |region, state| region.on_finding(state, time, finding, schedule)))
     }
 
     pub(super) fn take_peaks(&mut self, time: Time, name: &RegionName, peaks: &[Peak]) {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use floodwatch_model::attack::{Basis, Flood, Rate};
 use floodwatch_model::names::RegionName;
-use floodwatch_model::time::{Epoch, LEASE, UnixMs};
+use floodwatch_model::time::{Epoch, LEASE};
 use floodwatch_model::verdict::{Evidence, FloodKind, Ruling};
 use floodwatch_record::{Begin, Change, End, Key, Profile, Record, RegionState};
 use ipnet::IpNet;
@@ -156,32 +156,32 @@ impl<'a> Draft<'a> {
     /// links show a flood, which then either stops or becomes an attack of its own.
     pub(super) fn add_ends(&mut self, keys: impl Iterator<Item = Key>, pending: &Pending) {
         for key in keys {
-            let is_last = self.open_after() == 1;
+            let end = self.watch.end(key, &self.state.open()[&key]);
+            let carpet = end.last.victim.filter(|net| net.prefix_len() < net.max_prefix_len());
+            let left = carpet.map_or(Vec::new(), |carpet| self.what_is_left(carpet, &end, pending));
+            let is_last = self.open_after() == 1 && left.is_empty();
             if self.bytes + END_BYTES > LISTS_BYTES || (is_last && self.links.flood(self.time).is_some()) {
                 break;
             }
-            let end = self.watch.end(key, &self.state.open()[&key]);
             self.bytes += END_BYTES;
             self.ending.insert(key);
-            if let Some(carpet) = end.last.victim.filter(|net| net.prefix_len() < net.max_prefix_len()) {
-                self.add_what_is_left(carpet, end.calm_until, pending);
-            }
+            self.add_all(left, true, LISTS_BYTES);
             self.ended.push(end);
         }
     }
 
-    fn add_what_is_left(&mut self, carpet: IpNet, calm_until: UnixMs, pending: &Pending) {
-        let is_bared = |victim: IpNet| {
-            carpet.contains(&victim) && self.state.covering(victim).all(|key| self.ending.contains(&key))
-        };
-        let sheltered = pending.with(Standing::Sheltered).filter(|own| own.seen + LEASE > calm_until);
+    /// The largest first.
+    fn what_is_left<'p>(&self, carpet: IpNet, end: &End, pending: &'p Pending) -> Vec<&'p Episode> {
+        let is_ending = |key| key == end.last.key || self.ending.contains(&key);
+        let is_bared = |victim: IpNet| carpet.contains(&victim) && self.state.covering(victim).all(is_ending);
+        let sheltered = pending.with(Standing::Sheltered).filter(|own| own.seen + LEASE > end.calm_until);
         let mut left: Vec<_> = sheltered
             .filter(|own| {
                 own.begin.victim.is_some_and(is_bared) && !own.is_calm() && !pending.is_superseded(own)
             })
             .collect();
         left.sort_by_key(|own| Reverse(own.begin.profile.peak.bps));
-        self.add_all(left, true, LISTS_BYTES);
+        left
     }
 
     pub(super) fn add_changes(&mut self) {

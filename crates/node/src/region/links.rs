@@ -204,6 +204,7 @@ pub(super) fn flood_from(evidence: &Evidence) -> Flood {
         routers: evidence.witnesses,
         entrances: Vec::new(),
         rate: Rate { pps: evidence.pps, bps: evidence.bps },
+        cells: Vec::new(),
         is_slow: false,
         since: UnixMs(0),
         seen: UnixMs(0),

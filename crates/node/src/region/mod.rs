@@ -9,6 +9,7 @@ mod holds;
 mod links;
 mod peaks;
 mod pending;
+mod size;
 mod watch;
 
 use std::collections::BTreeMap;
@@ -303,7 +304,9 @@ impl Region {
     fn weigh_links(&mut self, state: &RegionState, time: Time) {
         let (open, flood) = (state.key_of(None), self.links.flood(time));
         let is_explained = |flood: &Flood, share: u32| {
-            let pending = self.owed().filter(|episode| episode.is_live(time));
+            // What is left of a carpet explains it too, while that waits for the carpet's end.
+            let pending = self.owed().chain(self.pending.with(Standing::Sheltered));
+            let pending = pending.filter(|episode| episode.is_live(time));
             let pending = pending.map(|episode| (&episode.begin, &episode.begin.profile));
             self.watch.going_on(state, time, flood.seen).chain(pending).any(|(begin, profile)| {
                 let apart = begin.began.since(flood.since).max(flood.since.since(begin.began));

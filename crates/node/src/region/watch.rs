@@ -10,11 +10,10 @@ use floodwatch_record::{Begin, Change, End, Key, Profile, RegionState};
 use ipnet::IpNet;
 
 use super::episode::{Episode, GAP};
+use super::size::Size;
 use crate::attacks::Open;
 use crate::clock::Time;
 
-/// A judge repeats a flood twice a second, so a size that is older than this is not the size now.
-const SIZE_LIFE: Duration = Duration::from_millis(1250);
 /// One judge's calm counts only this long after the last flood that any judge saw. It is short of the calm
 /// that an end needs by what the judges' stamps differ.
 pub(super) const VETO: Duration = Duration::from_millis(1500);
@@ -28,10 +27,7 @@ struct Watched {
     resumed: UnixMs,
     /// Newer evidence that came while the time was not known, and when it last came.
     unchecked: Option<(UnixMs, Mono)>,
-    /// The newest word on its size, and when that was said.
-    flood: Option<(Arc<Flood>, UnixMs)>,
-    /// Whether that is its size now.
-    is_sized: bool,
+    size: Size,
     /// What judges have told this server of the flood since it `resumed`.
     recent: Option<Episode>,
 }
@@ -82,7 +78,7 @@ impl Watched {
                 self.seen = self.seen.max(seen);
             }
             self.resumed = self.resumed.min(self.seen);
-            self.flood.take_if(|(flood, _)| flood.seen > self.seen);
+            self.size.retain(|flood, _| flood.seen <= self.seen);
         }
     }
 
@@ -91,10 +87,6 @@ impl Watched {
         let recent = self.recent.clone()?;
         let (begin, seen) = (Begin { began: self.resumed, ..recent.begin }, self.newest());
         Some(Episode { begin, seen, said: recent.said.max(seen), ..recent })
-    }
-
-    fn size(&self) -> Option<&Arc<Flood>> {
-        self.flood.as_ref().filter(|_| self.is_sized).map(|(flood, _)| flood)
     }
 }
 
@@ -113,8 +105,7 @@ impl Watch {
             seen: begin.began,
             resumed: begin.began,
             unchecked: None,
-            flood: None,
-            is_sized: false,
+            size: Size::default(),
             recent: None,
         })
     }
@@ -157,12 +148,17 @@ impl Watch {
         flood: &Flood,
         news: &Episode,
     ) -> UnixMs {
-        let before = self.entry(key, begin).newest();
-        self.update(key, begin, time, news);
         let watched = self.entry(key, begin);
-        if flood.seen >= watched.newest() || !watched.is_sized {
-            (watched.flood, watched.is_sized) = (Some((Arc::new(flood.clone()), news.said)), true);
+        let (before, mut news) = (watched.newest(), news.clone());
+        // The other words may be of the flood before a pause.
+        watched.size.retain(|held, _| held.seen + VETO > flood.seen || flood.is_slow);
+        watched.size.add(flood, news.said);
+        if let Some(whole) =
+            watched.size.get().filter(|whole| whole.rate > flood.rate && !flood.cells.is_empty())
+        {
+            news.begin.profile.merge(&Profile::of(whole));
         }
+        self.update(key, begin, time, &news);
         before
     }
 
@@ -221,8 +217,7 @@ impl Watch {
     }
 
     pub(super) fn on_began(&mut self, key: Key, begin: &Begin, at: UnixMs) {
-        let watched = self.entry(key, begin);
-        (watched.flood, watched.is_sized) = (Some((Arc::new(begin.to_flood()), at)), true);
+        self.entry(key, begin).size.add(&begin.to_flood(), at);
         if begin.victim.is_some() {
             self.total.add(key, begin.profile.peak);
         }
@@ -261,14 +256,13 @@ impl Watch {
             if time.is_future(watched.seen) {
                 watched.seen = time.best;
             }
-            watched.flood.take_if(|(_, said)| time.is_future(*said));
+            watched.size.expire(time);
             watched
                 .recent
                 .iter_mut()
                 .filter(|it| time.is_future(it.said))
                 .for_each(|it| it.said = watched.seen);
-            watched.is_sized = watched.flood.as_ref().is_some_and(|(_, said)| *said + SIZE_LIFE > time.best);
-            if let Some(flood) = watched.size().filter(|_| Some(key) != state.key_of(None)) {
+            if let Some(flood) = watched.size.get().filter(|_| Some(key) != state.key_of(None)) {
                 self.total.add(key, flood.rate);
             }
         }
@@ -351,7 +345,7 @@ impl Watch {
         let mut watched = self.attacks.iter().peekable();
         let open = state.open().iter().map(|(&key, begin)| {
             let own = watched.next_if(|(own, _)| **own == key).map(|(_, own)| own);
-            let flood = own.and_then(Watched::size).cloned();
+            let flood = own.and_then(|own| own.size.get()).cloned();
             Open { key, begin: begin.clone(), profile: own.map(|own| own.profile.clone()), flood }
         });
         open.collect()

@@ -32,7 +32,8 @@ pub struct Host {
     pub judge: Judge,
     pub published: Vec<(UnixMs, Arc<Feed>)>,
     pub answer: Option<(Ticket, Arc<Feed>)>,
-    pub relearned: Vec<String>,
+    /// The dates of the orders.
+    pub relearned: Vec<UnixMs>,
     pub clock_error_ms: i64,
     /// Of the stamps that its judges hear.
     pub stamp_error_ms: i64,
@@ -251,7 +252,7 @@ impl Cluster {
                 Action::Keep(bytes) => host.kept = bytes,
                 Action::Publish(feed) => host.published.push((time, feed)),
                 Action::Answer { up_to, feed } => host.answer = Some((up_to, feed)),
-                Action::Relearn { cell, .. } => host.relearned.push(cell.to_string()),
+                Action::Relearn(_, order) => host.relearned.push(order.at),
                 Action::Recorded(_, recorded) => host.judge.on_recorded(stamp, recorded),
                 Action::Alarm(region, alarm) if region == east() => host.judge.alarm = Some(alarm),
                 Action::Alarm(..) | Action::Revision(_) => {}

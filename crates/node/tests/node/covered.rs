@@ -1,12 +1,12 @@
 //! Which kept floods need a record of their own, and when they are over.
 
-use floodwatch_model::attack::{Basis, Entrance};
+use floodwatch_model::attack::{Basis, Entrance, Flood};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::verdict::Ruling::{Attack, Clear};
 
 use crate::cluster::{A, B, Cluster, NET, ms, story};
-use crate::judge::{CELLS, flood, net};
+use crate::judge::{CELLS, Judge, flood, net};
 use crate::kept::in_outage;
 use crate::orders::take_out;
 use crate::time::set_site;
@@ -132,7 +132,7 @@ fn a_flood_on_whole_links_is_explained_however_many_attacks_have_ended_since() {
 fn an_attack_whose_flood_has_stopped_explains_no_flood_on_whole_links() {
     for (pause_ms, outlasts_the_outage) in [(12_000, false), (12_000, true), (0, false)] {
         let mut cluster = Cluster::calm();
-        let wide = floodwatch_model::attack::Flood { routers: 90, ..flood(net(A), 100_000, cluster.time()) };
+        let wide = Flood { routers: 90, ..flood(net(A), 100_000, cluster.time()) };
         cluster.hosts[0].judge.floods.insert(net(A), wide);
         cluster.run(100);
         cluster.cut_off(&[1, 2]);
@@ -242,7 +242,7 @@ fn routers_in_maintenance_raise_nothing_through_a_server_that_was_cut_off() {
         let see = |cluster: &mut Cluster, victim, vantage| {
             let entrances = vec![Entrance { vantage: VantageId(vantage), pps: 1, bps: 1 }];
             let seen = flood(net(victim), 100_000, cluster.time());
-            let seen = floodwatch_model::attack::Flood { basis: Basis::Cell, routers: 1, entrances, ..seen };
+            let seen = Flood { basis: Basis::Cell, routers: 1, entrances, ..seen };
             cluster.hosts[2].judge.floods.insert(net(victim), seen);
         };
         match is_heard {
@@ -260,6 +260,39 @@ fn routers_in_maintenance_raise_nothing_through_a_server_that_was_cut_off() {
         cluster.cut_off(&[]);
         cluster.run(2000);
         assert_eq!([dates(&cluster, A).len(), dates(&cluster, B).len()], [0, 1]);
+    }
+}
+
+#[test]
+fn nor_while_its_judges_have_yet_to_hear_of_the_window() {
+    for is_on_links in [false, true] {
+        let mut cluster = Cluster::calm();
+        cluster.cut_off(&[2]);
+        cluster.run(500);
+        take_out(&mut cluster, &[0], 60_000);
+        let entrances = vec![Entrance { vantage: VantageId(0), pps: 1, bps: 1 }];
+        let seen =
+            Flood { basis: Basis::Cell, routers: 1, entrances, ..flood(net(A), 100_000, cluster.time()) };
+        let finding = |cluster: &Cluster| {
+            let mut judge = Judge::default();
+            judge.links.insert("e1", (Attack, seen.since));
+            let mut finding = judge.findings(cluster.time()).remove(0);
+            finding.evidence.witnesses = 1;
+            finding
+        };
+        for step in 0..100 {
+            if step == 80 {
+                cluster.cut_off(&[]);
+            }
+            let (now, finding) = (cluster.now(2), finding(&cluster));
+            match is_on_links {
+                true => cluster.hosts[2].node.on_finding(now, finding),
+                false => _ = cluster.hosts[2].judge.floods.insert(net(A), seen.clone()),
+            }
+            cluster.run(10);
+        }
+        cluster.run(2000);
+        assert_eq!((cluster.hosts[2].node.maintenance().number, cluster.story()), (1, Vec::new()));
     }
 }
 

@@ -39,6 +39,7 @@ pub fn flood(victim: IpNet, pps: u64, now: UnixMs) -> Flood {
         routers: 2,
         entrances: vec![entrance(7), entrance(8)],
         rate,
+        cells: Vec::new(),
         is_slow: false,
         since: now,
         seen: now,

@@ -5,7 +5,7 @@ use floodwatch_model::verdict::FloodKind;
 use floodwatch_model::verdict::Ruling::{Attack, Clear};
 use floodwatch_node::RelearnError;
 
-use crate::cluster::{A, Cluster, story};
+use crate::cluster::{A, Cluster, NET, ms, story};
 use crate::judge::east;
 
 #[test]
@@ -142,4 +142,27 @@ fn a_flooded_cell_that_falls_silent_may_not() {
     cluster.find(0, "e1", None);
     cluster.run(30_000);
     assert_ne!(cluster.hosts[0].judge.alarm, Some(Alarm::Closed));
+}
+
+#[test]
+fn an_order_to_relearn_keeps_its_date_however_late_it_comes() {
+    let mut cluster = Cluster::calm();
+    let (now, given) = (cluster.now(1), cluster.time());
+    cluster.delay = ms(9000);
+    cluster.hosts[1].node.relearn(now, &"w1".parse().unwrap(), true).unwrap();
+    cluster.settle();
+    cluster.run(9000);
+    assert_eq!(cluster.hosts[0].relearned, [given]);
+}
+
+#[test]
+fn what_is_left_of_a_carpet_takes_its_place_and_explains_the_links() {
+    let mut cluster = Cluster::calm();
+    cluster.flood(0, NET, 100_000);
+    cluster.find(0, "e1", Some(Attack));
+    cluster.flood(0, A, 100_000);
+    cluster.run(1000);
+    cluster.stop(0, NET);
+    cluster.run(6000);
+    assert_eq!(cluster.story(), story(&["+NET", "+A -NET"]));
 }

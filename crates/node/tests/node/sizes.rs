@@ -1,6 +1,7 @@
 //! An attack has the size and the vectors of its own flood, and its peak never falls.
 
-use floodwatch_model::attack::{Attack, Flood, Unconfirmed, Vector, VictimNews};
+use floodwatch_model::attack::{Attack, CellSize, Flood, Rate, Unconfirmed, Vector, VictimNews};
+use floodwatch_model::names::VantageId;
 
 use crate::cluster::{A, Cluster, ms};
 use crate::judge::{east, flood, net};
@@ -93,4 +94,24 @@ fn a_status_lists_the_best_supported_unconfirmed_floods_of_all_judges() {
     cluster.run(300);
     let expected: Vec<_> = (2..=17).rev().map(unconfirmed).collect();
     assert!((0..4).all(|host| cluster.east_on(host).unconfirmed == expected));
+}
+
+#[test]
+fn the_parts_that_judges_of_different_cells_see_are_added_once_each() {
+    let mut cluster = Cluster::calm();
+    let part = |cell, pps| CellSize { cell: VantageId(cell), rate: Rate { pps, bps: 512 * pps }, routers: 2 };
+    for (host, cells) in [(0, [part(0, 900_000), part(1, 50_000)]), (3, [part(1, 50_000), part(2, 40_000)])] {
+        let seen = flood(net(A), CellSize::sum(&cells).0.pps, cluster.time());
+        cluster.hosts[host].judge.floods.insert(net(A), Flood { cells: cells.into(), ..seen });
+        cluster.run(230);
+    }
+    cluster.run(1000);
+    for _ in 0..20 {
+        cluster.run(50);
+        let attacks = (0..4).map(|host| open_on(&cluster, host));
+        assert!(attacks.into_iter().all(|it| (it.pps, it.peak_pps, it.routers) == (990_000, 990_000, 6)));
+    }
+    cluster.stop(0, A);
+    cluster.run(1600);
+    assert_eq!(open_on(&cluster, 1).pps, 90_000);
 }

@@ -12,15 +12,13 @@ use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, VantageId};
 use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::wire::DropReason;
+use floodwatch_model::wire::note::Relearn;
 use ipnet::IpNet;
 use parking_lot::{Mutex, MutexGuard};
 
 /// From the node. A reader carries it out at its next step, since the node must never wait for a judge.
 pub enum Order {
-    Relearn {
-        cell: CellName,
-        is_forced: bool,
-    },
+    Relearn(CellName, Relearn),
     Recorded(RegionName, Recorded),
     Alarm(RegionName, Alarm),
     /// The vantages that are out of service from now on.
@@ -107,8 +105,8 @@ impl Judges {
 
     pub fn obey(&mut self, now: Now, order: Order) {
         match order {
-            Order::Relearn { cell, is_forced } => {
-                self.all().for_each(|judge| judge.lock().relearn(now, &cell, is_forced))
+            Order::Relearn(cell, order) => {
+                self.all().for_each(|judge| judge.lock().relearn(now.mono, &cell, order))
             }
             Order::Recorded(region, recorded) => {
                 self.judges_of(&region).for_each(|mut judge| judge.on_recorded(&recorded));

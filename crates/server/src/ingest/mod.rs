@@ -19,6 +19,7 @@ use floodwatch_model::attack::Recorded;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, VantageId};
 use floodwatch_model::wire;
+use floodwatch_model::wire::note::Relearn;
 use floodwatch_udp::Rhythm;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::mpsc;
@@ -65,8 +66,8 @@ impl Ingest {
         Ok(Arc::new(Self(shared)))
     }
 
-    pub fn relearn(&self, cell: &CellName, is_forced: bool) {
-        self.0.orders.lock().push(Order::Relearn { cell: cell.clone(), is_forced });
+    pub fn relearn(&self, cell: &CellName, order: Relearn) {
+        self.0.orders.lock().push(Order::Relearn(cell.clone(), order));
     }
 
     /// For every region, judged here or not, since a new revision may bring it here.

@@ -184,7 +184,7 @@ impl Cluster {
             Action::Alarm(region, alarm) => self.machines[server].process.as_mut()?.set_alarm(&region, alarm),
             Action::Revision(revision) => self.on_revision(server, &revision),
             // Scripted sites have no normals.
-            Action::Relearn { .. } => {}
+            Action::Relearn(..) => {}
         }
         Some(())
     }

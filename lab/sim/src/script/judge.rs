@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use floodwatch_judge::Output;
 use floodwatch_judge::links::{self, MAX_CLOCK_SKEW};
-use floodwatch_model::attack::{Basis, Calm, Entrance, Flood, Rate, Recorded, VictimNews};
+use floodwatch_model::attack::{Basis, Calm, CellSize, Entrance, Flood, Rate, Recorded, VictimNews};
 use floodwatch_model::link::{AXES, FULL_SCORE, LinkReport, pack_scores};
 use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, Mono, Now, TICK, UnixMs};
@@ -150,6 +150,7 @@ impl Dossier {
             routers: routers as u32,
             entrances: cell.roster.iter().map(|seat| entrance(seat.vantage)).collect(),
             rate,
+            cells: vec![CellSize { cell: cell.roster[0].vantage, rate, routers: routers as u32 }],
             is_slow: false,
             since: if first <= self.ended { seen } else { first },
             seen,
