@@ -94,6 +94,8 @@ impl Index {
         }
         self.begins.put(mark.begun, &begins)?;
         self.keys.put(mark.begun, &keys)?;
+        // Their numbers may have been those of attacks that were given up.
+        self.ends.blank(mark.begun, begins.len())?;
         for (id, at, entry) in &ends {
             match self.number_of(&id.region, Key::of(id)) {
                 Ok(attack) => {

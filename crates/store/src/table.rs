@@ -40,6 +40,10 @@ impl<const N: usize> Table<N> {
         self.0.write(first * Self::ROW as u64, &bytes)
     }
 
+    pub fn blank(&self, first: u64, count: usize) -> Result<()> {
+        self.0.write(first * Self::ROW as u64, &vec![0; count * Self::ROW])
+    }
+
     pub fn rows(&self, first: u64, count: usize) -> Vec<Row<N>> {
         let bytes = self.0.read(first.saturating_mul(Self::ROW as u64), count * Self::ROW);
         bytes.chunks(Self::ROW).zip(0..).map(|(row, k)| Self::parse(first.saturating_add(k), row)).collect()

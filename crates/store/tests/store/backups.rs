@@ -51,6 +51,31 @@ fn a_backup_mends_a_disk_and_extends_it_for_a_recovery() {
 }
 
 #[test]
+fn attacks_that_a_recovery_gave_up_leave_nothing_in_the_index() {
+    let dir = tempdir().unwrap();
+    let mut server = Server::with(dir.path(), 20);
+    for _ in 0..2 {
+        keep_up(&server.store).and_then(|()| server.commit()).unwrap();
+    }
+    drop(server);
+    let mut bytes = fs::read(dir.path().join("log/slots")).unwrap();
+    let middle = bytes.len() / 4;
+    bytes[middle] ^= 1;
+    fs::write(dir.path().join("log/slots"), bytes).unwrap();
+    let (store, stored) = open(dir.path());
+    Founding::on_what_is_left(&store, &stored).unwrap().finish([me()]).unwrap();
+    drop(store);
+
+    let mut server = Server::with(dir.path(), 1);
+    assert!(server.seq() < 20);
+    for _ in 0..2 {
+        server.commit().and_then(|()| keep_up(&server.store)).unwrap();
+        let newest = server.store.search(&Default::default(), None, 1).unwrap().attacks.remove(0);
+        assert_eq!(newest.ended_ms.is_none(), server.seq() % 2 == 1);
+    }
+}
+
+#[test]
 fn a_stopped_servers_backup_keeps_its_vote_for_a_recovery_and_for_nothing_else() {
     let (dead, file) = (tempdir().unwrap(), NamedTempFile::new().unwrap());
     let server = Server::with(dead.path(), 5);
