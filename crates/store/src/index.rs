@@ -2,13 +2,16 @@
 //!
 //! The index follows the archive from its first slot, away from the alarm's path. It only says where to look,
 //! and each answer is read from a slot. So a damaged or stale row can cost time, but cannot give a wrong verdict.
+//!
+//! It waits at a gap that is being filled, and goes past one that is not. That leaves a *hole*: whatever may have been
+//! in it is refused, and the index starts again if any of it turns up.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
-use floodwatch_ledger::{Link, Slot};
+use floodwatch_ledger::{Gap, Link, Slot};
 use floodwatch_model::names::RegionName;
 use floodwatch_record::{Entry, Key, Record};
 use parking_lot::Mutex;
@@ -20,6 +23,9 @@ use crate::keys::{self, Keys};
 use crate::table::Table;
 
 pub const MARK: &str = "index";
+/// The row of a verdict in a hole. No slot has its number.
+const LOST: [u64; 3] = [0; 3];
+const LOST_ROWS_AT_ONCE: u64 = 1 << 16;
 
 /// Attacks are numbered from 0 in the order of the log. An entry is found by its slot and its place there.
 pub struct Index {
@@ -44,6 +50,29 @@ pub struct Mark {
     pub begun: u64,
     pub ended: u64,
     pub seqs: BTreeMap<RegionName, u64>,
+    /// They are stored after the rest, where format 2 has nothing.
+    #[serde(skip)]
+    pub holes: Vec<Hole>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hole {
+    pub first: u64,
+    pub last: u64,
+    /// How many attacks come before it.
+    pub begun: u64,
+}
+
+impl Mark {
+    fn load(folder: &Folder) -> Option<Self> {
+        folder.load(MARK).map(|(mark, holes)| Self { holes, ..mark }).or_else(|| folder.load(MARK))
+    }
+
+    /// Goes past the gap, which holds the next slot.
+    pub fn pass(&mut self, gap: &Gap) {
+        self.holes.push(Hole { first: self.link.number + 1, last: gap.last.number, begun: self.begun });
+        self.link = gap.last;
+    }
 }
 
 /// The verdicts in a slot, each with its place.
@@ -61,7 +90,7 @@ impl Index {
             begins: Table(folder.file("index-begins")?),
             ends: Table(folder.file("index-ends")?),
             keys: Table(folder.file("index-keys")?),
-            mark: folder.load::<Mark>(MARK).unwrap_or_default().into(),
+            mark: Mark::load(folder).unwrap_or_default().into(),
             is_damaged: false.into(),
         })
     }
@@ -90,20 +119,27 @@ impl Index {
             }
         }
         for (region, (first, rows)) in &verdicts {
-            self.verdicts(region)?.put(*first, rows)?;
+            let table = self.verdicts(region)?;
+            for lost in (mark.seqs.get(region).unwrap_or(&0) + 1..*first).step_by(LOST_ROWS_AT_ONCE as usize)
+            {
+                table.put(lost, &vec![LOST; LOST_ROWS_AT_ONCE.min(first - lost) as usize])?;
+            }
+            table.put(*first, rows)?;
         }
         self.begins.put(mark.begun, &begins)?;
         self.keys.put(mark.begun, &keys)?;
         // Their numbers may have been those of attacks that were given up.
         self.ends.blank(mark.begun, begins.len())?;
+        let mut ended = 0;
         for (id, at, entry) in &ends {
             match self.number_of(&id.region, Key::of(id)) {
                 Ok(attack) => {
                     self.ends.put(attack, &[*entry])?;
                     let keys = self.keys.row(attack).whole().map(|keys| keys::with_end(keys, *at));
                     self.keys.put(attack, keys.as_slice())?;
+                    ended += 1;
                 }
-                // The pass that repairs that row writes this one too.
+                // It began in a hole, or the pass that repairs that row writes this one too.
                 Err(StoreError::Incomplete) => {}
                 Err(error) => return Err(error),
             }
@@ -112,15 +148,17 @@ impl Index {
             verdicts.into_iter().map(|(region, (first, rows))| (region, first + rows.len() as u64 - 1)),
         );
         mark.begun += begins.len() as u64;
-        mark.ended += ends.len() as u64;
+        mark.ended += ended;
         mark.link = slots.last().map_or(mark.link, Slot::link);
         Ok(())
     }
 
     /// Of an attack whose first verdict is indexed.
     pub fn number_of(&self, region: &RegionName, key: Key) -> Result<u64> {
-        let [_, _, first] = self.verdicts(region)?.row(key.seq).whole().ok_or_else(|| self.on_damage())?;
-        Ok(first + u64::from(key.place.saturating_sub(1)))
+        match self.verdicts(region)?.row(key.seq).whole().ok_or_else(|| self.on_damage())? {
+            LOST => Err(StoreError::Incomplete),
+            [_, _, first] => Ok(first + u64::from(key.place.saturating_sub(1))),
+        }
     }
 
     /// An attack's end writes its row again, which a read at that moment may take for damage.
@@ -146,6 +184,6 @@ impl Index {
             .chain([&self.begins.0, &self.ends.0, &self.keys.0])
             .try_for_each(|file| file.sync())?;
         self.folder.sync_names()?;
-        self.folder.save(MARK, &mark)
+        self.folder.save(MARK, &(&mark, &mark.holes))
     }
 }

@@ -42,7 +42,12 @@ impl Store {
         let is_indexed = self.is_indexed();
         let count = self.indexed_seq(region).saturating_sub(after).min(limit.min(MOST_VERDICTS) as u64);
         if count == 0 {
-            return if is_indexed { Ok(Vec::new()) } else { Err(StoreError::Incomplete) };
+            // A hole may have held the region's last verdicts.
+            return if is_indexed && self.0.index.mark.lock().holes.is_empty() {
+                Ok(Vec::new())
+            } else {
+                Err(StoreError::Incomplete)
+            };
         }
         let (mut reader, mut page) = (Reader::new(self), Vec::new());
         for (row, seq) in
@@ -66,7 +71,8 @@ impl Store {
             return Err(StoreError::Incomplete);
         }
         if !(1..=self.indexed_seq(&id.region)).contains(&id.seq) {
-            return Ok(None);
+            let has_holes = !self.0.index.mark.lock().holes.is_empty();
+            return if has_holes { Err(StoreError::Incomplete) } else { Ok(None) };
         }
         let (index, mut reader) = (&self.0.index, Reader::new(self));
         let began = reader.verdict(index.verdicts(&id.region)?.row(id.seq), &id.region, id.seq)?;

@@ -9,7 +9,7 @@ use floodwatch_model::time::UnixMs;
 use ipnet::IpNet;
 
 use crate::Store;
-use crate::error::Result;
+use crate::error::{Result, StoreError};
 use crate::keys::{Keys, NEVER, customer_hash, leading_bits, region_hash};
 use crate::queries::Reader;
 
@@ -78,8 +78,14 @@ impl Store {
     /// the end. One that is open has the sizes of its begin.
     pub fn search(&self, search: &Search, before: Option<&AttackId>, limit: usize) -> Result<Found> {
         let (index, mut reader, sieve) = (&self.0.index, Reader::new(self), search.sieve());
+        let holes = index.mark.lock().holes.clone();
         let (mut attacks, mut misses, mut end) = (Vec::new(), 0, self.attacks_before(before)?);
-        let last = end.saturating_sub(MOST_ROWS);
+        // A page ends at a hole, and the next is refused, since it would lack whatever began there.
+        let hole = holes.iter().map(|hole| hole.begun).filter(|begun| *begun <= end).max();
+        if hole == Some(end) {
+            return Err(StoreError::Incomplete);
+        }
+        let last = end.saturating_sub(MOST_ROWS).max(hole.unwrap_or(0));
         'rows: while end > last {
             let first = end.saturating_sub(ROWS_AT_ONCE).max(last);
             for row in index.keys.rows(first, (end - first) as usize).into_iter().rev() {
@@ -96,7 +102,11 @@ impl Store {
                 end = number;
             }
         }
-        let next = (end > 0).then(|| reader.numbered(end)).transpose()?;
+        let next = (end > 0 || hole.is_some()).then(|| reader.numbered(end)).transpose()?;
+        // The attacks were numbered anew meanwhile.
+        if index.mark.lock().holes != holes {
+            return Err(StoreError::Incomplete);
+        }
         Ok(Found { attacks, next: next.map(|attack| attack.id) })
     }
 }

@@ -3,11 +3,11 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use floodwatch_ledger::Link;
+use floodwatch_ledger::{Gap, Link};
 
 use crate::Store;
 use crate::error::{Result, StoreError};
-use crate::index::Mark;
+use crate::index::{Hole, Mark};
 use crate::scrub::Scrub;
 
 /// Bounds what a start must do again.
@@ -19,8 +19,13 @@ const SCRUB_REST: Duration = Duration::from_secs(30);
 /// A long pass is followed by a rest this many times as long.
 const RESTS_PER_PASS: u32 = 9;
 
+/// A gap that has not shrunk for this long is not being filled. A copy turns to another source within a second.
+const GAP_PATIENCE: Duration = Duration::from_secs(5);
+
 pub struct Upkeep {
     store: Store,
+    /// With when each was first seen as it is.
+    gaps: Vec<(Gap, Instant)>,
     save_at: Instant,
     saved: Link,
     /// The pass that writes a damaged index again. Its other rows serve meanwhile.
@@ -32,7 +37,15 @@ pub struct Upkeep {
 impl Upkeep {
     pub fn new(store: Store, now: Instant) -> Self {
         let saved = store.0.index.mark.lock().link;
-        Self { store, save_at: now + SAVE_GAP, saved, rewriting: None, scrub: None, scrub_at: now }
+        Self {
+            store,
+            gaps: Vec::new(),
+            save_at: now + SAVE_GAP,
+            saved,
+            rewriting: None,
+            scrub: None,
+            scrub_at: now,
+        }
     }
 
     /// Does about a page of each job, and returns when there is more to do. Call it after each write too.
@@ -41,6 +54,7 @@ impl Upkeep {
         if self.store.must_settle() {
             self.store.settle()?;
         }
+        self.mind_gaps(now);
         let is_idle = unless_waiting(self.store.follow())? & unless_waiting(self.rewrite_index())?;
         if now >= self.save_at {
             self.save()?;
@@ -62,6 +76,29 @@ impl Upkeep {
         let mut upkeep = Self::new(store.clone(), Instant::now());
         while !unless_waiting(store.follow())? {}
         upkeep.save()
+    }
+
+    fn mind_gaps(&mut self, now: Instant) {
+        let held = self.store.0.held.lock().clone();
+        let since =
+            |gap: &Gap| self.gaps.iter().find(|(seen, _)| seen == gap).map_or(now, |(_, since)| *since);
+        self.gaps = held.missing.iter().map(|gap| (*gap, since(gap))).collect();
+        let lasting_gap_after = |mark: &Mark| {
+            let next = held.gap_at(mark.link.number + 1)?;
+            self.gaps.iter().any(|(gap, since)| gap == next && now >= *since + GAP_PATIENCE).then_some(next)
+        };
+        let index = &self.store.0.index;
+        let mut mark = index.mark.lock();
+        let is_missing =
+            |hole: &Hole| held.gap_at(hole.first).is_some_and(|gap| gap.last.number >= hole.last);
+        // Past a hole attacks get other numbers, so rows cannot be mended in place.
+        let cannot_rewrite = self.rewriting.as_ref().and_then(lasting_gap_after).is_some();
+        if cannot_rewrite || !mark.holes.iter().all(is_missing) {
+            (*mark, self.rewriting, self.scrub, self.saved) = Default::default();
+            self.store.damage().count_repairs(index.is_damaged.swap(false, SeqCst).into());
+        } else if let Some(gap) = lasting_gap_after(&mark) {
+            mark.pass(gap);
+        }
     }
 
     fn save(&mut self) -> Result<()> {

@@ -3,13 +3,13 @@
 use std::fs;
 use std::path::Path;
 
-use floodwatch_ledger::{Meta, Write};
+use floodwatch_ledger::{Gap, Meta, Slot, Write};
 use floodwatch_store::{Founding, Store, StoreError};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tempfile::{TempDir, tempdir};
 
-use crate::server::{REGIONS, Server, copy_of, expected, files, history, keep_up, me, open};
+use crate::server::{REGIONS, Server, copy_of, expected, files, history, keep_up, me, open, region};
 
 const VERDICTS: u64 = 200;
 
@@ -127,4 +127,49 @@ fn a_disk_that_has_lost_its_journal_still_knows_that_it_is_not_new() {
     assert!(store.ledger().is_some());
     Founding::on_what_is_left(&store, &stored).unwrap().finish([me()]).unwrap();
     assert!(history(&store, "r0").unwrap() == expected("r0", VERDICTS));
+}
+
+/// A server that lost the slot of verdict 101, which no peer has, before it had indexed it.
+fn with_a_lost_slot(dir: &Path) -> (Server, Slot) {
+    let mut server = Server::with(dir, VERDICTS);
+    let lost = server.store.load(102..=102).remove(0);
+    server.ledger.on_damaged(Gap { first: lost.number(), last: lost.link() });
+    server.tick().and_then(|()| keep_up(&server.store)).unwrap();
+    (server, lost)
+}
+
+#[test]
+fn a_slot_that_is_lost_everywhere_costs_readers_only_its_own_verdicts() {
+    let dir = tempdir().unwrap();
+    let (server, lost) = with_a_lost_slot(dir.path());
+    drop(server);
+    let (store, stored) = open(dir.path());
+    let (r0, all) = (region("r0"), expected("r0", VERDICTS));
+    assert_eq!(store.verdicts(&r0, 0, 1000).unwrap(), all[..100]);
+    assert!(matches!(store.verdicts(&r0, 100, 1000), Err(StoreError::Incomplete)));
+    assert_eq!(store.verdicts(&r0, 101, 1000).unwrap(), all[101..]);
+
+    let search = |before: Option<&str>| {
+        store.search(&Default::default(), before.map(|id| id.parse().unwrap()).as_ref(), 1000)
+    };
+    let newest = search(None).unwrap();
+    assert_eq!((newest.attacks.len(), newest.next), (196, "r0-103-1".parse().ok()));
+    assert!(matches!(search(Some("r0-103-1")), Err(StoreError::Incomplete)));
+    assert_eq!(search(Some("r1-99-2")).unwrap().attacks.len(), 199);
+    assert!(matches!(store.attack(&"r0-101-1".parse().unwrap()), Err(StoreError::Incomplete)));
+    keep_up(&store).unwrap();
+    assert_eq!(store.damage().found(), 0);
+
+    let mut meta = stored.meta.unwrap();
+    meta.fill_up_to(lost.number());
+    store.write(&Write { meta, checkpoint: None, slots: vec![lost] }).and_then(|()| keep_up(&store)).unwrap();
+    assert_eq!(history(&store, "r0").unwrap(), all);
+    assert_eq!(search(None).unwrap().attacks.len(), 400);
+}
+
+#[test]
+#[should_panic(expected = "the rest can be backed up")]
+fn known_bug_a_slot_that_is_lost_everywhere_stops_every_backup() {
+    let dir = tempdir().unwrap();
+    assert!(with_a_lost_slot(dir.path()).0.store.backup(Vec::new()).is_ok(), "the rest can be backed up");
 }
