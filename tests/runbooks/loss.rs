@@ -196,3 +196,32 @@ fn machines_that_are_rebuilt_from_the_deployments_folder_never_reuse_the_identit
     site.start(&TRIO);
     TRIO.iter().for_each(|&k| site.wait_for_reason(k, "no member holds a ledger"));
 }
+
+#[test]
+fn damage_does_not_hide_which_survivor_has_the_longest_history() {
+    let (mut site, past) = Site::with_history();
+    site.kill(&[1]);
+    let past = site.alarm_after(&past);
+    // Until the journal no longer repeats those slots.
+    std::thread::sleep(std::time::Duration::from_secs(6));
+    let past = site.alarm_after(&past);
+    site.kill(&[0]);
+    site.wipe(&[2]);
+    let last_slot = |said: &str| said.lines().find(|line| line.starts_with("last slot")).unwrap().to_owned();
+    let (whole, slots) = (site.ledger(0, "show", 0), site.data(0).join("log/slots"));
+    let mut bytes = fs::read(&slots).unwrap();
+    // In the founding slot and the next.
+    [10, 130].into_iter().for_each(|at| bytes[at] ^= 1);
+    fs::write(slots, bytes).unwrap();
+    for said in [site.ledger(0, "show", 1), site.ledger(0, "recover", 1)] {
+        assert!(said.contains("HOLE: slots 1 to") && said.contains("DAMAGE hides"), "{said}");
+        assert_eq!(last_slot(&said), last_slot(&whole));
+    }
+
+    site.ledger(1, "backup shorter", 0);
+    site.ledger(0, "restore shorter", 0);
+    site.ledger(0, "recover --accept-risk", 0);
+    site.wipe(&[1]);
+    site.start(&TRIO);
+    site.alarm_after(&past);
+}

@@ -6,14 +6,17 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_config::{Draft, ServerConfig};
+use floodwatch_ledger::{Gap, Meta, Slot, Stored};
 use floodwatch_model::names::{RegionName, list};
 use floodwatch_model::time::Epoch;
 use floodwatch_model::verdict::{Deviations, FloodKind, Ruling, Verdict};
 use floodwatch_store::format1::OldLedger;
-use floodwatch_store::{Backup, Founding};
+use floodwatch_store::{Backup, Founding, Store};
 use serde::Serialize;
 
 use crate::disk::{Disk, Holds};
+
+const MEND: &str = "Before a recovery, restore a backup here, such as one of another server's disk";
 
 pub fn show(config: &ServerConfig) -> Result<ExitCode> {
     let disk = Disk::read(config)?;
@@ -32,15 +35,34 @@ pub fn show(config: &ServerConfig) -> Result<ExitCode> {
         println!("members: {}", list(members.all()));
         members.fenced.iter().for_each(|fenced| println!("the others go on without {fenced}"));
     }
-    print_heads(&Founding::on_what_is_left(store, stored)?);
-    store.scrub()?;
+    print_what_is_left(store, stored)?;
     println!("slots still to come from peers: {}", store.missing());
     println!("damaged pieces: {}", store.damage().found());
     Ok(if store.damage().found() == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-pub fn print_heads(history: &Founding) {
-    println!("last slot: {}", history.base().number);
+/// What a recovery on this disk would keep, and what it would not. It checks all of the disk.
+pub fn print_what_is_left(store: &Store, stored: &Stored) -> Result<()> {
+    let left = Founding::on_what_is_left(store, stored)?;
+    // Operators choose a disk by this, and another's backup can mend what hides its later slots.
+    let voted = stored.meta.as_ref().and_then(Meta::voted).map_or(0, Slot::number);
+    let (readable, last) = (left.base().number, store.head().number.max(voted));
+    print_heads(&left, readable.max(last));
+    store.scrub()?;
+    let mut holes = store.damaged();
+    holes.extend(stored.meta.iter().flat_map(Meta::missing));
+    holes.sort_by_key(|hole| hole.first);
+    for Gap { first, last } in holes.iter().filter(|hole| hole.first <= readable) {
+        println!("HOLE: slots {first} to {} are not on this disk. {MEND}", last.number);
+    }
+    if readable < last {
+        println!("DAMAGE hides every slot after {readable}, up to {last}. {MEND}");
+    }
+    Ok(())
+}
+
+pub fn print_heads(history: &Founding, last_slot: u64) {
+    println!("last slot: {last_slot}");
     let heads = history.state().regions().filter_map(|(name, region)| Some((name.clone(), region.head()?)));
     print_table(heads.map(|(name, head)| (name, head.seq, head.epoch, head.status)).collect());
 }

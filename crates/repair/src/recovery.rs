@@ -12,7 +12,7 @@ use floodwatch_record::{Entry, Revision};
 use floodwatch_store::{Founding, RevisionFile, Store, StoreError, Upkeep, digest_of};
 
 use crate::disk::{Disk, Holds};
-use crate::history::{open_backup, print_heads, print_old_heads};
+use crate::history::{open_backup, print_heads, print_old_heads, print_what_is_left};
 
 const NEXT: &str = "Empty the data folder of every other server, and then start all the members. If the \
                     deployment's folder has a later revision, apply it at once.";
@@ -50,16 +50,7 @@ pub fn start_without(config: &ServerConfig, dead: BTreeSet<ServerName>, accepted
 
 pub fn recover(config: &ServerConfig, from_nothing: bool, accepted: bool) -> Result<ExitCode> {
     match Disk::read(config) {
-        Ok(Disk { store, holds: Holds::New(stored) }) => {
-            let left = Founding::on_what_is_left(&store, &stored)?;
-            print_heads(&left);
-            if left.base().number < store.head().number {
-                println!(
-                    "DAMAGE hides every later slot, up to {}: restore a backup first",
-                    store.head().number
-                );
-            }
-        }
+        Ok(Disk { store, holds: Holds::New(stored) }) => print_what_is_left(&store, &stored)?,
         Ok(Disk { holds: Holds::Old(old), .. }) => print_old_heads(&old),
         Err(error) if !matches!(error.downcast_ref(), Some(StoreError::Missing(_))) => return Err(error),
         _ => ensure!(
@@ -102,7 +93,7 @@ pub fn restore(config: &ServerConfig, path: &Path) -> Result<ExitCode> {
         ),
         Holds::Nothing => {
             let founding = backup.found(&store)?;
-            print_heads(&founding);
+            print_heads(&founding, founding.base().number);
             return found(config, &store, founding);
         }
     };
