@@ -58,6 +58,30 @@ fn the_fleet_secret_and_the_authority_rotate_with_no_restart() {
 }
 
 #[test]
+fn an_empty_disk_rejoins_after_a_rotation_though_its_cluster_file_is_from_before() {
+    let mut site = Site::write("https");
+    site.start(&TRIO);
+    site.wait_until_reading(Status::Clear);
+    site.apply(0);
+    let cluster = fs::read(site.path("cluster.toml")).unwrap();
+    site.run("rotate start .", 0);
+    site.apply(0);
+    let own = fs::read(site.path("server-s2.toml")).unwrap();
+    site.run("rotate finish .", 0);
+    site.apply(0);
+    site.trust_admin_file();
+    let last =
+        read_toml::<floodwatch_config::ClusterFile>(&site.path("cluster.toml")).unwrap().revision as f64;
+    wait_for("the last revision", || TRIO.iter().all(|&k| site.metric(k, "config_revision") == Some(last)));
+
+    site.wipe(&[2]);
+    fs::write(site.path("cluster.toml"), cluster).unwrap();
+    fs::write(site.path("server-s2.toml"), own).unwrap();
+    site.start(&[2]);
+    wait_for("s2 to be ready", || site.get(2, "/readyz").is_some());
+}
+
+#[test]
 fn a_rotation_cannot_skip_its_overlap() {
     let (site, _) = Site::with_history();
     assert!(site.run("rotate finish .", 2).contains("no rotation is under way"));

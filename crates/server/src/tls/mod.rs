@@ -3,6 +3,7 @@
 
 mod api;
 mod peers;
+mod shown;
 
 use anyhow::{Context, Result};
 use floodwatch_config::ServerConfig;

@@ -5,24 +5,23 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use floodwatch_config::{Address, PeerTls, peer_tls_name};
-use floodwatch_daemon::certificate::{
-    certificates, certified_key, check_name, expiry, peer_names, provider, roots,
-};
+use floodwatch_daemon::certificate::{certificates, check_name, expiry, peer_names, provider, roots};
 use floodwatch_model::names::ServerName;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::verify_server_cert_signed_by_trust_anchor;
 use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
 use rustls::pki_types::{self, CertificateDer, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
-use rustls::sign::SingleCertAndKey;
 use rustls::version::TLS13;
 use rustls::{
-    ClientConfig, CommonState, DigitallySignedStruct, Error, RootCertStore, ServerConfig, SignatureScheme,
+    ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error, RootCertStore, ServerConfig,
+    SignatureScheme,
 };
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::Stream;
+use super::shown::Shown;
 
 pub struct MutualTls {
     acceptor: TlsAcceptor,
@@ -40,11 +39,12 @@ impl MutualTls {
     /// None if the links have no TLS.
     pub fn new(config: &floodwatch_config::ServerConfig) -> Result<Option<Self>> {
         let Some(PeerTls { ca, identity }) = &config.peer_tls else { return Ok(None) };
-        let (roots, key) = (roots(ca).context("in ca")?, certified_key(identity)?);
+        let (roots, key) = (roots(ca).context("in ca")?, Arc::new(Shown::new(identity, &config.file)?));
         let ends = |chain: &[CertificateDer]| chain.iter().map(expiry).collect::<Result<Vec<_>>>();
-        let expiry =
-            ends(&key.cert)?.into_iter().chain(ends(&certificates(ca.as_bytes())?)?.into_iter().max()).min();
-        let key = Arc::new(SingleCertAndKey::from(key));
+        let expiry = ends(&key.usual.cert)?
+            .into_iter()
+            .chain(ends(&certificates(ca.as_bytes())?)?.into_iter().max())
+            .min();
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider()).build()?;
         let server = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])?
@@ -54,8 +54,9 @@ impl MutualTls {
             .with_protocol_versions(&[&TLS13])?
             .dangerous()
             .with_custom_certificate_verifier(Arc::new(AnyName(
-                roots,
+                roots.clone(),
                 provider().signature_verification_algorithms,
+                roots.subjects(),
             )))
             .with_client_cert_resolver(key);
         let names =
@@ -113,7 +114,7 @@ impl Credential {
 
 /// Checks all but the name. A server may have either of two, so `connect` checks that before anything is sent.
 #[derive(Debug)]
-struct AnyName(Arc<RootCertStore>, WebPkiSupportedAlgorithms);
+struct AnyName(Arc<RootCertStore>, WebPkiSupportedAlgorithms, Vec<DistinguishedName>);
 
 impl ServerCertVerifier for AnyName {
     fn verify_server_cert(
@@ -154,5 +155,9 @@ impl ServerCertVerifier for AnyName {
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         self.1.supported_schemes()
+    }
+
+    fn root_hint_subjects(&self) -> Option<&[DistinguishedName]> {
+        Some(&self.2)
     }
 }
