@@ -225,3 +225,17 @@ fn damage_does_not_hide_which_survivor_has_the_longest_history() {
     site.start(&TRIO);
     site.alarm_after(&past);
 }
+
+#[test]
+fn a_backup_is_restored_though_its_last_revision_dropped_a_member() {
+    let (mut site, past) = Site::with_history();
+    site.revise(|file| file.servers[2] = crate::site::server(3, "http"));
+    site.start(&[3]);
+    site.apply(0);
+    site.run("backup --config admin.toml b", 0);
+    site.wipe(&[0, 1, 2, 3]);
+    assert!(site.ledger(0, "restore b", 0).contains("with revision 2"));
+    site.start(&[0, 1, 3]);
+    site.alarm_after(&past);
+    site.apply(0);
+}

@@ -63,7 +63,8 @@ impl State {
             }
             Entry::Format3 => self.is_format_3 = true,
             Entry::Revision(revision) => {
-                if self.revision().is_none_or(|last| revision.number > last.number) {
+                // Only a recovery records a number twice, when no server is left that holds its file.
+                if self.revision().is_none_or(|last| revision.number >= last.number) {
                     self.revision = Some(revision.clone());
                 }
             }

@@ -116,6 +116,8 @@ fn found(config: &ServerConfig, store: &Store, mut founding: Founding) -> Result
     let own = Revision { number: config.cluster.revision, digest: digest_of(&file), members };
     let last = founding.state().revision().cloned().filter(|last| last.number >= own.number);
     let path = config.file.cluster.display();
+    // The hash also covers where the members were that a revision dropped, which no file says any more.
+    let may_have_dropped = founding.voters().iter().any(|voter| config.cluster.server(voter).is_err());
     let revision = match last {
         Some(last) if store.revision(last.number, &last.digest).is_some() => last,
         Some(last) if last.number > own.number => bail!(
@@ -125,8 +127,7 @@ fn found(config: &ServerConfig, store: &Store, mut founding: Founding) -> Result
             last.number,
             own.number
         ),
-        // The hash also covers the members that a revision dropped, so even the right file may not match it.
-        Some(last) if last != own => bail!(
+        Some(last) if last != own && !(may_have_dropped && last.members == own.members) => bail!(
             "{path} does not match the revision {} that the history names. In the deployment's folder, and \
              nowhere else, raise `revision` in cluster.toml, and copy that file here",
             last.number

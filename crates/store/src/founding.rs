@@ -1,5 +1,6 @@
 //! Founds a ledger on a history that no log is deciding: one of format 1, or what is left after a loss.
 
+use std::collections::BTreeSet;
 use std::mem;
 
 use floodwatch_ledger::{Gap, LedgerId, Link, Slot, Stored, Write};
@@ -20,6 +21,7 @@ pub struct Founding {
     packer: Packer,
     missing: Vec<Gap>,
     slots: Vec<Slot>,
+    voters: BTreeSet<ServerName>,
 }
 
 impl Founding {
@@ -51,7 +53,14 @@ impl Founding {
     fn at(store: &Store, base: Link, state: State) -> Self {
         let mut packer = Packer::default();
         packer.base = base;
-        Self { store: store.clone(), state, packer, missing: Vec::new(), slots: Vec::new() }
+        Self {
+            store: store.clone(),
+            state,
+            packer,
+            missing: Vec::new(),
+            slots: Vec::new(),
+            voters: BTreeSet::new(),
+        }
     }
 
     /// The stored slots before `end`, as far as they follow each other.
@@ -73,12 +82,18 @@ impl Founding {
                 .flat_map(|entry| Entry::decode(entry))
                 .for_each(|entry| self.state.apply(&entry));
             self.packer.base = slot.link();
+            self.voters.extend(slot.members().into_iter().flat_map(|members| &members.voters).cloned());
         }
         follows
     }
 
     pub fn state(&self) -> &State {
         &self.state
+    }
+
+    /// Every server that the slots so far have made a voter.
+    pub fn voters(&self) -> &BTreeSet<ServerName> {
+        &self.voters
     }
 
     /// The last slot so far.
