@@ -160,3 +160,18 @@ fn a_journal_of_format_2_opens_though_what_it_held_spells_frames() {
         assert_eq!(history(&server.store, "r0").unwrap(), expected("r0", count));
     }
 }
+
+/// Taken as those of format 2 were. The log begins with the entry that turns on the rules of format 3.
+#[test]
+fn format_3_still_opens() {
+    let dir = copy_of(&fixture("data-v3"));
+    let server = Server::with(dir.path(), 1);
+    keep_up(&server.store).unwrap();
+    REGIONS.iter().for_each(|name| assert_eq!(history(&server.store, name).unwrap(), expected(name, 10)));
+    assert_eq!((server.store.kept(), server.store.damage().found()), (b"floods".into(), 0));
+
+    let dir = tempdir().unwrap();
+    let (store, _) = open(dir.path());
+    Backup::open(&fixture("backup-v3.jsonl")).unwrap().found(&store).unwrap().finish([me()]).unwrap();
+    assert_eq!(history(&store, "r1").unwrap(), expected("r1", 9));
+}
