@@ -8,8 +8,8 @@
 
 **Fix.** Indexing an attack's begin blanks its end. So the index's own repair mends a folder that is already in that state.
 
-**What did not work.** Nothing else was tried.
+**What did not work.** Blanking alone failed the test, which stops right after the founding: the index's old mark was still on disk. It is now reset there first.
 
-**Cost.** One more write for each page that begins attacks, away from the alarm's path. While a damaged index is written again, an attack answers 503 between the passing of its begin and of its end.
+**Cost.** One more read for each page that begins attacks, away from the alarm's path. While a damaged index is written again, an attack answers 503 between the passing of its begin and of its end.
 
 **Test.** `attacks_that_a_recovery_gave_up_leave_nothing_in_the_index` in `crates/store/tests/store/backups.rs`.

@@ -185,14 +185,15 @@ impl Founding {
     ) -> Result<Stored> {
         self.flush()?;
         self.store.0.archive.sync()?;
+        let index = &self.store.0.index;
+        if index.mark.lock().link.number > self.base().number {
+            // It holds verdicts that were given up.
+            *index.mark.lock() = Default::default();
+            index.save()?;
+        }
         let write =
             Write::found(ledger, voters, (self.packer.base, self.state.checkpoint().into()), &self.missing);
         self.store.write(&write)?;
-        let mut mark = self.store.0.index.mark.lock();
-        if mark.link.number > self.packer.base.number {
-            // It holds verdicts that were given up.
-            *mark = Default::default();
-        }
         Ok(Stored { meta: Some(write.meta), checkpoint: write.checkpoint, tail: Vec::new() })
     }
 }

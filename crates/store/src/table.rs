@@ -41,6 +41,9 @@ impl<const N: usize> Table<N> {
     }
 
     pub fn blank(&self, first: u64, count: usize) -> Result<()> {
+        if self.rows(first, count).iter().all(|row| *row == Row::Blank) {
+            return Ok(());
+        }
         self.0.write(first * Self::ROW as u64, &vec![0; count * Self::ROW])
     }
 
