@@ -227,3 +227,35 @@ fn open_attacks_take_no_room_from_a_new_flood() {
     let news = hear(&mut judge, at(TICK), &own, &unconfirmed_claim(host(), own[0], 1e9)).unwrap();
     assert_eq!(news.unconfirmed.unwrap().len(), 1);
 }
+
+#[test]
+fn a_heavy_flood_in_one_cell_does_not_shorten_the_calm_that_ends_a_thin_one_in_another() {
+    let rosters = [0..4, 4..8].map(|ids| ids.map(VantageId).collect::<Vec<_>>());
+    let cells = [("a", &rosters[0]), ("b", &rosters[1])].map(|(name, ids)| Cell {
+        name: name.parse().unwrap(),
+        region: "r".parse().unwrap(),
+        roster: ids.iter().copied().map(Seat::new).collect(),
+        judges: vec![],
+    });
+    let tolerance = Tolerance { share: 0.25, most: None };
+    let mut judge = Judge::new(cells[0].region.clone(), &[&cells[0], &cells[1]], tolerance, Arc::default());
+    judge.on_recorded(&open(host(), 0..4, START));
+    // Cell a sees its flood until 10 s, and b from 5 s to 10 s.
+    let is_calm = |&tick: &u32| {
+        let now = at(TICK * tick);
+        for (sender, (routers, (from, hold_ms))) in (0..).zip(rosters.iter().zip([(0, 15_000), (100, 2000)]))
+        {
+            let mut claim =
+                if (from..200).contains(&tick) { flood_claim(routers, 400) } else { calm_claim() };
+            claim.parts.iter_mut().flat_map(|part| &mut part.finding).for_each(|it| it.hold_ms = hold_ms);
+            let mut page = [0; MAX_PAGE];
+            let mut writer = Writer::new(&mut page, &[]).unwrap();
+            assert!(writer.push(&claim));
+            let length = writer.written();
+            judge.on_page(now, sender, routers, now.wall, &page[..length]).unwrap();
+        }
+        judge.poll(now).is_some_and(|news| !news.calms.is_empty())
+    };
+    let tick = (1..600).find(is_calm);
+    assert!(tick.is_some_and(|tick| (490..510).contains(&tick)), "{tick:?}");
+}

@@ -316,3 +316,11 @@ fn a_flood_of_one_class_is_never_called_volume() {
         assert_eq!((finding.ruling, finding.evidence.kind), (Ruling::Attack, kind));
     }
 }
+
+#[test]
+#[should_panic(expected = "a service and a liar")]
+fn known_bug_in_a_small_cell_a_service_on_two_links_and_a_liar_raise_an_alarm() {
+    let mut court = Court::of(7, QUARTER);
+    let ruling = court.hear(0..3, witness(Axis::SmallUdp)).hear(3..7, CALM).ruling();
+    assert_ne!(ruling, Some(Ruling::Attack), "a service and a liar raised an alarm");
+}

@@ -378,3 +378,19 @@ proptest! {
         prop_assert_eq!(Link::new(link.baseline(), ROSTER).baseline(), link.baseline());
     }
 }
+
+#[test]
+#[should_panic(expected = "never learns")]
+fn known_bug_a_link_that_loses_its_baseline_and_misses_the_floods_end_abstains_for_good() {
+    let mut player = Player { word: Some(Alarm::Volume), ..Player::cold(1000.0, 100) };
+    player.play(3_600_000, CALM);
+    assert!(player.is_calm(), "it never learns");
+}
+
+#[test]
+#[should_panic(expected = "was learned")]
+fn known_bug_a_flood_that_grows_by_half_a_per_cent_a_minute_is_learned() {
+    let mut player = Player::warm(1000.0, 100);
+    (0..330).for_each(|minute| _ = player.play(60_000, (1.005f64.powi(minute), 0.0)));
+    assert!(player.is_witness(), "five times the packets was learned");
+}

@@ -253,6 +253,7 @@ impl Intake {
         let picked = || (is_picked && !is_within).then(|| self.pick(now, step)).flatten();
         let Some(place) = held.or_else(picked) else { return false };
         if is_within && !self.watches[place].is_attacked {
+            self.watches[place].withheld = Some(now);
             return false;
         }
         let (watch, router) = (&mut self.watches[place], &mut self.routers[entry.router as usize]);

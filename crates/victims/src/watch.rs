@@ -19,6 +19,8 @@ use crate::routers::{FOLD_MS, MEMORY_MS, Millis, Router};
 
 /// Judges name an open attack again within this long, unless hundreds are open.
 const NAMED_MS: u64 = 3000;
+/// A class with fewer samples in the longest window often has under half of them by chance.
+const FEWEST_MISSED: f32 = 8.0;
 /// Beyond this many routers in a class, those that seldom see it share one normal.
 const OWN_NORMALS: usize = 4;
 /// In samples a second. It bounds what a liar can add to the shared normal.
@@ -116,6 +118,8 @@ pub struct Watch {
     /// Samples up to here have been learned, or must never be.
     pub learned: Millis,
     pub next_fold: Millis,
+    /// When the samples of a narrower victim were last kept from it.
+    pub withheld: Option<Millis>,
     /// When this tracker last saw a flood that it could confirm.
     pub flooded: Option<Millis>,
     /// Likewise, each of the latest carpets in it. The newest is last.
@@ -147,6 +151,7 @@ impl Watch {
             learned: now,
             next_fold: now + u64::from(LONGEST_MS) + FOLD_MS / 2,
             open: None,
+            withheld: None,
             flooded: None,
             carpets: Vec::new(),
             named: Vec::new(),
@@ -229,6 +234,18 @@ impl Watch {
     /// The victims in it whose attacks are surely still open. Judges do not say when one ends.
     pub fn lately_named(&self, now: Millis) -> impl Iterator<Item = Key> {
         self.named.iter().filter(move |named| now < named.1 + NAMED_MS).map(|named| named.0)
+    }
+
+    /// Whether narrower victims have taken most of some class's usual traffic with them. If that were learned, it
+    /// would be a rise on their return.
+    pub fn lacks_victims(&self, now: Millis) -> bool {
+        let is_short = |class: Class| {
+            let usual = self.drain(class) * LONGEST_MS as f32 / 1e3;
+            let recent = self.log.iter().filter(|entry| entry.class == class && entry.age(now) <= LONGEST_MS);
+            usual >= FEWEST_MISSED && (recent.count() as f32) < usual / 2.0
+        };
+        self.withheld.is_some_and(|at| now < at + u64::from(LONGEST_MS))
+            && Class::ALL.into_iter().any(is_short)
     }
 
     pub fn has_normal(&self) -> bool {

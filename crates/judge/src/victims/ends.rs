@@ -28,6 +28,15 @@ struct Witness {
     listed: Option<Mono>,
 }
 
+/// A group that has confirmed the flood while no other did. So it has a flood of its own, which may be too thin to
+/// be seen in the calm that ends a heavier one beside it.
+#[derive(Clone, Copy)]
+struct Alone {
+    group: (Group, VantageId),
+    hold: Duration,
+    seen: Mono,
+}
+
 /// The last that was seen of a flood.
 #[derive(Clone)]
 pub struct Trace {
@@ -37,6 +46,7 @@ pub struct Trace {
     /// When this judge first and last saw it, if it has.
     watched: Option<(UnixMs, UnixMs)>,
     hold: Duration,
+    alone: Option<Alone>,
     witnesses: Vec<Witness>,
     /// Whether more routers saw it than are listed.
     is_cut: bool,
@@ -60,26 +70,33 @@ pub struct Hearing<'a> {
 impl Trace {
     pub fn seen(victim: IpNet, sighting: &Sighting) -> Self {
         let ago = Duration::from_millis(sighting.finding.latest_ms.into());
-        let hold_ms = sighting.finding.hold_ms.min(hold_ms(0.0, 0.0));
+        let (seen, hold) = (Mono(sighting.at.0.saturating_sub(ago)), bounded(sighting.finding.hold_ms));
+        let only = sighting.holds_ms.first().filter(|_| sighting.holds_ms.len() == 1);
         Self {
-            seen: Some(Mono(sighting.at.0.saturating_sub(ago))),
+            seen: Some(seen),
+            alone: only.map(|&(group, _)| Alone { group, hold, seen }),
             watched: Some((sighting.stamp - ago, sighting.stamp - ago)),
-            ..Self::new(victim, hold_ms, sighting.routers, &sighting.entrances, Some(sighting.at))
+            ..Self::new(victim, hold, sighting.routers, &sighting.entrances, Some(sighting.at))
         }
     }
 
     pub fn recorded(victim: IpNet, flood: &Flood) -> Self {
-        let hold_ms = hold_ms(flood.rate.pps as f32 / COARSEST, 0.0);
-        Self::new(victim, hold_ms, flood.routers, &flood.entrances, None)
+        let hold = bounded(hold_ms(flood.rate.pps as f32 / COARSEST, 0.0));
+        Self::new(victim, hold, flood.routers, &flood.entrances, None)
     }
 
-    fn new(victim: IpNet, hold_ms: u16, routers: u32, entrances: &[Entrance], listed: Option<Mono>) -> Self {
-        let (seen, watched, heard, live, seeing) = Default::default();
+    fn new(
+        victim: IpNet,
+        hold: Duration,
+        routers: u32,
+        entrances: &[Entrance],
+        listed: Option<Mono>,
+    ) -> Self {
+        let (seen, watched, alone, heard, live, seeing) = Default::default();
         let witness = |&Entrance { vantage, pps, .. }| Witness { vantage, pps, listed };
         let (witnesses, is_cut) =
             (entrances.iter().map(witness).collect(), routers as usize > entrances.len());
-        let hold = Duration::from_millis(hold_ms.into());
-        Self { victim, seen, watched, hold, witnesses, is_cut, heard, live, seeing }
+        Self { victim, seen, watched, hold, alone, witnesses, is_cut, heard, live, seeing }
     }
 
     /// As a flood slides out of the windows, they show it older and thinner than it was.
@@ -96,6 +113,15 @@ impl Trace {
                 }
                 None => {}
             }
+        }
+        if let Some((alone, seen)) = self.alone.zip(next.seen).filter(|(it, seen)| *seen < it.seen + it.hold)
+        {
+            next.alone = match sighting.holds_ms.iter().find(|own| own.0 == alone.group) {
+                Some(own) => {
+                    next.alone.or(Some(Alone { hold: alone.hold.min(bounded(own.1)), seen, ..alone }))
+                }
+                None => Some(alone),
+            };
         }
         // Until now a new judge had only its own start to count from.
         self.seen = self.watched.and(self.seen);
@@ -121,6 +147,7 @@ impl Trace {
     pub fn calm(&mut self, hearing: Hearing, words: &[&Word], live: &[Entrance]) -> Option<Calm> {
         let Hearing { now, groups, owner, began } = hearing;
         let seen = *self.seen.get_or_insert(now);
+        let hold = self.alone.map_or(self.hold, |alone| self.hold.max((alone.seen + alone.hold).since(seen)));
         // A sender that saw the flood by itself would see it still, so a new judge need not watch for itself.
         let is_judged = |word: &Word| {
             let mut cells = groups.of(owner, word.routers.first().copied().into_iter()).into_iter();
@@ -131,8 +158,8 @@ impl Trace {
         // A word that shows something counts only while it is among those that are added up.
         let is_calm = |word: &&Word| {
             let mut calms_ms = word.floods_on(self.victim).map(|flood| flood.1).chain([word.claim.calm_ms]);
-            (word.arrived >= seen + self.hold || is_judged(word))
-                && calms_ms.all(|calm_ms| u128::from(calm_ms) >= self.hold.as_millis())
+            (word.arrived >= seen + hold || is_judged(word))
+                && calms_ms.all(|calm_ms| u128::from(calm_ms) >= hold.as_millis())
                 && (word.claim.parts.is_empty() || now.since(word.arrived) < FRESH)
         };
         let words: Vec<_> = words.iter().copied().filter(is_calm).collect();
@@ -263,6 +290,11 @@ impl Trace {
         };
         cells.iter().filter_map(vouch).collect()
     }
+}
+
+/// No sender can ask for a longer calm than the thinnest flood needs.
+fn bounded(asked_ms: u16) -> Duration {
+    Duration::from_millis(asked_ms.min(hold_ms(0.0, 0.0)).into())
 }
 
 /// When the sender last saw each flood on all of `victim`, if that was in the attack which `began` then.

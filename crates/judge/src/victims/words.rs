@@ -90,6 +90,8 @@ pub struct Sighting {
     is_size_sure: bool,
     /// The cells that confirm it, but for those with its guard's routers, which see the others' packets again.
     pub cells: Vec<CellSize>,
+    /// Each group that confirms it, by its kind and first member, and the calm that would end it there.
+    pub holds_ms: Vec<((Group, VantageId), u16)>,
     pub routers: u32,
     /// The loudest first.
     pub entrances: Vec<Entrance>,
@@ -141,6 +143,7 @@ impl Sighting {
             all.routers = all.routers.max(other.routers);
             all.entrances.extend(other.entrances);
             all.cells.extend(other.cells);
+            all.holds_ms.extend(other.holds_ms);
             all.add(other.finding, other.at);
         }
         all.cells.retain(|_| are_cells_sure || !is_guard_sure);
@@ -256,7 +259,11 @@ impl Sighting {
                 entrances.entry(vantage).and_modify(|held| *held = larger(*held, size)).or_insert(size);
             }
         }
-        let trusted = || voices.iter().filter(|voice| voice.members > members.liars);
+        // A collector that cannot confirm the flood by itself may have only the liars' figures.
+        let is_sure =
+            |voice: &&Voice| voice.part.finding.iter().any(|it| it.is_confirmed) || !finding.is_confirmed;
+        let trusted = voices.iter().filter(|voice| voice.members > members.liars).filter(is_sure);
+        let own_size = trusted.map(|voice| voice.part.size).fold(split_size, larger);
         let is_spread = voices.iter().all(|voice| voice.members < members.vantages.len());
         // As a confirmed flood stops, the liars may be all who are left.
         let is_sized = is_spread && (entrances.len() > members.liars || !finding.is_confirmed);
@@ -268,13 +275,16 @@ impl Sighting {
             entrances.into_iter().map(entrance).filter(|entrance| entrance.pps > 0).collect();
         let routers = voices.iter().map(|voice| voice.part.routers.min(voice.members as u32));
         let routers = routers.fold(split_routers.max(entrances.len() as u32), u32::max);
-        let size = trusted().map(|voice| voice.part.size).fold(larger(merged, split_size), larger);
+        let size = larger(merged, own_size);
         let is_added = finding.is_confirmed
             && members.group == Group::Cell
             && !entrances.iter().any(|it| is_guard(it.vantage));
         let rate = Rate { pps: size.pps as u64, bps: size.bps as u64 };
         Some(Self {
             cells: Vec::from_iter(is_added.then(|| CellSize { cell: members.vantages[0], rate, routers })),
+            holds_ms: Vec::from_iter(
+                finding.is_confirmed.then(|| ((members.group, members.vantages[0]), finding.hold_ms)),
+            ),
             finding,
             at,
             is_size_sure: routers as usize > 2 * members.liars && !(is_spread && split_routers > 0),

@@ -99,7 +99,8 @@ impl Intake {
             let Some(watch) = self.watches.get(self.turn).filter(|watch| now >= watch.next_fold) else {
                 continue;
             };
-            let is_frozen = watch.is_attacked || self.is_covered(watch.key, watch.owner);
+            let is_frozen =
+                watch.is_attacked || watch.lacks_victims(now) || self.is_covered(watch.key, watch.owner);
 
             if is_frozen {
                 self.watches[self.turn].learned = now;

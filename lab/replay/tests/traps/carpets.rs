@@ -3,13 +3,14 @@
 //! `CARPET_SEEDS=2000` searches for longer.
 
 use floodwatch_model::attack::Vector;
+use floodwatch_model::sample::Sample;
 use ipnet::{IpNet, Ipv4Subnets};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::network::{Network, Setup, Stream, WARM, layouts, net, stream};
-use crate::packets::{ICMP, NTP, SYN, WEB};
+use crate::network::{ALWAYS, Network, Setup, Stream, WARM, layouts, net, stream};
+use crate::packets::{GRE_HUB, ICMP, NTP, Packet, SYN, WEB};
 
 fn seeds() -> std::ops::Range<u64> {
     0..std::env::var("CARPET_SEEDS").map_or(40, |count| count.parse().unwrap())
@@ -178,4 +179,32 @@ fn a_carpet_on_a_few_ipv6_sites_stays_named() {
             assert_eq!(covered(&network, net(carpet), 36.0), 1.0, "{pps}: {all:?}");
         }
     }
+}
+
+/// Eighteen gateways of one /24, which get small GRE packets all the time, and `flood` for over three minutes.
+fn flooded_gateways(flood: Packet) -> Vec<IpNet> {
+    let tunnels: Packet = |rng| Sample { length: rng.random_range(80..140), ..GRE_HUB(rng) };
+    let each = |packet, pps, when| Stream { stride: 15, ..stream(packet, "10.1.2.0/24", pps, 0..8, when) };
+    let mut network =
+        Network::new(Setup::default(), [each(tunnels, 7.2e4, ALWAYS), each(flood, 1.6e6, 45.0..245.0)]);
+    network.run(300.0).victims()
+}
+
+#[test]
+fn long_floods_on_some_hosts_do_not_make_a_carpet_of_their_usual_traffic() {
+    let victims = flooded_gateways(SYN);
+    assert!(victims.len() == 18 && victims.iter().all(|victim| victim.prefix_len() == 32), "{victims:?}");
+}
+
+#[test]
+fn nor_do_floods_of_the_same_kind() {
+    let victims = flooded_gateways(GRE_HUB);
+    assert!(victims.len() == 18 && victims.iter().all(|victim| victim.prefix_len() == 32), "{victims:?}");
+}
+
+#[test]
+#[should_panic(expected = "has no name")]
+fn known_bug_a_carpet_on_a_slash_12_that_is_under_the_floor_of_each_slash_16_has_no_name() {
+    let mut network = Network::new(Setup::default(), [stream(SYN, "10.0.0.0/12", 6e5, 0..8, WARM..45.0)]);
+    assert!(!network.run(45.0).attacks.is_empty(), "the carpet has no name");
 }

@@ -113,7 +113,7 @@ fn decoys_crowd_out_no_victim() {
     network.run(40.0).assert_one(HOST, WARM..30.4, 38.0..39.0);
 }
 
-fn seeds() -> std::ops::Range<u64> {
+pub fn seeds() -> std::ops::Range<u64> {
     0..std::env::var("LIAR_SEEDS").map_or(24, |count| count.parse().unwrap())
 }
 
@@ -196,7 +196,7 @@ fn lone_liars_that_write_any_claim_change_nothing() {
     }
 }
 
-fn draw_claim(rng: &mut SmallRng, liar: u32) -> Claim {
+pub fn draw_claim(rng: &mut SmallRng, liar: u32) -> Claim {
     let figure = |rng: &mut SmallRng| {
         *[0.0, 0.0, 1.0, 1e3, 1e12, -1e3, -1e12, f32::NAN, f32::INFINITY].choose(rng).unwrap()
     };

@@ -6,6 +6,7 @@ mod cuts;
 mod ends;
 mod floods;
 mod liars;
+mod moves;
 mod network;
 mod packets;
 mod restarts;
