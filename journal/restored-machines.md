@@ -31,6 +31,8 @@ Each has a planted bug, and a schedule on which it alone changes a shown slot.
 My first version of the third kept the first two processes heard under each incarnation. A restarted member passed on its own forerunners' figures under its new number, those filled both places,
 and the live process went unwatched: 11 of 4,000 random runs changed a slot or read stale. Now only the process that took a number is recorded under it.
 
+The second part once dropped [every large message](bugs/slow-link-never-rejoins.md) on a slow link. It now leaves chosen slots alone, and holds a late welcome until the echo comes.
+
 A member that finds itself outnumbered used to take the next number at once. With old memory that number may have been used, so it now starts from the first round.
 
 ## What peers cannot tell

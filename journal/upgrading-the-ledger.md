@@ -11,12 +11,13 @@ depends on the fields of the old `Verdict`, so those types are frozen copies.
 | who converts | for | against |
 |---|---|---|
 | Every member, alike | Each has the whole history at once | They must all compute the same bytes. One that is wiped half-way changes what a slower one computes |
-| **One member; the rest join as empty disks** | It is the path of `recover` and of a lost disk, which are tested anyway | The others serve no history until they have fetched it |
+| One member; the rest join as empty disks | It is the path of `recover` and of a lost disk, which are tested anyway | The others serve no history until they have fetched it |
 
-Only the second was built. The old files are opened behind an overlay in memory, since redb repairs a crashed file by writing to it. So they never change, and a crash just starts the upgrade again.
+0.4.0 had the second, which [left the history on one disk](bugs/upgrade-left-one-copy.md) for a while. Now one member converts first, and the others then convert to the same slots, with its hashes as the check.
+The old files are opened behind an overlay in memory, since redb repairs a crashed file by writing to it. So they never change, and a crash just starts the upgrade again.
 A server that finds the new ledger already founded asks for the verdict at each of its own heads, and joins only if they match. That covers a disk that is rolled back to before the upgrade, and a foreign one.
 
-| trial, with files written by the released 0.3.0 | result |
+| trial of 0.4.0, with files written by the released 0.3.0 | result |
 |---|---|
 | Three servers under a flood, one of them 4 verdicts behind | History served 0.2 s after the start. The open /24 became an attack, narrowed to the host, and ended with the flood. The old files were unchanged. |
 | 5 million verdicts, at a load average of 26 on 32 cores | Ready after 8.7 s. All three served all history 23 s later. 2,600 sampled verdicts were equal. Peak memory 35 MB. |

@@ -1,0 +1,16 @@
+# The ledger's limits, and why they stay
+
+Each was looked at again for a fix that risks no verdict. The tests are in `lab/modelcheck/tests/limits.rs`. [Restored machines](restored-machines.md) has the argument for snapshots that show no sign.
+
+| limit | why |
+|---|---|
+| Most members are restored from old disks at once, and shown verdicts are lost | Take a verdict that only they held. Every machine is then exactly as after a power cut before it, from which they must go on. Only a witness outside the members could tell, and waiting for one makes it a member. |
+| Two retired members on old disks, beside a third that is rebuilt from files of that time, serve the old history | The same: the three are as they were on some past day, with one lost disk. They stop if they reach any server that knows of the removal. |
+| `start-without`, `recover` and going back to 0.3.0 can lose shown verdicts | Each exists to go on without the disks that alone may hold them. The first two say so, and change nothing without `--accept-risk`. `recover` now also names each hole in what it keeps. |
+| Of three, one that restarts within a minute of another's death waits | Let A be dead, B restarted and C running. B may be on an old disk, and A and B may have recorded a verdict that C missed. B and C cannot tell that from a plain restart. So either old disks are not borne, or they wait. A shorter minute would narrow this, and widen the next. |
+| A fenced member cannot stand in until it is readmitted | After the fence the other two are a ledger of two, which bears one old disk. The survivor may be that one, and the third has missed everything. The planted bug `AnyMajorityReadmits` takes this shortcut, and changes a shown slot. |
+
+What was fixed is that [a fenced member said it was ready](bugs/ready-before-readmitted.md), which led operators into the last of these.
+
+Three more cost only time, and no fix was tried. A start needs TCP, so a link on which no large packet passes keeps a server out; [a merely slow one](bugs/slow-link-never-rejoins.md) no longer does. A process that starts while DNS is down
+has no address to dial. And a server does not start on a full disk, though it could serve as a learner there.
