@@ -59,13 +59,19 @@ fn lacking_fewer_slots_than_a_leaver_is_no_proof_of_holding_its_own() {
 #[test]
 fn a_leaver_is_needed_until_the_others_can_start_without_it() {
     let mut cluster = ready(Shape::new(3, 1));
+    cluster.apply(0, Input::Want(0b1111));
+    cluster.run_for(SECOND);
     cluster.disks.fill(Pace::new(150 * MS, Duration::ZERO));
     cluster.apply(0, Input::Want(0b1011));
     let is_released =
         |c: &Cluster| c.servers.iter().any(|it| it.ledger.needed().all(|member| *member != name(2)));
     assert!(cluster.run_until(10 * SECOND, is_released));
+    // Nothing that was on its way outlives the crash.
+    let disks: Vec<_> = cluster.servers.iter().map(|server| server.disk.clone()).collect();
+    cut_off(&mut cluster, &[0, 1, 2, 3]);
+    cluster.run_for(MS);
+    [0, 1, 3].into_iter().for_each(|member| restart(&mut cluster, member, Some(disks[member].clone())));
     cut_off(&mut cluster, &[2]);
-    [0, 1, 3].into_iter().for_each(|member| restart(&mut cluster, member, None));
     assert!(commits(&mut cluster, 0, 10 * SECOND), "{:?}", standings(&cluster));
 }
 

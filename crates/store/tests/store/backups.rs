@@ -53,7 +53,15 @@ fn a_backup_mends_a_disk_and_extends_it_for_a_recovery() {
 #[test]
 fn attacks_that_a_recovery_gave_up_leave_nothing_in_the_index() {
     let dir = tempdir().unwrap();
-    let mut server = Server::with(dir.path(), 20);
+    let mut server = Server::with(dir.path(), 0);
+    for _ in 0..20 {
+        // With these, the ends that are given up lie in slots that the new history does not have yet.
+        for _ in 0..3 {
+            server.ledger.propose(Proposal { after: server.ledger.head(), rank: 0, entries: Vec::new() });
+            server.tick().unwrap();
+        }
+        server.commit().unwrap();
+    }
     for _ in 0..2 {
         keep_up(&server.store).and_then(|()| server.commit()).unwrap();
     }
