@@ -81,9 +81,11 @@ impl Space {
     fn new(bounds: Bounds, bug: Option<Bug>) -> Self {
         let shape = Shape { bug, is_timeless: true, ..Shape::new(bounds.members, bounds.learners) };
         let mut cluster = Cluster::new(shape, Pace::default(), Pace::default(), 0);
-        for k in (0..shape.servers()).filter(|_| !bounds.first_boot) {
+        for k in 0..shape.servers() {
             cluster.servers[k].disk = shape.founded_disk(TOKEN);
-            cluster.apply(k, Input::Restart { disk: None, nonce: 0 });
+            if !bounds.first_boot {
+                cluster.apply(k, Input::Restart { disk: None, nonce: 0 });
+            }
         }
         cluster.run_for(Duration::from_secs(1));
         // No timer fires here, and a learner's first read came before any member could answer it.
