@@ -46,18 +46,27 @@ fn late_news_of_the_last_flood_is_not_added_to_the_next_attack() {
 
 #[test]
 fn a_server_that_missed_an_end_hands_the_next_attack_nothing_of_the_last() {
-    let mut cluster = Cluster::calm();
-    begin_ntp_flood(&mut cluster);
-    cluster.cut_off(&[2]);
-    cluster.stop(0, A);
-    cluster.run(5000);
-    cluster.flood(0, A, 100_000);
-    cluster.cut_off(&[1, 2]);
-    cluster.run(1500);
-    cluster.restart(2);
-    cluster.cut_off(&[]);
-    cluster.run(2000);
-    assert_is_the_second_flood(&cluster);
+    for restarts in [false, true] {
+        let mut cluster = Cluster::calm();
+        begin_ntp_flood(&mut cluster);
+        cluster.cut_off(&[2]);
+        cluster.stop(0, A);
+        cluster.run(5000);
+        cluster.flood(0, A, 100_000);
+        cluster.cut_off(&[1, 2]);
+        cluster.run(1500);
+        if restarts {
+            cluster.restart(2);
+        }
+        // It is told of the new flood before it reads of the end.
+        cluster.unheard = Some(2);
+        cluster.cut_off(&[1]);
+        cluster.run(600);
+        cluster.unheard = None;
+        cluster.cut_off(&[]);
+        cluster.run(2000);
+        assert_is_the_second_flood(&cluster);
+    }
 }
 
 #[test]
