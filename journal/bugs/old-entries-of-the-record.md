@@ -8,7 +8,7 @@
 |---|---|---|
 | Seed 10440217: a flood was never recorded | One server saw it, in one late report. Its link carried 10 kB a second and lost 37%, and it was taken out of the cluster 0.3 s later. Nothing that it said of the flood arrived | No fix. To remove a server is to give up its disk, and must work when it cannot be heard |
 | Seed 10955019: a flood was never recorded | It was recorded, a year ahead. The site's clock and a member's were both that far ahead, and every server had just restarted | No fix. Nobody remembered the time, two of the three clocks in reach agreed, and an attack must begin meanwhile. With a time to carry, [such stamps are dated anew](stamps-that-come-true.md) while no quorum answers |
-| Seeds 10593373 and 10627675: alarms 87 and 23 ms late | The commit took 3 ms. In a cell of four or five with a liar, every honest link was needed as a witness, and the last came late | The detector's, in [small cells](../whole-links.md) |
+| Seeds 10593373 and 10627675: alarms 87 and 23 ms late | The commit took 3 ms. In a cell of four or five with a liar, a quiet link was needed as a witness, and its flood was at or under its part of the floor | Open: it is the detector's rule for [small cells](../whole-links.md) |
 | Seed 9238099: a flood in two parts, around 2 s with its vantages down | Not traced on its own code. It is what [ending a kept flood on silence](kept-flood-ended-by-silence.md) looks like | That is fixed |
 | Two of five clocks ahead read unknown | The entry was out of date | `two-clocks-ahead.toml` holds on 0.4.0 too, and has left `limits/` |
 | A verdict that was proposed as the quorum went is shown later, as open | A vote that was cast may be part of a majority that has shown the verdict | No fix. To drop it could lose a shown verdict. Its old `epoch` tells readers |

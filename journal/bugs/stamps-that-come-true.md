@@ -9,7 +9,8 @@
 **Fix.** The server carries the last known time by its monotonic clock, and notes when evidence arrives ahead of that. It tells no peer of such a flood until the time is known
 again. If the evidence was indeed ahead of its arrival, it is dated by that. If the machine had only been paused, it stands.
 
-**What did not work.** Dropping such evidence had been rejected before, since that loses floods whenever most clocks are slow together. Dating it anew loses none.
+**What did not work.** Dropping such evidence had been rejected before, since that loses floods whenever most clocks are slow together. Dating it anew loses none. My first version did that as soon as the time was
+known, and a machine that had just been restored dated a flood a second early by its old time (seed 40020544). It now waits for a second, and for a quorum that has lasted.
 
 **Cost.** None measured. A server that restarts in the outage has no time to carry, and still takes the stamps as they are.
 

@@ -28,6 +28,15 @@ fn a_seed_replays_exactly() {
     }
 }
 
+/// Each link has an equal part of its cell's floor. One of these four has 12,600 packets a second, and stays under its
+/// part in a flood of seven times that, while a liar makes it a needed witness.
+#[test]
+#[should_panic(expected = "floods are flagged in time")]
+fn known_bug_a_quiet_link_in_a_small_cell_delays_the_alarm() {
+    let breaches: Vec<_> = run(10_593_373).breaches.iter().map(ToString::to_string).collect();
+    assert!(breaches.is_empty(), "{breaches:?}");
+}
+
 /// A seed fixes the plan, but the course of a run shifts with the code. So each of these bugs also has
 /// a direct test in the crate that had it.
 macro_rules! once_failed {
@@ -79,5 +88,6 @@ once_failed! {
     a_woken_machine_heeds_a_restarted_peer: 2159085, 2342078, 2903403;
     a_carpet_ends_with_what_is_left_of_it_after_a_restart: 2161819;
     stalled_messages_make_no_kept_flood_look_early: 6869414;
+    a_restored_machine_dates_no_flood_by_its_old_time: 40020544;
     rounding_hides_no_loss_of_a_fifth_of_a_second: 9082946;
 }

@@ -87,26 +87,32 @@ impl Episode {
         Self::new(Begin::of(flood), flood.seen, source)
     }
 
-    /// `said` comes from a server's clock, which may have run ahead while it was alone. That is no reason to
-    /// doubt the evidence, which the sites stamped. A small jump of theirs is merged with what came before, which
-    /// must not be dropped for it. Evidence that was stamped ahead of its arrival is dated by that.
-    pub(super) fn mend(&mut self, time: Time) {
-        let (seen, was_calm) = (self.seen, self.is_calm());
-        if let Some(age) = self.ahead.take_if(|_| time.is_known()).map(|told| time.mono.since(told))
+    /// Evidence that was stamped ahead of its arrival is dated by that. A machine that has just been restored still
+    /// holds its old time for known, so this waits until a majority has answered well after the arrival.
+    pub(super) fn check_arrival(&mut self, Outlook { time, has_heard_all, .. }: Outlook) {
+        let is_due = |told: &mut Mono| has_heard_all && time.is_known() && time.mono.since(*told) >= LEASE;
+        if let Some(age) = self.ahead.take_if(is_due).map(|told| time.mono.since(told))
             && time.is_future(self.seen + age)
         {
-            (self.seen, self.said) = (time.best - age, time.best - age);
-            self.begin.began = self.begin.began.min(self.seen);
+            self.move_back(time.best - age);
+            (self.begin.began, self.said) = (self.begin.began.min(self.seen), self.seen);
         }
+    }
+
+    /// `said` comes from a server's clock, which may have run ahead while it was alone. That is no reason to
+    /// doubt the evidence, which the sites stamped. A small jump of theirs is merged with what came before, which
+    /// must not be dropped for it.
+    pub(super) fn mend(&mut self, time: Time) {
         if time.is_future(self.seen) && !time.is_future(self.begin.began.max(self.seen - GAP)) {
-            self.seen = time.best.max(self.begin.began);
+            self.move_back(time.best.max(self.begin.began));
         }
         if time.is_future(self.said) {
             self.said = self.seen;
         }
-        if self.seen < seen {
-            self.calm = if was_calm { self.seen + GAP } else { UnixMs(0) };
-        }
+    }
+
+    fn move_back(&mut self, seen: UnixMs) {
+        (self.calm, self.seen) = (if self.is_calm() { seen + GAP } else { UnixMs(0) }, seen);
     }
 
     /// Whether a judge has told of it just now. If not, it is over only once it `is_calm`.

@@ -158,8 +158,11 @@ fn settle(floods: &mut Vec<(Episode, Standing)>, outlook: Outlook) {
     let time = outlook.time;
     // Without a quorum the time may come from messages that waited out a pause of this machine.
     if outlook.is_in_touch {
-        floods.iter_mut().for_each(|(own, _)| own.mend(time));
-        floods.retain(|(own, _)| !time.is_future(own.seen));
+        for (own, _) in floods.iter_mut() {
+            own.check_arrival(outlook);
+            own.mend(time);
+        }
+        floods.retain(|(own, _)| own.ahead.is_some() || !time.is_future(own.seen));
     }
     floods.sort_by_key(|(own, _)| own.begin.began);
     floods.dedup_by(|(next, _), (own, _)| own.joins(next, time).then(|| own.merge(next)).is_some());

@@ -48,7 +48,7 @@ struct Attack<'a> {
 impl Insider {
     pub fn on_output(&mut self, told: UnixUs, server: usize, output: &Output) {
         if let Output::Finding(it) = output {
-            self.hearings.entry((it.region.clone(), server)).or_default().push(told);
+            self.hearings.entry((it.region.clone(), server)).or_default().push(it.seen.into());
         }
         let (region, floods) = match output {
             Output::Finding(it) => {

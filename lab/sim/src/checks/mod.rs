@@ -41,7 +41,7 @@ pub struct Insider {
     /// Every slot that any server took for chosen.
     chosen: BTreeMap<u64, Slot>,
     /// The floods that judges have told of, and that their servers have no excuse to forget.
-    /// When each server's judges had findings about each region.
+    /// The times of the evidence that each server's judges had about each region.
     hearings: BTreeMap<(RegionName, usize), Vec<UnixUs>>,
     sightings: Vec<Sighting>,
     /// Until when most clocks were last wrong together. No date before that is promised.
