@@ -58,10 +58,15 @@ fn until_in_force_at(cluster: &Cluster, server: usize, controllers: &[&str]) {
 fn an_order_outlasts_every_server_reaches_a_controller_that_was_down_and_expires() {
     let mut cluster = Cluster::write("https").started();
     let _one = controller(&cluster, "one", "");
-    drop(controller(&cluster, "two", ""));
-    wait_for("one to be down", || {
-        page(&cluster, 2, "").controllers.iter().map(|own| own.up).eq([true, false])
-    });
+    let two = controller(&cluster, "two", "");
+    wait_for("its other report", || page(&cluster, 1, "").controllers.len() == 2);
+    drop(two);
+    // The command may ask either.
+    for server in [1, 2] {
+        wait_for("one to be down", || {
+            page(&cluster, server, "").controllers.iter().map(|own| own.up).eq([true, false])
+        });
+    }
     cluster.kill(0);
     assert!(order(&cluster, &format!("divert {PREFIX} --by noc --note ticket-7")).contains("DOWN since"));
     until_in_force_at(&cluster, 1, &["one"]);
