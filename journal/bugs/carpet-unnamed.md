@@ -13,3 +13,6 @@
 **Cost.** A carpet is weighed two or three times where it was weighed once. Its size is a little short on a busy block, since the baseline is the whole block's. A prefix that is two quarters far apart, each too small for a name, is named 1 s later.
 
 **Test.** The seeded `a_second_flood_in_its_block_neither_ends_a_carpet_nor_goes_unnamed` and `a_carpet_on_any_run_of_addresses_is_named_throughout`, the two `two_carpets_` tests and `a_crowd_at_one_host_hides_no_carpet_around_it`, in `lab/replay/tests/traps/carpets.rs`.
+
+**Still open.** A search of 108 seeds stopped at one pair, a /18 and a far louder /17 behind lone vantages. The judge named the /16 only now and then, so that attack ended and began again. The
+`known_bug_behind_lone_vantages_` test shows it. Later seeds were not searched.

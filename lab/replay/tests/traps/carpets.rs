@@ -208,3 +208,19 @@ fn known_bug_a_carpet_on_a_slash_12_that_is_under_the_floor_of_each_slash_16_has
     let mut network = Network::new(Setup::default(), [stream(SYN, "10.0.0.0/12", 6e5, 0..8, WARM..45.0)]);
     assert!(!network.run(45.0).attacks.is_empty(), "the carpet has no name");
 }
+
+#[test]
+#[should_panic(expected = "ended in mid-flood")]
+fn known_bug_behind_lone_vantages_two_carpets_that_fill_most_of_a_block_change_their_names() {
+    for seed in 100..140 {
+        let streams = [
+            stream(SYN, "10.1.192.0/18", 1e6, 0..8, WARM..60.0),
+            stream(SYN, "10.1.0.0/17", 4e7, 0..8, 32.0..60.0),
+        ];
+        let mut network = Network::new(Setup { senders: 8, weight: 2048, seed, ..Setup::default() }, streams);
+        assert!(
+            network.run(60.0).attacks.iter().all(|it| it.ended.is_none()),
+            "an attack ended in mid-flood"
+        );
+    }
+}
