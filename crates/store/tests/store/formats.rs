@@ -175,3 +175,12 @@ fn format_3_still_opens() {
     Backup::open(&fixture("backup-v3.jsonl")).unwrap().found(&store).unwrap().finish([me()]).unwrap();
     assert_eq!(history(&store, "r1").unwrap(), expected("r1", 9));
 }
+
+#[test]
+#[should_panic(expected = "no label is left that 0.3.0 refuses")]
+fn known_bug_deleting_the_log_does_not_take_an_empty_folder_back_to_0_3() {
+    let dir = tempdir().unwrap();
+    drop(open(dir.path()));
+    fs::remove_dir_all(dir.path().join("log")).unwrap();
+    assert!(!dir.path().join("ledger.redb").exists(), "no label is left that 0.3.0 refuses");
+}
