@@ -172,6 +172,7 @@ impl Plan {
         let reports = self.outlets.values_mut().filter_map(|outlet| outlet.reports.as_mut());
         reports.for_each(|reports| reports.rewind(region, &mut self.effects));
         // Orders may be numbered again too, and any release from now on is newer than these confirmations.
+        self.last_order = None;
         for (victim, mut claim) in self.claims.to_vec() {
             let earlier = claim.earlier.iter_mut().map(|own| &mut own.confirmed);
             earlier.chain([&mut claim.confirmed]).flatten().for_each(|(id, _)| *id = 0);

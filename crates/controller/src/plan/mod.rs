@@ -153,6 +153,7 @@ impl Plan {
                 None => plan.effects.facts.push(Fact::Route(output, target, None)),
             }
         }
+        plan.outlets.values_mut().for_each(|outlet| outlet.table.narrow(&mut plan.effects));
         plan.expire_orders();
         for ((reader, region), mark) in marks {
             match reader.as_ref().map(|name| plan.outlets.get_mut(name).and_then(|own| own.reports.as_mut()))
@@ -306,6 +307,7 @@ impl Plan {
             self.decide(&victim, reason);
         }
         self.obey_all(reason);
+        self.outlets.values_mut().for_each(|outlet| outlet.table.narrow(&mut self.effects));
     }
 
     /// The one way in which a claim changes. `reason` explains what is withdrawn for it.

@@ -113,6 +113,9 @@ impl Outlet {
 
     pub fn configure(&mut self, profile: Profile, repeat: Duration) {
         self.table.configure(&profile, repeat);
+        if profile.receiver != self.profile.receiver {
+            self.closed_until = Mono::default();
+        }
         let kept = self.reports.take().filter(|reports| reports.which == profile.verdicts);
         let new = || {
             (profile.verdicts != Verdicts::None).then(|| Reports::new(self.name.clone(), profile.verdicts))

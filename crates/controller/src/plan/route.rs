@@ -142,7 +142,8 @@ pub struct Entry {
     pub is_lost: bool,
     /// Whether the output cannot have it, unless by the try that is under way.
     pub is_untouched: bool,
-    /// Whether an order has put a blackhole in the place of a diversion, which a hold then still keeps.
+    /// Whether a hold keeps a diversion that is not in force as such: an order has put a blackhole in its place, or
+    /// it is what is left of a wider one.
     pub covers_diversion: bool,
     /// Whether it must make room, though it is wanted.
     pub is_displaced: bool,

@@ -116,6 +116,23 @@ impl Table {
         })
     }
 
+    /// After a change of the rules: a hold keeps what is still permitted of a diversion that must go.
+    pub fn narrow(&mut self, effects: &mut Effects) {
+        let leaving =
+            self.budgets[0].leaving.iter().filter_map(|target| self.entries[target].0.sent.as_ref());
+        let leaving = leaving
+            .filter(|sent| sent.route.measure.action == Action::Divert && !sent.route.attacks.is_empty());
+        for wide in Vec::from_iter(leaving.map(|sent| sent.route.target)) {
+            let inside = self.entries.range(wide..).map(|(target, _)| *target);
+            let inside = inside.take_while(|own| wide.prefix.contains(&own.prefix));
+            for target in
+                Vec::from_iter(inside.filter(|own| own.prefix != wide.prefix && own.filter.is_none()))
+            {
+                self.change(target, effects, |entry| entry.covers_diversion = true);
+            }
+        }
+    }
+
     /// The region's ids may be used again.
     pub fn forget_attacks(&mut self, region: &RegionName, effects: &mut Effects) {
         self.change_all(effects, |entry| {

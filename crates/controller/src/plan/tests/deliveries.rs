@@ -225,3 +225,16 @@ fn an_acknowledgement_from_before_a_reset_counts_for_nothing() {
     rig.settle();
     rig.has(&[A]);
 }
+
+#[test]
+fn a_pause_that_one_receiver_asked_for_does_not_hold_up_the_next() {
+    let mut rig = Rig::new("");
+    rig.hangs = vec!["divert"];
+    rig.begin("10.0.1.7");
+    rig.hangs.clear();
+    let busy = Failure { retry_after: Some(Duration::from_secs(300)), ..Failure::default() };
+    rig.plan.on_outcome(&rig.hung.remove(0), Err(busy));
+    rig.reload("give_up = ['out']\n[output.out]\nkind = 'command'\nprogram = 'y'");
+    rig.wait(1);
+    rig.has(&[A]);
+}

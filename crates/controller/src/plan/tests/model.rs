@@ -108,7 +108,8 @@ struct Model {
     attacks: Vec<Attack>,
     orders: u64,
     in_force: BTreeMap<IpNet, Action>,
-    /// The prefixes that have been blackholed ever since an order replaced their diversion.
+    /// The prefixes that have been blackholed ever since an order replaced their diversion, or that a reload has
+    /// just cut out of one.
     covered: BTreeSet<IpNet>,
 }
 
@@ -162,6 +163,10 @@ impl Model {
                     if !victims.insert((attack.id.region.clone(), attack.victim)) {
                         attack.keeps.clear();
                     }
+                }
+                // A hold may be left a diversion inside a route that new rules take away.
+                if self.in_force.contains_key(&net("10.0.1.0/24")) {
+                    self.covered.insert(net("10.0.1.128/25"));
                 }
                 rig.reload(&self.policies.text(self.is_bgp));
                 return format!("{:?}", self.policies);

@@ -302,3 +302,34 @@ fn a_route_lists_its_open_attacks_and_none_of_a_ledger_that_is_gone() {
     rig.restart();
     assert_eq!(rig.plan.diversions()[0].attacks, []);
 }
+
+#[test]
+fn new_rules_narrow_a_held_diversion_and_put_nothing_else_in_force() {
+    for is_restarted in [false, true] {
+        let mut rig = Rig::new("allow = ['10.0.1.0/24']");
+        for victim in ["10.0.1.7", "10.0.2.7"] {
+            let attack = rig.begin(victim);
+            rig.end(&attack);
+        }
+        let narrower = rules("never = ['10.0.1.200/32']");
+        match is_restarted {
+            true => rig.plan = Plan::new(rig.now, "test".into(), narrower, rig.saved.clone()).unwrap(),
+            false => rig.plan.set_rules(narrower).unwrap(),
+        }
+        rig.plan.on_open_attacks(rig.open.values());
+        rig.wait(9);
+        rig.has(&["10.0.1.0/25"]);
+        rig.wait(2);
+        rig.has(&[]);
+    }
+}
+
+#[test]
+fn after_a_restore_the_orders_are_counted_afresh() {
+    let mut rig = Rig::new("");
+    rig.given = 50;
+    rig.order(Divert, A);
+    rig.orders.clear();
+    rig.restore(0);
+    assert_eq!(rig.saved.last_order, Some(0));
+}
