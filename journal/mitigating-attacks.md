@@ -66,7 +66,7 @@ vectors, peak and confirmation, which [earned blackholes that nobody had allowed
 ## The reference model
 
 `plan/tests/model.rs` says in four rules what must be in force, and the plan is held against it after each step of 2,000 seeded histories (`SEEDS` sets the number). It has attacks, orders,
-reloads, crashes and unknown regions. Budgets and failing outputs are left to `random.rs`. It found three faults in the first version of the fixes, which had passed the tests written for the reported bugs.
+reloads, crashes and unknown regions. Budgets and failing outputs are left to `random.rs`. It found four faults in the first version of the fixes, which had passed the tests written for the reported bugs.
 
 ## Flowspec that spares the victim
 

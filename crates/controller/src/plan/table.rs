@@ -22,7 +22,7 @@ use smol_str::SmolStr;
 use super::effects::Effects;
 use super::outlet::Failure;
 use super::route::{Entry, Rank, Reason, Retry, Source, Told, Urgency, Want};
-use crate::event::{Ending, Event, Measure, News, Route, Target, rule};
+use crate::event::{Cause, Ending, Event, Measure, News, Route, Target, rule};
 use crate::rules::Profile;
 use crate::state::{Fact, Sent};
 
@@ -103,7 +103,9 @@ impl Table {
 
     pub fn unwant(&mut self, target: Target, by: &(Source, Measure), reason: &Reason, effects: &mut Effects) {
         self.change(target, effects, |entry| {
-            entry.wants.remove(by);
+            if let (Some(want), Some(sent)) = (entry.wants.remove(by), &mut entry.sent) {
+                note_cause(sent, &want.cause, reason);
+            }
             entry.reason = Some(reason.clone());
         });
     }
@@ -148,7 +150,10 @@ impl Table {
     pub fn sweep(&mut self, route: Route, reason: &Reason, effects: &mut Effects) {
         let has_room = self.entries.len() < MOST_ENTRIES_TO_SWEEP;
         self.change(route.target, effects, |entry| match &mut entry.sent {
-            Some(sent) => sent.route.cause = route.cause.max(sent.route.cause.clone()),
+            Some(sent) => {
+                sent.route.cause = route.cause.clone().max(sent.route.cause.clone());
+                note_cause(sent, &route.cause, reason);
+            }
             None => {
                 (entry.sent, entry.reason) = (has_room.then(|| Sent::new(route, None)), Some(reason.clone()))
             }
@@ -258,6 +263,9 @@ impl Table {
             let known = entry.reason.as_ref().and_then(|reason| reason.ending).filter(|_| !is_wanted);
             let ending = match (sent.since_ms, known) {
                 (None, None | Some(Ending::Over)) => Ending::Stray,
+                (Some(since), Some(Ending::Over)) if sent.unspent == Some(sent.route.cause.epoch) => {
+                    Ending::Own(since)
+                }
                 (_, Some(known)) => known,
                 (Some(since), None) => Ending::Own(since),
             };
@@ -438,5 +446,12 @@ impl Table {
             since_ms: sent.and_then(|sent| sent.since_ms),
             withdrawn_ms: None,
         })
+    }
+}
+
+/// A route can outlive the want whose cause it names. The plain key of that cause is kept for its last withdrawal.
+fn note_cause(sent: &mut Sent, gone: &Cause, reason: &Reason) {
+    if *gone == sent.route.cause {
+        sent.unspent = (reason.ending != Some(Ending::Over)).then_some(gone.epoch);
     }
 }

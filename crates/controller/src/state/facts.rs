@@ -135,6 +135,9 @@ pub struct Sent {
     /// Whether it is a blackhole that an order has put in the place of a diversion.
     #[serde(default)]
     pub covers_diversion: bool,
+    /// Of a cause that has stopped asking for it early, and may ask again.
+    #[serde(default)]
+    pub unspent: Option<Epoch>,
     /// Set when its withdrawal is first tried, so that each retry has the same key.
     #[serde(default)]
     pub ending: Option<Ending>,
@@ -149,6 +152,7 @@ impl Sent {
             receiver: None,
             is_refused: false,
             covers_diversion: false,
+            unspent: None,
             ending: None,
         }
     }

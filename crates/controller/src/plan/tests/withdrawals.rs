@@ -333,3 +333,16 @@ fn after_a_restore_the_orders_are_counted_afresh() {
     rig.restore(0);
     assert_eq!(rig.saved.last_order, Some(0));
 }
+
+#[test]
+fn the_end_of_an_order_does_not_use_up_the_key_of_a_released_attack() {
+    let mut rig = Rig::new("");
+    rig.give(Divert, A, SECONDS_5);
+    rig.wait(1);
+    let attack = rig.begin("10.0.1.7");
+    rig.give(Release, "10.0.1.7", SECONDS_5);
+    rig.wait(6);
+    rig.end(&attack);
+    rig.wait(11);
+    assert_eq!((rig.count("release"), rig.in_force_by_key.len()), (2, 0));
+}
