@@ -44,6 +44,14 @@ where we had guessed 150. Everything had been inlined into one loop, which spill
 Outside tests showed that most of these guessed where an export was silent. Now [a process is known by its port too](bugs/two-ipfix-sessions.md), [a rate holds only for its own records](bugs/rate-of-another-sampler.md)
 and [while it is current](bugs/rate-outlived-its-sampling.md), [a record with no rate counts for itself](bugs/netflow5-rate-zero.md), [a zero needs proof](bugs/missing-tcp-flags.md), and [long flows are remembered](bugs/running-totals.md).
 
+Together with the fixes to timing, that cost these nanoseconds a record, on an idle 32-core EPYC with 10,000 routers. Each is the median of three runs, taken in turn, with their range.
+A router's fixed state grew from 672 to 872 bytes. The fixes were not measured one by one.
+
+| | sFlow | IPFIX sections | IPFIX, no cache | IPFIX, cached | NetFlow 9, cached | NetFlow 5 |
+|---|---|---|---|---|---|---|
+| 0.4.0 | 57 (49-61) | 91 (85-91) | 67 (66-73) | 81 (78-82) | 81 (80-81) | 62 (59-62) |
+| with the fixes | 64 (57-67) | 103 (100-107) | 88 (87-89) | 154 (148-155) | 152 (146-152) | 129 (125-134) |
+
 ## Real exporters
 
 In a network namespace, with 3,000 packets a second of calm traffic, an NTP flood of 12,000, sampling of 1 in 10 and a timeout of 2 s. One run each, and no false alarm.

@@ -14,7 +14,7 @@ sum, and otherwise one more delta.
 **What did not work.** A learned timeout for deltas too was dropped on paper: two records that differ only in a field that we do not read would teach
 a tiny one, and squeeze every long flow into a spike.
 
-**Cost.** Up to about 300 KB for each process that needs it (calculated), and 64 flows for the others.
+**Cost.** A cached record takes [about twice as long](../netflow-decoder.md). Up to about 300 KB for each process that needs it (calculated), and 64 flows for the others.
 
 **Test.** `crates/flow/tests/all/long_flows.rs`: `running_totals_count_once_with_no_word_of_the_timeout`,
 `a_firewalls_teardown_does_not_count_its_updates_again`.
