@@ -3,6 +3,8 @@
 One file for each key decision: the problem, the options and their numbers, and what went wrong. Figures, file names and words are as they
 were at the time. [The manual](../README.md) has the present ones.
 
+[`bugs/`](bugs/) has a file for each bug of 0.4.0 that has been worked on, and [limits-of-the-ledger](limits-of-the-ledger.md) says why some of the ledger's stay.
+
 Where 0.4 replaced an entry's mechanism, the last column names its successor. The old entry stays for its measurements and mistakes.
 
 | routers and collectors | decision | replaced in 0.4 by |
