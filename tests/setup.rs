@@ -113,6 +113,18 @@ fn an_error_does_not_quote_a_secret() {
 }
 
 #[test]
+fn an_error_in_the_rules_does_not_quote_a_secret() {
+    let dir = deployment("--regions 1");
+    for line in ["url = 'hooks.example/SECRET'", "url = 'https://a:99999/SECRET'", "args = '-H SECRET'"] {
+        fs::write(dir.path().join("rules.toml"), format!("[output.chat]\nkind = 'webhook'\n{line}\n"))
+            .unwrap();
+        let error =
+            run(dir.path(), "controller --config reader.toml --rules rules.toml --dry-run").unwrap_err();
+        assert!(error.contains("line 3") && !error.contains("SECRET"), "{error}");
+    }
+}
+
+#[test]
 fn a_revoked_key_cannot_come_back_with_a_reused_number() {
     let dir = deployment("--regions 1");
     let cluster = dir.path().join("cluster.toml");
@@ -294,4 +306,25 @@ fn check_refuses_an_api_certificate_that_readers_would() {
     check(&own.chain, own.key.expose()).unwrap();
     assert!(check(&own.chain, other.key.expose()).unwrap_err().contains("the key is not that of"));
     assert!(check(&other.chain, other.key.expose()).unwrap_err().contains("not for a.test"));
+}
+
+#[test]
+fn commands_that_change_a_folder_at_once_all_take_effect() {
+    let dir = TempDir::new().unwrap();
+    run(dir.path(), "init site").unwrap();
+    let add =
+        |k| support::floodwatch(dir.path(), &format!("token add site t{k} --role read")).spawn().unwrap();
+    assert!(Vec::from_iter((0..16).map(add)).iter_mut().all(|command| command.wait().unwrap().success()));
+    assert_eq!(Deployment::open(&dir.path().join("site")).unwrap().cluster().tokens.len(), 16);
+}
+
+#[test]
+fn an_update_names_every_prefix_that_it_leaves_unprotected() {
+    let dir = with_lists();
+    let more = String::from_iter((0..40).map(|k| format!("10.{k}.0.0/16,,,\n")));
+    fs::write(dir.path().join("prefixes.csv"), format!("{PREFIXES}{more}")).unwrap();
+    run(dir.path(), &format!("{WITH_COLLECTORS} --max-liars 1")).unwrap();
+    fs::write(dir.path().join("prefixes.csv"), PREFIXES).unwrap();
+    let said = run(dir.path(), "init site --update --prefixes prefixes.csv").unwrap();
+    assert!((0..40).all(|k| said.contains(&format!("10.{k}.0.0/16"))), "{said}");
 }

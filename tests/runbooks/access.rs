@@ -1,8 +1,9 @@
 //! Named tokens, their roles, and a proxy.
 
-use std::io::Read;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
 
-use floodwatch_config::ClientFile;
+use floodwatch_config::{ClientFile, Role};
 use floodwatch_model::status::Status;
 use reqwest::Method;
 use reqwest::blocking::RequestBuilder;
@@ -108,4 +109,66 @@ fn only_a_proxy_is_believed_about_who_asks() {
     assert_eq!(status(order(&proxy)), 401);
     assert_eq!(status(as_carol(&proxy).header("x-forwarded-user", "dave")), 401);
     assert_eq!(status(as_carol(&proxy).header("sec-fetch-site", "cross-site")), 403);
+}
+
+/// Sends a request's head, and waits until the server asks for its body. The result sends that, and gives the status.
+fn begun(site: &Site, token: &str, line: &str, body: String) -> impl FnOnce() -> u16 + use<> {
+    let mut tcp =
+        TcpStream::connect(site.api(0).trim_start_matches("http://").trim_end_matches('/')).unwrap();
+    let head =
+        format!("Authorization: Bearer {token}\r\nContent-Length: {}\r\nExpect: 100-continue", body.len());
+    write!(tcp, "{line} HTTP/1.1\r\nHost: localhost\r\n{head}\r\n\r\n").unwrap();
+    let lines = BufReader::new(tcp.try_clone().unwrap()).lines().map(Result::unwrap);
+    let mut statuses = lines.filter_map(|line| line.strip_prefix("HTTP/1.1 ")?[..3].parse().ok());
+    assert_eq!(statuses.next(), Some(100));
+    move || {
+        tcp.write_all(body.as_bytes()).unwrap();
+        statuses.next().unwrap()
+    }
+}
+
+#[test]
+fn a_request_that_began_before_its_token_was_revoked_takes_no_effect() {
+    let mut site = Site::write("http");
+    site.start(&TRIO);
+    site.wait_until_reading(Status::Clear);
+    site.run("token add . bob --role admin", 0);
+    site.run("token add . scrubber --role controller", 0);
+    site.apply(0);
+    let bob = token(&site, "tokens/bob.toml");
+    wait_for("the token", || rights(&site, &bob) == [true; 4]);
+    let file = std::fs::read_to_string(site.path("cluster.toml")).unwrap();
+    let requests = [
+        ("POST /v1/admin/orders", ORDER.into()),
+        ("POST /v1/admin/maintenance", r#"{"vantages": "1", "for_s": 60}"#.into()),
+        ("PUT /v1/controllers/c", r#"{"revision": 1, "outputs": [], "diversions": []}"#.into()),
+        ("PUT /v1/admin/cluster", file.replacen("revision = ", "revision = 9", 1)),
+    ];
+    let requests = requests.map(|(line, body)| begun(&site, &bob, line, body));
+    site.run("token revoke . bob", 0);
+    site.apply(0);
+    wait_for("the revocation", || !rights(&site, &bob)[2]);
+    assert_eq!(requests.map(|finish| finish()), [401; 4]);
+}
+
+#[test]
+fn a_token_that_init_wrote_has_the_role_of_its_table() {
+    let site = start();
+    site.run("token add . bob --role admin", 0);
+    site.apply(0);
+    site.revise(|cluster| {
+        cluster.tokens = cluster.all_tokens();
+        cluster.tokens.iter_mut().find(|entry| entry.name.as_str() == "admin").unwrap().role = Role::Read;
+    });
+    site.run("apply . --config tokens/bob.toml", 0);
+    wait_for("the new role", || rights(&site, &token(&site, "admin.toml")) == [true, false, false, false]);
+}
+
+#[test]
+fn a_large_file_is_applied_beside_another_client() {
+    let site = start();
+    let _stream = request(&site, &site.token, Method::GET, "v1/stream").send().unwrap();
+    let file = std::fs::read_to_string(site.path("cluster.toml")).unwrap() + &"# A note.\n".repeat(4 << 20);
+    let apply = request(&site, &site.token, Method::PUT, "v1/admin/cluster?dry_run=true");
+    assert_eq!(status(apply.timeout(std::time::Duration::from_secs(120)).body(file)), 200);
 }

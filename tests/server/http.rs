@@ -81,6 +81,20 @@ fn bad_requests_get_a_reason() {
         (resumed(format!("v2~{ledger}~99~0~")), 409, "cursor-ahead", "ahead"),
         (get("/v1/regions").header("host", "rebound.example"), 403, "forbidden", "localhost"),
         (get("/v1/regions").body(vec![0; 2000]), 413, "too-large", "body"),
+        (
+            cluster.admin(0, "/v1/admin/orders?dry_run=true").body(r#"{"kind":"pause"}"#),
+            400,
+            "bad-parameter",
+            "no query",
+        ),
+        (cluster.admin(0, "/v1/admin/maintenance?dry_run=true"), 400, "bad-parameter", "no query"),
+        (cluster.admin(0, "/v1/admin/backup?after=1"), 400, "bad-parameter", "no query"),
+        (
+            cluster.http.put(cluster.url(0, "/v1/controllers/c")).body(vec![b' '; (8 << 20) + 1]),
+            413,
+            "too-large",
+            "8 MiB",
+        ),
         (cluster.admin(0, "/v1/regions"), 405, "wrong-method", "method"),
         (cluster.http.post(cluster.url(0, "/v1/admin/backup")), 401, "unauthorized", "admin token"),
     ];

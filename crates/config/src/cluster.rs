@@ -281,9 +281,9 @@ impl ClusterFile {
         self.secret_generations.last().copied().unwrap_or(0)
     }
 
-    /// Whether `reader`'s or `admin`'s token in the servers' files still counts.
-    pub fn keeps_initial_token(&self, name: &str) -> bool {
-        self.tokens.iter().all(|entry| entry.name.as_str() != name || entry.initial)
+    /// With the two that `init` wrote, which need no table.
+    pub fn all_tokens(&self) -> Vec<TokenEntry> {
+        crate::tokens::with_initial(self.tokens.clone())
     }
 
     /// Whether anything crosses a network, and so needs TLS and tokens.

@@ -56,7 +56,11 @@ pub fn parse_toml<T: DeserializeOwned>(text: &str) -> Result<T> {
         let number = 1 + before.matches('\n').count();
         let key = before.rsplit('\n').next().and_then(|line| line.split_once('='));
         let key = key.map(|(key, _)| format!("{}: ", key.trim())).unwrap_or_default();
-        anyhow!("line {number}: {key}{}", error.message())
+        let misplaced = error.message().strip_prefix("invalid type: string ");
+        match misplaced.and_then(|rest| rest.rsplit_once(", expected ")) {
+            Some((_, wanted)) => anyhow!("line {number}: {key}invalid type: string, expected {wanted}"),
+            None => anyhow!("line {number}: {key}{}", error.message()),
+        }
     })
 }
 

@@ -62,6 +62,25 @@ pub struct TokenEntry {
     pub identity_header: Option<String>,
 }
 
+impl TokenEntry {
+    /// With no token yet.
+    pub fn new(name: TokenName, role: Role) -> Self {
+        Self { name, role, digests: Vec::new(), initial: false, identity_header: None }
+    }
+}
+
+pub(crate) fn with_initial(mut tokens: Vec<TokenEntry>) -> Vec<TokenEntry> {
+    for (name, role) in [(INITIAL_READER, Role::Read), (INITIAL_ADMIN, Role::Admin)] {
+        if tokens.iter().all(|entry| entry.name.as_str() != name) {
+            tokens.push(TokenEntry {
+                initial: true,
+                ..TokenEntry::new(name.parse().expect("it is a name"), role)
+            });
+        }
+    }
+    tokens
+}
+
 pub(crate) fn check(tokens: &[TokenEntry]) -> Result<()> {
     let (mut names, mut digests) = (HashSet::new(), HashSet::new());
     for TokenEntry { name, digests: own, initial, identity_header, .. } in tokens {

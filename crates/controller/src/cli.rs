@@ -25,7 +25,7 @@ Stopping it withdraws nothing. The next start takes up where it left off. SIGHUP
 
 Examples:
   floodwatch controller --config reader.toml --dry-run
-  floodwatch controller --config reader.toml --rules controller.toml --state-dir /var/lib/floodwatch/controller")]
+  floodwatch controller --config controller-token.toml --rules controller.toml --state-dir /var/lib/floodwatch/controller")]
     Controller(Box<Args>),
     /// Pass a controller's routes to ExaBGP, which must be the one to run this
     #[command(after_help = "\

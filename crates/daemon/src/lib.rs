@@ -5,5 +5,6 @@ pub mod certificate;
 pub mod dns;
 pub mod log;
 pub mod parts;
+pub mod probes;
 pub mod signals;
 pub mod systemd;

@@ -8,8 +8,6 @@ use floodwatch_model::groups::{Limits, Prefix};
 use floodwatch_model::names::{VantageId, list};
 use floodwatch_model::topology::{Cell, Seat, Topology};
 
-use crate::tokens;
-
 /// A line names this many things, and counts the rest.
 const NAMED: usize = 12;
 
@@ -18,7 +16,10 @@ pub fn changes(old: &Topology, new: &Topology) -> Vec<String> {
     let mut lines = Vec::new();
     for (verb, from, to) in [("removes", old, new), ("adds", new, old)] {
         let mut say = |what: &str, items: Vec<String>| {
-            lines.extend((!items.is_empty()).then(|| format!("{verb} {what}: {}", some_of(&items))));
+            // Each of these is left with no protection, while its region reads clear.
+            let is_in_full = (verb, what) == ("removes", "prefixes");
+            let named = if is_in_full { list(&items) } else { some_of(&items) };
+            lines.extend((!items.is_empty()).then(|| format!("{verb} {what}: {named}")));
         };
         say("servers", missing(from, to, |t| t.servers().iter().map(|s| &s.name).collect()));
         say("ledger members", missing(from, to, |t| t.members().collect()));
@@ -75,7 +76,7 @@ pub fn changes(old: &Topology, new: &Topology) -> Vec<String> {
 
 /// The same, for what a topology does not hold.
 pub fn changes_of_credentials(old: &ClusterFile, new: &ClusterFile) -> Vec<String> {
-    let (before, after, mut lines) = (tokens::all(old), tokens::all(new), Vec::new());
+    let (before, after, mut lines) = (old.all_tokens(), new.all_tokens(), Vec::new());
     for (verb, from, to) in [("revokes", &before, &after), ("adds", &after, &before)] {
         let has_more = |entry: &&TokenEntry| {
             let twin = to.iter().find(|twin| (&twin.name, twin.role) == (&entry.name, entry.role));

@@ -12,6 +12,7 @@ use floodwatch_model::topology::{MAX_REGIONS, MAX_SERVERS, MAX_VANTAGES};
 use crate::bounds::Groups;
 use crate::changes::{changes, ranges, some_of};
 use crate::layout::{self, Host, parse_host};
+use crate::turn::take_turn;
 use crate::{Deployment, Revised, Router, prefixes, roster, set_roster};
 
 #[derive(clap::Args)]
@@ -81,6 +82,7 @@ pub fn run(args: &Args) -> Result<()> {
         cluster.max_liars = args.max_liars.or(cluster.max_liars);
         Ok(())
     };
+    let _turn = args.update.then(|| take_turn(&args.dir)).transpose()?;
     // Printed last, so that a closed pipe cannot leave the folder half written.
     let mut said = Vec::new();
     let deployment = if args.update {
@@ -122,7 +124,7 @@ fn issue(deployment: &Deployment, out: &mut impl Write) -> Result<()> {
     let new = or_none(collectors.new.iter().map(|collector| collector.address.to_string()).collect());
     writeln!(out, "  collectors/*.toml  for that collector only; new: {new}")?;
     writeln!(out, "  vantages/N.toml    for that lone vantage only; new: {}", or_none(ranges(vantages.new)))?;
-    writeln!(out, "  reader.toml        for status, watch, history and the controller")?;
+    writeln!(out, "  reader.toml        for status, watch, history and the page")?;
     writeln!(out, "  admin.toml         for administration")?;
     writeln!(out, "  secrets.toml       for later changes; keep it here, and back it up")?;
     if let removed @ 1.. = collectors.removed + vantages.removed {

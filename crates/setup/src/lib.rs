@@ -21,6 +21,7 @@ mod secrets;
 mod senders;
 mod table;
 mod tokens;
+mod turn;
 
 pub use changes::{changes, changes_of_credentials};
 pub use deployment::{Deployment, Revised};

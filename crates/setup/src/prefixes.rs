@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::net::IpAddr;
 
-use anyhow::{Context, Error, Result, bail};
+use anyhow::{Context, Error, Result, bail, ensure};
 use floodwatch_config::VantageIds;
 use floodwatch_model::groups::{Limits, Listing, PrefixList};
 use floodwatch_model::names::check_label;
@@ -64,6 +64,10 @@ fn merge(known: &mut Listing, row: Listing) -> Result<()> {
 
 fn listing(fields: &[String; 8]) -> Result<Listing> {
     let [prefix, customer, vantages, floor_pps, floor_bps, ceiling_pps, ceiling_bps, exempt] = fields;
+    ensure!(
+        !has_thousands(vantages),
+        "vantages: {vantages:?} may be one number or several: leave out the comma, or put a space after it"
+    );
     let guard = whole(vantages).parse::<VantageIds>().and_then(|ids| ids.guard());
     let limits = Limits {
         floor_pps: optional(floor_pps, rate).context("floor_pps")?,
@@ -84,6 +88,14 @@ fn listing(fields: &[String; 8]) -> Result<Listing> {
     })
 }
 
+/// As in `1,250`.
+fn has_thousands(numbers: &str) -> bool {
+    numbers.split(|c: char| c != ',' && !c.is_ascii_digit()).any(|run| {
+        let mut groups = run.split(',').map(str::len).filter(|&digits| digits > 0);
+        matches!((groups.next(), groups.next()), (Some(..=3), Some(3))) && groups.all(|digits| digits == 3)
+    })
+}
+
 /// A bare address is a host's prefix.
 fn net(field: &str) -> Result<IpNet> {
     // The standard library refuses leading zeros, which some tools read as octal.
@@ -99,7 +111,9 @@ fn rate(field: &str) -> Result<u64> {
     let scales = [('k', 1e3), ('K', 1e3), ('M', 1e6), ('G', 1e9), ('T', 1e12)];
     let is_plain = !whole(field).contains('.') || field.contains(['e', 'E']);
     let rate = scales.into_iter().find_map(scaled).or_else(|| field.parse().ok().filter(|_| is_plain));
-    let rate = rate.filter(|rate| (0.0..1e18).contains(rate)).map(|rate| rate.round() as u64);
+    // It is the second half of `20,000`, in a row that leaves out its last fields.
+    let is_padded = matches!(field.as_bytes(), [b'0', b'0'..=b'9', ..]);
+    let rate = rate.filter(|rate| (0.0..1e18).contains(rate) && !is_padded).map(|rate| rate.round() as u64);
     rate.with_context(|| format!("{field:?} is not a rate: write 400000, 400k or 1.5G"))
 }
 
@@ -128,6 +142,17 @@ mod tests {
     }
 
     #[test]
+    fn a_typed_list_reads_as_a_clean_one() {
+        let clean =
+            "prefix,customer,vantages\n10.0.0.0/8,\"Acme, \"\"A\"\" Inc\",1 2\n11.0.0.0/8,5\" disks,\n";
+        let typed = "Customers of 10.0.0.0/8, 2027\n\nprefix, \"customer\", vantages\n \
+            \"10.0.0.0/8\" ,  \"Acme, \"\"A\"\" Inc\", \"1,2\",\n11.0.0.0/8, 5\" disks, \n";
+        assert_eq!(import(typed).unwrap(), import(clean).unwrap());
+        import("prefix,customer,exempt\n10.0.0.0/8,a,no,\n11.0.0.0/8,b,no,\n")
+            .expect("each row ends in a comma");
+    }
+
+    #[test]
     fn names_the_line_and_the_cause_of_a_bad_row() {
         for (text, cause) in [
             ("prefix\n10.0.0.1/8\n", "line 2: 10.0.0.1/8 has bits set beyond its length: write 10.0.0.0/8"),
@@ -146,6 +171,16 @@ mod tests {
             ("prefix,ceiling_pps\n10.0.0.0/8,0\n", "a ceiling of 0"),
             ("prefix,floor_bps,ceiling_bps\n10.0.0.0/8,2G,1G\n", "a floor above its ceiling"),
             ("prefix,exempt\n10.0.0.0/8,maybe\n", "write yes or no"),
+            ("Our list\n10.0.0.0/8,acme\nprefix,customer\n11.0.0.0/8,zed\n", "line 2: this row stands above"),
+            ("prefix,vantages,ceiling_bps,exempt\n10.0.0.0/8,3,4,,\n", "line 2: it has more fields"),
+            ("prefix,ceiling_bps,ceiling_pps\n10.0.0.0/8,1,5G,\n", "line 2: it has more fields"),
+            ("prefix,customer,#note\n10.0.0.0/8,Acme, Inc,\n11.0.0.0/8,b,\n", "line 2: it has more fields"),
+            (
+                "prefix,floor_pps,floor_bps,exempt\n10.0.0.0/8,20,000\n",
+                "line 2: floor_bps: \"000\" is not a rate",
+            ),
+            ("prefix;vantages\n10.0.0.0/8;1,250\n", "line 2: vantages: \"1,250\" may be one number"),
+            ("prefix;vantages\n10.0.0.0/8;7 1,250-1,251\n", "may be one number"),
         ] {
             let error = format!("{:#}", import(text).unwrap_err());
             assert!(error.contains(cause), "{text:?}: {error}");

@@ -9,6 +9,7 @@ use floodwatch_config::{read_toml, replace_durably};
 use crate::Deployment;
 use crate::deployment::SECRETS;
 use crate::secrets::Secrets;
+use crate::turn::take_turn;
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "Example:
@@ -29,6 +30,7 @@ pub enum Command {
 
 pub fn run(command: Command) -> Result<()> {
     let (Command::Start { dir } | Command::Finish { dir }) = &command;
+    let _turn = take_turn(dir)?;
     let is_start = matches!(command, Command::Start { .. });
     let revised = Deployment::revise(dir, false, |cluster| {
         let (newest, is_under_way) = (cluster.newest_generation(), cluster.secret_generations.len() > 1);

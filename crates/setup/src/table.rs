@@ -34,13 +34,19 @@ pub fn read<const N: usize>(text: &str, columns: &[Column; N], is_key: fn(&str) 
     let required = || columns.iter().filter(|column| column.is_required).map(|column| column.name);
     for delimiter in DELIMITERS {
         // The last row is empty, unless an unclosed quote swallows it.
-        let text = format!("{text}\n{}", delimiter as char);
-        let mut records = records(&text, delimiter);
+        let text = format!("{}\n{}", quotes_first(&text, delimiter as char), delimiter as char);
+        let (mut records, mut above) = (records(&text, delimiter), Vec::new());
         let is_header =
             |record: &StringRecord| required().all(|name| record.iter().any(|f| plain(f) == name));
-        if let Some((line, names)) = records.by_ref().take(HEADER_WITHIN_ROWS).find(|(_, r)| is_header(r)) {
-            let header = Header::new(&names, columns).with_context(|| format!("line {line}"))?;
-            return header.read(line, records, delimiter as char, is_key);
+        for (line, record) in records.by_ref().take(HEADER_WITHIN_ROWS) {
+            if is_header(&record) {
+                let header = Header::new(&record, columns).with_context(|| format!("line {line}"))?;
+                if let Some((row, _)) = above.iter().find(|(_, it)| header.is_row(it, columns, is_key)) {
+                    bail!("line {row}: this row stands above the header: move line {line} to the top");
+                }
+                return header.read(&text, line, records, delimiter as char, is_key);
+            }
+            above.push((line, record));
         }
     }
     bail!(
@@ -48,6 +54,25 @@ pub fn read<const N: usize>(text: &str, columns: &[Column; N], is_key: fn(&str) 
         list(required()),
         columns.iter().take(3).map(|column| column.name).collect::<Vec<_>>().join(",")
     )
+}
+
+/// People type a space after each comma, and the library takes a quote after a space for text.
+fn quotes_first(text: &str, delimiter: char) -> String {
+    let ends_field = |c| c == delimiter || c == '\n';
+    let is_padding = |c: char| c.is_whitespace() && !ends_field(c);
+    let (mut moved, mut is_quoted, mut has_text) = (String::new(), false, false);
+    for c in text.chars() {
+        if c == '"' && !has_text {
+            if !is_quoted {
+                moved.truncate(moved.trim_end_matches(is_padding).len());
+            }
+            is_quoted = !is_quoted;
+        } else if !is_quoted {
+            has_text = !ends_field(c) && (has_text || !is_padding(c));
+        }
+        moved.push(c);
+    }
+    moved
 }
 
 /// Each with the line on which it starts. The library's own count leaves out blank lines.
@@ -70,7 +95,10 @@ fn plain(name: &str) -> String {
 
 struct Header<const N: usize> {
     places: [Option<usize>; N],
+    /// Up to its last name.
     width: usize,
+    /// With the empty ones after that, which a spreadsheet gives every row.
+    fields: usize,
     ignored: Vec<String>,
 }
 
@@ -101,11 +129,18 @@ impl<const N: usize> Header<N> {
             }
         }
         let width = (0..names.len()).rfind(|&place| !names[place].is_empty()).map_or(0, |last| last + 1);
-        Ok(Self { places, width, ignored: unknown })
+        Ok(Self { places, width, fields: names.len(), ignored: unknown })
+    }
+
+    /// Whether it is one of the table's, and no title.
+    fn is_row(&self, record: &StringRecord, columns: &[Column; N], is_key: fn(&str) -> bool) -> bool {
+        let field = |column: usize| self.places[column].and_then(|at| record.get(at)).unwrap_or_default();
+        is_key(field(0)) && (0..N).all(|column| !columns[column].is_required || !field(column).is_empty())
     }
 
     fn read(
         self,
+        text: &str,
         header_line: usize,
         records: impl Iterator<Item = (usize, StringRecord)>,
         delimiter: char,
@@ -113,7 +148,10 @@ impl<const N: usize> Header<N> {
     ) -> Result<Table<N>> {
         const UNCLOSED: &str =
             "a quote is not closed, so it takes in the lines below: close it, or remove it";
-        let (mut rows, mut records) = (Vec::new(), records.peekable());
+        let records = Vec::from_iter(records);
+        let mut lengths = records.iter().filter(|(_, it)| !it.as_slice().is_empty()).map(|(_, it)| it.len());
+        let all_are_as_long = lengths.next().is_some_and(|first| lengths.all(|length| length == first));
+        let (mut rows, mut records) = (Vec::new(), records.into_iter().peekable());
         ensure!(records.peek().is_some(), "line {header_line}: {UNCLOSED}");
         // A note may run over several lines, but not over lines that read as rows.
         let is_row = |line: &str| {
@@ -127,7 +165,8 @@ impl<const N: usize> Header<N> {
             let holds_rows = record.iter().flat_map(|field| field.lines().skip(1)).any(is_row);
             ensure!(records.peek().is_some() && !holds_rows, "line {line}: {UNCLOSED}");
             ensure!(
-                record.iter().skip(self.width).all(str::is_empty),
+                record.iter().skip(self.width).all(str::is_empty)
+                    && (record.len() <= self.fields || !may_be_split(&record, text, all_are_as_long)),
                 "line {line}: it has more fields than the header: put quotes around a field that holds {delimiter:?}"
             );
             let field =
@@ -137,6 +176,24 @@ impl<const N: usize> Header<N> {
         ensure!(!rows.is_empty(), "there is no row below the header");
         Ok(Table { rows, ignored: self.ignored })
     }
+}
+
+/// Whether two neighbours may be halves of one field: numbers, as in `1,5G`, or words, as in `Acme, Inc`, unless
+/// every row is as long. If not, an empty field too many comes from a stray delimiter, and has moved nothing.
+fn may_be_split(record: &StringRecord, text: &str, all_are_as_long: bool) -> bool {
+    let is_number = |field: &str| {
+        field.starts_with(|c: char| c.is_ascii_digit())
+            && field.matches('.').count() < 2
+            && !field.contains(':')
+    };
+    let is_word = |field: &str| field.starts_with(char::is_alphabetic) && !field.contains(':');
+    let start = record.position().expect("a reader sets positions").byte() as usize;
+    let typed = text[start..].trim_start().lines().next().unwrap_or_default();
+    let mut pairs = record.iter().zip(record.iter().skip(1));
+    pairs.any(|(a, b)| {
+        is_number(a) && is_number(b)
+            || is_word(a) && is_word(b) && !all_are_as_long && typed.contains(&format!("{a}, {b}"))
+    })
 }
 
 /// A whole number, which a spreadsheet may have written as `12.0`.

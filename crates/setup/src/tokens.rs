@@ -12,6 +12,7 @@ use floodwatch_config::{
 
 use crate::Deployment;
 use crate::secrets::random_token;
+use crate::turn::take_turn;
 
 #[derive(clap::Subcommand)]
 #[command(after_help = "Examples:
@@ -50,6 +51,8 @@ pub enum Command {
 }
 
 pub fn run(command: Command) -> Result<()> {
+    let (Command::Add { dir, .. } | Command::Revoke { dir, .. } | Command::List { dir }) = &command;
+    let _turn = take_turn(dir)?;
     let (deployment, said) = match command {
         Command::List { dir } => return list(Deployment::open(&dir)?.cluster()),
         Command::Add { dir, name, role, identity_header } => {
@@ -82,21 +85,6 @@ pub fn run(command: Command) -> Result<()> {
     Ok(writeln!(io::stdout(), "{said} Put that in force with:\n  {}", deployment.apply_command())?)
 }
 
-/// With the two that `init` wrote, which need no table.
-pub(crate) fn all(cluster: &ClusterFile) -> Vec<TokenEntry> {
-    let mut tokens = cluster.tokens.clone();
-    for (name, role) in [(INITIAL_READER, Role::Read), (INITIAL_ADMIN, Role::Admin)] {
-        if tokens.iter().all(|entry| entry.name.as_str() != name) {
-            tokens.push(TokenEntry { initial: true, ..empty(name.parse().expect("it is a name"), role) });
-        }
-    }
-    tokens
-}
-
-fn empty(name: TokenName, role: Role) -> TokenEntry {
-    TokenEntry { name, role, digests: Vec::new(), initial: false, identity_header: None }
-}
-
 /// With a role, the name may be new.
 fn change(
     dir: &Path,
@@ -105,8 +93,8 @@ fn change(
     edit: impl FnOnce(&mut TokenEntry) -> Result<()>,
 ) -> Result<Deployment> {
     let revised = Deployment::revise(dir, false, |cluster| {
-        let known = all(cluster).into_iter().find(|entry| entry.name == *name);
-        let entry = known.or(role.map(|role| empty(name.clone(), role)));
+        let known = cluster.all_tokens().into_iter().find(|entry| entry.name == *name);
+        let entry = known.or(role.map(|role| TokenEntry::new(name.clone(), role)));
         let mut entry =
             entry.with_context(|| format!("no token is named {name}: a new one needs `token add --role`"))?;
         edit(&mut entry)?;
@@ -119,7 +107,7 @@ fn change(
 }
 
 fn list(cluster: &ClusterFile) -> Result<()> {
-    for TokenEntry { name, role, digests, initial, identity_header } in all(cluster) {
+    for TokenEntry { name, role, digests, initial, identity_header } in cluster.all_tokens() {
         let state = match digests.len() + usize::from(initial) {
             0 => ", revoked".into(),
             1 => String::new(),
@@ -140,7 +128,7 @@ impl Deployment {
     /// Brings every client's file up to date with the servers' addresses and authorities, and removes those
     /// whose tokens are revoked.
     pub(crate) fn write_clients(&self) -> Result<()> {
-        for TokenEntry { name, digests, initial, .. } in all(self.cluster()) {
+        for TokenEntry { name, digests, initial, .. } in self.cluster().all_tokens() {
             let path = self.token_path(name.as_str());
             let current = |path: &Path| {
                 let token = ClientFile::load(path).ok()?.token?;

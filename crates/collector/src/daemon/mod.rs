@@ -19,7 +19,6 @@ mod state;
 mod survey;
 mod uplink;
 
-use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
@@ -27,10 +26,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use floodwatch_config::read_text;
+use floodwatch_daemon::probes;
 use floodwatch_daemon::signals::{Signal, Signals};
 use floodwatch_daemon::systemd::bad_configuration;
 use floodwatch_victims::Prefixes;
-use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tracing::{info, warn};
 
@@ -77,9 +76,9 @@ pub(crate) fn run(config: &Path, local: Local) -> Result<()> {
     start_traffic(&plan.source, &shared, most, threads, &mut tasks)?;
     tasks.spawn(Follower::new(shared.clone(), local, kept, threads, judges).run());
     if let Some(address) = plan.metrics {
-        let listener = listen(address).with_context(|| format!("cannot serve metrics on {address}"))?;
-        let routes = http::routes(shared.clone());
-        tasks.spawn(async { Ok(axum::serve(listener, routes).await?) });
+        let listener =
+            probes::listen(address).with_context(|| format!("cannot serve metrics on {address}"))?;
+        tokio::spawn(probes::serve(listener, http::routes(shared.clone())));
     }
     let ended = runtime.block_on(async {
         let mut health = std::pin::pin!(health::watch(&shared));
@@ -125,12 +124,4 @@ fn start_traffic(
         }
     }
     Ok(())
-}
-
-fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
-    let socket = floodwatch_daemon::bind::socket_for(address, socket2::Type::STREAM)?;
-    socket.set_reuse_address(true)?;
-    socket.bind(&address.into())?;
-    socket.listen(64)?;
-    TcpListener::from_std(socket.into())
 }

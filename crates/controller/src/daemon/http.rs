@@ -10,12 +10,12 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::get;
 use floodwatch_client::words::word;
+use floodwatch_daemon::probes;
 use floodwatch_model::mitigation::{DiversionState, OutputStatus};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, prometheus_text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
-use tokio::net::TcpListener;
 use tokio::sync::watch;
 
 use super::status::Status;
@@ -24,15 +24,15 @@ const STUCK_AFTER: Duration = Duration::from_secs(5);
 
 type Statuses = State<watch::Receiver<Status>>;
 
-pub async fn start(address: SocketAddr, statuses: watch::Receiver<Status>) -> Result<()> {
-    let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+pub fn start(address: SocketAddr, statuses: watch::Receiver<Status>) -> Result<()> {
+    let listener = probes::listen(address).with_context(|| format!("cannot listen on {address}"))?;
     let health = async |State(status): Statuses| answer(stuck(&status.borrow()));
     let readiness = async |State(status): Statuses| answer(not_ready(&status.borrow()));
     let routes = Router::new()
         .route("/healthz", get(health))
         .route("/readyz", get(readiness))
         .route("/metrics", get(metrics));
-    tokio::spawn(axum::serve(listener, routes.with_state(statuses)).into_future());
+    tokio::spawn(probes::serve(listener, routes.with_state(statuses)));
     Ok(())
 }
 
@@ -41,7 +41,9 @@ fn stuck(status: &Status) -> Option<String> {
 }
 
 fn not_ready(status: &Status) -> Option<String> {
-    let failing = |output: &OutputStatus| Some(format!("output {}: {}", output.name, output.error.as_ref()?));
+    // An output's own words may name a victim, and this needs no token.
+    let failing =
+        |output: &OutputStatus| output.error.as_ref().map(|_| format!("output {} is failing", output.name));
     (stuck(status).or_else(|| status.at.is_none().then(|| "it is standing by".into())))
         .or_else(|| status.trouble.clone())
         .or_else(|| status.outputs.iter().find_map(failing))

@@ -83,7 +83,7 @@ pub async fn run(settings: Settings) -> Result<()> {
     settings.load(&outputs).map_err(bad_configuration)?;
     let status = watch::Sender::new(Status::default());
     if let Some(address) = settings.listen {
-        http::start(address, status.subscribe()).await?;
+        http::start(address, status.subscribe())?;
     }
     let start = async {
         client.check_access().await?;

@@ -34,6 +34,7 @@ pub struct OutputEntry {
     flowspec: Option<ActionEntry>,
     program: Option<PathBuf>,
     args: Option<Vec<String>>,
+    #[serde(default, deserialize_with = "unquoted_url")]
     url: Option<Url>,
     token_file: Option<PathBuf>,
     ca_file: Option<PathBuf>,
@@ -44,6 +45,11 @@ pub struct OutputEntry {
     next_hop_v6: Option<Ipv6Addr>,
     communities: Option<Vec<Community>>,
     local_preference: Option<u32>,
+}
+
+/// The library's own error quotes the URL, which may hold a secret.
+fn unquoted_url<'de, D: serde::Deserializer<'de>>(text: D) -> Result<Option<Url>, D::Error> {
+    String::deserialize(text)?.parse().map(Some).map_err(serde::de::Error::custom)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]

@@ -4,20 +4,22 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::{Body, HttpBody};
+use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use floodwatch_config::{Role, ServerConfig};
 use futures_util::StreamExt;
+use http_body_util::{BodyExt, LengthLimitError, Limited};
 use tokio::sync::watch;
 use tower_http::cors::{AllowOrigin, CorsLayer};
 use tracing::{info, warn};
 
 use super::Api;
-use super::callers::{Callers, is_loopback};
+use super::callers::{Caller, Callers, is_loopback};
 use super::error::{Answer, Refusal};
+use super::room::Place;
 
 pub const LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
 /// Room for an order.
@@ -26,6 +28,26 @@ const MAX_BODY_BYTES: u64 = 1024;
 /// Where a request's connection comes from.
 #[derive(Clone, Copy)]
 pub struct Source(pub IpAddr);
+
+/// What a request has shown. A body or a quorum can take any time to come, so a handler asks again just before
+/// its request takes effect.
+#[derive(Clone)]
+pub struct Permit {
+    callers: watch::Receiver<Callers>,
+    headers: HeaderMap,
+    needed: Role,
+}
+
+impl Permit {
+    /// By the revision in force now.
+    pub fn caller(&self) -> Answer<Caller> {
+        self.callers.borrow().admit(&self.headers, self.needed)
+    }
+
+    async fn until_revoked(mut self) {
+        _ = self.callers.wait_for(|callers| callers.admit(&self.headers, self.needed).is_err()).await;
+    }
+}
 
 /// The callers of each revision, as it comes into force.
 pub fn follow(mut configs: watch::Receiver<Arc<ServerConfig>>) -> watch::Receiver<Callers> {
@@ -53,7 +75,7 @@ pub fn cors(config: &ServerConfig) -> CorsLayer {
         .max_age(Duration::from_secs(3600))
 }
 
-/// Lets through those who have the role, and hands the handler their [`super::callers::Caller`].
+/// Lets through those who have the role, and hands the handler their [`Permit`].
 pub async fn guard(
     State((api, needed)): State<(Arc<Api>, Role)>,
     mut request: Request,
@@ -65,9 +87,10 @@ pub async fn guard(
         api.metrics.access_refused.inc();
         warn!("refused {method} {} from {from}: {refusal}", uri.path());
     })?;
-    let is_stream = uri.path() == "/v1/stream";
-    let revoked = is_stream.then(|| until_revoked(api.callers.clone(), credentials(request.headers())));
-    request.extensions_mut().insert(caller.clone());
+    request.extensions().get::<Arc<Place>>().expect("every connection has one").on_admitted();
+    let permit = Permit { callers: api.callers.clone(), headers: credentials(request.headers()), needed };
+    let revoked = (uri.path() == "/v1/stream").then(|| permit.clone().until_revoked());
+    request.extensions_mut().insert(permit);
     let response = next.run(request).await;
     if matches!(needed, Role::Operator | Role::Admin) {
         info!("{} from {from}: {method} {uri}: {}", caller.name, response.status());
@@ -85,8 +108,16 @@ fn credentials(headers: &HeaderMap) -> HeaderMap {
     headers.iter().filter_map(|(name, value)| Some((name.clone(), copy(value)?))).collect()
 }
 
-async fn until_revoked(mut callers: watch::Receiver<Callers>, headers: HeaderMap) {
-    _ = callers.wait_for(|callers| callers.admit(&headers, Role::Read).is_err()).await;
+/// For the two requests that `small_bodies` lets pass.
+pub async fn large_body(body: Body, most: usize) -> Answer<Bytes> {
+    match Limited::new(body, most).collect().await {
+        Ok(body) => Ok(body.to_bytes()),
+        Err(error) if error.is::<LengthLimitError>() => Err(Refusal::new(
+            StatusCode::PAYLOAD_TOO_LARGE,
+            format!("this request takes a body of at most {} MiB", most >> 20),
+        )),
+        Err(error) => Err(Refusal::new(StatusCode::BAD_REQUEST, format!("the body was cut off: {error}"))),
+    }
 }
 
 pub async fn small_bodies(request: Request) -> Answer<Request> {

@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use axum::Json;
-use axum::body::{Body, Bytes, to_bytes};
+use axum::body::{Body, Bytes};
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode};
+use axum::{Extension, Json};
 use floodwatch_config::{Address, ClusterFile, Role, ServerConfig, parse_toml};
 use floodwatch_model::names::{ServerName, list};
 use floodwatch_model::topology::Topology;
@@ -27,6 +27,7 @@ use tracing::info;
 use utoipa::{IntoParams, ToSchema};
 
 use super::Api;
+use super::access::{Permit, large_body};
 use super::callers::Callers;
 use super::error::{Answer, Refusal};
 use crate::peers::Errand;
@@ -66,14 +67,12 @@ pub struct Applied {
 pub async fn apply(
     State(api): State<Arc<Api>>,
     options: Result<Query<Options>, QueryRejection>,
+    Extension(permit): Extension<Permit>,
     headers: HeaderMap,
     body: Body,
 ) -> Answer<Json<Applied>> {
     let Query(Options { dry_run }) = options?;
-    let text = to_bytes(body, MAX_FILE_BYTES)
-        .await
-        .context("the file is too large, or was cut off")
-        .map_err(invalid)?;
+    let text = large_body(body, MAX_FILE_BYTES).await?;
     api.confirmed_read().await?;
     let (config, mut logged) = (api.revisions.config(), api.revisions.logged());
     let (last, members) = logged.borrow().clone();
@@ -83,6 +82,7 @@ pub async fn apply(
     if last.as_ref().is_some_and(|last| last.number > config.cluster.revision) {
         return Err(Refusal::unavailable("this server is still taking the last revision: ask another"));
     }
+    permit.caller()?;
     let (own, present) = (config.clone(), members.clone());
     let draft = spawn_blocking(move || Draft::new(&own, &present, &text)).await.expect("a panic aborts")?;
     if draft.callers.admit(&headers, Role::Admin).is_err() {
@@ -98,6 +98,7 @@ pub async fn apply(
 
     if last.is_none_or(|last| last.number < number) {
         hand_out(&api, &config.name, &draft, &members).await.map_err(conflict)?;
+        permit.caller()?;
         info!("an operator is applying revision {number}");
         api.call(move |node, _| node.propose_revision(draft.revision)).await?;
         let is_logged = logged.wait_for(|(last, _)| last.as_ref().is_some_and(|last| last.number >= number));

@@ -32,23 +32,19 @@ impl Callers {
         let reading = if has_own { Role::Read } else { Role::Controller };
         let shared = |name: &str, role| Caller { name: name.into(), role, is_shared: true };
         let mut by_digest = HashMap::new();
-        for (name, role, token) in [
-            (INITIAL_READER, reading, file.read_token.as_ref()),
-            (INITIAL_ADMIN, Role::Admin, Some(&file.admin_token)),
-        ] {
-            let token = token.filter(|_| cluster.keeps_initial_token(name));
-            by_digest
-                .extend(token.map(|token| (TokenDigest::of(token.expose()), (shared(name, role), None))));
-        }
-        for entry in &cluster.tokens {
+        for entry in cluster.all_tokens() {
             let caller = match (entry.name.as_str(), entry.role) {
                 (INITIAL_READER, Role::Read) => shared(INITIAL_READER, reading),
-                (INITIAL_ADMIN, role) => shared(INITIAL_ADMIN, role),
+                (name @ (INITIAL_READER | INITIAL_ADMIN), role) => shared(name, role),
                 (name, role) => Caller { name: name.into(), role, is_shared: false },
             };
-            by_digest.extend(
-                entry.digests.iter().map(|&it| (it, (caller.clone(), entry.identity_header.clone()))),
-            );
+            let initial = match entry.name.as_str() {
+                INITIAL_READER => file.read_token.as_ref(),
+                _ => Some(&file.admin_token),
+            };
+            let initial = initial.filter(|_| entry.initial).map(|token| TokenDigest::of(token.expose()));
+            let digests = entry.digests.into_iter().chain(initial);
+            by_digest.extend(digests.map(|it| (it, (caller.clone(), entry.identity_header.clone()))));
         }
         Self { by_digest, anybody: file.read_token.is_none().then(|| shared("anybody", reading)) }
     }

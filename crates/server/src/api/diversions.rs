@@ -6,11 +6,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::Json;
-use axum::body::{Body, to_bytes};
+use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
+use axum::{Extension, Json};
 use floodwatch_model::attack::{Attack, AttackId};
 use floodwatch_model::mitigation::{
     ControllerReport, ControllerStatus, DOWN_AFTER, Diversion, DiversionPage, DiversionState,
@@ -24,6 +24,7 @@ use tokio::time::timeout;
 use utoipa::IntoParams;
 
 use super::Api;
+use super::access::{Permit, large_body};
 use super::error::{Answer, Refusal};
 
 pub const REPORTS: &str = "/v1/controllers/";
@@ -152,6 +153,7 @@ fn bears_on(order: &Order, attack: &Attack, until: Option<UnixMs>) -> bool {
 pub async fn report(
     State(api): State<Arc<Api>>,
     name: Result<Path<String>, PathRejection>,
+    Extension(permit): Extension<Permit>,
     body: Body,
 ) -> Answer<StatusCode> {
     let Path(name) = name?;
@@ -161,12 +163,13 @@ pub async fn report(
         ));
     }
     let read = timeout(REPORT_TIMEOUT, async {
-        let _turn = api.controllers.turns.acquire().await?;
-        anyhow::Ok(serde_json::from_slice::<ControllerReport>(&to_bytes(body, MAX_REPORT_BYTES).await?)?)
+        let _turn = api.controllers.turns.acquire().await.expect("it is never closed");
+        let report = serde_json::from_slice::<ControllerReport>(&large_body(body, MAX_REPORT_BYTES).await?);
+        report.map_err(|error| Refusal::new(StatusCode::BAD_REQUEST, error))
     });
-    let read = read.await.map_err(|_| Refusal::unavailable("the report took too long"))?;
-    let mut report = read.map_err(|error| Refusal::new(StatusCode::BAD_REQUEST, error))?;
+    let mut report = read.await.map_err(|_| Refusal::unavailable("the report took too long"))??;
     let at_ms = api.call(|node, now| node.time(now).best).await?;
+    permit.caller()?;
 
     let conflict = |why| Refusal::new(StatusCode::CONFLICT, why);
     let mut heard = api.controllers.heard.lock();

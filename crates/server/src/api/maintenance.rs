@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use utoipa::ToSchema;
 
 use super::Api;
-use super::callers::Caller;
+use super::access::Permit;
 use super::error::{Answer, Refusal};
 
 /// So that a forgotten window leaves no router unwatched for good.
@@ -78,7 +78,7 @@ pub async fn list(State(api): State<Arc<Api>>) -> Answer<Json<MaintenancePage>> 
 ))]
 pub async fn change(
     State(api): State<Arc<Api>>,
-    Extension(caller): Extension<Caller>,
+    Extension(permit): Extension<Permit>,
     body: Bytes,
 ) -> Answer<Json<MaintenancePage>> {
     let MaintenanceChange { vantages, for_s, note } = serde_json::from_slice(&body).map_err(invalid)?;
@@ -87,6 +87,7 @@ pub async fn change(
         return Err(invalid(format!("name 1 to {MOST_OUT} vantages, for 30 days at most")));
     }
     api.confirmed_read().await?;
+    let caller = permit.caller()?;
     let (config, named): (_, BTreeSet<_>) = (api.revisions.config(), vantages.iter().collect());
     let committed = async {
         loop {

@@ -12,6 +12,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 use super::room::{Charge, Place};
+use super::serve::MAX_HEAD_BYTES;
 
 /// A buffer grows by doubling.
 const BUFFER_OVERHEAD: usize = 2;
@@ -57,7 +58,8 @@ impl AsyncRead for Metered {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.tcp).poll_read(cx, buffer))?;
-        self.received += buffer.filled().len() - before;
+        // A body passes through the buffer of a head. Its handler has a limit of its own.
+        self.received = MAX_HEAD_BYTES.min(self.received + buffer.filled().len() - before);
         if BUFFER_OVERHEAD * self.received > self.buffer.bytes() {
             self.buffer = self.place.charge(BUFFER_OVERHEAD * self.received);
         }

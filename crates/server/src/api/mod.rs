@@ -40,6 +40,7 @@ use floodwatch_store::{Store, StoreError};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::{sleep, timeout};
+use tower_http::timeout::RequestBodyTimeoutLayer;
 
 use self::callers::Callers;
 use self::diversions::Controllers;
@@ -124,16 +125,19 @@ fn router(api: Arc<Api>) -> Router {
         .route_layer(only(Role::Read));
     let report = Router::new()
         .route("/v1/controllers/{name}", put(diversions::report))
+        .route_layer(map_request(no_parameters))
         .route_layer(only(Role::Controller));
     let operate = Router::new()
-        .route("/v1/admin/cells/{cell}/relearn", post(admin::relearn))
         .route("/v1/admin/orders", post(orders::give))
         .route("/v1/admin/maintenance", post(maintenance::change))
         .route("/v1/admin/controllers/{name}", delete(diversions::forget))
+        .route_layer(map_request(no_parameters))
+        .route("/v1/admin/cells/{cell}/relearn", post(admin::relearn))
         .route_layer(only(Role::Operator));
     let administer = Router::new()
-        .route(apply::PATH, put(apply::apply))
         .route("/v1/admin/backup", post(admin::backup))
+        .route_layer(map_request(no_parameters))
+        .route(apply::PATH, put(apply::apply))
         .route_layer(only(Role::Admin));
     Router::new()
         .route("/healthz", get(state::healthz))
@@ -147,13 +151,14 @@ fn router(api: Arc<Api>) -> Router {
         .method_not_allowed_fallback(async || {
             Refusal::new(StatusCode::METHOD_NOT_ALLOWED, "wrong method for this path")
         })
+        .layer(RequestBodyTimeoutLayer::new(serve::MAX_STALL))
         .layer(map_request(access::small_bodies))
         .layer(map_response(never_cached))
         .layer(access::cors(&api.revisions.config()))
         .with_state(api)
 }
 
-/// For the paths that take none. A client that counts on a filter must learn that there is no such thing.
+/// For the paths that take none. A client that counts on a filter, or on a dry run, must learn that there is no such thing.
 async fn no_parameters(request: Request) -> Answer<Request> {
     match request.uri().query().is_none_or(str::is_empty) {
         true => Ok(request),

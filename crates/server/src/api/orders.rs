@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use utoipa::IntoParams;
 
 use super::Api;
+use super::access::Permit;
 use super::callers::Caller;
 use super::error::{Answer, Refusal};
 
@@ -69,12 +70,13 @@ pub async fn list(
 ))]
 pub async fn give(
     State(api): State<Arc<Api>>,
-    Extension(caller): Extension<Caller>,
+    Extension(permit): Extension<Permit>,
     body: Bytes,
 ) -> Answer<Json<Order>> {
     let order: NewOrder = serde_json::from_slice(&body).map_err(invalid)?;
-    let (given, lasts) = checked(giver(&caller, &order), order).map_err(invalid)?;
+    let (given, lasts) = checked(giver(&permit.caller()?, &order), order).map_err(invalid)?;
     api.confirmed_read().await?;
+    let caller = permit.caller()?;
     let refusal = |error| match error {
         OrderError::NotOpen(_) => Refusal::new(StatusCode::NOT_FOUND, error).with_code("no-attack"),
         OrderError::TooManyRoutes | OrderError::TooMany => Refusal::new(StatusCode::CONFLICT, error),

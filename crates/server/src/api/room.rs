@@ -2,6 +2,7 @@
 //!
 //! Only an event stream holds its place, and streams cannot take every place. Any other connection may be
 //! closed to make room, the one that has stood still longest first. So a newcomer always gets in.
+//! Strangers, who have shown no token, have memory apart, and make room among themselves.
 
 use std::collections::HashMap;
 use std::net::IpAddr;
@@ -14,8 +15,10 @@ use prometheus_client::metrics::counter::Counter;
 use tokio::sync::Notify;
 use tracing::warn;
 
-/// For requests as they arrive, and for answers that clients have yet to take.
+/// For requests as they arrive, and for answers that clients have yet to take. Strangers have as much again.
 const MAX_BYTES: usize = 24 << 20;
+/// A connection counts for no more, so that an answer of any size reaches several readers at once.
+const MAX_COUNTED_BYTES: usize = MAX_BYTES / 8;
 /// A connection that holds no more is never closed for memory. All such together stay under `MAX_BYTES`.
 const SMALL_BYTES: usize = 4 << 10;
 
@@ -24,7 +27,8 @@ pub struct Room {
     places: Mutex<HashMap<u64, Arc<Place>>>,
     /// Orders events. A place is named by its value on entry.
     ticks: AtomicU64,
-    bytes: AtomicUsize,
+    strangers_bytes: AtomicUsize,
+    admitted_bytes: AtomicUsize,
     turned_away: Counter,
 }
 
@@ -33,9 +37,21 @@ pub struct Place {
     id: u64,
     source: IpAddr,
     moved_at: AtomicU64,
-    bytes: AtomicUsize,
+    held: Mutex<Held>,
     is_stream: AtomicBool,
     closed: Notify,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Held {
+    bytes: usize,
+    is_admitted: bool,
+}
+
+impl Held {
+    fn counted(self) -> usize {
+        self.bytes.min(MAX_COUNTED_BYTES)
+    }
 }
 
 /// Memory that a connection holds, until this is dropped.
@@ -44,25 +60,36 @@ pub struct Charge(Arc<Place>, usize);
 impl Room {
     /// Of `most` places, an eighteenth is never given to a stream, and as many again only to a controller's.
     pub fn new(most: usize, turned_away: Counter) -> Arc<Self> {
-        let (places, ticks, bytes) = Default::default();
-        Arc::new(Self { most, places, ticks, bytes, turned_away })
+        let (places, ticks, strangers_bytes, admitted_bytes) = Default::default();
+        Arc::new(Self { most, places, ticks, strangers_bytes, admitted_bytes, turned_away })
     }
 
     pub fn enter(self: &Arc<Self>, source: IpAddr) -> Arc<Place> {
         let mut places = self.places.lock();
         let neighbours = || places.values().filter(|place| place.source == source).count();
         if places.len() >= share(self.most, source) && neighbours() >= share(self.most, source) {
-            self.close_one(&mut places, "connections from one address", |p| {
-                p.source == source && !p.is_stream()
-            });
+            self.free_place(&mut places, "connections from one address", |place| place.source == source);
         } else if places.len() >= self.most {
-            self.close_one(&mut places, "connections", |place| !place.is_stream());
+            self.free_place(&mut places, "connections", |_| true);
         }
-        let (id, (bytes, is_stream, closed)) = (self.ticks.fetch_add(1, Relaxed), Default::default());
+        let (id, (held, is_stream, closed)) = (self.ticks.fetch_add(1, Relaxed), Default::default());
         let place =
-            Arc::new(Place { room: self.clone(), id, source, moved_at: id.into(), bytes, is_stream, closed });
+            Arc::new(Place { room: self.clone(), id, source, moved_at: id.into(), held, is_stream, closed });
         places.insert(id, place.clone());
         place
+    }
+
+    /// Everybody begins as a stranger, so some are spared: half of the places that no stream can take.
+    fn free_place(&self, places: &mut HashMap<u64, Arc<Place>>, limit: &str, among: impl Fn(&Place) -> bool) {
+        let strangers = places.values().filter(|place| among(place) && !place.held().is_admitted).count();
+        let is_a_crowd = strangers > self.most / 36;
+        self.close_one(places, limit, |p| {
+            among(p) && !p.is_stream() && !(is_a_crowd && p.held().is_admitted)
+        });
+    }
+
+    fn bytes_beside(&self, held: Held) -> &AtomicUsize {
+        if held.is_admitted { &self.admitted_bytes } else { &self.strangers_bytes }
     }
 
     /// Returns what it held.
@@ -78,7 +105,7 @@ impl Room {
         warn!("the API is at its limit of {limit}, so it closes the one most idle, from {}", place.source);
         self.turned_away.inc();
         place.closed.notify_one();
-        Some(place.bytes.load(Relaxed))
+        Some(place.held().counted())
     }
 }
 
@@ -123,21 +150,46 @@ impl Place {
         has_room
     }
 
+    /// A request of its has shown a token that counts.
+    pub fn on_admitted(&self) {
+        self.change(|held| held.is_admitted = true);
+        self.make_room();
+    }
+
     pub fn charge(self: &Arc<Self>, bytes: usize) -> Charge {
-        let room = &self.room;
-        self.bytes.fetch_add(bytes, Relaxed);
-        if room.bytes.fetch_add(bytes, Relaxed) + bytes > MAX_BYTES {
-            let mut places = room.places.lock();
-            // Those that are closing still count in the room's total.
-            let mut held: usize = places.values().map(|place| place.bytes.load(Relaxed)).sum();
-            let is_large = |place: &Place| place.id != self.id && place.bytes.load(Relaxed) > SMALL_BYTES;
-            while held > MAX_BYTES
-                && let Some(freed) = room.close_one(&mut places, "memory for connections", is_large)
-            {
-                held = held.saturating_sub(freed);
-            }
-        }
+        self.change(|held| held.bytes += bytes);
+        self.make_room();
         Charge(self.clone(), bytes)
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Held)) {
+        let mut held = self.held.lock();
+        self.room.bytes_beside(*held).fetch_sub(held.counted(), Relaxed);
+        change(&mut held);
+        self.room.bytes_beside(*held).fetch_add(held.counted(), Relaxed);
+    }
+
+    fn make_room(&self) {
+        let (room, own) = (&self.room, self.held());
+        if room.bytes_beside(own).load(Relaxed) <= MAX_BYTES {
+            return;
+        }
+        let mut places = room.places.lock();
+        let counted = |place: &Place| {
+            Some(place.held()).filter(|it| it.is_admitted == own.is_admitted).map_or(0, Held::counted)
+        };
+        // Those that are closing still count in the room's total.
+        let mut held: usize = places.values().map(|place| counted(place)).sum();
+        let is_large = |place: &Place| place.id != self.id && counted(place) > SMALL_BYTES;
+        while held > MAX_BYTES
+            && let Some(freed) = room.close_one(&mut places, "memory for connections", is_large)
+        {
+            held = held.saturating_sub(freed);
+        }
+    }
+
+    fn held(&self) -> Held {
+        *self.held.lock()
     }
 
     fn is_stream(&self) -> bool {
@@ -153,8 +205,7 @@ impl Charge {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        self.0.bytes.fetch_sub(self.1, Relaxed);
-        self.0.room.bytes.fetch_sub(self.1, Relaxed);
+        self.0.change(|held| held.bytes -= self.1);
     }
 }
 
@@ -187,11 +238,39 @@ mod tests {
     #[test]
     fn memory_is_taken_from_whoever_has_stood_still_longest() {
         let room = Room::new(72, Counter::default());
-        let [small, busy, stalled, new] = [(); 4].map(|()| room.enter([192, 0, 2, 1].into()));
-        let held = [small.charge(SMALL_BYTES), busy.charge(MAX_BYTES / 3), stalled.charge(MAX_BYTES / 3)];
+        let [small, busy, stalled] = [(); 3].map(|()| room.enter([192, 0, 2, 1].into()));
+        let others = [(); 6].map(|()| room.enter([192, 0, 2, 1].into()));
+        let mut held =
+            vec![small.charge(SMALL_BYTES), busy.charge(MAX_BYTES / 8), stalled.charge(MAX_BYTES / 8)];
         busy.on_progress();
-        drop((new.charge(MAX_BYTES / 3), held));
-        assert_eq!([small, busy, stalled, new].map(|place| is_closed(&place)), [false, false, true, false]);
-        assert_eq!(room.bytes.load(Relaxed), 0);
+        held.extend(others.iter().map(|place| place.charge(MAX_BYTES / 8)));
+        drop(held);
+        assert_eq!([small, busy, stalled].map(|place| is_closed(&place)), [false, false, true]);
+        assert!(!others.iter().any(|place| is_closed(place)));
+        assert_eq!(room.strangers_bytes.load(Relaxed), 0);
+    }
+
+    #[test]
+    fn strangers_close_neither_a_stream_nor_a_slow_request() {
+        let room = Room::new(720, Counter::default());
+        let [stream, request] = [(); 2].map(|()| room.enter([127, 0, 0, 1].into()));
+        let _heads = [&stream, &request].map(|place| place.charge(2 * SMALL_BYTES));
+        stream.on_admitted();
+        request.on_admitted();
+        assert!(stream.begin_stream(false));
+        let crowd =
+            |bytes| Vec::from_iter((0..2000).map(|_| room.enter([127, 0, 0, 1].into()).charge(bytes)));
+        let _held = [crowd(128 << 10), crowd(0)];
+        assert!(!is_closed(&stream) && !is_closed(&request));
+        assert_eq!(room.places.lock().len(), 720);
+    }
+
+    #[test]
+    fn answers_larger_than_the_room_reach_their_readers() {
+        let room = Room::new(72, Counter::default());
+        let readers = [(); 4].map(|()| room.enter([192, 0, 2, 1].into()));
+        readers.iter().for_each(|place| place.on_admitted());
+        let _held = readers.each_ref().map(|place| place.charge(2 * MAX_BYTES));
+        assert!(!readers.iter().any(|place| is_closed(place)));
     }
 }

@@ -38,11 +38,11 @@ const ROLE: &str = "floodwatch-role";
 /// Files kept back for the links, the report sockets and the store, so that readers cannot starve them.
 const RESERVED_FILES: usize = crate::peers::MAX_CONNECTIONS + 512;
 /// For the request line and headers, with a proxy's cookies. Also bounds buffered output.
-const MAX_HEAD_BYTES: usize = 64 << 10;
+pub const MAX_HEAD_BYTES: usize = 64 << 10;
 /// For a TLS handshake, for a request's head, and between two requests.
 const PATIENCE: Duration = Duration::from_secs(5);
-/// A client that takes no bytes for this long is disconnected. A subscriber can resume from its cursor.
-const MAX_STALL: Duration = Duration::from_secs(30);
+/// A client that takes no bytes of an answer, or sends none of a body, for this long is disconnected. A subscriber can resume from its cursor.
+pub const MAX_STALL: Duration = Duration::from_secs(30);
 /// Without this the kernel would hold megabytes of expired statuses for each stalled subscriber.
 const MAX_UNSENT_BYTES: u32 = 32 << 10;
 /// What TLS may hold besides, where the room does not see it.
@@ -94,6 +94,7 @@ async fn answer(
 ) -> Result<Response, Infallible> {
     place.on_request();
     request.extensions_mut().insert(from);
+    request.extensions_mut().insert(place.clone());
     let is_controller = request.headers().get(ROLE).is_some_and(|role| role == "controller");
     let wants_copies = request.headers().contains_key(floodwatch_copies::HEADER);
     let mut response = TowerToHyperService::new(router).call(request).await?;

@@ -23,7 +23,7 @@ use crate::{prefixes, roster};
 #[group(id = "guards")]
 #[command(group = clap::ArgGroup::new("ours").required(true).multiple(true))]
 #[command(after_help = "Examples:
-  floodwatch guards table.mrt --roster roster.csv --community 64500:100 > proposed.csv
+  floodwatch guards table.mrt --roster roster.csv --community 64500:100 --prefixes prefixes.csv > proposed.csv
   floodwatch guards table.mrt --roster roster.csv --prefixes prefixes.csv --drift
 
 Review the proposal, then give it to `init --prefixes`. With --drift it exits 1 if the list has drifted.")]
