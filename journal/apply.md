@@ -29,3 +29,9 @@ two failures. `init --update` now keeps every judge, and moves one only when ask
 On loopback, on a busy 32-core VM. Four runs of 60 random steps on real servers lost and changed no verdict. A step was a restart of one or all, a wipe, a pause, flipped bits, a member replaced under a new
 name, or three to five or back, and three in four were under an alarm. The slowest `apply` took 0.4 s. With 200,000 prefixes it took 1.7 s. With one of three members dead for 70 s, an alarm was
 recorded 36 ms after another's restart. The random runs were a one-off; `tests/runbooks` has each step by itself.
+
+## The ledger's revision, and no file's
+
+Until 0.5.0 a server ran the higher of its file and the ledger's revision, so that a change could also be made by copying files and restarting. That let a dry run's file reach the collectors,
+and let a server that was behind vouch for regions and tokens that were no longer true. Now `apply` is the only way, the log dates each revision, and the members record the first.
+[unapplied-revision-spreads](bugs/unapplied-revision-spreads.md) and [status-misses-new-region](bugs/status-misses-new-region.md) have the details.

@@ -5,9 +5,10 @@ use std::fs;
 use floodwatch_config::{ClusterFile, KeyEntry};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::status::Status;
+use nix::sched::{CloneFlags, unshare};
 
 use crate::site::{Site, TRIO};
-use crate::support::wait_for;
+use crate::support::{run, wait_for};
 
 const CALM: &str = r#"cell_vantages{region="r0",cell="c0",state="calm"}"#;
 
@@ -48,12 +49,13 @@ fn a_revision_reaches_a_server_that_was_down_and_outlasts_a_restart_on_the_old_f
 }
 
 #[test]
-fn keys_are_rotated_by_apply_or_by_restarting_one_server_at_a_time() {
+fn keys_are_rotated_by_apply_and_stay_so_through_restarts() {
     let (mut site, past) = Site::with_history();
     site.revise(|file| set_keys(file, 1..=20, &[0, 1]));
     site.apply(0);
     site.vantages.order(|orders| orders.generation = 1);
     site.revise(|file| set_keys(file, 1..=20, &[1]));
+    site.apply(0);
     for k in TRIO {
         site.start(&[k]);
         site.wait_until_reading(Status::Clear);
@@ -72,6 +74,7 @@ fn an_edit_without_a_new_revision_is_refused_by_apply_and_by_both_ends_of_a_link
     let (mut site, _) = Site::with_history();
     site.edit(|file| file.tolerated_liars = 0.2);
     assert!(site.apply(2).contains("init --update"));
+    site.wipe(&[2]);
     site.start(&[2]);
     TRIO.iter()
         .for_each(|&k| site.wait_until_logged(k, "differs from this server's, but both say revision 1"));
@@ -88,4 +91,35 @@ fn an_edit_without_a_new_revision_is_refused_by_apply_and_by_both_ends_of_a_link
 fn a_server_that_is_started_twice_says_so() {
     let (site, _) = Site::with_history();
     assert!(site.run("server --config server-s0.toml", 2).contains("is in use"));
+}
+
+#[test]
+fn a_file_that_was_never_applied_gives_way_to_the_ledger() {
+    let (mut site, _) = Site::with_history();
+    site.revise(|file| set_keys(file, 20..=20, &[]));
+    for is_wiped in [false, true] {
+        if is_wiped {
+            site.wipe(&[2]);
+        }
+        site.start(&[2]);
+        wait_for("s2 to be ready", || site.get(2, "/readyz").is_some());
+        wait_for("the ledger's revision", || site.metric(2, "config_revision") == Some(1.0));
+        wait_for("every vantage", || site.metric(2, CALM) == Some(20.0));
+    }
+    assert!(site.apply(0).contains("removes the keys of vantages: 20"));
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_revision_is_applied_beside_a_full_disk() {
+    unshare(CloneFlags::CLONE_NEWNS).unwrap();
+    run("mount", "--make-rprivate /");
+    let mut site = Site::write("http");
+    fs::create_dir_all(site.data(0)).unwrap();
+    run("mount", &format!("-t tmpfs -o size=8m,mode=700 small {}", site.data(0).display()));
+    site.start(&TRIO);
+    site.wait_until_reading(Status::Clear);
+    fs::write(site.data(0).join("filler"), vec![0; 8 << 20]).unwrap_err();
+    site.run("token add . alice --role read", 0);
+    site.apply(0);
 }

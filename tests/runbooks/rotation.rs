@@ -178,3 +178,27 @@ fn a_running_cluster_moves_to_a_companys_authority_and_renews_its_certificates()
     site.kill(&[2]);
     site.alarm_after(&past);
 }
+
+#[test]
+fn a_spoilt_renewal_holds_up_no_revision_and_check_knows_the_authority_in_force() {
+    let mut site = Site::write("https");
+    site.start(&TRIO);
+    site.wait_until_reading(Status::Clear);
+    let (company, first) = (Company::new(&site), fs::read(site.path("cluster.toml")).unwrap());
+    site.run("init . --update --ca company.pem", 0);
+    site.trust_admin_file();
+    site.apply(0);
+    company.issue(&site, 2, &[&private_address().ip().to_string()], 365);
+    site.start(&[2]);
+    site.wait_until_reading(Status::Clear);
+
+    let sound = fs::read(site.path("s2.pem")).unwrap();
+    fs::write(site.path("s2.pem"), [0x30, 0x82, 0xff]).unwrap();
+    site.run("token add . alice --role read", 0);
+    site.apply(0);
+    wait_for("s2 to take it", || site.metric(2, "config_revision") == Some(3.0));
+
+    fs::write(site.path("s2.pem"), sound).unwrap();
+    fs::write(site.path("cluster.toml"), first).unwrap();
+    site.run("check server-s2.toml", 0);
+}

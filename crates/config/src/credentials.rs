@@ -9,6 +9,13 @@ use floodwatch_model::keys::FleetSecret;
 
 use crate::{CertificateFiles, ClusterFile, Identity, PeerTls, ServerFile};
 
+/// What `[certificate]` and `[api_certificate]` held at the start, or at the last reload that was sound.
+#[derive(Clone, Debug)]
+pub struct Certificates {
+    own: Option<Identity>,
+    api: Option<Identity>,
+}
+
 impl ServerFile {
     /// Oldest first, without those that the revision has retired.
     fn generations(
@@ -38,19 +45,24 @@ impl ServerFile {
         Ok((self.newest(cluster)?.0.clone(), former.map(|held| held.1.clone())))
     }
 
-    /// Reads the certificate as it is now. Its `ca` is every authority that counts.
-    pub fn peer_tls(&self, cluster: &ClusterFile) -> Result<Option<PeerTls>> {
+    pub fn read_certificates(&self) -> Result<Certificates> {
+        let read = |files: &Option<CertificateFiles>| files.as_ref().map(CertificateFiles::read).transpose();
+        Ok(Certificates { own: read(&self.certificate)?, api: read(&self.api_certificate)? })
+    }
+
+    /// Its `ca` is every authority that counts.
+    pub fn peer_tls(&self, cluster: &ClusterFile, read: &Certificates) -> Result<Option<PeerTls>> {
         let own = self.newest(cluster)?.1.map(|tls| tls.identity.clone());
-        let identity = self.certificate.as_ref().map(CertificateFiles::read).transpose()?.or(own);
+        let identity = read.own.clone().or(own);
         let authorities = self.generations(cluster).filter_map(|held| Some(held.2?.ca.as_str()));
         let ca = authorities.chain(cluster.ca.as_deref()).collect::<Vec<_>>().join("\n");
         Ok(identity.map(|identity| PeerTls { ca, identity }))
     }
 
-    /// Likewise. Readers have until the end of a rotation to learn of the new authority.
-    pub fn api_identity(&self, cluster: &ClusterFile) -> Result<Identity> {
-        if let Some(files) = self.api_certificate.as_ref().or(self.certificate.as_ref()) {
-            return files.read();
+    /// Readers have until the end of a rotation to learn of the new authority.
+    pub fn api_identity(&self, cluster: &ClusterFile, read: &Certificates) -> Result<Identity> {
+        if let Some(identity) = read.api.as_ref().or(read.own.as_ref()) {
+            return Ok(identity.clone());
         }
         let tls = self.generations(cluster).find_map(|held| held.2);
         Ok(tls.context("an https api needs [tls]: run `floodwatch init --update`")?.identity.clone())

@@ -12,6 +12,7 @@ use floodwatch_model::names::ServerName;
 use floodwatch_model::topology::Topology;
 use serde::{Deserialize, Serialize};
 
+use crate::credentials::Certificates;
 use crate::folder_of;
 use crate::{
     Address, CertificateFiles, ClusterFile, Identity, NextSecrets, PeerTls, Secret, Version, read_text,
@@ -89,6 +90,7 @@ pub struct ServerConfig {
     pub file: ServerFile,
     /// Where that is.
     pub path: PathBuf,
+    pub certificates: Certificates,
 }
 
 impl ServerConfig {
@@ -97,7 +99,7 @@ impl ServerConfig {
         let cluster: ClusterFile = read_toml(&file.cluster)?;
         let topology = cluster.topology().with_context(|| format!("in {}", file.cluster.display()))?;
         file.check_peers(&cluster)
-            .and_then(|()| Self::new(path, file, cluster, topology))
+            .and_then(|()| Self::new(path, file.read_certificates()?, file, cluster, topology))
             .with_context(|| format!("in {}", path.display()))
     }
 
@@ -108,12 +110,11 @@ impl ServerConfig {
         check().map(drop).with_context(|| format!("in {}", path.display()))
     }
 
-    /// The same server in another revision. It keeps `data_dir`, which a command line may have set.
-    pub fn with_cluster(&self, cluster: ClusterFile) -> Result<Self> {
-        let topology = cluster.topology()?;
+    /// The same server in another revision. It reads no file, and keeps `data_dir`, which a command line may have set.
+    pub fn with_cluster(&self, cluster: ClusterFile, topology: Topology) -> Result<Self> {
         Ok(Self {
             data_dir: self.data_dir.clone(),
-            ..Self::new(&self.path, self.file.clone(), cluster, topology)?
+            ..Self::new(&self.path, self.certificates.clone(), self.file.clone(), cluster, topology)?
         })
     }
 
@@ -124,7 +125,13 @@ impl ServerConfig {
         let read = ServerFile::load(&self.path)?;
         ensure!(read.name == name, "{} is now the file of {}", self.path.display(), read.name);
         let file = ServerFile { cluster, data_dir, listen_reports, listen_peer, listen_api, peers, ..read };
-        let renewed = Self::new(&self.path, file, self.cluster.clone(), self.topology.clone())?;
+        let renewed = Self::new(
+            &self.path,
+            file.read_certificates()?,
+            file,
+            self.cluster.clone(),
+            self.topology.clone(),
+        )?;
         ensure!(
             renewed.fleet_secret == self.fleet_secret,
             "{} is of another deployment",
@@ -137,11 +144,19 @@ impl ServerConfig {
         Ok(Self { data_dir: self.data_dir.clone(), ..renewed })
     }
 
-    fn new(path: &Path, file: ServerFile, cluster: ClusterFile, topology: Topology) -> Result<Self> {
+    fn new(
+        path: &Path,
+        certificates: Certificates,
+        file: ServerFile,
+        cluster: ClusterFile,
+        topology: Topology,
+    ) -> Result<Self> {
         let Endpoints { listen, peers, is_https } = file.endpoints(&cluster)?;
         let (fleet_secret, former_secret) = file.fleet_secrets(&cluster)?;
-        let (peer_tls, api_tls) =
-            (file.peer_tls(&cluster)?, is_https.then(|| file.api_identity(&cluster)).transpose()?);
+        let (peer_tls, api_tls) = (
+            file.peer_tls(&cluster, &certificates)?,
+            is_https.then(|| file.api_identity(&cluster, &certificates)).transpose()?,
+        );
         Ok(Self {
             name: file.name.clone(),
             topology,
@@ -157,6 +172,7 @@ impl ServerConfig {
             admin_token: file.admin_token.clone(),
             file,
             path: path.into(),
+            certificates,
         })
     }
 }

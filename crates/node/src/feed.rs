@@ -101,6 +101,7 @@ pub struct Feed {
     pub(crate) version: u64,
     pub(crate) made: Mono,
     pub(crate) confirmed: bool,
+    pub(crate) revision: u64,
     pub(crate) ledger: Option<LedgerId>,
     pub(crate) tail: Arc<Tail>,
     pub(crate) statuses: Arc<Shared<Statuses>>,
@@ -111,6 +112,11 @@ impl Feed {
     /// its heads are behind no verdict that any server showed before the read began.
     pub fn is_confirmed(&self) -> bool {
         self.confirmed
+    }
+
+    /// The number of the revision that the log names, or 0.
+    pub fn revision(&self) -> u64 {
+        self.revision
     }
 
     pub fn statuses(&self) -> &Arc<Shared<Statuses>> {

@@ -30,7 +30,7 @@ pub use clock::Time;
 pub use cursor::{Cursor, CursorError};
 pub use feed::{Feed, Shared};
 pub use message::Message;
-pub use node::{Node, OrderError, RelearnError, Start};
+pub use node::{Node, OrderError, REVISION_GRACE, RelearnError, Start};
 #[cfg(feature = "planted")]
 pub use planted::Bug;
 pub use quorum::Ticket;

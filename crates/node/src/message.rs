@@ -6,6 +6,7 @@ use floodwatch_model::attack::{Calm, Flood, Hold, Unconfirmed};
 use floodwatch_model::finding::Finding;
 use floodwatch_model::names::{CellName, RegionName};
 use floodwatch_model::time::UnixMs;
+use floodwatch_model::verdict::Ruling;
 use floodwatch_model::view::CellView;
 use floodwatch_record::{Given, Key, Revision};
 use serde::{Deserialize, Serialize};
@@ -17,7 +18,7 @@ use crate::views::States;
 /// What the items of one message may weigh. With the rest it then fits a datagram of 1,200 bytes.
 pub(crate) const PAGE_BYTES: usize = 1100;
 /// About what a message weighs without its items.
-const HEAD_BYTES: usize = 46;
+const HEAD_BYTES: usize = 48;
 
 /// Encoded with postcard. Any change needs a new version of the links.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +47,8 @@ pub(crate) struct Page {
     pub said: UnixMs,
     /// The number of the schedule of maintenance that its judges know.
     pub schedule: u64,
+    /// The number of the revision that they run.
+    pub revision: u64,
     pub items: Arc<[Item]>,
 }
 
@@ -73,6 +76,13 @@ pub(crate) enum Item {
     /// Likewise, a new schedule.
     Maintenance(floodwatch_record::Schedule),
     Peaks(RegionName, Vec<Peak>),
+}
+
+impl Item {
+    /// Whether it can clear a region or end an attack.
+    pub(crate) fn is_calm(&self) -> bool {
+        matches!(self, Self::Calm(..) | Self::Finding(Finding { ruling: Ruling::Clear, .. }))
+    }
 }
 
 impl Message {

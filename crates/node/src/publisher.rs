@@ -56,10 +56,11 @@ impl Publisher {
         statuses: Statuses,
         ledger: Option<LedgerId>,
         confirmed: bool,
+        revision: u64,
     ) -> Feed {
         self.version += 1;
         let (version, tail) = (self.version, self.tail.clone());
-        Feed { version, made, confirmed, ledger, tail, statuses: Shared::new(statuses) }
+        Feed { version, made, confirmed, revision, ledger, tail, statuses: Shared::new(statuses) }
     }
 
     pub(crate) fn due(&self) -> Option<Mono> {
@@ -127,7 +128,7 @@ mod tests {
             };
             let statuses =
                 Statuses { regions: (0..64).map(status).collect(), now_ms: UnixMs(ms), ledger: None };
-            let feed = publisher.feed(Mono(Duration::from_millis(ms)), statuses, None, true);
+            let feed = publisher.feed(Mono(Duration::from_millis(ms)), statuses, None, true, 0);
             match publisher.admit(feed) {
                 Some(_) => (sent, events) = (ms, events + 1),
                 None => assert!(publisher.due().is_some() && alarms_at(ms) <= alarms_at(ms - 1)),

@@ -15,6 +15,7 @@ pub(crate) enum Reason {
     ClocksDisagree,
     /// In the ledger's own words.
     Ledger(String),
+    Revision(u64),
     NoVerdict,
     AlarmPending,
     NoJudge(CellName),
@@ -31,6 +32,9 @@ impl fmt::Display for Reason {
             Self::CatchingUp => f.write_str("this server is catching up with the ledger"),
             Self::ClocksDisagree => f.write_str("the clocks of the ledger's members disagree"),
             Self::Ledger(words) => f.write_str(words),
+            Self::Revision(number) => {
+                write!(f, "this server does not run revision {number}, which the ledger names")
+            }
             Self::NoVerdict => f.write_str("the region's first verdict is not recorded yet"),
             Self::AlarmPending => f.write_str("a flood was seen, and its alarm is not recorded yet"),
             Self::NoJudge(cell) => write!(f, "no judge of cell {cell} heard"),

@@ -14,6 +14,7 @@ use crate::record::Record;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Entry {
     Verdict(Record),
+    /// With no date, so it counts as old.
     Revision(Revision),
     Order(Given),
     /// As format 2 holds a schedule, with no date.
@@ -25,6 +26,8 @@ pub enum Entry {
     Rescheduled(Schedule, UnixMs),
     /// A majority's clocks have passed this. What has expired by then stays so, whatever they say later.
     Expired(UnixMs),
+    /// A revision, and when it came into force.
+    Revised(Revision, UnixMs),
 }
 
 /// A configuration that is put in force. The file itself, which names keys, stays out of the log.

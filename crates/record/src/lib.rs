@@ -17,5 +17,5 @@ pub use maintenance::{Absences, Schedule, Window};
 pub use orders::{Given, MOST_ROUTES, MOST_STANDING, Orders};
 pub use record::{Begin, Change, End, Key, Profile, Record, Summary, attack};
 pub use region::{Head, RegionState, Span};
-pub use state::State;
+pub use state::{Revised, State};
 pub use targets::target_of;

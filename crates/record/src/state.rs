@@ -18,11 +18,20 @@ use crate::region::{Core, Ends, RegionState};
 #[derive(Clone, Debug, Default)]
 pub struct State {
     revision: Option<Revision>,
+    revised: Option<Revised>,
     regions: BTreeMap<RegionName, RegionState>,
     orders: Orders,
     maintenance: Schedule,
     absences: Absences,
     is_format_3: bool,
+}
+
+/// How the revision in force came to be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revised {
+    pub at: UnixMs,
+    /// The number of the one before.
+    pub from: Option<u64>,
 }
 
 /// A checkpoint is a list of these, so that a later release can add a kind and still read the old.
@@ -38,6 +47,7 @@ enum Part<C> {
         orders: Notes,
         absences: Absences,
     },
+    Revised(Revised),
 }
 
 impl State {
@@ -62,16 +72,25 @@ impl State {
                 self.maintenance.windows.retain(|window| *at < window.until);
             }
             Entry::Format3 => self.is_format_3 = true,
-            Entry::Revision(revision) => {
-                // Only a recovery records a number twice, when no server is left that holds its file.
-                if self.revision().is_none_or(|last| revision.number >= last.number) {
-                    self.revision = Some(revision.clone());
-                }
-            }
+            Entry::Revision(revision) => self.revise(revision, None),
+            Entry::Revised(revision, at) => self.revise(revision, Some(*at)),
         }
     }
 
-    /// The configuration in force. None until one has been applied.
+    fn revise(&mut self, revision: &Revision, at: Option<UnixMs>) {
+        // Only a recovery records a number twice, when no server is left that holds its file.
+        if self.revision().is_none_or(|last| revision.number >= last.number) {
+            let last = self.revision.replace(revision.clone());
+            self.revised = at.map(|at| Revised { at, from: last.map(|last| last.number) });
+        }
+    }
+
+    /// None for a revision with no date.
+    pub fn revised(&self) -> Option<Revised> {
+        self.revised
+    }
+
+    /// The configuration in force. None until one has been recorded.
     pub fn revision(&self) -> Option<&Revision> {
         self.revision.as_ref()
     }
@@ -128,6 +147,7 @@ impl State {
                 .chain(orders)
                 .chain(maintenance)
                 .chain(format_3)
+                .chain(self.revised.map(Part::Revised))
                 .collect::<Vec<_>>(),
         )
     }
@@ -143,6 +163,7 @@ impl State {
                 Part::Orders(orders) => state.orders = orders,
                 Part::Maintenance(schedule) => state.maintenance = schedule,
                 Part::Revision(revision) => state.revision = Some(revision),
+                Part::Revised(revised) => state.revised = Some(revised),
                 Part::Format3 { ends, orders, absences } => {
                     for (name, ends) in ends {
                         let core = state.regions.remove(&name).ok_or(BadBytes)?.core;

@@ -37,6 +37,7 @@ pub enum Request {
 type Call = Box<dyn FnOnce(&mut Node, Now) + Send>;
 
 /// The API's way to the node. Each call gives none once the server is stopping.
+#[derive(Clone)]
 pub struct NodeHandle {
     pub requests: mpsc::Sender<Request>,
     /// Empty only before the node's first tick.
@@ -189,7 +190,10 @@ impl Driver {
             }
             Action::Recorded(region, recorded) => self.ingest.on_recorded(&region, recorded),
             Action::Alarm(region, alarm) => self.ingest.set_alarm(&region, alarm),
-            Action::Revision(revision) => info!("the ledger names revision {}", revision.number),
+            Action::Revision(revision) => {
+                info!("the ledger names revision {}", revision.number);
+                self.ingest.expect_revision(revision.number);
+            }
         }
     }
 

@@ -45,13 +45,13 @@ use tracing::{error, info};
 
 use crate::cluster_clock::ClusterClock;
 use crate::disk::Disk;
-use crate::driver::{Driver, NodeHandle, QUEUE, Request};
+use crate::driver::{Driver, NodeHandle, QUEUE};
 use crate::host::Clock;
 pub use crate::host::{Host, SystemHost};
 use crate::ingest::Ingest;
 use crate::metrics::Metrics;
 use crate::peers::Peers;
-use crate::revisions::Revisions;
+use crate::revisions::{Follower, Revisions};
 use crate::upgrade::Upgrade;
 use crate::wakes::Wakes;
 
@@ -97,24 +97,18 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
     let peers =
         Peers::start(revisions.watch(), revisions.logged(), revisions.applied(), desk, &metrics, inputs)?;
     priority::wake_promptly();
-    let handle = NodeHandle { requests: requests.clone(), feeds };
-    let api = api::start(revisions.clone(), peers.clone(), handle, disk.archive(), metrics.clone())?;
+    let handle = NodeHandle { requests, feeds };
+    let api = api::start(revisions.clone(), peers.clone(), handle.clone(), disk.archive(), metrics.clone())?;
     let (name, listen) = (config.name.clone(), &config.listen);
     info!(reports = %listen.reports, peers = %listen.peer, api = %listen.api, "server {name} is listening");
 
-    let (judges, gauges) = (ingest.clone(), metrics.clone());
-    let take = async move |config: Arc<ServerConfig>| {
-        gauges.revision.set(config.topology.revision() as i64);
-        let judges = judges.clone();
-        let reconfigure = move || {
-            judges.reconfigure(&config);
-            Arc::new(config.topology.clone())
-        };
-        let topology = spawn_blocking(reconfigure).await.expect("a panic aborts");
-        _ = requests.send(Request::Call(Box::new(|node, now| node.set_topology(now, topology)))).await;
-        gauges.forget_cells();
+    let follower = Follower {
+        revisions: revisions.clone(),
+        peers: peers.clone(),
+        node: handle,
+        ingest: ingest.clone(),
+        metrics: metrics.clone(),
     };
-    let following = revisions.clone().follow(peers.clone(), take);
     let (reloading, retiring, listening) = (revisions.clone(), revisions.clone(), peers.clone());
     let obey = async move {
         while std::mem::take(&mut is_reload_due) || signals.next().await == Signal::Reload {
@@ -156,7 +150,7 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
     let ended = runtime.block_on(async {
         tokio::select! {
             failed = serve => failed,
-            never = following => never,
+            never = follower.run() => never,
             number = listening.until_removed() => Err(bad_configuration(retiring.retire(number))),
             () = obey => Ok(()),
         }

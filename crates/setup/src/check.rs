@@ -6,10 +6,11 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
-use floodwatch_config::{ClusterFile, ServerConfig, ServerFile, read_toml};
+use floodwatch_config::{ClusterFile, ServerConfig, ServerFile, parse_toml, read_toml};
 use floodwatch_daemon::certificate::{certified_key, check_fits, check_for_peers, peer_names};
 use floodwatch_model::names::{ClusterName, ServerName};
 use floodwatch_model::topology::{Cell, Topology};
+use floodwatch_store::RevisionFile;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
@@ -66,7 +67,10 @@ fn load(path: &Path) -> Result<Topology> {
     }
     if !path.is_dir() && read_toml::<Kind>(path)?.fleet_secret.is_some() {
         let config = ServerConfig::load(path)?;
-        check_certificates(path, &ServerFile::load(path)?, &config.cluster)?;
+        let applied =
+            RevisionFile::in_force(&config.data_dir).map(|it| parse_toml::<ClusterFile>(&it.cluster));
+        let applied = applied.transpose()?.filter(|applied| applied.revision >= config.cluster.revision);
+        check_certificates(path, &config.file, applied.as_ref().unwrap_or(&config.cluster))?;
         return Ok(config.topology);
     }
     let file = if path.is_dir() { &path.join(CLUSTER) } else { path };
@@ -86,14 +90,15 @@ fn load(path: &Path) -> Result<Topology> {
 }
 
 fn check_certificates(path: &Path, file: &ServerFile, cluster: &ClusterFile) -> Result<()> {
-    if let Some(tls) = file.peer_tls(cluster)? {
+    let read = file.read_certificates()?;
+    if let Some(tls) = file.peer_tls(cluster, &read)? {
         let table = if file.certificate.is_some() { "certificate" } else { "tls" };
         check_for_peers(&tls, &peer_names(cluster, &file.name))
             .with_context(|| format!("in [{table}] of {}", path.display()))?;
     }
     let entry = cluster.server(&file.name)?;
     if entry.api.scheme() == "https" {
-        let (identity, host) = (file.api_identity(cluster)?, entry.api_address()?.host.to_string());
+        let (identity, host) = (file.api_identity(cluster, &read)?, entry.api_address()?.host.to_string());
         certified_key(&identity)
             .and_then(|key| check_fits(&key.cert[0], &host, SystemTime::now()))
             .with_context(|| format!("in the API's certificate of {}", path.display()))?;

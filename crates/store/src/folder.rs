@@ -65,6 +65,17 @@ impl Folder {
         Self::locked(dir, [folder].into_iter().chain(File::open(dir.join(OLD_LOCK))).collect(), None)
     }
 
+    /// Only for files that are replaced whole.
+    pub(crate) fn unlocked(dir: &Path) -> Self {
+        Self {
+            dir: dir.into(),
+            disk: None,
+            saving: Mutex::default(),
+            damage: Damage::default(),
+            _locks: Vec::new(),
+        }
+    }
+
     /// The lock is on the folder itself, where nobody can remove it from under a running server.
     fn locked(dir: &Path, locks: Vec<File>, disk: Option<Disk>) -> Result<Self> {
         let give_up = Instant::now() + LOCK_PATIENCE;
@@ -78,7 +89,7 @@ impl Folder {
                 }
             }
         }
-        Ok(Self { dir: dir.into(), disk, saving: Mutex::default(), damage: Damage::default(), _locks: locks })
+        Ok(Self { disk, _locks: locks, ..Self::unlocked(dir) })
     }
 
     pub fn path(&self) -> &Path {

@@ -1,13 +1,14 @@
 //! The files of revisions. The log names one by its hash, and holds nothing of it.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 
 use floodwatch_model::names::ServerName;
 use serde::{Deserialize, Serialize};
 
 use crate::Store;
 use crate::error::Result;
-use crate::folder::encode;
+use crate::folder::{Folder, encode};
 
 pub const PREFIX: &str = "revision-";
 const IN_FORCE: &str = "revision-in-force";
@@ -32,6 +33,11 @@ impl RevisionFile {
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         postcard::from_bytes(bytes).ok()
+    }
+
+    /// In the data folder of a server that may be running.
+    pub fn in_force(dir: &Path) -> Option<Self> {
+        Self::decode(&in_force(&Folder::unlocked(dir))?)
     }
 }
 
@@ -72,7 +78,11 @@ impl Store {
     }
 
     pub fn revision_in_force(&self) -> Option<Vec<u8>> {
-        let (number, digest) = self.folder().load(IN_FORCE)?;
-        self.revision(number, &digest)
+        in_force(self.folder())
     }
+}
+
+fn in_force(folder: &Folder) -> Option<Vec<u8>> {
+    let (number, digest) = folder.load(IN_FORCE)?;
+    folder.load(&name(number, &digest))
 }

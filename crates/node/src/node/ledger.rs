@@ -23,21 +23,21 @@ impl Node {
             log::Action::Send { to, message } => self.send(now, to, Body::Log(message)),
             log::Action::Write(write) => self.actions.push_back(Action::Write(write)),
             log::Action::Load { to, range } => self.actions.push_back(Action::Load { to, range }),
-            log::Action::Restore(checkpoint) => self.restore(now.mono, &checkpoint),
-            log::Action::Chosen(slot) => self.apply(now.mono, &slot),
+            log::Action::Restore(checkpoint) => self.restore(now, &checkpoint),
+            log::Action::Chosen(slot) => self.apply(now, &slot),
             log::Action::TakeCheckpoint(link) => self.log.on_checkpoint(link, self.state.checkpoint().into()),
             log::Action::ReadDone(id) => self.on_read_done(now, id),
         }
     }
 
-    fn restore(&mut self, now: Mono, checkpoint: &Checkpoint) {
+    fn restore(&mut self, now: Now, checkpoint: &Checkpoint) {
         let old = std::mem::replace(&mut self.state, State::restore(&checkpoint.state).expect(UNREADABLE));
         self.applied = checkpoint.link;
         let heads =
             self.state.regions().filter_map(|(name, region)| Some((name.clone(), region.head()?.seq)));
         *self.publisher.tail() = Tail::at(checkpoint.link.number, heads);
         for name in self.state.regions().map(|(name, _)| name.clone()).collect::<Vec<_>>() {
-            self.add_region(now, &name);
+            self.add_region(now.mono, &name);
         }
         for (name, region) in &mut self.regions {
             region.on_restored(self.state.region(name));
@@ -55,38 +55,35 @@ impl Node {
             self.actions.extend(told);
         }
         if self.maintenance().number != old.maintenance().number {
-            self.on_rescheduled(now, old.maintenance().number);
+            self.on_rescheduled(now.mono, old.maintenance().number);
         }
         self.on_applied(now, old.revision().map(|revision| revision.number));
     }
 
-    fn apply(&mut self, now: Mono, slot: &Slot) {
+    fn apply(&mut self, now: Now, slot: &Slot) {
         let revision = self.state.revision().map(|revision| revision.number);
         let schedule = self.maintenance().number;
         let entries = slot.entries().iter().map(|bytes| {
             let entry = Entry::decode(bytes).expect(UNREADABLE);
             self.state.apply(&entry);
             let record = entry.into_verdict()?;
-            self.on_recorded(now, &record);
+            self.on_recorded(now.mono, &record);
             Some(Shared::new(record.to_verdict()))
         });
         let shown = ShownSlot { entries: entries.collect(), bytes: slot.bytes().len() };
         self.publisher.tail().push(shown);
         self.applied = slot.link();
         if self.maintenance().number != schedule {
-            self.on_rescheduled(now, schedule);
+            self.on_rescheduled(now.mono, schedule);
         }
         self.on_applied(now, revision);
     }
 
-    fn on_applied(&mut self, now: Mono, last_revision: Option<u64>) {
-        if let Some(revision) =
-            self.state.revision().filter(|revision| Some(revision.number) != last_revision)
-        {
-            self.log.set_members(revision.members.iter().cloned());
-            self.actions.push_back(Action::Revision(revision.clone()));
+    fn on_applied(&mut self, now: Now, last_revision: Option<u64>) {
+        if self.revision().map(|revision| revision.number) != last_revision {
+            self.on_revised(now);
         }
-        (self.proposal_due, self.is_feed_due) = (Some(now), true);
+        (self.proposal_due, self.is_feed_due) = (Some(now.mono), true);
     }
 
     fn on_recorded(&mut self, now: Mono, record: &Record) {
@@ -153,7 +150,8 @@ impl Node {
         let verdicts = self.regions.iter().filter_map(verdict).map(Entry::Verdict);
         // The regions that do not fit have the next slot to themselves, since the others must wait a tick.
         let (mut entries, mut begins, mut room) = (Vec::new(), 0, MAX_BATCH);
-        let owed = revision.map(Entry::Revision).chain(expired.map(Entry::Expired)).chain(orders);
+        let owed =
+            revision.map(|it| Entry::Revised(it, time.best)).chain(expired.map(Entry::Expired)).chain(orders);
         let mut owed = owed.chain(verdicts).peekable();
         let format = owed.peek().filter(|_| !self.state.is_format_3()).map(|_| Entry::Format3);
         for entry in format.into_iter().chain(owed) {

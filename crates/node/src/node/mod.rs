@@ -6,6 +6,7 @@ mod maintenance;
 mod news;
 mod orders;
 mod reads;
+mod revision;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -21,6 +22,7 @@ use floodwatch_record::{Given, Revision, State};
 
 use self::keep::Keeper;
 pub use self::orders::OrderError;
+pub use self::revision::REVISION_GRACE;
 use crate::absent;
 use crate::action::Action;
 use crate::clock::{Clock, Time};
@@ -68,6 +70,9 @@ pub struct Node {
     applied: Link,
     /// An operator's order, until the log holds it.
     wanted_revision: Option<Revision>,
+    /// The revision before the one in force, and until when it may still be run.
+    grace: Option<(Option<u64>, Mono)>,
+    is_newcomer: bool,
     wanted_orders: Vec<Given>,
     wanted_maintenance: floodwatch_record::Schedule,
     /// The number of the schedule before the one in force, and when that changed here.
@@ -107,6 +112,8 @@ impl Node {
             state: State::default(),
             applied: Link::default(),
             wanted_revision: None,
+            grace: None,
+            is_newcomer: false,
             wanted_orders: Vec::new(),
             wanted_maintenance: Default::default(),
             last_schedule: (0, now.mono),
@@ -169,16 +176,6 @@ impl Node {
 
     pub fn topology(&self) -> &Arc<Topology> {
         &self.topology
-    }
-
-    /// Has the members propose it, until the log holds it or a later one.
-    pub fn propose_revision(&mut self, revision: Revision) {
-        self.wanted_revision = Some(revision);
-    }
-
-    /// The configuration that the log has in force.
-    pub fn revision(&self) -> Option<&Revision> {
-        self.state.revision()
     }
 
     /// None until this server holds a ledger.

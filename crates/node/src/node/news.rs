@@ -31,6 +31,9 @@ const PEAKS_PER_ITEM: usize = 3;
 impl Node {
     /// Takes a finding about whole links, from one of this server's own judges.
     pub fn on_finding(&mut self, now: Now, finding: Finding) {
+        if finding.ruling == Ruling::Clear && self.lacked_revision(now.mono).is_some() {
+            return;
+        }
         let time = self.time(now);
         if let Some(is_new) = self.take_finding(time, &finding, self.judges_schedule(now.mono)) {
             self.outbox.add_finding(now.mono, finding, is_new);
@@ -48,7 +51,8 @@ impl Node {
             let is_new = self.tell(time, &name, |region, state| region.on_flood(state, time, &flood, source));
             self.outbox.add_flood(now.mono, &name, flood, is_new);
         }
-        let calms = calms.into_iter().map(|calm| Item::Calm(name.clone(), calm));
+        let is_current = self.lacked_revision(now.mono).is_none();
+        let calms = calms.into_iter().filter(|_| is_current).map(|calm| Item::Calm(name.clone(), calm));
         let holds = holds.into_iter().map(|hold| Item::Hold(name.clone(), hold));
         let unconfirmed = unconfirmed.map(|mut list| {
             list.truncate(MAX_UNCONFIRMED);
@@ -106,7 +110,10 @@ impl Node {
         self.peers.insert(from.clone(), (now.mono, page.is_ready));
         let time = self.time(now);
         let source = Source { said: page.said, schedule: page.schedule };
-        page.items.iter().for_each(|item| self.take(time, from, source, item));
+        // A judge with another roster may be calm for want of the routers that it does not know.
+        let is_current = self.is_current(now.mono, page.revision, page.is_ready);
+        let items = page.items.iter().filter(|item| is_current || !item.is_calm());
+        items.for_each(|item| self.take(time, from, source, item));
     }
 
     fn source(&self, time: Time) -> Source {
@@ -277,11 +284,15 @@ impl Node {
     ) {
         let (is_ready, me, Source { said, schedule }) =
             (self.is_ready(now), self.me.clone(), self.source(time));
-        let pages = paginate(items, PAGE_BYTES);
+        let (pages, revision) = (paginate(items, PAGE_BYTES), self.topology.revision());
         // A peer's pages go together, so that it wakes once for them.
         for to in to.iter().filter(|&to| *to != me) {
             for items in &pages {
-                self.send(now, to.clone(), body(Page { is_ready, said, schedule, items: items.clone() }));
+                self.send(
+                    now,
+                    to.clone(),
+                    body(Page { is_ready, said, schedule, revision, items: items.clone() }),
+                );
             }
         }
     }

@@ -33,8 +33,13 @@ impl Node {
     }
 
     /// Whether this server has caught up with the ledger, and a majority still stands behind it.
-    pub fn is_ready(&self, now: Now) -> bool {
+    pub fn is_confirmed(&self, now: Now) -> bool {
         self.quorum.confirmed_for(now.mono).is_some()
+    }
+
+    /// And whether it runs the revision that the ledger names.
+    pub fn is_ready(&self, now: Now) -> bool {
+        self.is_confirmed(now) && self.lacked_revision(now.mono).is_none()
     }
 
     /// Of one region, or of all. None until this server holds a ledger.
@@ -136,18 +141,30 @@ impl Node {
 
     fn feed(&mut self, now: Now, time: Time) -> Feed {
         self.review(now);
-        let regions = self.topology.regions().iter().map(|name| self.status(time, name)).collect();
+        let mut regions: Vec<_> =
+            self.topology.regions().iter().map(|name| self.status(time, name)).collect();
+        let revision = self.revision().map_or(0, |revision| revision.number);
+        if revision > self.topology.revision() {
+            let is_new = |name| !self.topology.regions().contains(name);
+            let alarmed = self.state.regions().filter(|&(name, state)| state.is_alarm_open() && is_new(name));
+            regions.extend(
+                alarmed.map(|(name, _)| status::unconfirmed(name, true, &Reason::Revision(revision))),
+            );
+        }
         // Readers end leases by it, so it errs on the late side.
         let now_ms = if time.is_known() { time.latest } else { time.best };
         let ledger = self.log.members().map(|members| members.ledger);
         let statuses = Statuses { regions, now_ms, ledger: ledger.map(|id| id.to_string()) };
         let is_confirmed = self.is_ready(now);
-        self.publisher.feed(now.mono, statuses, ledger, is_confirmed)
+        self.publisher.feed(now.mono, statuses, ledger, is_confirmed, revision)
     }
 
     fn status(&self, time: Time, name: &RegionName) -> RegionStatus {
         let state = self.state.region(name);
         let status = match self.quorum.confirmed_for(time.mono) {
+            Some(_) if let Some(number) = self.lacked_revision(time.mono) => {
+                status::unconfirmed(name, state.is_alarm_open(), &Reason::Revision(number))
+            }
             Some(confirmed_for) => {
                 let explain = |cell: &CellName| self.views.explain(time.mono, &self.topology, cell);
                 let lease = self.regions[name].lease(state, time, confirmed_for, explain);

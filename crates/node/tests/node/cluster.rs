@@ -64,6 +64,10 @@ pub struct Cluster {
 }
 
 pub fn topology(members: u8, cells: &[&str]) -> Arc<Topology> {
+    revised(1, members, cells)
+}
+
+pub fn revised(number: u64, members: u8, cells: &[&str]) -> Arc<Topology> {
     let server =
         |k: u8| Server { name: format!("s{k}").parse().unwrap(), domain: k.to_string(), member: k < members };
     let cell = |(name, id): (&&str, u32)| Cell {
@@ -73,7 +77,7 @@ pub fn topology(members: u8, cells: &[&str]) -> Arc<Topology> {
         judges: ["s0", "s3"].map(|judge| judge.parse().unwrap()).into(),
     };
     let (servers, cells) = ((0..4).map(server).collect(), cells.iter().zip(0..).map(cell).collect());
-    Arc::new(Topology::new("test".parse().unwrap(), 1, 0.25, servers, cells).unwrap())
+    Arc::new(Topology::new("test".parse().unwrap(), number, 0.25, servers, cells).unwrap())
 }
 
 impl Cluster {
@@ -126,6 +130,14 @@ impl Cluster {
         let start = Start { stored: store.stored(), kept: kept.clone(), token: None, nonce };
         *node = Node::new(self.topology.clone(), name.clone(), start, now);
         (judge.open, judge.seen, *answer) = Default::default();
+    }
+
+    /// These servers take that revision.
+    pub fn revise(&mut self, hosts: &[usize], number: u64, cells: &[&str]) {
+        for &host in hosts {
+            let now = self.now(host);
+            self.hosts[host].node.set_topology(now, revised(number, 3, cells));
+        }
     }
 
     pub fn time(&self) -> UnixMs {

@@ -11,6 +11,7 @@ mod leases;
 mod links;
 mod messages;
 mod orders;
+mod revisions;
 mod sizes;
 mod streams;
 mod time;

@@ -10,9 +10,11 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header}
 use axum::middleware::Next;
 use axum::response::Response;
 use floodwatch_config::{Role, ServerConfig};
+use floodwatch_node::{Feed, REVISION_GRACE};
 use futures_util::StreamExt;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use tokio::sync::watch;
+use tokio::time::timeout;
 use tower_http::cors::{AllowOrigin, CorsLayer};
 use tracing::{info, warn};
 
@@ -42,6 +44,15 @@ impl Permit {
     /// By the revision in force now.
     pub fn caller(&self) -> Answer<Caller> {
         self.callers.borrow().admit(&self.headers, self.needed)
+    }
+
+    /// By the revision that the log names in this feed, which the server may be about to take.
+    pub async fn caller_in(&self, feed: &Feed) -> Answer<Caller> {
+        let mut callers = self.callers.clone();
+        match timeout(REVISION_GRACE, callers.wait_for(|callers| callers.revision >= feed.revision())).await {
+            Ok(Ok(callers)) => callers.admit(&self.headers, self.needed),
+            _ => Err(Refusal::unavailable("this server is still taking the last revision: ask another")),
+        }
     }
 
     async fn until_revoked(mut self) {

@@ -48,6 +48,9 @@ pub async fn relearn(
     query: Result<Query<Insistence>, QueryRejection>,
 ) -> Answer<impl IntoResponse> {
     let (Path(cell), Query(Insistence { force })) = (cell?, query?);
+    if api.call(|node, now| node.lacked_revision(now.mono)).await?.is_some() {
+        return Err(Refusal::unavailable("this server does not run the revision in force: ask another"));
+    }
     let sent = api
         .call(move |node, now| node.relearn(now, &cell, force).map(|judges| Relearning { cell, judges }))
         .await?;

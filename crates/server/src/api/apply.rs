@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use axum::body::{Body, Bytes};
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
@@ -17,7 +17,7 @@ use floodwatch_config::{Address, ClusterFile, Role, ServerConfig, parse_toml};
 use floodwatch_model::names::{ServerName, list};
 use floodwatch_model::topology::Topology;
 use floodwatch_record::Revision;
-use floodwatch_store::{RevisionFile, digest_of};
+use floodwatch_store::{RevisionFile, StoreError, digest_of};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
@@ -73,7 +73,7 @@ pub async fn apply(
 ) -> Answer<Json<Applied>> {
     let Query(Options { dry_run }) = options?;
     let text = large_body(body, MAX_FILE_BYTES).await?;
-    api.confirmed_read().await?;
+    permit.caller_in(&*api.confirmed_read().await?).await?;
     let (config, mut logged) = (api.revisions.config(), api.revisions.logged());
     let (last, members) = logged.borrow().clone();
     if !members.contains(&config.name) {
@@ -82,7 +82,6 @@ pub async fn apply(
     if last.as_ref().is_some_and(|last| last.number > config.cluster.revision) {
         return Err(Refusal::unavailable("this server is still taking the last revision: ask another"));
     }
-    permit.caller()?;
     let (own, present) = (config.clone(), members.clone());
     let draft = spawn_blocking(move || Draft::new(&own, &present, &text)).await.expect("a panic aborts")?;
     if draft.callers.admit(&headers, Role::Admin).is_err() {
@@ -97,6 +96,7 @@ pub async fn apply(
     }
 
     if last.is_none_or(|last| last.number < number) {
+        hold_here(&api, &config.name, &draft).await?;
         hand_out(&api, &config.name, &draft, &members).await.map_err(conflict)?;
         permit.caller()?;
         info!("an operator is applying revision {number}");
@@ -231,13 +231,20 @@ fn describe(old: &ServerConfig, cluster: &ClusterFile, topology: &Topology) -> V
     changes
 }
 
+/// A failing disk is no fault of the revision's, so another member may apply it.
+async fn hold_here(api: &Api, me: &ServerName, draft: &Draft) -> Answer<()> {
+    let (revisions, bytes) = (api.revisions.clone(), draft.bytes.clone());
+    let held = timeout(PATIENCE, spawn_blocking(move || revisions.hold(&bytes))).await;
+    let held = held.map_err(|_| Refusal::unavailable("this server's disk is too slow"))?;
+    held.expect("a panic aborts").map_err(|error| match error.is::<StoreError>() {
+        true => Refusal::unavailable(format!("{me}: {error:#}")),
+        false => conflict(format!("{me}: {error:#}")),
+    })
+}
+
 /// Has a majority of the old members and of the new hold the revision, and every newcomer. A newcomer that
 /// does not answer is most likely a wrong address, and would leave the cluster with less room for a failure.
 async fn hand_out(api: &Api, me: &ServerName, draft: &Draft, members: &BTreeSet<ServerName>) -> Result<()> {
-    let (revisions, bytes) = (api.revisions.clone(), draft.bytes.clone());
-    let own = timeout(PATIENCE, spawn_blocking(move || revisions.hold(&bytes))).await;
-    own.context("this server's disk is too slow")??.map_err(|error| anyhow::anyhow!("{me}: {error:#}"))?;
-
     let (errand, give_up) = (Errand::HoldRevision(draft.bytes.clone()), Instant::now() + PATIENCE);
     let ask = |peer: ServerName, rest| {
         let errand = &errand;

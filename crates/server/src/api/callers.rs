@@ -19,6 +19,7 @@ pub struct Caller {
 }
 
 pub struct Callers {
+    pub revision: u64,
     /// Only digests are compared, so the time that a lookup takes says nothing about any token.
     by_digest: HashMap<TokenDigest, (Caller, Option<String>)>,
     /// On loopback, reading needs no token.
@@ -46,7 +47,11 @@ impl Callers {
             let digests = entry.digests.into_iter().chain(initial);
             by_digest.extend(digests.map(|it| (it, (caller.clone(), entry.identity_header.clone()))));
         }
-        Self { by_digest, anybody: file.read_token.is_none().then(|| shared("anybody", reading)) }
+        Self {
+            revision: cluster.revision,
+            by_digest,
+            anybody: file.read_token.is_none().then(|| shared("anybody", reading)),
+        }
     }
 
     /// The caller, if it may do what needs that role.

@@ -86,8 +86,7 @@ pub async fn change(
     if !(1..=MOST_OUT as u64).contains(&vantages.count()) || for_s > LONGEST_S {
         return Err(invalid(format!("name 1 to {MOST_OUT} vantages, for 30 days at most")));
     }
-    api.confirmed_read().await?;
-    let caller = permit.caller()?;
+    let caller = permit.caller_in(&*api.confirmed_read().await?).await?;
     let (config, named): (_, BTreeSet<_>) = (api.revisions.config(), vantages.iter().collect());
     let committed = async {
         loop {

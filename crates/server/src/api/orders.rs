@@ -75,8 +75,7 @@ pub async fn give(
 ) -> Answer<Json<Order>> {
     let order: NewOrder = serde_json::from_slice(&body).map_err(invalid)?;
     let (given, lasts) = checked(giver(&permit.caller()?, &order), order).map_err(invalid)?;
-    api.confirmed_read().await?;
-    let caller = permit.caller()?;
+    let caller = permit.caller_in(&*api.confirmed_read().await?).await?;
     let refusal = |error| match error {
         OrderError::NotOpen(_) => Refusal::new(StatusCode::NOT_FOUND, error).with_code("no-attack"),
         OrderError::TooManyRoutes | OrderError::TooMany => Refusal::new(StatusCode::CONFLICT, error),

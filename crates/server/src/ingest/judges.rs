@@ -28,7 +28,7 @@ pub enum Order {
 /// Senders take a revision a moment after the servers. For this long the judges that it replaces work on beside
 /// the new ones, so that no report goes unheard and no evidence is lost.
 const OVERLAP: Duration = Duration::from_secs(2);
-/// For this long, a router that a revision adds is not missed before its first vote.
+/// For this long from its date, a router that a revision adds is not missed before its first vote.
 const JOINING: Duration = Duration::from_secs(600);
 
 pub struct Judges {
@@ -132,9 +132,10 @@ impl Judges {
     }
 
     /// Goes on to the revision of `next`. A region whose cells, senders and prefixes are the same keeps its judge.
-    pub fn revise(&mut self, now: Mono, mut next: Self) {
+    pub fn revise(&mut self, now: Mono, mut next: Self, age: Option<Duration>) {
+        let added = age.and_then(|age| Some(now + JOINING.checked_sub(age)?));
         for (vantage, joining) in &mut next.vantages {
-            *joining = self.vantages.get(vantage).map_or(Some(now + JOINING), |&until| until);
+            *joining = self.vantages.get(vantage).map_or(added, |&until| until);
         }
         for judge in next.current.regions.iter_mut().flatten().map(Mutex::get_mut) {
             let is_same = |old: &mut Mutex<RegionJudge>| old.get_mut().assignment() == judge.assignment();

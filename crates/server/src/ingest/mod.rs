@@ -7,11 +7,12 @@ mod judges;
 mod parts;
 mod reader;
 mod sorter;
+mod uptake;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use floodwatch_config::ServerConfig;
@@ -83,10 +84,21 @@ impl Ingest {
         self.0.orders.lock().push(Order::Maintenance(out.into()));
     }
 
-    /// Blocks while it builds the judges of a new revision. Reports are read meanwhile.
-    pub fn reconfigure(&self, config: &ServerConfig) {
+    /// Blocks while it builds the judges of a new revision. Reports are read meanwhile. With no `age`, the routers
+    /// that it adds may have been there for long.
+    pub fn reconfigure(&self, config: &ServerConfig, age: Option<Duration>) {
         let next = Judges::new(config);
-        self.0.judges.write().revise(self.0.clock.now().mono, next);
+        self.0.judges.write().revise(self.0.clock.now().mono, next, age);
         self.0.parts.reconfigure(config);
+    }
+
+    /// The log names the revision that this server runs, so senders may have it.
+    pub fn offer_revision(&self) {
+        self.0.parts.offer();
+    }
+
+    /// Senders with an earlier one are behind from now on.
+    pub fn expect_revision(&self, number: u64) {
+        self.0.parts.uptake.lock().expect(Instant::now(), number);
     }
 }

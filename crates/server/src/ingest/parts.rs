@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -20,18 +21,19 @@ use ipnet::IpNet;
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::metrics::gauge::Gauge;
 
+use super::uptake::{Uptake, judged_by};
+
 const QUEUE: usize = 4096;
 /// So that no sender, and nobody who replays its questions, takes the others' turn.
 const MOST_QUEUED_EACH: u32 = 64;
 const MOST_CACHED_BYTES: usize = 64 << 20;
 const COUNT_EVERY: Duration = Duration::from_secs(1);
-/// Several times the longest that a sender goes between two questions to one server.
-const HEARD_FOR: Duration = Duration::from_secs(60);
 
 pub struct Parts {
     catalogue: RwLock<Arc<Catalogue>>,
     queued: Mutex<HashMap<Sender, u32>>,
     queue: SyncSender<Asked>,
+    pub uptake: Mutex<Uptake>,
 }
 
 struct Asked {
@@ -45,6 +47,8 @@ struct Asked {
 /// What one revision has for its senders.
 struct Catalogue {
     config: ServerConfig,
+    /// Senders never go back, so they get nothing that the log has not named.
+    is_offered: AtomicBool,
     generations: HashMap<Sender, Vec<u16>>,
     tunnel_ends: Vec<IpNet>,
     budget: Budget,
@@ -59,16 +63,23 @@ impl Parts {
     /// `behind` counts the senders that run with an earlier revision.
     pub fn start(config: &ServerConfig, port: Arc<Port>, behind: Gauge) -> io::Result<Arc<Self>> {
         let (queue, questions) = mpsc::sync_channel(QUEUE);
-        let parts =
-            Arc::new(Self { catalogue: Catalogue::of(config).into(), queued: Mutex::default(), queue });
+        let mut uptake = Uptake::new(behind);
+        uptake.set_senders(Instant::now(), judged_by(&config.topology, &config.name));
+        let (catalogue, uptake) = (Catalogue::of(config).into(), uptake.into());
+        let parts = Arc::new(Self { catalogue, queued: Mutex::default(), queue, uptake });
         let own = parts.clone();
-        thread::Builder::new().name("parts".into()).spawn(move || own.serve(&questions, &port, &behind))?;
+        thread::Builder::new().name("parts".into()).spawn(move || own.serve(&questions, &port))?;
         Ok(parts)
     }
 
     pub fn reconfigure(&self, config: &ServerConfig) {
-        let catalogue = Catalogue::of(config);
+        let (catalogue, senders) = (Catalogue::of(config), judged_by(&config.topology, &config.name));
         *self.catalogue.write() = catalogue;
+        self.uptake.lock().set_senders(Instant::now(), senders);
+    }
+
+    pub fn offer(&self) {
+        self.catalogue.read().is_offered.store(true, Relaxed);
     }
 
     pub fn on_question(&self, envelope: &Envelope, origin: Origin) -> Result<(), DropReason> {
@@ -87,23 +98,20 @@ impl Parts {
         is_queued.then(|| *queued += 1).ok_or(DropReason::Excess)
     }
 
-    fn serve(&self, questions: &Receiver<Asked>, port: &Port, behind: &Gauge) {
-        let (mut outdated, mut counted) = (HashMap::new(), Instant::now());
+    fn serve(&self, questions: &Receiver<Asked>, port: &Port) {
+        let mut counted = Instant::now();
         loop {
             if let Ok(Asked { question, key, sequence, origin, catalogue }) =
                 questions.recv_timeout(COUNT_EVERY)
             {
                 self.queued.lock().entry(key.sender).and_modify(|queued| *queued -= 1);
                 let answer = catalogue.answer(key.sender, question).unwrap_or(Answer::Nothing);
-                match answer {
-                    Answer::Nothing => outdated.remove(&key.sender),
-                    _ => outdated.insert(key.sender, Instant::now()),
-                };
+                let held = if let Question::NewerThan(held) = question { held } else { 0 };
+                self.uptake.lock().on_asked(Instant::now(), key.sender, held);
                 port.answer(&origin, &answer.seal(&key, sequence));
             }
             if counted.elapsed() >= COUNT_EVERY {
-                outdated.retain(|_, heard| heard.elapsed() < HEARD_FOR);
-                behind.set(outdated.len() as i64);
+                self.uptake.lock().count(Instant::now());
                 counted = Instant::now();
             }
         }
@@ -123,12 +131,14 @@ impl Catalogue {
             prefixes: Text::new(prefixes_to_toml(topology.prefixes()).expect("it was read from TOML")),
             own: Mutex::default(),
             config: config.clone(),
+            is_offered: false.into(),
         })
     }
 
     fn answer(&self, sender: Sender, question: Question) -> Option<Answer> {
         let revision = self.config.cluster.revision;
         match question {
+            _ if !self.is_offered.load(Relaxed) => None,
             Question::NewerThan(held) if held < revision => {
                 Some(Answer::Offer(Offer { revision, own: self.own(sender)?.1, prefixes: self.prefixes.1 }))
             }

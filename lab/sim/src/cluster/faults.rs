@@ -42,6 +42,8 @@ impl Cluster {
             nonce: self.rng.random(),
         };
         let mut node = Node::new(machine.config.clone(), machine.name.clone(), start, machine.now(self.now));
+        // Only a newcomer is given a file before it is applied.
+        node.run_ahead();
         node.checkpoint_every(self.plan.slots_per_checkpoint);
         if let Some(Sabotage::Planted(bug)) = self.sabotage {
             node.plant(bug);

@@ -127,7 +127,7 @@ impl Cluster {
             return None;
         }
         self.insider.chosen().flat_map(Slot::entries).rev().find_map(|bytes| match Entry::decode(bytes) {
-            Ok(Entry::Revision(revision)) => Some(revision.digest[0].into()),
+            Ok(Entry::Revised(revision, _)) => Some(revision.digest[0].into()),
             _ => None,
         })
     }

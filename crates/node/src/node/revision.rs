@@ -1,0 +1,65 @@
+//! A server vouches only for the revision that the log names.
+
+use std::cmp::Ordering;
+use std::time::Duration;
+
+use floodwatch_model::time::{Mono, Now};
+use floodwatch_record::Revision;
+
+use super::Node;
+use crate::action::Action;
+
+/// Servers have this long from a revision's date to take it, so that a routine change costs no readiness.
+pub const REVISION_GRACE: Duration = Duration::from_secs(2);
+
+impl Node {
+    /// Has the members propose it, until the log holds it or a later one.
+    pub fn propose_revision(&mut self, revision: Revision) {
+        if self.wanted_revision.as_ref().is_none_or(|wanted| wanted.number <= revision.number) {
+            self.wanted_revision = Some(revision);
+        }
+    }
+
+    /// The configuration that the log has in force.
+    pub fn revision(&self) -> Option<&Revision> {
+        self.state.revision()
+    }
+
+    /// How long ago the log went straight from the revision that this server runs to the one in force.
+    pub fn revised_ago(&mut self, now: Now) -> Option<Duration> {
+        let revised =
+            self.state.revised().filter(|revised| revised.from == Some(self.topology.revision()))?;
+        Some(self.time(now).best.since(revised.at))
+    }
+
+    /// The revision in force has no place for this server, which was started for a later one and may run that.
+    pub fn run_ahead(&mut self) {
+        self.is_newcomer = true;
+    }
+
+    /// The revision that the log names, if this server should be running it and is not.
+    pub fn lacked_revision(&self, now: Mono) -> Option<u64> {
+        let is_current = self.is_current(now, self.topology.revision(), self.is_newcomer);
+        self.revision().filter(|_| !is_current).map(|revision| revision.number)
+    }
+
+    /// Whether a server that runs this revision knows every router that it should hear, and every token.
+    pub(super) fn is_current(&self, now: Mono, running: u64, may_be_ahead: bool) -> bool {
+        match self.revision().map_or(Ordering::Equal, |logged| running.cmp(&logged.number)) {
+            Ordering::Less => {
+                self.grace.is_some_and(|(last, until)| last.is_none_or(|last| running == last) && now < until)
+            }
+            Ordering::Equal => true,
+            Ordering::Greater => may_be_ahead,
+        }
+    }
+
+    pub(super) fn on_revised(&mut self, now: Now) {
+        let (Some(revision), revised) = (self.revision().cloned(), self.state.revised()) else { return };
+        let time = self.time(now).best;
+        let left = |at| REVISION_GRACE.saturating_sub(time.since(at));
+        self.grace = revised.map(|revised| (revised.from, now.mono + left(revised.at)));
+        self.log.set_members(revision.members.iter().cloned());
+        self.actions.push_back(Action::Revision(revision));
+    }
+}

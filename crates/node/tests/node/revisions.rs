@@ -1,0 +1,87 @@
+//! A server vouches only for the revision that the log names.
+
+use floodwatch_model::status::Status;
+use floodwatch_record::Revision;
+
+use crate::cluster::{Cluster, ms};
+use crate::judge::{CELLS, east};
+
+fn log(cluster: &mut Cluster, number: u64) {
+    let members = cluster.topology.members().cloned().collect();
+    cluster.hosts[1].node.propose_revision(Revision { number, digest: [number as u8; 32], members });
+    cluster.run(200);
+}
+
+fn at_revision_1() -> Cluster {
+    let mut cluster = Cluster::calm();
+    log(&mut cluster, 1);
+    cluster
+}
+
+fn reads(cluster: &Cluster) -> [Status; 4] {
+    [0, 1, 2, 3].map(|host| cluster.east_on(host).status)
+}
+
+#[test]
+fn a_server_that_does_not_take_a_revision_in_time_is_not_ready_but_still_votes() {
+    let mut cluster = at_revision_1();
+    log(&mut cluster, 2);
+    cluster.run(1500);
+    assert_eq!(reads(&cluster), [Status::Clear; 4], "a routine change costs nothing");
+    cluster.revise(&[0, 1, 3], 2, &CELLS);
+    cluster.run(800);
+    assert_eq!(reads(&cluster), [Status::Clear, Status::Clear, Status::Unknown, Status::Clear]);
+    assert!(!cluster.hosts[2].node.is_ready(cluster.now(2)) && !cluster.read(2).is_confirmed());
+
+    cluster.cut_off(&[1]);
+    cluster.flood(0, "203.0.113.7/32", 100_000);
+    cluster.run(500);
+    assert_eq!((cluster.east_on(0).status, cluster.east_on(2).alarm_open), (Status::Attack, Some(true)));
+    cluster.revise(&[2], 2, &CELLS);
+    cluster.run(300);
+    assert_eq!(cluster.east_on(2).status, Status::Attack);
+}
+
+#[test]
+fn a_server_that_missed_a_revision_gets_no_time_to_take_it() {
+    let mut cluster = at_revision_1();
+    cluster.cut_off(&[2]);
+    log(&mut cluster, 2);
+    cluster.revise(&[0, 1, 3], 2, &CELLS);
+    cluster.run(5000);
+    cluster.cut_off(&[]);
+    for _ in 0..100 {
+        cluster.run(20);
+        assert!(!cluster.hosts[2].node.is_ready(cluster.now(2)));
+    }
+    let now = cluster.now(2);
+    assert!(
+        cluster.hosts[2].node.revised_ago(now) > Some(ms(7000)),
+        "its routers have been joining since then"
+    );
+    log(&mut cluster, 3);
+    assert_eq!(cluster.hosts[2].node.revised_ago(now), None, "it cannot tell which revision added a router");
+}
+
+#[test]
+fn a_region_that_a_server_has_yet_to_take_is_listed_once_it_is_attacked() {
+    let mut cluster = at_revision_1();
+    cluster.revise(&[2], 1, &["w1"]);
+    log(&mut cluster, 2);
+    cluster.flood(0, "203.0.113.7/32", 100_000);
+    cluster.run(200);
+    let statuses = cluster.read(2).statuses().regions.clone();
+    assert_eq!(statuses.iter().find(|it| it.region == east()).unwrap().alarm_open, Some(true));
+}
+
+#[test]
+fn the_calm_of_a_judge_with_another_revision_counts_nowhere() {
+    for judges in [1, 3] {
+        let mut cluster = at_revision_1();
+        log(&mut cluster, 2);
+        cluster.revise(&[1, 2, 3], 2, &CELLS);
+        cluster.revise(&[0], judges, &CELLS);
+        cluster.run(3500);
+        assert_eq!(reads(&cluster), [Status::Unknown; 4]);
+    }
+}
