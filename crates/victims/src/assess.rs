@@ -353,7 +353,10 @@ impl Assessor<'_> {
         }
         let left_out = finding.as_ref().map(|it| it.left_out as usize).filter(|&left_out| left_out > 0);
         let sizes = entrances.iter().map(|&(vantage, size)| (self.is_guard(watch, vantage), size));
-        let size = trim::size(sizes, left_out.unwrap_or(case.liars));
+        // As a confirmed flood stops, the liars may be all who are left.
+        let liars = left_out.unwrap_or(case.liars);
+        let is_sized = entrances.len() > liars || !finding.as_ref().is_some_and(|it| it.is_confirmed);
+        let size = if is_sized { trim::size(sizes, liars) } else { Size::default() };
         entrances.sort_unstable_by(|a, b| b.1.pps.total_cmp(&a.1.pps));
         entrances.truncate(MAX_ENTRANCES);
         Some(Part { group: team.group, finding, tables, size, routers, entrances, is_slow })

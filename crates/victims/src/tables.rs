@@ -296,18 +296,37 @@ impl View<'_> {
         // A router that exports in lumps delivers at once what passed over a second.
         let inside =
             |entry: &Entry| (seconds * 1e3 - entry.age(self.now) as f32) / f32::from(entry.span_ms.max(1));
-        let size = |strand: &Strand| {
-            let (mut packets, mut bits) = (0.0, 0.0);
+        // For each class, its rise and its normal.
+        let rises = |strand: &Strand| {
+            let (mut seen, mut normals) = ([(0.0, 0.0); CLASSES], [0.0; CLASSES]);
             for entry in strand.entries.iter().filter(|entry| has_risen(entry.class)) {
+                let (packets, bits) = &mut seen[entry.class as usize];
                 let weight = entry.weight * inside(entry).clamp(0.0, 1.0);
-                (packets, bits) = (packets + weight, bits + weight * 8.0 * f32::from(entry.length));
+                (*packets, *bits) = (*packets + weight, *bits + weight * 8.0 * f32::from(entry.length));
             }
-            let normal: f32 =
-                strand.normals.iter().filter(|own| has_risen(own.class)).map(|own| own.pps).sum();
-            let pps = packets / seconds - normal;
-            (pps > normal / 2.0).then(|| (strand.router.vantage, Size { pps, bps: pps * bits / packets }))
+            strand.normals.iter().for_each(|own| normals[own.class as usize] = own.pps);
+            Class::ALL.map(|class| {
+                let ((packets, bits), normal) = (seen[class as usize], normals[class as usize]);
+                let pps = (packets / seconds - normal).max(0.0);
+                (Size { pps, bps: pps * bits / f32::max(packets, f32::MIN_POSITIVE) }, normal)
+            })
         };
-        self.strands.iter().filter_map(size).collect()
+        let rises: Vec<_> = self.strands.iter().map(rises).collect();
+        // Any one router can mark a class as risen. Those that have risen without the loudest are the flood's.
+        let is_common = |&class: &Class| {
+            let each = rises.iter().map(|own| own[class as usize]);
+            let normal = trimmed(each.clone().map(|it| it.1), self.most_trimmed);
+            trimmed(each.map(|it| it.0.pps), self.most_trimmed) > normal / 2.0
+        };
+        let risen = || Class::ALL.into_iter().filter(|&class| has_risen(class));
+        let common: Vec<_> = risen().filter(is_common).collect();
+        let classes = if common.is_empty() { risen().collect() } else { common };
+        let size = |(strand, own): (&Strand, &[(Size, f32); CLASSES])| {
+            let own = classes.iter().map(|&class| own[class as usize]).filter(|it| it.0.pps > it.1 / 2.0);
+            let sum = own.map(|it| it.0).reduce(|a, b| Size { pps: a.pps + b.pps, bps: a.bps + b.bps });
+            Some((strand.router.vantage, sum?))
+        };
+        self.strands.iter().zip(&rises).filter_map(size).collect()
     }
 }
 

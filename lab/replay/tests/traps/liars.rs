@@ -89,6 +89,20 @@ fn no_known_trap_hides_widens_inflates_or_holds_a_flood() {
 }
 
 #[test]
+fn a_liar_that_swells_a_busy_hosts_own_traffic_does_not_size_its_flood() {
+    for (setup, lie) in layouts().into_iter().flat_map(|it| [(it.clone(), WEB), (it, NTP)]) {
+        let streams = [
+            stream(WEB, HOST, 1.2e6, 0..8, ALWAYS),
+            stream(NTP, HOST, 175e3, 1..8, 45.0..60.0),
+            Stream { weight: Some(100_000), ..stream(lie, HOST, 1e8, LIAR, 50.0..66.0) },
+        ];
+        let mut network = Network::new(setup.clone(), streams);
+        let flood = network.run(66.0).assert_one(HOST, 45.0..47.0, 60.0..66.0);
+        assert!((130_000..350_000).contains(&flood.rate.pps), "{setup:?}: {flood:?}");
+    }
+}
+
+#[test]
 fn a_guards_size_counts_a_member_that_hides_the_flood_but_not_a_standby() {
     let guards = vec![(0..4).map(VantageId).collect()];
     let listings = vec![Listing { net: net("10.1.0.0/16"), guards, ..Listing::default() }];
