@@ -38,12 +38,34 @@ def events(stream):
             fields = {}
 
 
+def open_attacks(server):
+    page = json.load(get(f"{server}v1/attacks?open=true", {}))
+    found, cursor = page["attacks"], page["cursor"]
+    while page.get("next"):
+        page = json.load(get(f"{server}v1/attacks?open=true&before={page['next']}", {}))
+        found += page["attacks"]
+    return {attack["id"]: attack for attack in found}, cursor
+
+
+def is_trusted(region, statuses):
+    """Whether the region's verdicts are all in, and still hold."""
+    listed = {it["region"]: it for it in statuses["regions"]}
+    now = time.time() * 1000
+    if region not in listed:
+        return now < statuses["now_ms"] + 1000 and any(it["seq"] is not None for it in listed.values())
+    status = listed[region]
+    return now < (statuses["now_ms"] + 1000 if status["cached_only"] else status["valid_until_ms"] or 0)
+
+
+def show(change, attack):
+    print(change, attack["id"], attack["victim"], flush=True)
+
+
 attacks, shown, cursor = {}, {}, None
 for server in itertools.cycle(config["servers"]):
     try:
         if cursor is None:
-            page = json.load(get(f"{server}v1/attacks?open=true", {}))
-            attacks, cursor = {attack["id"]: attack for attack in page["attacks"]}, page["cursor"]
+            attacks, cursor = open_attacks(server)
         trusted = time.monotonic()
         for event_id, kind, data in events(get(f"{server}v1/stream", {"Last-Event-ID": cursor})):
             cursor = event_id or cursor
@@ -52,13 +74,11 @@ for server in itertools.cycle(config["servers"]):
                 for attack in data["ended"]:
                     attacks.pop(attack["id"], None)
                 continue
-            # Only a fresh status says that a region's verdicts are all in.
-            known = {it["region"] for it in data["regions"] if (it["valid_until_ms"] or 0) > time.time() * 1000}
             for key in sorted(attacks.keys() ^ shown.keys()):
-                if key.rsplit("-", 2)[0] in known:
+                if is_trusted(key.rsplit("-", 2)[0], data):
                     attack = shown.pop(key, None) or shown.setdefault(key, attacks[key])
-                    print("began" if key in shown else "ended", key, attack["victim"], flush=True)
-            if known:
+                    show("began" if key in shown else "ended", attack)
+            if any(is_trusted(it["region"], data) for it in data["regions"]):
                 trusted = time.monotonic()
             elif time.monotonic() > trusted + 1:
                 break
@@ -67,6 +87,11 @@ for server in itertools.cycle(config["servers"]):
             sys.exit(f"{server}: {json.load(refusal)['error']}")
         if refusal.code in (400, 409):
             cursor = None
+        if refusal.code == 409:
+            # The ledger is another, and uses the same ids for other attacks.
+            for attack in shown.values():
+                show("ended", attack)
+            shown = {}
     except (OSError, http.client.HTTPException) as error:
         print(f"{server}: {error}", file=sys.stderr)
     time.sleep(0.1)

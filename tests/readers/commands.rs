@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-use crate::fake_cluster::{Mode, TOKEN};
+use crate::fake_cluster::{BACKUP, Mode, TOKEN};
 use crate::harness::{A, B, Bench, finish};
 use crate::support::FLOODWATCH;
 
@@ -155,7 +155,7 @@ fn relearn_reaches_one_live_server() {
 fn a_backup_is_whole_or_absent() {
     let bench = Bench::new();
     assert_eq!(bench.run("backup monday").code, 0);
-    assert_eq!(bench.read("monday"), "the whole ledger");
+    assert_eq!(bench.read("monday"), BACKUP);
     bench.run("backup monday").assert_refused("exists already");
     bench.cluster.world().answers_break = [true; 3];
     bench.run("backup tuesday").assert_refused("cut off");
@@ -167,5 +167,37 @@ fn a_backup_that_is_cut_off_starts_again_from_the_next_server() {
     let bench = Bench::new();
     bench.cluster.world().answers_break = [true, true, false];
     assert!(bench.run("backup monday").out.contains(&bench.cluster.urls[2]));
-    assert_eq!(bench.read("monday"), "the whole ledger");
+    assert_eq!(bench.read("monday"), BACKUP);
+}
+
+#[test]
+fn a_backup_that_ends_early_in_good_order_is_refused() {
+    let bench = Bench::new();
+    bench.cluster.world().backups_end_early = true;
+    bench.run("backup monday").assert_refused("cut off");
+    assert!(!bench.path("monday").exists());
+}
+
+#[test]
+fn status_waits_for_a_distant_server_when_the_first_has_no_quorum() {
+    let bench = Bench::new();
+    bench.cluster.attack("r1", &[A]);
+    bench.cluster.world().modes = [Mode::CutOff, Mode::Distant, Mode::Down];
+    assert_eq!(bench.run("status --json").code, 1);
+}
+
+#[test]
+fn a_region_that_is_removed_keeps_its_history_and_gets_a_last_line_from_watch() {
+    let bench = Bench::new();
+    let _watch = bench.spawn("watch", &mut bench.command(FLOODWATCH, "watch --json"));
+    let last = || {
+        bench
+            .json_lines("watch.out")
+            .into_iter()
+            .rfind(|line| line["event"] == "status" && line["region"] == "r0")
+    };
+    bench.until("r0 is clear", || last().is_some_and(|line| line["status"] == "clear"));
+    bench.cluster.world().lacks_r0 = [true; 3];
+    bench.until("r0 is gone", || last().is_some_and(|line| line["status"] == "unknown"));
+    assert_eq!(bench.run("history r0 --json").out.lines().count(), 1);
 }

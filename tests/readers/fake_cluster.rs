@@ -16,12 +16,15 @@ use floodwatch_model::attack::{Attack, AttackPage, Unconfirmed};
 use floodwatch_model::status::{RegionStatus, Status, Statuses, VerdictPage};
 use floodwatch_model::time::{Epoch, LEASE, UnixMs};
 use floodwatch_model::verdict::{Began, Evidence, FloodKind, Ruling, Verdict};
-use futures_util::{StreamExt, stream};
+use futures_util::{FutureExt, StreamExt, stream};
 use serde_json::{Value, from_value, json};
 use tokio::runtime::Runtime;
 use tokio::time::sleep;
 
 pub const TOKEN: &str = "open-sesame";
+pub const BACKUP: &str = r#"{"floodwatch_backup":1,"cluster":"test"}
+{"blake3":"f48c4e1830e3a42248616d16d5e667ea2642dcd30afd8139dfc23b9b77894d14"}
+"#;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub enum Mode {
@@ -35,6 +38,8 @@ pub enum Mode {
     CutOff,
     /// Has a quorum, but says that everything is unknown.
     Unsure,
+    /// Up, and takes 0.6 s to answer.
+    Distant,
 }
 
 #[derive(Default)]
@@ -45,6 +50,8 @@ pub struct World {
     pub drowning: bool,
     /// Which servers cut off their backups and pages of history.
     pub answers_break: [bool; 3],
+    /// In good order, as behind a proxy.
+    pub backups_end_early: bool,
     pub relearned: Vec<String>,
     pub last_epoch: u64,
     pub identity: u32,
@@ -209,6 +216,7 @@ fn api(server: Server) -> Router {
     Router::new()
         .route("/v1/regions", get(statuses))
         .route("/v1/regions/{region}/verdicts", get(history))
+        .route("/v1/history", get(heads))
         .route("/v1/attacks", get(open_attacks))
         .route(
             "/v1/vantages",
@@ -221,6 +229,13 @@ fn api(server: Server) -> Router {
         .route("/v1/admin/backup", post(backup))
         .layer(from_fn_with_state(server.clone(), gate))
         .with_state(server)
+}
+
+async fn heads(State((index, world)): State<Server>) -> Result<Json<Value>, StatusCode> {
+    let world = world.lock().unwrap();
+    let heads: BTreeMap<_, _> = world.ledger.iter().map(|verdict| (&verdict.region, verdict.seq)).collect();
+    let heads = Json(json!({"regions": heads}));
+    (world.modes[index] != Mode::CutOff).then_some(heads).ok_or(StatusCode::SERVICE_UNAVAILABLE)
 }
 
 async fn report(State((_, world)): State<Server>, body: axum::body::Bytes) -> StatusCode {
@@ -239,6 +254,7 @@ async fn gate(State((index, world)): State<Server>, request: Request, next: Next
     let mode = world.lock().unwrap().modes[index];
     match mode {
         Mode::Down => StatusCode::SERVICE_UNAVAILABLE.into_response(),
+        Mode::Distant => sleep(Duration::from_millis(600)).then(|()| next.run(request)).await,
         Mode::Stalled => std::future::pending().await,
         Mode::Up | Mode::CutOff | Mode::Unsure => next.run(request).await.map(|body| paced(body, world)),
     }
@@ -322,7 +338,9 @@ async fn events(State((index, world)): State<Server>, headers: HeaderMap) -> Res
 }
 
 async fn backup(State((index, world)): State<Server>) -> Body {
-    in_halves("the whole ledger".into(), world.lock().unwrap().answers_break[index])
+    let world = world.lock().unwrap();
+    let text = if world.backups_end_early { BACKUP.lines().next().unwrap() } else { BACKUP };
+    in_halves(text.into(), world.answers_break[index])
 }
 
 fn in_halves(mut text: String, breaks: bool) -> Body {

@@ -5,6 +5,7 @@ mod attack_feed;
 mod bgp;
 mod commands;
 mod controller;
+mod example;
 mod fake_cluster;
 mod files;
 mod harness;

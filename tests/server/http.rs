@@ -42,6 +42,8 @@ fn a_history_is_paged_whole_or_refused() {
     (1..3).for_each(|k| cluster.kill(k));
     assert_eq!(cluster.get(0, "/v1/regions/r0/verdicts?after=2500").send().unwrap().status(), 503);
     assert_eq!(cluster.get(0, "/v1/attacks?open=true").send().unwrap().status(), 503);
+    assert_eq!(cluster.get(0, "/v1/diversions").send().unwrap().status(), 503);
+    assert_eq!(cluster.get(0, "/v1/diversions?orders=false").send().unwrap().status(), 200);
     assert_eq!(cluster.admin(0, "/v1/admin/backup").send().unwrap().status(), 503);
     let status = cluster.status(0).unwrap();
     assert_eq!((status.status, status.seq, status.alarm_open), (Status::Unknown, None, None));

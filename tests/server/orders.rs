@@ -159,3 +159,21 @@ fn an_order_that_is_sent_to_every_server_counts_once_and_a_bad_one_not_at_all() 
         eventually("the orders", || cluster.get(1, "/v1/orders?all=true").send().ok()?.json().ok());
     assert_eq!(all.orders.len(), 1);
 }
+
+#[test]
+fn an_attack_lists_the_orders_that_stood_when_it_began() {
+    let cluster = Cluster::running();
+    let fleet = Fleet::start(&cluster);
+    cluster.wait_until_reading(Status::Clear);
+    order(&cluster, "release --all");
+    order(&cluster, "resume");
+    order(&cluster, "release --all");
+    fleet.flood(true);
+    let id = eventually("an attack", || {
+        let open = cluster.get(0, "/v1/attacks?open=true").send().ok()?.json::<AttackPage>().ok()?;
+        Some(open.attacks.first()?.id.clone())
+    });
+    order(&cluster, "resume");
+    let orders = page(&cluster, 0, &format!("?attack={id}")).orders;
+    assert!(orders.iter().map(|order| order.id).collect::<Vec<_>>().ends_with(&[3, 4]), "{orders:?}");
+}

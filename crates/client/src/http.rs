@@ -1,6 +1,5 @@
 //! Single requests to a cluster.
 
-use std::future::ready;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -15,7 +14,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use reqwest::{Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::board::{CLOCKS_DISAGREE, is_confirmed};
 use crate::{Board, Error, clock, connector};
@@ -76,28 +75,37 @@ impl Client {
         self.get(server, "/v1/regions").await
     }
 
-    /// What the cluster says now. The first answer is enough unless it leaves a region unknown; then
-    /// the other servers have `HEAD_START` to do better. If this machine's clock disagrees with theirs,
-    /// it takes a second longer.
+    /// What the cluster says now. The first answer is enough unless it leaves a region unknown. Then the other
+    /// servers have `HEAD_START` to do better, or longer while none has shown that it knows of every alarm. If this
+    /// machine's clock disagrees with theirs, it takes a second longer.
     pub async fn board(&self) -> Result<Board, Error> {
         let ask = |server| async move {
             let asked = clock::now().mono;
             self.statuses_of(server).await.map(|statuses| (server, asked, statuses))
         };
-        let mut board = Board::default();
-        let mut settles = |(server, asked, statuses)| {
-            let now = clock::now();
-            board.on_connected(server, asked);
-            board.on_statuses(now, server, &statuses);
-            board.statuses(now).iter().all(|region| region.status != Status::Unknown)
-        };
-        let answer = self.any(ask).await?;
-        let first = answer.0;
-        if !settles(answer) {
-            let others = (0..self.servers.len()).filter(|&server| server != first);
-            let answers = others.map(ask).collect::<FuturesUnordered<_>>();
-            _ = timeout(HEAD_START, answers.any(|answer| ready(answer.is_ok_and(&mut settles)))).await;
+        let (mut board, mut errors, mut asked) = (Board::default(), Vec::new(), FuturesUnordered::new());
+        let (mut unasked, mut best, mut give_up) = (self.in_turn(), None, None);
+        loop {
+            asked.extend(unasked.by_ref().take(if best.is_some() { usize::MAX } else { 1 }).map(ask));
+            match timeout_at(give_up.unwrap_or(Instant::now() + HEAD_START), asked.next()).await {
+                Ok(Some(Ok((server, since, statuses)))) => {
+                    let (now, has_quorum) = (clock::now(), statuses.regions.iter().any(is_confirmed));
+                    board.on_connected(server, since);
+                    board.on_statuses(now, server, &statuses);
+                    best = Some(best.filter(|_| !has_quorum).unwrap_or(server));
+                    if board.statuses(now).iter().all(|region| region.status != Status::Unknown) {
+                        break;
+                    }
+                    let until = Instant::now() + if has_quorum { HEAD_START } else { MAX_STALL };
+                    give_up = Some(give_up.map_or(until, |sooner| until.min(sooner)));
+                }
+                Ok(Some(Err(error))) => errors.push(error),
+                Err(_) if give_up.is_none() => {}
+                Ok(None) | Err(_) => break,
+            }
         }
+        let first = best.ok_or(Error::AllFailed(errors))?;
+        self.preferred.store(first, Ordering::Relaxed);
         for _ in 0..2 {
             if board
                 .statuses(clock::now())
@@ -210,9 +218,8 @@ impl Client {
     where
         F: Future<Output = Result<T, Error>>,
     {
-        let (first, count) = (self.preferred.load(Ordering::Relaxed), self.servers.len());
-        let in_turn = (first..first + count).map(|server| server % count);
-        let mut unasked = in_turn.filter(|server| !skipped.contains(server)).collect::<Vec<_>>().into_iter();
+        let mut unasked =
+            self.in_turn().filter(|server| !skipped.contains(server)).collect::<Vec<_>>().into_iter();
         let mut asked = FuturesUnordered::new();
         let mut errors = Vec::new();
         loop {
@@ -230,6 +237,11 @@ impl Client {
                 Err(_) => {}
             }
         }
+    }
+
+    fn in_turn(&self) -> impl Iterator<Item = usize> + use<> {
+        let (first, count) = (self.preferred.load(Ordering::Relaxed), self.servers.len());
+        (first..first + count).map(move |server| server % count)
     }
 
     pub(crate) fn request(&self, server: usize, method: Method, path: &str) -> RequestBuilder {

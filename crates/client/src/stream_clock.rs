@@ -4,7 +4,8 @@
 //! An event cannot arrive before it was written, so the stamp of the promptest event, carried forward
 //! by the monotonic clock, is a floor under the time. Events that sat in a buffer fall behind that
 //! floor, and their leases are shortened by as much. The time is above the floor by the stream's least
-//! delay, which is under the time that the first answer took. Only within that band is the reader's own
+//! delay, which is under the time that the first answer took, and what the stream has fallen behind before its first
+//! lease. Only within that band is the reader's own
 //! wall clock believed.
 //!
 //! Servers whose machines were paused are behind the time, and cannot know it. So a `clear` needs a second
@@ -41,6 +42,12 @@ impl Floor {
         }
     }
 
+    /// Returns how far the stamp is below it.
+    fn follow(&mut self, stamp: UnixMs, now: Mono) -> Duration {
+        self.raise(stamp, now);
+        self.at(now).since(stamp)
+    }
+
     /// Follows the reader's own clock, while a server confirms that it is not ahead.
     pub fn vouch(&mut self, now: Now, statuses: &Statuses) {
         if is_believed(statuses) && now.wall <= statuses.now_ms + LEAST_DOUBT {
@@ -57,7 +64,9 @@ fn is_believed(statuses: &Statuses) -> bool {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct StreamClock {
     asked: Option<Mono>,
-    first_answer_took: Duration,
+    most_delay: Duration,
+    /// From the stamps before the first lease. They may be far from the time, but show a growing delay.
+    unproven: Floor,
     first_stamp: Option<UnixMs>,
     floor: Floor,
     /// Of the last stream from the same server that had one.
@@ -78,21 +87,23 @@ impl StreamClock {
     /// Returns how much longer this event took to arrive than the promptest one.
     pub fn observe(&mut self, arrived: Mono, statuses: &Statuses) -> Duration {
         if let Some(asked) = self.asked.take() {
-            self.first_answer_took = arrived.since(asked);
+            self.most_delay = arrived.since(asked);
         }
-        if !is_believed(statuses) {
-            return Duration::ZERO;
+        if self.first_stamp.is_none() {
+            let lag = self.unproven.follow(statuses.now_ms, arrived);
+            if is_believed(statuses) {
+                (self.first_stamp, self.most_delay) = (Some(statuses.now_ms), self.most_delay + lag);
+                self.floor.raise(statuses.now_ms, arrived);
+            }
+            return lag;
         }
-        self.first_stamp.get_or_insert(statuses.now_ms);
-        let lag = self.floor.at(arrived).since(statuses.now_ms);
-        self.floor.raise(statuses.now_ms, arrived);
-        lag
+        if is_believed(statuses) { self.floor.follow(statuses.now_ms, arrived) } else { Duration::ZERO }
     }
 
     /// The time to hold this stream's leases against.
     pub fn time(&self, now: Now) -> UnixMs {
         let floor = self.floor.at(now.mono);
-        now.wall.clamp(floor, floor + self.first_answer_took.max(LEAST_DOUBT))
+        now.wall.clamp(floor, floor + self.most_delay.max(LEAST_DOUBT))
     }
 
     /// Whether anything but the server's word shows that a lease rests on fresh reports.

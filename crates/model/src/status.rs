@@ -57,6 +57,14 @@ pub struct VerdictPage {
     pub verdicts: Vec<Verdict>,
 }
 
+/// The answer to `GET /v1/history`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Heads {
+    /// The `seq` of each region's last verdict, or 0. Regions that were renamed or removed are among them.
+    #[schema(value_type = std::collections::BTreeMap<String, u64>)]
+    pub regions: std::collections::BTreeMap<RegionName, u64>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct VantageStatus {
     pub vantage: VantageId,

@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use floodwatch_ledger::LedgerId;
 use floodwatch_model::names::RegionName;
-use floodwatch_model::status::Statuses;
+use floodwatch_model::status::{Heads, Statuses};
 use floodwatch_model::time::Mono;
 use floodwatch_model::verdict::Verdict;
 use serde::Serialize;
@@ -136,6 +136,12 @@ impl Feed {
     /// The `seq` of the region's newest verdict, or 0.
     pub fn head(&self, region: &RegionName) -> u64 {
         self.tail.regions.get(region).map_or(0, |&(seq, _)| seq)
+    }
+
+    /// Of every region that is configured, or has a verdict.
+    pub fn heads(&self) -> Heads {
+        let names = self.statuses.regions.iter().map(|status| &status.region).chain(self.tail.regions.keys());
+        Heads { regions: names.map(|name| (name.clone(), self.head(name))).collect() }
     }
 
     /// All of the region's verdicts after `after`, or none if the first of them is only in the store.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use floodwatch_ledger::Slot;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::Statuses;
-use floodwatch_model::time::{Mono, TICK};
+use floodwatch_model::time::{LEASE, Mono, TICK};
 use floodwatch_model::verdict::Verdict;
 use floodwatch_record::Entry;
 
@@ -33,6 +33,8 @@ pub enum Step {
     Wait,
     /// End the stream. The server has turned out to serve another ledger than the cursor's.
     Close,
+    /// End the stream. The server lacks what comes next, and another may have it.
+    Stuck,
 }
 
 #[derive(Debug)]
@@ -50,6 +52,8 @@ struct Stream {
     page: VecDeque<Slot>,
     /// The version of the feed with which the store was last asked in vain.
     starved_at: Option<u64>,
+    /// Since when it has been.
+    starved_since: Option<Mono>,
     version: u64,
     /// The feed of the last statuses. None if they vouched for less than it does, or there were none.
     vouched: Option<u64>,
@@ -75,6 +79,7 @@ impl Subscriber {
             only: None,
             page: VecDeque::new(),
             starved_at: None,
+            starved_since: None,
             version: answer.version,
             vouched: None,
             statuses_sent: answer.made,
@@ -120,6 +125,10 @@ impl Stream {
         if is_foreign && feed.confirmed {
             return Step::Close;
         }
+        self.starved_since = self.starved_at.map(|_| self.starved_since.unwrap_or(feed.made));
+        if self.starved_since.is_some_and(|since| feed.made.since(since) >= LEASE) {
+            return Step::Stuck;
+        }
         let waited = feed.made.since(self.statuses_sent);
         // One that keeps up has had statuses within a heartbeat, and gets the next after the verdicts.
         let is_starving = waited >= HEARTBEAT + TICK && self.owed_bytes == 0;
@@ -157,6 +166,7 @@ impl Stream {
                 (None, None) if self.starved_at == Some(feed.version) => return None,
                 (None, None) => return Some(Step::Load { after: place.slot - 1 }),
             };
+            self.starved_at = None;
             let Some(entry) = entry else {
                 *place = Place::after_slot(place.slot);
                 continue;

@@ -29,6 +29,16 @@ export class Floor {
   }
 
   /**
+   * @param {number} stamp
+   * @param {number} mono
+   * @returns {number} how far the stamp is below it
+   */
+  follow(stamp, mono) {
+    this.raise(stamp, mono);
+    return this.at(mono) - stamp;
+  }
+
+  /**
    * Follows the page's own clock, while a server confirms that it is not ahead.
    * @param {Now} now
    * @param {Statuses} statuses
@@ -40,7 +50,8 @@ export class Floor {
 
 export class StreamClock {
   #asked;
-  #firstAnswerTook = 0;
+  #mostDelay = 0;
+  #unproven = new Floor();
   #firstStamp = Infinity;
   #floor = new Floor();
   /** @type {Floor} */
@@ -61,18 +72,21 @@ export class StreamClock {
    * @returns {number} how much longer this took to arrive than the promptest
    */
   observe(arrived, statuses) {
-    if (this.#asked !== undefined) this.#firstAnswerTook = arrived - this.#asked;
+    if (this.#asked !== undefined) this.#mostDelay = arrived - this.#asked;
     this.#asked = undefined;
-    if (!isBelieved(statuses)) return 0;
-    if (this.#firstStamp === Infinity) this.#firstStamp = statuses.now_ms;
-    this.#floor.raise(statuses.now_ms, arrived);
-    return this.#floor.at(arrived) - statuses.now_ms;
+    if (this.#firstStamp < Infinity) return isBelieved(statuses) ? this.#floor.follow(statuses.now_ms, arrived) : 0;
+    const lag = this.#unproven.follow(statuses.now_ms, arrived);
+    if (isBelieved(statuses)) {
+      [this.#firstStamp, this.#mostDelay] = [statuses.now_ms, this.#mostDelay + lag];
+      this.#floor.raise(statuses.now_ms, arrived);
+    }
+    return lag;
   }
 
   /** @param {Now} now */
   time({ mono, wall }) {
     const floor = this.#floor.at(mono);
-    return Math.min(Math.max(wall, floor), floor + Math.max(this.#firstAnswerTook, LEAST_DOUBT_MS));
+    return Math.min(Math.max(wall, floor), floor + Math.max(this.#mostDelay, LEAST_DOUBT_MS));
   }
 
   /**

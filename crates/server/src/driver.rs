@@ -6,6 +6,7 @@ use std::sync::Arc;
 use anyhow::{Error, Result};
 use floodwatch_config::{ServerConfig, ServerFile};
 use floodwatch_daemon::systemd::Pulse;
+use floodwatch_model::names::CellName;
 use floodwatch_model::time::{Now, TICK, UnixMs};
 use floodwatch_node::{Action, Feed, Node, Ticket};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -149,12 +150,16 @@ impl Driver {
             Input::Finding(finding) => self.node.on_finding(now, finding),
             Input::Victims(news) => self.node.on_victims(now, news),
             Input::View(view) => {
-                self.metrics.set_view(&view);
+                if self.judges(&view.cell) {
+                    self.metrics.set_view(&view);
+                }
                 self.node.on_view(now, view);
             }
             Input::Message(from, message, _turn) => self.node.on_message(now, &from, message),
             Input::States(cell, states) => {
-                self.metrics.set_states(&cell, &states);
+                if self.judges(&cell) {
+                    self.metrics.set_states(&cell, &states);
+                }
                 self.node.on_states(now, &cell, &states);
             }
             Input::Disk(DiskEvent::Synced) => self.node.on_synced(),
@@ -163,6 +168,12 @@ impl Driver {
             Input::Disk(DiskEvent::Failed(error)) => return Err(error),
         }
         Ok(())
+    }
+
+    /// A judge of the last revision may still speak, and its cell would stay in the metrics for good.
+    fn judges(&self, cell: &CellName) -> bool {
+        let found = self.node.topology().cells().iter().find(|own| own.name == *cell);
+        found.is_some_and(|cell| cell.judges.contains(&self.revisions.config().name))
     }
 
     fn serve(&mut self, request: Request) {
@@ -199,7 +210,6 @@ impl Driver {
 
     fn publish(&mut self, feed: Arc<Feed>) {
         self.metrics.disk.slots_missing.set(self.node.slots_missing() as i64);
-        self.metrics.ready.set(feed.is_confirmed().into());
         self.pulse.beat(trouble(&feed));
         let last = self.feeds.send_replace(Some(feed.clone()));
         match trouble(&feed) {

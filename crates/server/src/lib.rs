@@ -58,7 +58,7 @@ use crate::wakes::Wakes;
 /// Serves until SIGTERM or SIGINT, until the disk fails, or until a revision removes this server. The process must
 /// then exit: nothing is wound down, because a stop has to be as safe as a crash anyway.
 pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
-    let (host, metrics) = (Arc::new(host), Arc::new(Metrics::new(&config)));
+    let (host, metrics) = (Arc::new(host), Arc::new(Metrics::new()));
     let mut signals = Signals::listen()?;
     let (clock, cluster_clock) = (Clock::of(host.clone()), ClusterClock::default());
     let (inputs, inbox) = mpsc::channel(QUEUE);

@@ -2,11 +2,11 @@
 
 use std::time::Instant;
 
-use floodwatch_config::ServerConfig;
 use floodwatch_model::attack::Attack;
 use floodwatch_model::link::Abstention;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::status::{Status, Statuses};
+use floodwatch_model::time::UnixMs;
 use floodwatch_model::view::{CellView, VantageState, VantageView};
 use floodwatch_model::wire::DropReason;
 use parking_lot::Mutex;
@@ -34,10 +34,9 @@ pub struct Metrics {
     pub certificate_expiry: Gauge,
     pub peer_certificate_expiry: Gauge,
     pub subscribers: Gauge,
-    pub ready: Gauge,
     pub access_refused: Counter,
     pub revision: Gauge,
-    ready_shown: Gauge,
+    ready: Gauge,
     link_up: Labelled<Gauge>,
     link_conflict: Labelled<Gauge>,
     link_dropped: Labelled<Counter>,
@@ -100,11 +99,10 @@ pub struct LinkMetrics {
 }
 
 impl Metrics {
-    pub fn new(config: &ServerConfig) -> Self {
+    pub fn new() -> Self {
         let mut registry = Registry::with_prefix("floodwatch");
         let r = &mut registry;
         let revision: Gauge = add(r, "config_revision", "The revision of cluster.toml in use");
-        revision.set(config.topology.revision() as i64);
         let write_seconds = Histogram::new(exponential_buckets(0.00025, 4.0, 8));
         r.register("disk_write_seconds", "Time to write and sync one batch", write_seconds.clone());
         let open = add(r, "connections", "Open incoming TCP connections");
@@ -135,9 +133,8 @@ impl Metrics {
                 "In Unix time, or 0 without TLS",
             ),
             subscribers: add(r, "subscribers", "Open event streams"),
-            ready: Gauge::default(),
             access_refused: add(r, "access_refused", "Requests refused for their token or role"),
-            ready_shown: add(r, "ready", "1 if caught up and backed by a majority of the ledger"),
+            ready: add(r, "ready", "1 if caught up and backed by a majority of the ledger"),
             link_up: add(r, "link_up", "1 if the link to the peer is up"),
             link_conflict: add(r, "link_conflict", "1 if the peer's configuration conflicts with this one"),
             link_dropped: add(r, "link_messages_dropped", "Messages lost to a link that was down or full"),
@@ -182,17 +179,19 @@ impl Metrics {
         _ = [&self.link_dropped, &self.link_detoured].map(|family| family.remove(&labels));
     }
 
-    /// `is_current` says whether the main loop has just answered. If not, its last word proves nothing.
-    pub fn scrape(&self, statuses: Option<&Statuses>, is_current: bool) -> String {
+    /// `pulse` is the time and the readiness, if the main loop has just answered. Its last statuses may be from before
+    /// a pause, so they count only within their leases.
+    pub fn scrape(&self, statuses: Option<&Statuses>, pulse: Option<(UnixMs, bool)>) -> String {
+        let (now, is_ready) = pulse.unzip();
         let (registry, mut text) = (self.registry.lock(), String::new());
-        statuses.inspect(|statuses| self.set_statuses(statuses, is_current));
+        statuses.inspect(|statuses| self.set_statuses(statuses, now));
         self.attacks.show();
-        self.ready_shown.set(if is_current { self.ready.get() } else { 0 });
+        self.ready.set((is_ready == Some(true)).into());
         prometheus_text::encode(&mut text, &registry).expect("writing to a string cannot fail");
         text
     }
 
-    fn set_statuses(&self, statuses: &Statuses, is_current: bool) {
+    fn set_statuses(&self, statuses: &Statuses, now: Option<UnixMs>) {
         // A region that a new revision has dropped must not keep its last status.
         for family in
             [&self.region_status, &self.region_alarm_open, &self.region_cached_only, &self.region_unconfirmed]
@@ -201,6 +200,7 @@ impl Metrics {
         }
         for status in &statuses.regions {
             let region = ("region", status.region.as_str());
+            let is_current = now.zip(status.valid_until_ms).is_some_and(|(now, until)| now < until);
             let reads = if is_current { status.status } else { Status::Unknown };
             get(&self.region_unconfirmed, &[region]).set(status.unconfirmed.len() as i64);
             for (name, one) in
@@ -321,4 +321,14 @@ fn add<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &
 
 fn get<M: Clone + Default>(family: &Labelled<M>, labels: &[(&'static str, &str)]) -> M {
     family.get_or_create_owned(&labels.iter().map(|&(key, value)| (key, value.to_owned())).collect())
+}
+
+#[test]
+fn a_clear_from_before_a_pause_is_scraped_as_unknown() {
+    let region = serde_json::json!({"region": "r0", "status": "clear", "valid_until_ms": 2000});
+    let statuses = serde_json::from_value(serde_json::json!({"regions": [region], "now_ms": 1100})).unwrap();
+    let is_clear = |now| {
+        Metrics::new().scrape(Some(&statuses), Some((UnixMs(now), true))).contains(r#"status="clear"} 1"#)
+    };
+    assert_eq!([1999, 2000].map(is_clear), [true, false]);
 }

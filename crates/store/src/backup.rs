@@ -148,7 +148,12 @@ pub struct Backup {
 impl Backup {
     /// Reads the whole file, so that nothing is ever taken from one that is cut short or changed.
     pub fn open(path: &Path) -> Result<Self> {
-        let mut reader = BufReader::new(File::open(path)?);
+        Self::of(File::open(path)?)
+    }
+
+    pub fn of(file: File) -> Result<Self> {
+        let mut reader = BufReader::new(file);
+        reader.rewind()?;
         let mut last = read_line(&mut reader)?;
         let header: serde_json::Value = parse(&last, "its first line is not a backup's header")?;
         if header["floodwatch_backup"].as_u64().is_some_and(|format| format > FORMAT.into()) {

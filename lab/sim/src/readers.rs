@@ -212,6 +212,10 @@ impl Readers {
                     Step::Statuses(statuses) => self.hear_statuses(id, server, now + self.delay, &statuses),
                     Step::Load { after } => subscriber.on_page(disk.page_after(after)),
                     Step::Close => return Err(CursorError::OtherLedger),
+                    Step::Stuck => {
+                        self.hang_up(index, now + self.delay);
+                        break;
+                    }
                     Step::Wait => break,
                 }
                 if roams && matches!(id, StreamId::Probe(_)) && rng.random_ratio(1, 3) {

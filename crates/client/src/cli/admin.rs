@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use floodwatch_config::Draft;
 use floodwatch_model::names::CellName;
+use floodwatch_store::{Backup, StoreError};
 use reqwest::{Method, Response};
 use tokio::time::timeout;
 
@@ -38,6 +39,11 @@ async fn copy(client: &Client, server: usize, path: &Path) -> Result<usize> {
     {
         draft.file().write_all(&chunk).with_context(cannot_write)?;
         bytes += chunk.len();
+    }
+    // A proxy may end an answer in good order though its server has died.
+    match Backup::of(draft.file().try_clone()?) {
+        Ok(_) | Err(StoreError::LaterFormat) => {}
+        Err(_) => return Err(cut_off().into()),
     }
     draft.create().with_context(cannot_write)?;
     Ok(bytes)

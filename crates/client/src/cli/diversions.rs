@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::{
     ControllerStatus, Diversion, DiversionPage, Order, OutputStatus, is_controller_name,
@@ -41,15 +41,24 @@ pub async fn run(args: Args) -> Result<()> {
         let asked = (0..client.servers().len()).map(|server| client.forget_controller(server, name));
         join_all(asked).await.into_iter().collect::<Result<(), _>>()?;
     }
-    let query = match args.attack {
-        Some(id) => format!("?attack={id}"),
-        None if args.past => "?past=true".into(),
-        None => String::new(),
+    let query = match &args.attack {
+        Some(id) => format!("attack={id}"),
+        None => format!("past={}", args.past),
     };
-    let answer: Value = client.fetch(&format!("/v1/diversions{query}")).await?;
-    match args.json {
+    let print = |answer: Value| match args.json {
         true => Ok(write_json_line(&mut io::stdout(), &answer)?),
         false => Ok(write!(io::stdout(), "{}", render(&serde_json::from_value(answer)?))?),
+    };
+    match client.fetch(&format!("/v1/diversions?{query}")).await {
+        Ok(answer) => print(answer),
+        Err(error) if error.is_transient() && args.attack.is_none() => {
+            let Ok(routes) = client.fetch(&format!("/v1/diversions?{query}&orders=false")).await else {
+                return Err(error.into());
+            };
+            print(routes)?;
+            Err(error).context("the routes are listed, but which orders stand is not known")
+        }
+        Err(error) => Err(error.into()),
     }
 }
 

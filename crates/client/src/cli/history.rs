@@ -2,16 +2,15 @@
 
 use std::io::{self, BufWriter, Write};
 
-use anyhow::bail;
+use anyhow::Context;
 use floodwatch_model::names::RegionName;
-use floodwatch_model::status::RegionStatus;
+use floodwatch_model::status::Heads;
 use floodwatch_model::time::UnixMs;
 
 use super::status::chosen;
 use super::times::{self, Dated};
 use super::{ClusterArgs, csv, write_json_line};
-use crate::board::is_confirmed;
-use crate::{Client, clock, table};
+use crate::{Client, table};
 
 #[derive(clap::Args)]
 #[group(id = "history")]
@@ -40,17 +39,17 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let client = args.cluster.client()?;
     let mut out = BufWriter::new(io::stdout().lock());
-    let statuses = chosen(client.board().await?.statuses(clock::now()), &args.regions)?;
+    let Heads { regions } = client.fetch("/v1/history").await?;
+    let heads = chosen(regions.into_iter().collect(), |(region, _)| region, &args.regions)?;
     if args.csv {
         writeln!(out, "{}", csv::VERDICT_HEADING)?;
     }
-    for status in statuses {
-        let mut after = args.start(&client, &status).await?;
-        loop {
-            let page = client.verdicts(&status.region, after).await?;
-            let Some(last) = page.last() else { break };
-            after = last.seq;
-            for verdict in &page {
+    for (region, head) in heads {
+        let mut after = args.start(&client, &region, head).await?;
+        while after < head {
+            let page = client.verdicts(&region, after).await?;
+            after = page.last().with_context(|| format!("the history of {region} has become shorter"))?.seq;
+            for verdict in page.iter().take_while(|verdict| verdict.seq <= head) {
                 match args.json {
                     true => write_json_line(&mut out, &Dated::from(verdict))?,
                     false if args.csv => csv::verdict(&mut out, verdict)?,
@@ -64,19 +63,16 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
 impl Args {
     /// The `seq` before the first to print.
-    async fn start(&self, client: &Client, status: &RegionStatus) -> anyhow::Result<u64> {
+    async fn start(&self, client: &Client, region: &RegionName, head: u64) -> anyhow::Result<u64> {
         if self.last.is_none() && self.since.is_none() {
             return Ok(self.after);
         }
-        if !is_confirmed(status) {
-            bail!("no server can confirm which verdict of {} is the last", status.region);
-        }
-        let (mut older, mut newest) = (0, status.seq.unwrap_or(0));
+        let (mut older, mut newest) = (0, head);
         let Some(since) = self.since else { return Ok(newest.saturating_sub(self.last.unwrap_or(0))) };
         // Epochs rise with `seq`, so halving finds it.
         while older < newest {
             let middle = older.midpoint(newest);
-            match client.page(&status.region, middle, 1).await?.first() {
+            match client.page(region, middle, 1).await?.first() {
                 Some(verdict) if verdict.epoch < since.epoch() => older = middle + 1,
                 _ => newest = middle,
             }

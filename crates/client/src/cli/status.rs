@@ -31,7 +31,7 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     let client = args.cluster.client()?;
     let board = client.board().await?;
     let now = clock::now();
-    let regions = chosen(board.statuses(now), &args.regions)?;
+    let regions = chosen(board.statuses(now), |status| &status.region, &args.regions)?;
     let code = exit_code(&regions);
     if args.json {
         write_json_line(
@@ -50,16 +50,17 @@ pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::from(code))
 }
 
-/// The statuses of the regions named, or all of them if none is.
-pub(super) fn chosen(mut all: Vec<RegionStatus>, names: &[RegionName]) -> anyhow::Result<Vec<RegionStatus>> {
+/// Those of the regions named, or all of them if none is.
+pub(super) fn chosen<T>(
+    mut all: Vec<T>,
+    region: fn(&T) -> &RegionName,
+    names: &[RegionName],
+) -> anyhow::Result<Vec<T>> {
     for name in names {
-        ensure!(
-            all.iter().any(|status| status.region == *name),
-            "no region is named {name}; there are {}",
-            list(all.iter().map(|status| &status.region))
-        );
+        let regions = || all.iter().map(region);
+        ensure!(regions().any(|it| it == name), "no region is named {name}; there are {}", list(regions()));
     }
-    all.retain(|status| names.is_empty() || names.contains(&status.region));
+    all.retain(|it| names.is_empty() || names.contains(region(it)));
     Ok(all)
 }
 

@@ -146,7 +146,14 @@ impl View for Lines {
             let unconfirmed: BTreeSet<_> = status.unconfirmed.iter().map(|flood| flood.victim).collect();
             (status.status, status.seq, status.alarm_open, unconfirmed)
         };
-        for status in board.statuses(now) {
+        let mut statuses = board.statuses(now);
+        let dropped = self.shown.values().filter(|shown| statuses.iter().all(|it| it.region != shown.region));
+        let dropped = dropped.filter_map(|shown| board.status(now, &shown.region)).map(|last| RegionStatus {
+            reason: Some("the servers no longer list this region".into()),
+            ..last
+        });
+        statuses.extend(Vec::from_iter(dropped));
+        for status in statuses {
             if self.shown.get(&status.region).map(gist) != Some(gist(&status)) {
                 self.print(Line::Status { at_ms: now.wall, at: now.wall.plain(), status: &status })?;
                 self.shown.insert(status.region.clone(), status);

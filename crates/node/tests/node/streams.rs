@@ -52,7 +52,7 @@ impl Reader {
                     continue;
                 }
                 Step::Wait => return,
-                Step::Close => panic!("the ledger is the same"),
+                Step::Close | Step::Stuck => panic!("the ledger is the same, and whole"),
             }
             events -= 1;
         }
@@ -177,4 +177,23 @@ fn a_cursor_of_another_ledger_is_refused_whenever_that_shows() {
     cluster.cut_off(&[]);
     cluster.run(500);
     assert!(matches!(subscriber.step(&cluster.feed(2)), Step::Close));
+}
+
+#[test]
+fn a_stream_ends_when_its_server_cannot_find_what_comes_next() {
+    let mut cluster = Cluster::calm();
+    let cursor = cluster.feed(0).cursor();
+    (0..140).for_each(|_| cluster.pulse(0, A, 50));
+    let mut subscriber = Subscriber::new(cursor, cluster.read(0)).unwrap();
+    let is_closed = (0..30).any(|_| {
+        cluster.run(50);
+        loop {
+            match subscriber.step(&cluster.feed(0)) {
+                Step::Load { .. } => subscriber.on_page(Vec::new()),
+                Step::Statuses(_) => {}
+                step => return matches!(step, Step::Stuck),
+            }
+        }
+    });
+    assert!(is_closed);
 }

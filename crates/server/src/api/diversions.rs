@@ -67,28 +67,35 @@ pub struct Selection {
     /// Also what has been withdrawn, and the orders that no longer stand.
     #[serde(default)]
     past: bool,
+    /// With false the orders are left out, and the answer needs no quorum.
+    orders: Option<bool>,
 }
 
 /// What is diverted, blackholed or filtered, and which controllers are down
 #[utoipa::path(get, path = "/v1/diversions", operation_id = "diversions", params(Selection), responses(
     (status = 200, description = "As the controllers last reported", body = DiversionPage),
     (status = 404, description = "No such attack", body = Refusal),
+    (status = 503, description = "This server cannot vouch for the orders", body = Refusal),
 ))]
 pub async fn list(
     State(api): State<Arc<Api>>,
     query: Result<Query<Selection>, QueryRejection>,
 ) -> Answer<Json<DiversionPage>> {
-    let Query(Selection { attack: id, past }) = query?;
+    let Query(Selection { attack: id, past, orders }) = query?;
     let past = past || id.is_some();
     let attack = match &id {
         Some(id) => Some(api.attack(&api.open_attacks(Some(id.region.clone())).await?, id).await?),
         None => None,
     };
-    let orders = api.call(move |node, now| match past {
-        true => node.orders().all().collect(),
-        false => node.standing_orders(now),
-    });
-    let mut page = DiversionPage { orders: orders.await?, ..DiversionPage::default() };
+    let mut page = DiversionPage::default();
+    if orders != Some(false) {
+        api.confirmed_read().await?;
+        let orders = api.call(move |node, now| match past {
+            true => node.orders().all().collect(),
+            false => node.standing_orders(now),
+        });
+        page.orders = orders.await?;
+    }
     let heard = api.controllers.heard.lock().clone();
     for (name, heard) in heard {
         let (up, ControllerReport { trouble, outputs, diversions, .. }) = (heard.is_up(), heard.report);
@@ -112,7 +119,9 @@ pub async fn list(
         let ends = page.past.iter().map(|done| done.withdrawn_ms).chain([attack.ended_ms]);
         let until = ends.collect::<Option<Vec<_>>>().and_then(|ends| ends.into_iter().max());
         let until = until.filter(|_| page.diversions.is_empty());
-        page.orders.retain(|order| bears_on(order, attack, until));
+        let given: BTreeMap<_, _> = page.orders.iter().map(|order| (order.id, order.given_ms)).collect();
+        let ended = |order: &Order| order.ended_by.and_then(|id| given.get(&id).copied());
+        page.orders.retain(|order| bears_on(order, ended(order), attack, until));
     }
     Ok(Json(page))
 }
@@ -122,22 +131,21 @@ fn was_for(done: &Diversion, attack: &Attack) -> bool {
     let covers =
         attack.victim.is_some_and(|victim| done.prefix.contains(&victim) || victim.contains(&done.prefix));
     let met = done.withdrawn_ms.is_none_or(|withdrawn| withdrawn >= attack.began_ms)
-        && done.since_ms.is_some_and(|since| attack.ended_ms.is_none_or(|ended| since <= ended));
+        && attack.ended_ms.is_none_or(|ended| done.since_ms.is_some_and(|since| since <= ended));
     done.attacks.contains(&attack.id) || (covers && met)
 }
 
-/// `until` is when the attack and all that was done for it had ended.
-fn bears_on(order: &Order, attack: &Attack, until: Option<UnixMs>) -> bool {
+/// `ended` is when another order ended it, and `until` when the attack and all that was done for it had ended.
+fn bears_on(order: &Order, ended: Option<UnixMs>, attack: &Attack, until: Option<UnixMs>) -> bool {
     if let Some(id) = &order.attack {
         return *id == attack.id;
     }
     let touches = order.prefix.is_none_or(|prefix| {
         attack.victim.is_some_and(|victim| prefix.contains(&victim) || victim.contains(&prefix))
     });
-    // A pause that still stood explains why nothing was done.
-    let stood = order.kind == OrderKind::Pause
-        && order.ended_by.is_none()
-        && order.expires_ms > Some(attack.began_ms);
+    // An earlier order that still stood explains what was done, or why nothing was.
+    let stood = matches!(order.kind, OrderKind::Pause | OrderKind::Divert | OrderKind::Blackhole)
+        && ended.into_iter().chain(order.expires_ms).all(|end| end > attack.began_ms);
     touches
         && (stood || order.given_ms >= attack.began_ms)
         && until.is_none_or(|until| order.given_ms <= until)

@@ -108,6 +108,7 @@ fn router(api: Arc<Api>) -> Router {
     let read = Router::new()
         .route("/v1/regions", get(regions::statuses))
         .route("/v1/regions/{region}", get(regions::view))
+        .route("/v1/history", get(regions::heads))
         .route("/v1/attacks/{id}", get(attacks::one))
         .route("/v1/attacks/{id}/sizes", get(sizes::sizes))
         .route("/v1/coverage", get(vantages::coverage))

@@ -16,6 +16,7 @@ use super::{
     paths(
         regions::statuses,
         regions::view,
+        regions::heads,
         regions::verdicts,
         stream::stream,
         attacks::list,

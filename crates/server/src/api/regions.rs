@@ -8,7 +8,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::header;
 use axum::response::IntoResponse;
 use floodwatch_model::names::RegionName;
-use floodwatch_model::status::{Statuses, VerdictPage};
+use floodwatch_model::status::{Heads, Statuses, VerdictPage};
 use floodwatch_model::verdict::Verdict;
 use floodwatch_model::view::RegionView;
 use serde::Deserialize;
@@ -41,6 +41,15 @@ pub async fn view(State(api): State<Arc<Api>>, region: Region) -> Answer<Json<Re
         node.region_view(now, &region).map(Json).ok_or_else(|| Refusal::no_region(&region))
     })
     .await?
+}
+
+/// Where each region's history ends
+#[utoipa::path(get, path = "/v1/history", responses(
+    (status = 200, description = "With the regions that were renamed or removed", body = Heads),
+    (status = 503, description = "This server cannot vouch for that", body = Refusal),
+))]
+pub async fn heads(State(api): State<Arc<Api>>) -> Answer<Json<Heads>> {
+    Ok(Json(api.confirmed_read().await?.heads()))
 }
 
 #[derive(Deserialize, IntoParams)]

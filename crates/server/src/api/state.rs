@@ -25,9 +25,9 @@ pub async fn cluster(State(api): State<Arc<Api>>) -> Answer<Json<ClusterView>> {
 /// Metrics for Prometheus
 #[utoipa::path(get, path = "/metrics", responses((status = 200, description = "Prometheus text", body = String)))]
 pub async fn metrics(State(api): State<Arc<Api>>) -> impl IntoResponse {
-    let is_current = api.call(|_, _| ()).await.is_ok();
+    let pulse = api.call(|node, now| (node.time(now).best, node.is_ready(now))).await.ok();
     let feed = api.node.feeds.borrow().clone();
-    let text = api.metrics.scrape(feed.as_ref().map(|feed| &***feed.statuses()), is_current);
+    let text = api.metrics.scrape(feed.as_ref().map(|feed| &***feed.statuses()), pulse);
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text)
 }
 

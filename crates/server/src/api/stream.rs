@@ -100,7 +100,7 @@ impl Follower {
                     let page = self.api.stored(move |store| store.few_slots(after, REPLAY_BYTES)).await;
                     self.subscriber.on_page(page.unwrap_or_default());
                 }
-                Step::Close => return None,
+                Step::Close | Step::Stuck => return None,
                 _ => self.feeds.changed().await.ok()?,
             }
         }
