@@ -6,7 +6,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use floodwatch_config::{ClientFile, CollectorFile, ServerConfig, VantageFile};
+use floodwatch_config::{ClientFile, ClusterFile, CollectorFile, ServerConfig, VantageFile};
 use floodwatch_model::topology::Cell;
 use floodwatch_setup::Deployment;
 use tempfile::TempDir;
@@ -327,4 +327,98 @@ fn an_update_names_every_prefix_that_it_leaves_unprotected() {
     fs::write(dir.path().join("prefixes.csv"), PREFIXES).unwrap();
     let said = run(dir.path(), "init site --update --prefixes prefixes.csv").unwrap();
     assert!((0..40).all(|k| said.contains(&format!("10.{k}.0.0/16"))), "{said}");
+}
+
+#[test]
+fn a_roster_that_is_corrected_before_it_is_applied_costs_no_key_and_no_judge() {
+    let (dir, hosts) = (with_lists(), "--hosts a.test,b.test,c.test,d.test,e.test");
+    run(dir.path(), &format!("init site --roster roster.csv --max-liars 1 {hosts}")).unwrap();
+    let (site, roster) = (dir.path().join("site"), dir.path().join("roster.csv"));
+    edit(&site.join("cluster.toml"), |text| {
+        text.replace("name = \"fra\"\n", "name = \"fra\"\njudges = ['s4']\n")
+            + "[[key]]\nvantage = 4\ngenerations = [1]\n"
+    });
+    let issue = |text: &str| {
+        fs::write(&roster, text).unwrap();
+        run(dir.path(), "init site --update --roster roster.csv").unwrap();
+        Deployment::open(&site).unwrap().cluster().clone()
+    };
+    let applied = issue(ROSTER);
+    floodwatch_config::note_in_force(&site, &applied).unwrap();
+    let wrong = "vantage,region,cell,exporter,collectors\n1,eu,ams,198.51.100.1,192.0.2.8:6343\n";
+    issue(wrong);
+    let corrected = issue(ROSTER);
+    assert_eq!(ClusterFile { revision: applied.revision, ..corrected }, applied);
+
+    floodwatch_config::note_in_force(&site, &issue(wrong)).unwrap();
+    let later = issue(&ROSTER.replace("4,us,nyc,edge4,,,", ""));
+    assert!(later.collectors[1].is_retired() && later.collectors.len() == 3, "a retired key counts again");
+}
+
+#[test]
+fn a_number_that_was_raised_by_hand_is_not_used_for_another_change() {
+    let dir = deployment("--regions 1");
+    edit(&dir.path().join("cluster.toml"), |text| {
+        text.replace("revision = 1", "revision = 2").replace("1-12", "1-14")
+    });
+    run(dir.path(), "token add . alice --role read").unwrap();
+    assert_eq!(Deployment::open(dir.path()).unwrap().cluster().revision, 3);
+}
+
+#[test]
+fn servers_that_are_renamed_take_over_the_founding_token_unless_it_is_spent() {
+    let dir = deployment("--regions 1");
+    let path = |name: &str| dir.path().join(format!("server-{name}.toml"));
+    let rename = |from: &str, to: &str| {
+        edit(&dir.path().join("cluster.toml"), |text| {
+            text.replace(&format!("name = \"{from}"), &format!("name = \"{to}"))
+        });
+        run(dir.path(), "init . --update").unwrap();
+        [0, 1, 2]
+            .map(|k| ServerConfig::load(&path(&format!("{to}{k}"))).unwrap().file.founding_token.is_some())
+    };
+    assert_eq!(rename("s", "ams"), [true; 3]);
+    for name in ["ams0", "ams1", "ams2"] {
+        floodwatch_config::ServerFile::spend_founding_token(&path(name)).unwrap();
+    }
+    assert_eq!(rename("ams", "nyc"), [false; 3]);
+}
+
+#[test]
+fn no_change_goes_unsaid() {
+    let dir = with_lists();
+    run(dir.path(), "init site --roster roster.csv --max-liars 1 --hosts a.test,b.test,c.test").unwrap();
+    run(dir.path(), "token add site proxy --role read").unwrap();
+    let old = Deployment::open(&dir.path().join("site")).unwrap().cluster().clone();
+    type Edit = (&'static str, fn(&mut ClusterFile));
+    let edits: [Edit; 15] = [
+        ("region of cells: fra", |it| it.cells[1].region = "us".parse().unwrap()),
+        ("judges of cells: fra", |it| it.cells[1].judges = vec!["s0".parse().unwrap()]),
+        ("names of vantages: 1", |it| it.routers[0].name = Some("other".into())),
+        ("exporters of vantages: 1", |it| it.routers[0].exporter = "198.51.100.7".parse().ok()),
+        ("agents of vantages: 2", |it| it.routers[1].agent = "10.0.0.7".parse().ok()),
+        ("keys of vantages: 4", |it| {
+            it.keys.push(floodwatch_config::parse_toml("vantage = 4\ngenerations = [1]").unwrap())
+        }),
+        ("keys of collectors: 192.0.2.8", |it| it.collectors[0].generations = Some(vec![1])),
+        ("new files, of collectors: 192.0.2.8", |it| it.collectors[0].id.0 = 7),
+        ("routers of collectors", |it| {
+            let (first, second) = it.collectors.split_at_mut(1);
+            std::mem::swap(&mut first[0].vantages, &mut second[0].vantages);
+        }),
+        ("`listen`", |it| it.collectors[0].listen = "0.0.0.0:6343".parse().ok()),
+        ("`metrics`", |it| it.collectors[0].metrics = "0.0.0.0:9343".parse().ok()),
+        ("`state`", |it| it.collectors[0].state = Some("elsewhere".into())),
+        ("tunnel ends", |it| it.tunnel_ends.push("10.9.0.0/16".parse().unwrap())),
+        ("domain of servers: s0", |it| it.servers[0].domain = Some("rack".into())),
+        ("identity header of: proxy", |it| it.tokens[0].identity_header = Some("x-user".into())),
+    ];
+    let is_unsaid = |(words, edit): &&Edit| {
+        let mut new = old.clone();
+        edit(&mut new);
+        let mut lines = floodwatch_setup::changes(&old.topology().unwrap(), &new.topology().unwrap());
+        lines.extend(floodwatch_setup::changes_of_credentials(&old, &new));
+        !lines.iter().any(|line| line.contains(words))
+    };
+    assert_eq!(Vec::from_iter(edits.iter().filter(is_unsaid).map(|edit| edit.0)), [""; 0]);
 }

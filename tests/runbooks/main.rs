@@ -13,6 +13,7 @@ mod revisions;
 mod rotation;
 mod routers;
 mod site;
+mod slips;
 #[path = "../support/mod.rs"]
 mod support;
 mod upgrade;

@@ -32,6 +32,9 @@ pub struct CollectorFile {
     /// Marks its reports.
     pub dscp: Option<Dscp>,
     pub budget: Budget,
+    /// Those that judge none of its cells. If no judge answers, it asks these for a later revision.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_servers: Vec<Address>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub tunnel_ends: Vec<IpNet>,
     pub key: CollectorKey,

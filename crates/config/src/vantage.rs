@@ -25,6 +25,9 @@ pub struct VantageFile {
     pub revision: u64,
     /// In the order of the cell's `judges`.
     pub judges: Vec<Address>,
+    /// If no judge answers, it asks these for a later revision.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_servers: Vec<Address>,
     /// The size of its cell. Files issued before 0.4 lack this and `tolerance`.
     pub roster: Option<usize>,
     #[serde(default)]

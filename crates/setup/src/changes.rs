@@ -58,13 +58,29 @@ pub fn changes(old: &Topology, new: &Topology) -> Vec<String> {
     let has_moved = |&v: &VantageId| old.seat(v).zip(new.seat(v)).is_some_and(|(a, b)| a.0.name != b.0.name);
     let moved = ranges(seats(new).map(|seat| seat.vantage).filter(has_moved));
     lines.extend((!moved.is_empty()).then(|| format!("moves to another cell: vantages {}", some_of(&moved))));
-    let judges: BTreeMap<_, _> = old.cells().iter().map(|cell| (&cell.name, &cell.judges)).collect();
-    let is_rejudged =
-        |cell: &&Cell| judges.get(&cell.name).is_some_and(|had| !cell.judges.iter().all(|j| had.contains(j)));
-    let rejudged: Vec<_> = new.cells().iter().filter(is_rejudged).map(|cell| &cell.name).collect();
-    lines.extend(
-        (!rejudged.is_empty()).then(|| format!("changes the judges of cells: {}", some_of(&rejudged))),
-    );
+    let cells = pairs(old.cells(), new.cells(), |cell| cell.name.clone());
+    let judges = |cell: &Cell| BTreeSet::from_iter(cell.judges.clone());
+    lines.extend(altered("the region of cells", &cells, |cell| cell.region.clone()));
+    lines.extend(altered("the judges of cells", &cells, judges));
+    let both: Vec<_> = seats(new).filter_map(|seat| Some((old.seat(seat.vantage)?.1, seat))).collect();
+    // One that only the old or only the new has is named above.
+    let mut say = |what: &str, differs: fn(&Seat, &Seat) -> Option<bool>| {
+        let named = ranges(both.iter().filter(|(a, b)| differs(a, b) == Some(true)).map(|it| it.0.vantage));
+        lines.extend(
+            (!named.is_empty()).then(|| format!("changes the {what} of vantages: {}", some_of(&named))),
+        );
+    };
+    say("names", |a, b| Some(a.name.as_ref()? != b.name.as_ref()?));
+    say("exporters", |a, b| Some(a.exporter? != b.exporter?));
+    say("agents", |a, b| Some(a.agent? != b.agent?));
+    say("keys", |a, b| a.keys.first().and(b.keys.first()).map(|_| a.keys != b.keys));
+    let collectors = pairs(old.collectors(), new.collectors(), |collector| collector.address);
+    lines.extend(altered("the routers of collectors", &collectors, |it| it.vantages.clone()));
+    lines.extend(altered("the keys of collectors", &collectors, |it| it.keys.clone()));
+    lines
+        .extend(altered("the id, so that they need their new files, of collectors", &collectors, |it| it.id));
+    let servers = pairs(old.servers(), new.servers(), |server| server.name.clone());
+    lines.extend(altered("the failure domain of servers", &servers, |server| server.domain.clone()));
     if old.prefixes().is_empty() && !new.prefixes().is_empty() {
         lines.push("removes the protection of every address outside the new prefix list".into());
     }
@@ -94,7 +110,33 @@ pub fn changes_of_credentials(old: &ClusterFile, new: &ClusterFile) -> Vec<Strin
         );
     }
     lines.extend((old.ca != new.ca).then(|| "changes the company's authorities".into()));
+    let tokens = pairs(&before, &after, |token| token.name.clone());
+    lines.extend(altered("the identity header of", &tokens, |token| token.identity_header.clone()));
+    lines.extend((old.tunnel_ends != new.tunnel_ends).then(|| "changes the tunnel ends".into()));
+    let working =
+        |file: &ClusterFile| Vec::from_iter(file.collectors.iter().filter(|it| !it.is_retired()).cloned());
+    let (had, has) = (working(old), working(new));
+    let collectors = pairs(&had, &has, |collector| collector.address);
+    lines.extend(altered("`listen` of collectors", &collectors, |it| it.listen));
+    lines.extend(altered("`metrics` of collectors", &collectors, |it| it.metrics));
+    lines.extend(altered("`dscp` of collectors", &collectors, |it| it.dscp));
+    lines.extend(altered("`state` of collectors", &collectors, |it| it.state.clone()));
     lines
+}
+
+/// What both have, by its name.
+fn pairs<'a, T, N: Ord>(old: &'a [T], new: &'a [T], name: impl Fn(&T) -> N) -> Vec<(N, &'a T, &'a T)> {
+    let old: BTreeMap<_, _> = old.iter().map(|item| (name(item), item)).collect();
+    new.iter().filter_map(|item| Some((name(item), *old.get(&name(item))?, item))).collect()
+}
+
+fn altered<T, P: PartialEq>(
+    what: &str,
+    pairs: &[(impl Display, &T, &T)],
+    part: impl Fn(&T) -> P,
+) -> Option<String> {
+    let names: Vec<_> = pairs.iter().filter(|(_, a, b)| part(a) != part(b)).map(|pair| &pair.0).collect();
+    (!names.is_empty()).then(|| format!("changes {what}: {}", some_of(&names)))
 }
 
 pub(crate) fn some_of(items: &[impl Display]) -> String {

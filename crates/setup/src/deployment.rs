@@ -1,12 +1,13 @@
 //! A deployment's folder: `cluster.toml` and `secrets.toml`, and the files that are issued from them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_config::{
     CertificateFiles, ClientFile, ClusterFile, FoundingToken, NextSecrets, Secret, ServerEntry, ServerFile,
-    Version, make_private_folder, read_text, read_toml, replace, replace_durably, write_toml,
+    Version, make_private_folder, note_in_force, noted_in_force, read_text, read_toml, replace,
+    replace_durably, write_toml,
 };
 use floodwatch_model::keys::FleetSecret;
 use floodwatch_model::names::ServerName;
@@ -31,9 +32,18 @@ pub struct Deployment {
     topology: Topology,
     pub(crate) tunnel_ends: Vec<IpNet>,
     pub(crate) budget: Budget,
-    /// Only while the deployment is being created.
+    /// Servers may still show certificates from the authorities of the revision in force.
+    in_force: Authorities,
+    /// Only while the deployment is being created, or its founders are renamed.
     founding_token: Option<FoundingToken>,
     secrets: Secrets,
+}
+
+/// Those that a revision names.
+#[derive(Debug, Default)]
+struct Authorities {
+    generations: Vec<u32>,
+    company: Option<String>,
 }
 
 /// What `Deployment::revise` did.
@@ -59,6 +69,7 @@ impl Deployment {
             cluster,
             topology,
             tunnel_ends,
+            in_force: Authorities::default(),
             founding_token: None,
             secrets,
         };
@@ -89,27 +100,44 @@ impl Deployment {
             .with_context(|| format!("in {}", dir.join(CLUSTER).display()))
     }
 
-    /// Makes the next revision from `cluster.toml`, as its operator may have edited it, and `change`. If that
-    /// is not valid, nothing is written.
+    /// Makes the next revision from `cluster.toml`, as its operator may have edited it, and `change`, which also
+    /// gets the revision in force. If the result is not valid, nothing is written.
     pub fn revise(
         dir: &Path,
         rebalance: bool,
-        change: impl FnOnce(&mut ClusterFile) -> Result<()>,
+        change: impl FnOnce(&mut ClusterFile, &ClusterFile) -> Result<()>,
     ) -> Result<Revised> {
         let (path, record) = (dir.join(CLUSTER), dir.join(ISSUED));
         let in_file = || format!("in {}", path.display());
         let edited: ClusterFile = read_toml(&path)?;
-        let mut cluster = edited.clone();
-        change(&mut cluster)?;
         // A folder of 0.3.0 has no record.
         let issued = if record.exists() { read_toml(&record)? } else { edited.clone() };
-        let before = issued.topology().with_context(in_file)?;
+        let noted = noted_in_force(dir)?;
+        let in_force = noted.as_ref().unwrap_or(&issued);
+        let mut cluster = edited.clone();
+        change(&mut cluster, in_force)?;
+        // An edit that was numbered by hand can be applied without being issued.
+        let last = if in_force.revision >= issued.revision { in_force } else { &issued };
+        let before = last.topology().with_context(in_file)?;
         ensure!(cluster.name == issued.name, "name was \"{}\", and cannot change: put it back", issued.name);
-        judges::keep(&before, &mut cluster, rebalance).with_context(in_file)?;
-        if cluster != issued {
-            cluster.revision = cluster.revision.max(issued.revision + 1);
+        let earlier = (in_force != last).then(|| in_force.topology()).transpose().with_context(in_file)?;
+        let cells = earlier.iter().chain([&before]).flat_map(|topology| topology.cells());
+        judges::keep(cells, &mut cluster, rebalance).with_context(in_file)?;
+        if cluster != *last {
+            // The number in the file may have been applied through the API, which leaves no note here.
+            cluster.revision = (edited.revision + u64::from(cluster != edited)).max(last.revision + 1);
         }
-        let deployment = Self::new(dir, cluster, read_toml(&dir.join(SECRETS))?).with_context(in_file)?;
+        let deployment = Self {
+            in_force: Authorities {
+                generations: in_force.secret_generations.clone(),
+                company: in_force.ca.clone(),
+            },
+            founding_token: token_of_renamed(dir, last, &cluster),
+            ..Self::new(dir, cluster, read_toml(&dir.join(SECRETS))?).with_context(in_file)?
+        };
+        if noted.is_none() {
+            note_in_force(dir, in_force)?;
+        }
         let (cluster, text) = (&deployment.cluster, deployment.cluster.to_toml()?);
         if *cluster != (ClusterFile { revision: cluster.revision, ..edited }) {
             replace_durably(&path, text.as_bytes())?;
@@ -147,9 +175,17 @@ impl Deployment {
         self.secrets.generation(number).expect("`new` has checked those that count")
     }
 
-    /// The cluster's own, oldest first.
+    /// The cluster's own that clients must trust, oldest first.
     fn authorities(&self) -> impl Iterator<Item = &Authority> {
-        self.cluster.secret_generations.iter().filter_map(|&number| self.generation(number).authority)
+        let numbers =
+            BTreeSet::from_iter(self.in_force.generations.iter().chain(&self.cluster.secret_generations));
+        numbers.into_iter().filter_map(|&number| self.secrets.generation(number).ok()?.authority)
+    }
+
+    /// Likewise, as PEM text.
+    fn company_authorities(&self) -> impl Iterator<Item = &str> {
+        let former = self.in_force.company.as_deref().filter(|_| self.in_force.company != self.cluster.ca);
+        former.into_iter().chain(self.cluster.ca.as_deref())
     }
 
     pub fn server_path(&self, name: &ServerName) -> PathBuf {
@@ -210,7 +246,7 @@ impl Deployment {
 
     pub(crate) fn client_file(&self, token: Option<Secret>) -> ClientFile {
         let authorities =
-            self.authorities().map(|own| own.certificate.as_str()).chain(self.cluster.ca.as_deref());
+            self.authorities().map(|own| own.certificate.as_str()).chain(self.company_authorities());
         ClientFile {
             version: Version,
             servers: self.cluster.servers.iter().map(|server| server.api.clone()).collect(),
@@ -251,11 +287,20 @@ impl Deployment {
         self.write_servers()?;
         if self.cluster.leaves_loopback() {
             let own = self.authorities().map(|own| own.for_browsers(&self.cluster.servers));
-            let ca = own.chain(self.cluster.ca.clone().map(Ok)).collect::<Result<String>>()?;
+            let ca = own
+                .chain(self.company_authorities().map(|ca| Ok(format!("{}\n", ca.trim_end()))))
+                .collect::<Result<String>>()?;
             replace(&self.dir.join("ca.pem"), ca.as_bytes())?;
         }
         self.write_clients()
     }
+}
+
+/// An unspent founding token that would otherwise be left to no member.
+fn token_of_renamed(dir: &Path, old: &ClusterFile, new: &ClusterFile) -> Option<FoundingToken> {
+    let token = |server: &ServerEntry| ServerFile::load(&server_path(dir, &server.name)).ok()?.founding_token;
+    let is_kept = new.servers.iter().any(|server| server.member && token(server).is_some());
+    old.servers.iter().filter(|server| !is_kept && new.server(&server.name).is_err()).find_map(token)
 }
 
 /// Changes that one number, and keeps the operator's comments.

@@ -13,7 +13,7 @@ use crate::bounds::Groups;
 use crate::changes::{changes, ranges, some_of};
 use crate::layout::{self, Host, parse_host};
 use crate::turn::take_turn;
-use crate::{Deployment, Revised, Router, prefixes, roster, set_roster};
+use crate::{Deployment, Revised, Router, prefixes, roster};
 
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -74,9 +74,9 @@ pub fn run(args: &Args) -> Result<()> {
     let routers = args.roster.as_deref().map(|path| import(path, roster::import)).transpose()?;
     let prefixes = args.prefixes.as_deref().map(|path| import(path, prefixes::import)).transpose()?;
     let ca = args.ca.as_deref().map(read_authorities).transpose()?;
-    let change = |cluster: &mut ClusterFile| {
+    let change = |cluster: &mut ClusterFile, in_force: &ClusterFile| {
         cluster.ca = ca.or(cluster.ca.take());
-        routers.iter().for_each(|routers| set_roster(cluster, routers));
+        routers.iter().for_each(|routers| roster::correct(cluster, in_force, routers));
         cluster.prefixes = prefixes.map_or(cluster.prefixes.clone(), Arc::new);
         cluster.tolerated_liars = args.tolerated_liars.unwrap_or(cluster.tolerated_liars);
         cluster.max_liars = args.max_liars.or(cluster.max_liars);
@@ -96,8 +96,9 @@ pub fn run(args: &Args) -> Result<()> {
         deployment
     } else {
         args.check_liars_are_chosen(routers.as_deref().unwrap_or_default())?;
-        let mut cluster = args.cluster()?;
-        change(&mut cluster)?;
+        let bare = args.cluster()?;
+        let mut cluster = bare.clone();
+        change(&mut cluster, &bare)?;
         Deployment::create(&args.dir, cluster)?
     };
     issue(&deployment, &mut said)?;

@@ -39,6 +39,7 @@ impl Issuer<'_> {
             version: Version,
             revision: self.cluster.revision,
             judges: self.judges_of(cell),
+            other_servers: self.servers_besides(&self.judges_of(cell)),
             roster: Some(cell.roster.len()),
             exporter: seat.exporter,
             agent: seat.agent,
@@ -65,6 +66,8 @@ impl Issuer<'_> {
                 routers,
             }
         };
+        let cells: Vec<_> = topology.vantages_by_cell(collector).into_iter().map(cell).collect();
+        let judges: Vec<_> = cells.iter().flat_map(|cell| cell.judges.clone()).collect();
         Some(CollectorFile {
             version: Version,
             revision: self.cluster.revision,
@@ -76,9 +79,14 @@ impl Issuer<'_> {
             budget: self.budget,
             key: self.secret.collector_key(collector.id, *collector.keys.iter().max()?),
             tolerance: topology.tolerance(),
-            cells: topology.vantages_by_cell(collector).into_iter().map(cell).collect(),
+            other_servers: self.servers_besides(&judges),
+            cells,
             prefixes: topology.prefixes().clone(),
         })
+    }
+
+    fn servers_besides(&self, judges: &[Address]) -> Vec<Address> {
+        self.cluster.servers.iter().map(|s| &s.reports).filter(|at| !judges.contains(at)).cloned().collect()
     }
 
     fn judges_of(&self, cell: &Cell) -> Vec<Address> {

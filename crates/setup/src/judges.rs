@@ -8,14 +8,19 @@ use floodwatch_config::ClusterFile;
 use floodwatch_model::names::ServerName;
 use floodwatch_model::topology::{Cell, Topology};
 
-/// Only places that have fallen empty are filled. With `rebalance`, placement chooses all.
-pub fn keep(before: &Topology, cluster: &mut ClusterFile, rebalance: bool) -> Result<()> {
+/// Only places that have fallen empty are filled. With `rebalance`, placement chooses all. Of two cells in `before`
+/// with one name, the later counts.
+pub fn keep<'a>(
+    before: impl Iterator<Item = &'a Cell>,
+    cluster: &mut ClusterFile,
+    rebalance: bool,
+) -> Result<()> {
     cluster.kept_judges.clear();
     if rebalance {
         return Ok(());
     }
     let ideal = cluster.topology()?;
-    let old: HashMap<_, _> = before.cells().iter().map(|cell| (&cell.name, cell)).collect();
+    let old: HashMap<_, _> = before.map(|cell| (&cell.name, cell)).collect();
     let cells = || ideal.cells().iter().zip(ideal.joined());
     let pins = cluster.cells.iter().zip(ideal.joined()).filter(|(entry, _)| !entry.judges.is_empty());
     let pinned: HashSet<_> = pins.map(|(_, group)| group).collect();

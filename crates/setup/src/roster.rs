@@ -1,6 +1,6 @@
 //! The roster: which routers there are, in which cells, and where they send.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::net::{IpAddr, SocketAddr};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -95,6 +95,26 @@ impl Router {
             collectors,
         })
     }
+}
+
+/// As `set_roster`. What a roster dropped since the revision in force returns as it was, since it still runs.
+pub(crate) fn correct(cluster: &mut ClusterFile, in_force: &ClusterFile, routers: &[Router]) {
+    let is_working = |collector: &&CollectorEntry| !collector.is_retired();
+    let taken: HashSet<_> = cluster.collectors.iter().filter(is_working).map(|it| it.address).collect();
+    let running = in_force.collectors.iter().filter(is_working).filter(|it| !taken.contains(&it.address));
+    let running: HashMap<_, _> = running.map(|it| ((it.id.0, it.address), &it.vantages)).collect();
+    for collector in &mut cluster.collectors {
+        if let Some(&vantages) = running.get(&(collector.id.0, collector.address)) {
+            collector.vantages = vantages.clone();
+        }
+    }
+    let seated =
+        |file: &ClusterFile| -> HashSet<_> { file.cells.iter().flat_map(|it| it.vantages.iter()).collect() };
+    let dropped = &seated(in_force) - &seated(cluster);
+    cluster.keys.iter_mut().for_each(|key| key.retired &= !dropped.contains(&key.vantage));
+    // For their pinned judges. Later entries take precedence.
+    cluster.cells.splice(..0, in_force.cells.iter().cloned());
+    set_roster(cluster, routers);
 }
 
 /// Replaces the cells, the routers and the collectors. Cells come in the order of their first routers, and keep

@@ -32,7 +32,7 @@ pub fn run(command: Command) -> Result<()> {
     let (Command::Start { dir } | Command::Finish { dir }) = &command;
     let _turn = take_turn(dir)?;
     let is_start = matches!(command, Command::Start { .. });
-    let revised = Deployment::revise(dir, false, |cluster| {
+    let revised = Deployment::revise(dir, false, |cluster, in_force| {
         let (newest, is_under_way) = (cluster.newest_generation(), cluster.secret_generations.len() > 1);
         if !is_start {
             ensure!(is_under_way, "no rotation is under way: begin with `floodwatch rotate start`");
@@ -40,6 +40,11 @@ pub fn run(command: Command) -> Result<()> {
             return Ok(());
         }
         ensure!(!is_under_way, "a rotation is under way: end it with `floodwatch rotate finish`");
+        // The next step forgets the retired authority, whose certificates the servers show until then.
+        ensure!(
+            in_force.secret_generations == [newest],
+            "the end of the last rotation is not in force: run `floodwatch apply` first"
+        );
         let mut secrets: Secrets = read_toml(&dir.join(SECRETS))?;
         secrets.add_generation(cluster)?;
         cluster.secret_generations.push(newest + 1);
@@ -49,7 +54,7 @@ pub fn run(command: Command) -> Result<()> {
     if is_start {
         deployment.write_all()?;
     } else {
-        // The clients' files must trust the old authority until this is applied. The next update drops it.
+        // The clients' files trust the old authority until an update after this is applied.
         deployment.write_servers()?;
     }
     let (apply, dir) = (deployment.apply_command(), dir.display());

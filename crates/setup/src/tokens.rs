@@ -92,7 +92,7 @@ fn change(
     role: Option<Role>,
     edit: impl FnOnce(&mut TokenEntry) -> Result<()>,
 ) -> Result<Deployment> {
-    let revised = Deployment::revise(dir, false, |cluster| {
+    let revised = Deployment::revise(dir, false, |cluster, _| {
         let known = cluster.all_tokens().into_iter().find(|entry| entry.name == *name);
         let entry = known.or(role.map(|role| TokenEntry::new(name.clone(), role)));
         let mut entry =

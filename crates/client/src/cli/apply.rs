@@ -5,19 +5,20 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use floodwatch_config::{ClusterFile, ServerFile, parse_toml, read_text};
+use floodwatch_config::{ClusterFile, ServerFile, note_in_force, parse_toml, read_text};
 use floodwatch_model::names::{ServerName, list};
 use reqwest::Method;
 use serde::Deserialize;
+use tokio::time::sleep;
 
 use super::ClusterArgs;
 use super::admin::in_turn;
 use crate::words::printable;
 use crate::{Client, Error};
 
-/// Longer than a server takes to give up.
-const PATIENCE: Duration = Duration::from_secs(75);
-const CHECK_PATIENCE: Duration = Duration::from_secs(10);
+/// For a sign of life. The request itself takes as long as its file and the links need.
+const PATIENCE: Duration = Duration::from_secs(10);
+const PROBE_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -62,7 +63,8 @@ pub async fn run(Args { dir, dry_run, cluster }: Args) -> Result<()> {
         done.revision,
         list(&done.members)
     )?;
-    if let Err(error) = file.servers.iter().try_for_each(|server| spend_token(&dir, &server.name)) {
+    let spent = file.servers.iter().try_for_each(|server| spend_token(&dir, &server.name));
+    for error in [spent, note_in_force(&dir, &file)].into_iter().filter_map(Result::err) {
         writeln!(io::stderr(), "warning: {error:#}")?;
     }
     Ok(())
@@ -70,9 +72,25 @@ pub async fn run(Args { dir, dry_run, cluster }: Args) -> Result<()> {
 
 async fn put(client: &Client, server: usize, text: &str, dry_run: bool) -> Result<Applied, Error> {
     let request = client.request(server, Method::PUT, &format!("/v1/admin/cluster?dry_run={dry_run}"));
-    let request = request.body(text.to_owned()).timeout(if dry_run { CHECK_PATIENCE } else { PATIENCE });
-    let answer = client.send(server, request).await?.json().await;
-    answer.map_err(|error| Error::unavailable(&client.servers()[server], error))
+    let answer = async {
+        let answer = client.send(server, request.body(text.to_owned())).await?.json().await;
+        answer.map_err(|error| Error::unavailable(&client.servers()[server], error))
+    };
+    tokio::select! {
+        answer = answer => answer,
+        error = until_dead(client, server) => Err(error),
+    }
+}
+
+async fn until_dead(client: &Client, server: usize) -> Error {
+    loop {
+        sleep(PROBE_EVERY).await;
+        match client.request(server, Method::GET, "/healthz").timeout(PATIENCE).send().await {
+            Err(error) if error.is_timeout() => return Error::unavailable(&client.servers()[server], error),
+            // A server that has stopped ends the request too, perhaps with its answer.
+            _ => {}
+        }
+    }
 }
 
 /// The ledger stands, so no copy that is made of this file from now on may found another.

@@ -11,7 +11,7 @@ use floodwatch_daemon::dns;
 use floodwatch_daemon::parts::{Offer, Section, Summary};
 use floodwatch_model::time::LEASE;
 use floodwatch_victims::Prefixes;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout};
@@ -76,7 +76,7 @@ impl Follower {
             };
             let pace = sleep(period);
             let is_stranded = silent > self.uplinks.len() && turn % 2 == 0;
-            let server = if is_stranded { self.former_judge().await } else { self.judge(turn) };
+            let server = if is_stranded { self.other_server(&plan).await } else { self.judge(turn) };
             if let Some(server) = server
                 && let Ok(fetcher) = Fetcher::new(server, &plan)
                 && let Ok(offer) = fetcher.offer().await
@@ -103,9 +103,9 @@ impl Follower {
         asked.get(if is_any_up { turn } else { turn / 2 } % asked.len().max(1))?.address()
     }
 
-    async fn former_judge(&self) -> Option<SocketAddr> {
-        let judge = self.former.choose(&mut rand::rng())?;
-        timeout(ROUTE_WAIT, dns::lookup(judge)).await.ok()?.ok()?.choose(&mut rand::rng()).copied()
+    async fn other_server(&self, plan: &Plan) -> Option<SocketAddr> {
+        let server = self.former.iter().chain(&plan.other_servers).choose(&mut rand::rng())?;
+        timeout(ROUTE_WAIT, dns::lookup(server)).await.ok()?.ok()?.choose(&mut rand::rng()).copied()
     }
 
     async fn take(&mut self, fetcher: &Fetcher<'_>, offer: Offer) -> Result<()> {

@@ -31,17 +31,19 @@ use floodwatch_daemon::signals::{Signal, Signals};
 use floodwatch_daemon::systemd::bad_configuration;
 use floodwatch_victims::Prefixes;
 use tokio::task::JoinSet;
-use tracing::{info, warn};
+use tracing::{error, info, warn};
 
 use self::follow::Follower;
 pub(crate) use self::forward::Forwarding;
 use self::kept::Kept;
+use self::plan::Plan;
 pub(crate) use self::plan::{Local, Role, Source};
 use self::revision::Revision;
 use self::shared::Shared;
 use self::state::Saved;
 use crate::capture::Capture;
 
+const BIND_AGAIN: Duration = Duration::from_secs(1);
 const SAVE_EVERY: Duration = Duration::from_secs(5);
 /// More threads than this only lengthen each sweep of the lanes. They read some 20 million samples a second.
 const MOST_THREADS: usize = 8;
@@ -53,6 +55,7 @@ pub(crate) fn run(config: &Path, local: Local) -> Result<()> {
     let issued = read_text(config).and_then(plan).map_err(bad_configuration)?;
     let (kept, judges) =
         (Kept::new(&local.state, &issued), issued.cells.iter().flat_map(|it| it.judges.clone()).collect());
+    let (own_source, own_metrics) = (issued.source.clone(), issued.metrics);
     let plan = Arc::new(kept.load(&local, &issued).unwrap_or(issued));
     // A collector may be given more routers later. A thread that is not needed sleeps. There is a lane for each
     // that there could be, since a collector on one core needs the most room for a backlog.
@@ -73,14 +76,25 @@ pub(crate) fn run(config: &Path, local: Local) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let _inside = runtime.enter();
     let mut tasks = JoinSet::new();
-    start_traffic(&plan.source, &shared, most, threads, &mut tasks)?;
     tasks.spawn(Follower::new(shared.clone(), local, kept, threads, judges).run());
-    if let Some(address) = plan.metrics {
-        let listener =
-            probes::listen(address).with_context(|| format!("cannot serve metrics on {address}"))?;
-        tokio::spawn(probes::serve(listener, http::routes(shared.clone())));
-    }
+    let own = shared.clone();
+    tasks.spawn(async move {
+        let listen = |address: &Option<_>| {
+            let bind = |at| probes::listen(at).with_context(|| format!("cannot serve metrics on {at}"));
+            address.map(bind).transpose()
+        };
+        match bind_once_corrected(&own, |plan| plan.metrics, own_metrics, listen).await? {
+            Some(listener) => match probes::serve(listener, http::routes(own)).await {},
+            None => std::future::pending().await,
+        }
+    });
     let ended = runtime.block_on(async {
+        let start = |source: &Source| start_traffic(source, &shared, most, threads, &mut tasks);
+        tokio::select! {
+            biased;
+            started = bind_once_corrected(&shared, |plan| plan.source.clone(), own_source, start) => started?,
+            () = async { while signals.next().await == Signal::Reload {} } => return Ok(()),
+        }
         let mut health = std::pin::pin!(health::watch(&shared));
         let mut saves = tokio::time::interval_at(tokio::time::Instant::now() + SAVE_EVERY, SAVE_EVERY);
         let mut saver = JoinSet::new();
@@ -102,6 +116,30 @@ pub(crate) fn run(config: &Path, local: Local) -> Result<()> {
     // Dropping it would wait for a stuck resolver.
     runtime.shutdown_background();
     ended
+}
+
+/// The address in the sender's own file must work. One that was fetched may be mistyped, and only a sender that
+/// goes on running can fetch the correction.
+async fn bind_once_corrected<A: PartialEq, T>(
+    shared: &Shared,
+    address_in: impl Fn(&Plan) -> A,
+    issued: A,
+    mut bind: impl FnMut(&A) -> Result<T>,
+) -> Result<T> {
+    let (mut address, mut failed) = (address_in(&shared.revision.read().plan), None);
+    loop {
+        match bind(&address) {
+            Err(why) if address != issued => {
+                if failed.as_ref() != Some(&address) {
+                    error!("{why:#}: trying again until that works, or a revision corrects it");
+                }
+                failed = Some(address);
+            }
+            bound => return bound,
+        }
+        tokio::time::sleep(BIND_AGAIN).await;
+        address = address_in(&shared.revision.read().plan);
+    }
 }
 
 fn start_traffic(

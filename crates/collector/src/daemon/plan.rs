@@ -26,6 +26,7 @@ pub(crate) struct Plan {
     pub(super) prefixes: Arc<PrefixList>,
     pub(super) tunnel_ends: Vec<IpNet>,
     pub(super) cells: Vec<CellPlan>,
+    pub(super) other_servers: Vec<Address>,
 }
 
 #[derive(Clone, PartialEq)]
@@ -95,6 +96,7 @@ impl Plan {
             prefixes: file.prefixes,
             tunnel_ends: file.tunnel_ends,
             cells: cells.collect(),
+            other_servers: file.other_servers,
         }
     }
 
@@ -113,6 +115,7 @@ impl Plan {
             tolerance: file.tolerance.unwrap_or(Tolerance { share: DEFAULT_TOLERATED_LIARS, most: None }),
             prefixes: file.prefixes,
             tunnel_ends: file.tunnel_ends,
+            other_servers: file.other_servers,
             cells: vec![CellPlan {
                 tag: CellTag::default(),
                 roster,
