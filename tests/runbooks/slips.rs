@@ -21,7 +21,7 @@ fn a_token_that_is_added_before_a_rotations_end_is_applied_locks_nobody_out() {
     site.apply(0);
     site.run("rotate finish .", 0);
     site.run("token add . alice --role admin", 0);
-    site.run("apply . --config tokens/alice.toml --dry-run", 0);
+    site.run("apply . --config admin.toml --dry-run", 0);
     assert!(site.run("rotate start .", 2).contains("run `floodwatch apply` first"));
     site.apply(0);
     site.run("init . --update", 0);

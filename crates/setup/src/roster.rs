@@ -111,7 +111,10 @@ pub(crate) fn correct(cluster: &mut ClusterFile, in_force: &ClusterFile, routers
     let seated =
         |file: &ClusterFile| -> HashSet<_> { file.cells.iter().flat_map(|it| it.vantages.iter()).collect() };
     let dropped = &seated(in_force) - &seated(cluster);
-    cluster.keys.iter_mut().for_each(|key| key.retired &= !dropped.contains(&key.vantage));
+    cluster
+        .keys
+        .iter_mut()
+        .for_each(|key| key.retired &= key.generations.is_empty() || !dropped.contains(&key.vantage));
     // For their pinned judges. Later entries take precedence.
     cluster.cells.splice(..0, in_force.cells.iter().cloned());
     set_roster(cluster, routers);
