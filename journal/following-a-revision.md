@@ -14,7 +14,7 @@ These were argued, not built both ways.
 |---|---|---|---|
 | Over what? | The report port, by UDP | The API, or TCP on a port of its own | Every sender already has that path and a key for it, 0.3.0's too. The API needs a firewall rule, a URL and an authority, and the authority itself must rotate. |
 | Who starts it? | The sender asks | A revision number in each note | A sender whose judges have all moved gets no notes. Asking one judge at a time adds a thirtieth to its link pages (calculated). |
-| Who answers? | Any server, for any sender | Its judges | So the old judges can name the new. A sender also remembers former judges, so a revision that points at a firewall can be taken back. |
+| Who answers? | Any server, for any sender | Its judges | So the old judges can name the new. A sender also remembers former judges, so a revision that points at a firewall can be taken back, and it knows [the other servers](bugs/senders-without-judges.md). |
 | In what form? | The text of its file, with the prefix list apart | A binary delta | One parser, and one issuer for `init` and the servers. The list is most of a large part, and seldom changes. |
 | Against reflection | Pad each question to its answer | Check its stamp | A replay then gains nothing, and a sender with a wrong clock can still be reconfigured. |
 
