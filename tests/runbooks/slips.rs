@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::Duration;
 use std::{fs, io, thread};
 
-use floodwatch_config::{ClientFile, ServerEntry, write_toml};
+use floodwatch_config::{ClientFile, ServerEntry, ServerFile, read_toml, write_toml};
 use floodwatch_model::status::Status;
 
 use crate::network::Network;
@@ -127,4 +127,84 @@ fn apply_waits_for_a_slow_link_to_the_server_and_not_for_a_frozen_server() {
     write_toml(&site.path("slow.toml"), &file).unwrap();
     site.signal(&[0], nix::sys::signal::Signal::SIGSTOP);
     assert!(site.run("apply . --config slow.toml --dry-run", 0).contains("can be applied"));
+}
+
+fn edit_own_file(site: &Site, k: usize, edit: impl FnOnce(&mut ServerFile)) {
+    let path = site.path(&format!("server-s{k}.toml"));
+    let mut file = read_toml(&path).unwrap();
+    edit(&mut file);
+    write_toml(&path, &file).unwrap();
+}
+
+#[test]
+fn apply_waits_for_a_slow_link_between_servers() {
+    let (mut site, _) = Site::with_history();
+    let listen = private_address();
+    let peer = slow_way(listen.to_string()).into();
+    site.edit(|file| file.servers.push(ServerEntry { member: false, peer, ..server(3, "http") }));
+    add_many_prefixes(&site);
+    edit_own_file(&site, 3, |file| file.listen_peer = Some(listen));
+    site.start(&[3]);
+    site.apply(0);
+}
+
+#[test]
+fn a_member_that_was_rebuilt_with_the_next_file_does_not_take_that_for_the_one_in_force() {
+    for has_moved in [false, true] {
+        let (mut site, _) = Site::with_history();
+        site.apply(0);
+        site.wipe(&[0]);
+        site.revise(|file| {
+            file.max_liars = Some(2);
+            if has_moved {
+                file.servers[0] = server(0, "http");
+            }
+        });
+        site.start(&[0]);
+        wait_for("s0", || site.get(0, "/readyz").is_some());
+        assert!(site.apply(0).contains("changes how many liars are tolerated"));
+    }
+}
+
+#[test]
+fn servers_that_have_all_moved_with_their_disks_can_record_that() {
+    let (mut site, _) = Site::with_history();
+    site.apply(0);
+    site.kill(&TRIO);
+    site.revise(|file| file.servers = TRIO.map(|k| server(k, "http")).into());
+    site.start(&TRIO);
+    wait_for("all", || TRIO.iter().all(|&k| site.get(k, "/readyz").is_some()));
+    assert!(site.apply(0).contains("revision 2 is in force"));
+}
+
+#[test]
+fn a_move_is_refused_until_the_member_votes_from_its_new_address() {
+    let (mut site, _) = Site::with_history();
+    site.wipe(&[2]);
+    site.revise(|file| file.servers[2] = server(2, "http"));
+    // It can be reached, and reaches nobody.
+    let nowhere = ["s0", "s1"].map(|name| (name.parse().unwrap(), private_address().into()));
+    edit_own_file(&site, 2, |file| file.peers = nowhere.into());
+    site.start(&[2]);
+    assert!(site.apply(2).contains("s2: it answers, but does not vote yet"));
+    edit_own_file(&site, 2, |file| file.peers.clear());
+    site.start(&[2]);
+    site.apply(0);
+}
+
+#[test]
+fn a_cell_is_not_left_with_only_a_dead_judge() {
+    let (mut site, _) = Site::with_history();
+    site.revise(|file| {
+        file.servers.push(ServerEntry { member: false, ..server(3, "http") });
+        file.cells[0].judges = ["s2", "s3"].map(|name| name.parse().unwrap()).into();
+    });
+    site.start(&[3]);
+    site.apply(0);
+    site.kill(&[2]);
+    site.revise(|file| (_, _) = (file.servers.pop(), file.cells[0].judges.pop()));
+    assert!(site.apply(2).contains("nothing was changed, for want of s2"));
+    site.start(&[2]);
+    site.wait_until_logged(2, "linked to s0");
+    site.apply(0);
 }

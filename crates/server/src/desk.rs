@@ -2,19 +2,31 @@
 
 use std::sync::Arc;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
+use floodwatch_node::Feed;
 use floodwatch_store::Store;
+use tokio::sync::watch;
 
 use crate::peers::{Desk, Errand, Outcome};
 use crate::revisions::Revisions;
 use crate::upgrade::Upgrade;
 
-pub fn desk(store: Store, revisions: Arc<Revisions>, upgrade: Arc<Upgrade>) -> impl Desk {
+pub fn desk(
+    store: Store,
+    revisions: Arc<Revisions>,
+    upgrade: Arc<Upgrade>,
+    feeds: watch::Receiver<Option<Arc<Feed>>>,
+) -> impl Desk {
     move |errand| {
         Ok(match errand {
             Errand::HoldRevision(revision) => revisions.hold(&revision).map(|()| Outcome::Held)?,
             Errand::FetchRevision { number, digest } => {
                 Outcome::Revision(revisions.held(number, &digest).context("it does not hold that revision")?)
+            }
+            Errand::CheckReady => {
+                let is_ready = feeds.borrow().as_ref().is_some_and(|feed| feed.is_confirmed());
+                ensure!(is_ready, "it answers, but does not vote yet: its /v1/regions gives the reason");
+                Outcome::Ready
             }
             Errand::DescribeDisk => upgrade.describe(),
             Errand::FetchOld { region, after } => Outcome::Old(upgrade.old_page(&region, after)?),

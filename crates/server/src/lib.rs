@@ -88,8 +88,10 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
     let (upgrade, disk, stored) = opened?;
     space::keep_measuring(config.data_dir.clone(), metrics.disk.clone())?;
     let revisions = Arc::new(Revisions::open(config, disk.store().clone()).map_err(bad_configuration)?);
-    let (config, desk) =
-        (revisions.config(), desk::desk(disk.store().clone(), revisions.clone(), upgrade.clone()));
+    let (config, desk) = (
+        revisions.config(),
+        desk::desk(disk.store().clone(), revisions.clone(), upgrade.clone(), feeds.clone()),
+    );
     metrics.revision.set(config.topology.revision() as i64);
     // Reports come first: the peers can do without their UDP port, if a configuration gives both one number.
     let ingest =

@@ -22,7 +22,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::info;
 use utoipa::{IntoParams, ToSchema};
 
@@ -34,7 +34,8 @@ use crate::peers::Errand;
 
 pub const PATH: &str = "/v1/admin/cluster";
 const MAX_FILE_BYTES: usize = 64 << 20;
-/// For each of the three steps: holding the file, logging it, and changing the members.
+/// For each of the three steps: reaching the servers, logging the file, and changing the members. A file that is on
+/// its way takes as long as its link needs.
 const PATIENCE: Duration = Duration::from_secs(15);
 const RETRY: Duration = Duration::from_millis(250);
 
@@ -82,8 +83,15 @@ pub async fn apply(
     if last.as_ref().is_some_and(|last| last.number > config.cluster.revision) {
         return Err(Refusal::unavailable("this server is still taking the last revision: ask another"));
     }
-    let (own, present) = (config.clone(), members.clone());
-    let draft = spawn_blocking(move || Draft::new(&own, &present, &text)).await.expect("a panic aborts")?;
+    let (revisions, own, present) = (api.revisions.clone(), config.clone(), members.clone());
+    let behind_own = last.clone().filter(|last| last.number < config.cluster.revision);
+    let check = move || {
+        // Checked against a file that was never applied, that same file would pass for no change.
+        let Some(last) = behind_own else { return Draft::new(&own, false, &present, &text) };
+        let lacks = || Refusal::unavailable("this server lacks the revision in force: ask another");
+        Draft::new(&revisions.config_in(&last).ok_or_else(lacks)?, true, &present, &text)
+    };
+    let draft = spawn_blocking(check).await.expect("a panic aborts")?;
     if draft.callers.admit(&headers, Role::Admin).is_err() {
         return Err(conflict(
             "this revision revokes the token that applies it: use one that stays, so that you are not locked out",
@@ -144,20 +152,34 @@ struct Draft {
     servers: BTreeMap<ServerName, Address>,
     /// Those that must hold it: they are new, have moved, are to become members, or get new credentials.
     newcomers: BTreeSet<ServerName>,
+    /// Members that stay at another address. Nothing in the log would show that they cannot vote from there.
+    moved: BTreeSet<ServerName>,
+    /// For each cell that loses a judge, those that it keeps. One must be up, to tell its collectors.
+    guides: BTreeSet<BTreeSet<ServerName>>,
 }
 
 impl Draft {
-    fn new(own: &ServerConfig, members: &BTreeSet<ServerName>, text: &[u8]) -> Answer<Self> {
+    /// `own` is of the revision in force. `is_ahead` says that this server runs a later file all the same.
+    fn new(own: &ServerConfig, is_ahead: bool, members: &BTreeSet<ServerName>, text: &[u8]) -> Answer<Self> {
         let read = || {
             let cluster: ClusterFile = parse_toml(str::from_utf8(text)?)?;
             anyhow::Ok((cluster.topology()?, cluster.to_toml()?, cluster))
         };
         let (topology, file, cluster) = read().map_err(invalid)?;
         check_succession(own, &cluster).map_err(conflict)?;
+        let has_moved = |name: &ServerName| {
+            own.cluster
+                .server(name)
+                .ok()
+                .zip(cluster.server(name).ok())
+                .is_some_and(|(a, b)| a.peer != b.peer)
+        };
+        let guides = guides(own, &cluster, |judge| is_ahead && has_moved(judge)).map_err(conflict)?;
 
         let wanted: BTreeSet<_> = topology.members().cloned().collect();
         let mut servers = own.peers.clone();
         let mut newcomers = &wanted - members;
+        let moved = wanted.intersection(members).filter(|name| has_moved(name)).cloned().collect();
         // A server that missed new secrets or authorities could not come back by itself.
         let needs_all =
             cluster.newest_generation() != own.cluster.newest_generation() || cluster.ca != own.cluster.ca;
@@ -175,7 +197,16 @@ impl Draft {
         let bytes = Bytes::from(RevisionFile { cluster: file, leaving }.encode());
         let revision = Revision { number: cluster.revision, digest: digest_of(&bytes), members: wanted };
         let changes = describe(own, &cluster, &topology);
-        Ok(Self { revision, bytes, changes, callers: Callers::new(&own.file, &cluster), servers, newcomers })
+        Ok(Self {
+            revision,
+            bytes,
+            changes,
+            callers: Callers::new(&own.file, &cluster),
+            servers,
+            newcomers,
+            moved,
+            guides,
+        })
     }
 }
 
@@ -200,21 +231,33 @@ fn check_succession(old: &ServerConfig, cluster: &ClusterFile) -> Result<()> {
          secret_generations = [{generation}, {}]",
         generation + 1
     );
-    // Senders learn of a revision from the judges that they have.
-    let stays = |judge| {
+    Ok(())
+}
+
+/// Senders learn of a revision from the judges that they have. Where all of those `have_gone` already, a refusal
+/// would save nothing.
+fn guides(
+    old: &ServerConfig,
+    cluster: &ClusterFile,
+    have_gone: impl Fn(&ServerName) -> bool,
+) -> Result<BTreeSet<BTreeSet<ServerName>>> {
+    let stays = |judge: &&ServerName| {
         let address = |cluster: &ClusterFile| cluster.server(judge).ok().map(|server| server.reports.clone());
         address(cluster) == address(&old.cluster)
     };
-    for cell in old.topology.cells() {
+    let mut guides = BTreeSet::new();
+    for cell in old.topology.cells().iter().filter(|cell| !cell.judges.iter().all(&have_gone)) {
+        let kept: BTreeSet<_> = cell.judges.iter().filter(stays).cloned().collect();
         ensure!(
-            cell.judges.iter().any(stays),
+            !kept.is_empty(),
             "the collectors of cell {} would have no server left to learn this from: keep one of {} at its \
              address, apply, and then remove it",
             cell.name,
             list(&cell.judges)
         );
+        guides.extend((kept.len() < cell.judges.len()).then_some(kept));
     }
-    Ok(())
+    Ok(guides)
 }
 
 fn describe(old: &ServerConfig, cluster: &ClusterFile, topology: &Topology) -> Vec<String> {
@@ -246,15 +289,20 @@ async fn hold_here(api: &Api, me: &ServerName, draft: &Draft) -> Answer<()> {
 /// does not answer is most likely a wrong address, and would leave the cluster with less room for a failure.
 async fn hand_out(api: &Api, me: &ServerName, draft: &Draft, members: &BTreeSet<ServerName>) -> Result<()> {
     let (errand, give_up) = (Errand::HoldRevision(draft.bytes.clone()), Instant::now() + PATIENCE);
-    let ask = |peer: ServerName, rest| {
-        let errand = &errand;
-        async move {
-            sleep(rest).await;
-            (api.peers.ask(&peer, &draft.servers[&peer], errand).await, peer)
+    let insist = async |peer: &ServerName, errand: &Errand, give_up: Instant| loop {
+        match api.peers.ask(peer, &draft.servers[peer], errand).await {
+            Err(_) if Instant::now() < give_up => sleep(RETRY).await,
+            answer => return answer.map(drop),
         }
     };
-    let mut asked: FuturesUnordered<_> =
-        draft.servers.keys().map(|peer| ask(peer.clone(), Duration::ZERO)).collect();
+    let ask = async |peer: ServerName| {
+        let mut answer = insist(&peer, &errand, give_up).await;
+        if answer.is_ok() && draft.moved.contains(&peer) {
+            answer = insist(&peer, &Errand::CheckReady, Instant::now() + PATIENCE).await;
+        }
+        (answer, peer)
+    };
+    let mut asked: FuturesUnordered<_> = draft.servers.keys().cloned().map(ask).collect();
     let (mut holders, mut troubles) = (BTreeSet::from([me.clone()]), BTreeMap::new());
     loop {
         let mut needed = &draft.newcomers - &holders;
@@ -263,14 +311,12 @@ async fn hand_out(api: &Api, me: &ServerName, draft: &Draft, members: &BTreeSet<
                 needed.extend(members - &holders);
             }
         }
+        needed.extend(draft.guides.iter().filter(|kept| kept.is_disjoint(&holders)).flatten().cloned());
         let Some(first) = needed.first() else { return Ok(()) };
-        match timeout_at(give_up, asked.next()).await {
-            Ok(Some((Ok(_), peer))) => _ = holders.insert(peer),
-            Ok(Some((Err(error), peer))) => {
-                troubles.insert(peer.clone(), format!("{error:#}"));
-                asked.push(ask(peer, RETRY));
-            }
-            _ => anyhow::bail!(
+        match asked.next().await {
+            Some((Ok(()), peer)) => _ = holders.insert(peer),
+            Some((Err(error), peer)) => _ = troubles.insert(peer, format!("{error:#}")),
+            None => anyhow::bail!(
                 "nothing was changed, for want of {}: start them before you apply. {first}: {}",
                 list(&needed),
                 troubles.get(first).map_or("it does not answer", String::as_str)

@@ -30,6 +30,8 @@ pub enum Errand {
     },
     /// A page of slots, from this one backwards.
     FetchSlots(u64),
+    /// Refuse unless you are ready. A member is only once its vote counts.
+    CheckReady,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,6 +45,7 @@ pub enum Outcome {
     Old(Vec<format1::Verdict>),
     Verdict(Option<Verdict>),
     Slots(Vec<Slot>),
+    Ready,
 }
 
 /// A refusal is in words for the operator.

@@ -174,6 +174,11 @@ impl Revisions {
         Ok(())
     }
 
+    /// What this server would run with in that revision, if it holds it. It waits for the disk.
+    pub fn config_in(&self, revision: &Revision) -> Option<ServerConfig> {
+        Parsed::of(&self.held(revision.number, &revision.digest)?).ok()?.configure(&self.config()).ok()
+    }
+
     /// It waits for the disk.
     pub fn held(&self, number: u64, digest: &[u8; 32]) -> Option<Bytes> {
         self.store.revision(number, digest).map(Bytes::from)
