@@ -7,6 +7,9 @@ use std::{fs, io, thread};
 
 use floodwatch_config::{ClientFile, ServerEntry, ServerFile, read_toml, write_toml};
 use floodwatch_model::status::Status;
+use nix::sys::signal::Signal;
+use nix::sys::socket::setsockopt;
+use nix::sys::socket::sockopt::RcvBuf;
 
 use crate::network::Network;
 use crate::site::{Site, TRIO, server};
@@ -90,6 +93,8 @@ fn collectors_whose_judges_are_all_lost_learn_of_a_recovery_from_another_server(
 /// Each connection carries 10 KB a second towards `to`.
 fn slow_way(to: String) -> SocketAddr {
     let listener = TcpListener::bind(private_address()).unwrap();
+    // A slow link acknowledges steadily. A large buffer would stand still for seconds, as a dead one does.
+    setsockopt(&listener, RcvBuf, &4096).unwrap();
     let address = listener.local_addr().unwrap();
     thread::spawn(move || {
         for mut near in listener.incoming().flatten() {
@@ -125,7 +130,7 @@ fn apply_waits_for_a_slow_link_to_the_server_and_not_for_a_frozen_server() {
     file.servers[1..].fill(format!("http://{slow}").parse().unwrap());
     file.servers.truncate(2);
     write_toml(&site.path("slow.toml"), &file).unwrap();
-    site.signal(&[0], nix::sys::signal::Signal::SIGSTOP);
+    site.signal(&[0], Signal::SIGSTOP);
     assert!(site.run("apply . --config slow.toml --dry-run", 0).contains("can be applied"));
 }
 
