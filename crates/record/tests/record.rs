@@ -92,6 +92,22 @@ fn format_2_is_what_this_release_writes_and_reads() {
     assert_eq!(State::restore(&stored[3]).unwrap().checkpoint(), stored[3]);
 }
 
+/// As release 0.5.0 writes them.
+#[test]
+fn the_entries_of_format_3_are_what_this_release_writes_and_reads() {
+    let (mut state, at) = (samples().1, UnixMs(1_799_145_609_000));
+    let revision = Revision { number: 3, ..state.revision().unwrap().clone() };
+    let schedule = floodwatch_record::Schedule { number: 1, windows: Vec::new() };
+    let entries =
+        [Entry::Format3, Entry::Revised(revision, at), Entry::Rescheduled(schedule, at), Entry::Expired(at)];
+    entries.iter().for_each(|entry| state.apply(entry));
+    let written: Vec<_> = entries.iter().map(Entry::encode).chain([state.checkpoint()]).collect();
+    let stored: Vec<Vec<u8>> = postcard::from_bytes(include_bytes!("fixtures/entries-v3.postcard")).unwrap();
+    assert_eq!(written, stored);
+    let restored = State::restore(&stored[4]).unwrap();
+    assert_eq!((restored.revised(), restored.checkpoint()), (state.revised(), stored[4].clone()));
+}
+
 #[test]
 fn an_attack_is_told_by_its_begin_and_its_end() {
     let records: Vec<_> = samples().0.into_iter().filter_map(Entry::into_verdict).collect();

@@ -4,6 +4,7 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
+use floodwatch_model::link::Abstention;
 use floodwatch_model::names::CellName;
 use floodwatch_model::view::CellView;
 use tracing::{info, warn};
@@ -20,8 +21,9 @@ impl DeafCells {
     /// Returns whether the cell has been unheard for long enough to say so.
     pub fn on_view(&mut self, now: Instant, view: &CellView) -> bool {
         let CellView { cell, roster, silent, late, abstaining, .. } = view;
-        // Those that abstain count as silent, but their reports arrive.
-        if silent + late < *roster || abstaining.is_some() {
+        // Those that abstain count as silent, though their exports may arrive.
+        let is_exporting = abstaining.as_ref().is_some_and(|it| it.why != Abstention::NoSamples);
+        if silent + late < *roster || is_exporting {
             if let Some((_, true)) = self.0.remove(cell) {
                 info!("this server hears cell {cell} again");
             }
@@ -41,19 +43,23 @@ impl DeafCells {
 
 #[cfg(test)]
 mod tests {
-    use floodwatch_model::link::Abstention;
     use floodwatch_model::names::VantageId;
     use floodwatch_model::view::Abstaining;
 
     use super::*;
 
     #[test]
-    fn a_cell_whose_vantages_abstain_is_heard() {
+    fn a_cell_whose_vantages_abstain_is_heard_unless_they_send_nothing() {
         let silent = r#"{"region": "r0", "cell": "c0", "roster": 4, "calm": 0, "anomalous": 0, "late": 0, "silent": 4,
             "witnesses": 0, "witnesses_needed": 2, "clear_quorum": 3, "distance": 0, "suspect_count": 0, "suspects": []}"#;
         let silent: CellView = serde_json::from_str(silent).unwrap();
-        let abstaining = Some(Abstaining { why: Abstention::Slow, count: 4, vantage: VantageId(1) });
-        for (view, is_deaf) in [(CellView { abstaining, ..silent.clone() }, false), (silent, true)] {
+        let with = |why| CellView {
+            abstaining: Some(Abstaining { why, count: 4, vantage: VantageId(1) }),
+            ..silent.clone()
+        };
+        for (view, is_deaf) in
+            [(with(Abstention::Slow), false), (with(Abstention::NoSamples), true), (silent.clone(), true)]
+        {
             let (mut cells, now) = (DeafCells::default(), Instant::now());
             cells.on_view(now, &view);
             assert_eq!(cells.on_view(now + FIRST_AFTER, &view), is_deaf);

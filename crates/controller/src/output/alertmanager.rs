@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use floodwatch_client::clock;
 use floodwatch_client::table::{summary, timestamp};
+use floodwatch_model::names::list;
 use floodwatch_model::verdict::{Evidence, Ruling};
 use serde_json::json;
 
@@ -43,7 +44,7 @@ pub async fn deliver(webhook: &Webhook, Event { news, victims, .. }: &Event) -> 
     };
     let alerts = json!([{
         "labels": {"alertname": "FloodAttack", "region": region, "severity": "critical"},
-        "annotations": {"summary": text, "seq": verdict.seq.to_string()},
+        "annotations": {"summary": text, "targets": list(&verdict.evidence.targets), "seq": verdict.seq.to_string()},
         "startsAt": timestamp(decided).to_string(),
         "endsAt": timestamp(ends).to_string(),
     }]);

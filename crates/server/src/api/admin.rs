@@ -36,7 +36,7 @@ pub struct Insistence {
 ///
 /// For a lasting, legitimate change, such as a rerouted link.
 #[utoipa::path(post, path = "/v1/admin/cells/{cell}/relearn", params(("cell" = String, Path), Insistence),
-    security(("admin" = [])), responses(
+    security(("operator" = [])), responses(
         (status = 202, description = "The order was sent to the cell's judges", body = Relearning),
         (status = 404, description = "No such cell", body = Refusal),
         (status = 409, description = "The region's links show a flood", body = Refusal),

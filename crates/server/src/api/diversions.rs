@@ -153,7 +153,7 @@ fn bears_on(order: &Order, ended: Option<UnixMs>, attack: &Attack, until: Option
 
 /// Take a controller's report
 #[utoipa::path(put, path = "/v1/controllers/{name}", params(("name" = String, Path)),
-    request_body = ControllerReport, responses(
+    security(("controller" = [])), request_body = ControllerReport, responses(
         (status = 204, description = "It was taken"),
         (status = 400, description = "It is not a report", body = Refusal),
         (status = 409, description = "This server lacks that revision, or has too many controllers", body = Refusal),
@@ -196,7 +196,7 @@ pub async fn report(
 
 /// Have this server forget a controller that has been retired
 #[utoipa::path(delete, path = "/v1/admin/controllers/{name}", params(("name" = String, Path)),
-    security(("admin" = [])), responses((status = 204, description = "This server does not list it now")))]
+    security(("operator" = [])), responses((status = 204, description = "This server does not list it now")))]
 pub async fn forget(
     State(api): State<Arc<Api>>,
     name: Result<Path<String>, PathRejection>,

@@ -68,7 +68,7 @@ pub async fn list(State(api): State<Arc<Api>>) -> Answer<Json<MaintenancePage>> 
 /// Take vantages out of service, or bring them back
 ///
 /// It answers once that is durable, and is safe to repeat.
-#[utoipa::path(post, path = "/v1/admin/maintenance", operation_id = "change_maintenance", security(("admin" = [])),
+#[utoipa::path(post, path = "/v1/admin/maintenance", operation_id = "change_maintenance", security(("operator" = [])),
     request_body = MaintenanceChange, responses(
     (status = 200, description = "The windows that are now open", body = MaintenancePage),
     (status = 400, description = "It is not a valid change", body = Refusal),

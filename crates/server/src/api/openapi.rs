@@ -46,7 +46,10 @@ struct Document;
 pub async fn document() -> Json<utoipa::openapi::OpenApi> {
     let mut document = Document::openapi();
     let bearer = |name| (name, SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer)));
-    document.components.get_or_insert_default().add_security_schemes_from_iter(["read", "admin"].map(bearer));
+    document
+        .components
+        .get_or_insert_default()
+        .add_security_schemes_from_iter(["read", "controller", "operator", "admin"].map(bearer));
     let refusal = |why| {
         ResponseBuilder::new()
             .description(why)

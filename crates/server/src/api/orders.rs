@@ -61,7 +61,7 @@ pub async fn list(
 ///
 /// It answers once the order is durable. After a 503 it may have been given all the same, so send it again
 /// with the same `key`.
-#[utoipa::path(post, path = "/v1/admin/orders", security(("admin" = [])), request_body = NewOrder, responses(
+#[utoipa::path(post, path = "/v1/admin/orders", security(("operator" = [])), request_body = NewOrder, responses(
     (status = 200, description = "The ledger holds it", body = Order),
     (status = 400, description = "It is not a valid order", body = Refusal),
     (status = 404, description = "The attack is not open", body = Refusal),
