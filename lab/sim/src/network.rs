@@ -1,7 +1,8 @@
 //! When, and how often, a message between two servers arrives.
 //!
 //! As on the real links, one that fits a datagram may be lost, repeated or overtaken. A larger one goes by a
-//! stream, which keeps its order, and makes up for a loss by being late.
+//! stream, which keeps its order, and makes up for a loss by being late. Each has its own queue, since what waits in
+//! the stream's socket holds up no datagram.
 
 use std::array;
 use std::time::Duration;
@@ -27,11 +28,17 @@ const STREAM_QUEUE: Duration = ms(600);
 /// What a lost segment costs a stream.
 const RETRANSMIT: Duration = ms(200);
 
+#[derive(Clone, Copy)]
+enum Way {
+    Datagram,
+    Stream,
+}
+
 #[derive(Clone, Copy, Default)]
 struct Link {
     is_closed: bool,
-    /// When it has sent all that is queued.
-    idle: UnixUs,
+    /// When it has sent all that is queued, by each `Way`.
+    idle: [UnixUs; 2],
     /// The last arrival on its stream.
     last: UnixUs,
 }
@@ -83,7 +90,7 @@ impl Network {
         }
         if bytes <= DATAGRAM_BYTES && message.may_repeat() && !path.is_strained {
             datagrams.push((bytes, message));
-        } else if let Some(mut at) = self.queue(now, ends, &path, bytes, STREAM_QUEUE, rng) {
+        } else if let Some(mut at) = self.queue(now, ends, &path, bytes, Way::Stream, rng) {
             let losses = (0..bytes.div_ceil(DATAGRAM_BYTES)).filter(|_| rng.random_ratio(path.loss, 100));
             at = at + RETRANSMIT * losses.count().min(2) as u32;
             let last = &mut self.links[ends[0]][ends[1]].last;
@@ -92,7 +99,7 @@ impl Network {
             arrive(*last, postcard::from_bytes(&wire).expect("and decoded"));
         }
         for (bytes, datagram) in datagrams {
-            let Some(at) = self.queue(now, ends, &path, bytes, QUEUE, rng) else { continue };
+            let Some(at) = self.queue(now, ends, &path, bytes, Way::Datagram, rng) else { continue };
             let Some(jitter) = path.jitter else {
                 arrive(at, datagram);
                 continue;
@@ -105,17 +112,18 @@ impl Network {
         }
     }
 
-    /// When so many bytes arrive. None if they would wait for more than `most`.
+    /// When so many bytes arrive. None if they would wait too long.
     fn queue(
         &mut self,
         now: UnixUs,
         [from, to]: [usize; 2],
         path: &Path,
         bytes: usize,
-        most: Duration,
+        way: Way,
         rng: &mut impl Rng,
     ) -> Option<UnixUs> {
-        let idle = &mut self.links[from][to].idle;
+        let most = if let Way::Stream = way { STREAM_QUEUE } else { QUEUE };
+        let idle = &mut self.links[from][to].idle[way as usize];
         (idle.since(now) <= most).then_some(())?;
         *idle = now.max(*idle) + Duration::from_secs(bytes as u64) / path.bytes_per_second;
         Some(path.leaves.max(*idle) + self.draw_delay(rng))
