@@ -123,3 +123,17 @@ fn a_revision_is_applied_beside_a_full_disk() {
     site.run("token add . alice --role read", 0);
     site.apply(0);
 }
+
+/// A recovery, like 0.4.0, records a revision with no date.
+#[test]
+fn a_later_file_that_most_members_run_takes_the_place_of_an_undated_revision() {
+    let (mut site, _) = Site::with_history();
+    site.kill(&TRIO);
+    site.revise(|file| file.tolerated_liars = 0.2);
+    site.ledger(0, "recover --accept-risk", 0);
+    site.wipe(&[1, 2]);
+    site.revise(|file| set_keys(file, 20..=20, &[]));
+    site.start(&TRIO);
+    site.wait_until_reading(Status::Clear);
+    assert_eq!(TRIO.map(|k| site.metric(k, "config_revision")), [Some(3.0); 3]);
+}

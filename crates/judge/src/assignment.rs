@@ -1,12 +1,14 @@
 //! What one server judges of one region, and who reports on it.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::keys::Sender;
 use floodwatch_model::names::{RegionName, ServerName, VantageId};
 use floodwatch_model::topology::{Cell, Topology};
+use rustc_hash::FxBuildHasher;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Assignment {
@@ -14,6 +16,8 @@ pub struct Assignment {
     pub(crate) cells: Vec<Cell>,
     /// The vantages of the region's other cells.
     pub(crate) elsewhere: BTreeSet<VantageId>,
+    /// See [`floodwatch_model::attack::CellSize::division`].
+    pub(crate) division: u32,
     pub(crate) sources: Vec<Source>,
     pub(crate) tolerance: Tolerance,
     pub(crate) prefixes: Arc<PrefixList>,
@@ -78,11 +82,14 @@ impl Assignment {
                 cells.iter().enumerate().flat_map(|cell| sources(topology, &collectors, cell)).collect();
             let others = topology.cells_of(region).filter(|cell| !cell.judges.contains(server));
             let elsewhere = others.flat_map(|cell| &cell.roster).map(|seat| seat.vantage).collect();
+            let rosters = topology.cells_of(region).map(|cell| cell.roster.iter().map(|seat| seat.vantage));
+            let division = FxBuildHasher.hash_one(Vec::from_iter(rosters.map(Vec::from_iter))) as u32;
             let (tolerance, prefixes) = (topology.tolerance(), topology.prefixes().clone());
             (!cells.is_empty()).then(|| Self {
                 region: region.clone(),
                 cells,
                 elsewhere,
+                division,
                 sources,
                 tolerance,
                 prefixes,

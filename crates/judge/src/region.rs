@@ -61,7 +61,7 @@ struct SourceState {
 
 impl RegionJudge {
     pub fn new(assignment: Assignment) -> Self {
-        let Assignment { region, cells, elsewhere, sources, tolerance, prefixes } = &assignment;
+        let Assignment { region, cells, elsewhere, division, sources, tolerance, prefixes } = &assignment;
         let state = |source: &Source| SourceState {
             window: Window::default(),
             most_per_second: 2
@@ -76,7 +76,7 @@ impl RegionJudge {
             links: cells.iter().map(|cell| links::Judge::new(cell, *tolerance)).collect(),
             orders: vec![None; cells.len()],
             victims: victims::Judge::new(region.clone(), &by_reference, *tolerance, prefixes.clone())
-                .beside(elsewhere.clone()),
+                .beside(elsewhere.clone(), *division),
             sources: sources.iter().map(state).collect(),
             alarm: None,
             open: BTreeMap::new(),

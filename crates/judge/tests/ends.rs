@@ -92,7 +92,7 @@ fn open(victim: IpNet, routers: std::ops::Range<u32>, began: UnixMs) -> Recorded
 /// Routers 10 to 13 see the flood. The judge hears only routers 0 to 3, which are calm, but may have seen one before.
 fn finds_calm(elsewhere: std::ops::Range<u32>, saw_one_before: bool) -> bool {
     let (own, judge) = judge_of_four();
-    let mut judge = judge.beside(elsewhere.map(VantageId).collect());
+    let mut judge = judge.beside(elsewhere.map(VantageId).collect(), 0);
     if saw_one_before {
         hear(&mut judge, at(TICK), &own, &flood_claim(&own, 40)).unwrap();
     }
@@ -161,7 +161,7 @@ fn calm_claim() -> Claim {
 #[test]
 fn after_ten_minutes_its_calm_says_that_it_has_only_given_up() {
     let (own, judge) = judge_of_four();
-    let mut judge = judge.beside((10..14).map(VantageId).collect());
+    let mut judge = judge.beside((10..14).map(VantageId).collect(), 0);
     judge.on_recorded(&open(host(), 10..14, START));
     let mut calms =
         (0..620).filter_map(|s| hear(&mut judge, at(Duration::from_secs(s)), &own, &calm_claim()));

@@ -206,6 +206,8 @@ pub struct Entrance {
 pub struct CellSize {
     /// The first vantage on its roster.
     pub cell: VantageId,
+    /// A hash of how the region's routers are divided into cells. Only the cells of one division share no packet.
+    pub division: u32,
     pub rate: Rate,
     pub routers: u32,
 }

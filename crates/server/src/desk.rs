@@ -28,6 +28,7 @@ pub fn desk(
                 ensure!(is_ready, "it answers, but does not vote yet: its /v1/regions gives the reason");
                 Outcome::Ready
             }
+            Errand::NameRevision => Outcome::Running(revisions.config().cluster.revision),
             Errand::DescribeDisk => upgrade.describe(),
             Errand::FetchOld { region, after } => Outcome::Old(upgrade.old_page(&region, after)?),
             Errand::FetchSlots(last) => Outcome::Slots(store.load(1..=last)),

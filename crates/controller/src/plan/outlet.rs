@@ -188,12 +188,13 @@ impl Outlet {
             (News::Verdict(verdict), Some(reports)) => reports.on_outcome(verdict, outcome.is_ok(), effects),
             (news, _) => self.table.on_outcome(news, outcome.as_ref().err(), effects),
         }
-        let Err(Failure { why, retry_after, .. }) = outcome else { return };
+        let Err(Failure { why, retry_after, is_down, .. }) = outcome else { return };
         // One that hung has had its pause already.
         let pause = PAUSE_AFTER_FAILURE.saturating_sub(now.since(flight.began));
         // That something fails again says nothing of the rest.
         *(if flight.is_retry { &mut self.retries_from } else { &mut self.paused_until }) = now + pause;
-        let closed_for = retry_after.or(flight.is_new.then_some(pause)).unwrap_or_default();
+        // No session for one family says nothing of the others, and is answered at once.
+        let closed_for = retry_after.or((flight.is_new && !is_down).then_some(pause)).unwrap_or_default();
         (self.closed_until, self.error) = (self.closed_until.max(now + closed_for), Some(why));
     }
 

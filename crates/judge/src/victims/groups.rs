@@ -19,6 +19,7 @@ pub struct Groups {
     cell_of: FxHashMap<VantageId, usize>,
     /// On the region's roster, in cells that other servers judge.
     pub elsewhere: BTreeSet<VantageId>,
+    pub division: u32,
     tolerance: Tolerance,
     list: Arc<PrefixList>,
     /// In maintenance. They neither confirm a flood nor hold one open, and the liars stay those of the whole group.
@@ -32,6 +33,7 @@ pub struct Groups {
 pub struct Members<'a> {
     pub group: Group,
     pub vantages: &'a [VantageId],
+    pub division: u32,
     pub liars: usize,
     pub out: &'a BTreeSet<VantageId>,
 }
@@ -76,6 +78,7 @@ impl Groups {
             cells,
             tags,
             elsewhere: BTreeSet::new(),
+            division: 0,
             tolerance,
             list,
             out: Arc::default(),
@@ -131,6 +134,7 @@ impl Groups {
         let guards = guards.map(|guard| (Group::of(guard), &guard.vantages));
         let all = guards.chain(cells.into_iter().map(|&cell| (Group::Cell, &self.cells[cell])));
         all.map(|(group, vantages)| Members {
+            division: self.division,
             group,
             vantages,
             liars: self.tolerance.liars(vantages.len()),

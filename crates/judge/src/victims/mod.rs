@@ -73,8 +73,8 @@ impl Judge {
     }
 
     /// Names the vantages of the region's other cells, whose floods this judge cannot find calm.
-    pub fn beside(mut self, elsewhere: BTreeSet<VantageId>) -> Self {
-        self.groups.elsewhere = elsewhere;
+    pub fn beside(mut self, elsewhere: BTreeSet<VantageId>, division: u32) -> Self {
+        (self.groups.elsewhere, self.groups.division) = (elsewhere, division);
         self
     }
 

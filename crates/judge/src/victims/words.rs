@@ -281,7 +281,12 @@ impl Sighting {
             && !entrances.iter().any(|it| is_guard(it.vantage));
         let rate = Rate { pps: size.pps as u64, bps: size.bps as u64 };
         Some(Self {
-            cells: Vec::from_iter(is_added.then(|| CellSize { cell: members.vantages[0], rate, routers })),
+            cells: Vec::from_iter(is_added.then(|| CellSize {
+                cell: members.vantages[0],
+                division: members.division,
+                rate,
+                routers,
+            })),
             holds_ms: Vec::from_iter(
                 finding.is_confirmed.then(|| ((members.group, members.vantages[0]), finding.hold_ms)),
             ),

@@ -25,6 +25,10 @@ impl Node {
         self.state.revision()
     }
 
+    pub fn is_revision_dated(&self) -> bool {
+        self.state.revised().is_some()
+    }
+
     /// How long ago the log went straight from the revision that this server runs to the one in force.
     pub fn revised_ago(&mut self, now: Now) -> Option<Duration> {
         let revised =

@@ -56,8 +56,13 @@ impl Size {
         let Some(whole) = self.whole.as_mut().filter(|_| self.words.len() > 1).map(Arc::make_mut) else {
             return;
         };
-        let cells: BTreeMap<_, _> = floods().flat_map(|it| &it.cells).map(|it| (it.cell, *it)).collect();
-        let (rate, routers) = CellSize::sum(cells.values());
+        // For a moment after a revision, judges speak of the cells before it and after it.
+        let mut divisions = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for part in floods().flat_map(|it| &it.cells) {
+            divisions.entry(part.division).or_default().insert(part.cell, *part);
+        }
+        let (rate, routers) =
+            divisions.values().map(|cells| CellSize::sum(cells.values())).max().unwrap_or_default();
         let entrances: BTreeMap<_, _> =
             floods().flat_map(|it| &it.entrances).map(|it| (it.vantage, *it)).collect();
         (whole.rate, whole.routers) = (whole.rate.max(rate), whole.routers.max(routers));

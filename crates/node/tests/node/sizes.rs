@@ -108,7 +108,12 @@ fn a_status_lists_the_best_supported_unconfirmed_floods_of_all_judges() {
 #[test]
 fn the_parts_that_judges_of_different_cells_see_are_added_once_each() {
     let mut cluster = Cluster::calm();
-    let part = |cell, pps| CellSize { cell: VantageId(cell), rate: Rate { pps, bps: 512 * pps }, routers: 2 };
+    let part = |cell, pps| CellSize {
+        cell: VantageId(cell),
+        division: 0,
+        rate: Rate { pps, bps: 512 * pps },
+        routers: 2,
+    };
     for (host, cells) in [(0, [part(0, 900_000), part(1, 50_000)]), (3, [part(1, 50_000), part(2, 40_000)])] {
         let seen = flood(net(A), CellSize::sum(&cells).0.pps, cluster.time());
         cluster.hosts[host].judge.floods.insert(net(A), Flood { cells: cells.into(), ..seen });
@@ -123,4 +128,17 @@ fn the_parts_that_judges_of_different_cells_see_are_added_once_each() {
     cluster.stop(0, A);
     cluster.run(1600);
     assert_eq!(open_on(&cluster, 1).pps, 90_000);
+}
+
+#[test]
+fn a_cell_from_before_a_revision_is_not_added_to_one_from_after_it() {
+    let mut cluster = Cluster::calm();
+    for (host, division) in [(0, 1), (3, 2)] {
+        let rate = Rate { pps: 900_000, bps: 512 * 900_000 };
+        let cells = vec![CellSize { cell: VantageId(division), division, rate, routers: 2 }];
+        let seen = flood(net(A), rate.pps, cluster.time());
+        cluster.hosts[host].judge.floods.insert(net(A), Flood { cells, ..seen });
+        cluster.run(600);
+    }
+    assert_eq!(open_on(&cluster, 1).peak_pps, 900_000);
 }

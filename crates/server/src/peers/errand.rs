@@ -30,6 +30,8 @@ pub enum Errand {
     },
     /// A page of slots, from this one backwards.
     FetchSlots(u64),
+    /// Say which revision you run.
+    NameRevision,
     /// Refuse unless you are ready. A member is only once its vote counts.
     CheckReady,
 }
@@ -45,6 +47,7 @@ pub enum Outcome {
     Old(Vec<format1::Verdict>),
     Verdict(Option<Verdict>),
     Slots(Vec<Slot>),
+    Running(u64),
     Ready,
 }
 

@@ -1,6 +1,7 @@
 //! Keeps a server on the revision that the log names, and gives a log that names none its first.
 
 use std::collections::BTreeSet;
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use floodwatch_store::{RevisionFile, digest_of};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::task::spawn_blocking;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tracing::{error, info, warn};
 
 use super::{Parsed, Revisions, is_newcomer};
@@ -24,6 +25,7 @@ use crate::metrics::Metrics;
 use crate::peers::{Errand, Outcome, Peers};
 
 const RETRY: Duration = Duration::from_millis(250);
+const PATIENCE: Duration = Duration::from_secs(15);
 
 pub struct Follower {
     pub revisions: Arc<Revisions>,
@@ -55,7 +57,7 @@ impl Follower {
                     self.propose_own(&members).await;
                 }
                 let revision = revision.filter(|revision| taken != Some(revision.digest))?;
-                Some((self.obtain(&revision).await, revision))
+                Some((self.obtain(&revision, &members).await, revision))
             };
             let mut next = logged.clone();
             let obtained = tokio::select! {
@@ -95,7 +97,7 @@ impl Follower {
     /// The first revision is the file that a majority of the members start with.
     async fn propose_own(&self, members: &BTreeSet<ServerName>) {
         let own = self.revisions.config();
-        if !members.contains(&own.name) || *members != own.topology.members().cloned().collect() {
+        if !may_propose(&own, members) {
             return;
         }
         let (store, number) = (self.revisions.store.clone(), own.cluster.revision);
@@ -119,7 +121,7 @@ impl Follower {
     }
 
     /// It returns once the revision's file is in hand, and is what this server should run.
-    async fn obtain(&self, revision: &Revision) -> Bytes {
+    async fn obtain(&self, revision: &Revision, members: &BTreeSet<ServerName>) -> Bytes {
         let &Revision { number, digest, .. } = revision;
         // An old disk names an old revision, whose servers may all be gone.
         let is_last = move |node: &mut Node, now| {
@@ -128,6 +130,10 @@ impl Follower {
         while number < self.revisions.config().cluster.revision && self.node.call(is_last).await != Some(true)
         {
             sleep(RETRY / 10).await;
+        }
+        while self.is_outrun(revision, members).await {
+            _ = timeout(PATIENCE, self.propose_own(members)).await;
+            sleep(RETRY).await;
         }
         let revisions = self.revisions.clone();
         if let Ok(Some(held)) = spawn_blocking(move || revisions.held(number, &digest)).await {
@@ -139,6 +145,25 @@ impl Follower {
             Some(bytes) => bytes,
             None => std::future::pending().await,
         }
+    }
+
+    /// Up to 0.4.0, which dated no revision, a later file was in force once it had been copied to the servers. To go
+    /// back from one that most members run would bring back old rosters, and revoked tokens.
+    async fn is_outrun(&self, logged: &Revision, members: &BTreeSet<ServerName>) -> bool {
+        let own = self.revisions.config();
+        if logged.number >= own.cluster.revision
+            || !may_propose(&own, members)
+            || self.node.call(|node, _| node.is_revision_dated()).await != Some(false)
+        {
+            return false;
+        }
+        let agrees = async |(peer, address): (ServerName, Address)| {
+            let answer = timeout(PATIENCE, self.peers.ask(&peer, &address, &Errand::NameRevision)).await;
+            matches!(answer, Ok(Ok(Outcome::Running(number))) if number == own.cluster.revision)
+        };
+        let peers = self.peers.addresses().into_iter().filter(|(peer, _)| members.contains(peer));
+        let answers: FuturesUnordered<_> = peers.map(agrees).collect();
+        answers.filter(|&agrees| ready(agrees)).take(members.len() / 2).count().await == members.len() / 2
     }
 
     /// It asks until the peer has it.
@@ -221,4 +246,9 @@ impl Follower {
             is_news
         });
     }
+}
+
+/// No file changes the members.
+fn may_propose(own: &ServerConfig, members: &BTreeSet<ServerName>) -> bool {
+    members.contains(&own.name) && *members == own.topology.members().cloned().collect()
 }

@@ -150,7 +150,12 @@ impl Dossier {
             routers: routers as u32,
             entrances: cell.roster.iter().map(|seat| entrance(seat.vantage)).collect(),
             rate,
-            cells: vec![CellSize { cell: cell.roster[0].vantage, rate, routers: routers as u32 }],
+            cells: vec![CellSize {
+                cell: cell.roster[0].vantage,
+                division: 0,
+                rate,
+                routers: routers as u32,
+            }],
             is_slow: false,
             since: if first <= self.ended { seen } else { first },
             seen,

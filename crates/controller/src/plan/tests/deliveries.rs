@@ -238,3 +238,14 @@ fn a_pause_that_one_receiver_asked_for_does_not_hold_up_the_next() {
     rig.wait(1);
     rig.has(&[A]);
 }
+
+#[test]
+fn routes_that_no_session_carries_hold_up_no_other() {
+    let mut rig = Rig::new("");
+    (rig.fails, rig.is_sessionless) = (vec!["10.1."], true);
+    for k in 0..40 {
+        rig.begin_with("r0", &format!("10.1.{k}.7"), |began| began.bps *= 10);
+    }
+    rig.begin("10.0.1.7");
+    rig.has(&[A]);
+}

@@ -49,6 +49,8 @@ pub struct Rig {
     pub fails: Vec<&'static str>,
     /// Whether a failure is certain to have had no effect.
     pub refuses: bool,
+    /// Whether those failures say that no session carries the route.
+    pub is_sessionless: bool,
     pub hangs: Vec<&'static str>,
     pub hung: Vec<Delivery>,
     pub tries: usize,
@@ -106,6 +108,7 @@ impl Rig {
             in_force_by_key: BTreeSet::new(),
             keys: BTreeSet::new(),
             refuses: false,
+            is_sessionless: false,
             victims: Vec::new(),
         };
         rig.plan.on_open_attacks(rig.open.values());
@@ -341,9 +344,10 @@ impl Rig {
             return self.hung.push(delivery);
         }
         if self.fails.iter().any(|words| line.contains(words)) {
-            return self
-                .plan
-                .on_outcome(&delivery, Err(Failure { is_refusal: self.refuses, ..Failure::default() }));
+            return self.plan.on_outcome(
+                &delivery,
+                Err(Failure { is_refusal: self.refuses, is_down: self.is_sessionless, ..Failure::default() }),
+            );
         }
         self.obey(&delivery);
         self.told.extend((!delivery.event.repeat).then_some(line));
