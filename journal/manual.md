@@ -27,7 +27,7 @@ The faults were all in what an operator is told, which no check of verdicts look
 | The rule for fragments was sent first. On a quiet session the second rule follows about 40 ms later, probably for a delayed ACK. | The vector's own rule goes first. The slowest of 11 fell from 127 to 91 ms, and the median was 82 and then 80 ms |
 | A route reads `announced` while ExaBGP's session is down. | Open, and stated in the manual |
 | A webhook that only opens tickets lists routes as `announced`, unless it has `actions = []`. | The example now has that |
-| Alertmanager's summary and the demo's table name the /24, and not the victim. | Open |
+| Alertmanager's summary and the demo's table name the /24, and not the victim. | Fixed: [the alert](bugs/alert-named-the-24.md), [the demo](bugs/demo-named-the-24.md) |
 | `init --update` can drop the comments in `cluster.toml`. A server that was down honours a revoked token until it has caught up. | Open, and stated in the manual |
 | The upgrade's brief attack on whole links, which [the rehearsal](upgrade-rehearsal.md) met, came in both runs. | Open. It diverts nothing |
 

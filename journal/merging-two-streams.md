@@ -77,3 +77,5 @@ the stream. The simulator broke both, about once in 200,000 seeds.
 Each floor can be wrong, if clocks were ahead together, so each blocks only one of the two witnesses. The reader then recovers by the other. One floor for all streams would have been simpler, but one fast server would blind the rest.
 
 A new reader, beside servers that are behind and go on taking fresh reports, still cannot tell whose clock is wrong. It shows `clear`, and the reports behind it are fresh.
+No rule in the reader can mend that. Servers that are 5 s behind a right reader send it the same bytes, at the same readings of its clocks, as right servers send to a reader that is 5 s ahead.
+The second must be shown its statuses, and an alarm at once. Only a third clock could tell the two apart.

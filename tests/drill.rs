@@ -348,6 +348,7 @@ fn the_demo_tells_a_flood_from_a_vpn_and_a_lie_and_leaves_nothing_at_ctrl_c() {
         "regions clear",
         "ATTACK on 10.8.113.77/32 (customer-8): syn",
         "by lon-peer",
+        "  syn on 10.8.113.77/32 (customer-8), ",
         "would divert 10.8.113.0/24",
         "the new VPN at 10.4.0.10/32 was left alone",
         "UNCONFIRMED",

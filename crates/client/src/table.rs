@@ -7,7 +7,7 @@ use std::fmt::Write;
 use floodwatch_model::attack::Attack;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::status::{RegionStatus, Status};
-use floodwatch_model::time::{Now, UnixMs};
+use floodwatch_model::time::UnixMs;
 use floodwatch_model::verdict::{Evidence, Ruling, Verdict};
 
 use crate::Board;
@@ -21,10 +21,6 @@ const ENTRANCES_IN_A_ROW: usize = 3;
 pub type Names = HashMap<VantageId, String>;
 
 /// A heading and a line for each region, each ending in a newline. Statuses differ without colour too.
-pub fn render(board: &Board, now: Now, colour: bool) -> String {
-    regions(board, board.statuses(now), &[], colour)
-}
-
 /// Each region's largest attack is named if `open` has it, and otherwise what its last verdict said.
 pub fn regions(board: &Board, mut statuses: Vec<RegionStatus>, open: &[Attack], colour: bool) -> String {
     statuses.sort_by_cached_key(|status| natural_order(status.region.as_str()));

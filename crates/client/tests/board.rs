@@ -75,7 +75,7 @@ fn the_table_shows_no_bare_clear_beside_an_unconfirmed_flood() {
     said.regions[0].unconfirmed = vec![flood("192.0.2.1/32", 1), flood("192.0.2.9/32", 16)];
     board.on_statuses(at(0, 0), 0, &said);
     assert_eq!(
-        table::render(&board, at(0, 0), false).lines().nth(1).unwrap(),
+        table::regions(&board, board.statuses(at(0, 0)), &[], false).lines().nth(1).unwrap(),
         "r0      clear?        1  1970-01-01T00:00:00Z  UNCONFIRMED flood on 192.0.2.9/32, 52.0 Gbit/s at 16 routers \
          and 1 more"
     );
@@ -87,7 +87,7 @@ fn the_table_shows_an_open_alarm_through_unknown() {
     board.on_verdict(&attack(2));
     board.on_statuses(at(0, 0), 0, &cut_off(0));
     assert_eq!(
-        table::render(&board, at(0, 0), false).lines().nth(1).unwrap(),
+        table::regions(&board, board.statuses(at(0, 0)), &[], false).lines().nth(1).unwrap(),
         "r0      UNKNOWN       2  1970-01-01T00:00:00Z  no quorum [2J; ALARM OPEN: syn on 192.0.2.0/24 \
          198.51.100.0/24 and 1 more, 1.2 Mpps, 900 bit/s, 9 of 12 witnesses"
     );
@@ -136,7 +136,28 @@ proptest! {
         statuses.regions[0].epoch = Some(Epoch(numbers[3]));
         let mut board = Board::default();
         board.on_statuses(at(0, 0), 0, &statuses);
-        prop_assert_eq!(table::render(&board, at(ms.into(), 0), true).lines().count(), 2);
+        prop_assert_eq!(table::regions(&board, board.statuses(at(ms.into(), 0)), &[], true).lines().count(), 2);
         prop_assert_eq!(read(&board, at(1_001, 0)).status, Status::Unknown);
     }
+}
+
+/// What a new reader with a right clock shows of servers that were paused for 5 s, and are that far behind.
+fn beside_servers_that_are_behind(seq: u64, for_ms: u64) -> Status {
+    let mut board = Board::default();
+    (0..=for_ms)
+        .step_by(250)
+        .for_each(|ms| _ = board.on_statuses(at(5_000 + ms, 0), 0, &statuses(ms, seq, 0)));
+    read(&board, at(5_000 + for_ms, 0)).status
+}
+
+#[test]
+#[should_panic(expected = "its lease has run out")]
+fn known_bug_a_new_reader_shows_an_alarm_on_the_lease_of_a_server_that_is_behind() {
+    assert_eq!(beside_servers_that_are_behind(2, 0), Status::Unknown, "its lease has run out");
+}
+
+#[test]
+#[should_panic(expected = "its lease has run out")]
+fn known_bug_a_new_reader_shows_clear_on_the_leases_of_servers_that_are_behind() {
+    assert_eq!(beside_servers_that_are_behind(1, 1_000), Status::Unknown, "its lease has run out");
 }

@@ -10,7 +10,8 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use floodwatch_client::{Event, Subscription, table};
+use floodwatch_client::{Event, Subscription, begun, table};
+use floodwatch_model::attack::Attack;
 use floodwatch_synth::Scenario;
 
 use self::story::Story;
@@ -79,8 +80,15 @@ async fn play(cluster: &mut Cluster) -> Result<()> {
     let t0 = warming.await?;
     let (_controller, actions) = start_controller(&cluster.stage)?;
     let story = Story::new(cluster.stage.script().context("the demo has no routers")?, t0);
-    let mut screen =
-        Screen { heading, live, story, log: VecDeque::new(), doing: String::new(), shown: Vec::new() };
+    let mut screen = Screen {
+        heading,
+        live,
+        story,
+        log: VecDeque::new(),
+        doing: String::new(),
+        shown: Vec::new(),
+        open: Vec::new(),
+    };
     let mut subscription = Subscription::new(&cluster.client);
     let mut latest = std::collections::BTreeMap::new();
     loop {
@@ -92,6 +100,8 @@ async fn play(cluster: &mut Cluster) -> Result<()> {
                     && latest.get(&verdict.region) < Some(&verdict.seq)
                 {
                     latest.insert(verdict.region.clone(), verdict.seq);
+                    screen.open.extend(verdict.began.iter().cloned().map(begun));
+                    screen.open.retain(|attack| verdict.ended.iter().all(|ended| ended.id != attack.id));
                     let lines = screen.story.on_verdict(&verdict, clock::now());
                     lines.into_iter().try_for_each(|line| screen.tell(line))?;
                 }
@@ -127,6 +137,7 @@ struct Screen {
     log: VecDeque<String>,
     doing: String,
     shown: Vec<floodwatch_model::status::Status>,
+    open: Vec<Attack>,
 }
 
 impl Screen {
@@ -145,8 +156,10 @@ impl Screen {
             .on_statuses(&board.statuses(now), clock::now())
             .into_iter()
             .try_for_each(|line| self.tell(line))?;
-        let (doing, table) =
-            (self.story.truth(stage.scenario(), clock::now()), table::render(board, now, self.live));
+        let (doing, table) = (
+            self.story.truth(stage.scenario(), clock::now()),
+            table::regions(board, board.statuses(now), &self.open, self.live),
+        );
         let mut text = String::new();
         if self.live {
             let log = self.log.iter().rev().fold(String::new(), |log, line| log + line + "\n");
