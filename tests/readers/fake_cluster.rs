@@ -48,6 +48,8 @@ pub struct World {
     pub modes: [Mode; 3],
     /// Whether regions read unknown, though their verdicts are confirmed.
     pub drowning: bool,
+    /// Whether cached flows are the only reason for that.
+    pub cached_only: bool,
     /// Which servers cut off their backups and pages of history.
     pub answers_break: [bool; 3],
     /// In good order, as behind a proxy.
@@ -198,7 +200,7 @@ impl World {
             epoch: confirmed.then_some(head.epoch),
             alarm_open: confirmed.then_some(head.status == Ruling::Attack),
             valid_until_ms: known.then_some(now_ms + LEASE),
-            cached_only: false,
+            cached_only: confirmed && self.cached_only,
             unconfirmed: self.unconfirmed.clone(),
         });
         let regions = regions.filter(|status| !self.lacks_r0[server] || status.region.as_str() != "r0");
