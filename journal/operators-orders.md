@@ -13,8 +13,7 @@ leave the customer unprotected afterwards. All options here were weighed by argu
 | Reaching controllers | They read the standing orders every 250 ms | An event in the stream would be quicker, but needs the snapshot, cursor and replay logic of attacks again, in every client. A list that replaces the last has no gap to mend, and expiry needs no clock in the controller. |
 | What was done | Controllers report to every server each second, and keep their last 2,000 withdrawals | In the log: thousands of entries in the path of verdicts, written with a reader's token. |
 
-The price of the last: a server that restarts does not know of a controller that is already down, and that controller's history is out of reach until it is back.
-Prometheus's `up` covers the first.
+The price of the last: a server knows only the reports that it got itself. It [keeps them on disk](bugs/restart-forgot-a-dead-controller.md), so a restart forgets no controller that is down.
 
 Any member may propose an order, and the command tries the next server after a failure, so an order has a nonce and only the first counts. A member drops one that no quorum
 has taken in 5 s, so that a blackhole does not appear long after its giver was told that it failed.

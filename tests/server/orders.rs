@@ -177,3 +177,32 @@ fn an_attack_lists_the_orders_that_stood_when_it_began() {
     let orders = page(&cluster, 0, &format!("?attack={id}")).orders;
     assert!(orders.iter().map(|order| order.id).collect::<Vec<_>>().ends_with(&[3, 4]), "{orders:?}");
 }
+
+#[test]
+fn the_routes_of_a_dead_controller_are_listed_after_every_server_has_restarted() {
+    let mut cluster = Cluster::write("https").started();
+    let one = controller(&cluster, "one", "");
+    order(&cluster, &format!("divert {PREFIX}"));
+    SERVERS.for_each(|server| until_in_force_at(&cluster, server, &["one"]));
+    drop(one);
+    let restart_once_saved = |cluster: &mut Cluster, is_listed: bool| {
+        for server in SERVERS {
+            let file = cluster.path(&format!("data/s{server}/controllers.json"));
+            wait_for("the reports to be saved", || {
+                fs::read_to_string(&file).is_ok_and(|saved| saved.contains(PREFIX) == is_listed)
+            });
+            cluster.kill(server);
+        }
+        SERVERS.for_each(|server| cluster.restart(server));
+    };
+    restart_once_saved(&mut cluster, true);
+    for server in SERVERS {
+        let DiversionPage { controllers, diversions, .. } = page(&cluster, server, "");
+        assert!(controllers.iter().map(|own| (own.name.as_str(), own.up)).eq([("one", false)]));
+        assert!(diversions.iter().map(|own| own.prefix.to_string()).eq([PREFIX]));
+    }
+
+    order(&cluster, "diversions --forget one");
+    restart_once_saved(&mut cluster, false);
+    SERVERS.for_each(|server| assert_eq!(page(&cluster, server, "").controllers, []));
+}

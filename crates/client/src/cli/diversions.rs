@@ -68,12 +68,15 @@ pub(super) fn render(page: &DiversionPage) -> String {
     let mut parts = vec![match rows.peek() {
         Some(_) => columns(heading, rows.map(|diversion| row(diversion))),
         None if page.controllers.is_empty() => "It is not known what is diverted.\n".into(),
+        None if page.controllers.iter().any(|controller| !controller.up) => {
+            "Nothing was diverted at the last reports that this server has, but a controller is down.\n"
+                .into()
+        }
         None => "Nothing is diverted.\n".into(),
     }];
     parts.extend((!page.orders.is_empty()).then(|| orders(&page.orders)));
     parts.push(match page.controllers.is_empty() {
-        true => "No controller has reported since this server started. One that is down withdraws nothing.\n"
-            .into(),
+        true => "No controller has reported to this server. One that is down withdraws nothing.\n".into(),
         false => columns(
             ["CONTROLLER", "STATE", "OUTPUT", "ROUTES", "RULES", "QUEUED", "TROUBLE"],
             page.controllers.iter().flat_map(|controller| {

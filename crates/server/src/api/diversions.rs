@@ -1,6 +1,6 @@
 //! What the controllers have done, as they last reported it.
 //!
-//! Each controller reports to every server once a second, so none of this is stored or passed on.
+//! Each controller reports to every server once a second, so none of this is passed on.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,49 +13,22 @@ use axum::http::StatusCode;
 use axum::{Extension, Json};
 use floodwatch_model::attack::{Attack, AttackId};
 use floodwatch_model::mitigation::{
-    ControllerReport, ControllerStatus, DOWN_AFTER, Diversion, DiversionPage, DiversionState,
-    MAX_REPORT_BYTES, Order, OrderKind, is_controller_name,
+    ControllerReport, ControllerStatus, Diversion, DiversionPage, DiversionState, MAX_REPORT_BYTES, Order,
+    OrderKind, is_controller_name,
 };
 use floodwatch_model::time::UnixMs;
-use parking_lot::Mutex;
 use serde::Deserialize;
-use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use utoipa::IntoParams;
 
 use super::Api;
 use super::access::{Permit, large_body};
+use super::controllers::Heard;
 use super::error::{Answer, Refusal};
 
 pub const REPORTS: &str = "/v1/controllers/";
 const MAX_CONTROLLERS: usize = 16;
-const REPORTS_AT_ONCE: usize = 3;
 const REPORT_TIMEOUT: Duration = Duration::from_secs(20);
-
-pub struct Controllers {
-    heard: Mutex<BTreeMap<String, Heard>>,
-    /// Bounds the memory that bodies take.
-    turns: Semaphore,
-}
-
-#[derive(Clone)]
-struct Heard {
-    at: Instant,
-    at_ms: UnixMs,
-    report: ControllerReport,
-}
-
-impl Default for Controllers {
-    fn default() -> Self {
-        Self { heard: Mutex::default(), turns: Semaphore::new(REPORTS_AT_ONCE) }
-    }
-}
-
-impl Heard {
-    fn is_up(&self) -> bool {
-        self.at.elapsed() < DOWN_AFTER
-    }
-}
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -181,16 +154,22 @@ pub async fn report(
 
     let conflict = |why| Refusal::new(StatusCode::CONFLICT, why);
     let mut heard = api.controllers.heard.lock();
+    let at = Some(Instant::now());
+    let mut listed_at = at;
     if report.diversions.is_none() {
-        let last = heard.get_mut(&name).filter(|last| last.report.revision == report.revision);
-        report.diversions = last.ok_or_else(|| conflict("send the diversions too"))?.report.diversions.take();
+        // A saved report may be from an earlier run of the controller, whose revisions had the same numbers.
+        let last =
+            heard.get_mut(&name).filter(|last| last.at.is_some() && last.report.revision == report.revision);
+        let last = last.ok_or_else(|| conflict("send the diversions too"))?;
+        (report.diversions, listed_at) = (last.report.diversions.take(), last.listed_at);
     }
     if heard.len() >= MAX_CONTROLLERS && !heard.contains_key(&name) {
-        let down = heard.iter().filter(|(_, heard)| !heard.is_up()).min_by_key(|(_, heard)| heard.at);
+        let down =
+            heard.iter().filter(|(_, heard)| !heard.is_up()).min_by_key(|(_, heard)| (heard.at, heard.at_ms));
         let down = down.ok_or_else(|| conflict("this server has as many controllers as it takes"))?.0.clone();
         heard.remove(&down);
     }
-    heard.insert(name, Heard { at: Instant::now(), at_ms, report });
+    heard.insert(name, Heard { at, listed_at, at_ms, report });
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -5,6 +5,7 @@ mod admin;
 mod apply;
 mod attacks;
 mod callers;
+mod controllers;
 mod distant;
 mod diversions;
 mod error;
@@ -43,7 +44,7 @@ use tokio::time::{sleep, timeout};
 use tower_http::timeout::RequestBodyTimeoutLayer;
 
 use self::callers::Callers;
-use self::diversions::Controllers;
+use self::controllers::Controllers;
 use self::error::{Answer, Refusal};
 use self::sizes::Charts;
 use crate::disk::Archive;
@@ -94,10 +95,11 @@ pub fn start(
         callers: access::follow(revisions.watch()),
         revisions,
         peers,
-        controllers: Controllers::default(),
+        controllers: Controllers::open(&config.data_dir),
         charts: Mutex::default(),
     };
     let api = Arc::new(api);
+    runtime.spawn(controllers::keep_saving(api.clone()));
     runtime.spawn(sizes::sample(api.clone()));
     runtime.spawn(serve::serve(gate, distant::port_for_copies(config.listen.api), tls, router(api)));
     Ok(runtime)
