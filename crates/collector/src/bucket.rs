@@ -26,6 +26,11 @@ impl Bucket {
     }
 
     pub(crate) fn spend(&mut self, now: Mono) {
-        self.full_at = self.full_at.max(now) + self.cost;
+        self.spend_many(1, now);
+    }
+
+    /// It can go into debt.
+    pub(crate) fn spend_many(&mut self, tokens: u32, now: Mono) {
+        self.full_at = self.full_at.max(now) + self.cost * tokens;
     }
 }

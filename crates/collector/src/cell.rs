@@ -13,6 +13,9 @@ use crate::{Reporter, Setup};
 
 /// A datagram that waited this long shows that the collector is behind. Only then is a router held to its share.
 const BEHIND: Duration = Duration::from_millis(20);
+/// A datagram counts as this many samples at least, and as one for so many of its bytes.
+const LEAST_SAMPLES: usize = 4;
+const SAMPLE_BYTES: usize = 200;
 /// A router's state is fetched from memory while this many datagrams before its own are read.
 const AHEAD: usize = 4;
 
@@ -39,7 +42,7 @@ pub(crate) struct Exporter {
 }
 
 impl Cell {
-    /// `share` is how many datagrams a second are each router's own.
+    /// `share` is how many samples a second are each router's own.
     pub fn new(setup: Setup, tunnel_ends: &Arc<TunnelEnds>, share: u32) -> Self {
         let exporter = |_| Exporter {
             share: Bucket::new(share.into(), share / 2),
@@ -82,15 +85,23 @@ impl Cell {
     pub fn on_datagram(&mut self, now: Mono, arrival: Arrival, scratch: &mut Scratch) -> bool {
         let Arrival { router, at: arrived, port, bytes } = arrival;
         let exporter = &mut self.exporters[router];
-        if exporter.share.has_more_than(0, arrived) {
-            exporter.share.spend(arrived);
-        } else if now.since(arrived) > BEHIND {
+        let is_in_share = exporter.share.has_more_than(0, arrived);
+        if !is_in_share && now.since(arrived) > BEHIND {
             // The decoder takes these for lost, and scales up the rest.
             exporter.over_share += 1;
             return false;
         }
-        let deliver = |delivery: Delivery| self.reporter.on_delivery(router, &delivery);
+        let mut samples = 0;
+        let deliver = |delivery: Delivery| {
+            samples += delivery.samples.len();
+            self.reporter.on_delivery(router, &delivery);
+        };
         let result = exporter.router.on_datagram(arrived, port, bytes, scratch, deliver);
+        if is_in_share {
+            exporter
+                .share
+                .spend_many(samples.max(bytes.len() / SAMPLE_BYTES).max(LEAST_SAMPLES) as u32, arrived);
+        }
         if exporter.router.is_partial() {
             self.reporter.on_partial(router);
         }

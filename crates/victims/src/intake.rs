@@ -2,6 +2,7 @@
 
 mod flows;
 mod revise;
+mod room;
 mod upkeep;
 
 use std::collections::BTreeMap;
@@ -12,6 +13,7 @@ use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Sample;
 use rustc_hash::FxHashMap;
 
+use self::room::Room;
 use crate::classes::{Care, Dice};
 use crate::counters::{Counters, LEAST_SHARE};
 use crate::key::Key;
@@ -51,6 +53,7 @@ pub struct Intake {
     pub cares: [Care; CLASSES],
     pub counters: Counters,
     pub watches: Vec<Watch>,
+    pub room: Room,
     /// The carpets that are being seen in each block that has any.
     pub carpets: FxHashMap<Key, Vec<Key>>,
     /// By each key's digest, which is secret and long enough never to be another's.
@@ -98,6 +101,7 @@ impl Intake {
             former_lists: Vec::new(),
             counters: Counters::default(),
             watches: Vec::new(),
+            room: Room::new(routers.len()),
             carpets: FxHashMap::default(),
             places: FxHashMap::default(),
             seed,
@@ -199,7 +203,11 @@ impl Intake {
             let Entry { router, class, .. } = step.entry;
             match step.place {
                 Some(place) => self.watches[place as usize].prefetch_further(router, class),
-                None => step.is_picked = self.counters.add(step.digest, class, step.share),
+                None => {
+                    let chance = self.room.chance(now, router);
+                    step.is_picked = (chance >= 1.0 || self.dice.roll() < chance)
+                        && self.counters.add(step.digest, class, step.share);
+                }
             }
         }
         let mut is_attacked = false;
@@ -297,14 +305,15 @@ impl Intake {
     fn pick(&mut self, now: Millis, &Step { key, digest, owner, entry, .. }: &Step) -> Option<usize> {
         let owner = owner.or_else(|| self.prefixes.find(key.first())).filter(|owner| !owner.is_exempt)?;
         // The hosts of a large carpet would fill the table.
-        if self.is_covered(key, owner) {
+        if self.room.chance(now, entry.router) <= 0.0 || self.is_covered(key, owner) {
             return None;
         }
-        let (place, care) = (self.watch(now, key, owner)?, &self.cares[entry.class as usize]);
+        let (place, care) = (self.watch(now, key, owner), &self.cares[entry.class as usize]);
         // This sample tells the length of its class here. Its weight is not taken, since a liar's has no bound.
         let share = care.share(care.thinned(self.weight, key.is_host()), entry.length, key.is_host());
         self.watches[place].shared[entry.class as usize].prior =
             self.counters.prior(digest, entry.class, share);
-        Some(place)
+        self.on_picked(now, place, entry.router);
+        self.place(key)
     }
 }

@@ -16,6 +16,8 @@ pub const FOLD_MS: u64 = 3200;
 pub const MEMORY_MS: u64 = 300_000;
 /// By then every normal has taken in some samples that have left the longest window.
 const WARM_MS: u64 = LONGEST_MS as u64 + 2 * FOLD_MS;
+/// By then every busy key that can be picked has been.
+pub const PICKED_MS: u64 = 8000;
 /// Less than the shortest calm that ends an attack, so that no end can rest on silence.
 const SILENT_MS: u64 = 1500;
 /// Flow caches commonly export once a minute.
@@ -38,6 +40,8 @@ pub struct Router {
     pub heard_ms: u64,
     /// When it was first heard after its last silence, and when it was last heard.
     stretch: Option<(Millis, Millis)>,
+    /// The first and last of the recent times at which there was no room for a key that it makes busy.
+    overrun: Option<(Millis, Millis)>,
 }
 
 impl Router {
@@ -53,6 +57,7 @@ impl Router {
             flows: 0,
             heard_ms: 0,
             stretch: None,
+            overrun: None,
         }
     }
 
@@ -92,6 +97,17 @@ impl Router {
     /// Whether its normals say anything.
     pub fn is_warm(&self) -> bool {
         self.heard_ms >= WARM_MS + if self.is_slow { SLOW_SILENT_MS } else { 0 }
+    }
+
+    pub fn on_overrun(&mut self, now: Millis) {
+        let recent = self.overrun.filter(|&(_, last)| now < last + PICKED_MS + MEMORY_MS);
+        self.overrun = Some((recent.map_or(now, |(first, _)| first), now));
+    }
+
+    /// Whether a key that was `picked` then may have been busy before, with no room for its normal.
+    pub fn has_missed(&self, picked: Millis, now: Millis) -> bool {
+        now < picked + MEMORY_MS
+            && self.overrun.is_some_and(|(first, last)| (first..last + PICKED_MS).contains(&picked))
     }
 
     /// How much of its normals the `span` before the longest window replaces. A young normal is a plain mean.

@@ -45,7 +45,8 @@ pub fn save(intake: &Intake) -> Vec<u8> {
     let routers = intake.routers.iter();
     let routers =
         routers.map(|it| SavedRouter { vantage: it.vantage, weight: it.weight, heard_ms: it.heard_ms });
-    let keys = intake.watches.iter().filter(|watch| watch.has_normal() || !watch.is_warm()).map(|watch| {
+    let held = intake.watches.iter().enumerate().filter(|&(place, _)| !intake.room.is_on_trial(place));
+    let keys = held.filter(|(_, watch)| watch.has_normal() || !watch.is_warm()).map(|(_, watch)| {
         let shared = Class::ALL.into_iter().zip(&watch.shared).map(|(class, it)| (class, it.prior, it.pool));
         let normals =
             watch.normals.iter().map(|own| (intake.routers[own.router as usize].vantage, own.class, own.pps));
@@ -89,7 +90,7 @@ pub fn restore(intake: &mut Intake, now: Millis, saved: &[u8]) -> Result<(), Unr
         let key = Key::of(saved.net);
         let owner =
             intake.prefixes.owner_of(key).filter(|owner| !owner.is_exempt && intake.place(key).is_none());
-        let Some(place) = owner.and_then(|owner| intake.watch(now, key, owner)) else { continue };
+        let Some(place) = owner.map(|owner| intake.watch(now, key, owner)) else { continue };
         let own = |&(vantage, class, pps)| {
             Some((Normal { router: place_of(intake, vantage)? as u32, class, pps }, 0))
         };
@@ -103,6 +104,7 @@ pub fn restore(intake: &mut Intake, now: Millis, saved: &[u8]) -> Result<(), Unr
             watch.keep(normals, learning);
             watch.forget_lengths();
         });
+        intake.on_restored(place);
     }
     Ok(())
 }

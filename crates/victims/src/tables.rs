@@ -162,7 +162,9 @@ impl View<'_> {
     /// flood that is there from the start is found if it is that large, and standing traffic is not taken for one.
     pub fn table(&self, shape: Shape, least: f32, unexplained: f32, presumed: Option<Size>) -> Option<Table> {
         let sieve = self.sieve(shape);
-        let is_cold = |strand: &Strand| !self.is_warm || !strand.router.is_warm();
+        let is_cold = |strand: &Strand| {
+            !self.is_warm || !strand.router.is_warm() || strand.router.has_missed(self.watch.picked, self.now)
+        };
         let is_bounded = presumed.is_none_or(|presumed| presumed.pps.is_finite());
         let strands = self.strands.iter().filter(|strand| is_bounded || !is_cold(strand));
         let (mut normal, mut credit) = (self.doubt * sieve.seconds, 0.0);

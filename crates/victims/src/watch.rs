@@ -115,6 +115,7 @@ pub struct Watch {
     pub lengths: Lengths,
     /// All classes, against a ceiling that the operator has set.
     pub volume: Gauge,
+    pub picked: Millis,
     /// Samples up to here have been learned, or must never be.
     pub learned: Millis,
     pub next_fold: Millis,
@@ -148,6 +149,7 @@ impl Watch {
             exposure_ms,
             fresh,
 
+            picked: now,
             learned: now,
             next_fold: now + u64::from(LONGEST_MS) + FOLD_MS / 2,
             open: None,

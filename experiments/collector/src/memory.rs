@@ -55,7 +55,7 @@ pub fn run(Options { dir, copies, gather_ms, prefixes }: Options) -> Result<()> 
             budget: Budget::MOST,
             seed,
         };
-        let copy = |copy| Cell::new(setup(copy as u64 + 1), &Arc::default(), 1000);
+        let copy = |copy| Cell::new(setup(copy as u64 + 1), &Arc::default(), 7000);
         cells.push((0..copies).map(copy).collect::<Vec<_>>());
     }
 

@@ -17,9 +17,9 @@ use crate::directory::{Directory, Place};
 use crate::{Cell, Setup};
 
 /// About what one thread reads. Shared among the routers, it gives each its own part.
-const DATAGRAMS_PER_THREAD_S: usize = 300_000;
+const SAMPLES_PER_THREAD_S: usize = 500_000;
 /// More than a calm router sends, and enough to show a flood.
-const LEAST_SHARE: usize = 1000;
+const LEAST_SHARE: usize = 7000;
 
 pub(super) struct Revision {
     pub(super) plan: Arc<Plan>,
@@ -48,7 +48,10 @@ impl Revision {
     ) -> Self {
         let tunnel_ends = Arc::new(TunnelEnds::new(plan.tunnel_ends.iter().copied()));
         let routers: usize = plan.cells.iter().map(|cell| cell.routers.len()).sum();
-        let share = (DATAGRAMS_PER_THREAD_S * threads / routers.max(1)).max(LEAST_SHARE) as u32;
+        // Only one thread at a time can work on a cell.
+        let share = |in_cell: usize| {
+            (SAMPLES_PER_THREAD_S / in_cell.max(routers / threads.max(1)).max(1)).max(LEAST_SHARE) as u32
+        };
         let (mut directory, mut uplinks, mut cells) = (Directory::default(), Vec::new(), Vec::new());
         for (cell, CellPlan { tag, roster, judges, routers }) in (0..).zip(&plan.cells) {
             for (router, entry) in (0..).zip(routers) {
@@ -76,7 +79,7 @@ impl Revision {
                 seed: rand::random(),
             };
             let (judges, state) =
-                (judges.iter().map(uplink).collect(), Cell::new(setup, &tunnel_ends, share));
+                (judges.iter().map(uplink).collect(), Cell::new(setup, &tunnel_ends, share(routers.len())));
             cells.push(SharedCell { tag: *tag, routers: routers.clone(), judges, state: state.into() });
         }
         Self { plan, cells, directory, uplinks, tunnel_ends, prefixes }

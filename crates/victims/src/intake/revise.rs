@@ -9,10 +9,7 @@ use floodwatch_model::names::VantageId;
 use super::Intake;
 use crate::key::Key;
 use crate::prefixes::{Match, Prefixes};
-use crate::routers::Millis;
-
-/// By then every busy key of a newly listed prefix has been picked.
-const PICKED_MS: u64 = 8000;
+use crate::routers::{Millis, PICKED_MS};
 
 impl Intake {
     /// `next` is new, and gives the routers and the settings. All that was learned stays.
@@ -27,6 +24,7 @@ impl Intake {
                 self.routers[place] = router;
             }
         }
+        self.room.renumber(&places, self.routers.len());
         if places.iter().enumerate().any(|(was, &is)| is != Some(was)) {
             self.renumber(&places);
         }

@@ -1,7 +1,5 @@
 //! Which keys are followed, and when each learns.
 
-use std::cmp::Reverse;
-
 use floodwatch_model::claim::{CLASSES, Class, LONGEST_MS};
 
 use super::{BUSY_KEY, Intake};
@@ -11,27 +9,21 @@ use crate::prefixes::Match;
 use crate::routers::{FOLD_MS, Millis};
 use crate::watch::{Learning, Watch};
 
-/// The most keys that are followed: so many for each router, and so many more.
-const WATCHES_EACH: usize = 32;
-const WATCHES_SHARED: usize = 16_384;
 /// The samples and normals that are folded at once, beyond what keeps pace with the traffic. The busiest keys are
 /// picked together and fall due together, and a new flood waits meanwhile.
 const FOLD_WORK: usize = 16_384;
 
 impl Intake {
-    /// Follows a key that is not followed yet. None if all the room is taken by attacks.
-    pub fn watch(&mut self, now: Millis, key: Key, owner: Match) -> Option<usize> {
-        if self.watches.len() >= WATCHES_SHARED + WATCHES_EACH * self.routers.len() {
-            let weakest = self.weakest()?;
-            self.remove(weakest);
-        }
+    /// Follows a key that is not followed yet. It is charged to nobody so far.
+    pub fn watch(&mut self, now: Millis, key: Key, owner: Match) -> usize {
         let mut watch = Watch::new(key, owner, now, self.unseen_ms(now, key));
         for (class, shared) in Class::ALL.into_iter().zip(&mut watch.shared) {
             shared.prior = self.counters.prior(key.digest(self.seed), class, self.usual_share(key, class));
         }
         self.places.insert(key.digest(self.seed), self.watches.len() as u32);
         self.watches.push(watch);
-        Some(self.watches.len() - 1)
+        self.room.on_added();
+        self.watches.len() - 1
     }
 
     fn usual_share(&self, key: Key, class: Class) -> f32 {
@@ -39,26 +31,9 @@ impl Intake {
         care.usual_share(care.thinned(self.weight, key.is_host()), key.is_host())
     }
 
-    /// Of a few keys at random, the one that the fewest routers see. A liar's decoys go first.
-    fn weakest(&mut self) -> Option<usize> {
-        let places: [_; 8] = std::array::from_fn(|_| (self.dice.roll() * self.watches.len() as f32) as usize);
-        let support = |watch: &Watch| {
-            let routers = watch.log.iter().rev().take(32).map(|entry| entry.router);
-            let mut routers: Vec<_> =
-                routers.chain(watch.normals.iter().take(32).map(|own| own.router)).collect();
-            routers.sort_unstable();
-            routers.dedup();
-            let burden = routers.iter().map(|&router| self.routers[router as usize].entries).min();
-            (routers.len(), Reverse(burden))
-        };
-        let free = places
-            .into_iter()
-            .filter(|&place| self.watches.get(place).is_some_and(|watch| watch.open.is_none()));
-        free.min_by_key(|&place| support(&self.watches[place]))
-    }
-
     pub(super) fn remove(&mut self, place: usize) {
         let watch = self.watches.swap_remove(place);
+        self.room.on_removed(place);
         self.carpets.remove(&watch.key);
         self.places.remove(&watch.key.digest(self.seed));
         if let Some(moved) = self.watches.get(place) {
@@ -106,6 +81,9 @@ impl Intake {
                 self.watches[self.turn].learned = now;
             } else if watch.open.is_none() && self.is_idle(watch) {
                 self.remove(self.turn);
+                continue;
+            }
+            if !self.settle(now, self.turn) {
                 continue;
             }
             let held = self.watches[self.turn].log.len();

@@ -128,9 +128,7 @@ impl Tracker {
     fn on_open(&mut self, victim: IpNet, kinds: Kinds) {
         let owner = self.intake.prefixes.owner_of(Key::of(victim)).unwrap_or_default();
         let key = Key::of(key_of(victim, owner.length.saturating_sub(128 - victim.max_prefix_len())));
-        let Some(place) = self.intake.place(key).or_else(|| self.intake.watch(self.now, key, owner)) else {
-            return;
-        };
+        let place = self.intake.place(key).unwrap_or_else(|| self.intake.watch(self.now, key, owner));
         let watch = &mut self.intake.watches[place];
         // Two carpets can share a block, and a judge can lag behind another.
         watch.open = Some(watch.open.map_or(kinds, |held| held.and(kinds)));

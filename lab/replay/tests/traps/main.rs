@@ -1,5 +1,6 @@
 //! Floods, services and liars against the trackers and the judge. Router 0 is the one that lies.
 
+mod bounds;
 mod caches;
 mod carpets;
 mod cuts;

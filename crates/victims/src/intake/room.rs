@@ -1,0 +1,193 @@
+//! The room for keys. Each is charged to a router, and no key gives way to another router's.
+//!
+//! The common room goes to whoever comes first. Once it is full, a new key is on trial for a few seconds, which is
+//! enough to confirm a flood. It then stays if it is under attack, or if a router whose own traffic makes it busy
+//! has some of its share left. So liars can fill the common room and their own shares, and take nothing away.
+
+use std::collections::VecDeque;
+
+use floodwatch_judge::victims::trim::trimmed;
+
+use super::Intake;
+use crate::counters::RECENT_S;
+use crate::key::Key;
+use crate::routers::Millis;
+use crate::watch::Watch;
+
+/// The common room: so many keys for each router, and so many more. An even part of it is a router's share.
+const KEYS_EACH: usize = 32;
+const KEYS_SHARED: usize = 16_384;
+/// A router may have as many keys on trial, and begins as many trials in this time. Half of them can begin at once,
+/// so each lasts half as long at least. That also bounds the work that its picks can cause.
+const TRIALS_MS: f64 = 4000.0;
+/// The part of the count that picks a key, from which some routers' traffic makes it busy.
+const BUSY: f32 = 0.5;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Charge {
+    /// It is under attack. Liars cannot cause that, and it lasts only while a flood's samples come.
+    Free,
+    /// With no router, if none made it busy when it was charged.
+    Held(Option<u32>),
+    Trial(u32),
+}
+
+#[derive(Default)]
+struct Account {
+    held: usize,
+    /// Oldest first. Some may have left, or been charged anew.
+    trials: VecDeque<Key>,
+    /// By when the trials that it has begun are paid for, in milliseconds.
+    paid: f64,
+}
+
+pub struct Room {
+    /// In the order of the watches.
+    charges: Vec<Charge>,
+    accounts: Vec<Account>,
+    held: usize,
+}
+
+impl Room {
+    pub fn new(routers: usize) -> Self {
+        Self { charges: Vec::new(), accounts: (0..routers).map(|_| Account::default()).collect(), held: 0 }
+    }
+
+    #[inline]
+    fn is_full(&self) -> bool {
+        self.held >= KEYS_SHARED + KEYS_EACH * self.accounts.len()
+    }
+
+    fn share(&self) -> usize {
+        KEYS_EACH + KEYS_SHARED / self.accounts.len().max(1)
+    }
+
+    /// The chance that a router's sample counts towards a pick. It falls to zero as its trials run out, so the keys
+    /// with the most samples go first, in whatever order those come, and it cannot fill the counters for all.
+    #[inline]
+    pub fn chance(&self, now: Millis, router: u32) -> f32 {
+        if !self.is_full() {
+            return 1.0;
+        }
+        let owed = self.accounts[router as usize].paid - now as f64;
+        (2.0 - 4.0 * owed / TRIALS_MS) as f32
+    }
+
+    pub fn is_on_trial(&self, place: usize) -> bool {
+        matches!(self.charges[place], Charge::Trial(_))
+    }
+
+    pub fn on_added(&mut self) {
+        self.charges.push(Charge::Free);
+    }
+
+    /// The last key takes its place.
+    pub fn on_removed(&mut self, place: usize) {
+        self.charge(place, Charge::Free);
+        self.charges.swap_remove(place);
+    }
+
+    fn charge(&mut self, place: usize, charge: Charge) {
+        let before = std::mem::replace(&mut self.charges[place], charge);
+        for (charge, change) in [(before, -1), (charge, 1)] {
+            let Charge::Held(payer) = charge else { continue };
+            let own = payer.map(|payer| &mut self.accounts[payer as usize].held);
+            own.into_iter().chain([&mut self.held]).for_each(|held| *held = held.wrapping_add_signed(change));
+        }
+    }
+
+    fn least_burdened(&self, routers: &[u32]) -> Option<u32> {
+        routers.iter().copied().min_by_key(|&router| self.accounts[router as usize].held)
+    }
+
+    /// `places` has each router's place among `routers` new ones, if it stays.
+    pub fn renumber(&mut self, places: &[Option<usize>], routers: usize) {
+        let before = std::mem::replace(&mut self.accounts, Self::new(routers).accounts);
+        for (account, place) in before.into_iter().zip(places) {
+            if let &Some(place) = place {
+                self.accounts[place] = account;
+            }
+        }
+        let moved = |router: u32| places[router as usize].map(|place| place as u32);
+        for charge in &mut self.charges {
+            *charge = match *charge {
+                Charge::Free => Charge::Free,
+                Charge::Held(payer) => Charge::Held(payer.and_then(moved)),
+                Charge::Trial(payer) => moved(payer).map_or(Charge::Free, Charge::Trial),
+            };
+        }
+    }
+}
+
+impl Intake {
+    /// Charges the key that a router has just picked. That can move any key.
+    pub(super) fn on_picked(&mut self, now: Millis, place: usize, router: u32) {
+        if !self.room.is_full() {
+            return self.room.charge(place, Charge::Held(Some(router)));
+        }
+        self.room.charge(place, Charge::Trial(router));
+        let share = self.room.share();
+        let account = &mut self.room.accounts[router as usize];
+        account.paid = account.paid.max(now as f64) + TRIALS_MS / share as f64;
+        account.trials.push_back(self.watches[place].key);
+        let over: Vec<_> = account.trials.drain(..account.trials.len().saturating_sub(share)).collect();
+        for key in over {
+            let Some(place) = self.place(key).filter(|&it| self.room.charges[it] == Charge::Trial(router))
+            else {
+                continue;
+            };
+            self.room.charge(place, Charge::Free);
+            self.settle(now, place);
+        }
+    }
+
+    /// It had room before the restart.
+    pub fn on_restored(&mut self, place: usize) {
+        let payer = self.room.least_burdened(&self.bearers(&self.watches[place]));
+        self.room.charge(place, Charge::Held(payer));
+    }
+
+    /// Charges a key to a router that makes it busy, since liars can get one picked by anybody's stray sample.
+    /// False if there is no room for it, and it has been removed.
+    pub(super) fn settle(&mut self, now: Millis, place: usize) -> bool {
+        let (watch, charge) = (&self.watches[place], self.room.charges[place]);
+        if watch.is_attacked
+            || watch.open.is_some()
+            || matches!(charge, Charge::Held(_)) && !self.room.is_full()
+        {
+            return true;
+        }
+        let bearers = self.bearers(watch);
+        if matches!(charge, Charge::Held(Some(payer)) if bearers.contains(&payer)) {
+            return true;
+        }
+        let payer = self.room.least_burdened(&bearers);
+        let has_share = payer.is_some_and(|it| self.room.accounts[it as usize].held < self.room.share());
+        if has_share || !self.room.is_full() {
+            self.room.charge(place, Charge::Held(payer));
+        } else if !self.room.is_on_trial(place) {
+            bearers.into_iter().for_each(|router| self.routers[router as usize].on_overrun(now));
+            self.remove(place);
+            return false;
+        }
+        true
+    }
+
+    /// The routers that make a key busy: each by itself, or all together if they do without the loudest.
+    fn bearers(&self, watch: &Watch) -> Vec<u32> {
+        let is_host = watch.key.is_host();
+        let samples = watch.log.iter().map(|entry| {
+            (entry.router, self.cares[entry.class as usize].share(entry.weight, entry.length, is_host))
+        });
+        let normals = watch.normals.iter().map(|own| {
+            let care = &self.cares[own.class as usize];
+            let weight = care.thinned(self.routers[own.router as usize].weight, is_host);
+            (own.router, RECENT_S * own.pps / weight * care.usual_share(weight, is_host))
+        });
+        let mut counts: Vec<_> = samples.chain(normals).collect();
+        counts.sort_unstable_by_key(|count| count.0);
+        let each = counts.chunk_by(|a, b| a.0 == b.0).map(|own| (own[0].0, own.iter().map(|it| it.1).sum()));
+        let is_common = trimmed(each.clone().map(|own| own.1), self.liars) >= BUSY;
+        each.filter(|own| is_common || own.1 >= BUSY).map(|own| own.0).collect()
+    }
+}

@@ -1,0 +1,70 @@
+//! Twice as many keys as a tracker has room for, from liars and from honest routers.
+
+use floodwatch_model::groups::Listing;
+use floodwatch_model::names::VantageId;
+
+use crate::network::{ALWAYS, Network, Setup, Stream, net, stream};
+use crate::packets::{GRE_HUB, NTP, Packet, SYN};
+
+const HOST: &str = "10.1.2.3";
+const OTHER: &str = "10.1.3.4";
+const HEAVY: u32 = 1 << 17;
+
+/// Three of twelve routers may lie. Two others are the hosts' guard.
+fn guarded() -> Setup {
+    let guards = vec![vec![VantageId(10), VantageId(11)]];
+    let listings = vec![
+        Listing { net: net("10.0.0.0/8"), ..Listing::default() },
+        Listing { net: net("10.1.0.0/16"), guards, ..Listing::default() },
+    ];
+    Setup { routers: 12, liars: 3, listings, ..Setup::default() }
+}
+
+/// 32,768 hosts, each in a /24 of its own.
+fn crowd(
+    packet: Packet,
+    samples: f64,
+    routers: std::ops::Range<usize>,
+    when: std::ops::Range<f64>,
+) -> Stream {
+    let pps = samples * f64::from(HEAVY);
+    Stream { weight: Some(HEAVY), stride: 256, ..stream(packet, "10.128.0.0/9", pps, routers, when) }
+}
+
+#[test]
+fn decoys_take_no_baseline_from_a_service_and_no_room_from_a_flood() {
+    for decoys_from in [0.0, 40.0] {
+        let streams = [
+            stream(GRE_HUB, HOST, 2e5, 10..12, ALWAYS),
+            crowd(NTP, 3e4, 0..3, decoys_from..70.0),
+            stream(SYN, OTHER, 1e6, 3..12, 60.0..64.0),
+        ];
+        Network::new(guarded(), streams).run(90.0).assert_one(OTHER, 60.0..60.2, 66.0..67.0);
+    }
+}
+
+#[test]
+fn a_baseline_outlasts_a_restart_among_decoys() {
+    let streams = [stream(GRE_HUB, HOST, 2e5, 10..12, ALWAYS), crowd(NTP, 3e4, 0..3, 0.0..99.0)];
+    Network::new(guarded(), streams).run(40.0).restart(true).run(70.0).assert_calm();
+}
+
+#[test]
+fn more_victims_than_there_is_room_for_are_all_named_and_a_large_one_at_once() {
+    let many = stream(NTP, "32.0.0.0/3", 32_768.0 * 8.0 * 8192.0, 1..5, 30.0..99.0);
+    let many = Stream { weight: Some(8192), stride: 1 << 14, ..many };
+    let large = stream(SYN, HOST, 8e6, 1..5, 40.0..99.0);
+    let mut network = Network::new(Setup::default(), [many, large]);
+    let named = network.run(40.2).victims();
+    assert!(named.contains(&net(HOST)), "{} others", named.len());
+    let named = network.run(60.0).victims().len();
+    assert!(named > 32_000, "{named}");
+}
+
+#[test]
+fn services_that_had_no_room_are_no_attacks_when_they_get_some() {
+    let crowd =
+        Stream { weight: Some(8192), pps: 32_768.0 * 2.0 * 8192.0, ..crowd(GRE_HUB, 0.0, 1..5, 0.0..50.0) };
+    let late = stream(GRE_HUB, "10.1.0.0/16", 64.0 * 1e5, 1..5, 2.0..99.0);
+    Network::new(Setup::default(), [crowd, Stream { stride: 1024, ..late }]).run(90.0).assert_calm();
+}
