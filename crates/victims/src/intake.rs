@@ -27,6 +27,9 @@ const ENTRIES_EACH: usize = 8192;
 const ENTRIES_SHARED: usize = 1 << 17;
 /// A key with fewer is thinned only when a router has four times its share.
 const BUSY_KEY: usize = 512;
+/// A key's samples are halved once at most for each so many that it has kept in this time.
+const SPARED: usize = 4;
+const SPARED_MS: u32 = 250;
 
 /// A guard's member that has sampled none of its prefixes for this long stands by.
 const ACTIVE_MS: u64 = 60_000;
@@ -273,7 +276,11 @@ impl Intake {
             self.share
         });
         if over > 0 {
-            let factor = (1u64 << (1 + 4 * over / self.share).min(24)) as f32;
+            // But no key is left blind, or the largest floods would be the first to pass for over.
+            let recent =
+                watch.log.iter().rev().step_by(SPARED).skip(1).take_while(|it| it.age(now) < SPARED_MS);
+            let halvings = recent.take((1 + 4 * over / self.share).min(24) as usize).count();
+            let factor = (1u64 << halvings) as f32;
             if self.dice.roll() * factor >= 1.0 {
                 return watch.is_attacked;
             }

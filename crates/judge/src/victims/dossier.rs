@@ -15,6 +15,8 @@ use super::words::{self, FRESH, Sighting, Word};
 
 /// How often a recorded flood's size is told.
 const FLOOD_EVERY: Duration = Duration::from_millis(450);
+/// The unrecorded floods that are repeated in each tick. Thousands would take the time that records them.
+const REPEATED_AT_ONCE: usize = 64;
 const CALM_EVERY: Duration = Duration::from_millis(240);
 const WEIGH_EVERY: Duration = Duration::from_millis(200);
 const URGENT_FOR: Duration = Duration::from_millis(400);
@@ -196,14 +198,16 @@ impl Dossier {
         self.open.iter().any(|open| open.trace.victim.contains(&victim))
     }
 
-    /// The confirmed flood on `victim`, if it is time to tell it.
-    pub fn flood(&mut self, Now { wall, mono: now }: Now, victim: IpNet, groups: &Groups) -> Option<Flood> {
+    /// The confirmed flood on `victim`, if it is time to tell it. `waiting` floods are not recorded yet.
+    pub fn flood(&mut self, clocks: Now, victim: IpNet, groups: &Groups, waiting: usize) -> Option<Flood> {
+        let Now { wall, mono: now } = clocks;
         let sighting = self.sightings.iter().find(|sighting| sighting.finding.victim == victim)?;
         let finding = &sighting.finding;
         let are_among = |known: &[Vector]| finding.vectors.iter().all(|vector| known.contains(vector));
         let is_recorded =
             self.open.iter().any(|open| open.trace.victim == finding.victim && are_among(&open.vectors));
-        let pause = if is_recorded { FLOOD_EVERY } else { TICK * 4 / 5 };
+        let turn = TICK * 4 / 5 * waiting.div_ceil(REPEATED_AT_ONCE).max(1) as u32;
+        let pause = if is_recorded { FLOOD_EVERY } else { turn.min(FLOOD_EVERY) };
         let was_told = |told: &(Mono, IpNet, Vec<Vector>)| {
             now.since(told.0) < pause && told.1 == finding.victim && are_among(&told.2)
         };

@@ -50,7 +50,8 @@ pub struct Judge {
     witnesses: FxHashSet<VantageId>,
     /// Whether a confirmed flood has more entrances than are listed.
     has_more_witnesses: bool,
-    has_unrecorded: bool,
+    /// How many keys have a confirmed flood that is in no open attack.
+    unrecorded: usize,
 }
 
 impl Judge {
@@ -68,7 +69,7 @@ impl Judge {
             has_unconfirmed: false,
             witnesses,
             has_more_witnesses: false,
-            has_unrecorded: false,
+            unrecorded: 0,
         }
     }
 
@@ -178,7 +179,8 @@ impl Judge {
             };
             let due: Vec<_> = dossier.confirmed().map(|it| it.finding.victim).filter(is_due).collect();
             let Some(dossier) = self.dossiers.get_mut(&key) else { continue };
-            floods.extend(due.into_iter().filter_map(|victim| dossier.flood(clocks, victim, &self.groups)));
+            let flood = |victim| dossier.flood(clocks, victim, &self.groups, self.unrecorded);
+            floods.extend(due.into_iter().filter_map(flood));
             // Words that keep coming are up to date only just as they are weighed, which a round may never meet.
             if is_round || dossier.is_weighed_at(now) {
                 dossier.calms(now, &self.groups, &mut calms, &mut holds);
@@ -218,7 +220,7 @@ impl Judge {
 
     /// Whether a confirmed flood is in no open attack.
     pub fn has_unrecorded(&self) -> bool {
-        self.has_unrecorded
+        self.unrecorded > 0
     }
 
     fn expire(&mut self, now: Mono) {
@@ -243,10 +245,11 @@ impl Judge {
         let confirmed = || self.dossiers.values().flat_map(Dossier::confirmed);
         self.witnesses = confirmed().flat_map(|it| &it.entrances).map(|entrance| entrance.vantage).collect();
         self.has_more_witnesses = confirmed().any(|it| it.routers as usize > it.entrances.len());
-        self.has_unrecorded = self.dossiers.iter().any(|(&key, dossier)| {
+        let unrecorded = self.dossiers.iter().filter(|&(&key, dossier)| {
             let around = || self.wider(key, dossier.owner).chain([dossier]);
             dossier.confirmed().any(|it| !around().any(|dossier| dossier.covers(it.finding.victim)))
         });
+        self.unrecorded = unrecorded.count();
         let uncovered = self.dossiers.iter().filter_map(|(&key, dossier)| {
             let (claim, entrances) = dossier.unconfirmed()?;
             let is_over = |wider: &Dossier| {

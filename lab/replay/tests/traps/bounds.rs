@@ -53,12 +53,13 @@ fn a_baseline_outlasts_a_restart_among_decoys() {
 fn more_victims_than_there_is_room_for_are_all_named_and_a_large_one_at_once() {
     let many = stream(NTP, "32.0.0.0/3", 32_768.0 * 8.0 * 8192.0, 1..5, 30.0..99.0);
     let many = Stream { weight: Some(8192), stride: 1 << 14, ..many };
-    let large = stream(SYN, HOST, 8e6, 1..5, 40.0..99.0);
+    let large = stream(SYN, HOST, 8e6, 1..5, 36.0..99.0);
     let mut network = Network::new(Setup::default(), [many, large]);
-    let named = network.run(40.2).victims();
+    let named = network.run(36.6).victims();
     assert!(named.contains(&net(HOST)), "{} others", named.len());
-    let named = network.run(60.0).victims().len();
-    assert!(named > 32_000, "{named}");
+    let named = network.run(46.0).victims().len();
+    let ended = network.attacks.iter().filter(|attack| attack.ended.is_some()).count();
+    assert!(named > 30_000 && ended == 0, "{named} named, {ended} ended");
 }
 
 #[test]
