@@ -34,6 +34,27 @@ With 312 of 1,250 routers forging, one key held 90,000 samples and took 26 ms to
 by its own count, a block is not weighed for one loud host, an unconfirmed flood is only asked whether it has become confirmed, and a poll has a limit on its work. Before the limit, eight such cells
 had gone from 3.1 cores to 1.0 with their generator, and their longest step from 90 ms to 21.
 
+## Every bound from the socket to the ledger
+
+Whatever is bounded is charged to the router that caused it. The last column says what was tried at twice the bound.
+
+| bound | size | who pays | tried |
+|---|---|---|---|
+| A collector's socket | 4 MB for each lane | The routers of that lane, together | No |
+| Its time for reading | 500,000 samples a second for a cell, shared evenly, and 7,000 for each router at least | The router, while the collector is behind | `a_routers_share_is_counted_in_samples` |
+| Templates, sessions, rates, samplers, ports and long flows | 64 to 4,096 of each | The router: each has its own tables | Not for this |
+| Cached flows that wait to be played | Four times a router's share of samples | The router | No |
+| Counters that pick keys | 131,072 for each class | Shared. They can only get more keys picked, and a router whose trials run out stops adding to them | `bounds.rs` |
+| Keys and their baselines | 16,384 and 32 for each router in common; then an even share, and as many on trial | A router that makes the key busy. An attack is free | `bounds.rs` |
+| Kept samples | 8,192 for each router, and an even share of 131,072 | The router, by thinning. Each key still keeps 16 a second | `bounds.rs` |
+| Normals | Twice that share | The router | No |
+| Weighing | 16,384 samples in a poll, for the longer windows | Shared, in turn. The shortest window goes ahead | `bounds.rs`, in virtual time only |
+| Pages | The sender's budget | The least busy router of each claim | The outbox's tests |
+| A page's list of unheard routers | 32 runs | Pages take turns | `silence.rs` |
+| A judge's words, and its list of unconfirmed floods | 16,384 for each sender and an even share; 16 | The least burdened router that shows it | `crates/judge/tests/ends.rs` |
+| A judge's repeats of unrecorded floods | 64 in a tick, and each twice a second at least | Nobody: liars cannot confirm one | `crates/judge/tests/ends.rs` |
+| Floods that wait for the ledger | 16,384 victims in a region | Likewise | Not for this |
+
 ## The judge
 
 With 1,000 lone liars each page had all senders of its key weighed again, which took 7 cores. Now a key is weighed at once only while it may be about to be confirmed, and otherwise five times a second.

@@ -1,0 +1,18 @@
+# 12,000 victims at once blinded a collector
+
+**Found by** an independent test of the limits, run by a model.
+
+**How it showed.** With floods on 12,000 hosts, a tenth were named, and a new flood of 8 million packets a second was not. Another region on that collector read unknown.
+
+**Cause.** Once the table was full, nearly every sample evicted a key. None lived long enough to be confirmed, and the evictions took the whole thread.
+Behind that lay a second bound: far beyond its share of memory, a router's samples were thinned millions of times, those of its largest floods first.
+
+**Fix.** A router begins trials of new keys at a bounded rate, each lasts 2 s at least, and a key under attack takes no room. As its trials run out, its samples count towards a pick by chance, so the largest floods go first.
+Thinning leaves each key 16 samples a second, and a few more for each doubling of its rate. A judge repeats unrecorded floods in turns when many wait.
+
+**What did not work.** With the keys alone fixed, 16,300 of 32,768 victims were named, and over half of those then lost their samples. We first blamed the order in which samples took the trials.
+The judge's turns did not keep three servers on five busy cores from refusing some reads while they recorded the 12,000.
+
+**Cost.** A router far over its share keeps more samples than before: up to some hundreds for each key.
+
+**Test.** `more_victims_than_there_is_room_for_are_all_named_and_a_large_one_at_once`, in `lab/replay/tests/traps/bounds.rs`, and `thousands_of_unrecorded_floods_are_repeated_in_turns`, in `crates/judge/tests/ends.rs`.
