@@ -437,3 +437,42 @@ fn an_order_to_relearn_that_comes_late_is_passed_on_under_its_own_date_or_not_at
         assert_eq!(note.relearn, is_passed_on.then_some(order));
     }
 }
+
+/// A template, and so many cached flows of 16 sampled packets.
+fn ipfix(sequence: u32, flows: u16) -> Vec<u8> {
+    let words = |words: &[u16]| words.iter().flat_map(|word| word.to_be_bytes()).collect::<Vec<_>>();
+    let template = words(&[2, 28, 256, 5, 12, 4, 4, 2, 2, 4, 1, 4, 34, 4]);
+    let flow = |host| words(&[0x0a00, host, 17, 0, 16, 0, 16 * 468, 0, 4096]);
+    let data = [words(&[256, 4 + 18 * flows]), (0..flows).flat_map(flow).collect()].concat();
+    let start = words(&[10, (16 + template.len() + data.len()) as u16, 0, 0]);
+    [start, sequence.to_be_bytes().into(), vec![0; 4], template, data].concat()
+}
+
+#[test]
+fn a_routers_share_is_counted_in_samples() {
+    let (key, cell) = (SECRET.collector_key(CollectorId(1), 0).into(), CellTag::of(&"edge".parse().unwrap()));
+    let (routers, prefixes) =
+        (vec![VantageId(0), VantageId(1)], Prefixes::new(&PrefixList::default()).into());
+    let setup = Setup {
+        key,
+        cell,
+        roster: 2,
+        routers,
+        tolerance: TOLERANCE,
+        prefixes,
+        budget: Budget::MOST,
+        seed: 1,
+    };
+    let mut cell = floodwatch_collector::Cell::new(setup, &Arc::default(), 100_000);
+    let (mut taken, mut scratch) = ([0; 2], Default::default());
+    // For a second, in which the collector is behind, each sends 100 datagrams.
+    for turn in 0..100 {
+        let at = Mono(Duration::from_secs(1000) + STEP * turn);
+        for (router, flows) in [(0, 2000), (1, 20)] {
+            let bytes = &ipfix(turn * u32::from(flows), flows);
+            let arrival = floodwatch_collector::Arrival { router, at, port: 1, bytes };
+            taken[router] += u32::from(cell.on_datagram(at + 3 * STEP, arrival, &mut scratch));
+        }
+    }
+    assert!((3..=6).contains(&taken[0]) && taken[1] == 100, "{taken:?}");
+}

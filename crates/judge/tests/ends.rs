@@ -259,3 +259,27 @@ fn a_heavy_flood_in_one_cell_does_not_shorten_the_calm_that_ends_a_thin_one_in_a
     let tick = (1..600).find(is_calm);
     assert!(tick.is_some_and(|tick| (490..510).contains(&tick)), "{tick:?}");
 }
+
+#[test]
+fn thousands_of_unrecorded_floods_are_repeated_in_turns() {
+    for (victims, repeats) in [(10, 20..=20), (2000, 2..=3)] {
+        let ((own, mut judge), mut told) = (judge_of_four(), 0);
+        for tick in 0..40 {
+            let now = at(TICK * tick);
+            for address in 0..victims {
+                let mut claim = flood_claim(&own, 40);
+                claim.key = IpAddr::V4((address << 16).into()).into();
+                claim.parts[0].finding.as_mut().unwrap().victim = claim.key;
+                let mut page = [0; MAX_PAGE];
+                let mut writer = Writer::new(&mut page, &[]).unwrap();
+                assert!(writer.push(&claim));
+                let length = writer.written();
+                judge.on_page(now, 0, &own, now.wall, &page[..length]).unwrap();
+            }
+            let floods = judge.poll(now).map_or(0, |news| news.floods.len() as u32);
+            assert!(tick > 0 || floods == victims);
+            told += if tick < 20 { 0 } else { floods };
+        }
+        assert!(repeats.contains(&(told / victims)), "{told} of {victims}");
+    }
+}
