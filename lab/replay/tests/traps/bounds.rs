@@ -69,3 +69,13 @@ fn services_that_had_no_room_are_no_attacks_when_they_get_some() {
     let late = stream(GRE_HUB, "10.1.0.0/16", 64.0 * 1e5, 1..5, 2.0..99.0);
     Network::new(Setup::default(), [crowd, Stream { stride: 1024, ..late }]).run(90.0).assert_calm();
 }
+
+/// With no room for baselines, it cannot be told from a service that has always been there.
+#[test]
+#[should_panic(expected = "the flood was not named")]
+fn known_bug_an_overrun_router_misses_a_flood_that_could_be_a_service() {
+    let crowd =
+        Stream { weight: Some(8192), pps: 32_768.0 * 2.0 * 8192.0, ..crowd(GRE_HUB, 0.0, 1..5, ALWAYS) };
+    let mut network = Network::new(Setup::default(), [crowd, stream(GRE_HUB, HOST, 1e6, 1..5, 30.0..40.0)]);
+    assert!(network.run(40.0).victims().contains(&net(HOST)), "the flood was not named");
+}
