@@ -247,6 +247,16 @@ fn those_who_keep_contradicting_their_cell_are_suspects() {
     assert_eq!((view.calm, view.anomalous, view.silent, view.unconfirmed.is_some()), (80, 10, 10, true));
 }
 
+#[test]
+fn those_that_a_flood_passes_by_are_no_suspects() {
+    let mut court = Court::of_100();
+    for _ in 0..120 {
+        court.hear(0..80, witness(Axis::Syn)).hear(80..100, CALM).ruling();
+    }
+    let view = court.judge.view(court.now);
+    assert_eq!((view.calm, view.anomalous, view.suspects), (20, 80, vec![]));
+}
+
 fn any_lie() -> impl Strategy<Value = Option<(LinkReport, i64)>> {
     let report = any::<(u8, u32)>().prop_map(|(anomalous, scores)| LinkReport::Voting { anomalous, scores });
     let loudest = LinkReport::Voting { anomalous: u8::MAX, scores: u32::MAX };

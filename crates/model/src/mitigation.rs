@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ipnet::IpNet;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 use smol_str::SmolStr;
 use utoipa::ToSchema;
 
@@ -67,6 +67,7 @@ pub enum OrderKind {
 #[serde(deny_unknown_fields)]
 pub struct NewOrder {
     pub kind: OrderKind,
+    #[serde(default, deserialize_with = "typed_prefix")]
     #[schema(value_type = Option<String>)]
     pub prefix: Option<IpNet>,
     pub attack: Option<AttackId>,
@@ -77,6 +78,11 @@ pub struct NewOrder {
     pub note: Option<String>,
     /// Any text that is new for each order. A request that is sent again with the same key gives no second order.
     pub key: Option<String>,
+}
+
+fn typed_prefix<'de, D: Deserializer<'de>>(from: D) -> Result<Option<IpNet>, D::Error> {
+    let wrong = |text| de::Error::custom(format!("{text:?} is not a prefix, such as 203.0.113.0/24"));
+    Option::<String>::deserialize(from)?.map(|text| text.parse().map_err(|_| wrong(text))).transpose()
 }
 
 /// An order that the ledger holds.

@@ -1,16 +1,16 @@
 // The list of open attacks under the wall.
 
+import { chips } from "./chips.js";
 import { byId, el, show, table } from "./dom.js";
-import { isInForce } from "./mitigation.js";
 import { orderButton } from "./order.js";
+import { Pager, ROWS } from "./pager.js";
 import * as words from "./words.js";
 
-const ROWS = 100;
 const ENTRANCES = 2;
 const HEADINGS = ["victim", "customer", "vectors", "now", "peak", "for", "mitigation", "acknowledged", "region", "entrances"];
 
-let rows = ROWS;
-byId("more-attacks").addEventListener("click", () => (rows *= 4));
+const pager = new Pager();
+byId("attacks").addEventListener("click", ({ target }) => pager.turn(target));
 
 /**
  * @param {Floor} floor
@@ -19,15 +19,16 @@ byId("more-attacks").addEventListener("click", () => (rows *= 4));
 export function showAttackList(floor, selected) {
   const { attacks, mitigation } = floor;
   const all = attacks.list().filter(({ region }) => !selected || region === selected);
-  const { first = [], rest = [] } = Object.groupBy(all, (attack) => (mitigation.needsConfirming(attack) ? "first" : "rest"));
-  const open = [...first, ...rest].slice(0, rows);
+  const { first = [], rest = [] } = Object.groupBy(all, (attack) => (mitigation.proposals(attack.id).length ? "first" : "rest"));
+  if (pager.first >= all.length) pager.first = 0;
+  const open = pager.rows([...first, ...rest]);
+  const range = all.length > ROWS && el("span", { class: "quiet" }, `${words.number(pager.first + 1)} to ${words.number(pager.first + open.length)}`);
   const title = `${words.count(all.length, "open attack")}${selected && ` in ${selected}`}`;
   const stale = !attacks.isFresh && el("span", { class: "stale" }, "No server gives the list, so it may be out of date.");
   byId("attacks").hidden = byId("to-attacks").hidden = !open.length && !stale;
-  byId("more-attacks").hidden = all.length <= rows;
-  show(byId("attacks-title"), open.length ? title : "Open attacks", stale);
-  show(byId("more-attacks"), `Show more than these ${words.number(rows)}`);
+  show(byId("attacks-title"), open.length ? title : "Open attacks", range, stale);
   show(byId("attacks-table"), open.length > 0 && table(HEADINGS, open.map((attack) => row(floor, attack)), open.map(({ id }) => id)));
+  show(byId("more-attacks"), pager.buttons("Previous", pager.first + ROWS < all.length && "Next"));
 }
 
 /** @param {{id: string, victim: string | null}} attack */
@@ -47,15 +48,17 @@ export function entrances({ routers }, attack) {
  * @param {Attack} attack
  */
 function row(floor, attack) {
-  const acknowledged = floor.mitigation.acknowledgement(attack);
+  const { attacks, mitigation } = floor;
+  const acknowledged = mitigation.acknowledgement(attack);
+  const confirm = mitigation.isKnown && mitigation.proposals(attack.id).length > 0 && orderButton("confirm", attack);
   return [
     attackLink(attack),
     attack.customer,
     words.vectors(attack),
-    !floor.attacks.isFresh ? "?" : words.sizeNow(attack),
+    attacks.isFresh ? sizeNow(floor, attack) : "?",
     attack.victim && words.rate(attack.peak_bps, "bit/s"),
     words.age(floor.time() - attack.began_ms),
-    mitigationOf(floor, attack),
+    el("span", { class: "chips" }, ...chips(floor, attack), confirm),
     acknowledged ? el("span", { title: acknowledged.note ?? "" }, `✓ ${acknowledged.by}`) : orderButton("acknowledge", attack),
     attack.region,
     entrances(floor, attack),
@@ -63,18 +66,11 @@ function row(floor, attack) {
 }
 
 /**
+ * A flood that no judge sees has stopped only if the routers that carried it are heard.
  * @param {Floor} floor
  * @param {Attack} attack
  */
-function mitigationOf({ mitigation }, attack) {
-  if (!mitigation.isFresh || !mitigation.page) return "?";
-  const chips = new Map();
-  for (const done of mitigation.of(attack)) {
-    const isDown = mitigation.isControllerDown(done);
-    const text = words.mitigation(done) + (isDown ? ", controller down" : "");
-    chips.set(text, el("span", { class: isInForce(done) && !isDown ? "chip done" : "chip waits", title: done.reason ?? done.rule ?? done.prefix }, text));
-  }
-  const confirm = mitigation.needsConfirming(attack) && orderButton("confirm", attack);
-  const none = mitigation.pause ? "paused" : mitigation.page.controllers.length ? "none" : "no controller";
-  return el("span", { class: "chips" }, ...chips.values(), confirm, !chips.size && el("span", { class: "quiet" }, none));
+export function sizeNow({ routers }, attack) {
+  const { victim, bps, pps } = attack;
+  return !victim ? "" : pps ? words.size(bps, pps) : routers.areHeard(attack.region, attack.entrances) ? "not seen" : "?";
 }

@@ -1,15 +1,18 @@
 // One attack: what a post-mortem asks, and the orders that can be given about it.
 
-import { sleep } from "./clock.js";
+import { sizeNow } from "./attack-list.js";
 import { Refusal } from "./cluster.js";
 import { byId, el, table } from "./dom.js";
 import { diversionTable } from "./mitigation-view.js";
+import { extent, withoutNeedless } from "./mitigation.js";
 import { orderButton } from "./order.js";
+import { Poll } from "./poll.js";
 import { sizeChart } from "./size-chart.js";
 import * as words from "./words.js";
 
 /** A server that has restarted lacks the earlier sizes, so several are asked. */
 const SERVERS_FOR_SIZES = 3;
+const UNVOUCHED = "No server can vouch for this attack just now. Trying again.";
 const BASES = { guard: "the victim's guard", cell: "a cell", links: "a cell's whole links" };
 
 export class AttackView {
@@ -20,6 +23,7 @@ export class AttackView {
   /** @type {Sizes | undefined} */
   #sizes;
   #error = "";
+  #poll = new Poll();
   #floor;
   #id;
 
@@ -40,11 +44,19 @@ export class AttackView {
   async poll(cluster) {
     const id = encodeURIComponent(this.#id);
     try {
-      [this.#attack, this.#done] = await Promise.all([cluster.ask(`/v1/attacks/${id}`), cluster.ask(`/v1/diversions?attack=${id}`)]);
+      // One server may have missed the reports of a controller that is down.
+      const controllers = this.#floor.mitigation.page?.controllers.length ?? 0;
+      /** @type {[Attack, DiversionPage | undefined]} */
+      const [attack, done] = await Promise.all([
+        cluster.ask(`/v1/attacks/${id}`),
+        cluster.getFullest(`/v1/diversions?attack=${id}`, (/** @type {DiversionPage} */ page) => page.controllers.length, controllers),
+      ]);
+      if (!done) throw new Error("no server has answered");
+      [this.#attack, this.#done] = [attack, withoutNeedless(done)];
       this.#error = "";
     } catch (error) {
       const isAbsent = error instanceof Refusal && [400, 404].includes(error.status);
-      this.#error = isAbsent ? `There is no attack ${this.#id}.` : "No server can vouch for this attack just now. Trying again.";
+      this.#error = isAbsent ? `There is no attack ${this.#id}.` : UNVOUCHED;
     }
     /** @param {Sizes} sizes */
     const known = ({ pps, step_ms }) => pps.filter((size) => size !== null).length * step_ms;
@@ -52,20 +64,28 @@ export class AttackView {
     const keepIfFuller = (sizes) => (this.#sizes = !this.#sizes || known(sizes) >= known(this.#sizes) ? sizes : this.#sizes);
     // No poll waits for a server that is out of reach.
     if (!this.#error) cluster.getEach(`/v1/attacks/${id}/sizes`, SERVERS_FOR_SIZES, keepIfFuller);
-    await sleep(1000);
+    await this.#poll.rest(this.#error ? undefined : 1);
+  }
+
+  get #isLive() {
+    return !this.#error && this.#poll.isFresh;
   }
 
   draw() {
-    const error = this.#error && el("p", { class: "advisory", role: "alert" }, this.#error);
+    const error = !this.#isLive && el("p", { class: "advisory", role: "alert" }, this.#error || UNVOUCHED);
     const [attack, done] = [this.#attack, this.#done];
     if (!attack || !done) return [error || "Loading…"];
     const now = [...done.diversions, ...done.waiting];
+    const flood = attack.ended_ms === null ? { id: attack.id, extent: extent(attack, now) } : undefined;
+    const isKnown = this.#isLive && done.controllers.length > 0;
+    const doubt = el("p", { class: "quiet" }, "Not known.", this.#isLive && " No controller has reported.");
+    const mitigation = !isKnown ? doubt : now.length > 0 && diversionTable(this.#floor, now, flood);
     return [
       el("div", {}, error),
       this.#actions(attack, done),
       this.#facts(attack),
       el("div", { class: "pair" }, ...this.#charts(attack, done)),
-      el("section", {}, ...(now.length ? [el("h3", {}, "Mitigation now"), diversionTable(this.#floor, now)] : [])),
+      el("section", { id: "mitigation-now" }, mitigation && el("h3", {}, "Mitigation now"), mitigation),
       el(
         "div",
         { class: "pair" },
@@ -89,7 +109,7 @@ export class AttackView {
     return el(
       "p",
       { class: "actions" },
-      el("span", { class: `badge ${isOpen ? "attack" : "clear"}`, "data-key": "state" }, isOpen ? "▲ open" : "✓ ended"),
+      el("span", { class: `badge ${isOpen ? "attack" : "clear"}`, "data-key": "state" }, !isOpen ? "✓ ended" : this.#isLive ? "▲ open" : "▲ open when last heard"),
       acknowledged && el("span", { "data-key": "acknowledged" }, `Acknowledged by ${acknowledged.by}`),
       ...kinds.map((kind) => kind && el("span", { "data-key": kind }, orderButton(kind, attack))),
       widest && el("span", { "data-key": "release" }, orderButton("release", { victim: widest.prefix })),
@@ -108,7 +128,7 @@ export class AttackView {
       ["Began", `${words.date(began_ms)} UTC`],
       ["Ended", ended_ms !== null && `${words.date(ended_ms)} UTC`],
       [ended_ms === null ? "Open for" : "Lasted", words.age((ended_ms ?? this.#floor.time()) - began_ms, true)],
-      ["Now", ended_ms === null && victim && (this.#error ? "?" : unbroken(words.sizeNow(attack)))],
+      ["Now", ended_ms === null && victim && (this.#isLive ? unbroken(sizeNow(this.#floor, attack)) : "?")],
       ["Peak", victim && unbroken(words.size(attack.peak_bps, attack.peak_pps))],
       ["Vectors", words.vectors(attack)],
       ["Source ports", source_ports.join(", ") || "No reflector's"],
@@ -144,8 +164,10 @@ export class AttackView {
     /** @param {Entrance[]} rates @param {number} wanted */
     const size = (rates, wanted) => rates.filter(({ vantage }) => vantage === wanted).map(({ bps, pps }) => words.size(bps, pps))[0];
     const vantages = [...new Set([...peaks.map(({ vantage }) => vantage), ...entrances])];
+    /** @param {number} vantage */
+    const now = (vantage) => (this.#isLive ? (size(entrance_rates, vantage) ?? (!this.#floor.routers.areHeard(region, [vantage]) && "?")) : "?");
     const columns = ended_ms === null ? 3 : 2;
-    const rows = vantages.map((vantage) => [this.#floor.routers.name(region, vantage), size(peaks, vantage), size(entrance_rates, vantage)].slice(0, columns));
+    const rows = vantages.map((vantage) => [this.#floor.routers.name(region, vantage), size(peaks, vantage), now(vantage)].slice(0, columns));
     const more = routers > rows.length && el("p", { class: "quiet" }, `${words.count(routers, "router")} saw it at once. Only the loudest are listed.`);
     return [rows.length > 0 && table(["router", "its peak", "now"].slice(0, columns), rows), more];
   }

@@ -22,13 +22,12 @@ export class Attacks {
   /** @param {import("./cluster.js").Cluster} cluster */
   async poll(cluster) {
     this.#recent = [];
-    /** @type {{attacks: Attack[]} | undefined} */
-    const page = await cluster.get("/v1/attacks?open=true");
-    if (page) {
-      [this.#open, this.#sorted] = [new Map(page.attacks.map((attack) => [attack.id, attack])), undefined];
+    const all = await fetchOpen(cluster);
+    if (all) {
+      [this.#open, this.#sorted] = [new Map(all.map((attack) => [attack.id, attack])), undefined];
       this.#recent.forEach((verdict) => this.#apply(verdict));
     }
-    await this.#poll.rest(page?.attacks.length);
+    await this.#poll.rest(all?.length);
   }
 
   /** Whether the sizes are live. */
@@ -55,5 +54,21 @@ export class Attacks {
     for (const change of changed) Object.assign(this.#open.get(change.id) ?? {}, change);
     for (const { id } of ended) this.#open.delete(id);
     this.#sorted = undefined;
+  }
+}
+
+/**
+ * @param {import("./cluster.js").Cluster} cluster
+ * @returns {Promise<Attack[] | undefined>} undefined unless every page came
+ */
+async function fetchOpen(cluster) {
+  const pages = [];
+  for (let rest = ""; ; ) {
+    /** @type {{attacks: Attack[], next: string | null} | undefined} */
+    const page = await cluster.get(`/v1/attacks?open=true${rest}`);
+    if (!page) return undefined;
+    pages.push(page.attacks);
+    if (!page.next) return pages.flat();
+    rest = `&before=${page.next}`;
   }
 }

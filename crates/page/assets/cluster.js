@@ -2,6 +2,7 @@
 
 import { isConfirmed, isDisproved } from "./board.js";
 import { now, sleep } from "./clock.js";
+import { noteContact } from "./poll.js";
 import { share } from "./share.js";
 
 const SILENCE_MS = 1500;
@@ -29,7 +30,7 @@ export class Refusal extends Error {
   }
 }
 
-/** @typedef {{token: string, body: string}} Post */
+/** @typedef {{token: string, body: string, cancelled: AbortSignal}} Post one that is cancelled goes to no further server */
 
 export class Cluster {
   token = "";
@@ -71,6 +72,7 @@ export class Cluster {
   async ask(path, post) {
     let failure;
     for (const base of this.#bases) {
+      if (post?.cancelled.aborted) break;
       try {
         return await this.#json(base, path, post);
       } catch (error) {
@@ -100,6 +102,23 @@ export class Cluster {
    */
   getEach(path, most, take) {
     for (const base of this.#bases.slice(0, most)) this.#json(base, path).then(take, () => undefined);
+  }
+
+  /**
+   * If the first answer is not of the size that is `enough`, gives the largest of all the servers' that are up.
+   * @template T
+   * @param {string} path
+   * @param {(answer: T) => number} size
+   * @param {number} enough
+   * @returns {Promise<T | undefined>}
+   */
+  async getFullest(path, size, enough) {
+    /** @type {T | undefined} */
+    const first = await this.get(path);
+    if (!first || size(first) >= enough) return first;
+    const up = this.#bases.filter((base) => this.view?.servers.some(({ name, reachable }) => reachable && name === this.#servers.get(base)));
+    const others = await Promise.all(up.map((base) => this.#json(base, path).catch(() => first)));
+    return others.reduce((best, next) => (size(next) > size(best) ? next : best), first);
   }
 
   get #bases() {
@@ -169,7 +188,7 @@ export class Cluster {
     const onVerdict = (verdict) => this.#board.follows(base) && this.#board.onVerdict(verdict) && this.#attacks.onVerdict(verdict);
     /** @param {{event: string | undefined, data: string}[]} burst empty while a large event is on its way */
     const hear = (burst) => {
-      heard = now().mono;
+      heard = noteContact();
       this.#live.add(base);
       for (const { event, data } of burst) {
         if (event === "verdict") onVerdict(JSON.parse(data));
@@ -206,6 +225,8 @@ export class Cluster {
     const { token } = post ?? this;
     const headers = new Headers(token ? { Authorization: `Bearer ${token}` } : {});
     const response = await fetch(base + path, { headers, signal, cache: "no-store", ...(post && { method: "POST", body: post.body }) });
+    // A proxy answers for a dead server too.
+    if (response.ok) noteContact();
     // While the token is being changed, one server at a time, a prompt would cover a wall that still works.
     if (response.status === 401 && !post && token === this.token && !this.#live.size) this.#onRefused();
     // What a proxy refuses is no JSON, and so no `Refusal`.

@@ -2,6 +2,7 @@
 
 import { now } from "./clock.js";
 import { byId, el, show } from "./dom.js";
+import { isInContact } from "./poll.js";
 import * as words from "./words.js";
 
 /** While a region is unknown the page keeps trading one stream for another, which is no fault. */
@@ -28,18 +29,18 @@ export function showSummary(readings, view) {
 export function showCluster(view, followed) {
   if (view) show(byId("cluster"), view.cluster);
   const chips = view?.servers.map(({ name, member, reachable, ready }) => {
-    const [sign, state] = !reachable ? ["✕", "unreachable"] : !ready ? ["…", "catching up"] : ["●", "up"];
+    const [sign, state] = !isInContact() ? ["?", "not known"] : !reachable ? ["✕", "unreachable"] : !ready ? ["…", "catching up"] : ["●", "up"];
     const title = `${name}: ${state}${member ? ", ledger member" : ""}${followed.includes(name) ? ", followed by this page" : ""}`;
     return el("li", { class: state === "up" ? "up" : "down", title }, `${sign} ${name}`, state !== "up" && ` ${state}`);
   });
   if (followed.length > 1) bothLiveAt = now().mono;
-  const warning = followed.length ? now().mono - bothLiveAt > TRADE_MS && "One live stream" : "No live stream";
+  const warning = followed.length && isInContact() ? now().mono - bothLiveAt > TRADE_MS && "One live stream" : "No live stream";
   show(byId("servers"), warning && el("li", { class: "down" }, warning), ...(chips ?? []));
 }
 
 /** @param {Floor} floor */
 export function showAlerts({ mitigation }) {
-  const { page, pause, isFresh } = mitigation;
+  const { page, pause, orders, isFresh, isKnown, lacksOrders } = mitigation;
   const troubles = page?.controllers.flatMap(({ name, up, heard_ms, trouble, outputs }) => {
     if (!up) return `Controller ${name} is down since ${words.date(heard_ms)} UTC. It sends and withdraws nothing.`;
     const failing = outputs.map((output) =>
@@ -50,6 +51,8 @@ export function showAlerts({ mitigation }) {
   const proposed = new Set(page?.waiting.filter(({ state }) => state === "proposed").map(({ prefix }) => prefix));
   const alerts = [
     ...(troubles ?? []),
+    page && !isKnown && orders?.some(({ kind }) => kind !== "acknowledge") && "No controller has reported, so what came of the orders is not known.",
+    page && lacksOrders && "No server can vouch for the orders, so it is not known whether mitigation is paused.",
     pause && `Mitigation is paused by ${pause.by}${pause.expires_ms ? ` until ${words.date(pause.expires_ms)} UTC` : ""}.`,
     proposed.size > 0 && `${words.count(proposed.size, "proposal")} to confirm`,
   ];

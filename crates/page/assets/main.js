@@ -10,7 +10,9 @@ import { byId, show } from "./dom.js";
 import { showAlerts, showCluster, showSummary } from "./header.js";
 import { MitigationView } from "./mitigation-view.js";
 import { Mitigation } from "./mitigation.js";
+import { showNotices } from "./notices.js";
 import { takeOrders } from "./order.js";
+import { isInContact } from "./poll.js";
 import { RegionPanel } from "./region.js";
 import { RoutersView } from "./routers-view.js";
 import { Routers } from "./routers.js";
@@ -30,6 +32,7 @@ const floor = { attacks, mitigation: new Mitigation(), routers: new Routers(), t
 let panel;
 let newestSeq = 0;
 let restores = 0;
+let wasInContact = true;
 /** @type {HTMLElement | undefined} where the keyboard last was on the wall */
 let place;
 
@@ -75,15 +78,20 @@ function draw() {
   byId("restored").hidden = !restores;
   byId("region").hidden = !selected;
   newestSeq = selected?.seq ?? 0;
-  if (selected) panel?.show(selected);
+  if (selected) panel?.show(selected, floor);
   if (!floor.view) showWall(readings, floor, selected?.region ?? "");
   showSummary(readings, floor.view?.title);
   showCluster(cluster.view, cluster.followed);
+  const isAstray = !floor.view && !selected && location.hash && readings.length > 0;
+  show(byId("astray"), isAstray && `There is no ${location.hash.startsWith("#/") ? "view" : "region"} ${location.hash.slice(1)}. This is the whole wall.`);
   if (isRestored) turn(false);
+  if (wasInContact !== isInContact()) drawLists();
 }
 
 function drawLists() {
+  wasInContact = isInContact();
   showAlerts(floor);
+  showNotices(floor);
   if (!floor.view) return showAttackList(floor, panel?.region ?? "");
   const body = floor.view.draw();
   show(byId("view-title"), floor.view.title);
@@ -98,8 +106,10 @@ async function every(ms, job) {
   for (;;) await Promise.all([job()?.catch(reportError), sleep(ms)]);
 }
 
-cluster.token = sessionStorage.getItem("token") ?? "";
-login.addEventListener("close", () => {
+// A token that no header can carry would fail each request before a server could refuse it.
+token.value = sessionStorage.getItem("token") ?? "";
+if (token.validity.valid) cluster.token = token.value;
+login.addEventListener("submit", () => {
   cluster.token = token.value.trim();
   sessionStorage.setItem("token", cluster.token);
 });
@@ -109,7 +119,7 @@ byId("to-attacks").addEventListener("click", () => byId("attacks").focus());
 document.addEventListener("click", ({ target }) => {
   if (!(target instanceof HTMLElement)) return;
   if (panel) panel.cell = target.dataset["cell"] ?? panel.cell;
-  if (target.id === "more-found" && floor.view instanceof SearchView) floor.view.more();
+  if (floor.view instanceof SearchView && byId("view").contains(target)) floor.view.pager.turn(target);
 });
 document.addEventListener("keydown", ({ key, target }) => {
   if (document.querySelector("dialog[open]") || target instanceof HTMLInputElement) return;
@@ -118,7 +128,7 @@ document.addEventListener("keydown", ({ key, target }) => {
 document.addEventListener("visibilitychange", draw);
 byId("floor").addEventListener("focusin", ({ target }) => (place = /** @type {HTMLElement} */ (target)));
 addEventListener("hashchange", () => turn(true));
-takeOrders(cluster);
+takeOrders(cluster, floor);
 setInterval(draw, DRAW_MS);
 setInterval(drawLists, 250);
 turn(true);
@@ -127,6 +137,8 @@ every(1000, () => cluster.refreshView());
 every(2000, () => cluster.checkLedger());
 every(100, () => attacks.poll(cluster));
 every(100, () => floor.mitigation.poll(cluster));
+every(100, () => floor.mitigation.pollOrders(cluster));
+every(1000, () => floor.routers.pollUnheard(cluster));
 every(1000, () => floor.routers.pollCoverage(cluster));
 every(250, () => floor.routers.pollNames(cluster));
 every(100, () => panel?.pollVantages(cluster));

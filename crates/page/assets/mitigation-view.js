@@ -1,7 +1,7 @@
 // The controllers, all that they have in force, and the orders that stand.
 
+import { chip } from "./chips.js";
 import { el, table } from "./dom.js";
-import { isInForce } from "./mitigation.js";
 import { orderButton } from "./order.js";
 import * as words from "./words.js";
 
@@ -9,6 +9,8 @@ const ROWS = 500;
 
 export class MitigationView {
   title = "Mitigation";
+  /** @type {unknown[]} what was drawn last. A thousand rows are drawn again only when that changes. */
+  #drawn = [];
   #floor;
 
   /** @param {Floor} floor */
@@ -17,18 +19,24 @@ export class MitigationView {
   }
 
   draw() {
-    const { page, pause } = this.#floor.mitigation;
+    const { page, pause, orders: all, isFresh, isKnown } = this.#floor.mitigation;
     if (!page) return ["Waiting for a server…"];
-    const orders = page.orders.filter(({ attack }) => !attack).toReversed();
+    const state = [page, isFresh, all?.map(({ id }) => id).join()];
+    if (state.every((part, k) => part === this.#drawn[k])) return undefined;
+    this.#drawn = state;
+    const orders = all?.filter(({ attack }) => !attack).toReversed() ?? [];
     const orderRows = orders.map((order) => [words.date(order.given_ms), words.order(order), order.by, order.expires_ms ? words.date(order.expires_ms) : "released"]);
-    /** @param {string} title @param {number} count @param {() => Node} body */
-    const section = (title, count, body) => el("section", {}, el("h3", {}, `${title} (${words.number(count)})`), count > 0 && body());
+    /** @param {string} title @param {number} count @param {boolean} isSure @param {() => Node} body */
+    const section = (title, count, isSure, body) =>
+      el("section", {}, el("h3", {}, `${title} (${isSure ? words.number(count) : "not known"})`), count > 0 && body());
+    const doubt = isFresh ? "No controller has reported. One that is down withdraws nothing." : "No server answers. This is what was last heard.";
     return [
-      el("p", { class: "actions" }, orderButton("divert"), orderButton("release"), orderButton(pause ? "resume" : "pause")),
-      section("Controllers", page.controllers.length, () => controllers(page.controllers, this.#floor.time())),
-      section("Waiting", page.waiting.length, () => diversionTable(this.#floor, page.waiting)),
-      section("In force", page.diversions.length, () => diversionTable(this.#floor, page.diversions)),
-      section("Orders that stand", orders.length, () => table(["given (UTC)", "order", "by", "until"], orderRows)),
+      el("p", { class: "actions" }, orderButton("divert"), orderButton("release"), (!all || !pause) && orderButton("pause"), (!all || pause) && orderButton("resume")),
+      el("div", {}, !isKnown && el("p", { class: "advisory" }, doubt)),
+      section("Controllers", page.controllers.length, isKnown, () => controllers(page.controllers, this.#floor.time(), isFresh)),
+      section("Waiting", page.waiting.length, isKnown, () => diversionTable(this.#floor, page.waiting)),
+      section("In force", page.diversions.length, isKnown, () => diversionTable(this.#floor, page.diversions)),
+      section("Orders that stand", orders.length, Boolean(all), () => table(["given (UTC)", "order", "by", "until"], orderRows)),
     ];
   }
 }
@@ -36,10 +44,11 @@ export class MitigationView {
 /**
  * @param {Controller[]} all
  * @param {number} time
+ * @param {boolean} isFresh
  */
-function controllers(all, time) {
+function controllers(all, time, isFresh) {
   const rows = all.flatMap(({ name, up, heard_ms, trouble, outputs }) => {
-    const state = up ? (trouble ?? "up") : `down for ${words.age(time - heard_ms)}`;
+    const state = !isFresh ? "not known" : up ? (trouble ?? "up") : `down for ${words.age(time - heard_ms)}`;
     const head = () => [name, el("span", { class: state === "up" ? "chip done" : "chip waits" }, state)];
     /** @param {number} used @param {number} most */
     const budget = (used, most) => (most < 1e9 ? `${words.number(used)} of ${words.number(most)}` : words.number(used));
@@ -59,16 +68,17 @@ function controllers(all, time) {
 /**
  * @param {Floor} floor
  * @param {Diversion[]} all
+ * @param {Parameters<typeof chip>[2]} [flood]
  */
-export function diversionTable({ mitigation }, all) {
+export function diversionTable(floor, all, flood) {
   const shown = all.slice(0, ROWS);
   const rows = shown.map((done) => {
-    const [attack, isDown] = [done.attacks.at(-1), mitigation.isControllerDown(done)];
+    const attack = done.attacks.at(-1);
     const order = done.state === "proposed" && attack ? orderButton("confirm", { id: attack, victim: done.prefix }) : orderButton("release", { victim: done.prefix });
     return [
       el("b", {}, done.prefix),
       done.customer,
-      el("span", { class: isInForce(done) && !isDown ? "chip done" : "chip waits" }, words.mitigation(done), isDown && ", controller down"),
+      chip(floor, done, flood),
       [done.rule, done.reason].filter(Boolean).join(": "),
       [done.controller, done.output].filter(Boolean).join(" → "),
       done.by ?? "policy",

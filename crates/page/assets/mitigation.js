@@ -1,63 +1,140 @@
 // What the controllers have done and what people have ordered, by attack.
 
 import { Poll } from "./poll.js";
+import { bits, isCovered, isHost } from "./prefixes.js";
+
+/** @typedef {{id?: string, victim: string | null}} Flood an unconfirmed one has no id */
 
 /** @param {Diversion} diversion */
 export const isInForce = ({ state }) => ["announced", "held", "withdrawing"].includes(state);
 
+/** @param {Diversion} diversion */
+const isRoute = ({ action }) => action !== "flowspec";
+
+/**
+ * Leaves out the proposals of what is in force already, as for the same victim in another region.
+ * @param {DiversionPage} page
+ * @returns {DiversionPage}
+ */
+export function withoutNeedless(page) {
+  /** @param {Diversion} diversion */
+  const kind = ({ controller, action }) => `${controller} ${action}`;
+  const routes = Map.groupBy(page.diversions.filter((done) => isRoute(done) && done.state !== "withdrawing"), kind);
+  const nets = new Map([...routes].map(([key, own]) => [key, own.map(({ prefix }) => bits(prefix))]));
+  return { ...page, waiting: page.waiting.filter((own) => own.state !== "proposed" || !isCovered(bits(own.prefix), nets.get(kind(own)) ?? [])) };
+}
+
+/**
+ * How much of a flood is mitigated. Rules stop all of it only if their controller has nothing more to ask for.
+ * @param {Flood} flood
+ * @param {Diversion[]} all what is in force around it, or waits
+ */
+export function extent({ id = "", victim }, all) {
+  const serving = all.filter((done) => isInForce(done) && (isRoute(done) || done.attacks.includes(id)));
+  if (!victim || !serving.length) return "none";
+  const wanting = all.filter((done) => !isInForce(done) && done.attacks.includes(id));
+  const whole = serving.filter((done) => isRoute(done) || !wanting.some(({ controller }) => controller === done.controller));
+  return isCovered(bits(victim), whole.map(({ prefix }) => bits(prefix))) ? "whole" : "part";
+}
+
 export class Mitigation {
-  /** @type {DiversionPage | undefined} */
+  /** @type {DiversionPage | undefined} without its orders, which need a quorum */
   page;
+  /** @type {Order[] | undefined} */
+  #orders;
   /** @type {Map<string, Diversion[]>} */
   #byAttack = new Map();
-  /** @type {Map<string, Diversion[]>} what people ordered, which names no attack, by its prefix's bits */
-  #ordered = new Map();
+  /** @type {Map<string, Diversion[]>} the routes in force, and what people ordered, by their prefixes' bits */
+  #byPrefix = new Map();
   /** @type {Map<string | null, Order>} */
   #acknowledged = new Map();
   /** @type {Map<string, Diversion[]>} answers of `of`, until the next page */
   #known = new Map();
+  /** @type {WeakMap<Diversion[], "whole" | "part" | "none">} the wall asks at each draw */
+  #extents = new WeakMap();
+  /** A server that lists fewer controllers may have missed the reports of one that is down, so the others are asked too. */
+  #controllers = Infinity;
   #poll = new Poll();
+  #ordersPoll = new Poll();
 
   /** @param {import("./cluster.js").Cluster} cluster */
   async poll(cluster) {
+    const knowsServers = cluster.view !== undefined;
     /** @type {DiversionPage | undefined} */
-    const page = await cluster.get("/v1/diversions");
-    if (page) {
+    const answer = await cluster.getFullest("/v1/diversions?orders=false", ({ controllers }) => controllers.length, this.#controllers);
+    if (answer) {
+      const page = withoutNeedless(answer);
       const all = [...page.diversions, ...page.waiting];
       [this.page, this.#byAttack, this.#known] = [page, new Map(), new Map()];
       for (const done of all) for (const id of done.attacks) this.#byAttack.set(id, [...(this.#byAttack.get(id) ?? []), done]);
-      this.#ordered = Map.groupBy(all.filter(({ by }) => by), ({ prefix }) => bits(prefix));
+      this.#byPrefix = Map.groupBy(all.filter((done) => isRoute(done) && (isInForce(done) || !done.attacks.length)), ({ prefix }) => bits(prefix));
+      if (knowsServers) this.#controllers = Math.max(1, page.controllers.length);
+    }
+    await this.#poll.rest(answer && answer.diversions.length + answer.waiting.length);
+  }
+
+  /** @param {import("./cluster.js").Cluster} cluster */
+  async pollOrders(cluster) {
+    /** @type {{orders: Order[], replaced?: Order[]} | undefined} */
+    const page = await cluster.get("/v1/orders");
+    if (page) {
+      this.#orders = [...page.orders, ...(page.replaced ?? [])].sort((a, b) => a.id - b.id);
       this.#acknowledged = new Map(page.orders.filter(({ kind }) => kind === "acknowledge").map((order) => [order.attack, order]));
     }
-    await this.#poll.rest(page && page.diversions.length + page.waiting.length);
+    await this.#ordersPoll.rest(page?.orders.length);
   }
 
   get isFresh() {
     return this.#poll.isFresh;
   }
 
+  /** Whether a route that is not listed is known not to be out. A controller that is not heard withdraws nothing. */
+  get isKnown() {
+    return this.isFresh && Boolean(this.page?.controllers.length);
+  }
+
+  /** Those that stand, oldest first. Undefined while no server vouches for them. */
+  get orders() {
+    return this.#ordersPoll.isFresh ? this.#orders : undefined;
+  }
+
+  /** Whether they were asked for in vain. */
+  get lacksOrders() {
+    return !this.#ordersPoll.isFresh;
+  }
+
   /** The order by which no policy acts now. */
   get pause() {
-    return this.page?.orders.findLast(({ kind }) => kind === "pause");
+    return this.orders?.findLast(({ kind }) => kind === "pause");
   }
 
   /**
-   * What is in force for an open attack, or waits.
-   * @param {Attack} attack
+   * What is in force for a flood, or waits. A route serves every flood in its prefix, whatever it was sent for.
+   * @param {Flood} flood
    */
-  of({ id, victim }) {
-    let found = this.#known.get(id);
+  of({ id = "", victim }) {
+    let found = this.#known.get(`${id} ${victim}`);
     if (!found) {
-      const address = victim && this.#ordered.size ? bits(victim) : "";
-      const around = [...address].flatMap((_, length) => this.#ordered.get(address.slice(0, length + 1)) ?? []);
-      this.#known.set(id, (found = [...new Set([...(this.#byAttack.get(id) ?? []), ...around])]));
+      const net = victim && this.#byPrefix.size ? bits(victim) : "";
+      const around = [...net].map((_, length) => net.slice(0, length + 1));
+      const inside = net && !isHost(net) ? [...this.#byPrefix.keys()].filter((own) => own.startsWith(net)) : [];
+      const routes = [...around, ...inside].flatMap((own) => this.#byPrefix.get(own) ?? []);
+      this.#known.set(`${id} ${victim}`, (found = [...new Set([...(this.#byAttack.get(id) ?? []), ...routes])]));
     }
     return found;
   }
 
-  /** @param {Attack} attack */
-  needsConfirming(attack) {
-    return this.of(attack).some(({ state }) => state === "proposed");
+  /** @param {Flood} flood */
+  extent(flood) {
+    const all = this.of(flood);
+    const known = this.#extents.get(all) ?? extent(flood, all);
+    this.#extents.set(all, known);
+    return known;
+  }
+
+  /** @param {string} id an attack's */
+  proposals(id) {
+    return this.#byAttack.get(id)?.filter(({ state }) => state === "proposed") ?? [];
   }
 
   /** @param {Attack} attack */
@@ -69,19 +146,4 @@ export class Mitigation {
   isControllerDown({ controller }) {
     return this.page?.controllers.some(({ name, up }) => name === controller && !up) ?? false;
   }
-}
-
-/**
- * A prefix's family and then its bits, so that it starts as each prefix around it does.
- * @param {string} prefix as the servers write it
- */
-export function bits(prefix) {
-  const [address = "", length] = prefix.split("/");
-  /** @param {string} part */
-  const group = (part) =>
-    part.includes(".")
-      ? part.split(".").map((byte) => Number(byte).toString(2).padStart(8, "0")).join("")
-      : part && parseInt(part, 16).toString(2).padStart(16, "0");
-  const [head = "", tail = ""] = address.split("::").map((half) => half.split(":").map(group).join(""));
-  return (address.includes(":") ? "6" : "4") + (head.padEnd(128 - tail.length, "0") + tail).slice(0, Number(length));
 }

@@ -2,6 +2,7 @@
 
 import { Refusal } from "./cluster.js";
 import { byId, el, show } from "./dom.js";
+import { notify } from "./notices.js";
 import * as words from "./words.js";
 
 /** @type {Record<OrderKind, {verb: string, effect: string, needs?: "prefix" | "attack", lasts?: string}>} */
@@ -43,12 +44,23 @@ function offer(name, isAsked) {
   field(name).parentElement?.toggleAttribute("hidden", !isAsked);
 }
 
-/** @param {import("./cluster.js").Cluster} cluster */
-export function takeOrders(cluster) {
+/** @param {Diversion[]} proposals */
+function proposed(proposals) {
+  const steps = new Set(proposals.map(({ action, prefix }) => `${action === "flowspec" ? "filter" : action} ${prefix}`));
+  const warning = proposals.some(({ action }) => action === "blackhole") ? ` ${KINDS.blackhole.effect}` : "";
+  return steps.size ? ` That is to ${[...steps].join(" and ")}.${warning}` : "";
+}
+
+/**
+ * @param {import("./cluster.js").Cluster} cluster
+ * @param {Floor} floor
+ */
+export function takeOrders(cluster, { mitigation }) {
   const dialog = /** @type {HTMLDialogElement} */ (byId("order"));
-  /** It is never stored, so a reload leaves a wall display unable to give orders. */
-  let token = "";
-  /** @type {{kind: OrderKind, attack?: string, key: string} | undefined} */
+  /**
+   * Its `doubts` are the orders that it has sent with no answer. They are told of if the dialog closes.
+   * @type {{kind: OrderKind, attack: string | undefined, key: string, closed: AbortController, doubts: Map<string, string>} | undefined}
+   */
   let draft;
 
   document.addEventListener("click", ({ target }) => {
@@ -57,50 +69,62 @@ export function takeOrders(cluster) {
     const { attack = "", prefix = "" } = target.dataset;
     const { verb, effect, needs, lasts } = KINDS[kind];
     // The key makes an order count once, to however many servers it must be sent.
-    draft = { kind, key: crypto.getRandomValues(new Uint32Array(4)).join("-"), ...(needs === "attack" && { attack }) };
+    const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
+    draft?.closed.abort();
+    draft = { kind, key, attack: needs === "attack" ? attack : undefined, closed: new AbortController(), doubts: new Map() };
+    const { closed, doubts } = draft;
+    closed.signal.onabort = () => doubts.forEach((what, id) => notify(id, `${what}: no server has confirmed the order, though it may have been given.`));
     show(byId("order-title"), needs === "attack" ? `${verb} ${attack} on ${words.victim({ victim: prefix || null })}` : verb);
-    show(byId("order-effect"), effect);
+    show(byId("order-effect"), effect, kind === "confirm" && proposed(mitigation.proposals(attack)));
     show(byId("order-give"), verb);
     show(byId("order-error"));
+    field("give").ariaDisabled = null;
     field("for").replaceChildren(el("option", { value: "" }, lasts), ...SPANS_S.map((s) => el("option", { value: s }, words.age(s * 1000))));
     [field("prefix").value, field("note").value, field("token").value] = [prefix, "", ""];
     field("by").value = localStorage.getItem("name") ?? "";
     offer("prefix", needs === "prefix");
     offer("for", lasts !== undefined);
-    offer("token", !token);
     dialog.showModal();
   });
 
   byId("order-cancel").addEventListener("click", () => dialog.close());
+  dialog.addEventListener("close", () => {
+    // The event comes late, so the next draft may be open.
+    if (dialog.open) return;
+    draft?.closed.abort();
+    // The next person at this tab must not give orders under this one's name.
+    field("token").value = "";
+  });
   dialog.addEventListener("submit", async (event) => {
     event.preventDefault();
     if (!draft || field("give").ariaDisabled) return;
     /** @param {string} name */
     const given = (name) => (!field(name).disabled && field(name).value.trim()) || undefined;
+    const { kind, attack, key, closed, doubts } = draft;
     const prefix = given("prefix")?.replace(/^[^/]*$/, (host) => `${host}/${host.includes(":") ? 128 : 32}`);
-    const order = { ...draft, prefix, for_s: Number(given("for")) || undefined, by: given("by"), note: given("note") };
-    const shown = given("token") ?? (token || cluster.token);
+    const order = { kind, attack, key, prefix, for_s: Number(given("for")) || undefined, by: given("by"), note: given("note") };
+    const what = [KINDS[kind].verb, attack ?? prefix].filter(Boolean).join(" ");
+    const post = { token: given("token") ?? cluster.token, body: JSON.stringify(order), cancelled: closed.signal };
+    const id = `${key} ${prefix}`;
+    const wasInDoubt = doubts.has(id);
     localStorage.setItem("name", order.by ?? "");
     field("give").ariaDisabled = "true";
     show(byId("order-error"));
+    doubts.set(id, what);
     try {
       /** @type {Order} */
-      const { id, by } = await cluster.ask("/v1/admin/orders", { token: shown, body: JSON.stringify(order) });
-      token = shown;
-      dialog.close();
-      const notice = el("span", {}, `Order ${id} is recorded, from ${by}.`);
-      byId("notice").replaceChildren(notice);
-      setTimeout(() => notice.remove(), 6000);
+      const recorded = await cluster.ask("/v1/admin/orders", post);
+      doubts.delete(id);
+      const late = closed.signal.aborted ? " It had left before it was cancelled." : "";
+      notify(id, `${what}: order ${recorded.id} is recorded, from ${recorded.by}.${late}`, recorded);
+      if (!closed.signal.aborted) dialog.close();
     } catch (error) {
+      if (closed.signal.aborted) return;
       const isToken = error instanceof Refusal && [401, 403].includes(error.status);
       const doubt = "No server has confirmed the order, though it may have been given. Sending it again is safe.";
+      if (error instanceof Refusal && !wasInDoubt) doubts.delete(id);
       show(byId("order-error"), isToken ? "That token may not give orders." : error instanceof Refusal ? error.message : doubt);
-      if (isToken) {
-        token = "";
-        offer("token", true);
-        field("token").select();
-      }
-    } finally {
+      if (isToken) field("token").select();
       field("give").ariaDisabled = null;
     }
   });

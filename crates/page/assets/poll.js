@@ -1,10 +1,19 @@
 // The pace of a list that is fetched again and again, and whether its last answer can still be trusted.
 
 import { now, sleep } from "./clock.js";
+import { LEASE_MS } from "./stream-clock.js";
 
 const POLL_MS = 1000;
 /** A long list is fetched less often. */
 const PAUSE_FOR_A_ROW_MS = 2;
+
+let heardAt = now().mono;
+
+/** Call it whenever a server says anything. */
+export const noteContact = () => (heardAt = now().mono);
+
+/** Nothing is live once every server has been silent for a lease. */
+export const isInContact = () => now().mono - heardAt < LEASE_MS;
 
 export class Poll {
   #freshUntil = Infinity;
@@ -17,6 +26,6 @@ export class Poll {
   }
 
   get isFresh() {
-    return now().mono < this.#freshUntil;
+    return now().mono < this.#freshUntil && isInContact();
   }
 }

@@ -2,8 +2,10 @@
 
 import { attackLink } from "./attack-list.js";
 import { SPAN_MS, chart } from "./chart.js";
+import { chips } from "./chips.js";
 import { now, sleep } from "./clock.js";
 import { byId, el, show, table } from "./dom.js";
+import { isInContact } from "./poll.js";
 import * as words from "./words.js";
 
 const PAGE = 8;
@@ -69,15 +71,18 @@ export class RegionPanel {
     this.#until = until < newest ? until : undefined;
   }
 
-  /** @param {Reading} reading */
-  show(reading) {
-    const cells = this.#samples.findLast(({ at }) => now().mono - at < STALE_MS)?.cells ?? [];
+  /**
+   * @param {Reading} reading
+   * @param {Floor} floor
+   */
+  show(reading, floor) {
+    const cells = this.#samples.findLast(({ at }) => isInContact() && now().mono - at < STALE_MS)?.cells ?? [];
     show(byId("region-name"), this.region);
     show(byId("region-status"), el("span", { class: `badge ${words.look(reading)}` }, words.state(reading)));
-    show(byId("region-facts"), unknown(reading), unconfirmed(reading), ...cells.map(advisory));
+    show(byId("region-facts"), unknown(reading), unconfirmed(reading, floor), ...cells.map(advisory));
     show(byId("cells"), cells.length ? table(["cell", "", ...GROUPS, "to clear"], cells.map(cellRow)) : "No judge's gauges are arriving.");
     show(byId("charts"), ...this.#charts());
-    show(byId("suspects"), ...TROUBLES.map((trouble) => troubled(trouble, this.#vantages)));
+    show(byId("suspects"), ...TROUBLES.map((trouble) => isInContact() && troubled(trouble, this.#vantages)));
     const rows = this.#history.toReversed().map(verdictRow);
     const failure = this.#historyFails && el("p", { class: "advisory" }, "The latest verdicts cannot be fetched. Trying again.");
     const isEmpty = reading.seq === 0 && reading.status !== "unknown";
@@ -105,11 +110,14 @@ function unknown({ status, reason, alarmOpen }) {
   return status === "unknown" && el("p", { class: "advisory" }, `Unknown: ${reason}.`, alarmOpen && " An alarm is open.");
 }
 
-/** @param {Reading} reading */
-function unconfirmed({ unconfirmed }) {
-  const rows = unconfirmed.map((flood) => [words.victim(flood), words.number(flood.vantages), words.rate(flood.bps, "bit/s")]);
-  const why = " Too few routers show these floods to rule out a lie, so nothing is diverted.";
-  return rows.length > 0 && el("div", { class: "advisory" }, el("b", {}, "Unconfirmed."), why, table(["victim", "routers", "size"], rows));
+/**
+ * @param {Reading} reading
+ * @param {Floor} floor
+ */
+function unconfirmed({ unconfirmed }, floor) {
+  const rows = unconfirmed.map((flood) => [words.victim(flood), words.number(flood.vantages), words.rate(flood.bps, "bit/s"), el("span", { class: "chips" }, ...chips(floor, flood))]);
+  const why = " Too few routers show these floods to rule out a lie.";
+  return rows.length > 0 && el("div", { class: "advisory" }, el("b", {}, "Unconfirmed."), why, table(["victim", "routers", "size", "mitigation"], rows));
 }
 
 /** @param {CellView} view */

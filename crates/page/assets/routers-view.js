@@ -1,5 +1,6 @@
 // Every router that is not heard or keeps contradicting its cell, by name.
 
+import { Refusal } from "./cluster.js";
 import { el, table } from "./dom.js";
 import { Poll } from "./poll.js";
 import { unheard } from "./routers.js";
@@ -9,7 +10,7 @@ const TROUBLES = /** @type {const} */ ([
   ["silent", "Silent", "No report comes."],
   ["late", "Late", "Their reports come too late to count."],
   ["abstaining", "Abstaining", "They cannot tell, as while they learn or have no samples."],
-  ["suspect", "Suspect", "Noisy or deaf: they keep contradicting their cell. Their word still counts."],
+  ["suspect", "Suspect", "They keep showing a flood that their cell does not. Their word still counts."],
   ["maintenance", "In maintenance", "An operator has taken them out of service."],
 ]);
 
@@ -20,6 +21,7 @@ export class RoutersView {
   /** What was drawn last. A list of thousands is drawn again only when it changes. */
   #drawn = "";
   #answer = "";
+  #isAbsent = false;
   #floor;
   #region;
 
@@ -37,16 +39,19 @@ export class RoutersView {
   async poll(cluster) {
     const query = new URLSearchParams({ trouble: "true", ...(this.#region && { region: this.#region }) });
     /** @type {{vantages: Vantage[]} | undefined} */
-    const page = await cluster.get(`/v1/vantages?${query}`);
-    if (page) [this.#vantages, this.#answer] = [page.vantages, JSON.stringify(page)];
+    const page = await cluster.ask(`/v1/vantages?${query}`).catch((error) => {
+      this.#isAbsent = error instanceof Refusal && [400, 404].includes(error.status);
+    });
+    if (page) [this.#vantages, this.#answer, this.#isAbsent] = [page.vantages, JSON.stringify(page), false];
     await this.#poll.rest(page && page.vantages.length / 4);
   }
 
   draw() {
     const regions = Object.entries(this.#floor.routers.coverage).filter(([name]) => !this.#region || name === this.#region);
-    const state = JSON.stringify([regions, this.#poll.isFresh]) + this.#answer;
+    const state = JSON.stringify([regions, this.#poll.isFresh, this.#isAbsent]) + this.#answer;
     if (state === this.#drawn) return undefined;
     this.#drawn = state;
+    if (this.#isAbsent) return [el("p", { class: "advisory", role: "alert" }, `There is no region ${this.#region}.`)];
     const roster = regions.reduce((sum, [, { roster }]) => sum + roster, 0);
     const heard = regions.reduce((sum, [, counts]) => sum - unheard(counts) - counts.maintenance, roster);
     const rows = regions

@@ -1,18 +1,51 @@
 // The routers' names, and how many of each region's are heard.
 
 import { now } from "./clock.js";
+import { isInContact } from "./poll.js";
 
 const NAMES_LAST_MS = 60_000;
 
 export class Routers {
-  /** @type {Record<string, Coverage>} empty while no server answers */
-  coverage = {};
+  /** @type {Record<string, Coverage>} */
+  #coverage = {};
+  /** @type {Map<string, Set<number>>} the routers that are not heard, in the regions that were last asked about */
+  #unheard = new Map();
+  /** @type {Set<string>} */
+  #doubted = new Set();
   /** @type {Map<number, string | null>} */
   #names = new Map();
   /** @type {Map<string, number>} when each region's names were fetched */
   #namedAt = new Map();
   /** @type {Set<string>} the regions whose names have been used since the last poll */
   #wanted = new Set();
+
+  /** Empty while no server answers. */
+  get coverage() {
+    return isInContact() ? this.#coverage : {};
+  }
+
+  /**
+   * False until a server has said so.
+   * @param {string} region
+   * @param {number[]} vantages
+   */
+  areHeard(region, vantages) {
+    this.#doubted.add(region);
+    const unheard = this.#unheard.get(region);
+    return unheard !== undefined && !vantages.some((vantage) => unheard.has(vantage));
+  }
+
+  /** @param {import("./cluster.js").Cluster} cluster */
+  async pollUnheard(cluster) {
+    const [regions, found] = [[...this.#doubted], new Map()];
+    this.#doubted.clear();
+    for (const region of regions) {
+      /** @type {{vantages: Vantage[]} | undefined} */
+      const page = await cluster.get(`/v1/vantages?region=${region}&trouble=true`);
+      if (page) found.set(region, new Set(page.vantages.filter(({ state }) => ["silent", "late", "abstaining"].includes(state)).map(({ vantage }) => vantage)));
+    }
+    this.#unheard = found;
+  }
 
   /**
    * Its number, until the region's names have come.
@@ -42,7 +75,7 @@ export class Routers {
   async pollCoverage(cluster) {
     /** @type {{coverage: Record<string, Coverage>} | undefined} */
     const page = await cluster.get("/v1/coverage");
-    this.coverage = page?.coverage ?? {};
+    this.#coverage = page?.coverage ?? {};
   }
 }
 

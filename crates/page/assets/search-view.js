@@ -4,9 +4,9 @@ import { attackLink, entrances } from "./attack-list.js";
 import { sleep } from "./clock.js";
 import { Refusal } from "./cluster.js";
 import { byId, el, table } from "./dom.js";
+import { Pager, ROWS } from "./pager.js";
 import * as words from "./words.js";
 
-const PAGE = 100;
 const FIELDS = ["prefix", "customer", "since", "until"];
 const HEADINGS = ["victim", "customer", "vectors", "peak", "began (UTC)", "for", "region", "entrances"];
 
@@ -21,13 +21,22 @@ byId("search").addEventListener("submit", (event) => {
   location.hash = hash;
 });
 
+/**
+ * A time with no zone is UTC, as the whole page is.
+ * @param {string} text
+ */
+function unixMs(text) {
+  const time = /^\d+$/.test(text) ? Number(text) : /^\d{4}-\d\d-\d\d(T|$)/.test(text) ? Date.parse(/T[\d:.]+$/.test(text) ? `${text}Z` : text) : NaN;
+  return new Date(time).getUTCFullYear() < 10_000 ? Math.max(0, time) : undefined;
+}
+
 export class SearchView {
   title = "Search";
   /** @type {Attack[]} */
   #found = [];
   /** @type {string | null | undefined} where the next page starts; null at the end */
   #next;
-  #wanted = PAGE;
+  pager = new Pager();
   #error = "";
   #isRefused = false;
   #query = new URLSearchParams();
@@ -40,10 +49,17 @@ export class SearchView {
   constructor(floor, query) {
     this.#floor = floor;
     for (const name of FIELDS) {
-      const value = (field(name).value = query.get(name) ?? "");
-      // The fields hold UTC, as the whole page does.
-      if (value) this.#query.set(name, field(name).type === "datetime-local" && /T[\d:]+$/.test(value) ? `${value}Z` : value);
+      const value = query.get(name) ?? "";
+      const time = field(name).type === "datetime-local" ? unixMs(value) : undefined;
+      field(name).value = time === undefined ? value : new Date(time).toISOString().slice(0, -1);
+      // To 15:02 takes in all of that minute.
+      const slack = name !== "until" ? 0 : /T\d\d:\d\d$/.test(value) ? 59_999 : /T\d\d:\d\d:\d\d$/.test(value) ? 999 : 0;
+      if (value) this.#query.set(name, time === undefined ? value : String(time + slack));
     }
+  }
+
+  get #wanted() {
+    return this.pager.first + ROWS;
   }
 
   get #isSearching() {
@@ -69,33 +85,35 @@ export class SearchView {
         await sleep(1000);
       }
     }
-  }
-
-  more() {
-    this.#wanted = this.#found.length + PAGE;
+    // What was open when it was found has grown since, and only the ledger knows how it ended.
+    for (const attack of this.pager.rows(this.#found).filter(({ ended_ms }) => ended_ms === null)) {
+      const latest = this.#floor.attacks.get(attack.id) ?? (await cluster.get(`/v1/attacks/${attack.id}`));
+      Object.assign(attack, latest);
+      if (!latest) return sleep(1000);
+    }
   }
 
   draw() {
-    const found = `${this.#next === null ? "" : "The newest "}${words.count(this.#found.length, "attack")}.`;
+    const found = `${this.#next === null ? "" : "The newest "}${words.count(this.#found.length, "attack")}.${this.pager.first ? ` These are from number ${words.number(this.pager.first + 1)} on.` : ""}`;
     const status = this.#error || (this.#isSearching ? "Searching…" : this.#found.length ? found : "No attack matches.");
-    const rows = this.#found.map((attack) => this.#row(this.#floor.attacks.get(attack.id) ?? attack));
+    const rows = this.pager.rows(this.#found).map((attack) => this.#row(attack));
     return [
       el("p", { role: "status", class: this.#error ? "advisory" : "quiet" }, status),
       el("div", {}, rows.length > 0 && table(HEADINGS, rows)),
-      this.#next && rows.length > 0 && el("button", { type: "button", id: "more-found" }, "Older"),
+      this.pager.buttons("Newer", rows.length > 0 && (Boolean(this.#next) || this.#found.length > this.#wanted) && "Older"),
     ];
   }
 
   /** @param {Attack} attack */
   #row(attack) {
-    const isOpen = this.#floor.attacks.get(attack.id) !== undefined;
+    const isOpen = this.#floor.attacks.isFresh && this.#floor.attacks.get(attack.id) !== undefined;
     return [
       attackLink(attack),
       attack.customer,
       words.vectors(attack),
       attack.victim && words.size(attack.peak_bps, attack.peak_pps),
       el("time", {}, words.date(attack.began_ms)),
-      isOpen ? el("span", { class: "badge attack" }, "▲ open") : attack.ended_ms === null ? "–" : words.age(attack.ended_ms - attack.began_ms, true),
+      isOpen ? el("span", { class: "badge attack" }, "▲ open") : attack.ended_ms === null ? "?" : words.age(attack.ended_ms - attack.began_ms, true),
       attack.region,
       entrances(this.#floor, attack),
     ];

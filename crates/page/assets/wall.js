@@ -1,7 +1,6 @@
 // The wall: a tile for each region.
 
 import { byId, el, show } from "./dom.js";
-import { isInForce } from "./mitigation.js";
 import { unheard } from "./routers.js";
 import * as words from "./words.js";
 
@@ -33,8 +32,6 @@ function tile(reading, open, { attacks, mitigation, routers }, selected) {
   const bps = open.reduce((sum, { bps }) => sum + bps, 0);
   const size = attacks.isFresh && bps ? ` · ${words.rate(bps, "bit/s")}` : "";
   const doubts = words.someOf(unconfirmed.map(words.victim), 1);
-  const isControlled = mitigation.isFresh && Boolean(mitigation.page?.controllers.length);
-  const mitigated = open.filter((attack) => mitigation.of(attack).some(isInForce)).length;
   const coverage = Object.hasOwn(routers.coverage, region) ? routers.coverage[region] : undefined;
   const lost = coverage ? unheard(coverage) : 0;
   const look = words.look(reading);
@@ -47,12 +44,19 @@ function tile(reading, open, { attacks, mitigation, routers }, selected) {
     reason && el("span", { class: "note reason", title: reason }, reason),
     largest && el("span", { class: "note" }, `${words.count(open.length, "attack")}${size}`),
     largest && el("span", { class: "note largest" }, `${words.vectors(largest)} on ${words.victim(largest)}`),
-    largest && isControlled && el("span", { class: "note" }, `${mitigated ? `${words.number(mitigated)} of ${words.number(open.length)}` : "not"} mitigated`),
+    largest && mitigation.isKnown && el("span", { class: "note" }, mitigated(open.map((attack) => mitigation.extent(attack)))),
     doubts && el("span", { class: "note doubt" }, look === "unconfirmed" ? `flood on ${doubts}` : `⚠ unconfirmed: ${doubts}`),
     coverage &&
       lost > 0 &&
       el("span", { class: lost >= NOTABLE_LOSS * coverage.roster ? "note doubt" : "note" }, `${words.number(lost)} of ${words.number(coverage.roster)} unheard`),
   );
+}
+
+/** @param {string[]} extents how much of each attack is mitigated */
+function mitigated(extents) {
+  const { whole = [], part = [] } = Object.groupBy(extents, (extent) => extent);
+  const count = `${words.number(whole.length)} of ${words.number(extents.length)} mitigated`;
+  return part.length ? `${count}, ${words.number(part.length)} in part` : whole.length ? count : "not mitigated";
 }
 
 /**

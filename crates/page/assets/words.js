@@ -57,9 +57,6 @@ export function someOf(items, most, total = items.length) {
  */
 export const size = (bps, pps) => `${rate(bps, "bit/s")}, ${rate(pps, "pps")}`;
 
-/** @param {Attack} attack */
-export const sizeNow = ({ victim, bps, pps }) => (!victim ? "" : pps ? size(bps, pps) : "not seen");
-
 /** @param {number} ms */
 export function age(ms, withSeconds = false) {
   const s = Math.max(0, Math.floor(ms / 1000));

@@ -93,10 +93,13 @@ test("a flood is acknowledged, confirmed, released and looked up afterwards", { 
   await press(desk, "link", /^10.0.0.77$/);
   await press(desk, "button", /^Divert/);
   await desk.keyboard.press("ControlOrMeta+a");
-  await desk.keyboard.type("10.0.9.1/24\n");
+  await desk.keyboard.type("10.0.9.1/24");
+  await desk.getByLabel("An operator's token").fill(site.adminToken);
+  await desk.keyboard.press("Enter");
   await shows(desk, "#order-error", "did you mean 10.0.9.0/24?");
   await desk.keyboard.press("Escape");
   await press(desk, "button", /^Release/);
+  await desk.getByLabel("An operator's token").fill(site.adminToken);
   await desk.keyboard.press("Enter");
   await shows(desk, "#timeline", "Withdrawn from scrubber");
   site.floods.delete(flood);

@@ -1,82 +1,10 @@
 // The page against scripted servers, with the browser's clocks under the test's control.
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
-import { readFile } from "node:fs/promises";
-import { createServer } from "node:http";
-import { after, test } from "node:test";
+import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { assertFitsAPhone, draw, launch, readsNow, tile } from "./browser.js";
-
-const TYPES = { js: "text/javascript", css: "text/css", svg: "image/svg+xml", html: "text/html" };
-const SERVER_TIME = 1_800_000_000_000;
-const browser = await launch();
-after(() => browser.close());
-
-/** Two servers that say only what the test tells them to, and a page whose clocks stand still. */
-async function open(t, { token, host = "127.0.0.1", browserTime = SERVER_TIME } = {}) {
-  const streams = [];
-  let serverTime = SERVER_TIME;
-  const world = { attacks: [], vantages: [], coverage: {}, diversions: [], waiting: [], orders: [], controllers: [], historyFails: false };
-  const servers = [0, 1].map((index) =>
-    createServer(async (request, response) => {
-      response.setHeader("Access-Control-Allow-Origin", "*").setHeader("Access-Control-Allow-Headers", "Authorization");
-      if (!request.url.startsWith("/v1/")) {
-        const file = request.url === "/" ? "/index.html" : request.url;
-        const body = await readFile(new URL(`../assets${file}`, import.meta.url));
-        return response.setHeader("Content-Type", TYPES[file.split(".").pop()]).end(body);
-      }
-      if (request.method === "OPTIONS") return response.end();
-      if (token && request.headers.authorization !== `Bearer ${token}`) return response.writeHead(401).end();
-      if (request.url === "/v1/stream") return (streams[index] = response).flushHeaders();
-      if (request.url.includes("/verdicts") && world.historyFails) return response.writeHead(503).end();
-      const views = servers.map((_, k) => ({ name: `s${k}`, api: base(k), member: true, reachable: true, ready: true }));
-      const answer = { cluster: "test", server: `s${index}`, servers: views, now_ms: serverTime, regions: [], verdicts: [], cells: [], ...world };
-      response.end(JSON.stringify(answer));
-    }).listen(0, "127.0.0.1"),
-  );
-  const base = (index) => `http://${host}:${servers[index].address().port}`;
-  await Promise.all(servers.map((server) => once(server, "listening")));
-  const profile = await browser.newContext();
-  const page = await profile.newPage();
-  t.after(async () => {
-    await profile.close();
-    for (const server of servers) server.close().closeAllConnections();
-  });
-  await page.clock.install({ time: browserTime - 60_000 });
-  await page.clock.pauseAt(browserTime);
-  await page.goto(base(0));
-
-  let marker = 0;
-  /** Returns once the page has taken the status in, which a marker region sent along with it shows. */
-  async function say(index, status, seq, { lease = 1000, verdict, ledger = "first", ...more } = {}) {
-    const region = { region: "eu", status, seq, epoch: seq, reason: null, alarm_open: status === "attack", valid_until_ms: serverTime + lease, ...more };
-    const mark = { ...region, region: `marker${++marker}` };
-    const before = verdict ? `event: verdict\ndata: ${JSON.stringify(verdict)}\n\n` : "";
-    streams[index].write(`${before}event: status\ndata: ${JSON.stringify({ regions: [region, mark], now_ms: serverTime, ledger })}\n\n`);
-    do await draw(page);
-    while (!(await tile(page, mark.region).count()));
-  }
-  const connected = () => until(() => streams[0] && streams[1]);
-  async function until(holds) {
-    while (!(await holds())) {
-      await Promise.all([page.clock.runFor(20), sleep(30)]);
-      serverTime += 20;
-    }
-  }
-  /** A newer tab takes the streams, so `page` hears them second hand. */
-  async function openAnotherTab() {
-    streams.length = 0;
-    await (await profile.newPage()).goto(base(0));
-    await connected();
-  }
-  /** On the servers too, or their next status would be late, and the page would leave them. */
-  async function pass(ms) {
-    serverTime += ms;
-    await page.clock.runFor(ms);
-  }
-  return { page, world, pass, say, until, connected, openAnotherTab, changeToken: (next) => (token = next) };
-}
+import { assertFitsAPhone, readsNow, tile } from "./browser.js";
+import { SERVER_TIME, open } from "./scripted.js";
 
 const limit = { timeout: 120_000 };
 
@@ -184,7 +112,7 @@ test("shows each open attack, and no bare clear beside an unconfirmed flood", li
   Object.assign(world, { attacks: [{ ...began, region: "eu", bps: 3e9, peak_bps: 4e9 }], vantages: [{ vantage: 7, name: "edge7.ams" }] });
   await say(0, "attack", 2, { verdict: { region: "eu", seq: 2, status: "attack", began: [began] } });
   assert.match(await tile(page, "eu").innerText(), /1 attack.*\s+DNS \+ NTP on 203\.0\.113\.7/);
-  const row = "203.0.113.7|<b>acme|DNS + NTP|3 Gbit/s, 2 Mpps|4 Gbit/s|1 min|no controller|Acknowledge|eu|edge7.ams, #8";
+  const row = "203.0.113.7|<b>acme|DNS + NTP|3 Gbit/s, 2 Mpps|4 Gbit/s|1 min|not known|Acknowledge|eu|edge7.ams, #8";
   await until(async () => (await page.locator("#attacks td").allInnerTexts()).join("|") === row);
 });
 
@@ -233,8 +161,12 @@ test("with 600 attacks open, the keyboard stays on its attack, and a route that 
 
   await page.setViewportSize({ width: 390, height: 844 });
   await assertFitsAPhone(page);
-  for (const count of [400, 599]) {
-    await page.locator("#more-attacks").dispatchEvent("click");
-    await until(async () => (await rows()).length === count);
+  const seen = new Set(await rows());
+  while (seen.size < 599) {
+    await page.getByRole("button", { name: "Next" }).dispatchEvent("click");
+    await until(async () => !seen.has((await rows())[0]));
+    assert.equal((await rows()).length, Math.min(100, 599 - seen.size));
+    (await rows()).forEach((id) => seen.add(id));
   }
+  assert.equal(await page.getByRole("button", { name: "Next" }).count(), 0);
 });

@@ -1,10 +1,11 @@
 // A deployment as the docs set one up, on loopback: three servers with TLS, a collector, a controller, nginx and Prometheus.
+// With `bgp`, an ExaBGP at `relay.sock` speaks to a BIRD.
 
 import { execFileSync, spawn } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { once } from "node:events";
 import { mkdirSync, mkdtempSync, openSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
+import { tmpdir, userInfo } from "node:os";
 import { join } from "node:path";
 import { BINARY, launch } from "./browser.js";
 import { play } from "./sflow.js";
@@ -13,7 +14,7 @@ import { play } from "./sflow.js";
 const LOCATION = /```nginx\n(.*?)```/s.exec(readFileSync(new URL("../../../docs/page.md", import.meta.url), "utf8"))[1];
 
 /** Region k has `size` routers and the addresses 10.k.0.0/16. `customers` name the first /24s of each. */
-export async function startSite(after, { regions, size, customers, rules }) {
+export async function startSite(after, { regions, size, customers, rules, bgp = false }) {
   const dir = mkdtempSync(join(tmpdir(), "floodwatch-page-"));
   const net = `127.${randomInt(128, 255)}.${randomInt(256)}`;
   const [children, stops] = [[], []];
@@ -25,8 +26,8 @@ export async function startSite(after, { regions, size, customers, rules }) {
   const read = (name) => readFileSync(join(dir, name), "utf8");
   const write = (name, text) => writeFileSync(join(dir, name), text);
   const run = (program, line) => execFileSync(program, line.split(" "), { cwd: dir, encoding: "utf8" });
-  function start(program, line) {
-    const child = spawn(program, line.split(" "), { cwd: dir, stdio: ["ignore", "ignore", openSync(join(dir, "log"), "a")] });
+  function start(program, line, env) {
+    const child = spawn(program, line.split(" "), { cwd: dir, env: { ...process.env, ...env }, stdio: ["ignore", "ignore", openSync(join(dir, "log"), "a")] });
     children.push({ child, ended: once(child, "exit") });
     return child;
   }
@@ -49,7 +50,18 @@ export async function startSite(after, { regions, size, customers, rules }) {
     await once(servers[k], "exit");
     servers[k] = startServer(k);
   }
-  start(BINARY, `collector --config site/collectors/${readdirSync(join(dir, "site/collectors")).find((name) => name.endsWith(".toml"))}`);
+  const collector = start(BINARY, `collector --config site/collectors/${readdirSync(join(dir, "site/collectors")).find((name) => name.endsWith(".toml"))}`);
+  if (bgp) {
+    const channels = "ipv4 { import all; export none; }; flow4 { table rules; import all; export none; };";
+    const session = `local ${net}.10 port 1790 as 64500; neighbor ${net}.11 as 64500; strict bind; passive; ${channels}`;
+    write("bird.conf", `router id 192.0.2.1; flow4 table rules; protocol device {} protocol bgp floodwatch { ${session} }`);
+    const peer = `router-id 192.0.2.2; local-address ${net}.11; connect 1790; local-as 64500; peer-as 64500; family { ipv4 unicast; ipv4 flow; } api { processes [ floodwatch ]; }`;
+    const conf = `process floodwatch { run ${BINARY} exabgp-relay ${dir}/relay.sock; encoder text; } neighbor ${net}.10 { ${peer} }`;
+    write("exabgp.conf", conf.replaceAll(/[;{}]/g, "$&\n"));
+    start("bird", "-f -c bird.conf -s bird.sock");
+    start(process.env.EXABGP ?? "exabgp", join(dir, "exabgp.conf"), { exabgp_daemon_user: userInfo().username, exabgp_api_cli: "false" });
+  }
+  const routes = () => run("birdc", "-s bird.sock show route table all");
   write("rules.toml", rules);
   const controller = start(BINARY, `controller --config site/reader.toml --rules rules.toml --state-dir controller --name ams-1 --metrics ${net}.9:7411`);
   const { floods, stop } = play(routers, `${net}.8`, [`${net}.9`, 6343]);
@@ -73,5 +85,5 @@ export async function startSite(after, { regions, size, customers, rules }) {
   write("prometheus.yml", JSON.stringify({ global: { scrape_interval: "1s" }, scrape_configs }));
   start("prometheus", `--config.file prometheus.yml --storage.tsdb.path tsdb --web.listen-address ${net}.9:9090`);
   const query = async (query) => (await fetch(`http://${net}.9:9090/api/v1/query?${new URLSearchParams({ query })}`)).json();
-  return { dir, query, browser, restartServer, controller, routers, floods, readToken, adminToken, noorsToken, direct: `https://${net}.1:7401/`, proxied: `http://${net}.9:8080/floodwatch/` };
+  return { dir, query, browser, servers, restartServer, collector, controller, routes, routers, floods, readToken, adminToken, noorsToken, direct: `https://${net}.1:7401/`, proxied: `http://${net}.9:8080/floodwatch/` };
 }

@@ -63,8 +63,15 @@ pub fn for_claim(
     for earlier in &claim.earlier {
         let Decision { wants, overruled, .. } = for_attack(victim, earlier, rules, orders);
         decision.overruled = decision.overruled.or(overruled);
+        let is_alike = claim.vectors.iter().all(|own| earlier.vectors.contains(own))
+            && claim.source_ports.iter().all(|own| earlier.source_ports.contains(own));
         for (place, Want { by, .. }) in wants {
-            decision.wants.entry(place).or_insert_with(|| Want { only_keeps: true, by, ..head.clone() });
+            let mut want = Want { only_keeps: true, by, ..head.clone() };
+            // A route serves any flood, but a rule only the kind that it was made for.
+            if place.1.filter.is_some() && !is_alike {
+                (want.attack, want.is_over) = (None, true);
+            }
+            decision.wants.entry(place).or_insert(want);
         }
     }
     decision

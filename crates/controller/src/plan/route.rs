@@ -229,7 +229,9 @@ impl Entry {
         attacks.drain(..attacks.len().saturating_sub(MOST_ATTACKS));
         let customer =
             best.customer.clone().or_else(|| self.wants.values().find_map(|want| want.customer.clone()));
-        Some(Route { target, measure, cause: causes.max()?.clone(), attacks, customer, by: best.by.clone() })
+        let in_force = sent.filter(|sent| self.has_place() && sent.measure == measure);
+        let by = in_force.map_or(&best.by, |sent| &sent.by).clone();
+        Some(Route { target, measure, cause: causes.max()?.clone(), attacks, customer, by })
     }
 
     /// What must be sent for it next, and from when.

@@ -132,18 +132,15 @@ impl Judge {
         }
     }
 
-    /// A vantage off a flood's path is honestly calm, so calm is dissent only against a quorum.
+    /// A vantage off a flood's path is honestly calm, so only an anomaly against a calm quorum is dissent.
     pub(super) fn mark_dissent(&mut self, now: Now) {
-        let (count, quorum) = (self.count, self.bounds.clear_quorum);
-        if now.mono < self.gauges.next_mark || count.calm.max(count.most_witnesses()) < quorum {
+        if now.mono < self.gauges.next_mark || self.count.calm < self.bounds.clear_quorum {
             return;
         }
         self.gauges.next_mark = now.mono + SHOWN_FOR;
         for (seat, marks) in self.seats.iter().zip(&mut self.gauges.dissent) {
             *marks = match seat.word(now.wall) {
-                Some(word) if (word.anomalous == 0) != (count.calm >= quorum) => {
-                    (*marks + 1).min(2 * SUSPECT_MARKS)
-                }
+                Some(word) if word.anomalous != 0 => (*marks + 1).min(2 * SUSPECT_MARKS),
                 _ => marks.saturating_sub(1),
             };
         }

@@ -73,7 +73,7 @@ pub async fn give(
     Extension(permit): Extension<Permit>,
     body: Bytes,
 ) -> Answer<Json<Order>> {
-    let order: NewOrder = serde_json::from_slice(&body).map_err(invalid)?;
+    let order: NewOrder = serde_json::from_slice(&body).map_err(unreadable)?;
     let (given, lasts) = checked(giver(&permit.caller()?, &order), order).map_err(invalid)?;
     let caller = permit.caller_in(&*api.confirmed_read().await?).await?;
     let refusal = |error| match error {
@@ -110,6 +110,12 @@ fn giver(caller: &Caller, order: &NewOrder) -> String {
 
 fn invalid(why: impl ToString) -> Refusal {
     Refusal::new(StatusCode::BAD_REQUEST, why).with_code("bad-order")
+}
+
+/// A person reads it, who has seen a form and no JSON. So only broken JSON is given a line and a column.
+fn unreadable(error: serde_json::Error) -> Refusal {
+    let (text, place) = (error.to_string(), format!(" at line {} column {}", error.line(), error.column()));
+    invalid(text.strip_suffix(&place).filter(|_| error.is_data()).unwrap_or(&text))
 }
 
 /// With how long it stands.

@@ -11,7 +11,9 @@ use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
 use floodwatch_model::attack::{Attack, AttackId, Entrance, MAX_ENTRANCES};
+use floodwatch_model::names::VantageId;
 use floodwatch_model::time::UnixMs;
+use floodwatch_model::view::VantageState::{Abstaining, Late, Silent};
 use serde::Serialize;
 use tokio::time::{MissedTickBehavior, interval};
 use utoipa::ToSchema;
@@ -60,7 +62,7 @@ impl Series {
         Self { from, step_ms: FIRST_STEP_MS, points: Vec::new(), entrances: Vec::new(), noted: from }
     }
 
-    fn note(&mut self, now: UnixMs, attack: &Attack) {
+    fn note(&mut self, now: UnixMs, attack: &Attack, is_known: bool) {
         let age_ms = now.0.saturating_sub(self.from.0);
         while age_ms / self.step_ms >= MAX_POINTS as u64 {
             self.points = self.points.chunks(2).map(|pair| pair.iter().copied().fold(GAP, larger)).collect();
@@ -69,7 +71,9 @@ impl Series {
         let step = (age_ms / self.step_ms) as usize;
         self.points.reserve_exact((step + 1).next_power_of_two().saturating_sub(self.points.len()));
         self.points.resize(self.points.len().max(step + 1), GAP);
-        self.points[step] = larger(self.points[step], [attack.pps as f32, attack.bps as f32]);
+        if is_known {
+            self.points[step] = larger(self.points[step], [attack.pps as f32, attack.bps as f32]);
+        }
         let mut entrances = [&self.entrances[..], &attack.entrance_rates].concat();
         entrances.sort_unstable_by_key(|entrance| entrance.vantage);
         entrances.dedup_by(|new, kept| {
@@ -93,7 +97,13 @@ pub struct Charts {
 }
 
 impl Charts {
-    fn note(&mut self, now: UnixMs, ledger: Option<String>, open: &[Attack]) {
+    fn note(
+        &mut self,
+        now: UnixMs,
+        ledger: Option<String>,
+        open: &[Attack],
+        is_known: impl Fn(&Attack) -> bool,
+    ) {
         if self.ledger != ledger {
             *self = Self { ledger, ..Self::default() };
         }
@@ -103,7 +113,7 @@ impl Charts {
         for attack in open.iter().filter(|attack| attack.victim.is_some()) {
             if self.series.len() < MAX_ATTACKS || self.series.contains_key(&attack.id) {
                 let series = self.series.entry(attack.id.clone());
-                series.or_insert_with(|| Series::new(attack.began_ms)).note(now, attack);
+                series.or_insert_with(|| Series::new(attack.began_ms)).note(now, attack, is_known(attack));
             }
         }
     }
@@ -153,9 +163,27 @@ pub async fn sample(api: Arc<Api>) {
         };
         let ledger = api.node.feeds.borrow().as_ref().and_then(|feed| feed.statuses().ledger.clone());
         let open = open.newest(None, usize::MAX);
-        api.charts.lock().note(now, ledger, &open);
+        let unheard = unheard(&api, &open).await;
+        let is_known = |attack: &Attack| {
+            attack.pps > 0
+                || unheard.as_ref().is_some_and(|all| !attack.entrances.iter().any(|own| all.contains(own)))
+        };
+        api.charts.lock().note(now, ledger, &open, is_known);
         api.metrics.attacks.set(topology.regions(), open);
     }
+}
+
+/// The routers that cannot tell whether a flood has stopped, in the regions where one seems to have.
+async fn unheard(api: &Api, open: &[Attack]) -> Option<BTreeSet<VantageId>> {
+    let unseen = open.iter().filter(|attack| attack.victim.is_some() && attack.pps == 0);
+    let regions = BTreeSet::from_iter(unseen.map(|attack| attack.region.clone()));
+    let found = api.call(move |node, now| {
+        let cells = regions.iter().flat_map(|region| node.topology().cells_of(region));
+        let seats = cells.flat_map(|cell| cell.roster.iter().zip(node.vantage_states(now, cell)));
+        let unheard = seats.filter(|(_, view)| matches!(view.state, Late | Silent | Abstaining));
+        unheard.map(|(seat, _)| seat.vantage).collect()
+    });
+    found.await.ok()
 }
 
 /// How an attack's size went
@@ -175,7 +203,6 @@ pub async fn sizes(
 #[cfg(test)]
 mod tests {
     use floodwatch_model::attack::Basis;
-    use floodwatch_model::names::VantageId;
     use floodwatch_record::{Begin, Profile};
 
     use super::*;
@@ -193,7 +220,8 @@ mod tests {
     fn a_long_attack_keeps_its_spike_and_its_gap_in_a_bounded_series() {
         let mut charts = Charts::default();
         for s in (0..86_400).filter(|s| !(40_000..50_000).contains(s)) {
-            charts.note(UnixMs(s * 1000), None, &[attack(1, if s == 777 { 9001 } else { s % 100 })]);
+            charts
+                .note(UnixMs(s * 1000), None, &[attack(1, if s == 777 { 9001 } else { s % 100 })], |_| true);
         }
         let Sizes { step_ms, pps, entrances, .. } = charts.sizes(&attack(1, 0).id);
         assert_eq!((step_ms, pps.len(), entrances.len()), (512_000, 169, MAX_ENTRANCES));
@@ -205,12 +233,12 @@ mod tests {
     fn those_that_ended_longest_ago_are_forgotten_and_all_with_their_ledger() {
         let mut charts = Charts::default();
         for seq in 2..2 * MAX_ATTACKS {
-            charts.note(UnixMs(seq as u64), None, &[attack(1, 5), attack(seq, 5)]);
+            charts.note(UnixMs(seq as u64), None, &[attack(1, 5), attack(seq, 5)], |_| true);
             assert!(charts.series.len() <= MAX_ATTACKS);
         }
         let holds = |charts: &Charts, seq| !charts.sizes(&attack(seq, 0).id).pps.is_empty();
         assert_eq!([1, 2, MAX_ATTACKS * 3 / 2].map(|seq| holds(&charts, seq)), [true, false, true]);
-        charts.note(UnixMs(0), Some("another".into()), &[]);
+        charts.note(UnixMs(0), Some("another".into()), &[], |_| true);
         assert!(!holds(&charts, 1));
     }
 }

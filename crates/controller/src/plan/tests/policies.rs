@@ -1,5 +1,5 @@
 use floodwatch_model::attack::{Unconfirmed, Vector};
-use floodwatch_model::mitigation::DiversionState::{Proposed, Refused, Withdrawn};
+use floodwatch_model::mitigation::DiversionState::{Announced, Held, Proposed, Refused, Withdrawn};
 use floodwatch_model::mitigation::OrderKind::{Blackhole, Confirm, Divert, Pause, Release};
 use floodwatch_model::verdict::Changed;
 
@@ -75,6 +75,36 @@ fn flowspec_spares_ordinary_traffic_unless_it_is_told_otherwise() {
         rig.has(expected);
         assert_eq!(rig.reasons(Refused).len(), usize::from(expected.is_empty()));
     }
+}
+
+#[test]
+fn a_held_rule_is_not_listed_for_a_flood_that_it_does_not_match() {
+    for (vector, is_for_it) in [(Vector::Syn, false), (Vector::Ssdp, false), (Vector::Ntp, true)] {
+        let mut rig = Rig::new("[[policy]]\naction = 'flowspec'\nfrom_bps = 10e9");
+        let first = rig.begin_with("r0", "10.0.1.7", |began| {
+            (began.vectors, began.bps) = (vec![Vector::Ntp], 20_000_000_000)
+        });
+        rig.end(&first);
+        let next = rig.begin_with("r0", "10.0.1.7", |began| (began.vectors, began.bps) = (vec![vector], 1));
+        rig.has(&[NTP, FRAGMENTS]);
+        for rule in rig.plan.diversions() {
+            let state = if is_for_it { Announced } else { Held };
+            assert_eq!((rule.attacks.contains(&next), rule.state), (is_for_it, state), "{vector:?}");
+        }
+    }
+}
+
+#[test]
+fn a_route_stays_under_the_name_of_who_had_it_sent() {
+    let mut rig = Rig::new("");
+    rig.begin("10.0.1.7");
+    rig.order(Divert, A);
+    rig.order(Divert, B);
+    rig.begin("10.0.2.7");
+    rig.order(Divert, "10.0.3.0/24");
+    rig.restart();
+    let names = Vec::from_iter(rig.plan.diversions().iter().map(|route| route.by.clone()));
+    assert_eq!(names, [None, Some("noc".into()), Some("noc".into())]);
 }
 
 #[test]

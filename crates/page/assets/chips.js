@@ -1,0 +1,35 @@
+// A route or rule in a few words. Green is kept for what is known to be in force, and to stop the flood beside it.
+
+import { el } from "./dom.js";
+import { isInForce } from "./mitigation.js";
+import * as words from "./words.js";
+
+/** @typedef {import("./mitigation.js").Flood} Flood */
+
+/**
+ * @param {Floor} floor
+ * @param {Diversion} done
+ * @param {{id?: string, extent: string}} [flood] the open one that it is shown for
+ */
+export function chip({ mitigation }, done, flood) {
+  const isForAnother = flood && done.action === "flowspec" && !done.attacks.includes(flood.id ?? "");
+  const doubts = [
+    isInForce(done) && (isForAnother ? "for another flood" : flood?.extent === "part" && "in part"),
+    !mitigation.isFresh ? "when last heard" : mitigation.isControllerDown(done) && "controller down",
+  ].filter(Boolean);
+  const look = isInForce(done) && !doubts.length ? "chip done" : "chip waits";
+  return el("span", { class: look, title: done.reason ?? done.rule ?? done.prefix }, [words.mitigation(done), ...doubts].join(", "));
+}
+
+/**
+ * All that is done about a flood, or why nothing is.
+ * @param {Floor} floor
+ * @param {Flood} flood
+ */
+export function chips(floor, flood) {
+  const { mitigation } = floor;
+  if (!mitigation.isKnown) return [el("span", { class: "quiet" }, "not known")];
+  const about = { ...flood, extent: mitigation.extent(flood) };
+  const all = new Map(mitigation.of(flood).map((done) => chip(floor, done, about)).map((own) => [own.textContent, own]));
+  return all.size ? [...all.values()] : [el("span", { class: "quiet" }, mitigation.pause ? "paused" : "none")];
+}

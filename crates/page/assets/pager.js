@@ -1,0 +1,33 @@
+// Shows a long list a page at a time. Drawing a thousand rows would take so long that the wall's leases ran out.
+
+import { el } from "./dom.js";
+
+export const ROWS = 100;
+
+export class Pager {
+  /** The first row that is shown, from 0. */
+  first = 0;
+
+  /**
+   * @template T
+   * @param {T[]} all
+   */
+  rows(all) {
+    return all.slice(this.first, this.first + ROWS);
+  }
+
+  /** @param {EventTarget | null} clicked */
+  turn(clicked) {
+    if (clicked instanceof HTMLElement) this.first = Math.max(0, this.first + ROWS * Number(clicked.dataset["turn"] ?? 0));
+  }
+
+  /**
+   * @param {string} back
+   * @param {string | false} on false at the list's end
+   */
+  buttons(back, on) {
+    /** @param {number} pages @param {string} text */
+    const button = (pages, text) => el("button", { type: "button", "data-turn": pages, "data-key": pages }, text);
+    return el("p", { class: "actions pager" }, this.first > 0 && button(-1, back), on && button(1, on));
+  }
+}

@@ -1,0 +1,178 @@
+// What is not known is shown as not known, and what is shown is so: against scripted servers.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { assertFitsAPhone, tile } from "./browser.js";
+import { SERVER_TIME, open } from "./scripted.js";
+
+const limit = { timeout: Number(process.env.PATIENCE_MS ?? 120_000) };
+const CONTROLLER = { name: "ams", up: true, outputs: [] };
+const ROUTE = { prefix: "203.0.113.0/24", action: "divert", state: "announced", controller: "ams", attacks: [], by: null, since_ms: null, withdrawn_ms: null };
+const ATTACK = {
+  ...{ id: "eu-1-1", region: "eu", victim: "203.0.113.7/32", vectors: ["syn"], source_ports: [], began_ms: SERVER_TIME, ended_ms: null },
+  ...{ pps: 1e6, bps: 1e9, peak_pps: 1e6, peak_bps: 1e9, routers: 1, entrances: [1], entrance_rates: [{ vantage: 1, pps: 1e6, bps: 1e9 }] },
+};
+
+/** With one controller, and one attack in `eu`. */
+async function start(t, more = {}) {
+  const stage = await open(t);
+  const { page, world, until } = stage;
+  Object.assign(world, { controllers: [CONTROLLER], attacks: [ATTACK], past: [], next: null, pps: [], bps: [], entrances: [], ...more });
+  await stage.connected();
+  await stage.say(0, "attack", 1);
+  const shows = (selector, text) => until(() => page.locator(selector, { hasText: text }).count());
+  return { ...stage, shows, go: (hash) => page.evaluate((hash) => (location.hash = hash), hash) };
+}
+
+test("a route serves every flood in its prefix, and a part of a wider one", limit, async (t) => {
+  const attacks = [ATTACK, { ...ATTACK, id: "eu-1-2", victim: "203.0.112.0/23" }];
+  const { page, world, say, shows } = await start(t, { attacks, diversions: [{ ...ROUTE, attacks: ["eu-1-9"] }] });
+  await shows("[data-key=eu-1-1] .chip.done", /^diverted$/);
+  await shows("[data-key=eu-1-2] .chip.waits", "diverted, in part");
+  world.diversions.push({ ...ROUTE, prefix: "203.0.112.0/24" });
+  await shows("[data-key=eu-1-2] .chip.done", /^diverted$/);
+  await say(0, "attack", 1);
+  assert.match(await tile(page, "eu").innerText(), /2 of 2 mitigated/);
+});
+
+test("an unconfirmed flood that a person has diverted reads as diverted", limit, async (t) => {
+  const { page, say, until, go } = await start(t, { attacks: [], diversions: [{ ...ROUTE, by: "noc" }] });
+  await go("#eu");
+  await until(async () => {
+    await say(0, "clear", 2, { unconfirmed: [{ victim: ATTACK.victim, vantages: 1, bps: 5e9 }] });
+    return page.locator("#region-facts .chip.done").count();
+  });
+  assert.doesNotMatch(await page.innerText("#region-facts"), /nothing is diverted/);
+});
+
+test("without a quorum the routes are shown, and the orders are not known", limit, async (t) => {
+  const answer = ({ pathname, search }) => (pathname === "/v1/orders" || (pathname === "/v1/diversions" && search !== "?orders=false") ? 503 : undefined);
+  const { shows, go } = await start(t, { diversions: [ROUTE], answer });
+  await go("#/mitigation");
+  await shows("#view", /In force \(1\).*Orders that stand \(not known\)/);
+  await shows("#alerts", "not known whether mitigation is paused");
+});
+
+test("until a controller has reported, what is in force is not known", limit, async (t) => {
+  const { shows, go } = await start(t, { controllers: [], orders: [{ id: 1, kind: "release", prefix: ROUTE.prefix, by: "noc", given_ms: SERVER_TIME }] });
+  await go("#/mitigation");
+  await shows("#view h3", "In force (not known)");
+  await shows("#alerts", "No controller has reported");
+});
+
+test("a controller that one server has forgotten is read from another", limit, async (t) => {
+  const { page, world, shows, go } = await start(t, { controllers: [CONTROLLER, { ...CONTROLLER, name: "fra" }] });
+  world.answer = (_, server) => (server ? undefined : { controllers: [CONTROLLER] });
+  await go("#/mitigation");
+  await page.reload();
+  await shows("#view h3", "Controllers (2)");
+});
+
+test("the dialog says that a proposal blackholes, and one that is in force needs no second word", limit, async (t) => {
+  const proposal = { ...ROUTE, prefix: ATTACK.victim, action: "blackhole", state: "proposed" };
+  const waiting = ["eu-1-1", "us-1-1"].map((id) => ({ ...proposal, attacks: [id] }));
+  const { page, world, shows } = await start(t, { waiting });
+  await shows("#alerts", "1 proposal to confirm");
+  await shows("#attacks button", "Confirm");
+  await page.getByRole("button", { name: "Confirm" }).click();
+  assert.match(await page.innerText("#order-effect"), /blackhole 203\.0\.113\.7\/32\. All traffic to this prefix is dropped/);
+  world.diversions = [{ ...waiting.shift(), state: "announced", by: "noc" }];
+  await shows("#attacks", "blackholed");
+  assert.equal(await page.innerText("#alerts"), "");
+});
+
+test("nothing looks live a second after the servers fall silent", limit, async (t) => {
+  const { page, world, shows, go } = await start(t, { diversions: [ROUTE] });
+  world.answer = ({ pathname }) => (pathname === "/v1/attacks/eu-1-1" ? ATTACK : undefined);
+  await go("#/attack/eu-1-1");
+  await shows("#view", /Now1 Gbit.*diverted/);
+  world.answer = () => null;
+  // The second counts from the last answer, which may still be on its way.
+  let isAnswered;
+  page.on("response", (response) => (isAnswered ||= response.url().includes("/v1/")));
+  do {
+    await page.evaluate(() => fetch("/icon.svg"));
+    isAnswered = false;
+    await page.clock.runFor(1050);
+  } while (isAnswered);
+  assert.deepEqual(await page.locator("[data-key=Now] dd, #entrances td[data-heading=now]").allInnerTexts(), ["?", "?"]);
+  assert.equal(await page.locator("#servers .up, .chip.done").count(), 0);
+});
+
+test("a flood that is not seen has stopped only if its routers are heard", limit, async (t) => {
+  const { world, shows } = await start(t, { attacks: [{ ...ATTACK, pps: 0, bps: 0 }], vantages: [{ vantage: 2, state: "silent" }] });
+  await shows("td[data-heading=now]", "not seen");
+  world.vantages = [{ vantage: 1, state: "silent" }];
+  await shows("td[data-heading=now]", "?");
+});
+
+test("every page of the open attacks is read", limit, async (t) => {
+  const answer = ({ searchParams }) => (searchParams.get("before") === ATTACK.id ? { attacks: [{ ...ATTACK, id: "eu-1-0" }] } : { next: ATTACK.id });
+  await (await start(t, { answer })).shows("#attacks-title", "2 open attacks");
+});
+
+test("an attack that was found while it was open gets its peak and its length", limit, async (t) => {
+  const { world, shows, go } = await start(t);
+  await go("#/search?prefix=203.0.113.7");
+  await shows("#view tr", /1 Gbit.*open/);
+  world.attacks = [];
+  world.answer = ({ pathname }) => (pathname === "/v1/attacks/eu-1-1" ? { ...ATTACK, peak_bps: 20.7e9, ended_ms: SERVER_TIME + 42_000 } : undefined);
+  await shows("#view tr", /20\.7 Gbit.*42 s/);
+});
+
+test("a search takes in its last minute, and its fields show a link's times", limit, async (t) => {
+  let asked;
+  const { page, until, go } = await start(t, { answer: ({ searchParams }) => void (asked = searchParams.has("until") ? searchParams : asked) });
+  await go("#/search?since=2027-01-05T15:02:00Z&until=2027-01-05T15:02");
+  await until(() => asked);
+  assert.equal(await page.inputValue("#search-since"), "2027-01-05T15:02");
+  assert.deepEqual(["since", "until"].map((name) => new Date(Number(asked.get(name))).toISOString()), ["2027-01-05T15:02:00.000Z", "2027-01-05T15:02:59.999Z"]);
+});
+
+test("a search shows a hundred attacks at a time", limit, async (t) => {
+  const attacks = Array.from({ length: 150 }, (_, k) => ({ ...ATTACK, id: `eu-1-${k}`, ended_ms: SERVER_TIME }));
+  const { page, until, go } = await start(t, { attacks });
+  await go("#/search");
+  for (const [rows, button] of [[100, "Older"], [50, "Newer"], [100, "Older"]]) {
+    await until(async () => (await page.locator("#view .victim").count()) === rows);
+    await page.locator("#view").getByRole("button", { name: button }).click();
+  }
+});
+
+test("an address that names nothing says so", limit, async (t) => {
+  const { shows, go } = await start(t, { answer: ({ search }) => (search.includes("nosuch") ? 404 : undefined) });
+  await go("#nosuch");
+  await shows("#floor", "There is no region nosuch");
+  await go("#/routers?region=nosuch");
+  await shows("#view", "There is no region nosuch");
+});
+
+test("a token that cannot be sent is asked for again", limit, async (t) => {
+  const { page, until } = await open(t, { token: "a-token-for-the-test" });
+  await page.fill("#token", "“a-token-for-the-test”");
+  for (const key of ["Enter", "Escape"]) await page.keyboard.press(key);
+  await until(() => page.isVisible("#token"));
+  await page.evaluate(() => sessionStorage.setItem("token", "“stored”"));
+  await page.reload();
+  await until(() => page.isVisible("#token"));
+});
+
+test("a phone shows 40 regions on its side, and a search's times upright", limit, async (t) => {
+  const { page, say, shows, go } = await start(t);
+  await page.setViewportSize({ width: 844, height: 390 });
+  await shows("#attacks", "203.0.113.7");
+  await say(0, "unknown", 1, { reason: "too few routers are heard", beside: Array.from({ length: 39 }, (_, k) => `region-${k}`) });
+  const clipped = await page.locator(".tile").evaluateAll((tiles) => tiles.filter((own) => own.scrollHeight > own.clientHeight || own.scrollWidth > own.clientWidth).length);
+  assert.equal(clipped, 0);
+  await assertFitsAPhone(page);
+
+  await page.setViewportSize({ width: 390, height: 844 });
+  await go("#/search?since=2027-01-05T15:02");
+  await shows("#view", "1 attack");
+  const spare = await page.locator("#search-since").evaluate((field) => {
+    const width = field.offsetWidth;
+    field.style.width = "max-content";
+    return width - field.offsetWidth;
+  });
+  assert.ok(spare >= 0, `${-spare} px are hidden`);
+});
