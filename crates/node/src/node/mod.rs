@@ -94,6 +94,8 @@ pub struct Node {
     actions: VecDeque<Action>,
     ticks: u64,
     next_tick: Mono,
+    /// Since [`Node::poll`] last returned none.
+    has_ticked: bool,
     #[cfg(feature = "planted")]
     bug: Option<crate::Bug>,
 }
@@ -131,6 +133,7 @@ impl Node {
             actions: VecDeque::new(),
             ticks: 0,
             next_tick: now.mono,
+            has_ticked: false,
             #[cfg(feature = "planted")]
             bug: None,
         };
@@ -257,22 +260,33 @@ impl Node {
     /// Call it after each batch of inputs and at `next_timer`, until it returns none.
     pub fn poll(&mut self, now: Now) -> Option<Action> {
         self.send_urgent(now);
-        if now.mono >= self.next_tick {
+        // One tick for each run of calls. If ticks took longer than their period, the run would never end.
+        if now.mono >= self.next_tick && !std::mem::replace(&mut self.has_ticked, true) {
             self.tick(now);
+            self.propose_if_due(now);
         }
         loop {
             if let Some(action) = self.actions.pop_front() {
                 return Some(action);
             }
-            // A proposal waits until every chosen slot is applied, so that a page of history costs only one.
-            if self.applied == self.log.head() && self.proposal_due.take_if(|due| *due <= now.mono).is_some()
-            {
-                self.propose(now);
-            }
+            self.propose_if_due(now);
             match self.log.poll(now.mono) {
                 Some(action) => self.on_log_action(now, action),
-                None => return self.publish(now).map(Action::Publish),
+                None => {
+                    let feed = self.publish(now);
+                    self.has_ticked &= feed.is_some();
+                    return feed.map(Action::Publish);
+                }
             }
+        }
+    }
+
+    /// A proposal waits until every chosen slot is applied, so that a page of history costs only one. It also waits
+    /// for a tick that is due, which notices a pause.
+    fn propose_if_due(&mut self, now: Now) {
+        let may_propose = self.applied == self.log.head() && now.mono < self.next_tick;
+        if may_propose && self.proposal_due.take_if(|due| *due <= now.mono).is_some() {
+            self.propose(now);
         }
     }
 

@@ -316,3 +316,17 @@ fn a_woken_machine_that_hears_only_a_restarted_peer_soon_ends_its_leases() {
         assert!(!cluster.hosts[1].node.is_ready(cluster.now(1)));
     }
 }
+
+#[test]
+fn a_server_whose_ticks_take_longer_than_their_period_gets_back_to_its_inputs() {
+    let mut cluster = Cluster::calm();
+    let mut now = cluster.now(0) + 2 * TICK;
+    for _ in 0..1000 {
+        let Some(action) = cluster.hosts[0].node.poll(now) else { return };
+        // Each tick sends news.
+        if format!("{action:?}").contains("News") {
+            now = now + 2 * TICK;
+        }
+    }
+    panic!("it never runs out of actions");
+}
