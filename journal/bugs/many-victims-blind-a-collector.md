@@ -11,7 +11,7 @@ Behind that lay a second bound: far beyond its share of memory, a router's sampl
 Thinning leaves each key 16 samples a second, and a few more for each doubling of its rate. A judge repeats unrecorded floods in turns when many wait.
 
 **What did not work.** With the keys alone fixed, 16,300 of 32,768 victims were named, and over half of those then lost their samples. We first blamed the order in which samples took the trials.
-The judge's turns did not keep three servers on five busy cores from refusing some reads while they recorded the 12,000.
+The judge's turns did not keep the servers from stalling under the 12,000. That was [a bug of their own](slow-tick-never-ends.md).
 
 **Cost.** A router far over its share keeps more samples than before: up to some hundreds for each key.
 
