@@ -22,7 +22,7 @@ use crate::key::Key;
 use crate::load::faded;
 use crate::prefixes::Prefixes;
 use crate::routers::{Millis, Router};
-use crate::tables::{Strand, View};
+use crate::tables::{Strand, View, class_bits};
 use crate::watch::{Entry, Watch};
 
 /// A flood that needs a longer window than these is too thin for any deadline.
@@ -251,6 +251,8 @@ impl Assessor<'_> {
         let loudest = if self.is_probing { depths.first().copied().unwrap_or(case.liars) } else { 0 };
         let (mut finding, mut tables, mut settled, mut first_ms) =
             (None::<Finding>, Vec::new(), Vec::new(), [None; WINDOWS_MS.len()]);
+        // The classes of the shapes that are confirmed, and of all that show.
+        let (mut confirmed, mut shown) = (0, 0);
         for (window, &risen) in candidates.iter().enumerate().filter(|&(_, &risen)| risen != 0 || is_limited)
         {
             let view = self.view(watch, team, strands, window);
@@ -310,6 +312,8 @@ impl Assessor<'_> {
                     settled
                         .extend((found.is_confirmed && is_ongoing && found.hold_ms <= 2000).then_some(shape));
                     first_ms[window] = first_ms[window].max(Some(stretched(found.first_ms as u16, window)));
+                    shown |= class_bits(shape);
+                    confirmed |= if is_confirmed { class_bits(shape) } else { 0 };
                     combine(&mut finding, found);
                 }
                 if found.is_some() && !is_confirmed && inside.is_none() {
@@ -330,6 +334,7 @@ impl Assessor<'_> {
                         .map(|row| stretched(row.first_ms, window))
                         .max()
                         .max(first_ms[window]);
+                    shown |= class_bits(shape);
                     tables.push(abridge(table, case.liars));
                 }
             }
@@ -338,9 +343,10 @@ impl Assessor<'_> {
             return None;
         }
         let mut views = (0..candidates.len()).map(|window| self.view(watch, team, strands, window));
-        let view = views.find(|view| view.is_sized() || view.window + 1 == candidates.len())?;
-        let mut entrances =
-            view.sizes(first_ms[..=view.window].iter().rev().find_map(|&first| first).unwrap_or(u16::MAX));
+        let (shaped, fewest) = if confirmed != 0 { (confirmed, case.liars) } else { (shown, 0) };
+        let view = views.find(|view| view.is_sized(shaped, fewest) || view.window + 1 == candidates.len())?;
+        let first_ms = first_ms[..=view.window].iter().rev().find_map(|&first| first);
+        let mut entrances = view.sizes(shaped, first_ms.unwrap_or(u16::MAX));
         let routers = entrances.len() as u32;
         let is_slow = view.strands.iter().all(|strand| strand.entries.is_empty() || strand.router.is_slow);
         // A member that carries the prefix and sees no flood may be hiding it. A standby is not.

@@ -1,13 +1,13 @@
 //! Turns a key's samples into the tables that the rule weighs.
 
 mod details;
+mod sizes;
 
 use floodwatch_judge::victims::rule;
 use floodwatch_judge::victims::tiers::{self, Demand};
 use floodwatch_judge::victims::trim::trimmed;
 use floodwatch_model::claim::Class::{self, *};
 use floodwatch_model::claim::{CLASSES, Row, Shape, Size, Table, WINDOWS_MS};
-use floodwatch_model::names::VantageId;
 
 use crate::classes::Care;
 use crate::routers::{Millis, Router};
@@ -15,14 +15,14 @@ use crate::watch::{Entry, Normal, Watch};
 
 /// Each router has this many votes on which length or port is the commonest.
 const VOTES: usize = 8;
+/// So many of a router's latest samples tell which length or port has risen most.
+const LATEST: usize = 32;
 /// Voice, games and queries are often of one length. They are longer than the least frame, and shorter than this.
 const SMALL_TALK: std::ops::Range<u16> = 72..300;
 /// 512 bytes of DNS, in IPv6 and Ethernet.
 const PLAIN_DNS: u16 = 578;
 /// Large DNS answers, fragments and handshakes can each be this share of a network's calm packets.
 const AMONG_OTHERS: f32 = 1.0 / 12.0;
-/// A size is taken from the shortest window with this many samples, which makes it good to 6%.
-const SIZE_SAMPLES: usize = 256;
 
 /// One router's samples and normals for a key.
 #[derive(Clone, Copy)]
@@ -108,14 +108,20 @@ impl View<'_> {
     pub fn shapes(&self, risen: u32, is_volume_limited: bool) -> Vec<Shape> {
         let mut shapes = Vec::new();
         for class in Class::ALL.into_iter().filter(|&class| risen >> class as u32 & 1 == 1) {
-            let size = || self.commonest(class, |entry| entry.length);
+            // Usual traffic through many routers outvotes a flood through a few, so the greatest rise is tried too.
+            let sizes = |is_sought: fn(&u16) -> bool| {
+                let length = |entry: &Entry| Some(entry.length).filter(is_sought);
+                let usual = |length| self.watch.share_of_length(class, length, self.doubt);
+                let commonest = self.commonest(class, |entry| entry.length).filter(is_sought);
+                commonest.into_iter().chain(self.most_risen(class, length, usual))
+            };
             match class {
                 Syn | SynAck | Rst | OddFlags | Icmp | Gre | Bulk => shapes.push(Shape::Only(class)),
                 // A live stream is QUIC from many caches to a whole prefix.
                 Quic => shapes.extend(self.watch.key.is_host().then_some(Shape::Only(Quic))),
                 Ack | Request => {
                     shapes.push(Shape::Only(class));
-                    shapes.extend(size().map(|size| Shape::OneSize(class, size)));
+                    shapes.extend(sizes(|_| true).map(|size| Shape::OneSize(class, size)));
                 }
                 Amplified | Tail | Head => {
                     shapes.extend([Shape::Amplified, Shape::Fragments]);
@@ -124,11 +130,15 @@ impl View<'_> {
                     shapes.extend((class == Amplified && has_tails).then_some(Shape::Only(Amplified)));
                 }
                 Service | Udp | Other => {
-                    let size = size().filter(|size| !SMALL_TALK.contains(size));
-                    shapes.extend(size.map(|size| Shape::OneSize(class, size)));
+                    for size in sizes(|size| !SMALL_TALK.contains(size)) {
+                        shapes.push(Shape::OneSize(class, size));
+                        shapes.extend((class == Udp).then_some(Shape::Spray(size)));
+                    }
                     if class == Udp {
-                        shapes.extend(size.map(Shape::Spray));
                         shapes.extend(self.commonest(Udp, |entry| entry.source_port).map(Shape::OnePort));
+                        shapes.extend(
+                            self.most_risen(Udp, |it| Some(it.source_port), |_| 1.0).map(Shape::OnePort),
+                        );
                     }
                     shapes.push(if class == Other { Shape::Only(Other) } else { Shape::Surge });
                 }
@@ -154,6 +164,40 @@ impl View<'_> {
             (trimmed(each, self.liars) as usize, votes.len(), votes[0].0)
         };
         votes.chunk_by(|a, b| a.0 == b.0).filter(|votes| votes.len() > 1).map(tally).max().map(|best| best.2)
+    }
+
+    /// The value with the most packets above the routers' normals, of which `usual` is the most that it can be.
+    /// None unless it has most of some router's samples, as a flood of one size or port does.
+    fn most_risen(
+        &self,
+        class: Class,
+        value: impl Fn(&Entry) -> Option<u16>,
+        usual: impl Fn(u16) -> f32,
+    ) -> Option<u16> {
+        let (mut rises, mut values) = (Vec::new(), Vec::new());
+        for strand in self.strands.iter().filter(|strand| strand.entries.len() > 1) {
+            let own = || strand.entries.iter().filter(|entry| entry.class == class);
+            values.clear();
+            values.extend(own().take(LATEST).map(&value));
+            values.sort_unstable();
+            let Some(&Some(middle)) = values.get(values.len() / 2) else { continue };
+            let count = values.iter().filter(|&&value| value == Some(middle)).count();
+            if 2 * count > values.len().max(2) {
+                let packets =
+                    own().map(|entry| entry.weight).sum::<f32>() * count as f32 / values.len() as f32;
+                let normal = strand.normals.iter().find(|own| own.class == class).map_or(0.0, |own| own.pps);
+                rises.push((middle, (packets - 2.0 * normal * self.seconds() * usual(middle)).max(0.0)));
+            }
+        }
+        rises.sort_unstable_by_key(|rise| rise.0);
+        let pool = self.shared(class).1 * self.thinned(class, self.weight);
+        let tally = |same: &[(u16, f32)]| {
+            let (each, value) = (|| same.iter().map(|rise| rise.1), same[0].0);
+            // A sender may have too few of the flood's routers for any to outlast the trimming.
+            ((trimmed(each(), self.liars) - pool * usual(value)).max(0.0), each().sum::<f32>(), value)
+        };
+        let best = rises.chunk_by(|a, b| a.0 == b.0).map(tally).filter(|it| it.1 > 0.0);
+        best.max_by(|a, b| a.0.total_cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|best| best.2)
     }
 
     /// None if it cannot have `least` samples above the normal, or `unexplained` above what else explains them.
@@ -280,56 +324,11 @@ impl View<'_> {
         let (its, others) = (count(&|it| it.source_port == port), count(&|it| it.source_port != port));
         (its > others && 4.0 * its > count(&|_| true)).then_some(port)
     }
+}
 
-    /// Whether it has the samples for a good size.
-    pub fn is_sized(&self) -> bool {
-        let each = self.strands.iter().map(|strand| strand.entries.len() as f32);
-        trimmed(each, self.most_trimmed)
-            >= if self.window < 2 { SIZE_SAMPLES } else { SIZE_SAMPLES / 6 } as f32
-    }
-
-    /// Each router's rise in the classes that have risen. The flood began at most `first_ms` ago.
-    pub fn sizes(&self, first_ms: u16) -> Vec<(VantageId, Size)> {
-        let has_risen = |class: Class| self.watch.risen >> class as u32 & 1 == 1;
-        // Few samples date the start too loosely to divide by, and a size that is too large would stay as the peak.
-        let samples: usize = self.strands.iter().map(|strand| strand.entries.len()).sum();
-        let slack = 1.0 + 3.0 / (samples as f32).sqrt();
-        let seconds = (f32::from(first_ms) / 1e3 * slack).clamp(self.seconds() / 4.0, self.seconds());
-        // A router that exports in lumps delivers at once what passed over a second.
-        let inside =
-            |entry: &Entry| (seconds * 1e3 - entry.age(self.now) as f32) / f32::from(entry.span_ms.max(1));
-        // For each class, its rise and its normal.
-        let rises = |strand: &Strand| {
-            let (mut seen, mut normals) = ([(0.0, 0.0); CLASSES], [0.0; CLASSES]);
-            for entry in strand.entries.iter().filter(|entry| has_risen(entry.class)) {
-                let (packets, bits) = &mut seen[entry.class as usize];
-                let weight = entry.weight * inside(entry).clamp(0.0, 1.0);
-                (*packets, *bits) = (*packets + weight, *bits + weight * 8.0 * f32::from(entry.length));
-            }
-            strand.normals.iter().for_each(|own| normals[own.class as usize] = own.pps);
-            Class::ALL.map(|class| {
-                let ((packets, bits), normal) = (seen[class as usize], normals[class as usize]);
-                let pps = (packets / seconds - normal).max(0.0);
-                (Size { pps, bps: pps * bits / f32::max(packets, f32::MIN_POSITIVE) }, normal)
-            })
-        };
-        let rises: Vec<_> = self.strands.iter().map(rises).collect();
-        // Any one router can mark a class as risen. Those that have risen without the loudest are the flood's.
-        let is_common = |&class: &Class| {
-            let each = rises.iter().map(|own| own[class as usize]);
-            let normal = trimmed(each.clone().map(|it| it.1), self.most_trimmed);
-            trimmed(each.map(|it| it.0.pps), self.most_trimmed) > normal / 2.0
-        };
-        let risen = || Class::ALL.into_iter().filter(|&class| has_risen(class));
-        let common: Vec<_> = risen().filter(is_common).collect();
-        let classes = if common.is_empty() { risen().collect() } else { common };
-        let size = |(strand, own): (&Strand, &[(Size, f32); CLASSES])| {
-            let own = classes.iter().map(|&class| own[class as usize]).filter(|it| it.0.pps > it.1 / 2.0);
-            let sum = own.map(|it| it.0).reduce(|a, b| Size { pps: a.pps + b.pps, bps: a.bps + b.bps });
-            Some((strand.router.vantage, sum?))
-        };
-        self.strands.iter().zip(&rises).filter_map(size).collect()
-    }
+/// A bit for each class that a shape draws on.
+pub fn class_bits(shape: Shape) -> u32 {
+    classes(shape).iter().fold(0, |bits, &class| bits | 1 << class as u32)
 }
 
 /// The classes that a shape draws on.

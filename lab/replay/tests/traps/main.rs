@@ -14,4 +14,5 @@ mod restarts;
 mod revisions;
 mod services;
 mod silence;
+mod sizes;
 mod split;
