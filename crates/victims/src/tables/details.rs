@@ -22,6 +22,8 @@ const PAIRS: usize = 512;
 const REPEAT: f32 = 32.0;
 /// The acknowledgements of a download at 50 Mbit/s.
 const CONNECTION_PPS: f32 = 2e3;
+/// With so many long NTP packets for each short one, the rule for `ntp` drops nearly all of a flood.
+const LONG_FOR_EACH_SHORT: f32 = 8.0;
 
 impl View<'_> {
     /// Fills in the rest of a table whose figures are promising.
@@ -37,6 +39,7 @@ impl View<'_> {
             shaped.extend(strand.entries.iter().filter(|entry| sieve.passes(entry)));
 
             self.describe(row, &shaped, shared);
+            row.reflectors = reflectors(&shaped, strand.entries);
             // Uploads show by their pushes, but not in cached flows.
             let is_pushed = table.shape == Shape::Only(Bulk) && !strand.router.is_slow;
             if Demand::of(table.shape).is_connected && !is_pushed {
@@ -89,20 +92,30 @@ impl View<'_> {
         row.latest_ms = late.age(self.now) as u16;
         row.last_ms = row.latest_ms.saturating_add(late.span_ms);
         row.sources = scattered().take(SOURCES).map(|entry| entry.source).collect();
-        if !shaped.iter().any(|entry| matches!(entry.class, Amplified | Service)) {
-            return;
-        }
-        let mut reflected = [0; 32];
-        // The rule for `ntp` spares short packets, so a flood of those must not get that name.
-        for entry in shaped
-            .iter()
-            .filter(|own| own.class == Amplified || (own.class == Service && own.source_port != 123))
-        {
+    }
+}
+
+/// A bit for each reflector that a router's samples of a shape come from. `all` are its samples of any shape.
+fn reflectors(shaped: &[&Entry], all: &[Entry]) -> u32 {
+    if !shaped.iter().any(|entry| matches!(entry.class, Amplified | Service)) {
+        return 0;
+    }
+    // The rule for `ntp` spares short packets, so a flood of those must not get that name. The few that end
+    // the long answers of a heavy flood are no flood of their own.
+    let is_short_ntp = |entry: &Entry| entry.class == Service && entry.source_port == 123;
+    let ntp = |class: Class| -> f32 {
+        all.iter().filter(|it| it.class == class && it.source_port == 123).map(|it| it.weight).sum()
+    };
+    let are_ends = 2 * shaped.iter().filter(|entry| is_short_ntp(entry)).count() > shaped.len()
+        && ntp(Amplified) > LONG_FOR_EACH_SHORT * ntp(Service);
+    let mut reflected = [0; 32];
+    for entry in shaped.iter().filter(|it| matches!(it.class, Amplified | Service)) {
+        if are_ends || !is_short_ntp(entry) {
             Class::reflector(entry.source_port).into_iter().for_each(|place| reflected[place] += 1);
         }
-        let named = (0..).zip(reflected).filter(|&(_, count)| count > shaped.len() / 16);
-        row.reflectors = named.fold(0, |bits, (place, _): (u32, usize)| bits | 1 << place);
     }
+    let named = (0..).zip(reflected).filter(|&(_, count)| count > shaped.len() / 16);
+    named.fold(0, |bits, (place, _): (u32, usize)| bits | 1 << place)
 }
 
 /// How many of the samples open connections explain, judging by how often a source and port come back.

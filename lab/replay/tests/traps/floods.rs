@@ -281,3 +281,17 @@ fn traffic_of_the_usual_mix_is_a_flood_on_the_host_that_fills_most_links() {
         }
     }
 }
+
+#[test]
+fn an_ntp_flood_is_also_udp_only_if_much_of_it_is_short() {
+    const SHORT: Packet = |rng| Sample { length: rng.random_range(126..300), ..NTP(rng) };
+    for (short, vectors) in [(6e5, &[Vector::Ntp][..]), (6e6, &[Vector::Ntp, Vector::Udp])] {
+        let flood = |packet, pps| stream(packet, "10.1.2.3", pps, 0..8, WARM..35.0);
+        let mut network = Network::new(Setup::default(), [flood(NTP, 2e7), flood(SHORT, short)]);
+        let named = &network.run(42.0).assert_one("10.1.2.3", WARM..30.1, 36.0..41.0).vectors;
+        assert!(
+            named.len() == vectors.len() && vectors.iter().all(|it| named.contains(it)),
+            "{short}: {named:?}"
+        );
+    }
+}
