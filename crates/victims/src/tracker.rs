@@ -201,6 +201,10 @@ impl Tracker {
         if now >= self.polled + millis(Mono(LEASE)) {
             self.waking_until = now + WAKING_MS;
         }
+        // What passed in a long stall was lost. It was no lull, so it is not learned as one.
+        if now >= self.polled + u64::from(LONGEST_MS) {
+            self.intake.watches.iter_mut().for_each(|watch| watch.learned = now);
+        }
         if now >= self.polled + 20 {
             self.intake.fold(now, now - self.polled);
             self.polled = now;
@@ -408,6 +412,12 @@ impl Tracker {
     pub fn restore(&mut self, now: Mono, saved: &[u8]) -> Result<(), Unreadable> {
         self.now = self.now.max(millis(now));
         saved::restore(&mut self.intake, self.now, saved)
+    }
+
+    /// Takes, from what another cell's tracker saved, the normals of the routers that have just moved here.
+    pub fn adopt(&mut self, now: Mono, saved: &[u8]) -> Result<(), Unreadable> {
+        self.now = self.now.max(millis(now));
+        saved::adopt(&mut self.intake, self.now, saved)
     }
 }
 

@@ -355,8 +355,16 @@ impl Watch {
         self.keep(normals, learning);
     }
 
+    /// Takes normals that were learned elsewhere, for routers that have none here.
+    pub fn add_normals(&mut self, more: Vec<Normal>, learning: &mut Learning) {
+        self.normals.iter().for_each(|own| learning.routers[own.router as usize].normals -= 1);
+        let mut normals: Vec<_> = self.normals.drain(..).chain(more).map(|own| (own, 0)).collect();
+        normals.sort_unstable_by_key(|(own, _)| (own.router, own.class));
+        self.keep(normals, learning);
+    }
+
     /// Keeps the normals that matter, pools the small ones, and sets the gauges' drains. `normals` are sorted as its own are.
-    pub fn keep(&mut self, normals: Vec<(Normal, usize)>, learning: &mut Learning) {
+    fn keep(&mut self, normals: Vec<(Normal, usize)>, learning: &mut Learning) {
         // By class, and the largest rate first.
         let order = |(place, (own, _)): (usize, &(Normal, usize))| {
             let rate = own.pps / (learning.weight)(&learning.routers[own.router as usize], own.class);

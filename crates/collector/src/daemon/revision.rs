@@ -92,19 +92,30 @@ impl Revision {
             places.extend(routers.iter().enumerate().map(|(place, router)| (router.vantage, (cell, place))));
         }
         let twin = |cells: &[SharedCell], tag| cells.iter().position(|cell| cell.tag == tag);
-        for cell in self.cells.iter_mut().filter(|cell| twin(&old.cells, cell.tag).is_none()) {
-            let mut homes: Vec<_> =
-                cell.routers.iter().filter_map(|it| Some(places.get(&it.vantage)?.0)).collect();
+        // For each cell, the other cells that its routers come from. The one that gives most is last.
+        let homes = |cell: &SharedCell| {
+            let homes = cell.routers.iter().filter_map(|it| Some(places.get(&it.vantage)?.0));
+            let mut homes: Vec<_> = homes.filter(|&home| old.cells[home].tag != cell.tag).collect();
             homes.sort_unstable();
-            if let Some(home) = homes.chunk_by(usize::eq).max_by_key(|run| run.len()) {
-                let parent = &old.cells[home[0]].state.lock().reporter;
-                cell.state.get_mut().reporter.inherit(clock::read().now.mono, parent);
-            }
+            let mut runs: Vec<_> = homes.chunk_by(usize::eq).collect();
+            runs.sort_by_key(|run| run.len());
+            runs.into_iter().map(|run| run[0]).collect()
+        };
+        let homes: Vec<Vec<_>> = self.cells.iter().map(homes).collect();
+        // A cell drops the normals of its leavers as it succeeds, so those are taken first.
+        let mut normals = HashMap::new();
+        for &home in homes.iter().flatten() {
+            normals.entry(home).or_insert_with(|| old.cells[home].state.lock().reporter.normals());
         }
-        for SharedCell { tag, routers, state, .. } in &mut self.cells {
+        let now = clock::read().now.mono;
+        for (SharedCell { tag, routers, state, .. }, mut homes) in self.cells.iter_mut().zip(homes) {
+            let reporter = &mut state.get_mut().reporter;
             if let Some(twin) = twin(&old.cells, *tag) {
-                state.get_mut().reporter.succeed(&mut old.cells[twin].state.get_mut().reporter);
+                reporter.succeed(&mut old.cells[twin].state.get_mut().reporter);
+            } else if let Some(home) = homes.pop() {
+                reporter.inherit(now, &normals[&home]);
             }
+            homes.iter().for_each(|home| reporter.adopt(now, &normals[home]));
             for (place, router) in routers.iter().enumerate() {
                 if let Some(&(cell, from)) = places.get(&router.vantage) {
                     state.get_mut().take_router(

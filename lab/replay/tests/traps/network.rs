@@ -162,6 +162,12 @@ impl Network {
         self
     }
 
+    /// Nothing runs until then, and what the routers send is lost.
+    pub fn pause(&mut self, until_s: f64) -> &mut Self {
+        self.millis = (until_s * 1e3) as u64;
+        self
+    }
+
     fn deliver(&mut self, router: usize, from: Mono, at: f64) {
         let (mut samples, to) = (Vec::new(), self.now());
         let (is_slow, (mut from, mut seconds)) = (self.setup.cache.is_some(), (from, 0.005));
@@ -229,6 +235,21 @@ impl Network {
         }
         let old = self.replace_judge();
         self.region.judge.succeed(&old);
+        self
+    }
+
+    /// The first two trackers exchange their routers, as two cells of one collector can.
+    pub fn exchange_routers(&mut self) -> &mut Self {
+        let (now, prefixes) = (self.now(), Arc::new(Prefixes::new(&self.list)));
+        let [first, second, ..] = &mut self.region.trackers[..] else { panic!("there is one tracker") };
+        let saved = [first.1.save(), second.1.save()];
+        std::mem::swap(&mut first.1, &mut second.1);
+        for ((routers, tracker), saved) in [first, second].into_iter().zip(saved) {
+            let mut next =
+                Tracker::new(routers, self.setup.routers, tolerance(&self.setup), prefixes.clone(), 7);
+            tracker.revise(&mut next);
+            tracker.adopt(now, &saved).unwrap();
+        }
         self
     }
 

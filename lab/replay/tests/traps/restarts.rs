@@ -114,3 +114,14 @@ fn a_cold_start_finds_the_flooded_host_inside_an_open_prefix() {
         assert!(host.began < prefix.ended.unwrap() + 1.0 && host.ended.unwrap() > 80.0, "{host:?}");
     }
 }
+
+#[test]
+fn a_pause_of_minutes_leaves_the_normals_as_they_were() {
+    for setup in layouts() {
+        let streams =
+            [stream(GRE_HUB, HOST, 3e5, 0..8, ALWAYS), stream(GRE_HUB, HOST, 3e6, 0..8, 440.0..445.0)];
+        let mut network = Network::new(Setup { weight: 4096, ..setup }, streams);
+        network.run(60.0).pause(400.0).run(440.0).assert_calm();
+        network.run(452.0).assert_one(HOST, 440.0..441.0, 446.0..451.0);
+    }
+}

@@ -4,7 +4,7 @@ use floodwatch_model::groups::Listing;
 use floodwatch_model::names::VantageId;
 
 use crate::network::{ALWAYS, Network, Setup, WARM, layouts, net, stream};
-use crate::packets::{ICMP, SYN, WEB};
+use crate::packets::{GRE_HUB, ICMP, SPRAY, SYN, WEB};
 
 const HOST: &str = "10.1.2.3";
 
@@ -78,5 +78,15 @@ fn a_guard_in_the_cell_of_the_entrances_does_not_double_the_size() {
             let flood = network.run(40.0).assert_one(HOST, WARM..30.1, 36.0..37.0);
             assert!((1.6e6..2.6e6).contains(&(flood.rate.pps as f64)), "{flood:?}");
         }
+    }
+}
+
+#[test]
+fn routers_that_move_to_another_cell_keep_their_normals() {
+    for start in [WARM, 43.0] {
+        let streams =
+            [stream(GRE_HUB, "10.7.0.1", 3e5, 0..8, ALWAYS), stream(SPRAY, HOST, 1e5, 0..8, start..90.0)];
+        let mut network = Network::new(Setup { senders: 2, ..Setup::default() }, streams);
+        network.run(40.0).exchange_routers().run(99.0).assert_one(HOST, start..start + 1.0, 91.0..97.0);
     }
 }
