@@ -6,9 +6,9 @@
 
 **Cause** The ten minutes ran from when each server took the revision.
 
-**Fix** They run from the revision's date. A server that skips a revision cannot tell which one added a router, so it counts none as joining. Nor does it for a revision with no date.
+**Fix** They run from the revision's date. A server that takes a revision late, or skips one, counts no router as joining.
 
-**What did not work** Nothing else was tried.
+**What did not work** The first fix gave a late server what was left of the ten minutes. An independent test then had such a server end an attack whose new routers had carried the flood and fallen silent before it started.
 
 **Cost** Such a judge reads unknown while many new routers are silent. Other judges can still vouch.
 

@@ -128,3 +128,12 @@ fn a_lone_vantage_with_a_file_of_0_3_0_takes_a_new_key_and_a_new_judge() {
     sleep(SETTLE);
     wait_for("it to be heard", || site.run("vantages --config reader.toml", 0).contains("source is silent"));
 }
+
+#[test]
+fn a_collector_that_starts_on_a_file_that_was_never_applied_goes_back() {
+    let mut network = Network::start("http");
+    network.site.revise(|file| file.tolerated_liars = 0.2);
+    Site::copy(network.site.path("collectors"), network.site.path("far"));
+    network.restart_collectors();
+    wait_for("the ledger's revision", || network.collector_log(0).contains("revision 2 is in force"));
+}

@@ -105,6 +105,9 @@ impl Cell {
         if exporter.router.is_partial() {
             self.reporter.on_partial(router);
         }
+        if exporter.router.has_grown() {
+            self.reporter.on_grown(router);
+        }
         result != Err(Refused::Duplicate)
     }
 

@@ -165,9 +165,13 @@ impl Reporter {
         }
     }
 
-    /// Its deliveries so far have shown only a part of its traffic, so nothing that was learned from them holds.
-    pub(crate) fn on_partial(&mut self, router: usize) {
+    /// What was learned from a part of its traffic would make a flood of the rest.
+    pub(crate) fn on_grown(&mut self, router: usize) {
         self.tracker.make_cold(router);
+    }
+
+    /// Its deliveries show only a part of its link.
+    pub(crate) fn on_partial(&mut self, router: usize) {
         self.vantages[router].link = Link::new(None, self.roster);
     }
 

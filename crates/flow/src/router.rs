@@ -118,7 +118,7 @@ impl Router {
         };
         self.quality.on_batch(&batch);
         if let Some(feed) = self.netflow.as_mut().filter(|_| is_netflow) {
-            feed.coverage.on_batch(now, &batch, self.quality.is_unscaled());
+            feed.coverage.on_batch(now, &batch, self.quality.is_unscaled(), || feed.decoder.knowledge());
         }
         self.background.on_samples(now, &scratch.samples);
         counters.datagrams += 1;
@@ -182,6 +182,12 @@ impl Router {
     #[inline]
     pub fn is_partial(&self) -> bool {
         self.netflow.as_ref().is_some_and(|feed| feed.coverage.is_partial)
+    }
+
+    /// Whether some of what was missing may count from its latest datagram on.
+    #[inline]
+    pub fn has_grown(&self) -> bool {
+        self.netflow.as_ref().is_some_and(|feed| feed.coverage.has_grown)
     }
 
     pub fn counters(&self) -> &Counters {

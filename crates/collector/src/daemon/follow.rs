@@ -82,7 +82,9 @@ impl Follower {
                 && let Ok(offer) = fetcher.offer().await
             {
                 silent = 0;
-                if let Some(offer) = offer
+                // What it started with may never have been applied. What it has fetched since was.
+                let has_fetched = !self.fetched.borrow().is_empty();
+                if let Some(offer) = offer.filter(|offer| offer.revision > plan.revision || !has_fetched)
                     && let Err(why) = self.take(&fetcher, offer).await
                 {
                     warn!("cannot take revision {} from {server}: {why:#}", offer.revision);

@@ -3,6 +3,8 @@
 //! Until a template or a rate has come, only a part of the traffic counts. A normal that is learned from that part
 //! makes a flood of the rest, the moment that it counts too.
 
+use std::mem::replace;
+
 use crate::batch::Batch;
 use crate::timing::{Micros, SECOND};
 
@@ -16,7 +18,10 @@ pub struct Coverage {
     credit: Micros,
     has_guessed: bool,
     has_scaled: bool,
+    knowledge: usize,
     pub is_partial: bool,
+    /// Whether more of a partial router's traffic may count from the latest datagram on.
+    pub has_grown: bool,
 }
 
 impl Coverage {
@@ -25,9 +30,16 @@ impl Coverage {
         Self { credit: HARMLESS, ..Self::default() }
     }
 
-    /// `is_short` says whether many of its recent records had no rate or no template.
+    /// `is_short` says whether many of its recent records had no rate or no template. `knowledge` rises with each
+    /// new one.
     #[inline]
-    pub fn on_batch(&mut self, now: Micros, batch: &Batch, is_short: bool) {
+    pub fn on_batch(
+        &mut self,
+        now: Micros,
+        batch: &Batch,
+        is_short: bool,
+        knowledge: impl FnOnce() -> usize,
+    ) {
         let elapsed = now - self.latest.replace(now).unwrap_or(now);
         self.credit = if is_short {
             self.credit.saturating_sub(elapsed)
@@ -35,8 +47,14 @@ impl Coverage {
             (self.credit + elapsed).min(HARMLESS)
         };
         let was_guess_wrong = self.has_guessed && !self.has_scaled && batch.scaled > 0;
+        let is_first_rate = !self.has_scaled && batch.scaled > 0;
         self.has_guessed |= batch.guessed > 0;
         self.has_scaled |= batch.scaled > 0;
-        self.is_partial = was_guess_wrong || (is_short && self.credit == 0);
+        let was_partial = replace(&mut self.is_partial, was_guess_wrong || (is_short && self.credit == 0));
+        self.has_grown = was_guess_wrong || was_partial && (is_first_rate || !self.is_partial);
+        if self.is_partial {
+            let knowledge = knowledge();
+            self.has_grown |= replace(&mut self.knowledge, knowledge) < knowledge;
+        }
     }
 }

@@ -69,6 +69,11 @@ impl Decoder {
         admitted
     }
 
+    /// How many templates and rates it has.
+    pub fn knowledge(&self) -> usize {
+        self.templates.count() + self.sessions.all.iter().map(|session| session.rates.count()).sum::<usize>()
+    }
+
     /// Reads the datagram that has just been admitted.
     #[inline(always)]
     pub fn decode<'a>(

@@ -44,6 +44,10 @@ impl Numbering {
         self.latest.map(|(latest, _)| message.sequence.wrapping_sub(latest).cast_signed().unsigned_abs())
     }
 
+    pub fn is_beyond(&self, message: &Message) -> bool {
+        self.latest.is_some_and(|(latest, _)| message.sequence.wrapping_sub(latest).cast_signed() > 0)
+    }
+
     #[inline]
     pub fn is_next(&self, message: &Message) -> bool {
         self.latest.is_some_and(|(latest, records)| {

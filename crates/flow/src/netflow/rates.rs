@@ -85,6 +85,10 @@ impl Rates {
         }
     }
 
+    pub fn count(&self) -> usize {
+        self.known.len()
+    }
+
     pub fn set_timeout(&mut self, template: Option<u16>, seconds: u16) {
         if self.timeouts.len() < MAX_SCOPES || self.timeouts.contains_key(&template) {
             self.timeouts.insert(template, seconds);

@@ -29,6 +29,8 @@ pub struct Session {
     /// Unknown if an earlier release saved it.
     pub port: Option<u16>,
     pub heard: Micros,
+    /// Its longest recent pause, and when that ended.
+    pause: (Micros, Micros),
     uptime_ms: Option<u32>,
     /// Whether it has announced a template for traffic, and whether it has sent any since we started.
     pub describes_traffic: bool,
@@ -86,6 +88,10 @@ impl Sessions {
             _ => self.find(now, own, message, has_template)?,
         };
         let session = &mut self.all[place];
+        let pause = now.saturating_sub(session.heard);
+        if pause > session.pause.0 || now > session.pause.1 + MEMORY {
+            session.pause = (pause, now);
+        }
         (session.port, session.heard, session.uptime_ms) = (Some(port), now, message.uptime_ms);
         session.numbering.remember(fingerprint);
         Ok(Admitted { place, id: session.id, is_copy: false })
@@ -106,7 +112,13 @@ impl Sessions {
         let goes_on = |it: &Session| match message.announces() {
             true => !message.is_first() && (it.port.is_none() || it.numbering.is_next(message)),
             // It is no other process's, or that one is not at work.
-            false => has_template(it.id) && (it.is_near(message) || !it.has_traffic || it.has_gone(now)),
+            false => {
+                has_template(it.id)
+                    && (it.is_near(message)
+                        || !it.has_traffic
+                        || it.has_gone(now)
+                        || it.resumes(now, message))
+            }
         };
         let siblings =
             self.all.iter().enumerate().filter(|(_, it)| it.domain == message.domain && goes_on(it));
@@ -131,6 +143,7 @@ impl Sessions {
             domain,
             port: None,
             heard: now,
+            pause: (0, now),
             uptime_ms: None,
             describes_traffic: false,
             has_traffic: false,
@@ -157,6 +170,11 @@ impl Sessions {
 impl Session {
     fn has_gone(&self, now: Micros) -> bool {
         now > self.heard + MEMORY
+    }
+
+    /// Whether it has fallen silent against its habit, and these numbers go on from its own, as after an outage.
+    fn resumes(&self, now: Micros, message: &Message) -> bool {
+        now > self.heard + SECOND.max(4 * self.pause.0) && self.numbering.is_beyond(message)
     }
 
     fn is_near(&self, message: &Message) -> bool {

@@ -151,6 +151,8 @@ fn a_router_whose_records_are_partly_unread_supports_no_clear_and_teaches_no_nor
     };
     let arrivals: Vec<_> = (0..9000).step_by(10).map(export).collect();
     assert!(play(arrivals[..499].to_vec()).router.is_partial());
+    let has_grown = [499, 501].map(|count| play(arrivals[..count].to_vec()).router.has_grown());
+    assert_eq!(has_grown, [false, true], "its victims' normals hold while the same part is missing");
     let trace = play(arrivals);
     trace.assert_status(1000..5000, Err(NoRate));
     trace.assert_status(6500..9000, Ok(()));

@@ -87,3 +87,11 @@ fn a_rate_ends_when_it_is_taken_back_or_no_longer_repeated() {
         play(from_port(1, process(Ipfix, 9, 0..60_000, rate))).assert_steady(100..59_900, 1e6);
     }
 }
+
+#[test]
+fn a_process_is_followed_to_a_new_port_after_an_outage() {
+    let is_heard = |it: &Arrival| !(4_500_000..20_100_000).contains(&it.0);
+    let sent = process(Ipfix, 9, 0..21_000, |_| Some(100)).into_iter().filter(is_heard);
+    play(sent.map(|it| (1 + u16::from(it.0 > 4_500_000), it)).collect())
+        .assert_steady(20_300..20_900, 100_000.0);
+}

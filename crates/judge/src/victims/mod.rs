@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_model::attack::{Flood, Recorded, Unconfirmed, VictimNews};
-use floodwatch_model::claim::{BadPage, Page};
+use floodwatch_model::claim::{BadPage, Finding, Page};
 use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::time::{Mono, Now, TICK, UnixMs};
@@ -171,13 +171,18 @@ impl Judge {
         let (mut floods, mut calms, mut holds) = (Vec::new(), Vec::new(), Vec::new());
         for key in keys {
             let Some(dossier) = self.dossiers.get(&key) else { continue };
-            // A carpet speaks for its parts while it is seen. After that, what is left of it begins anew.
-            let is_due = |victim: &IpNet| {
-                let is_over =
-                    |wider: &Dossier| wider.confirmed().any(|it| it.finding.victim.contains(victim));
-                dossier.covers(*victim) || !self.wider(key, dossier.owner).any(is_over)
+            // A carpet that is seen speaks for its parts, if it has their vectors. After that, what is left of it
+            // begins anew.
+            let is_due = |part: &&Finding| {
+                let speaks_for = |whole: &Finding| {
+                    whole.victim.contains(&part.victim)
+                        && part.vectors.iter().all(|vector| whole.vectors.contains(vector))
+                };
+                let is_over = |wider: &Dossier| wider.confirmed().any(|it| speaks_for(&it.finding));
+                dossier.covers(part.victim) || !self.wider(key, dossier.owner).any(is_over)
             };
-            let due: Vec<_> = dossier.confirmed().map(|it| it.finding.victim).filter(is_due).collect();
+            let due: Vec<_> =
+                dossier.confirmed().map(|it| &it.finding).filter(is_due).map(|it| it.victim).collect();
             let Some(dossier) = self.dossiers.get_mut(&key) else { continue };
             let flood = |victim| dossier.flood(clocks, victim, &self.groups, self.unrecorded);
             floods.extend(due.into_iter().filter_map(flood));

@@ -8,6 +8,7 @@ use floodwatch_record::Revision;
 
 use super::Node;
 use crate::action::Action;
+use crate::region::Region;
 
 /// Servers have this long from a revision's date to take it, so that a routine change costs no readiness.
 pub const REVISION_GRACE: Duration = Duration::from_secs(2);
@@ -63,6 +64,9 @@ impl Node {
         let time = self.time(now).best;
         let left = |at| REVISION_GRACE.saturating_sub(time.since(at));
         self.grace = revised.map(|revised| (revised.from, now.mono + left(revised.at)));
+        if self.lacked_revision(now.mono).is_some() {
+            self.regions.values_mut().for_each(Region::forget_calm);
+        }
         self.log.set_members(revision.members.iter().cloned());
         self.actions.push_back(Action::Revision(revision));
     }

@@ -32,6 +32,10 @@ impl Links {
         self.calm = cells.map(|cell| (cell.clone(), old.remove(&cell).flatten())).collect();
     }
 
+    pub(super) fn forget_calm(&mut self) {
+        self.calm.values_mut().for_each(|calm| *calm = None);
+    }
+
     pub(super) fn has_cells(&self) -> bool {
         !self.calm.is_empty()
     }

@@ -124,6 +124,10 @@ impl Region {
         self.links.set_cells(cells);
     }
 
+    pub(crate) fn forget_calm(&mut self) {
+        self.links.forget_calm();
+    }
+
     /// Returns whether it tells of a new flood, as do `on_flood` and `on_kept`. `schedule` is what its judge knew.
     pub(crate) fn on_finding(
         &mut self,
@@ -159,6 +163,12 @@ impl Region {
             }
             // A judge that takes the attack for open may date a new flood by the old.
             episode.begin.began = if flood.since > before { flood.since } else { flood.seen };
+        }
+        let around = flood.victim.into_iter().flat_map(|victim| state.covering(victim));
+        for key in around
+            .filter(|key| state.open()[key].victim != flood.victim && flood.seen >= state.open()[key].began)
+        {
+            self.watch.on_part(key, &state.open()[&key], flood);
         }
         self.on_episode(state, time, episode)
     }

@@ -162,6 +162,16 @@ impl Watch {
         before
     }
 
+    /// A flood inside a carpet gets no attack of its own, so the carpet's must name its vectors.
+    pub(super) fn on_part(&mut self, key: Key, begin: &Begin, flood: &Flood) {
+        let (vectors, source_ports) = (flood.vectors.clone(), flood.source_ports.clone());
+        let profile = &mut self.entry(key, begin).profile;
+        Arc::make_mut(profile).merge(&Profile { vectors, source_ports, ..Profile::default() });
+        if profile.outgrows(&begin.profile) {
+            self.changed.insert(key);
+        }
+    }
+
     /// Takes a pending flood, if an open attack is its own.
     pub(super) fn on_episode(&mut self, state: &RegionState, time: Time, episode: &Episode) {
         let victim = episode.begin.victim;

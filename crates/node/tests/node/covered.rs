@@ -1,6 +1,6 @@
 //! Which kept floods need a record of their own, and when they are over.
 
-use floodwatch_model::attack::{Basis, Entrance, Flood};
+use floodwatch_model::attack::{Basis, Entrance, Flood, Vector};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::verdict::Ruling::{Attack, Clear};
@@ -330,4 +330,15 @@ fn stamps_that_jumped_in_an_outage_are_dated_by_their_arrival_even_once_they_hav
     cluster.cut_off(&[]);
     cluster.run(3000);
     assert_eq!(dates(&cluster, A), [(onset, Some(onset + ms(1000)))]);
+}
+
+#[test]
+fn a_flood_on_a_host_inside_an_open_carpet_adds_its_vectors_to_that_attack() {
+    let mut cluster = Cluster::calm();
+    cluster.flood(0, NET, 100_000);
+    let inside = Flood { vectors: vec![Vector::Ntp], ..flood(net(A), 900_000, cluster.time()) };
+    cluster.hosts[3].judge.floods.insert(net(A), inside);
+    cluster.run(1500);
+    let open = cluster.hosts[1].node.open_attacks(None).unwrap().newest(None, 9);
+    assert!(open.len() == 1 && open[0].vectors.contains(&Vector::Ntp), "{open:?}");
 }

@@ -85,3 +85,22 @@ fn the_calm_of_a_judge_with_another_revision_counts_nowhere() {
         assert_eq!(reads(&cluster), [Status::Unknown; 4]);
     }
 }
+
+#[test]
+fn what_its_own_judge_found_calm_before_it_knew_of_a_revision_is_forgotten() {
+    let mut cluster = at_revision_1();
+    cluster.cut_off(&[0]);
+    log(&mut cluster, 2);
+    cluster.revise(&[1, 2, 3], 2, &CELLS);
+    cluster.run(5000);
+    cluster.cut_off(&[]);
+    while cluster.hosts[0].node.lacked_revision(cluster.now(0).mono).is_none() {
+        cluster.run(10);
+    }
+    cluster.hosts[0].judge = Default::default();
+    cluster.revise(&[0], 2, &CELLS);
+    for _ in 0..50 {
+        cluster.run(20);
+        assert_eq!(cluster.east_on(0).status, Status::Unknown);
+    }
+}

@@ -13,6 +13,7 @@ use floodwatch_model::names::{CellName, RegionName, VantageId};
 use floodwatch_model::time::{Mono, Now};
 use floodwatch_model::wire::DropReason;
 use floodwatch_model::wire::note::Relearn;
+use floodwatch_node::REVISION_GRACE;
 use ipnet::IpNet;
 use parking_lot::{Mutex, MutexGuard};
 
@@ -133,7 +134,9 @@ impl Judges {
 
     /// Goes on to the revision of `next`. A region whose cells, senders and prefixes are the same keeps its judge.
     pub fn revise(&mut self, now: Mono, mut next: Self, age: Option<Duration>) {
-        let added = age.and_then(|age| Some(now + JOINING.checked_sub(age)?));
+        // A server that comes late cannot tell which routers have been heard since, and have fallen silent.
+        let age = age.filter(|&age| age < REVISION_GRACE);
+        let added = age.map(|age| now + (JOINING - age));
         for (vantage, joining) in &mut next.vantages {
             *joining = self.vantages.get(vantage).map_or(added, |&until| until);
         }
@@ -155,6 +158,11 @@ impl Judges {
             }
         }
         self.vantages = next.vantages;
-        self.former.push((now + OVERLAP, mem::replace(&mut self.current, next.current)));
+        let former = mem::replace(&mut self.current, next.current);
+        // Those of a server that was behind know too few routers, and what they say now goes out as current.
+        match age.is_some() {
+            true => self.former.push((now + OVERLAP, former)),
+            false => self.former.clear(),
+        }
     }
 }

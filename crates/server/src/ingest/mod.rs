@@ -11,6 +11,7 @@ mod uptake;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -95,6 +96,11 @@ impl Ingest {
     /// The log names the revision that this server runs, so senders may have it.
     pub fn offer_revision(&self) {
         self.0.parts.offer();
+    }
+
+    /// None without a quorum.
+    pub fn confirm_revision(&self, number: Option<u64>) {
+        self.0.parts.confirmed.store(number.unwrap_or(0), Relaxed);
     }
 
     /// Senders with an earlier one are behind from now on.

@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -34,6 +34,8 @@ pub struct Parts {
     queued: Mutex<HashMap<Sender, u32>>,
     queue: SyncSender<Asked>,
     pub uptake: Mutex<Uptake>,
+    /// The revision that a quorum has just confirmed to be the last, or 0.
+    pub confirmed: AtomicU64,
 }
 
 struct Asked {
@@ -47,7 +49,7 @@ struct Asked {
 /// What one revision has for its senders.
 struct Catalogue {
     config: ServerConfig,
-    /// Senders never go back, so they get nothing that the log has not named.
+    /// Senders get nothing that the log has not named.
     is_offered: AtomicBool,
     generations: HashMap<Sender, Vec<u16>>,
     tunnel_ends: Vec<IpNet>,
@@ -66,7 +68,8 @@ impl Parts {
         let mut uptake = Uptake::new(behind);
         uptake.set_senders(Instant::now(), judged_by(&config.topology, &config.name));
         let (catalogue, uptake) = (Catalogue::of(config).into(), uptake.into());
-        let parts = Arc::new(Self { catalogue, queued: Mutex::default(), queue, uptake });
+        let parts =
+            Arc::new(Self { catalogue, queued: Mutex::default(), queue, uptake, confirmed: 0.into() });
         let own = parts.clone();
         thread::Builder::new().name("parts".into()).spawn(move || own.serve(&questions, &port))?;
         Ok(parts)
@@ -105,7 +108,9 @@ impl Parts {
                 questions.recv_timeout(COUNT_EVERY)
             {
                 self.queued.lock().entry(key.sender).and_modify(|queued| *queued -= 1);
-                let answer = catalogue.answer(key.sender, question).unwrap_or(Answer::Nothing);
+                let answer = catalogue
+                    .answer(key.sender, question, self.confirmed.load(Relaxed))
+                    .unwrap_or(Answer::Nothing);
                 let held = if let Question::NewerThan(held) = question { held } else { 0 };
                 self.uptake.lock().on_asked(Instant::now(), key.sender, held);
                 port.answer(&origin, &answer.seal(&key, sequence));
@@ -135,11 +140,12 @@ impl Catalogue {
         })
     }
 
-    fn answer(&self, sender: Sender, question: Question) -> Option<Answer> {
+    fn answer(&self, sender: Sender, question: Question, confirmed: u64) -> Option<Answer> {
         let revision = self.config.cluster.revision;
         match question {
             _ if !self.is_offered.load(Relaxed) => None,
-            Question::NewerThan(held) if held < revision => {
+            // A sender's file may be of a revision that was never applied.
+            Question::NewerThan(held) if held < revision || held > revision && revision == confirmed => {
                 Some(Answer::Offer(Offer { revision, own: self.own(sender)?.1, prefixes: self.prefixes.1 }))
             }
             Question::Piece { revision: wanted, section, number } if wanted == revision => match section {
