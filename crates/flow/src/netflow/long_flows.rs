@@ -23,7 +23,7 @@ const MOST_FLOWS: usize = 4096;
 
 #[derive(Default)]
 pub struct LongFlows {
-    flows: HashMap<u64, Counted>,
+    flows: HashMap<u64, (Counted, Sweep)>,
     /// The time between two records of one flow, if any flow has had two.
     interval_ms: Option<u32>,
     /// The recent share of totals that did not grow with their flow. Some exporters' begin again in each record.
@@ -36,6 +36,15 @@ struct Counted {
     ended_ms: i64,
     packets: u64,
     bytes: u64,
+}
+
+/// The records with one key that left a cache together. They are of flows that differ in a field that we do not
+/// read, such as the ToS, so none of them goes on from another.
+#[derive(Clone, Copy)]
+struct Sweep {
+    came_ms: i64,
+    /// Where the span of the first of them begins.
+    from_ms: i64,
 }
 
 impl LongFlows {
@@ -53,17 +62,21 @@ impl LongFlows {
         if flow.counting == Counting::Delta && life_ms.is_some_and(|life| life < LEAST_TIMEOUT_MS) {
             return;
         }
-        let ended_ms = (now / MILLISECOND) as i64 - i64::from(end_ms);
+        let now_ms = (now / MILLISECOND) as i64;
+        let ended_ms = now_ms - i64::from(end_ms);
         let it = &flow.sample;
         let ends = (it.source, it.destination, it.source_port, it.destination_port, it.protocol);
         let key = self.flows.hasher().hash_one((ends, flow.input, flow.is_egress, start));
-        let before = self.flows.get(&key).copied().filter(|before| ended_ms < before.ended_ms + MEMORY_MS);
+        let before = self.flows.get(&key).copied().filter(|(it, _)| ended_ms < it.ended_ms + MEMORY_MS);
+        // Records with no start may be one flow's, however often they come.
+        let sweep_ms = if start.is_some() { LEAST_TIMEOUT_MS } else { 1 };
+        let sweep = before.map(|(_, it)| it).filter(|it| now_ms < it.came_ms + i64::from(sweep_ms));
         let mut counted = Counted { ended_ms, packets: flow.packets, bytes: flow.bytes };
         let span_ms = match before {
-            Some(before) => {
-                let interval_ms = (ended_ms - before.ended_ms).max(0) as u32;
+            Some((before, _)) => {
+                let interval_ms = (ended_ms - sweep.map_or(before.ended_ms, |it| it.from_ms)).max(0) as u32;
                 counted = self.subtract(flow, before, counted, start.is_some());
-                if interval_ms >= LEAST_TIMEOUT_MS {
+                if interval_ms >= LEAST_TIMEOUT_MS && sweep.is_none() {
                     // A flow's last record comes early.
                     let usual = self.interval_ms.map_or(0, |usual| usual - usual / 64);
                     self.interval_ms = Some(interval_ms.max(usual).min(MAX_TIMEOUT_MS));
@@ -80,7 +93,8 @@ impl LongFlows {
         if self.flows.len() >= if is_needed { MOST_FLOWS } else { FEW_FLOWS } {
             self.make_room(ended_ms);
         }
-        self.flows.insert(key, counted);
+        let sweep = sweep.unwrap_or(Sweep { came_ms: now_ms, from_ms: ended_ms - i64::from(span_ms) });
+        self.flows.insert(key, (counted, sweep));
     }
 
     /// Takes out of the record what has been counted, and gives the flow's counts with it.
@@ -135,8 +149,8 @@ impl LongFlows {
     #[cold]
     fn make_room(&mut self, now_ms: i64) {
         let mut flows: Vec<_> =
-            self.flows.drain().filter(|(_, it)| now_ms < it.ended_ms + MEMORY_MS).collect();
-        flows.sort_unstable_by_key(|(_, it)| std::cmp::Reverse(it.packets));
+            self.flows.drain().filter(|(_, (it, _))| now_ms < it.ended_ms + MEMORY_MS).collect();
+        flows.sort_unstable_by_key(|(_, (it, _))| std::cmp::Reverse(it.packets));
         self.flows.extend(flows.iter().take(flows.len() / 2).copied());
     }
 }

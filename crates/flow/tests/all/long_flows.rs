@@ -103,3 +103,24 @@ fn a_firewalls_teardown_does_not_count_its_updates_again() {
         assert_eq!(sum(records(35_000, record)), in_all);
     }
 }
+
+#[test]
+fn flows_that_differ_only_in_an_unread_field_are_each_spread_over_their_time() {
+    let kinds: [fn(u64) -> Vec<Element>; 3] =
+        [|ms| vec![time(152, ms - TIMEOUT_MS)], |_| vec![time(152, BEGAN_MS)], |_| vec![]];
+    // The first class may have fallen silent a while before the sweep.
+    for (start, silent_ms) in kinds.into_iter().flat_map(|start| [(start, 0), (start, 700)]) {
+        let class = |tos, ms, end_ms| {
+            let rest = [number(34, 2, 1), number(5, 1, tos), time(153, end_ms)];
+            flow(9, 80_000, &[&rest[..], &start(ms)].concat())
+        };
+        let mut exporter = Exporter::new(Ipfix);
+        let sweep = |ms| {
+            let both = [class(0, ms, ms - silent_ms), class(0xb8, ms, ms)];
+            (ms * 1000, exporter.message(ms, 2, &[&exporter.template(300, &both[0]), &data(300, &both)]))
+        };
+        let trace = play((BEGAN_MS + TIMEOUT_MS..=60_000).step_by(TIMEOUT_MS as usize).map(sweep).collect());
+        let spans: Vec<_> = trace.given.iter().map(|it| it.span_ms.end - it.span_ms.start).collect();
+        assert!(spans.len() > 2 && spans[2..].iter().all(|it| (4000.0..6000.0).contains(it)), "{spans:?}");
+    }
+}
