@@ -83,9 +83,18 @@ impl<'a> Message<'a> {
         self.first_set().filter(|&id| id >= FIRST_ID)
     }
 
-    pub(super) fn has_records(&self) -> bool {
+    fn set_ids(&self) -> impl Iterator<Item = u16> {
         let mut rest = self.body;
-        !self.announces() || std::iter::from_fn(|| next_set(&mut rest)).any(|(id, _)| id >= FIRST_ID)
+        std::iter::from_fn(move || next_set(&mut rest)).map(|(id, _)| id)
+    }
+
+    pub(super) fn has_records(&self) -> bool {
+        !self.announces() || self.set_ids().any(|id| id >= FIRST_ID)
+    }
+
+    /// Whether all its sets need a template. Templates may also come behind records (RFC 7011, section 3).
+    pub(super) fn has_only_records(&self) -> bool {
+        self.first_template().is_some() && self.set_ids().all(|id| id >= FIRST_ID)
     }
 
     /// Whether a process that has just started would send it.

@@ -124,7 +124,7 @@ impl Sessions {
             self.all.iter().enumerate().filter(|(_, it)| it.domain == message.domain && goes_on(it));
         match siblings.max_by_key(|(_, it)| (it.is_near(message), it.heard)) {
             Some((place, _)) => Ok(place),
-            None if message.first_template().is_some() => Err(Refused::NoTemplate),
+            None if message.has_only_records() => Err(Refused::NoTemplate),
             None => self.add(now, message.domain),
         }
     }

@@ -95,3 +95,16 @@ fn a_process_is_followed_to_a_new_port_after_an_outage() {
     play(sent.map(|it| (1 + u16::from(it.0 > 4_500_000), it)).collect())
         .assert_steady(20_300..20_900, 100_000.0);
 }
+
+#[test]
+fn templates_behind_records_begin_a_session() {
+    for format in [Ipfix, Netflow9] {
+        let mut exporter = Exporter { sequence: 500, ..Exporter::new(format) };
+        let record = [flow(9, 10, &[number(34, 2, 100), number(158, 4, 10_000), number(159, 4, 0)])];
+        let export = |ms: u64| {
+            let template = if ms % 1000 == 500 { exporter.template(300, &record[0]) } else { vec![] };
+            (ms * 1000, exporter.message(ms, 1, &[&data(300, &record), &template]))
+        };
+        play(from_port(1, (0..5000).step_by(10).map(export).collect())).assert_steady(600..4900, 100_000.0);
+    }
+}
