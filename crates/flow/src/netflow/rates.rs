@@ -11,6 +11,8 @@ use crate::timing::{Micros, SECOND};
 const MAX_SCOPES: usize = 2048;
 /// What has missed so many of its announcements no longer holds.
 const MISSED: u32 = 3;
+/// A process may repeat itself for this long as it starts, more often than it will later.
+const START: Micros = 8 * SECOND;
 pub const RATE_FIELDS: [Field; 3] = [Field::Rate, Field::Taken, Field::Probability];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -49,8 +51,10 @@ pub struct Rates {
     timeouts: HashMap<Option<u16>, u16>,
     /// Whether an options template has promised a rate.
     pub is_promised: bool,
-    /// The longest that it has taken to repeat a rate.
+    /// The longest that it has taken to repeat a rate, after its start.
     period: Option<Time>,
+    #[serde(skip)]
+    first_announced: Option<Micros>,
     #[serde(skip)]
     round: Time,
     /// Whether datagrams have been lost in this round, which may have held announcements.
@@ -101,10 +105,12 @@ impl Rates {
             self.known.clear();
         }
         let announced = now.map(|micros| Time { micros, ..self.round });
+        self.first_announced = self.first_announced.or(now);
         let old = self.known.insert(scope, Rate { rate, announced });
         self.is_changed |= old.is_none_or(|old| old.rate != rate);
         if let Some((now, then)) = announced.zip(old.and_then(|old| old.announced))
             && now.rounds > then.rounds
+            && self.first_announced.is_some_and(|first| now.micros >= first + START)
         {
             let Time { rounds, micros } = self.period.unwrap_or_default();
             let (rounds, micros) =

@@ -108,3 +108,19 @@ fn templates_behind_records_begin_a_session() {
         play(from_port(1, (0..5000).step_by(10).map(export).collect())).assert_steady(600..4900, 100_000.0);
     }
 }
+
+#[test]
+fn repeats_as_a_process_starts_are_not_its_period() {
+    for (times, apart_ms) in [(2, 1000), (3, 2000), (6, 1000)] {
+        let is_due = |ms: u64| ms.is_multiple_of(if ms < times * apart_ms { apart_ms } else { 40_000 });
+        let sent = process(Ipfix, 9, 0..90_000, |ms| is_due(ms).then_some(1000));
+        play(from_port(1, sent)).assert_steady(100..89_900, 1e6);
+    }
+}
+
+#[test]
+#[should_panic(expected = "times the truth")]
+fn known_bug_a_rate_outlasts_a_lengthening_of_its_timer() {
+    let rate = |ms: u64| (ms < 10_000 || ms.is_multiple_of(40_000)).then_some(1000);
+    play(from_port(1, process(Ipfix, 9, 0..50_000, rate))).assert_steady(13_100..49_900, 1e6);
+}
