@@ -31,11 +31,18 @@ impl Cluster {
         if self.now < self.plan.run.end {
             return false;
         }
-        let Some(what) = self.unhealed() else {
+        let ailment = self.unhealed();
+        let Some(what) = ailment.clone().or_else(|| self.open_attack()) else {
             return self.now >= *self.healed_since.get_or_insert(self.now) + PROBATION;
         };
         self.healed_since = None;
-        let is_late = self.now >= self.plan.run.end + LONGEST_HEALING + self.plan.longer_calm(&self.faults);
+        // Only an open attack gets the longer calm. Its end then needs a moment to reach every disk and stream.
+        if ailment.is_none() {
+            self.lingered = self.now;
+        }
+        let due = self.plan.run.end + LONGEST_HEALING;
+        let is_late =
+            self.now >= (self.lingered + PROBATION).clamp(due, due + self.plan.longer_calm(&self.faults));
         if is_late {
             self.insider.breach(
                 Promise::Progress,
@@ -88,8 +95,16 @@ impl Cluster {
         }
     }
 
-    /// None if the members are as wanted, and every server reads every region clear at the end of the log, has all of
-    /// it on disk, and has told every stream.
+    fn open_attack(&self) -> Option<String> {
+        self.serving().find_map(|(server, machine)| {
+            let statuses = machine.process.as_ref()?.feed.as_ref()?.statuses();
+            let is_open = statuses.regions.iter().any(|status| status.status == Status::Attack);
+            is_open.then(|| format!("server {server} still reads attack"))
+        })
+    }
+
+    /// None if the members are as wanted, and every server knows every region's status at the end of the log, has all
+    /// of it on disk, and has told every stream.
     fn unhealed(&self) -> Option<String> {
         let wanted: BTreeSet<_> = self.in_force().members().cloned().collect();
         let ailment = |machine: &Machine| {
@@ -99,8 +114,8 @@ impl Cluster {
             };
             let ailments = [
                 (
-                    feed.statuses().regions.iter().any(|status| status.status != Status::Clear),
-                    "does not read clear",
+                    feed.statuses().regions.iter().any(|status| status.status == Status::Unknown),
+                    "reads unknown",
                 ),
                 (process.node.members().is_none_or(|members| members.voters != wanted), "has other members"),
                 (process.node.topology() != self.in_force(), "has another revision"),

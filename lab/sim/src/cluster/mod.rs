@@ -59,6 +59,8 @@ pub struct Cluster {
     /// When an operator's command was last taken.
     commanded: UnixUs,
     healed_since: Option<UnixUs>,
+    /// When an open attack was last all that kept the cluster from being healed.
+    lingered: UnixUs,
 }
 
 impl Cluster {
@@ -92,6 +94,7 @@ impl Cluster {
             siege_shifts: T0,
             commanded: now,
             healed_since: None,
+            lingered: now,
             machines,
             readers,
             plan,
