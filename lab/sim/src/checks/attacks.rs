@@ -70,16 +70,21 @@ impl Insider {
         self.sightings.extend(floods.into_iter().map(sighting).filter(|it| owed.contains(&it.seen)));
     }
 
-    /// Whether some server saw the victim flooded before `span`, and then heard its region all through that.
-    fn has_heard(&self, region: &RegionName, victim: Option<IpNet>, span: Span) -> bool {
+    /// Whether some server saw the victim flooded before `span`, and then heard its region for `length` on end within that.
+    fn has_heard(&self, region: &RegionName, victim: Option<IpNet>, span: Span, length: Duration) -> bool {
         let saw = self
             .sightings
             .iter()
             .filter(|it| it.region == *region && it.victim == victim && it.seen <= span.start);
         saw.filter_map(|it| self.hearings.get(&(region.clone(), it.server))).any(|times| {
             let during = times.iter().copied().filter(|&at| span.contains(at)).chain([span.end]);
-            let mut last = span.start;
-            during.into_iter().all(|at| at.since(std::mem::replace(&mut last, at)) <= 3 * TICK)
+            let (mut since, mut last) = (span.start, span.start);
+            during.into_iter().any(|at| {
+                if at.since(std::mem::replace(&mut last, at)) > 3 * TICK {
+                    since = at;
+                }
+                at.since(since) >= length
+            })
         })
     }
 
@@ -131,8 +136,8 @@ impl Insider {
                 continue;
             }
             flaws.extend(
-                flaw(&attacks, place, &own, slack, is_plain, |span| {
-                    self.has_heard(region, attack.victim, span)
+                flaw(&attacks, place, &own, slack, is_plain, |span, length| {
+                    self.has_heard(region, attack.victim, span, length)
                 })
                 .or_else(|| late_end(&attacks, attack, &own, slack, truth, script))
                 .map(|(promise, what)| (promise, format!("{} {what}", attack.id))),
@@ -214,7 +219,7 @@ fn flaw(
     own: &[&Victim],
     slack: Duration,
     is_plain: bool,
-    was_heard: impl Fn(Span) -> bool,
+    was_heard: impl Fn(Span, Duration) -> bool,
 ) -> Option<(Promise, &'static str)> {
     let (attack, earlier) = (&attacks[place], &attacks[..place]);
     let floods: Vec<_> = own.iter().map(|flood| flood.span).collect();
@@ -252,9 +257,10 @@ fn flaw(
             .filter(|&start| start > first.end && start < attack.span.end);
         let is_after_calm = |start: UnixUs| {
             let calm = Span::new(start - CALM_BEFORE_CLEAR - slack, start);
+            let ends = floods.iter().filter(|flood| flood.start < start).map(|flood| flood.end);
+            let lull = Span::new(ends.fold(first.end, UnixUs::max), start);
             // Silence ends nothing, so calm that no judge could hear parts no floods.
-            !floods.iter().any(|flood| flood.overlaps(calm))
-                && was_heard(Span::new(first.end, first.end + calm.length()))
+            !floods.iter().any(|flood| flood.overlaps(calm)) && was_heard(lull, calm.length())
         };
         return starts.any(is_after_calm).then_some((Promise::Records, "merges two floods"));
     };
