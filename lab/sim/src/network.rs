@@ -1,8 +1,8 @@
 //! When, and how often, a message between two servers arrives.
 //!
 //! As on the real links, one that fits a datagram may be lost, repeated or overtaken. A larger one goes by a
-//! stream, which keeps its order, and makes up for a loss by being late. Each has its own queue, since what waits in
-//! the stream's socket holds up no datagram.
+//! stream, which keeps its order, and makes up for a loss by being late. Each has its own queue where the wait is
+//! in the sender's sockets. They share one where it is at a bottleneck on the way.
 
 use std::array;
 use std::time::Duration;
@@ -37,7 +37,7 @@ enum Way {
 #[derive(Clone, Copy, Default)]
 struct Link {
     is_closed: bool,
-    /// When it has sent all that is queued, by each `Way`.
+    /// When it has sent all that is queued, by each `Way`. A shared queue is the first.
     idle: [UnixUs; 2],
     /// The last arrival on its stream.
     last: UnixUs,
@@ -54,12 +54,13 @@ struct Path {
 
 pub struct Network {
     delay: Duration,
+    shares_queues: bool,
     links: [[Link; MAX_SERVERS]; MAX_SERVERS],
 }
 
 impl Network {
-    pub fn new(delay: Duration) -> Self {
-        Self { delay, links: Default::default() }
+    pub fn new(delay: Duration, shares_queues: bool) -> Self {
+        Self { delay, shares_queues, links: Default::default() }
     }
 
     pub fn open_only(&mut self, is_open: impl Fn(usize, usize) -> bool) {
@@ -123,7 +124,7 @@ impl Network {
         rng: &mut impl Rng,
     ) -> Option<UnixUs> {
         let most = if let Way::Stream = way { STREAM_QUEUE } else { QUEUE };
-        let idle = &mut self.links[from][to].idle[way as usize];
+        let idle = &mut self.links[from][to].idle[if self.shares_queues { 0 } else { way as usize }];
         (idle.since(now) <= most).then_some(())?;
         *idle = now.max(*idle) + Duration::from_secs(bytes as u64) / path.bytes_per_second;
         Some(path.leaves.max(*idle) + self.draw_delay(rng))

@@ -87,7 +87,7 @@ impl Cluster {
         let mut readers = Readers::new(plan.lasting(), plan.delay(), &mut rng);
         readers.loses_cursors = sabotage == Some(Sabotage::LostCursor);
         Self {
-            network: Network::new(plan.delay()),
+            network: Network::new(plan.delay(), plan.links_share_queues),
             sites: Sites::new(&plan, now, &mut rng),
             insider: Insider::default(),
             faults: Vec::new(),

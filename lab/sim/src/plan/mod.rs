@@ -80,6 +80,8 @@ pub struct Plan {
     pub has_waivers: bool,
     /// As those of most hypervisors do, after a pause or a restore.
     pub machines_show_wakes: bool,
+    /// Whether datagrams wait behind a stream's bytes, as at a bottleneck.
+    pub links_share_queues: bool,
     /// Far sooner than in the product, which takes one for each 2 MB.
     pub slots_per_checkpoint: u64,
 }
@@ -140,6 +142,7 @@ impl Plan {
             storm: if matches!(weather, Weather::Storm | Weather::Orders) { run } else { Span::default() },
             has_waivers: false,
             machines_show_wakes: (seed / 64).is_multiple_of(2),
+            links_share_queues: (seed / 128).is_multiple_of(2),
             slots_per_checkpoint: u64::MAX,
         };
         match weather {
