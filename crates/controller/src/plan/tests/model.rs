@@ -164,9 +164,10 @@ impl Model {
                         attack.keeps.clear();
                     }
                 }
-                // A hold may be left a diversion inside a route that new rules take away.
-                if self.in_force.contains_key(&net("10.0.1.0/24")) {
-                    self.covered.insert(net("10.0.1.128/25"));
+                // A hold may be left a part of a diversion that new rules take away.
+                let (wide, rest) = (net("10.0.1.0/24"), net("10.0.1.128/25"));
+                if self.in_force.get(&wide) == Some(&Divert) || self.covered.contains(&wide) {
+                    self.covered.insert(rest);
                 }
                 rig.reload(&self.policies.text(self.is_bgp));
                 return format!("{:?}", self.policies);
