@@ -70,6 +70,11 @@ impl Insider {
         self.sightings.extend(floods.into_iter().map(sighting).filter(|it| owed.contains(&it.seen)));
     }
 
+    /// When a judge last told of a flood that is owed a record.
+    pub fn last_sighting(&self) -> UnixUs {
+        self.sightings.last().map(|it| it.told).unwrap_or_default()
+    }
+
     /// Whether some server saw the victim flooded before `span`, and then heard its region for `length` on end within that.
     fn has_heard(&self, region: &RegionName, victim: Option<IpNet>, span: Span, length: Duration) -> bool {
         let saw = self

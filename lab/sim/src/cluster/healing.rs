@@ -33,7 +33,9 @@ impl Cluster {
         }
         let ailment = self.unhealed();
         let Some(what) = ailment.clone().or_else(|| self.open_attack()) else {
-            return self.now >= *self.healed_since.get_or_insert(self.now) + PROBATION;
+            // A flood that was only just told of has yet to be recorded.
+            let sighted = self.insider.last_sighting().min(self.plan.run.end + LONGEST_HEALING);
+            return self.now >= sighted.max(*self.healed_since.get_or_insert(self.now)) + PROBATION;
         };
         self.healed_since = None;
         // Only an open attack gets the longer calm. Its end then needs a moment to reach every disk and stream.
