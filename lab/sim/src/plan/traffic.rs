@@ -3,10 +3,11 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use floodwatch_audit::{Truth, Victim};
+use floodwatch_audit::{Span, Truth, Victim};
 use floodwatch_judge::victims::tiers;
 use floodwatch_model::claim::WINDOWS_MS;
 use floodwatch_model::groups::Limits;
+use floodwatch_model::time::TICK;
 use floodwatch_synth::World;
 use floodwatch_synth::scenario::Kind;
 use ipnet::IpNet;
@@ -14,7 +15,7 @@ use rand::Rng;
 
 use super::change::{Change, STEP};
 use super::{Shape, Weather};
-use crate::time::pick;
+use crate::time::{ms, pick};
 
 const KINDS: &[&str] = &["udp", "syn", "amplification", "carpet"];
 const STRATEGIES: &[&str] =
@@ -70,8 +71,10 @@ pub(super) fn add_to_truth(world: &World, longer_calm: Duration, truth: &mut Tru
         let ceiling = f64::from(tiers::ceiling(victim, &Limits::default()).pps);
         let filled = (owed.span.length().as_secs_f64() * 1e3 / f64::from(WINDOWS_MS[1])).min(1.0);
         owed.aimed &= filled * quiet * flood.intensity / flood.targets.len() as f64 > 2.0 * ceiling;
-        // The window may fill after the deadline, and only an outage before that excuses the alarm.
-        owed.aimed &= !truth.outages.iter().any(|outage| outage.overlaps(owed.span));
+        // The window may fill after the deadline, so an outage until the name is due excuses it.
+        let named_within = ms(WINDOWS_MS[1].into()) + 3 * TICK + truth.network_delay;
+        let wait = owed.span.overlap(Span::new(owed.span.start, owed.span.start + named_within));
+        owed.aimed &= !truth.outages.iter().any(|outage| outage.overlaps(wait));
     }
 }
 
