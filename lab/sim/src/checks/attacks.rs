@@ -100,9 +100,9 @@ impl Insider {
     }
 
     pub fn on_time_lost(&mut self, at: UnixUs) {
-        self.sightings.clear();
+        let first = *self.first_lost.get_or_insert(at);
+        self.sightings.retain(|it| it.told + KEPT_WITHIN < first);
         self.time_lost = at;
-        self.first_lost.get_or_insert(at);
     }
 
     /// `slack` is how far a date may be from the truth, unless its flood was seen while the sites' clocks were wrong.
@@ -121,10 +121,25 @@ impl Insider {
         floods.sort_by_key(|flood| (flood.span, flood.net, flood.regions.clone()));
         floods.dedup_by_key(|flood| (flood.span, flood.net, flood.regions.clone()));
         let floods: Vec<_> = floods.iter().filter(|flood| flood.regions.contains(region)).collect();
+        let lost = self.first_lost.map(|first| widened(Span::new(first, self.time_lost), slack));
         let mut flaws = Vec::new();
-        for (place, attack) in attacks.iter().enumerate().filter(|_| self.time_lost == UnixUs(0)) {
+        for (place, attack) in attacks.iter().enumerate() {
+            if attack.span.end == UnixUs(u64::MAX) {
+                flaws.push((Promise::Progress, format!("{} was never ended", attack.id)));
+                continue;
+            }
             let own = floods.iter().filter(|flood| attack.victim.is_none_or(|net| fits(&net, &flood.net)));
             let own: Vec<_> = own.copied().collect();
+            // Its own dates cannot tell whether it was open while most clocks were wrong.
+            let is_undated = |lost: Span| {
+                let open =
+                    Span::new(attack.span.start, attack.span.end.max(attack.closed.unwrap_or_default()));
+                lost.overlaps(open)
+                    || own.iter().any(|flood| lost.overlaps(flood.span.extended(ENDED_WITHIN)))
+            };
+            if lost.is_some_and(is_undated) {
+                continue;
+            }
             let mut blows = script.iter().flat_map(|script| &script.blows);
             let is_plain = !blows.any(|blow| blow.victim == attack.victim && blow.blind.is_some());
             if own.iter().any(|flood| flood.span.overlaps(misdated)) {
@@ -233,9 +248,6 @@ fn flaw(
     let Some(first) = flood_at(attack.span.start) else {
         return Some((Promise::NoFalseAlarm, "is dated to a time with no flood"));
     };
-    if attack.span.end == UnixUs(u64::MAX) {
-        return Some((Promise::Progress, "was never ended"));
-    }
     let victim = attack.victim?;
     let is_same =
         |other: &&Attack| other.victim == attack.victim && flood_at(other.span.start) == Some(first);
