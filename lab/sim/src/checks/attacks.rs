@@ -143,12 +143,8 @@ impl Insider {
             let mut blows = script.iter().flat_map(|script| &script.blows);
             let is_plain = !blows.any(|blow| blow.victim == attack.victim && blow.blind.is_some());
             if own.iter().any(|flood| flood.span.overlaps(misdated)) {
-                // A step of the stamps in mid-flood cuts it in two.
-                let steps = [misdated.start, misdated.end];
-                let cuts =
-                    steps.iter().filter(|&&step| own.iter().any(|flood| flood.span.contains(step))).count();
                 let is_named = |other: &&Attack| other.victim.is_some() && other.victim == attack.victim;
-                let is_repeated = attacks.iter().filter(is_named).count() > own.len() + cuts;
+                let is_repeated = attacks.iter().filter(is_named).count() > own.len();
                 flaws.extend(
                     is_repeated
                         .then(|| (Promise::NoFalseAlarm, format!("{} records a flood again", attack.id))),
