@@ -248,7 +248,8 @@ impl Watch {
     pub(super) fn on_ended(&mut self, key: Key) -> Option<Episode> {
         self.changed.remove(&key);
         self.quiet.remove(&key);
-        self.attacks.remove(&key)?.last_word()
+        // A victim's attack may have taken its place. If none explains the links, that is found anew.
+        Some(Episode { is_unexplained: false, ..self.attacks.remove(&key)?.last_word()? })
     }
 
     pub(super) fn expire(&mut self, time: Time) {

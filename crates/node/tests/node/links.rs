@@ -1,12 +1,13 @@
 //! Floods that whole links show, and the attack with no victim.
 
+use floodwatch_model::attack::Flood;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::verdict::FloodKind;
 use floodwatch_model::verdict::Ruling::{Attack, Clear};
 use floodwatch_node::RelearnError;
 
-use crate::cluster::{A, Cluster, NET, ms, story};
-use crate::judge::east;
+use crate::cluster::{A, B, Cluster, NET, ms, story};
+use crate::judge::{east, flood, net};
 
 #[test]
 fn a_flood_with_no_victim_is_an_attack_until_every_cell_has_been_calm_for_two_seconds() {
@@ -165,4 +166,24 @@ fn what_is_left_of_a_carpet_takes_its_place_and_explains_the_links() {
     cluster.stop(0, NET);
     cluster.run(6000);
     assert_eq!(cluster.story(), story(&["+NET", "+A -NET"]));
+}
+
+#[test]
+fn an_attack_that_began_unexplained_gives_way_once_however_long_a_commit_takes() {
+    for delay_ms in [0, 20, 40] {
+        let mut cluster = Cluster::calm();
+        cluster.flood(0, A, 100_000);
+        cluster.find(0, "e1", Some(Attack));
+        cluster.run(1000);
+        cluster.stop(0, A);
+        cluster.delay = ms(delay_ms);
+        cluster.run(6000);
+        let wide = Flood { routers: 90, ..flood(net(B), 100_000, cluster.time()) };
+        cluster.hosts[0].judge.floods.insert(net(B), wide);
+        cluster.run(5000);
+        assert_eq!(cluster.story().join(" "), story(&["+A +links -A +B -links"])[0], "{delay_ms}");
+        cluster.stop(0, B);
+        cluster.run(6000);
+        assert_eq!(cluster.story().last(), story(&["+links -B"]).last(), "{delay_ms}");
+    }
 }
