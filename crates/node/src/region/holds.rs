@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 
 use floodwatch_model::attack::{Hold, Vouch};
 use floodwatch_model::time::{LEASE, Mono};
-use floodwatch_record::Key;
 
 /// Each word, and when it last came.
 #[derive(Clone, Debug, Default)]
@@ -14,19 +13,26 @@ struct Words {
     vouches: Vec<(Vouch, Mono)>,
 }
 
-#[derive(Clone, Debug, Default)]
-pub(super) struct Holds(BTreeMap<Key, Words>);
+/// By open attack, or by the victim of a kept flood.
+#[derive(Clone, Debug)]
+pub(super) struct Holds<K>(BTreeMap<K, Words>);
 
-impl Holds {
-    pub(super) fn on_hold(&mut self, now: Mono, key: Key, hold: Hold) {
+impl<K> Default for Holds<K> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<K: Ord + Copy> Holds<K> {
+    pub(super) fn on_hold(&mut self, now: Mono, key: K, hold: Hold) {
         renew(&mut self.0.entry(key).or_default().holds, hold, now);
     }
 
-    pub(super) fn on_calm(&mut self, now: Mono, key: Key, vouches: &[Vouch]) {
+    pub(super) fn on_calm(&mut self, now: Mono, key: K, vouches: &[Vouch]) {
         vouches.iter().for_each(|&vouch| renew(&mut self.0.entry(key).or_default().vouches, vouch, now));
     }
 
-    pub(super) fn is_held(&self, key: Key) -> bool {
+    pub(super) fn is_held(&self, key: K) -> bool {
         let Some(Words { holds, vouches }) = self.0.get(&key) else { return false };
         holds.iter().any(|(hold, _)| !vouches.iter().any(|(vouch, _)| vouch.lifts(hold)))
     }

@@ -74,7 +74,7 @@ pub(crate) struct Region {
     pending: Pending,
     watch: Watch,
     peaks: Peaks,
-    holds: Holds,
+    holds: Holds<Key>,
     /// Floods that were taken for part of an attack that has ended since, or may have, until the next review.
     orphans: Vec<Episode>,
     /// The other servers' words, sorted, and when each was said.
@@ -210,6 +210,7 @@ impl Region {
     }
 
     pub(crate) fn on_hold(&mut self, state: &RegionState, time: Time, hold: &Hold) {
+        self.pending.on_hold(time.mono, hold);
         if let Some(key) = state.key_of(Some(hold.victim)).filter(|key| state.open()[key].began == hold.began)
         {
             self.holds.on_hold(time.mono, key, *hold);
@@ -294,6 +295,7 @@ impl Region {
         self.heard_since = self.links.are_heard(time).then(|| self.heard_since.unwrap_or(time.mono));
         self.watch.expire(time);
         self.holds.expire(time.mono);
+        self.pending.expire_holds(time.mono);
         self.words.retain(|_, (_, said)| *said + LEASE > time.best && !time.is_future(*said));
         if time.mono >= self.next_sweep {
             self.next_sweep = time.mono + SWEEP_EVERY;

@@ -9,12 +9,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use floodwatch_model::attack::{Calm, Recorded};
+use floodwatch_model::attack::{Calm, Hold, Recorded};
 use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_record::RegionState;
 use ipnet::IpNet;
 
 use super::episode::{Episode, GAP, Outlook, Standing};
+use super::holds::Holds;
 use crate::clock::Time;
 
 /// The most victims that wait in one region. Judges repeat those that are turned away.
@@ -31,6 +32,7 @@ pub(super) struct Pending {
     floods: BTreeMap<Option<IpNet>, Vec<(Episode, Standing)>>,
     /// The victims whose calm is awaited, since when, and the date that the judges were given.
     asked: BTreeMap<Option<IpNet>, (Mono, UnixMs)>,
+    holds: Holds<IpNet>,
 }
 
 impl Pending {
@@ -82,14 +84,31 @@ impl Pending {
 
     /// A judge that is cut off may speak of an earlier attack, which came through other routers.
     pub(super) fn on_calm(&mut self, time: Time, calm: &Calm) {
+        if self.floods.contains_key(&Some(calm.victim)) {
+            self.holds.on_calm(time.mono, calm.victim, &calm.vouches);
+        }
+        let is_held = self.holds.is_held(calm.victim);
         let Some(own) = self.last_before(Some(calm.victim), calm.seen) else { return };
         let has_seen_it = calm.was_seen && calm.since >= own.begin.began;
         if has_seen_it && calm.began <= own.reach() && calm.since < calm.seen && time.allows(calm.seen) {
             own.seen = own.seen.max(calm.since);
         }
-        if (has_seen_it || calm.began + GAP >= own.begin.began) && calm.since < calm.seen {
+        if (has_seen_it || calm.began + GAP >= own.begin.began) && calm.since < calm.seen && !is_held {
             own.on_calm(calm.seen);
         }
+    }
+
+    /// Servers may date a kept flood differently, so a hold counts unless it is of one that came before.
+    pub(super) fn on_hold(&mut self, now: Mono, hold: &Hold) {
+        let last = self.floods.get(&Some(hold.victim)).and_then(|floods| floods.last());
+        let latest = hold.carried.unwrap_or_default().max(hold.began);
+        if last.is_some_and(|(own, _)| latest + GAP >= own.start()) {
+            self.holds.on_hold(now, hold.victim, *hold);
+        }
+    }
+
+    pub(super) fn expire_holds(&mut self, now: Mono) {
+        self.holds.expire(now);
     }
 
     pub(super) fn on_links_calm(&mut self, until: UnixMs) {

@@ -4,6 +4,7 @@ use floodwatch_model::verdict::Ruling;
 
 use crate::cluster::{A, Cluster, story};
 use crate::judge::east;
+use crate::kept::in_outage;
 
 /// `s0` saw the flood, and has heard nothing of its routers in `e1` for 10 s. `s3` finds calm, and hears the cell `heard` whole.
 fn silence(heard: &'static str) -> Cluster {
@@ -44,4 +45,21 @@ fn a_judge_that_has_given_up_ends_it_only_ten_minutes_after_any_judge_saw_the_fl
     assert_eq!(cluster.story(), story(&["+A"]));
     cluster.run(3000);
     assert_eq!(cluster.story(), story(&["+A", "-A clear"]));
+}
+
+#[test]
+fn a_kept_flood_is_held_like_an_open_attack() {
+    for (heard, expected) in [("e2", "+A"), ("e1", "+A -A clear")] {
+        let mut cluster = in_outage();
+        cluster.find(3, "e2", Some(Ruling::Clear));
+        cluster.hosts[3].judge.hears = Some(heard);
+        cluster.flood(0, A, 100_000);
+        cluster.run(3000);
+        cluster.stop(0, A);
+        cluster.hosts[0].judge.held_by = Some("e1");
+        cluster.run(10_000);
+        cluster.cut_off(&[]);
+        cluster.run(17_000);
+        assert_eq!(cluster.story(), story(&[expected]));
+    }
 }
