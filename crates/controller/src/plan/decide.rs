@@ -117,9 +117,10 @@ pub fn for_attack(victim: &Victim, claim: &Claim, rules: &Rules, orders: &[Order
                 decision.refuse(action, "an unconfirmed flood is never blackholed");
                 continue;
             }
-            for prefix in
-                IpNet::aggregate(&nets).into_iter().flat_map(|net| case.prefixes(net, &step, profile))
-            {
+            // Widening may close the gaps between the parts, so they are joined again after it.
+            let widened =
+                IpNet::aggregate(&nets).into_iter().flat_map(|net| case.prefixes(net, &step, profile));
+            for prefix in IpNet::aggregate(&widened.collect()) {
                 let covers = |net: IpNet| net.contains(&victim.net) || net.contains(&prefix);
                 let doubt = step.doubt.clone().or_else(|| case.doubt_of_width(action, prefix));
                 if let Some(order) = releases.iter().find(|order| order.prefix.is_none_or(covers)) {

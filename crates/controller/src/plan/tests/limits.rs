@@ -111,3 +111,11 @@ fn an_attack_that_spreads_to_enough_routers_is_acted_on() {
     rig.settle();
     rig.has(&[HOST]);
 }
+
+#[test]
+fn a_carpet_that_is_widened_over_other_customers_takes_one_route() {
+    let mut rig = Rig::new("[[policy]]\ncustomers = ['acme']\n[[policy]]\naction = 'flowspec'");
+    rig.list(&[("10.1.0.0/16", "acme"), ("10.1.1.16/28", "small"), ("10.1.77.16/28", "tiny")]);
+    rig.begin_with("r0", "10.1.0.0/16", |began| began.customer = Some("acme".into()));
+    rig.has(&["10.1.0.0/16"]);
+}
