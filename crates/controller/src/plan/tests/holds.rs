@@ -190,3 +190,15 @@ fn a_withdrawal_from_before_a_crash_spares_a_victim_that_is_under_attack_again()
     rig.has(&[A]);
     assert_eq!(rig.count("release"), 0);
 }
+
+#[test]
+#[should_panic(expected = "the hold was cut short")]
+fn known_bug_a_reload_that_would_widen_a_held_route_withdraws_it() {
+    let mut rig = Rig::new("never = ['10.0.1.0/28']");
+    let attack = rig.begin("10.0.1.200");
+    rig.end(&attack);
+    rig.has(&["10.0.1.128/25"]);
+    rig.reload("");
+    rig.settle();
+    assert!(!rig.in_force.is_empty(), "the hold was cut short");
+}
