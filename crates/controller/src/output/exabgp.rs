@@ -13,7 +13,7 @@ use ipnet::IpNet;
 use tokio::net::UnixStream;
 use tokio::sync::{mpsc, oneshot};
 
-use super::{Down, Refused};
+use super::{Down, Kept, Refused};
 use crate::event::{Ending, News, Route};
 use crate::flowspec::{Match, Protocol, TcpFlags};
 use crate::relay::{Connection, DONE, DOWN, ERROR, KEPT, Line, connection};
@@ -52,7 +52,7 @@ impl ExaBgp {
                 "ExaBGP refused {text:?}: does the neighbor's api section list the relay?"
             ))),
             DOWN => bail!(Down("ExaBGP has it, but no BGP session that can carry it is up".into())),
-            KEPT => bail!("another controller on this ExaBGP still wants it"),
+            KEPT => bail!(Kept),
             other => bail!("the relay said {other:?}"),
         }
     }

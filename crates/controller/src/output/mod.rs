@@ -32,6 +32,10 @@ struct Refused(String);
 #[error("{0}")]
 struct Down(String);
 
+#[derive(Debug, thiserror::Error)]
+#[error("another controller on this ExaBGP still wants it")]
+struct Kept;
+
 pub enum Output {
     Command(Command),
     Webhook(Webhook),
@@ -85,6 +89,7 @@ impl Output {
             retry_after: error.downcast_ref::<Busy>().map(|busy| busy.retry_after),
             is_refusal: error.is::<Refused>(),
             is_down: error.is::<Down>(),
+            is_kept: error.is::<Kept>(),
         })
     }
 }

@@ -40,6 +40,8 @@ pub struct Failure {
     pub is_refusal: bool,
     /// Whether the far end has no route in force.
     pub is_down: bool,
+    /// Whether the far end keeps the route for another controller.
+    pub is_kept: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -188,13 +190,14 @@ impl Outlet {
             (News::Verdict(verdict), Some(reports)) => reports.on_outcome(verdict, outcome.is_ok(), effects),
             (news, _) => self.table.on_outcome(news, outcome.as_ref().err(), effects),
         }
-        let Err(Failure { why, retry_after, is_down, .. }) = outcome else { return };
+        let Err(Failure { why, retry_after, is_down, is_kept, .. }) = outcome else { return };
         // One that hung has had its pause already.
         let pause = PAUSE_AFTER_FAILURE.saturating_sub(now.since(flight.began));
         // That something fails again says nothing of the rest.
         *(if flight.is_retry { &mut self.retries_from } else { &mut self.paused_until }) = now + pause;
-        // No session for one family says nothing of the others, and is answered at once.
-        let closed_for = retry_after.or((flight.is_new && !is_down).then_some(pause)).unwrap_or_default();
+        // A kept route, or no session for one family, says nothing of the others, and is answered at once.
+        let closed_for =
+            retry_after.or((flight.is_new && !is_down && !is_kept).then_some(pause)).unwrap_or_default();
         (self.closed_until, self.error) = (self.closed_until.max(now + closed_for), Some(why));
     }
 

@@ -4,8 +4,9 @@
 //! afresh: a withdrawal that failed is dropped if the flood has come back meanwhile. Each entry is filed in
 //! the indexes that apply to it, so no step looks at more than one.
 //!
-//! A route has a place in the budget from before it is announced until its withdrawal is acknowledged. So the
-//! far end never holds more than the budget, and no route is forgotten.
+//! A route has a place in the budget from before it is announced until its withdrawal is acknowledged, or the
+//! far end keeps it for another controller. So that never holds more than the budget for this one, and no route is
+//! forgotten.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -310,6 +311,11 @@ impl Table {
                 News::Withdraw(..) if is_done && entry.is_leaving() => {
                     entry.is_displaced = false;
                     return entry.sent.take().is_some_and(|sent| sent.since_ms.is_some());
+                }
+                // It is in the other's budget now. The withdrawal is still tried, in case that one goes away.
+                News::Withdraw(..) if failure.is_some_and(|own| own.is_kept) && entry.is_leaving() => {
+                    entry.is_displaced = false;
+                    entry.sent.iter_mut().for_each(|sent| sent.since_ms = None);
                 }
                 _ => {}
             }

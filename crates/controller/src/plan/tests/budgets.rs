@@ -131,3 +131,25 @@ fn known_bug_two_controllers_can_pass_the_budget_of_a_peer_that_they_share() {
     let routes = BTreeSet::from_iter(rigs.iter().flat_map(|rig| rig.in_force.keys()));
     assert!(routes.len() <= 1, "the peer has more than its budget");
 }
+
+#[test]
+fn a_route_that_is_kept_for_a_twin_frees_its_place_and_is_not_forgotten() {
+    for has_ended in [true, false] {
+        let mut rig = Rig::new("max_routes = 1");
+        let old = rig.begin("10.0.1.7");
+        if has_ended {
+            rig.end(&old);
+        }
+        (rig.fails, rig.is_kept_for_twin) = (vec!["release"], true);
+        begin_at(&mut rig, "10.0.2.7", 10);
+        rig.has(&[A, B]);
+        if !has_ended {
+            rig.end(&old);
+        }
+        rig.wait(20);
+        rig.restart();
+        rig.fails.clear();
+        rig.wait(3);
+        rig.has(&[B]);
+    }
+}

@@ -51,6 +51,8 @@ pub struct Rig {
     pub refuses: bool,
     /// Whether those failures say that no session carries the route.
     pub is_sessionless: bool,
+    /// Whether they say that another controller wants the route.
+    pub is_kept_for_twin: bool,
     pub hangs: Vec<&'static str>,
     pub hung: Vec<Delivery>,
     pub tries: usize,
@@ -109,6 +111,7 @@ impl Rig {
             keys: BTreeSet::new(),
             refuses: false,
             is_sessionless: false,
+            is_kept_for_twin: false,
             victims: Vec::new(),
         };
         rig.plan.on_open_attacks(rig.open.values());
@@ -346,7 +349,12 @@ impl Rig {
         if self.fails.iter().any(|words| line.contains(words)) {
             return self.plan.on_outcome(
                 &delivery,
-                Err(Failure { is_refusal: self.refuses, is_down: self.is_sessionless, ..Failure::default() }),
+                Err(Failure {
+                    is_refusal: self.refuses,
+                    is_down: self.is_sessionless,
+                    is_kept: self.is_kept_for_twin,
+                    ..Failure::default()
+                }),
             );
         }
         self.obey(&delivery);
