@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use floodwatch_model::attack::{Calm, Entrance, Flood, Hold, MAX_ENTRANCES, Rate, Unconfirmed, Vector};
+use floodwatch_model::claim::Group;
 use floodwatch_model::time::{Mono, Now, TICK, UnixMs};
+use floodwatch_model::wire::CellTag;
 use ipnet::IpNet;
 use rustc_hash::FxHashMap;
 
@@ -55,6 +57,8 @@ pub struct Dossier {
     ended: Option<(IpNet, UnixMs)>,
     /// The senders with no normal that a twin overrules. After an end, what they go on showing begins no attack.
     mistaken: Vec<u64>,
+    /// The cells that a confirmed flood has passed, and whether each has confirmed one itself.
+    passed: FxHashMap<CellTag, bool>,
 }
 
 impl Dossier {
@@ -73,6 +77,7 @@ impl Dossier {
             open,
             ended,
             mistaken: Vec::new(),
+            passed: FxHashMap::default(),
         }
     }
 
@@ -123,6 +128,13 @@ impl Dossier {
         };
         for sighting in self.sightings.iter().filter(|sighting| sighting.finding.is_confirmed) {
             let victim = sighting.finding.victim;
+            for cell in sighting.entrances.iter().filter_map(|entrance| groups.tag(entrance.vantage)) {
+                // A guard may have routers in any of them.
+                let confirms =
+                    |&((group, first), _): &(_, u16)| group != Group::Cell || groups.tag(first) == Some(cell);
+                let has_confirmed = self.passed.entry(cell).or_default();
+                *has_confirmed = *has_confirmed || sighting.holds_ms.iter().any(confirms);
+            }
             for open in self.open.iter_mut().filter(|open| victim.contains(&open.trace.victim)) {
                 open.trace.renew(sighting, is_heard);
                 open.told_calm = None;
@@ -261,7 +273,9 @@ impl Dossier {
             }
             let held = if is_due(open.told_hold) { open.trace.holds(hearing) } else { Vec::new() };
             open.told_hold = if held.is_empty() { open.told_hold } else { Some(now) };
-            holds.extend(held);
+            // Where the flood was never confirmed, the other judges cannot answer that this one is only deaf.
+            let is_told = |hold: &Hold| !self.words.is_empty() || self.passed.get(&hold.cell) != Some(&false);
+            holds.extend(held.into_iter().filter(is_told));
         }
     }
 
@@ -299,5 +313,98 @@ impl Dossier {
         self.open.retain(|open| open.trace.victim != victim);
         self.ended = Some((victim, at));
         self.told.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use floodwatch_model::claim::{Claim, Finding, Part, Size};
+    use floodwatch_model::groups::Tolerance;
+    use floodwatch_model::names::VantageId;
+    use floodwatch_model::topology::{Cell, Seat};
+
+    use super::*;
+
+    /// Of four routers from `first`. They are calm unless it says whether they confirm a flood.
+    fn word(victim: IpNet, now: Mono, first: u32, confirms: Option<bool>) -> Word {
+        let (routers, size): (Arc<[_]>, _) =
+            ((first..first + 4).map(VantageId).collect(), Size { pps: 1e6, bps: 5e8 });
+        let part = |is_confirmed| {
+            let (vectors, source_ports) = (vec![Vector::Syn], Vec::new());
+            let finding = Some(Finding {
+                victim,
+                is_confirmed,
+                vectors,
+                source_ports,
+                first_ms: 400,
+                latest_ms: 20,
+                hold_ms: 2000,
+                left_out: 0,
+            });
+            let entrances = routers.iter().map(|&vantage| (vantage, size)).collect();
+            Part {
+                group: Group::Cell,
+                finding,
+                tables: Vec::new(),
+                size,
+                routers: 4,
+                entrances,
+                is_slow: false,
+            }
+        };
+        let (calm_ms, flooded_ms) = if confirms.is_some() { (20, Some(20)) } else { (60_000, None) };
+        let parts = confirms.map(part).into_iter().collect();
+        let claim = Claim { key: victim, calm_ms, flooded_ms, is_cold: false, carpets: Vec::new(), parts };
+        Word {
+            routers,
+            unheard: Arc::default(),
+            arrived: now,
+            stamp: UnixMs(1_000_000) + now.0,
+            claim,
+            charged: None,
+        }
+    }
+
+    /// The cells that hold an attack 15 s after its flood through a and b. Since then b is silent.
+    fn held_cells(has_b_confirmed: bool, is_a_heard: bool) -> Vec<&'static str> {
+        let cells = [("a", 0..4), ("b", 4..8)].map(|(name, routers)| Cell {
+            name: name.parse().unwrap(),
+            region: "r".parse().unwrap(),
+            roster: routers.map(VantageId).map(Seat::new).collect(),
+            judges: vec![],
+        });
+        let groups =
+            Groups::new(&[&cells[0], &cells[1]], Tolerance { share: 0.25, most: None }, Arc::default());
+        let (victim, mut dossier) = ("192.0.2.1/32".parse().unwrap(), Dossier::new(Owner::NONE));
+        let mut holds = Vec::new();
+        for tick in 1..=80 {
+            let now = Mono(Duration::from_millis(250) * tick);
+            if tick <= 20 {
+                dossier.insert(0, word(victim, now, 0, Some(true)));
+                dossier.insert(1, word(victim, now, 4, Some(has_b_confirmed && tick <= 10)));
+            } else if is_a_heard {
+                dossier.insert(0, word(victim, now, 0, None));
+            }
+            dossier.expire(now, |_, _| {});
+            dossier.weigh(now, victim, &groups);
+            if tick == 1 {
+                let flood =
+                    dossier.flood(Now { wall: UnixMs(1_000_000) + now.0, mono: now }, victim, &groups, 0);
+                dossier.on_open(victim, &flood.unwrap());
+            }
+            holds.clear();
+            dossier.calms(now, &groups, &mut Vec::new(), &mut holds);
+        }
+        let is_held = |name: &&str| holds.iter().any(|hold| hold.cell == CellTag::of(&name.parse().unwrap()));
+        ["a", "b"].into_iter().filter(is_held).collect()
+    }
+
+    #[test]
+    fn a_judge_that_hears_nothing_holds_an_attack_only_where_it_was_confirmed() {
+        assert_eq!(held_cells(false, true), ["b"]);
+        assert_eq!(held_cells(true, false), ["a", "b"]);
+        assert_eq!(held_cells(false, false), ["a"]);
     }
 }
