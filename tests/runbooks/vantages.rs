@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
-use floodwatch_model::claim::{Claim, Writer};
+use floodwatch_model::claim::{Claim, RosterTag, Writer};
 use floodwatch_model::keys::SenderKey;
 use floodwatch_model::link::{Axis, LinkReport};
 use floodwatch_model::names::VantageId;
@@ -25,8 +25,8 @@ pub struct Orders {
 /// They stop when this is dropped.
 pub struct Vantages(Arc<Mutex<Orders>>);
 
-fn claim_calm(body: &mut [u8]) -> usize {
-    let mut page = Writer::new(body, &[]).unwrap();
+fn claim_calm(vantage: VantageId, body: &mut [u8]) -> usize {
+    let mut page = Writer::new(body, RosterTag::of([vantage]), &[]).unwrap();
     page.push(&Claim {
         key: "10.3.1.0/24".parse().unwrap(),
         calm_ms: 60_000,
@@ -61,7 +61,7 @@ impl Vantages {
                         let page = Header { kind: Kind::Claims, sequence: sequence + 1, ..header }.seal(
                             &key,
                             &mut buffer,
-                            claim_calm,
+                            |body| claim_calm(vantage, body),
                         );
                         judges.iter().for_each(|judge| _ = socket.send_to(page, judge));
                     }

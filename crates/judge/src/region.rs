@@ -208,8 +208,8 @@ impl RegionJudge {
     }
 
     /// As [`victims::Judge::succeed`].
-    pub fn succeed(&mut self, old: &Self) {
-        self.victims.succeed(&old.victims);
+    pub fn succeed(&mut self, old: &mut Self) {
+        self.victims.succeed(&mut old.victims);
     }
 
     /// Passes an operator's order on to the cell's senders, if the cell is judged here.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use floodwatch_judge::victims::Judge;
 use floodwatch_model::attack::{Basis, Entrance, Flood, Rate, Recorded, Vector, VictimNews};
-use floodwatch_model::claim::{Claim, Finding, Group, MAX_PAGE, Part, Size, Writer};
+use floodwatch_model::claim::{Claim, Finding, Group, MAX_PAGE, Part, RosterTag, Size, Writer};
 use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{Mono, Now, TICK, UnixMs};
@@ -33,7 +33,7 @@ fn host() -> IpNet {
 
 fn hear(judge: &mut Judge, now: Now, routers: &[VantageId], claim: &Claim) -> Option<VictimNews> {
     let mut page = [0; MAX_PAGE];
-    let mut writer = Writer::new(&mut page, &[]).unwrap();
+    let mut writer = Writer::new(&mut page, RosterTag::of(routers.iter().copied()), &[]).unwrap();
     assert!(writer.push(claim));
     let length = writer.written();
     judge.on_page(now, 0, routers, now.wall, &page[..length]).unwrap();
@@ -192,7 +192,7 @@ fn no_end_waits_for_routers_that_have_just_been_added() {
 fn hear_decoys(judge: &mut Judge, routers: &[VantageId], count: u32) {
     for address in 0..count {
         let (key, mut page) = (IpAddr::V4(address.into()).into(), [0; MAX_PAGE]);
-        let mut writer = Writer::new(&mut page, &[]).unwrap();
+        let mut writer = Writer::new(&mut page, RosterTag::of(routers.iter().copied()), &[]).unwrap();
         assert!(writer.push(&unconfirmed_claim(key, routers[0], 1e12)));
         let length = writer.written();
         judge.on_page(at(TICK), 0, routers, START, &page[..length]).unwrap();
@@ -249,7 +249,7 @@ fn a_heavy_flood_in_one_cell_does_not_shorten_the_calm_that_ends_a_thin_one_in_a
                 if (from..200).contains(&tick) { flood_claim(routers, 400) } else { calm_claim() };
             claim.parts.iter_mut().flat_map(|part| &mut part.finding).for_each(|it| it.hold_ms = hold_ms);
             let mut page = [0; MAX_PAGE];
-            let mut writer = Writer::new(&mut page, &[]).unwrap();
+            let mut writer = Writer::new(&mut page, RosterTag::of(routers.iter().copied()), &[]).unwrap();
             assert!(writer.push(&claim));
             let length = writer.written();
             judge.on_page(now, sender, routers, now.wall, &page[..length]).unwrap();
@@ -271,7 +271,7 @@ fn thousands_of_unrecorded_floods_are_repeated_in_turns() {
                 claim.key = IpAddr::V4((address << 16).into()).into();
                 claim.parts[0].finding.as_mut().unwrap().victim = claim.key;
                 let mut page = [0; MAX_PAGE];
-                let mut writer = Writer::new(&mut page, &[]).unwrap();
+                let mut writer = Writer::new(&mut page, RosterTag::of(own.clone()), &[]).unwrap();
                 assert!(writer.push(&claim));
                 let length = writer.written();
                 judge.on_page(now, 0, &own, now.wall, &page[..length]).unwrap();
@@ -281,5 +281,61 @@ fn thousands_of_unrecorded_floods_are_repeated_in_turns() {
             told += if tick < 20 { 0 } else { floods };
         }
         assert!(repeats.contains(&(told / victims)), "{told} of {victims}");
+    }
+}
+
+#[test]
+fn a_page_from_before_a_revision_does_not_speak_for_the_routers_that_it_added() {
+    let finds_calm = |senders_roster: usize| {
+        let ((had, mut old), (own, mut judge)) = (judge_of(4), judge_of(8));
+        hear(&mut old, at(Duration::ZERO), &had, &calm_claim());
+        judge.on_recorded(&open(host(), 4..8, START));
+        judge.succeed(&mut old);
+        (1..400).any(|tick| {
+            let (now, mut page) = (at(TICK * tick), [0; MAX_PAGE]);
+            let roster = RosterTag::of(own[..senders_roster].iter().copied());
+            let mut writer = Writer::new(&mut page, roster, &[]).unwrap();
+            assert!(writer.push(&calm_claim()));
+            let length = writer.written();
+            judge.on_page(now, 0, &own, now.wall, &page[..length]).unwrap();
+            judge.poll(now).is_some_and(|news| !news.calms.is_empty())
+        })
+    };
+    assert_eq!([4, 8].map(finds_calm), [false, true]);
+}
+
+#[test]
+fn a_new_judge_holds_an_attack_before_its_server_may_end_it() {
+    let (_, mut judge) = judge_of_four();
+    judge.on_recorded(&open(host(), 0..4, START));
+    assert!((600..603).any(|tick| judge.poll(at(TICK * tick)).is_some_and(|news| !news.holds.is_empty())));
+}
+
+#[test]
+#[should_panic(expected = "found calm")]
+fn known_bug_a_new_judge_does_not_wait_for_a_silent_cell_to_which_the_flood_has_moved() {
+    let cells = [("a", 0..4), ("b", 4..8)].map(|(name, routers)| Cell {
+        name: name.parse().unwrap(),
+        region: "r".parse().unwrap(),
+        roster: routers.map(VantageId).map(Seat::new).collect(),
+        judges: vec![],
+    });
+    let (tolerance, list) = (Tolerance { share: 0.25, most: None }, PrefixList::new(Vec::new()).unwrap());
+    let mut judge = Judge::new(cells[0].region.clone(), &[&cells[0], &cells[1]], tolerance, Arc::new(list));
+    judge.on_recorded(&open(host(), 0..4, START));
+    let heard: Vec<_> = (0..4).map(VantageId).collect();
+    for tick in 600..1000 {
+        let news = hear(&mut judge, at(TICK * tick), &heard, &calm_claim());
+        assert!(news.is_none_or(|news| news.calms.is_empty()), "found calm");
+    }
+}
+
+#[test]
+fn a_replaced_judge_finds_no_calm() {
+    let ((own, mut old), (_, mut next)) = (judge_of_four(), judge_of(8));
+    old.on_recorded(&open(host(), 0..4, START));
+    next.succeed(&mut old);
+    for tick in 1..400 {
+        assert!(hear(&mut old, at(TICK * tick), &own, &calm_claim()).is_none_or(|it| it.calms.is_empty()));
     }
 }

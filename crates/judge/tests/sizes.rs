@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use floodwatch_judge::victims::Judge;
 use floodwatch_model::attack::Vector;
-use floodwatch_model::claim::{Claim, Finding, Group, MAX_PAGE, Part, Size, Writer};
+use floodwatch_model::claim::{Claim, Finding, Group, MAX_PAGE, Part, RosterTag, Size, Writer};
 use floodwatch_model::groups::{Listing, PrefixList, Tolerance};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{Mono, Now, TICK, UnixMs};
@@ -51,7 +51,7 @@ fn size_with(guards: Vec<Vec<VantageId>>) -> u64 {
             parts,
         };
         let mut page = [0; MAX_PAGE];
-        let mut writer = Writer::new(&mut page, &[]).unwrap();
+        let mut writer = Writer::new(&mut page, RosterTag::of(routers.iter().copied()), &[]).unwrap();
         assert!(writer.push(&claim));
         let length = writer.written();
         judge.on_page(now, sender, routers, now.wall, &page[..length]).unwrap();

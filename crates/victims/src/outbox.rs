@@ -4,7 +4,7 @@
 //! the rest is refreshed in turn. Within each of those, routers take turns, so decoys crowd out no victim.
 
 use floodwatch_judge::victims::rule::unexplained;
-use floodwatch_model::claim::{Claim, Finding, Group, Part, Run, Table, WINDOWS_MS, Writer};
+use floodwatch_model::claim::{Claim, Finding, Group, Part, RosterTag, Run, Table, WINDOWS_MS, Writer};
 use floodwatch_model::names::VantageId;
 use rustc_hash::FxHashMap;
 
@@ -123,11 +123,17 @@ impl Outbox {
         self.has_news
     }
 
-    pub fn write(&mut self, now: Millis, unheard: impl FnOnce() -> Vec<Run>, page: &mut [u8]) -> usize {
+    pub fn write(
+        &mut self,
+        now: Millis,
+        roster: RosterTag,
+        unheard: impl FnOnce() -> Vec<Run>,
+        page: &mut [u8],
+    ) -> usize {
         if now >= self.next_draw {
             self.draw(now);
         }
-        let mut writer = (!self.queue.is_empty()).then(|| Writer::new(page, &unheard())).flatten();
+        let mut writer = (!self.queue.is_empty()).then(|| Writer::new(page, roster, &unheard())).flatten();
         let Some(writer) = writer.as_mut() else { return 0 };
         let empty = writer.written();
         while let Some(key) = self.queue.pop() {
@@ -271,7 +277,7 @@ mod tests {
 
     fn next(outbox: &mut Outbox, now: Millis) -> Vec<Key> {
         let mut page = [0; MAX_PAGE];
-        let length = outbox.write(now, Vec::new, &mut page);
+        let length = outbox.write(now, RosterTag::default(), Vec::new, &mut page);
         Page::decode(&page[..length])
             .into_iter()
             .flat_map(|page| page.claims)

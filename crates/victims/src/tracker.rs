@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_model::claim::{LONGEST_MS, Part, WINDOWS_MS};
+use floodwatch_model::claim::{LONGEST_MS, Part, RosterTag, WINDOWS_MS};
 use floodwatch_model::groups::Tolerance;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Delivery;
@@ -78,6 +78,7 @@ struct Rising {
 /// Follows the routers of one cell at one sender, and puts their victims forward.
 pub struct Tracker {
     intake: Intake,
+    roster: RosterTag,
     cell_roster: usize,
     tolerance: Tolerance,
     rising: FxHashMap<Key, Rising>,
@@ -117,6 +118,7 @@ impl Tracker {
         let (rising, now, started, polled, next_second, next_look, next_round) = Default::default();
         Self {
             intake,
+            roster: RosterTag::of(routers.iter().copied()),
             cell_roster,
             tolerance,
             rising,
@@ -139,7 +141,7 @@ impl Tracker {
 
     /// Takes the routers and settings of `next`, which is new and then spent, and keeps all that it has learned.
     pub fn revise(&mut self, next: &mut Self) {
-        (self.cell_roster, self.tolerance) = (next.cell_roster, next.tolerance);
+        (self.roster, self.cell_roster, self.tolerance) = (next.roster, next.cell_roster, next.tolerance);
         self.intake.revise(self.now, &mut next.intake);
     }
 
@@ -400,7 +402,7 @@ impl Tracker {
     /// Encodes the claims most worth sending, and returns their length, which is 0 if none is due.
     pub fn write_page(&mut self, now: Mono, page: &mut [u8]) -> usize {
         let now = self.now.max(millis(now));
-        self.outbox.write(now, || routers::unheard(&self.intake.routers, now), page)
+        self.outbox.write(now, self.roster, || routers::unheard(&self.intake.routers, now), page)
     }
 
     /// The normals. They hold no flood, so they can be saved at any time.

@@ -134,6 +134,11 @@ impl Trace {
         self.seeing.clear();
     }
 
+    /// The next revision's judge hears the routers anew. The last pages may have been of that revision's rosters.
+    pub fn handed_over(&self) -> Self {
+        Self { heard: FxHashSet::default(), ..self.clone() }
+    }
+
     fn stamp(&self) -> Option<UnixMs> {
         self.watched.map(|(_, last)| last)
     }
@@ -214,7 +219,9 @@ impl Trace {
     /// What to tell the other judges while it finds no calm, since they may not know the witnesses.
     pub fn holds(&self, hearing: Hearing) -> Vec<Hold> {
         let Hearing { now, groups, began, .. } = hearing;
-        let Some(seen) = self.seen.filter(|&seen| (OVERDUE..SILENCE_HOLDS).contains(&now.since(seen))) else {
+        // The server of a new judge knows of no sighting, and so believes a calm at once.
+        let from = if self.watched.is_some() { OVERDUE } else { Duration::ZERO };
+        let Some(seen) = self.seen.filter(|&seen| (from..SILENCE_HOLDS).contains(&now.since(seen))) else {
             return Vec::new();
         };
         let hold = |witness: Witness| {

@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_model::attack::{Flood, Recorded, Unconfirmed, VictimNews};
-use floodwatch_model::claim::{BadPage, Finding, Page};
+use floodwatch_model::claim::{BadPage, Finding, Page, RosterTag};
 use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::names::{RegionName, VantageId};
 use floodwatch_model::time::{Mono, Now, TICK, UnixMs};
@@ -29,6 +29,7 @@ use ipnet::IpNet;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::dossier::Dossier;
+use self::ends::Trace;
 use self::groups::{Groups, Owner};
 use self::room::{Sender, shortlist};
 use self::words::{FRESH, Word};
@@ -40,6 +41,10 @@ pub struct Judge {
     region: RegionName,
     groups: Groups,
     senders: FxHashMap<u64, Sender>,
+    /// The senders' routers under the revision before.
+    earlier: FxHashMap<RosterTag, Arc<[VantageId]>>,
+    /// Its senders may then have other routers than it thinks, so it finds no calm.
+    is_replaced: bool,
     /// A block comes before what it contains.
     dossiers: BTreeMap<IpNet, Dossier>,
     /// The keys with new words.
@@ -62,6 +67,8 @@ impl Judge {
             region,
             groups,
             senders,
+            earlier: FxHashMap::default(),
+            is_replaced: false,
             dossiers,
             stale,
             next_round,
@@ -90,6 +97,11 @@ impl Judge {
     ) -> Result<(), BadPage> {
         let page = Page::decode(page)?;
         let from = self.senders.entry(sender).or_insert_with(|| Sender::new(speaks_for));
+        // A sender takes a revision after its judges. Until then it cannot speak for the routers that it gains.
+        let routers = match self.earlier.get(&page.roster).filter(|_| page.roster != from.roster) {
+            Some(had) => had.iter().copied().filter(|it| from.routers.binary_search(it).is_ok()).collect(),
+            None => from.routers.clone(),
+        };
         let unheard: Arc<[_]> = page.unheard.into();
         for claim in page.claims {
             let key = claim.key;
@@ -119,7 +131,7 @@ impl Judge {
             };
             let dossier = self.dossiers.entry(key).or_insert_with(|| Dossier::new(owner));
             let word = Word {
-                routers: from.routers.clone(),
+                routers: routers.clone(),
                 unheard: unheard.clone(),
                 arrived: now.mono,
                 stamp,
@@ -191,6 +203,7 @@ impl Judge {
                 dossier.calms(now, &self.groups, &mut calms, &mut holds);
             }
         }
+        calms.retain(|_| !self.is_replaced);
         let unconfirmed = (now >= self.next_unconfirmed).then(|| self.survey(now)).flatten();
         let is_news = !floods.is_empty() || !calms.is_empty() || !holds.is_empty() || unconfirmed.is_some();
         is_news.then(|| VictimNews { region: self.region.clone(), floods, calms, holds, unconfirmed })
@@ -208,9 +221,12 @@ impl Judge {
 
     /// Takes from the judge of the last revision who carried each open attack's flood, and when. Both must have
     /// been told of those attacks.
-    pub fn succeed(&mut self, old: &Self) {
-        let mut traces = FxHashMap::default();
-        traces.extend(old.dossiers.values().flat_map(Dossier::traces).map(|trace| (trace.victim, trace)));
+    pub fn succeed(&mut self, old: &mut Self) {
+        old.is_replaced = true;
+        self.earlier = old.senders.values().map(|sender| (sender.roster, sender.routers.clone())).collect();
+        let traces: Vec<_> =
+            old.dossiers.values().flat_map(Dossier::traces).map(Trace::handed_over).collect();
+        let traces = traces.iter().map(|trace| (trace.victim, trace)).collect();
         self.dossiers.values_mut().for_each(|dossier| dossier.succeed(&traces));
     }
 

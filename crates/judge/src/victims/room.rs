@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use floodwatch_model::attack::{Entrance, Unconfirmed};
-use floodwatch_model::claim::Claim;
+use floodwatch_model::claim::{Claim, RosterTag};
 use floodwatch_model::names::VantageId;
 use rustc_hash::FxHashMap;
 
@@ -18,6 +18,7 @@ const MAX_UNCONFIRMED: usize = 16;
 pub struct Sender {
     /// Sorted.
     pub routers: Arc<[VantageId]>,
+    pub roster: RosterTag,
     charged: FxHashMap<VantageId, usize>,
     words: usize,
 }
@@ -26,7 +27,8 @@ pub struct NoRoom;
 
 impl Sender {
     pub fn new(routers: &[VantageId]) -> Self {
-        Self { routers: routers.into(), charged: FxHashMap::default(), words: 0 }
+        let roster = RosterTag::of(routers.iter().copied());
+        Self { routers: routers.into(), roster, charged: FxHashMap::default(), words: 0 }
     }
 
     /// Returns who pays for a word on a key with no open attack. Nobody does for a flood that a collector has

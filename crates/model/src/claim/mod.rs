@@ -7,6 +7,7 @@ mod shape;
 
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
 
 pub use self::shape::{CLASSES, Class, FULL_SEGMENT, Shape};
 use crate::attack::Vector;
@@ -150,8 +151,21 @@ pub type Run = (VantageId, VantageId);
 /// The most that a page lists.
 pub const MOST_RUNS: usize = 32;
 
+/// Tells one set of routers from another. A sender can be a revision ahead of its judge, or behind.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RosterTag([u8; 4]);
+
+impl RosterTag {
+    pub fn of(routers: impl IntoIterator<Item = VantageId>) -> Self {
+        let hash = |router: VantageId| SipHasher13::new().hash(&router.0.to_le_bytes()) as u32;
+        Self(routers.into_iter().map(hash).fold(0, u32::wrapping_add).to_le_bytes())
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Page {
+    /// The routers that its sender has.
+    pub roster: RosterTag,
     /// The claims say nothing for these.
     pub unheard: Vec<Run>,
     pub claims: Vec<Claim>,
@@ -162,8 +176,8 @@ impl Page {
         if bytes.len() > MAX_PAGE {
             return Err(BadPage);
         }
-        let (unheard, mut rest) = postcard::take_from_bytes(bytes).map_err(|_| BadPage)?;
-        let mut page = Self { unheard, claims: Vec::new() };
+        let ((roster, unheard), mut rest) = postcard::take_from_bytes(bytes).map_err(|_| BadPage)?;
+        let mut page = Self { roster, unheard, claims: Vec::new() };
         while !rest.is_empty() {
             let (claim, after): (Claim, _) = postcard::take_from_bytes(rest).map_err(|_| BadPage)?;
             let mut tables = claim.parts.iter().flat_map(|part| &part.tables);
@@ -184,9 +198,9 @@ pub struct Writer<'a> {
 }
 
 impl<'a> Writer<'a> {
-    pub fn new(page: &'a mut [u8], unheard: &[Run]) -> Option<Self> {
+    pub fn new(page: &'a mut [u8], roster: RosterTag, unheard: &[Run]) -> Option<Self> {
         let room = page.len().min(MAX_PAGE);
-        let len = postcard::to_slice(unheard, &mut page[..room]).ok()?.len();
+        let len = postcard::to_slice(&(roster, unheard), &mut page[..room]).ok()?.len();
         Some(Self { page: &mut page[..room], len })
     }
 
@@ -247,7 +261,8 @@ mod tests {
             parts: vec![part],
         };
         let mut bytes = vec![0; 2 * MAX_PAGE];
-        let mut writer = Writer::new(&mut bytes, &[(VantageId(3), VantageId(5))]).unwrap();
+        let mut writer =
+            Writer::new(&mut bytes, RosterTag::default(), &[(VantageId(3), VantageId(5))]).unwrap();
         while writer.push(&claim) {}
         let length = writer.written();
         bytes.truncate(length);

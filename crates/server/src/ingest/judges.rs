@@ -153,7 +153,7 @@ impl Judges {
                     let region = judge.assignment().region.clone();
                     let old =
                         self.current.regions().map(Mutex::lock).find(|old| old.assignment().region == region);
-                    old.into_iter().for_each(|old| judge.succeed(&old));
+                    old.into_iter().for_each(|mut old| judge.succeed(&mut old));
                 }
             }
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use floodwatch_model::attack::Vector;
 use floodwatch_model::claim::{
-    Claim, Class, Finding, Group, MAX_PAGE, Part, Row, Shape, Size, Table, Writer,
+    Claim, Class, Finding, Group, MAX_PAGE, Part, RosterTag, Row, Shape, Size, Table, Writer,
 };
 use floodwatch_model::groups::Listing;
 use floodwatch_model::names::VantageId;
@@ -191,7 +191,7 @@ fn lone_liars_that_write_any_claim_change_nothing() {
             let mono = network.run(29.0 + f64::from(step) * 0.02).now();
             for liar in 0..liars as u32 {
                 let (mut page, wall) = ([0; MAX_PAGE], UnixMs(0) + mono.0);
-                let mut writer = Writer::new(&mut page, &[]).unwrap();
+                let mut writer = Writer::new(&mut page, RosterTag::of([VantageId(liar)]), &[]).unwrap();
                 writer.push(&draw_claim(rng, liar));
                 let (length, stamp) =
                     (writer.written(), wall + Duration::from_secs(rng.random_range(0..2) << 20));

@@ -4,7 +4,7 @@
 
 use std::net::IpAddr;
 
-use floodwatch_model::claim::{Claim, MAX_PAGE, Writer};
+use floodwatch_model::claim::{Claim, MAX_PAGE, RosterTag, Writer};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{Now, UnixMs};
 use ipnet::IpNet;
@@ -57,7 +57,8 @@ fn draw_move(rng: &mut SmallRng, victim: &str, from: f64) -> Vec<Stream> {
 fn forge_page(rng: &mut SmallRng, network: &mut Network, liar: u32, victim: IpNet) {
     let (mono, mut page) = (network.now(), [0; MAX_PAGE]);
     let unheard = [(VantageId(rng.random_range(0..8)), VantageId(rng.random_range(0..99)))];
-    let mut writer = Writer::new(&mut page, &unheard[..rng.random_range(0..2)]).unwrap();
+    let mut writer =
+        Writer::new(&mut page, RosterTag::of([VantageId(liar)]), &unheard[..rng.random_range(0..2)]).unwrap();
     for _ in 0..4 {
         let block = IpNet::new(victim.addr(), *[32, 24, 20, 16].choose(rng).unwrap()).unwrap().trunc();
         let key = if rng.random() { block } else { IpAddr::V4(rng.random::<u32>().into()).into() };

@@ -233,8 +233,8 @@ impl Network {
         for (routers, tracker) in &mut self.region.trackers {
             tracker.revise(&mut Tracker::new(routers, self.setup.routers, tolerance, prefixes.clone(), 7));
         }
-        let old = self.replace_judge();
-        self.region.judge.succeed(&old);
+        let mut old = self.replace_judge();
+        self.region.judge.succeed(&mut old);
         self
     }
 

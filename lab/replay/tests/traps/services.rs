@@ -1,6 +1,8 @@
 //! What is only new.
 
-use floodwatch_model::claim::{Claim, Class, Group, MAX_PAGE, Part, Row, Shape, Size, Table, Writer};
+use floodwatch_model::claim::{
+    Claim, Class, Group, MAX_PAGE, Part, RosterTag, Row, Shape, Size, Table, Writer,
+};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Sample;
 use floodwatch_model::time::{Now, UnixMs};
@@ -80,7 +82,7 @@ fn the_luckiest_of_many_lone_vantages_do_not_add_up_to_a_rise() {
                 is_slow: false,
             };
             let mut page = [0; MAX_PAGE];
-            let mut writer = Writer::new(&mut page, &[]).unwrap();
+            let mut writer = Writer::new(&mut page, RosterTag::of([vantage]), &[]).unwrap();
             assert!(writer.push(&Claim {
                 key: net(HOST),
                 calm_ms: 0,
