@@ -201,3 +201,12 @@ fn a_region_that_is_removed_keeps_its_history_and_gets_a_last_line_from_watch() 
     bench.until("r0 is gone", || last().is_some_and(|line| line["status"] == "unknown"));
     assert_eq!(bench.run("history r0 --json").out.lines().count(), 1);
 }
+
+#[test]
+fn status_shows_the_alarm_of_a_server_without_a_quorum_while_the_others_hang() {
+    let bench = Bench::new();
+    bench.cluster.attack("r1", &[A]);
+    bench.cluster.world().modes = [Mode::CutOff, Mode::Stalled, Mode::Stalled];
+    let said = bench.run("status --json").out;
+    assert!(said.contains("r1") && !said.contains("no server is answering"), "{said}");
+}

@@ -84,7 +84,7 @@ impl Client {
             self.statuses_of(server).await.map(|statuses| (server, asked, statuses))
         };
         let (mut board, mut errors, mut asked) = (Board::default(), Vec::new(), FuturesUnordered::new());
-        let (mut unasked, mut best, mut give_up) = (self.in_turn(), None, None);
+        let (began, mut unasked, mut best, mut give_up) = (Instant::now(), self.in_turn(), None, None);
         loop {
             asked.extend(unasked.by_ref().take(if best.is_some() { usize::MAX } else { 1 }).map(ask));
             match timeout_at(give_up.unwrap_or(Instant::now() + HEAD_START), asked.next()).await {
@@ -106,6 +106,12 @@ impl Client {
         }
         let first = best.ok_or(Error::AllFailed(errors))?;
         self.preferred.store(first, Ordering::Relaxed);
+        // Its answer may have lapsed in the wait for the others.
+        if began.elapsed() >= LEASE
+            && let Ok(statuses) = self.statuses_of(first).await
+        {
+            board.on_statuses(clock::now(), first, &statuses);
+        }
         for _ in 0..2 {
             if board
                 .statuses(clock::now())

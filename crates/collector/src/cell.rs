@@ -16,6 +16,8 @@ const BEHIND: Duration = Duration::from_millis(20);
 /// A datagram counts as this many samples at least, and as one for so many of its bytes.
 const LEAST_SAMPLES: usize = 4;
 const SAMPLE_BYTES: usize = 200;
+/// A cache sends in sweeps. This is one of 3,000 flows, and some 40 ms of work.
+const LEAST_BURST: u32 = 48_000;
 /// A router's state is fetched from memory while this many datagrams before its own are read.
 const AHEAD: usize = 4;
 
@@ -45,7 +47,7 @@ impl Cell {
     /// `share` is how many samples a second are each router's own.
     pub fn new(setup: Setup, tunnel_ends: &Arc<TunnelEnds>, share: u32) -> Self {
         let exporter = |_| Exporter {
-            share: Bucket::new(share.into(), share / 2),
+            share: Bucket::new(share.into(), LEAST_BURST.max(share / 2)),
             router: Router::new(tunnel_ends.clone()),
             over_share: 0,
         };

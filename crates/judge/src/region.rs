@@ -207,6 +207,11 @@ impl RegionJudge {
         self.victims.set_joining(until);
     }
 
+    /// As [`links::Judge::joining`].
+    pub fn joining(&self) -> Vec<VantageId> {
+        self.links.iter().flat_map(links::Judge::joining).collect()
+    }
+
     /// As [`victims::Judge::succeed`].
     pub fn succeed(&mut self, old: &mut Self) {
         self.victims.succeed(&mut old.victims);

@@ -271,7 +271,10 @@ impl Assessor<'_> {
                     self.is_inside_attack || watch.open.is_some_and(|it| is_among(shape, risen, it));
                 let presumed = (!is_told).then(|| tiers::presumed(shape, case.key, limits));
                 let mut is_doubted = false;
-                if !is_open && !view.is_warm {
+                // Among so many keys with no normal, some always fill a short window by chance.
+                let is_long = window + 1 == WINDOWS_MS.len();
+                let is_missed = |strand: &Strand| strand.router.has_missed(watch.picked, self.now);
+                if !is_open && (!view.is_warm || is_long && view.strands.iter().any(is_missed)) {
                     // A presumed normal can only lower what stands without one.
                     let table = view.table(shape, least, unexplained, None);
                     let table = table.filter(|table| is_spread || case.could_stand(table, loudest, lowest));

@@ -99,6 +99,12 @@ impl Router {
         self.heard_ms >= WARM_MS + if self.is_slow { SLOW_SILENT_MS } else { 0 }
     }
 
+    pub fn on_stall(&mut self, now: Millis) {
+        if !self.is_warm() {
+            (self.heard_ms, self.stretch) = (0, self.stretch.map(|_| (now, now)));
+        }
+    }
+
     pub fn on_overrun(&mut self, now: Millis) {
         let recent = self.overrun.filter(|&(_, last)| now < last + PICKED_MS + MEMORY_MS);
         self.overrun = Some((recent.map_or(now, |(first, _)| first), now));

@@ -158,6 +158,7 @@ impl Tracker {
         if self.started.is_none() {
             (self.started, self.waking_until) = (Some(self.now), self.now + WAKING_MS);
         }
+        self.notice_stall();
         let sender = &mut self.intake.routers[router];
         if self.in_maintenance.contains(&sender.vantage) {
             return;
@@ -178,6 +179,13 @@ impl Tracker {
         if let Some(sample) = delivery.samples.first() {
             sender.load.add(to, sample.weight as f32 * delivery.samples.len() as f32);
             self.intake.on_samples(router as u32, from, to, delivery.samples);
+        }
+    }
+
+    /// Nothing is learned across a long stall, so that time warms no router.
+    fn notice_stall(&mut self) {
+        if self.now >= self.polled + u64::from(LONGEST_MS) {
+            self.intake.routers.iter_mut().for_each(|router| router.on_stall(self.now));
         }
     }
 
@@ -207,6 +215,7 @@ impl Tracker {
         if now >= self.polled + u64::from(LONGEST_MS) {
             self.intake.watches.iter_mut().for_each(|watch| watch.learned = now);
         }
+        self.notice_stall();
         if now >= self.polled + 20 {
             self.intake.fold(now, now - self.polled);
             self.polled = now;
@@ -243,7 +252,11 @@ impl Tracker {
         self.intake.watches[place].open.take_if(|_| self.hearing.has_lapsed(state.named));
         let (now, watch) = (self.now, &self.intake.watches[place]);
         let is_open = watch.open.is_some();
-        if now < state.doubted_until && !(self.intake.is_warm() && watch.is_warm()) {
+        let is_missed = |entry: &crate::watch::Entry| {
+            self.intake.routers[entry.router as usize].has_missed(watch.picked, now)
+        };
+        let is_cold = || !self.intake.is_warm() || !watch.is_warm() || watch.log.iter().any(is_missed);
+        if now < state.doubted_until && is_cold() {
             self.doubted_until = now + 2 * ROUND_MS;
         }
         // The parts of a carpet are not named while it lasts, nor afterwards for what came with it.

@@ -51,8 +51,9 @@ impl Coverage {
         self.has_guessed |= batch.guessed > 0;
         self.has_scaled |= batch.scaled > 0;
         let was_partial = replace(&mut self.is_partial, was_guess_wrong || (is_short && self.credit == 0));
-        self.has_grown = was_guess_wrong || was_partial && (is_first_rate || !self.is_partial);
-        if self.is_partial {
+        self.has_grown = was_guess_wrong || was_partial && is_first_rate;
+        // A flood can dilute what is missing, and then nothing has grown.
+        if was_partial || self.is_partial {
             let knowledge = knowledge();
             self.has_grown |= replace(&mut self.knowledge, knowledge) < knowledge;
         }

@@ -127,6 +127,11 @@ impl Judge {
         self.joining = seats.filter_map(|(seat, &vantage)| Some((seat, until(vantage)?))).collect();
     }
 
+    /// The routers that it still does without.
+    pub fn joining(&self) -> impl Iterator<Item = VantageId> {
+        self.joining.iter().map(|&(seat, _)| self.vantages[seat])
+    }
+
     /// `copy` tells a vantage's two senders apart, and `seat` is its place on the roster. A report
     /// that is older than its sender's last, or stamped in the future, is ignored.
     #[inline]

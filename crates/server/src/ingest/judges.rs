@@ -137,8 +137,11 @@ impl Judges {
         // A server that comes late cannot tell which routers have been heard since, and have fallen silent.
         let age = age.filter(|&age| age < REVISION_GRACE);
         let added = age.map(|age| now + (JOINING - age));
+        // A router that has been heard never joins again.
+        let unheard: BTreeSet<_> = self.current.regions().flat_map(|judge| judge.lock().joining()).collect();
         for (vantage, joining) in &mut next.vantages {
-            *joining = self.vantages.get(vantage).map_or(added, |&until| until);
+            *joining =
+                self.vantages.get(vantage).map_or(added, |until| until.filter(|_| unheard.contains(vantage)));
         }
         for judge in next.current.regions.iter_mut().flatten().map(Mutex::get_mut) {
             let is_same = |old: &mut Mutex<RegionJudge>| old.get_mut().assignment() == judge.assignment();

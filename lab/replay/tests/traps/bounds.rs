@@ -79,3 +79,19 @@ fn known_bug_an_overrun_router_misses_a_flood_that_could_be_a_service() {
     let mut network = Network::new(Setup::default(), [crowd, stream(GRE_HUB, HOST, 1e6, 1..5, 30.0..40.0)]);
     assert!(network.run(40.0).victims().contains(&net(HOST)), "the flood was not named");
 }
+
+#[test]
+fn an_overrun_router_vouches_for_no_calm_beside_a_flood_that_could_be_a_service() {
+    let crowd =
+        Stream { weight: Some(8192), pps: 32_768.0 * 2.0 * 8192.0, ..crowd(GRE_HUB, 0.0, 1..5, ALWAYS) };
+    let mut network = Network::new(Setup::default(), [crowd, stream(GRE_HUB, HOST, 1e6, 1..5, 30.0..40.0)]);
+    let is_blind = |network: &Network| {
+        network
+            .region
+            .trackers
+            .iter()
+            .any(|(_, tracker)| tracker.suspects_since() == Some(Default::default()))
+    };
+    assert!(!is_blind(network.run(29.0)));
+    assert!(is_blind(network.run(38.0)));
+}

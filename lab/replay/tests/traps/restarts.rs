@@ -125,3 +125,12 @@ fn a_pause_of_minutes_leaves_the_normals_as_they_were() {
         network.run(452.0).assert_one(HOST, 440.0..441.0, 446.0..451.0);
     }
 }
+
+#[test]
+fn a_pause_does_not_warm_routers_that_are_new() {
+    let setup = Setup { weight: 4096, routers: 12, ..Setup::default() };
+    let mut network = Network::new(setup, [stream(GRE_HUB, HOST, 9e4, 9..12, ALWAYS)]);
+    network.silent = 9..12;
+    network.run(30.0).silent = 0..0;
+    network.run(36.0).pause(47.0).run(90.0).assert_calm();
+}
