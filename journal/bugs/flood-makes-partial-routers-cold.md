@@ -12,4 +12,4 @@
 
 **Cost** None known.
 
-**Test** None in the repository. The find's script showed it before the fix, and not after.
+**Test** `a_flood_that_dilutes_the_unread_records_leaves_the_normals`.

@@ -10,6 +10,6 @@
 
 **What did not work** With the doubt in every window, a calm crowd of 32,000 hosts read unknown nearly all the time: some always fill a short window by chance. Limiting it to hosts changed nothing.
 
-**Cost** That calm crowd is in doubt in 1 of 44 readings. A thin flood reads clear until it fills the window.
+**Cost** That calm crowd was in doubt in 1 of 43 readings after its warm-up. A thin flood reads clear until it fills the window. On real processes the first case then read clear in none of the reads, and the liar's in 31%.
 
 **Test** `an_overrun_router_vouches_for_no_calm_beside_a_flood_that_could_be_a_service`.

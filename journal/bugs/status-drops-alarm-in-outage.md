@@ -12,4 +12,4 @@
 
 **Cost** One more request.
 
-**Test** `status_shows_the_alarm_of_a_server_without_a_quorum_while_the_others_hang`. It was not run without the fix; the find's script was.
+**Test** `status_shows_the_alarm_of_a_server_without_a_quorum_while_the_others_hang`.

@@ -12,4 +12,4 @@
 
 **Cost** Each liar can take some 40 ms at once. A sweep of over 3,000 flows is still cut while the collector is behind.
 
-**Test** None in the repository; only the find's script.
+**Test** `a_caches_sweep_is_taken_whole_by_a_collector_that_is_behind`.

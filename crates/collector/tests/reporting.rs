@@ -448,8 +448,7 @@ fn ipfix(sequence: u32, flows: u16) -> Vec<u8> {
     [start, sequence.to_be_bytes().into(), vec![0; 4], template, data].concat()
 }
 
-#[test]
-fn a_routers_share_is_counted_in_samples() {
+fn two_routers(share: u32) -> floodwatch_collector::Cell {
     let (key, cell) = (SECRET.collector_key(CollectorId(1), 0).into(), CellTag::of(&"edge".parse().unwrap()));
     let (routers, prefixes) =
         (vec![VantageId(0), VantageId(1)], Prefixes::new(&PrefixList::default()).into());
@@ -463,7 +462,12 @@ fn a_routers_share_is_counted_in_samples() {
         budget: Budget::MOST,
         seed: 1,
     };
-    let mut cell = floodwatch_collector::Cell::new(setup, &Arc::default(), 100_000);
+    floodwatch_collector::Cell::new(setup, &Arc::default(), share)
+}
+
+#[test]
+fn a_routers_share_is_counted_in_samples() {
+    let mut cell = two_routers(100_000);
     let (mut taken, mut scratch) = ([0; 2], Default::default());
     // For a second, in which the collector is behind, each sends 100 datagrams.
     for turn in 0..100 {
@@ -475,4 +479,14 @@ fn a_routers_share_is_counted_in_samples() {
         }
     }
     assert!((3..=6).contains(&taken[0]) && taken[1] == 100, "{taken:?}");
+}
+
+#[test]
+fn a_caches_sweep_is_taken_whole_by_a_collector_that_is_behind() {
+    let (mut cell, mut scratch) = (two_routers(7000), Default::default());
+    let at = Mono(Duration::from_secs(1000));
+    for turn in 0..55 {
+        let arrival = floodwatch_collector::Arrival { router: 0, at, port: 1, bytes: &ipfix(turn * 30, 30) };
+        assert!(cell.on_datagram(at + 3 * STEP, arrival, &mut scratch), "datagram {turn}");
+    }
 }

@@ -173,6 +173,10 @@ mod tests {
             ("prefix,exempt\n10.0.0.0/8,maybe\n", "write yes or no"),
             ("Our list\n10.0.0.0/8,acme\nprefix,customer\n11.0.0.0/8,zed\n", "line 2: this row stands above"),
             ("prefix,vantages,ceiling_bps,exempt\n10.0.0.0/8,3,4,,\n", "line 2: it has more fields"),
+            (
+                "prefix,ceiling_pps,#note\n10.0.0.0/8,400,000\n11.0.0.0/8,9k\n",
+                "line 2: a number may be split",
+            ),
             ("prefix,ceiling_bps,ceiling_pps\n10.0.0.0/8,1,5G,\n", "line 2: it has more fields"),
             ("prefix,customer,#note\n10.0.0.0/8,Acme, Inc,\n11.0.0.0/8,b,\n", "line 2: it has more fields"),
             (

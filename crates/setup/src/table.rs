@@ -169,6 +169,18 @@ impl<const N: usize> Header<N> {
                     && (record.len() <= self.fields || !may_be_split(&record, text, all_are_as_long)),
                 "line {line}: it has more fields than the header: put quotes around a field that holds {delimiter:?}"
             );
+            // Where rows may leave off their last fields, half of a number can pass for a column that is not read.
+            let spills = |&place: &usize| {
+                let (whole, rest) =
+                    (record.get(place).unwrap_or_default(), record.get(place + 1).unwrap_or_default());
+                !self.places.contains(&Some(place + 1))
+                    && whole.parse::<u64>().is_ok()
+                    && rest.trim_end_matches(['k', 'K', 'M', 'G', 'T']).parse::<u64>().is_ok()
+            };
+            ensure!(
+                all_are_as_long || delimiter != ',' || !self.places.iter().flatten().any(spills),
+                "line {line}: a number may be split at its comma: write it without one, or give every row all its fields"
+            );
             let field =
                 |place: Option<usize>| place.and_then(|place| record.get(place)).unwrap_or_default().into();
             rows.push(Row { line, fields: self.places.map(field) });

@@ -184,3 +184,19 @@ fn numbers_that_count_up_to_a_datagrams_end_and_leave_options_out_show_no_loss()
     };
     play((0..100).map(export).collect()).assert_status(100..9900, Err(Slow));
 }
+
+#[test]
+fn a_flood_that_dilutes_the_unread_records_leaves_the_normals() {
+    let mut exporter = Exporter::new(Netflow9);
+    let options = exporter.options(400, &[vec![number(1, 4, 77), number(34, 4, 1000)]]);
+    let export = |ms: u64| {
+        let template = exporter.template(300, &single(ms));
+        let read = vec![single(ms); if ms < 5000 { 1 } else { 25 }];
+        let records = [data(300, &read), data(301, &[single(ms)])].concat();
+        (ms * 1000, exporter.message(ms, read.len() as u32 + 1, &[&options, &template, &records]))
+    };
+    let arrivals: Vec<_> = (0..9000).step_by(50).map(export).collect();
+    let after = |count: usize| play(arrivals[..count].to_vec()).router;
+    assert!(after(99).is_partial() && !after(180).is_partial());
+    assert!((99..=180).all(|count| !after(count).has_grown()));
+}
