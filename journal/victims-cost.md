@@ -64,3 +64,8 @@ In a profile of that case no part of it now has over 3%.
 
 Most of the rest is cache misses on the counters and the logs, in a virtual machine with small pages. Coarse sampling costs more for each sample, up to 900 ns at 1 in 16,000, since nothing can be thinned; but it brings
 few samples. The first 20 s cost three times as much as later ones, because every busy key is new.
+
+## What 0.5.0's fixes cost together
+
+A tracker takes 571 ns a sample, where 0.4.0 took 488: 17% more. Those are the medians of three alternating runs on an idle AMD EPYC, which gave 565 to 605 against 468 to 492.
+Each is the mean of the lines that `collector-speed memory` prints, for a dump of `lab/scenarios/routers/liars.toml` that the same commit made. No fix was measured by itself.
