@@ -13,3 +13,5 @@
 **Cost** Four bytes a page. A judge that has no predecessor, or that is behind its sender, still believes the page.
 
 **Test** `a_page_from_before_a_revision_does_not_speak_for_the_routers_that_it_added` and `a_replaced_judge_finds_no_calm`. The second was not run without the fix; the script was.
+
+**What is left** A later test showed the end on silence again where the page's roster is unknown to the judge: after two quick revisions, or a restart. Taking no calm from such a page would cure both, but is the rule that failed seed 1107.
