@@ -97,6 +97,41 @@ fn a_table_that_is_cut_short_or_none_at_all_is_refused() {
     }
 }
 
+/// Where in the fixture the record of 203.0.113.0/24 counts its four paths. The peer's is the last, of 28 bytes.
+const COUNT_AT: usize = 0x15e;
+
+#[test]
+fn a_record_whose_paths_do_not_add_up_is_refused() {
+    let dir = fixture();
+    let whole = fs::read(dir.path().join("table.mrt")).unwrap();
+    // Its count, and of its first path the peer, the attributes' length and the length of the first of those.
+    for (after, byte) in [(0, 3), (0, 5), (2, 9), (8, 0xff), (11, 0xff)] {
+        let mut bytes = whole.clone();
+        bytes[COUNT_AT + after] = byte;
+        fs::write(dir.path().join("table.mrt"), bytes).unwrap();
+        let (code, proposal, error) = run(&dir, PROPOSE);
+        assert!(code == 2 && proposal.is_empty() && error.contains("record 7"), "{after}: {error}");
+    }
+}
+
+#[test]
+fn a_peering_routers_own_dump_does_not_make_it_a_guard() {
+    let dir = fixture();
+    let whole = fs::read(dir.path().join("table.mrt")).unwrap();
+    let (peers, header, end) = (&whole[..0x34], COUNT_AT - 21, COUNT_AT + 134);
+    let body = [&whole[COUNT_AT - 9..COUNT_AT], &[1], &whole[end - 28..end]].concat();
+    let dump = [peers, &whole[header..header + 8], &(body.len() as u32).to_be_bytes(), &body].concat();
+    fs::write(dir.path().join("peering.mrt"), dump).unwrap();
+    let propose = |tables| {
+        let options = "--roster roster.csv --community 64500:100 --within 203.0.113.0/24";
+        run(&dir, &format!("guards {tables} {options}")).1
+    };
+    assert_eq!(guards_in(&propose("peering.mrt")), ["203.0.113.0/24,AS64501,4"]);
+    for tables in ["table.mrt peering.mrt", "peering.mrt table.mrt"] {
+        assert_eq!(propose(tables), propose("table.mrt"), "{tables}");
+    }
+}
+
 #[test]
 #[ignore = "needs bird2"]
 fn a_fresh_dump_gives_the_same() {

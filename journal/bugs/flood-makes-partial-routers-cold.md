@@ -1,6 +1,6 @@
 # One flood made partly read routers cold, and hid the next
 
-**Found by** An independent test of detection, run by a model, within the hour of the change that caused it..
+**Found by** an independent test of detection, run by a model, within the hour of the change that caused it.
 
 **How it showed** A flood diluted a router's unread records. A second flood was then never named.
 

@@ -1,6 +1,6 @@
 # A flood behind routers with more busy hosts than room read clear
 
-**Found by** An independent test of detection, run by a model, within the hour of the change that caused it..
+**Found by** an independent test of detection, run by a model, within the hour of the change that caused it.
 
 **How it showed** With 20,000 busy hosts in a cell, 240 kpps on a quiet host was never named, and the region read clear. 0.4.0 named it. One liar that filled the common room did the same to routers with 1,500 hosts.
 

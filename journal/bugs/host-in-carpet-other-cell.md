@@ -1,6 +1,6 @@
 # A host's flood inside a carpet was recorded nowhere if it came through another cell
 
-**Found by** An independent test of the core, run by a model..
+**Found by** an independent test of the core, run by a model.
 
 **How it showed** A SYN carpet on a /24 entered through one cell, and an NTP flood on one of its hosts through another. No attack listed `ntp`, so a Flowspec policy let that flood through.
 

@@ -1,6 +1,6 @@
 # Moving an attack's silent witnesses to another cell ended it
 
-**Found by** An independent test of the core, run by a model..
+**Found by** an independent test of the core, run by a model.
 
 **How it showed** A flood's three routers were cut off, and `apply` moved them to another cell of the same collector. The region read clear 0.2 s later, in mid-flood.
 

@@ -1,6 +1,6 @@
 # Half of a number passed for a note
 
-**Found by** An independent test of the lists, run by a model..
+**Found by** an independent test of the lists, run by a model.
 
 **How it showed** The header ended in a column of notes, which the rows left off. `400,000` was read as a ceiling of 400 with the note `000`.
 
@@ -10,6 +10,6 @@
 
 **What did not work** The first fix counted fields, and such a row has just as many as the header.
 
-**Cost** A note that is a bare number needs rows of one length. If every row has a split number, none is noticed.
+**Cost** A note that is a bare number needs rows of one length. [Rows of one length](split-number-in-rows-of-one-length.md) needed another fix.
 
 **Test** `names_the_line_and_the_cause_of_a_bad_row`, of the prefix list.

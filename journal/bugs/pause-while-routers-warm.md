@@ -1,6 +1,6 @@
 # A pause of the collector warmed new routers that had learned nothing
 
-**Found by** An independent test of detection, run by a model, within the hour of the change that caused it..
+**Found by** an independent test of detection, run by a model, within the hour of the change that caused it.
 
 **How it showed** A collector was paused for 11 s while three routers were new. Their standing VPN became an attack.
 

@@ -1,6 +1,6 @@
 # Restarting a silent cell's judges ended its attack
 
-**Found by** An independent test of the core, run by a model..
+**Found by** an independent test of the core, run by a model.
 
 **How it showed** With five members, a flood's cell fell silent and its three judges were restarted together. The attack ended on the calm of another cell.
 

@@ -1,6 +1,6 @@
 # A second revision made silent routers count as joining again
 
-**Found by** An independent test of revisions, run by a model..
+**Found by** an independent test of revisions, run by a model.
 
 **How it showed** Routers were added, exported, and fell silent. Another `apply` within ten minutes made the region read clear, and ended an attack on whole links.
 

@@ -1,6 +1,6 @@
 # `status` hid an open alarm while two servers hung
 
-**Found by** An independent test of the commands, run by a model..
+**Found by** an independent test of the commands, run by a model.
 
 **How it showed** One server answered with an open alarm, and two hung. `status` said that no server was answering, and exited 3. 0.4.0 was right.
 

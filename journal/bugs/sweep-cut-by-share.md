@@ -1,6 +1,6 @@
 # A router's share cut the end off its cache's sweep
 
-**Found by** An independent test of detection, run by a model, within the hour of the change that caused it..
+**Found by** an independent test of detection, run by a model, within the hour of the change that caused it.
 
 **How it showed** Sixteen routers swept their NetFlow 5 caches together, well within their shares. A flood at the end of the sweeps read clear.
 

@@ -12,18 +12,29 @@ use ipnet::IpNet;
 use crate::table::{self, Column, Row, optional, whole};
 
 const COLUMNS: [Column; 8] = [
-    Column { name: "prefix", is_required: true, mistaken_for: &[] },
-    Column { name: "customer", is_required: false, mistaken_for: &["customer", "customers", "client"] },
+    Column { name: "prefix", is_required: true, mistaken_for: &[], split_after: 0 },
+    Column {
+        name: "customer",
+        is_required: false,
+        mistaken_for: &["customer", "customers", "client"],
+        split_after: 0,
+    },
     Column {
         name: "vantages",
         is_required: false,
         mistaken_for: &["vantage", "vantages", "guard", "guards", "router", "routers"],
+        split_after: usize::MAX,
     },
-    Column { name: "floor_pps", is_required: false, mistaken_for: &["floor"] },
-    Column { name: "floor_bps", is_required: false, mistaken_for: &["floor"] },
-    Column { name: "ceiling_pps", is_required: false, mistaken_for: &["ceiling"] },
-    Column { name: "ceiling_bps", is_required: false, mistaken_for: &["ceiling"] },
-    Column { name: "exempt", is_required: false, mistaken_for: &["exempt", "exemption", "exempted"] },
+    Column { name: "floor_pps", is_required: false, mistaken_for: &["floor"], split_after: 3 },
+    Column { name: "floor_bps", is_required: false, mistaken_for: &["floor"], split_after: 3 },
+    Column { name: "ceiling_pps", is_required: false, mistaken_for: &["ceiling"], split_after: 3 },
+    Column { name: "ceiling_bps", is_required: false, mistaken_for: &["ceiling"], split_after: 3 },
+    Column {
+        name: "exempt",
+        is_required: false,
+        mistaken_for: &["exempt", "exemption", "exempted"],
+        split_after: 0,
+    },
 ];
 
 /// The list, and the columns that were not read. What one row of a prefix leaves empty, another may give.
@@ -150,6 +161,7 @@ mod tests {
         assert_eq!(import(typed).unwrap(), import(clean).unwrap());
         import("prefix,customer,exempt\n10.0.0.0/8,a,no,\n11.0.0.0/8,b,no,\n")
             .expect("each row ends in a comma");
+        import("prefix,ceiling_pps,ticket\n10.0.0.0/8,400000,471\n").expect("no comma follows six digits");
     }
 
     #[test]
@@ -177,6 +189,12 @@ mod tests {
                 "prefix,ceiling_pps,#note\n10.0.0.0/8,400,000\n11.0.0.0/8,9k\n",
                 "line 2: a number may be split",
             ),
+            ("prefix,ceiling_pps,#note\n10.0.0.0/8,400,000\n", "line 2: a number may be split"),
+            (
+                "prefix,ceiling_bps,ticket\n10.0.0.0/8,9G,a\n11.0.0.0/8,1,5G\n",
+                "line 3: a number may be split",
+            ),
+            ("prefix,vantages,#note\n10.0.0.0/8,1001,1002\n", "line 2: a number may be split"),
             ("prefix,ceiling_bps,ceiling_pps\n10.0.0.0/8,1,5G,\n", "line 2: it has more fields"),
             ("prefix,customer,#note\n10.0.0.0/8,Acme, Inc,\n11.0.0.0/8,b,\n", "line 2: it has more fields"),
             (

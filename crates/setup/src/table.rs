@@ -14,6 +14,8 @@ pub struct Column {
     pub is_required: bool,
     /// If the column is missing, an unknown one with any of these words in its name was probably meant as it.
     pub mistaken_for: &'static [&'static str],
+    /// How many digits people may type before a comma that belongs to the field: three in `400,000`.
+    pub split_after: usize,
 }
 
 pub struct Row<const N: usize> {
@@ -95,6 +97,7 @@ fn plain(name: &str) -> String {
 
 struct Header<const N: usize> {
     places: [Option<usize>; N],
+    split_after: [usize; N],
     /// Up to its last name.
     width: usize,
     /// With the empty ones after that, which a spreadsheet gives every row.
@@ -129,7 +132,8 @@ impl<const N: usize> Header<N> {
             }
         }
         let width = (0..names.len()).rfind(|&place| !names[place].is_empty()).map_or(0, |last| last + 1);
-        Ok(Self { places, width, fields: names.len(), ignored: unknown })
+        let split_after = columns.each_ref().map(|column| column.split_after);
+        Ok(Self { places, split_after, width, fields: names.len(), ignored: unknown })
     }
 
     /// Whether it is one of the table's, and no title.
@@ -170,16 +174,19 @@ impl<const N: usize> Header<N> {
                 "line {line}: it has more fields than the header: put quotes around a field that holds {delimiter:?}"
             );
             // Where rows may leave off their last fields, half of a number can pass for a column that is not read.
-            let spills = |&place: &usize| {
+            let spills = |(place, split_after): (Option<usize>, usize)| {
+                let Some(place) = place else { return false };
                 let (whole, rest) =
                     (record.get(place).unwrap_or_default(), record.get(place + 1).unwrap_or_default());
                 !self.places.contains(&Some(place + 1))
+                    && (!all_are_as_long || whole.len() <= split_after)
                     && whole.parse::<u64>().is_ok()
                     && rest.trim_end_matches(['k', 'K', 'M', 'G', 'T']).parse::<u64>().is_ok()
             };
             ensure!(
-                all_are_as_long || delimiter != ',' || !self.places.iter().flatten().any(spills),
-                "line {line}: a number may be split at its comma: write it without one, or give every row all its fields"
+                delimiter != ',' || !self.places.into_iter().zip(self.split_after).any(spills),
+                "line {line}: a number may be split at its comma: write it without one. If it is not, give every row \
+                 all its fields, and move the column after it to the front"
             );
             let field =
                 |place: Option<usize>| place.and_then(|place| record.get(place)).unwrap_or_default().into();

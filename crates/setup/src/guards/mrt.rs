@@ -2,14 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs::File;
-use std::io::BufReader;
+use std::io::{BufRead, BufReader};
 use std::iter::successors;
 use std::net::IpAddr;
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow, ensure};
-use bgpkit_parser::models::{BgpElem, Community, MetaCommunity, MrtMessage};
-use bgpkit_parser::{BgpkitParser, Elementor};
+use anyhow::{Context, Result, bail, ensure};
+use bgpkit_parser::models::{BgpElem, Community, MetaCommunity, MrtMessage, TableDumpV2Message};
+use bgpkit_parser::{Elementor, chunk_mrt_record};
+use bytes::{Buf, Bytes};
 use floodwatch_model::groups::PrefixList;
 use ipnet::IpNet;
 
@@ -22,6 +23,8 @@ pub struct Route {
     pub origins: BTreeSet<u32>,
     /// False if it was only kept since it carries a longer prefix of the list.
     pub is_ours: bool,
+    /// Whether these paths have one of our communities.
+    is_tagged: bool,
 }
 
 /// The prefix itself, and then each that is around it, but the default route.
@@ -74,38 +77,68 @@ impl<'a> Selection<'a> {
         else {
             return;
         };
-        // A multihomed customer's prefix also comes from peers, without the community.
-        let tagged: Vec<_> = paths.iter().filter(|path| self.is_tagged(path)).collect();
-        let is_ours = !tagged.is_empty()
+        let is_ours = paths.iter().any(|path| self.is_tagged(path))
             || successors(Some(net), IpNet::supernet).any(|net| self.within.contains(&net));
         if !is_ours && !self.around_listed.contains(&net) {
             return;
         }
         let route = routes.entry(net).or_default();
-        route.is_ours |= is_ours;
-        for path in if tagged.is_empty() { paths.iter().collect() } else { tagged } {
+        for path in paths {
+            // A multihomed customer's prefix also comes from peers, without the community, and perhaps in another dump.
+            match (route.is_tagged, self.is_tagged(path)) {
+                (true, false) => continue,
+                (false, true) => *route = Route { is_tagged: true, ..Route::default() },
+                _ => {}
+            }
             route.next_hops.extend(path.next_hop);
             route.origins.extend(path.origin_asns.iter().flatten().map(|asn| asn.to_u32()));
         }
+        route.is_ours |= is_ours;
     }
+}
+
+/// How many paths the body of a prefix's record holds, or None if its lengths do not add up. The parser stops at
+/// such damage without an error.
+fn paths_in(mut body: Bytes, has_path_ids: bool) -> Option<usize> {
+    const HAS_LONG_LENGTH: u8 = 0x10;
+    let cut = |bytes: &mut Bytes, len: usize| (len <= bytes.len()).then(|| bytes.split_to(len));
+    let prefix_bits = cut(&mut body, 5)?[4];
+    cut(&mut body, prefix_bits.div_ceil(8).into())?;
+    let count = body.try_get_u16().ok()?;
+    for _ in 0..count {
+        cut(&mut body, if has_path_ids { 10 } else { 6 })?;
+        let len = body.try_get_u16().ok()?;
+        let mut attributes = cut(&mut body, len.into())?;
+        while !attributes.is_empty() {
+            let is_long = cut(&mut attributes, 2)?[0] & HAS_LONG_LENGTH != 0;
+            let len = attributes.try_get_uint(if is_long { 2 } else { 1 }).ok()?;
+            cut(&mut attributes, len as usize)?;
+        }
+    }
+    body.is_empty().then_some(count.into())
 }
 
 /// Any damage is an error, since a part of a table would read as drift.
 pub fn read(path: &Path, selection: &Selection, routes: &mut Routes) -> Result<()> {
     let name = path.display();
-    let file = File::open(path).with_context(|| format!("cannot read {name}"))?;
-    let (mut elementor, mut paths) = (Elementor::new(), 0);
-    for (record, number) in
-        BgpkitParser::from_reader(BufReader::new(file)).into_fallible_record_iter().zip(1..)
-    {
-        let record = record.map_err(|error| {
-            anyhow!("{name} is not a whole MRT dump, or is compressed: record {number}: {}", error.error)
-        })?;
-        ensure!(
-            matches!(record.message, MrtMessage::TableDumpMessage(_) | MrtMessage::TableDumpV2Message(_)),
-            "{name} holds BGP messages: dump the table instead"
-        );
+    let mut file = BufReader::new(File::open(path).with_context(|| format!("cannot read {name}"))?);
+    let (mut elementor, mut paths, mut number) = (Elementor::new(), 0, 0);
+    while !file.fill_buf().with_context(|| format!("cannot read {name}"))?.is_empty() {
+        number += 1;
+        let damaged = || format!("{name} is not a whole MRT dump, or is compressed: record {number}");
+        let raw = chunk_mrt_record(&mut file).map_err(|error| error.error).with_context(damaged)?;
+        let body = raw.message_bytes.clone();
+        let record = raw.parse().with_context(damaged)?;
+        let stated = match &record.message {
+            MrtMessage::TableDumpV2Message(TableDumpV2Message::RibAfi(rib)) => {
+                let has_path_ids = rib.rib_entries.first().is_some_and(|entry| entry.path_id.is_some());
+                Some(paths_in(body, has_path_ids).with_context(damaged)?)
+            }
+            MrtMessage::TableDumpMessage(_) | MrtMessage::TableDumpV2Message(_) => None,
+            _ => bail!("{name} holds BGP messages: dump the table instead"),
+        };
         let of_one_prefix = elementor.record_to_elems(record);
+        ensure!(stated.is_none_or(|stated| stated == of_one_prefix.len()), damaged());
         paths += of_one_prefix.len();
         selection.take(&of_one_prefix, routes);
     }
