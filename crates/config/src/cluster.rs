@@ -189,6 +189,9 @@ impl CollectorEntry {
 }
 
 impl ClusterFile {
+    /// The most that `apply` takes.
+    pub const MAX_BYTES: usize = 64 << 20;
+
     /// A first revision, with lone vantages and no prefix list.
     pub fn new(name: ClusterName, servers: Vec<ServerEntry>, cells: Vec<CellEntry>) -> Self {
         Self {

@@ -87,7 +87,7 @@ impl Deployment {
         let secrets = Secrets::new(&cluster)?;
         let founding_token = Some(FoundingToken(rand::random()));
         let deployment = Self { founding_token, ..Self::new(dir, cluster, secrets)? };
-        let text = deployment.cluster.to_toml()?;
+        let text = deployment.text_to_apply()?;
         make_private_folder(dir)?;
         replace_durably(&dir.join(SECRETS), toml::to_string(&deployment.secrets)?.as_bytes())?;
         replace_durably(&dir.join(CLUSTER), text.as_bytes())?;
@@ -135,10 +135,10 @@ impl Deployment {
             founding_token: token_of_renamed(dir, last, &cluster),
             ..Self::new(dir, cluster, read_toml(&dir.join(SECRETS))?).with_context(in_file)?
         };
+        let (cluster, text) = (&deployment.cluster, deployment.text_to_apply()?);
         if noted.is_none() {
             note_in_force(dir, in_force)?;
         }
-        let (cluster, text) = (&deployment.cluster, deployment.cluster.to_toml()?);
         if *cluster != (ClusterFile { revision: cluster.revision, ..edited }) {
             replace_durably(&path, text.as_bytes())?;
         } else {
@@ -146,6 +146,17 @@ impl Deployment {
         }
         replace_durably(&record, text.as_bytes())?;
         Ok(Revised { deployment, before })
+    }
+
+    /// A revision that `apply` refuses would hold up every later one, a token's revocation too.
+    fn text_to_apply(&self) -> Result<String> {
+        let text = self.cluster.to_toml()?;
+        ensure!(
+            text.len() <= ClusterFile::MAX_BYTES,
+            "{CLUSTER} would be over the limit of {} MiB: shorten the prefix list, or split the deployment",
+            ClusterFile::MAX_BYTES >> 20
+        );
+        Ok(text)
     }
 
     /// Issues every file.

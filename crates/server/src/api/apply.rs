@@ -33,7 +33,6 @@ use super::error::{Answer, Refusal};
 use crate::peers::Errand;
 
 pub const PATH: &str = "/v1/admin/cluster";
-const MAX_FILE_BYTES: usize = 64 << 20;
 /// For each of the three steps: reaching the servers, logging the file, and changing the members. A file that is on
 /// its way takes as long as its link needs.
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -73,7 +72,7 @@ pub async fn apply(
     body: Body,
 ) -> Answer<Json<Applied>> {
     let Query(Options { dry_run }) = options?;
-    let text = large_body(body, MAX_FILE_BYTES).await?;
+    let text = large_body(body, ClusterFile::MAX_BYTES).await?;
     permit.caller_in(&*api.confirmed_read().await?).await?;
     let (config, mut logged) = (api.revisions.config(), api.revisions.logged());
     let (last, members) = logged.borrow().clone();
