@@ -8,8 +8,8 @@
 
 **Fix.** Repeats within 8 s of a process's first rate teach no period. The 8 s are a judgement, not measured on routers.
 
-**What is left.** A longer burst, or a timer that is lengthened on a running router, still ends the rate until its next announcement. Until that comes, the exporter sends just what one sends that has stopped sampling.
+**What was left.** A timer that is lengthened on a running router, which [is fixed too](rate-ended-by-a-longer-timer.md).
 
 **Cost.** A process that silently stops sampling before it has repeated its rate after those 8 s keeps the rate, like one that announces it only once.
 
-**Test.** `repeats_as_a_process_starts_are_not_its_period` and `known_bug_a_rate_outlasts_a_lengthening_of_its_timer` in `crates/flow/tests/all/sessions.rs`.
+**Test.** `repeats_as_a_process_starts_are_not_its_period` and `a_rate_outlasts_a_lengthening_of_its_timer` in `crates/flow/tests/all/sessions.rs`.

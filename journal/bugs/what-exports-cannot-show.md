@@ -10,7 +10,6 @@ matches nothing.
 clock, whose step back, or leap second, looks just like a queue, and would hit all routers at once. With few destinations, one download that replaces
 another looks just like a flood that crowds it out. A 40-byte TCP packet may carry any flags.
 
-**Fix.** None yet. The first three are argued, not tried: the two cases send the same bytes. sFlow's LAG counters would settle the first, where a
-router sends them. The last needs a class and a vector for TCP of unknown flags, which changes the reports and the stored normals.
+**Fix.** The argument was wrong for [the queue](delayed-ipfix-read-clear.md), [the cap](hidden-cap-few-destinations.md) and [the flags](flagless-syn-flood-named-ack.md), which are fixed.
 
 **Test.** `crates/flow/tests/all/known_bugs.rs`, each expected to fail.

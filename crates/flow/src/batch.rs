@@ -18,4 +18,6 @@ pub struct Batch {
     pub guessed: u32,
     /// About how many more had no template.
     pub unread: u32,
+    /// Samples that were lost or dropped, and that the weights make up for.
+    pub made_up: f32,
 }

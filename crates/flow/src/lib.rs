@@ -7,6 +7,7 @@
 mod background;
 mod batch;
 mod entrances;
+mod evenness;
 pub mod headers;
 mod health;
 pub mod netflow;

@@ -11,6 +11,7 @@ use floodwatch_model::time::Mono;
 
 use crate::background::Background;
 use crate::batch::Batch;
+use crate::evenness::Evenness;
 use crate::headers::TunnelEnds;
 use crate::health::{Counters, Description, Format, Refused};
 use crate::prefetch::prefetch;
@@ -34,6 +35,7 @@ pub struct Router {
     now: Micros,
     quality: Quality,
     background: Background,
+    evenness: Evenness,
     /// Apart, since it is larger than all the rest, and a fleet's state must stay in few pages.
     netflow: Option<Box<netflow::Feed>>,
     sflow: sflow::Feed,
@@ -42,8 +44,8 @@ pub struct Router {
 
 impl Router {
     pub fn new(tunnels: Arc<TunnelEnds>) -> Self {
-        let (quality, background, netflow, sflow, counters) = Default::default();
-        Self { tunnels, now: 0, quality, background, netflow, sflow, counters }
+        let (quality, background, evenness, netflow, sflow, counters) = Default::default();
+        Self { tunnels, now: 0, quality, background, evenness, netflow, sflow, counters }
     }
 
     pub fn set_tunnel_ends(&mut self, tunnels: Arc<TunnelEnds>) {
@@ -56,6 +58,7 @@ impl Router {
         prefetch(&self.now);
         prefetch(&self.quality);
         prefetch(&self.background);
+        prefetch(&self.evenness);
         prefetch(&self.counters);
         match netflow::Message::begins(datagram) {
             true => self.netflow.as_deref().into_iter().for_each(prefetch),
@@ -118,9 +121,10 @@ impl Router {
         };
         self.quality.on_batch(&batch);
         if let Some(feed) = self.netflow.as_mut().filter(|_| is_netflow) {
-            feed.coverage.on_batch(now, &batch, self.quality.is_unscaled(), || feed.decoder.knowledge());
+            feed.coverage.on_batch(now, &batch, self.quality.is_unscaled());
         }
         self.background.on_samples(now, &scratch.samples);
+        self.evenness.on_samples(now, scratch.samples.len(), batch.made_up);
         counters.datagrams += 1;
         counters.samples += u64::from(batch.read);
         if batch.unreadable + batch.unrated > 0 {
@@ -144,7 +148,8 @@ impl Router {
         if known != Err(Abstention::NoSamples) {
             self.quality.check()?;
         }
-        let is_short = || self.background.is_crowded_out || self.sflow.is_outrun(now);
+        let is_short =
+            || self.background.is_crowded_out || self.evenness.is_capped || self.sflow.is_outrun(now);
         if known.is_ok() && is_short() { Err(Abstention::NoRate) } else { known.map(mono) }
     }
 

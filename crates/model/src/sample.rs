@@ -34,6 +34,8 @@ impl Sample {
     pub const FRAGMENT: u8 = 0x20;
     /// The router says that it discarded the packet, as it does under a blackhole or a filter.
     pub const DISCARDED: u8 = 0x40;
+    /// The export gives no TCP flags, so `ACK` is a guess.
+    pub const GUESSED: u8 = 0x80;
 
     pub const ICMP: u8 = 1;
     pub const TCP: u8 = 6;

@@ -69,11 +69,6 @@ impl Decoder {
         admitted
     }
 
-    /// How many templates and rates it has.
-    pub fn knowledge(&self) -> usize {
-        self.templates.count() + self.sessions.all.iter().map(|session| session.rates.count()).sum::<usize>()
-    }
-
     /// Reads the datagram that has just been admitted.
     #[inline(always)]
     pub fn decode<'a>(
@@ -163,7 +158,13 @@ impl Decoder {
             flow.ages_ms = times.ages_ms(is_single);
             if !is_single || matches!(flow.counting, Counting::Update | Counting::Teardown) {
                 let timeout_ms = session.rates.timeout_ms(id);
-                session.long_flows.since_record_before(now, &mut flow, times.written_start, timeout_ms);
+                session.long_flows.since_record_before(
+                    now,
+                    &mut flow,
+                    &values,
+                    times.written_start,
+                    timeout_ms,
+                );
                 if flow.packets == 0 {
                     continue;
                 }
@@ -177,6 +178,7 @@ impl Decoder {
             flow.rate =
                 if fields.has_any(RATE_FIELDS) { rates::stated(fields, &values) } else { message.rate };
             if flow.rate.is_none() {
+                sessions[place].rates.on_packets(flow.packets);
                 let asked = (*revision, flow.origin);
                 flow.rate = match *found {
                     Some((known, rate)) if known == asked => rate,

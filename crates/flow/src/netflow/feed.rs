@@ -72,10 +72,14 @@ impl Feed {
         counters: &mut Counters,
         batch: &mut Batch,
     ) -> Result<(), Refused> {
+        let lacks = &mut self.coverage.lacks;
+        lacks.on_datagram(now);
         let message = Message::open(bytes)?;
         let unread = |bytes: &[u8]| bytes.len().div_ceil(RECORD_BYTES) as u32;
-        let admitted =
-            self.decoder.admit(now, port, &message).inspect_err(|_| batch.unread = unread(message.body))?;
+        let admitted = self.decoder.admit(now, port, &message).inspect_err(|_| {
+            batch.unread = unread(message.body);
+            message.set_ids().for_each(|id| lacks.on_unread(now, message.domain, id));
+        })?;
         if admitted.is_copy {
             return Err(Refused::Duplicate);
         }
@@ -96,8 +100,12 @@ impl Feed {
             |part| {
                 let flow = match part {
                     Part::Flow(flow) => flow,
-                    Part::Unread(set) => return batch.unread += unread(set),
+                    Part::Unread(set) => {
+                        lacks.on_unread(now, message.domain, u16::from_be_bytes([set[0], set[1]]));
+                        return batch.unread += unread(set);
+                    }
                 };
+                lacks.on_record(now, message.domain, flow.origin, flow.rate);
                 batch.read += 1;
                 batch.unreadable += u32::from(!flow.is_readable);
                 let is_cached = stream.is_cached(now, &flow);
@@ -122,13 +130,14 @@ impl Feed {
                 }
             },
         );
-        let (lost, lag) = (stream.lost_before(now, &decoded), stream.lag(now, &message));
+        let (lost, lag) = (stream.lost_before(now, &decoded), stream.lag(now, &message, &decoded));
         let follows_loss = stream.has_skipped || decoded.step.follows_loss;
         (stream.heard, stream.has_skipped) = (now, follows_loss && batch.read == 0);
         if at_once > 0 {
             let samples = at_once as f32 + lost as f32;
             if lost > 0 {
                 counters.lost += u64::from(lost);
+                batch.made_up = lost as f32;
                 let factor = samples / at_once as f32;
                 scratch
                     .samples

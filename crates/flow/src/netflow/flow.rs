@@ -131,7 +131,7 @@ impl Flow {
             && !(fields.has(Field::TcpFlags) && shown.is_true(Element::TcpFlags, is_v6, tcp_flags != 0))
         {
             // As on nearly every packet of a connection.
-            tcp_flags = Sample::ACK;
+            tcp_flags = Sample::ACK | Sample::GUESSED;
         }
         let flags = tcp_flags | (Sample::FRAGMENT * u8::from(is_fragment));
         let source = fold(source);

@@ -8,6 +8,7 @@ use std::hash::BuildHasher;
 
 use foldhash::HashMap;
 
+use super::fields::{Field, Values};
 use super::flow::{Counting, Flow};
 use crate::timing::{MILLISECOND, Micros};
 
@@ -38,8 +39,8 @@ struct Counted {
     bytes: u64,
 }
 
-/// The records with one key that left a cache together. They are of flows that differ in a field that we do not
-/// read, such as the ToS, so none of them goes on from another.
+/// The records with one key that left a cache together. They are of flows that differ in a vendor's own field, or
+/// in one that is not exported, so none of them goes on from another.
 #[derive(Clone, Copy)]
 struct Sweep {
     came_ms: i64,
@@ -54,6 +55,7 @@ impl LongFlows {
         &mut self,
         now: Micros,
         flow: &mut Flow,
+        values: &Values,
         start: Option<u64>,
         timeout_ms: Option<u32>,
     ) {
@@ -66,7 +68,11 @@ impl LongFlows {
         let ended_ms = now_ms - i64::from(end_ms);
         let it = &flow.sample;
         let ends = (it.source, it.destination, it.source_port, it.destination_port, it.protocol);
-        let key = self.flows.hasher().hash_one((ends, flow.input, flow.is_egress, start));
+        // A firewall's flow is its connection, and each of its events may have other fields.
+        let class = (values[Field::FirewallEvent] == 0).then(|| {
+            (values.keys, [Field::Output, Field::Sampler, Field::DestinationPort].map(|it| values[it]))
+        });
+        let key = self.flows.hasher().hash_one((ends, flow.input, flow.is_egress, start, class));
         let before = self.flows.get(&key).copied().filter(|(it, _)| ended_ms < it.ended_ms + MEMORY_MS);
         // Records with no start may be one flow's, however often they come.
         let sweep_ms = if start.is_some() { LEAST_TIMEOUT_MS } else { 1 };

@@ -83,7 +83,7 @@ impl<'a> Message<'a> {
         self.first_set().filter(|&id| id >= FIRST_ID)
     }
 
-    fn set_ids(&self) -> impl Iterator<Item = u16> {
+    pub(super) fn set_ids(&self) -> impl Iterator<Item = u16> {
         let mut rest = self.body;
         std::iter::from_fn(move || next_set(&mut rest)).map(|(id, _)| id)
     }

@@ -6,6 +6,7 @@ mod decoder;
 mod feed;
 mod fields;
 mod flow;
+mod lacks;
 mod long_flows;
 mod message;
 mod numbering;
@@ -16,6 +17,7 @@ mod shown;
 mod stream;
 mod template;
 mod templates;
+mod volume;
 
 pub(crate) use self::coverage::Coverage;
 pub use self::decoder::{Decoded, Decoder, Part};

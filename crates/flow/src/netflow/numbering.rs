@@ -23,6 +23,7 @@ pub struct Numbering {
 pub struct Step {
     /// Whether datagrams were lost in between.
     pub follows_loss: bool,
+    pub is_overtaken: bool,
     /// How far it is beyond the records before it, if those could be read.
     pub skipped_records: Option<u32>,
 }
@@ -59,8 +60,9 @@ impl Numbering {
     #[inline]
     pub fn on_read(&mut self, message: &Message, records: Option<u32>) -> Step {
         let is_next = self.is_next(message);
+        let is_overtaken = !self.is_beyond(message) && self.distance(message) > Some(0);
         let Some((latest, Some(before))) = self.latest.replace((message.sequence, records)) else {
-            return Step::default();
+            return Step { is_overtaken, ..Step::default() };
         };
         let step = message.sequence.wrapping_sub(latest);
         // Those that count records do not agree on whether options are among them.
@@ -74,6 +76,7 @@ impl Numbering {
         }
         Step {
             follows_loss: is_proven && !follows && step.cast_signed() > 0,
+            is_overtaken,
             skipped_records: Some(step.wrapping_sub(before)),
         }
     }

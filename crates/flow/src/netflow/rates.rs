@@ -5,11 +5,12 @@ use serde::{Deserialize, Serialize};
 
 use super::fields::{Field, Fields, Values};
 use super::sessions::Session;
+use super::volume::Volume;
 use crate::quality::MAX_PLAIN_RATE;
 use crate::timing::{Micros, SECOND};
 
 const MAX_SCOPES: usize = 2048;
-/// What has missed so many of its announcements no longer holds.
+/// What has missed so many of its announcements is overdue.
 const MISSED: u32 = 3;
 /// A process may repeat itself for this long as it starts, more often than it will later.
 const START: Micros = 8 * SECOND;
@@ -62,6 +63,8 @@ pub struct Rates {
     pub has_lost: bool,
     #[serde(skip)]
     is_changed: bool,
+    #[serde(skip)]
+    volume: Volume,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -89,8 +92,10 @@ impl Rates {
         }
     }
 
-    pub fn count(&self) -> usize {
-        self.known.len()
+    /// Takes a record that has no rate of its own.
+    #[inline]
+    pub fn on_packets(&mut self, packets: u64) {
+        self.volume.add(packets);
     }
 
     pub fn set_timeout(&mut self, template: Option<u16>, seconds: u16) {
@@ -112,6 +117,7 @@ impl Rates {
             && now.rounds > then.rounds
             && self.first_announced.is_some_and(|first| now.micros >= first + START)
         {
+            self.volume.on_announced(now.micros);
             let Time { rounds, micros } = self.period.unwrap_or_default();
             let (rounds, micros) =
                 (rounds.max(now.rounds - then.rounds), micros.max(now.micros - then.micros));
@@ -126,12 +132,20 @@ impl Rates {
         }
         let rounds = self.round.rounds + u32::from(!std::mem::take(&mut self.has_lost));
         self.round = Time { rounds, micros: now };
+        self.volume.on_round(now);
         let Some(period) = self.period else { return };
-        for it in self.known.values_mut().filter(|it| it.rate.is_some()) {
-            let then = *it.announced.get_or_insert(self.round);
-            if rounds - then.rounds > period.rounds.saturating_mul(MISSED)
-                && now - then.micros > period.micros.saturating_mul(MISSED.into())
-            {
+        let is_overdue = |it: &Rate| {
+            it.announced.is_some_and(|then| {
+                rounds - then.rounds > period.rounds.saturating_mul(MISSED)
+                    && now - then.micros > period.micros.saturating_mul(MISSED.into())
+            })
+        };
+        // A timer that has been lengthened holds back all the rates, and leaves the sampled packets as few.
+        let are_all_overdue = self.known.values().filter(|it| it.rate.is_some()).all(is_overdue);
+        for it in self.known.values_mut() {
+            let Some(rate) = it.rate else { continue };
+            it.announced.get_or_insert(self.round);
+            if is_overdue(it) && !(are_all_overdue && self.volume.is_still_sampled(rate)) {
                 (it.rate, self.is_changed) = (None, true);
             }
         }

@@ -55,12 +55,16 @@ impl Stream {
         now < self.cached_until || (1..=SINGLES).contains(&self.singles)
     }
 
-    /// How late the datagram is. IPFIX does not say, since it has no uptime.
+    /// How late the datagram is. IPFIX has no uptime, so the time of its export serves.
     #[inline]
-    pub fn lag(&mut self, now: Micros, message: &Message) -> Micros {
-        message
-            .uptime_ms
-            .map_or(0, |uptime| self.lag.get_or_insert_with(|| Lag::new(now, uptime)).of(now, uptime))
+    pub fn lag(&mut self, now: Micros, message: &Message, decoded: &Decoded) -> Micros {
+        if let Some(uptime) = message.uptime_ms {
+            return self.lag.get_or_insert_with(|| Lag::new(now, uptime)).of(now, uptime);
+        }
+        let time = message.unix_s.wrapping_mul(1000);
+        let lag = self.lag.get_or_insert_with(|| Lag::by_wall_clock(now, time));
+        // It may be of the second before, and would pass for a clock that was set back.
+        if decoded.step.is_overtaken { lag.latest() } else { lag.of(now, time) }
     }
 
     /// The records that were lost just before this datagram.

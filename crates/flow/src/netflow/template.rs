@@ -1,7 +1,9 @@
 //! A template, compiled to the few steps that read what we use of its records.
 
+use std::hash::BuildHasher;
 use std::sync::LazyLock;
 
+use foldhash::quality::FixedState;
 use smallvec::SmallVec;
 
 use super::fields::{Field, Fields, TimeUnit, Values};
@@ -20,7 +22,7 @@ pub static V5: LazyLock<Template> = LazyLock::new(|| {
     let mut builder = Builder::default();
     let fields =
         [(8, 4), (12, 4), (15, 4), (10, 2), (14, 2), (2, 4), (1, 4), (22, 4), (21, 4), (7, 2), (11, 2)];
-    for (element, length) in fields.into_iter().chain([(0, 1), (6, 1), (4, 1), (0, 9)]) {
+    for (element, length) in fields.into_iter().chain([(0, 1), (6, 1), (4, 1), (5, 1), (0, 8)]) {
         builder.add(element, Some(length));
     }
     builder.finish(false).expect("a valid template")
@@ -85,6 +87,7 @@ impl Template {
     /// Takes one record. `None` if it is cut short.
     #[inline(always)]
     pub fn read<'a>(&self, rest: &mut &'a [u8], values: &mut Values<'a>) -> Option<()> {
+        values.keys = 0;
         for run in &self.runs {
             // Each number is loaded as eight bytes, which may reach past the record.
             let (bytes, fixed) = (*rest, rest.split_off(..run.length)?);
@@ -125,6 +128,7 @@ fn put<'a>(values: &mut Values<'a>, field: Field, bytes: &'a [u8]) {
         Field::Source6 => values.source6 = address(),
         Field::Destination6 => values.destination6 = address(),
         Field::FrameSection | Field::IpSection => values.section = bytes,
+        Field::Key => values.keys = FixedState::with_seed(values.keys).hash_one(bytes),
         _ => {}
     }
 }
@@ -150,6 +154,7 @@ impl Builder {
             Field::FrameSection | Field::IpSection => {
                 self.fields.has_any([Field::FrameSection, Field::IpSection])
             }
+            Field::Key => false,
             _ => self.fields.has(field),
         };
         if is_repeat {

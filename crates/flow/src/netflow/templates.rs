@@ -107,10 +107,6 @@ impl Templates {
         keys.into_iter().for_each(|key| _ = self.remove(key));
     }
 
-    pub fn count(&self) -> usize {
-        self.known.len()
-    }
-
     /// Keeps those of these sessions.
     #[cold]
     pub fn retain(&mut self, stays: impl Fn(u32) -> bool) {

@@ -89,7 +89,7 @@ impl Feed {
             if now > stream.heard + MAX_GAP { 0.0 } else { (0.875 * stream.missing + most_lost).floor() };
         let (missed, is_plain) = self.samplers.weigh(now, stream, lost.map(|_| trail), scratch, counters);
         stream.heard = now;
-        batch.read = read as u32;
+        (batch.read, batch.made_up) = (read as u32, missed);
         if repeats > 0 || !all_rated || !is_plain {
             let repeated = with_samples(&scratch.runs, &mut scratch.samples).filter(|(run, _)| run.is_repeat);
             repeated.flat_map(|(_, samples)| samples).for_each(|sample| sample.weight = 0);

@@ -3,6 +3,7 @@
 //! The stated rate is believed unless the pool refutes it. Samples that were lost on the way, or dropped at
 //! the router's limit, are added to those that came.
 
+use super::own_pool::OwnPool;
 use super::shortfall::{SLOWEST_COUNT, Shortfall, Tally};
 use super::wire::{Counts, Origin};
 use crate::quality::MAX_PLAIN_RATE;
@@ -34,6 +35,7 @@ pub struct Sampler {
     drops_grew: Micros,
     pool: Pool,
     pub shortfall: Shortfall,
+    own_pool: OwnPool,
     /// The packets that its samples have stood for. It wraps, as a port's own count does.
     pub packets: u32,
 }
@@ -115,6 +117,7 @@ impl Sampler {
         if is_pool_fresh && numbered as f32 <= part.made && self.shortfall.is_plain(&part) {
             counted = counted.max(due * share(self.heard));
         }
+        self.own_pool.add(self.heard..now, part.made + part.declared, due);
         counted = counted.max(self.shortfall.add(part, now - self.heard, is_pool_fresh));
         (self.settled, self.heard) = (self.newest, now);
         self.weight = Weight { rate, factor: if counted > count { counted / count } else { 1.0 } };
@@ -131,9 +134,10 @@ impl Sampler {
     }
 
     /// Whether the other's pool lies within a few windows' growth of this one's, as when threads share one.
+    /// So do those of two ports that carry the same, but each has then been seen to count only its own packets.
     pub fn may_share_pool(&self, other: &Self, due: f32) -> bool {
         let distance = other.settled.pool.wrapping_sub(self.settled.pool).cast_signed().unsigned_abs();
-        distance as f32 <= 2.0 * due * self.stated as f32
+        distance as f32 <= 2.0 * due * self.stated as f32 && !self.own_pool.is_apart_from(&other.own_pool)
     }
 }
 

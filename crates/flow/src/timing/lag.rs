@@ -10,6 +10,8 @@ const PROBATION: Micros = 3 * SECOND;
 const PROVEN: f64 = 1.0 / 128.0;
 /// A lag that a lease can spare may be drift or a longer path, and fades at `FADING`. That outruns any believed clock.
 const SPARE: Micros = 250 * MILLISECOND;
+/// A wall clock can also lose a second without ever going back, as at a leap second.
+const WALL_SPARE: Micros = 1100 * MILLISECOND;
 const FADING: f64 = 2.0 * PROVEN;
 /// A longer one fades only by the clock's measured drift, and by what a crystal can wander.
 const WANDER: f64 = 1e-4;
@@ -19,6 +21,7 @@ const IN_STEP: Micros = 12 * MILLISECOND;
 const LONGEST: Micros = 120 * SECOND;
 
 pub struct Lag {
+    is_wall_clock: bool,
     uptime_ms: u32,
     /// Every step of the uptime has been a multiple of this. Many move in whole seconds.
     grain_ms: u32,
@@ -38,7 +41,29 @@ pub struct Lag {
 impl Lag {
     pub fn new(now: Micros, uptime_ms: u32) -> Self {
         let (grain_ms, stepped, behind, kept, slip, doubt, is_believed, lag) = Default::default();
-        Self { uptime_ms, grain_ms, arrived: now, stepped, behind, kept, slip, doubt, is_believed, lag }
+        Self {
+            is_wall_clock: false,
+            uptime_ms,
+            grain_ms,
+            arrived: now,
+            stepped,
+            behind,
+            kept,
+            slip,
+            doubt,
+            is_believed,
+            lag,
+        }
+    }
+
+    /// For a sender that has no uptime.
+    pub fn by_wall_clock(now: Micros, time_ms: u32) -> Self {
+        Self { is_wall_clock: true, ..Self::new(now, time_ms) }
+    }
+
+    /// How late the latest datagram was at least.
+    pub fn latest(&self) -> Micros {
+        self.lag
     }
 
     /// How late this datagram is at least.
@@ -49,10 +74,13 @@ impl Lag {
         if step_ms > 0 {
             self.uptime_ms = uptime_ms;
             self.on_step(now, step_ms.unsigned_abs(), gap);
+        } else if let Some(stepped) = self.stepped.filter(|_| self.is_wall_clock && self.is_believed) {
+            // Its next second is overdue.
+            self.lag = self.lag.max((now - stepped).saturating_sub(SECOND));
         }
         // Datagrams overtake each other by less than a clock is set back.
         if step_ms < -((SPARE / MILLISECOND) as i32) || self.lag > LONGEST {
-            *self = Self::new(now, uptime_ms);
+            *self = Self { is_wall_clock: self.is_wall_clock, ..Self::new(now, uptime_ms) };
         }
         self.lag
     }
@@ -68,7 +96,7 @@ impl Lag {
         let unsure = gap.min(Micros::from(self.grain_ms) * MILLISECOND);
         let fading = match self.is_believed {
             false => 0.0,
-            true if self.lag < SPARE => FADING,
+            true if self.lag < if self.is_wall_clock { WALL_SPARE } else { SPARE } => FADING,
             true => ((self.slip - (IN_STEP + self.doubt) as f64) / self.kept).max(0.0) + WANDER,
         };
         self.behind = (self.behind + elapsed - step * (1.0 + fading)).max(0.0);
@@ -78,7 +106,9 @@ impl Lag {
         }
         if !self.is_believed {
             self.doubt = self.doubt.max(unsure);
-            if self.kept >= PROBATION as f64 && self.behind + self.doubt as f64 <= PROVEN * self.kept {
+            // Unlike uptimes, wall clocks that run at all run at the right speed, so they get the benefit of the doubt.
+            let doubt = self.doubt as f64 * if self.is_wall_clock { -1.0 } else { 1.0 };
+            if self.kept >= PROBATION as f64 && self.behind + doubt <= PROVEN * self.kept {
                 (self.is_believed, self.behind) = (true, 0.0);
             }
         }

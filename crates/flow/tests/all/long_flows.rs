@@ -124,3 +124,33 @@ fn flows_that_differ_only_in_an_unread_field_are_each_spread_over_their_time() {
         assert!(spans.len() > 2 && spans[2..].iter().all(|it| (4000.0..6000.0).contains(it)), "{spans:?}");
     }
 }
+
+/// Two flows of 16,000 packets a second that differ only in this element. The second leaves `apart_ms` later.
+fn two_classes(element: u16, apart_ms: u64, more: impl Fn(u64) -> Vec<Element>) -> Vec<Arrival> {
+    let mut exporter = Exporter::new(Ipfix);
+    let export = |(class, ms): (u64, u64)| {
+        let own = [number(34, 2, 1), number(element, 4, class)];
+        let record = [&flow(9, 0, &[])[..5], &own, &more(ms - class * apart_ms)].concat();
+        let template = exporter.template(300, &record);
+        (ms * 1000, exporter.message(ms, 1, &[&template, &data(300, &[record])]))
+    };
+    let sweeps = (BEGAN_MS + TIMEOUT_MS..=150_000).step_by(TIMEOUT_MS as usize);
+    sweeps.flat_map(|ms| [(0, ms), (1, ms + apart_ms)]).map(export).collect()
+}
+
+#[test]
+fn flows_that_differ_in_any_likely_key_are_told_apart_however_they_come() {
+    let counts: [fn(u64) -> Vec<Element>; 3] = [
+        |_| vec![number(2, 8, 80_000)],
+        |_| vec![number(2, 8, 80_000), time(152, BEGAN_MS)],
+        |ms| vec![number(86, 8, 16 * (ms - BEGAN_MS)), time(152, BEGAN_MS)],
+    ];
+    // The ToS, the way out, a sampler, a VLAN and an MPLS label.
+    for (element, counts) in [5, 14, 48, 58, 70].into_iter().flat_map(|it| counts.map(|counts| (it, counts)))
+    {
+        for apart_ms in [0, 20, 700] {
+            println!("element {element}, {apart_ms} ms apart");
+            play(two_classes(element, apart_ms, counts)).assert_steady(20_000..140_000, 32_000.0);
+        }
+    }
+}

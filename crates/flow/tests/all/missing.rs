@@ -1,14 +1,18 @@
 //! What a flow record leaves out, or states beyond belief.
 
+use std::sync::Arc;
+
 use floodwatch_flow::Format::{Ipfix, Netflow5, Netflow9};
+use floodwatch_flow::Router;
 use floodwatch_model::claim::Class;
 use floodwatch_model::link::Abstention::{NoRate, NoSamples, Slow};
+use floodwatch_model::sample::Sample;
 
 use crate::agent::Agent;
 use crate::exporter::*;
 use crate::flows::{at_once, single};
 use crate::timing::{delayed, drowned};
-use crate::trace::{Arrival, play};
+use crate::trace::{Arrival, at, play};
 
 /// A datagram each 10 ms, with the one record that `record` gives for that time.
 pub fn each_10_ms(options: &[u8], until_ms: u64, record: impl Fn(u64) -> Vec<Element>) -> Vec<Arrival> {
@@ -199,4 +203,91 @@ fn a_flood_that_dilutes_the_unread_records_leaves_the_normals() {
     let after = |count: usize| play(arrivals[..count].to_vec()).router;
     assert!(after(99).is_partial() && !after(180).is_partial());
     assert!((99..=180).all(|count| !after(count).has_grown()));
+}
+
+/// IPFIX with no cache for 40 s, whose clock is `behind_ms` at each time.
+fn ipfix_at_once(behind_ms: impl Fn(u64) -> u64) -> Vec<Arrival> {
+    let mut exporter = Exporter::new(Ipfix);
+    let export = |ms: u64| {
+        let record = flow(9, 1, &[number(34, 4, 1000)]);
+        let sets = [exporter.template(300, &record), data(300, &vec![record; 4])].concat();
+        (ms * 1000, exporter.message(ms - behind_ms(ms), 4, &[&sets]))
+    };
+    (0..40_000).step_by(10).map(export).collect()
+}
+
+#[test]
+fn delayed_ipfix_supports_no_clear() {
+    let arrivals = at_once(Ipfix, single, 0, &Agent::default());
+    play(delayed(arrivals, |ms| if ms < 4000 { 0 } else { 2500 }))
+        .assert_status(7000..11_000, Err(NoSamples));
+
+    // A queue that fills by degrees, stands and drains.
+    let queue = |ms: u64| (ms.saturating_sub(6000) / 2).min(1500).min(30_000_u64.saturating_sub(ms) / 2);
+    let trace = play(delayed(ipfix_at_once(|_| 0), queue));
+    trace.assert_status(1000..7000, Ok(()));
+    trace.assert_status(10_000..28_000, Err(NoSamples));
+    trace.assert_status(31_500..40_000, Ok(()));
+}
+
+#[test]
+fn an_ipfix_clock_that_is_set_back_is_no_queue() {
+    // The second is a leap second, which repeats its time.
+    for (at_ms, by_ms, known_ms) in [(10_000, 5000, 1000), (10_630, 1000, 20_000), (10_300, 500, 1000)] {
+        let arrivals = ipfix_at_once(|ms| if ms < at_ms { 0 } else { by_ms });
+        play(arrivals).assert_status(known_ms..40_000, Ok(()));
+    }
+}
+
+/// The times at which more of the router's traffic began to count. `sets` gives each datagram's.
+fn growths(until_ms: u64, sets: impl Fn(&Exporter, u64) -> Vec<u8>) -> Vec<u64> {
+    let (mut exporter, mut router) = (Exporter::new(Netflow9), Router::new(Arc::default()));
+    let has_grown = |&ms: &u64| {
+        let sets = sets(&exporter, ms);
+        let bytes = exporter.message(ms, 1, &[&sets]);
+        _ = router.on_datagram(at(ms), 1, &bytes, &mut Default::default(), |_| ());
+        router.has_grown() && ms > 1000
+    };
+    (0..until_ms).step_by(50).filter(has_grown).collect()
+}
+
+#[test]
+fn a_rate_of_zero_that_is_corrected_makes_the_router_learn_anew() {
+    // A short lack hardly moves what was learned.
+    for (zero_ms, expected) in
+        [(0..60_000, vec![60_000]), (40_000..80_000, vec![80_000]), (40_000..45_000, vec![])]
+    {
+        let sets = |exporter: &Exporter, ms| {
+            let rates = [(1, 1000), (2, if zero_ms.contains(&ms) { 0 } else { 1000 })];
+            let options =
+                rates.map(|(id, rate)| vec![number(1, 4, 77), number(48, 1, id), number(34, 4, rate)]);
+            let records = [1, 2].map(|id| flow(9, 1, &[number(48, 1, id)]));
+            [exporter.options(400, &options), exporter.template(300, &records[0]), data(300, &records)]
+                .concat()
+        };
+        assert_eq!(growths(100_000, sets), expected);
+    }
+}
+
+#[test]
+fn a_missing_template_that_comes_makes_the_router_learn_anew_however_small_its_share() {
+    let sets = |exporter: &Exporter, ms| {
+        let record = flow(9, 1, &[number(34, 4, 1000)]);
+        // The third is new, and none of its records went unread.
+        let known = [(300, 0), (301, 60_000), (302, 70_000)].into_iter().filter(|&(_, from)| ms >= from);
+        let templates: Vec<_> = known.flat_map(|(id, _)| exporter.template(id, &record)).collect();
+        let read = vec![record.clone(); if ms < 5000 { 1 } else { 25 }];
+        [templates, data(300, &read), data(301, &[record])].concat()
+    };
+    assert_eq!(growths(80_000, sets), [60_000]);
+}
+
+#[test]
+fn tcp_with_unknown_flags_is_marked_as_a_guess() {
+    let usual = flow(9, 2, &[number(34, 2, 1)]);
+    for (flags, expected) in [(vec![], Sample::GUESSED), (vec![number(6, 1, 0x10)], 0)] {
+        let record = [&usual[..2], &[number(4, 1, 6)], &usual[3..], &flags].concat();
+        let trace = play(each_10_ms(&[], 10, |_| record.clone()));
+        assert_eq!(trace.given[0].samples[0].flags, Sample::ACK | expected);
+    }
 }

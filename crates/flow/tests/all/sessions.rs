@@ -12,9 +12,20 @@ use crate::trace::{Arrival, Trace, from_port, play_from_ports};
 /// Starts, and exports 1,000 sampled packets a second to `host`. It announces its template each second, and what
 /// `rate` gives for that time, each in a datagram of its own.
 fn process(format: Format, host: u8, span_ms: Range<u64>, rate: impl Fn(u64) -> Option<u64>) -> Vec<Arrival> {
+    swelling(format, host, span_ms, rate, |_| 1)
+}
+
+/// With `times` as many sampled packets.
+fn swelling(
+    format: Format,
+    host: u8,
+    span_ms: Range<u64>,
+    rate: impl Fn(u64) -> Option<u64>,
+    times: impl Fn(u64) -> u64,
+) -> Vec<Arrival> {
     let (mut exporter, mut arrivals) = (Exporter::new(format), Vec::new());
     for ms in span_ms.clone().step_by(10) {
-        let record = flow(host, 10, &[number(158, 4, 10_000), number(159, 4, 0)]);
+        let record = flow(host, 10 * times(ms), &[number(158, 4, 10_000), number(159, 4, 0)]);
         let mut sets = Vec::new();
         if (ms - span_ms.start).is_multiple_of(1000) {
             sets.push((0, exporter.template(300, &record)));
@@ -77,9 +88,11 @@ fn a_process_that_restarts_has_only_the_rate_that_it_announces_anew() {
 fn a_rate_ends_when_it_is_taken_back_or_no_longer_repeated() {
     for (later, from_ms) in [(Some(0), 10_100), (None, 13_100)] {
         let rate = |ms| if ms < 10_000 { Some(1000) } else { later };
-        let trace = play(from_port(1, process(Ipfix, 9, 0..20_000, rate)));
+        // From then on it counts every packet.
+        let trace =
+            play(from_port(1, swelling(Ipfix, 9, 0..20_000, rate, |ms| if ms < 10_000 { 1 } else { 1000 })));
         trace.assert_steady(100..9900, 1e6);
-        trace.assert_steady(from_ms..19_900, 1000.0);
+        trace.assert_steady(from_ms..19_900, 1e6);
     }
     // One that is announced only once, or seldom, stands.
     for every_ms in [1_000_000, 15_000] {
@@ -119,8 +132,22 @@ fn repeats_as_a_process_starts_are_not_its_period() {
 }
 
 #[test]
-#[should_panic(expected = "times the truth")]
-fn known_bug_a_rate_outlasts_a_lengthening_of_its_timer() {
+fn a_rate_outlasts_a_lengthening_of_its_timer() {
     let rate = |ms: u64| (ms < 10_000 || ms.is_multiple_of(40_000)).then_some(1000);
     play(from_port(1, process(Ipfix, 9, 0..50_000, rate))).assert_steady(13_100..49_900, 1e6);
+    let flooded = swelling(Ipfix, 9, 0..50_000, rate, |ms| if ms < 20_000 { 1 } else { 50 });
+    play(from_port(1, flooded)).assert_steady(20_100..49_900, 50e6);
+}
+
+#[test]
+fn a_rate_ends_when_sampling_stops_long_after_its_last_announcement_or_just_after_a_flood() {
+    type Times = fn(u64) -> u64;
+    let cases: [(u64, Times); 2] = [
+        (10_000, |ms| if ms < 60_000 { 1 } else { 1000 }),
+        (60_000, |ms| [1, 100, 1000][(ms / 30_000).min(2) as usize]),
+    ];
+    for (announced_until, times) in cases {
+        let sent = swelling(Ipfix, 9, 0..80_000, |ms| (ms < announced_until).then_some(1000), times);
+        play(from_port(1, sent)).assert_steady(64_100..79_900, 1e6);
+    }
 }

@@ -5,7 +5,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::agent::{Agent, CALM_PPS, Telling, renumbered};
+use crate::agent::{Agent, CALM_PPS, Flush, Telling, renumbered};
 use crate::build::{Head, datagram, ethernet, raw_header};
 use crate::trace::{Trace, play};
 
@@ -285,4 +285,29 @@ fn a_router_whose_headers_are_mostly_unreadable_abstains_and_still_counts_them()
     macsec.assert_steady(200..2900, 10_000.0);
     assert_eq!(macsec.router.counters().unreadable, 3000);
     arp.assert_status(200..3000, Ok(()));
+}
+
+#[test]
+fn a_hidden_cap_shows_on_a_link_with_few_destinations() {
+    let capped = Agent { limit: 500.0, drops_ms: None, has_false_pool: true, ..Agent::default() };
+    for (seed, flush) in (1..).zip([Flush::WhenFull, Flush::EveryMs(10), Flush::EveryMs(20)]) {
+        let flood = (20_000..100_000, 25.0 * CALM_PPS);
+        let trace = play(Agent { seed, flush, flood: flood.clone(), ..capped.clone() }.run(0..105_000));
+        trace.assert_status(1000..20_000, Ok(()));
+        trace.assert_status(22_000..100_000, Err(NoRate));
+        trace.assert_status(102_000..105_000, Ok(()));
+        // A router that owns up to its drops knows its traffic.
+        let honest = Agent { seed, flush, flood, drops_ms: Some(1), ..capped.clone() };
+        play(honest.run(0..40_000)).assert_status(1000..40_000, Ok(()));
+    }
+}
+
+#[test]
+fn two_ports_whose_pools_run_level_do_not_hide_each_others_drops() {
+    // Each port's traffic doubles, and its samples do not.
+    let tell: Telling = |ms, head| vec![Head { pool: 400 * (ms + ms.saturating_sub(5000)) as u32, ..head }];
+    let port = |id: u32| Agent { seed: id.into(), sub_agent: id, tell, ..Agent::default() }.run(0..9000);
+    let trace = play((0..2).flat_map(port).collect());
+    trace.assert_steady(200..4900, 2.0 * CALM_PPS);
+    trace.assert_steady(5600..8900, 4.0 * CALM_PPS);
 }
