@@ -10,6 +10,6 @@
 
 **What did not work** Ten seconds of the share was too much where the share is large: a router that sends ten times its share kept a third of it for a second.
 
-**Cost** Each liar can take some 40 ms at once. A sweep of over 3,000 flows is still cut while the collector is behind.
+**Cost** Each liar can take some 40 ms at once. A sweep of over 3,000 flows was still cut, until [a later fix](long-sweep-cut.md).
 
 **Test** `a_caches_sweep_is_taken_whole_by_a_collector_that_is_behind`.

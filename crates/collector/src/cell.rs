@@ -9,6 +9,7 @@ use floodwatch_model::sample::Delivery;
 use floodwatch_model::time::{Mono, Now};
 
 use crate::bucket::Bucket;
+use crate::deferred::Deferred;
 use crate::{Reporter, Setup};
 
 /// A datagram that waited this long shows that the collector is behind. Only then is a router held to its share.
@@ -16,7 +17,7 @@ const BEHIND: Duration = Duration::from_millis(20);
 /// A datagram counts as this many samples at least, and as one for so many of its bytes.
 const LEAST_SAMPLES: usize = 4;
 const SAMPLE_BYTES: usize = 200;
-/// A cache sends in sweeps. This is one of 3,000 flows, and some 40 ms of work.
+/// Some 40 ms of work.
 const LEAST_BURST: u32 = 48_000;
 /// A router's state is fetched from memory while this many datagrams before its own are read.
 const AHEAD: usize = 4;
@@ -33,12 +34,16 @@ pub struct Arrival<'a> {
 pub struct Cell {
     pub reporter: Reporter,
     pub(crate) exporters: Vec<Exporter>,
+    deferred: Deferred,
     /// Set if its one vantage captures packets, and has no router: up to when it has.
     pub(crate) captured: Option<Result<Mono, Abstention>>,
 }
 
 pub(crate) struct Exporter {
     share: Bucket,
+    /// As much again for only decoding datagrams, if its latest samples came from a cache.
+    decoding: Bucket,
+    has_cache: bool,
     pub(crate) router: Router,
     pub(crate) over_share: u64,
 }
@@ -46,14 +51,18 @@ pub(crate) struct Exporter {
 impl Cell {
     /// `share` is how many samples a second are each router's own.
     pub fn new(setup: Setup, tunnel_ends: &Arc<TunnelEnds>, share: u32) -> Self {
+        let share = Bucket::new(share.into(), LEAST_BURST.max(share / 2));
         let exporter = |_| Exporter {
-            share: Bucket::new(share.into(), LEAST_BURST.max(share / 2)),
+            share: share.clone(),
+            decoding: share.clone(),
+            has_cache: false,
             router: Router::new(tunnel_ends.clone()),
             over_share: 0,
         };
         Self {
             exporters: setup.routers.iter().map(exporter).collect(),
             reporter: Reporter::new(setup),
+            deferred: Deferred::default(),
             captured: None,
         }
     }
@@ -88,22 +97,32 @@ impl Cell {
         let Arrival { router, at: arrived, port, bytes } = arrival;
         let exporter = &mut self.exporters[router];
         let is_in_share = exporter.share.has_more_than(0, arrived);
-        if !is_in_share && now.since(arrived) > BEHIND {
+        let must_wait = !is_in_share && now.since(arrived) > BEHIND;
+        if must_wait
+            && !(exporter.has_cache
+                && exporter.decoding.has_more_than(0, arrived)
+                && self.deferred.has_room(router))
+        {
             // The decoder takes these for lost, and scales up the rest.
             exporter.over_share += 1;
             return false;
         }
-        let mut samples = 0;
+        let (mut at_once, mut cached) = (0, 0);
         let deliver = |delivery: Delivery| {
-            samples += delivery.samples.len();
-            self.reporter.on_delivery(router, &delivery);
+            *if delivery.is_slow { &mut cached } else { &mut at_once } += delivery.samples.len();
+            match must_wait && delivery.is_slow {
+                true => self.deferred.add(router, arrived, &delivery),
+                false => self.reporter.on_delivery(router, &delivery),
+            }
         };
         let result = exporter.router.on_datagram(arrived, port, bytes, scratch, deliver);
+        let cost = |samples: usize| samples.max(bytes.len() / SAMPLE_BYTES).max(LEAST_SAMPLES) as u32;
         if is_in_share {
-            exporter
-                .share
-                .spend_many(samples.max(bytes.len() / SAMPLE_BYTES).max(LEAST_SAMPLES) as u32, arrived);
+            exporter.share.spend_many(cost(at_once + cached), arrived);
+        } else if must_wait {
+            exporter.decoding.spend_many(cost(at_once), arrived);
         }
+        exporter.has_cache = cached > 0 || (exporter.has_cache && at_once == 0);
         if exporter.router.is_partial() {
             self.reporter.on_partial(router);
         }
@@ -116,15 +135,22 @@ impl Cell {
     /// Takes a router's decoder and link from a cell of the revision before.
     pub(crate) fn take_router(&mut self, place: usize, old: &mut Self, from: usize, ends: &Arc<TunnelEnds>) {
         self.reporter.take_router(place, &mut old.reporter, from);
+        self.deferred.take_router(place, &mut old.deferred, from);
         let (own, other) = (&mut self.exporters[place], &mut old.exporters[from]);
         std::mem::swap(&mut own.router, &mut other.router);
         own.router.set_tunnel_ends(ends.clone());
         (own.over_share, self.captured) = (other.over_share, old.captured);
     }
 
+    /// How many cached flows wait for their turn.
+    pub fn deferred(&self) -> usize {
+        self.deferred.flows
+    }
+
     /// As [`Reporter::poll`].
     pub fn poll(&mut self, now: Now, send: impl FnMut(&[u8])) {
-        let Self { reporter, exporters, captured } = self;
+        let Self { reporter, exporters, deferred, captured } = self;
+        deferred.play(now.mono, |router, delivery| reporter.on_delivery(router, delivery));
         reporter.poll(now, |router| exporters[router].known_until(now.mono, *captured), send);
     }
 

@@ -9,7 +9,9 @@ pub mod capture;
 mod cell;
 pub mod cli;
 mod daemon;
+mod deferred;
 mod directory;
+mod proof;
 mod reporter;
 
 pub use cell::{Arrival, Cell};

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use floodwatch_model::groups::Tolerance;
 use floodwatch_model::keys::SenderKey;
-use floodwatch_model::link::{Abstention, Alarm, LinkReport};
+use floodwatch_model::link::{Abstention, Alarm, Axis, LinkReport};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::{Delivery, Sample};
 use floodwatch_model::time::{LEASE, Mono, Now, TICK};
@@ -24,6 +24,7 @@ use floodwatch_victims::{Prefixes, Tracker, Unreadable};
 use serde::{Deserialize, Serialize};
 
 use crate::bucket::Bucket;
+use crate::proof::{self, Proof};
 
 /// With two copies and 95% lost, a clear quorum needs this many snapshots. More would only cost.
 const SNAPSHOTS_PER_S: f64 = 40.0;
@@ -93,9 +94,8 @@ pub struct Reporter {
 struct Vantage {
     /// The end of its newest traffic.
     latest: Mono,
-    /// A mirror port with no session, or samples from the wrong ports, look just like an idle link.
-    /// It learns all the same, or it would take a flood that is its first traffic for normal.
-    has_had_traffic: bool,
+    /// It learns without that too, or it would take a flood that is its first traffic for normal.
+    proof: Proof,
     link: Link,
 }
 
@@ -114,7 +114,7 @@ impl Reporter {
         let page = |routers| Page { routers, news_until: Mono::default(), next_news: None, unsent: 0 };
         let pages: Vec<_> = links::pages(&routers).into_iter().map(page).collect();
         let vantage =
-            |_| Vantage { latest: Mono::default(), has_had_traffic: false, link: Link::new(None, roster) };
+            |_| Vantage { latest: Mono::default(), proof: Proof::default(), link: Link::new(None, roster) };
         let budget = f64::from(budget.per_second());
         let snapshots = SNAPSHOTS_PER_S.min(budget * SNAPSHOT_SHARE);
         let spare = (budget - snapshots) * pages.len() as f64;
@@ -157,10 +157,7 @@ impl Reporter {
     pub fn on_delivery(&mut self, router: usize, delivery: &Delivery) {
         self.tracker.on_delivery(router, delivery);
         if !delivery.is_slow {
-            let vantage = &mut self.vantages[router];
-            // A switch sends frames of its own to any port.
-            vantage.has_had_traffic =
-                vantage.has_had_traffic || delivery.samples.iter().any(|it| it.destination != 0);
+            self.vantages[router].proof.add(delivery.to, || proof::routed(delivery.samples));
             self.count(router, delivery.from, delivery.to, &Counts::of(delivery.samples), delivery.samples);
         }
     }
@@ -178,7 +175,7 @@ impl Reporter {
     /// For a source that counts all of its packets, and describes only some of them.
     pub fn on_counts(&mut self, router: usize, from: Mono, to: Mono, counts: &Counts, samples: &[Sample]) {
         self.tracker.on_delivery(router, &Delivery { from, to, samples, is_slow: false });
-        self.vantages[router].has_had_traffic |= counts.samples > 0.0;
+        self.vantages[router].proof.add(to, || counts.on(Axis::Packets));
         self.count(router, from, to, counts, samples);
     }
 
@@ -285,7 +282,7 @@ impl Reporter {
         now: Mono,
         known: Result<Mono, Abstention>,
     ) -> (Duration, LinkReport) {
-        let Vantage { latest, has_had_traffic, ref link } = self.vantages[router];
+        let Vantage { latest, ref proof, ref link } = self.vantages[router];
         let until = known.unwrap_or(latest);
         match (link.report(until), known) {
             // Whatever is wrong with a feed spoils only its calm.
@@ -293,7 +290,7 @@ impl Reporter {
                 (now.since(latest), witness)
             }
             (_, Err(why)) => (Duration::ZERO, LinkReport::Abstaining(why)),
-            _ if !has_had_traffic => (Duration::ZERO, LinkReport::Abstaining(Abstention::NoSamples)),
+            _ if !proof.is_given() => (Duration::ZERO, LinkReport::Abstaining(Abstention::NoSamples)),
             // Calm links renew a clear, and may reach a judge without the claim. So their calm stops where a
             // victim's flood began, until the ledger holds it.
             (calm @ LinkReport::Voting { .. }, Ok(_)) => {

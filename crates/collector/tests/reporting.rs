@@ -6,9 +6,10 @@ use std::time::Duration;
 use floodwatch_collector::{Reporter, Setup};
 use floodwatch_judge::{Judges, Output};
 use floodwatch_model::attack::{Flood, Recorded};
+use floodwatch_model::claim::Page;
 use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::keys::{CollectorId, FleetSecret, SenderKey};
-use floodwatch_model::link::Alarm;
+use floodwatch_model::link::{Abstention, Alarm, LinkReport};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::{Delivery, Sample};
 use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
@@ -440,10 +441,25 @@ fn an_order_to_relearn_that_comes_late_is_passed_on_under_its_own_date_or_not_at
 
 /// A template, and so many cached flows of 16 sampled packets.
 fn ipfix(sequence: u32, flows: u16) -> Vec<u8> {
-    let words = |words: &[u16]| words.iter().flat_map(|word| word.to_be_bytes()).collect::<Vec<_>>();
     let template = words(&[2, 28, 256, 5, 12, 4, 4, 2, 2, 4, 1, 4, 34, 4]);
     let flow = |host| words(&[0x0a00, host, 17, 0, 16, 0, 16 * 468, 0, 4096]);
     let data = [words(&[256, 4 + 18 * flows]), (0..flows).flat_map(flow).collect()].concat();
+    message(sequence, template, data)
+}
+
+/// Thirty reflectors' flows to 10.9.9.9.
+fn ntp_flood(sequence: u32) -> Vec<u8> {
+    let template = words(&[2, 36, 257, 7, 12, 4, 8, 4, 4, 2, 7, 2, 2, 4, 1, 4, 34, 4]);
+    let flow =
+        |host| words(&[0x0a09, 0x0909, 0xc612, sequence as u16 ^ host, 17, 123, 0, 16, 0, 16 * 468, 0, 4096]);
+    message(sequence, template, [words(&[257, 4 + 24 * 30]), (0..30).flat_map(flow).collect()].concat())
+}
+
+fn words(words: &[u16]) -> Vec<u8> {
+    words.iter().flat_map(|word| word.to_be_bytes()).collect()
+}
+
+fn message(sequence: u32, template: Vec<u8>, data: Vec<u8>) -> Vec<u8> {
     let start = words(&[10, (16 + template.len() + data.len()) as u16, 0, 0]);
     [start, sequence.to_be_bytes().into(), vec![0; 4], template, data].concat()
 }
@@ -478,15 +494,72 @@ fn a_routers_share_is_counted_in_samples() {
             taken[router] += u32::from(cell.on_datagram(at + 3 * STEP, arrival, &mut scratch));
         }
     }
-    assert!((3..=6).contains(&taken[0]) && taken[1] == 100, "{taken:?}");
+    let played = taken[0] - cell.deferred() as u32 / 2000;
+    assert!((3..=6).contains(&played) && taken[1] == 100, "{played} of {taken:?}");
+    assert!(taken[0] < 80, "what waits has a bound too");
 }
 
 #[test]
 fn a_caches_sweep_is_taken_whole_by_a_collector_that_is_behind() {
     let (mut cell, mut scratch) = (two_routers(7000), Default::default());
     let at = Mono(Duration::from_secs(1000));
-    for turn in 0..55 {
+    for turn in 0..3000 {
         let arrival = floodwatch_collector::Arrival { router: 0, at, port: 1, bytes: &ipfix(turn * 30, 30) };
         assert!(cell.on_datagram(at + 3 * STEP, arrival, &mut scratch), "datagram {turn}");
+    }
+    assert!(cell.deferred() > 80_000);
+}
+
+#[test]
+fn a_flood_at_the_end_of_a_long_sweep_is_claimed_by_a_collector_that_is_behind() {
+    let (mut cell, mut scratch) = (two_routers(7000), Default::default());
+    let (mut now, mut claimed) =
+        (Now { wall: UnixMs(1_800_000_000_000), mono: Mono(Duration::from_secs(1000)) }, false);
+    let victim = "10.9.9.9/32".parse().unwrap();
+    for step in 0..800 {
+        for (router, turn) in
+            (0..2).flat_map(|router| (0..600).map(move |turn| (router, turn))).filter(|_| step % 200 == 0)
+        {
+            let sequence = (step * 3 + turn) * 30;
+            let bytes = if turn < 590 { ipfix(sequence, 30) } else { ntp_flood(sequence) };
+            let arrival = floodwatch_collector::Arrival { router, at: now.mono, port: 1, bytes: &bytes };
+            cell.on_datagram(now.mono + 3 * STEP, arrival, &mut scratch);
+        }
+        for _ in 0..5 {
+            now = now + STEP / 5;
+            cell.poll(now, |datagram| {
+                let (envelope, key) =
+                    (Envelope::parse(datagram).unwrap(), SECRET.collector_key(CollectorId(1), 0));
+                if envelope.header.kind == Kind::Claims {
+                    let page = Page::decode(envelope.open(&key.into()).unwrap()).unwrap();
+                    let mut findings = page.claims.iter().flat_map(|it| &it.parts).flat_map(|it| &it.finding);
+                    claimed |= findings.any(|it| it.victim == victim);
+                }
+            });
+        }
+    }
+    assert!(claimed);
+}
+
+#[test]
+fn stray_packets_on_a_dead_mirror_vouch_for_nothing() {
+    // The packets of each two seconds, and where they go.
+    for (packets, to, is_calm) in
+        [(1, "10.0.0.1", false), (50, "224.0.0.251", false), (50, "fe80::1", false), (9, "10.0.0.1", true)]
+    {
+        let mut rig = Rig::new(1, 1, Budget::MOST);
+        let sample = Sample {
+            destination: Sample::destination_of(to.parse().unwrap()),
+            weight: 1,
+            ..Sample::default()
+        };
+        for step in 0..6000 {
+            let (from, samples) = (rig.now.mono, vec![sample; if step % 200 == 0 { packets } else { 0 }]);
+            rig.now = rig.now + STEP;
+            rig.reporter
+                .on_delivery(0, &Delivery { from, to: rig.now.mono, samples: &samples, is_slow: false });
+        }
+        let (_, report) = rig.reporter.report(0, rig.now.mono, Ok(rig.now.mono));
+        assert_eq!(report != LinkReport::Abstaining(Abstention::NoSamples), is_calm, "{packets} to {to}");
     }
 }

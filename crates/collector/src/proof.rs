@@ -1,0 +1,43 @@
+//! Whether a feed has ever shown a link's traffic.
+//!
+//! A mirror port with no session, or samples from the wrong ports, look just like an idle link. Such a port still
+//! gets what a switch sends to every port, and a stray packet now and then.
+
+use std::net::IpAddr;
+
+use floodwatch_model::sample::Sample;
+use floodwatch_model::time::Mono;
+
+/// It takes so many packets more than one a second.
+const PACKETS: f32 = 16.0;
+
+#[derive(Default)]
+pub(crate) struct Proof {
+    packets: f32,
+    at: Mono,
+}
+
+impl Proof {
+    #[inline]
+    pub(crate) fn is_given(&self) -> bool {
+        self.packets >= PACKETS
+    }
+
+    /// `packets` is not called once there is proof.
+    #[inline]
+    pub(crate) fn add(&mut self, at: Mono, packets: impl FnOnce() -> f32) {
+        if !self.is_given() {
+            self.packets = (self.packets - at.since(self.at).as_secs_f32()).max(0.0) + packets();
+            self.at = self.at.max(at);
+        }
+    }
+}
+
+/// The packets to addresses that a router would forward to.
+pub(crate) fn routed(samples: &[Sample]) -> f32 {
+    let is_routed = |address| match address {
+        IpAddr::V4(it) => !(it.is_multicast() || it.is_broadcast() || it.is_link_local()),
+        IpAddr::V6(it) => !(it.is_multicast() || it.is_unicast_link_local()),
+    };
+    samples.iter().filter(|it| it.address().is_some_and(is_routed)).map(|it| it.weight as f32).sum()
+}
