@@ -140,12 +140,15 @@ impl Assessor<'_> {
         parts
     }
 
-    /// A log is in the order of arrival. A cached flow's sample belongs at the start of its span.
+    /// A log is in the order of arrival, and a backlog is read router by router. So each sample gets its own time
+    /// back. A cached flow's belongs at the start of its span.
     fn backdate(&self, entries: &mut [Entry]) {
-        let routers = entries.chunk_by_mut(|a, b| a.router == b.router);
-        for own in routers.filter(|own| self.routers[own[0].router as usize].sweeps.is_recent(self.now)) {
+        for own in entries.chunk_by_mut(|a, b| a.router == b.router) {
+            let is_cached = self.routers[own[0].router as usize].sweeps.is_recent(self.now);
             for entry in own.iter_mut() {
-                entry.at = entry.at.wrapping_sub(std::mem::take(&mut entry.span_ms).into());
+                let by = if is_cached { entry.span_ms } else { entry.moved_ms };
+                (entry.at, entry.span_ms, entry.moved_ms) =
+                    (entry.at.wrapping_sub(by.into()), entry.span_ms - by, 0);
             }
             own.sort_unstable_by_key(|entry| entry.age(self.now));
         }

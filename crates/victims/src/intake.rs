@@ -164,6 +164,7 @@ impl Intake {
             let entry = Entry {
                 at: to as u32,
                 span_ms,
+                moved_ms: 0,
                 router,
                 weight: for_host,
                 class,

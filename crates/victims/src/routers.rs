@@ -30,6 +30,8 @@ pub struct Router {
     /// Its latest samples' usual weight.
     pub weight: f32,
     pub is_slow: bool,
+    /// By its latest sample of TCP.
+    pub lacks_flags: bool,
     pub sweeps: Sweeps,
     pub load: Load,
     /// How many of its samples and normals are held.
@@ -50,6 +52,7 @@ impl Router {
             vantage,
             weight: 0.0,
             is_slow: false,
+            lacks_flags: false,
             sweeps: Sweeps::default(),
             load: Load::default(),
             entries: 0,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use floodwatch_model::claim::{LONGEST_MS, Part, RosterTag, WINDOWS_MS};
 use floodwatch_model::groups::Tolerance;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::sample::Delivery;
+use floodwatch_model::sample::{Delivery, Sample};
 use floodwatch_model::time::{LEASE, Mono};
 use rustc_hash::FxHashMap;
 
@@ -164,6 +164,9 @@ impl Tracker {
             return;
         }
         sender.is_slow = delivery.is_slow;
+        if let Some(tcp) = delivery.samples.iter().find(|sample| sample.protocol == Sample::TCP) {
+            sender.lacks_flags = tcp.flags & Sample::GUESSED != 0;
+        }
         if let Some(sample) = delivery.samples.first() {
             let gain = if sender.weight == 0.0 { 1.0 } else { 1.0 / 16.0 };
             sender.weight += gain * (sample.weight as f32 - sender.weight);

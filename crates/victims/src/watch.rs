@@ -33,6 +33,8 @@ pub struct Entry {
     pub at: u32,
     /// It passed at most this long before that.
     pub span_ms: u16,
+    /// Both have been raised by this much, to keep its log in order.
+    pub moved_ms: u16,
     pub router: u32,
     pub weight: f32,
     pub class: Class,
@@ -191,7 +193,8 @@ impl Watch {
         // Line cards deliver out of order. A later time with a longer span claims no more than was known.
         if let later @ 1.. = self.latest.wrapping_sub(entry.at) as i32 {
             entry.at = entry.at.wrapping_add(later as u32);
-            entry.span_ms = entry.span_ms.saturating_add(later.try_into().unwrap_or(u16::MAX));
+            entry.moved_ms = later.try_into().unwrap_or(u16::MAX).min(u16::MAX - entry.span_ms);
+            entry.span_ms += entry.moved_ms;
         }
         self.log.push_back(entry);
         self.latest = entry.at;

@@ -281,7 +281,16 @@ fn vectors(table: &Table, loudest: usize) -> Option<(Vec<Vector>, Vec<u16>)> {
         .filter(|&place| among(1 << place) > least)
         .map(|place| REFLECTORS[place])
         .unzip();
+    let flagged = table.rows.iter().filter(|row| !row.lacks_flags).map(|row| row.samples as f32);
+    let flagless = table.rows.iter().filter(|row| row.lacks_flags).map(|row| row.samples as f32);
     match table.shape {
+        // It may as well be SYNs, which the rule for `ack` would let through.
+        shape
+            if tiers::vector(shape) == Vector::Ack
+                && trimmed(flagless, loudest) > trimmed(flagged, loudest) =>
+        {
+            Some((vec![Vector::Tcp], Vec::new()))
+        }
         Shape::Amplified if table.rows.iter().all(|row| row.reflectors == 0) => None,
         Shape::OnePort(port) => Some((vec![Vector::Reflection], vec![port])),
         _ if !vectors.is_empty() => Some((vectors, source_ports)),

@@ -138,6 +138,8 @@ pub struct Row {
     pub latest_ms: u16,
     /// A bit for each of [`crate::attack::REFLECTORS`] that it comes from.
     pub reflectors: u32,
+    /// Whether the router's export has no TCP flags, so that what passes for acknowledgements may be any TCP.
+    pub lacks_flags: bool,
     /// The sources of some of its samples, as digests.
     pub sources: Vec<u16>,
     /// For a block: how many addresses it hits that no other row counts.

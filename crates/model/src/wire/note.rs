@@ -41,8 +41,9 @@ impl Kinds {
     /// An attack with no vectors may be of any kind.
     pub fn of(vectors: &[Vector]) -> Self {
         let bit = |vector: &Vector| match vector {
-            Vector::Syn | Vector::SynAck | Vector::Rst | Vector::Tcp => 0,
-            Vector::Ack => 1,
+            Vector::Syn | Vector::SynAck | Vector::Rst => 0,
+            // From an export with no flags, a flood of acknowledgements is only called TCP.
+            Vector::Ack | Vector::Tcp => 1,
             Vector::Udp | Vector::Reflection => 2,
             Vector::Icmp => 4,
             Vector::Gre => 8,

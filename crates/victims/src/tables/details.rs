@@ -40,6 +40,7 @@ impl View<'_> {
 
             self.describe(row, &shaped, shared);
             row.reflectors = reflectors(&shaped, strand.entries);
+            row.lacks_flags = strand.router.lacks_flags;
             // Uploads show by their pushes, but not in cached flows.
             let is_pushed = table.shape == Shape::Only(Bulk) && !strand.router.is_slow;
             if Demand::of(table.shape).is_connected && !is_pushed {

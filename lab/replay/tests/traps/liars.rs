@@ -230,6 +230,7 @@ pub fn draw_claim(rng: &mut SmallRng, liar: u32) -> Claim {
         last_ms: age(rng),
         latest_ms: age(rng),
         reflectors: rng.random(),
+        lacks_flags: true,
         sources: list(rng),
         spread: rng.random(),
         hosts: list(rng),

@@ -168,6 +168,20 @@ impl Network {
         self
     }
 
+    /// Nothing runs until then, and what the routers send waits.
+    pub fn fall_behind(&mut self, until_s: f64) -> &mut Self {
+        let (from_ms, until_ms) = (self.millis, (until_s * 1e3) as u64);
+        for router in 0..self.setup.routers {
+            self.millis = from_ms;
+            while self.millis < until_ms {
+                let (from, at) = (self.now(), self.millis as f64 / 1e3);
+                self.millis += STEP_MS;
+                self.deliver(router, from, at);
+            }
+        }
+        self
+    }
+
     fn deliver(&mut self, router: usize, from: Mono, at: f64) {
         let (mut samples, to) = (Vec::new(), self.now());
         let (is_slow, (mut from, mut seconds)) = (self.setup.cache.is_some(), (from, 0.005));
