@@ -10,6 +10,6 @@ matches nothing.
 clock, whose step back, or leap second, looks just like a queue, and would hit all routers at once. With few destinations, one download that replaces
 another looks just like a flood that crowds it out. A 40-byte TCP packet may carry any flags.
 
-**Fix.** The argument was wrong for [the queue](delayed-ipfix-read-clear.md), [the cap](hidden-cap-few-destinations.md) and [the flags](flagless-syn-flood-named-ack.md), which are fixed.
+**Fix.** The argument was wrong for [the queue](delayed-ipfix-read-clear.md), [the cap](hidden-cap-few-destinations.md) and [the flags](flagless-syn-flood-named-ack.md), which are fixed. [LAGs and hairpins](two-lags-and-a-hairpin.md) are fixed where the router gives a sign.
 
 **Test.** `crates/flow/tests/all/known_bugs.rs`, each expected to fail.

@@ -6,6 +6,7 @@ use super::ports::Ports;
 use super::run::{self, with_samples};
 use super::samplers::{DropTrail, Samplers};
 use super::stream::Streams;
+use super::ways::Way;
 use super::wire::{Datagram, Origin, PortCount, Record};
 use crate::batch::Batch;
 use crate::entrances::Entrances;
@@ -66,16 +67,18 @@ impl Feed {
         let mut trail = DropTrail { latest: stream.drops, only_grew: true, lost: lost.unwrap_or(0) };
         scratch.samplers.clear();
         for run in &mut scratch.runs {
-            let Origin { sampler, input, output, rate } = run.origin;
+            let Origin { sampler, input, rate, .. } = run.origin;
             trail = DropTrail {
                 latest: run.last.drops,
                 only_grew: trail.only_grew && run.first.drops >= trail.latest,
                 ..trail
             };
             run.place = self.samplers.note(now, stream.id, run, &mut scratch.samplers);
-            // Nothing says on which way a packet that turns round was sampled.
-            run.is_repeat = input != output
-                && !self.entrances.counts(now, sampler, input, self.samplers.is_egress(run), MAX_GAP);
+            let lag = || self.ports.as_ref()?.lag_of(sampler);
+            run.is_repeat = match self.samplers.way(now, run, lag) {
+                Way::Round { is_repeat } => is_repeat,
+                way => !self.entrances.counts(now, sampler, input, way == Way::Out, MAX_GAP),
+            };
             repeats += run.count * u32::from(run.is_repeat);
             all_rated &= rate > 0;
         }

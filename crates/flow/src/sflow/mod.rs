@@ -8,6 +8,7 @@ mod sampler;
 mod samplers;
 mod shortfall;
 mod stream;
+mod ways;
 mod wire;
 
 pub(crate) use self::feed::Feed;

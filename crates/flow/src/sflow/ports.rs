@@ -27,6 +27,7 @@ pub struct Ports {
 
 struct Poll {
     at: Micros,
+    lag: u32,
     packets: Option<u32>,
     /// The packets that its samples stood for, up to then.
     sampled: Option<u32>,
@@ -39,8 +40,8 @@ struct Poll {
 impl Ports {
     #[inline(never)]
     pub fn on_count(&mut self, now: Micros, count: PortCount, sampled: Option<u32>, sampling_rate: f32) {
-        let PortCount { port, packets } = count;
-        let mut poll = Poll { at: now, packets, sampled, per_second: None, has_matched: false };
+        let PortCount { port, packets, lag } = count;
+        let mut poll = Poll { at: now, lag, packets, sampled, per_second: None, has_matched: false };
         match self.polls.get(&port) {
             None if self.polls.len() == MAX_PORTS => return,
             None => {}
@@ -71,6 +72,11 @@ impl Ports {
         let per_second: Option<f32> = self.polls.values().map(|poll| poll.per_second).sum();
         let most = IDLE_SAMPLES_PER_SECOND * sampling_rate;
         !self.polls.is_empty() && per_second.is_some_and(|per_second| per_second < most)
+    }
+
+    /// The LAG that the port says it is a member of.
+    pub fn lag_of(&self, port: u32) -> Option<u32> {
+        self.polls.get(&port).map(|poll| poll.lag).filter(|&lag| lag != 0)
     }
 
     pub fn outrun_samples(&self, now: Micros) -> bool {

@@ -5,6 +5,7 @@
 
 use super::own_pool::OwnPool;
 use super::shortfall::{SLOWEST_COUNT, Shortfall, Tally};
+use super::ways::Ways;
 use super::wire::{Counts, Origin};
 use crate::quality::MAX_PLAIN_RATE;
 use crate::timing::{Micros, SECOND, TICK, seconds};
@@ -28,6 +29,7 @@ pub struct Sampler {
     pub newest: Counts,
     /// The interfaces that all its samples came or left by. One is its own, or that of its LAG.
     pub homes: [u32; 2],
+    pub ways: Ways,
     pub weight: Weight,
     /// Before the present datagram.
     settled: Counts,

@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 use super::run::{Run, with_samples};
 use super::sampler::{Context, Sampler, growth};
 use super::stream::Stream;
+use super::ways::{Way, Ways};
 use super::wire::Origin;
 use crate::health::Counters;
 use crate::scratch::Scratch;
@@ -69,14 +70,25 @@ impl Samplers {
         place
     }
 
-    /// Whether the run's packets were sampled on their way out.
+    /// On which way the run's packets were sampled. `lag` gives the one that its sampler says it is in.
     #[inline]
-    pub fn is_egress(&self, run: &Run) -> bool {
+    pub fn way(&mut self, now: Micros, run: &Run, lag: impl FnOnce() -> Option<u32>) -> Way {
         let Origin { sampler, input, output, .. } = run.origin;
-        let is_lag_member = |it: &Sampler| it.homes == [output, 0] || it.homes == [0, output];
-        sampler != input
-            && output != 0
-            && (sampler == output || self.all.get(usize::from(run.place)).is_some_and(is_lag_member))
+        let followed = self.all.get_mut(usize::from(run.place));
+        let home = if sampler == input || sampler == output {
+            Some(sampler)
+        } else {
+            lag().filter(|&lag| lag == input || lag == output).or(
+                match followed.as_ref().map(|it| it.homes) {
+                    Some([home, 0] | [0, home]) if input != output => Some(home),
+                    _ => None,
+                },
+            )
+        };
+        match followed {
+            Some(followed) => followed.ways.of(now, home, run),
+            None => Ways::default().of(now, home, run),
+        }
     }
 
     /// Whether the samplers at these places show that no sample is missing before the present datagram.

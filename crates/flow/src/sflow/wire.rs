@@ -13,6 +13,7 @@ const COUNTER_SAMPLE: u32 = 2;
 const EXPANDED_FLOW_SAMPLE: u32 = 3;
 const EXPANDED_COUNTER_SAMPLE: u32 = 4;
 const INTERFACE_COUNTERS: u32 = 1;
+const LAG_COUNTERS: u32 = 7;
 const RAW_HEADER: u32 = 1;
 const DECODED_ETHERNET: u32 = 2;
 const DECODED_IPV4: u32 = 3;
@@ -57,6 +58,8 @@ pub struct PortCount {
     pub port: u32,
     /// `None` if the agent does not know.
     pub packets: Option<u32>,
+    /// The LAG that it is a member of, or 0.
+    pub lag: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -218,16 +221,24 @@ fn decoded_packet(format: u32, mut record: Xdr, tunnels: &TunnelEnds) -> Option<
 #[inline(never)]
 fn counter_sample(mut xdr: Xdr, is_expanded: bool) -> Option<Option<PortCount>> {
     let records = if is_expanded { xdr.words::<4>()?[3] } else { xdr.words::<3>()?[2] };
+    let (mut count, mut lag) = (None, 0);
     for _ in 0..records {
-        if let (INTERFACE_COUNTERS, mut record) = xdr.tagged()? {
-            let [port, .., unicast, multicast, broadcast] = record.words::<11>()?;
-            // A counter that the agent lacks is all ones for good, so it adds nothing to a difference.
-            let packets =
-                (unicast != u32::MAX).then(|| unicast.wrapping_add(multicast).wrapping_add(broadcast));
-            return Some(Some(PortCount { port, packets }));
+        match xdr.tagged() {
+            Some((INTERFACE_COUNTERS, mut record)) => {
+                let [port, .., unicast, multicast, broadcast] = record.words::<11>()?;
+                // A counter that the agent lacks is all ones for good, so it adds nothing to a difference.
+                let packets =
+                    (unicast != u32::MAX).then(|| unicast.wrapping_add(multicast).wrapping_add(broadcast));
+                count = count.or(Some((port, packets)));
+            }
+            // Two padded MAC addresses come before it (sflow.org/sflow_lag.txt).
+            Some((LAG_COUNTERS, mut record)) => lag = record.words::<5>().map_or(0, |[.., lag]| lag),
+            None if count.is_none() => return None,
+            None => break,
+            Some(_) => {}
         }
     }
-    Some(None)
+    Some(count.map(|(port, packets)| PortCount { port, packets, lag }))
 }
 
 #[inline]

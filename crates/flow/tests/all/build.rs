@@ -86,6 +86,12 @@ pub fn counter_sample(is_expanded: bool, port: u32, packets: u32) -> Vec<u8> {
     tagged(format, &[&head, &tagged(2, &[&[0; 52]]), &generic])
 }
 
+/// A port's counters, which say what LAG it is in.
+pub fn lag_sample(port: u32, lag: u32) -> Vec<u8> {
+    let generic = tagged(1, &[&words(&[port, 6, 0, 1, 1, 3, 0, 0, u32::MAX, 0, 0]), &[0; 44]]);
+    tagged(2, &[&words(&[1, port, 2]), &generic, &tagged(7, &[&[0; 16], &words(&[lag]), &[0; 36]])])
+}
+
 pub fn datagram(sub_agent: u32, sequence: u32, uptime_ms: u32, samples: &[Vec<u8>]) -> Vec<u8> {
     [words(&[5, 1, 0xc000_0201, sub_agent, sequence, uptime_ms, samples.len() as u32]), samples.concat()]
         .concat()

@@ -6,7 +6,7 @@ use crate::trace::play;
 
 #[test]
 #[should_panic(expected = "times the truth")]
-fn known_bug_a_packet_between_exactly_two_lags_counts_once() {
+fn known_bug_a_packet_between_exactly_two_lags_counts_once_with_no_word_of_their_members() {
     let tell = |_, head: Head| {
         let head = Head { input: 1_000_001, output: 1_000_002, ..head };
         vec![head, Head { sampler: 20, ..head }]

@@ -61,8 +61,8 @@ fn a_flood_inside_long_lumps_shows_evenly_from_its_third_lump_and_ends_with_it()
     for onset_ms in (3000..3300).step_by(13) {
         let flood = (onset_ms..6000, 6e6);
         let trace = play(Agent { calm_pps: 2e6, flood, ..lumpy(Flush::EverySamples(600)) }.run(0..9000));
-        let windows: Vec<_> = trace.windows(onset_ms + 3 * 75..5800, 25).collect();
-        assert!(windows.iter().all(|pps| (4e6..14e6).contains(pps)), "{onset_ms}: {windows:?}");
+        let fine: Vec<_> = trace.windows(onset_ms + 3 * 75..5800, 10).map(|it| (it / 8e4) as u32).collect();
+        assert!(fine.iter().all(|percent| (50..160).contains(percent)), "{onset_ms}: {fine:?}");
         trace.assert_steady(6600..8600, 2e6);
     }
 }

@@ -6,7 +6,7 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::agent::{Agent, CALM_PPS, Flush, Telling, renumbered};
-use crate::build::{Head, datagram, ethernet, raw_header};
+use crate::build::{Head, datagram, ethernet, lag_sample, raw_header};
 use crate::trace::{Trace, play};
 
 const FLOODED_PPS: f64 = 100.0 * CALM_PPS;
@@ -310,4 +310,34 @@ fn two_ports_whose_pools_run_level_do_not_hide_each_others_drops() {
     let trace = play((0..2).flat_map(port).collect());
     trace.assert_steady(200..4900, 2.0 * CALM_PPS);
     trace.assert_steady(5600..8900, 4.0 * CALM_PPS);
+}
+
+#[test]
+fn a_packet_between_exactly_two_lags_counts_once_if_their_members_name_them() {
+    let tell = |_, head: Head| {
+        let head = Head { input: 1_000_001, output: 1_000_002, ..head };
+        vec![head, Head { sampler: 20, ..head }]
+    };
+    // The second port samples on the way out, or is one more member on the way in.
+    for (lag, pps) in [(1_000_002, CALM_PPS), (1_000_001, 2.0 * CALM_PPS)] {
+        let mut arrivals = Agent { tell, pool_ms: None, ..Agent::default() }.run(0..6000);
+        arrivals.push((0, datagram(1, 1, 0, &[lag_sample(5, 1_000_001), lag_sample(20, lag)])));
+        play(arrivals).assert_steady(500..5900, pps);
+    }
+}
+
+#[test]
+fn a_packet_on_a_hairpin_counts_once_at_a_port_that_samples_both_ways() {
+    // A tenth of the port's packets only come in, and a tenth only leave.
+    let both: Telling = |_, head| match head.sequence % 10 {
+        0 => vec![head],
+        1 => vec![Head { input: 7, output: head.input, ..head }],
+        _ => vec![Head { output: head.input, ..head }; 2],
+    };
+    let only_in: Telling =
+        |_, head| vec![Head { output: if head.sequence % 10 == 0 { 7 } else { head.input }, ..head }];
+    for tell in [both, only_in] {
+        play(Agent { tell, pool_ms: None, ..Agent::default() }.run(0..6000))
+            .assert_steady(500..5900, CALM_PPS);
+    }
 }

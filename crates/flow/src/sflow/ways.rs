@@ -1,0 +1,44 @@
+//! On which way through the router a packet was sampled. sFlow does not say.
+
+use super::run::Run;
+use super::wire::Origin;
+use crate::timing::{MAX_GAP, Micros};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Way {
+    In,
+    Out,
+    /// It leaves by the interface that it came in by, so it may be either.
+    Round {
+        is_repeat: bool,
+    },
+}
+
+/// One sampler's.
+#[derive(Default)]
+pub struct Ways {
+    /// Until when it is known to sample on the way in, and on the way out.
+    until: [Micros; 2],
+    /// Of the samples that turned round, how many more were counted than left out.
+    lead: i32,
+}
+
+impl Ways {
+    /// `home` is the sampler's own interface or LAG, if that is known.
+    #[inline]
+    pub fn of(&mut self, now: Micros, home: Option<u32>, run: &Run) -> Way {
+        let Origin { input, output, .. } = run.origin;
+        if input == output {
+            // A port that samples both ways sees such a packet twice.
+            let is_twice = input != 0 && home == Some(input) && self.until.iter().all(|&until| now < until);
+            let is_repeat = is_twice && self.lead > 0;
+            self.lead += i32::from(is_twice) * if is_repeat { -1 } else { 1 } * run.count as i32;
+            return Way::Round { is_repeat };
+        }
+        let is_out = output != 0 && home == Some(output);
+        if is_out || (input != 0 && home == Some(input)) {
+            self.until[usize::from(is_out)] = now + MAX_GAP;
+        }
+        if is_out { Way::Out } else { Way::In }
+    }
+}

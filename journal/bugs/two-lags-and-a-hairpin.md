@@ -1,0 +1,15 @@
+# A packet between two LAGs, or on a hairpin, counted twice
+
+**Found by** the decoder's author, a model.
+
+**How it showed.** With both directions sampled, such traffic read twice its size.
+
+**Cause.** sFlow does not say on which way a sample was taken. That was worked out from the one interface that all of a port's samples share, and between two LAGs they share two. On a hairpin the way in is the way out.
+
+**Fix.** A port's LAG is read from its LAG counters. A port that has lately sampled on both ways counts every second sample of a packet that turns round.
+
+**What did not work.** Guessing the LAG from the port's samples cannot work. Two members on the way in send the same bytes as one on each way, and the test plays both.
+
+**Cost.** Two LAGs whose members send no LAG counters still count twice, and so does a port that carries nothing but a hairpin.
+
+**Test.** The last two tests of `crates/flow/tests/all/weights.rs`, and `crates/flow/tests/all/known_bugs.rs` for what is left.
