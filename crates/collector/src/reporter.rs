@@ -269,9 +269,12 @@ impl Reporter {
     ) -> &'a [u8] {
         let routers = self.pages[page].routers.clone();
         header.seal(&self.key, buffer, |body| {
-            links::write(body, &self.routers[routers.clone()], |place| {
+            let len = links::write(body, &self.routers[routers.clone()], |place| {
                 self.report(routers.start + place, now, known_until(routers.start + place))
-            })
+            });
+            let router = routers.start + self.snapshots / self.pages.len() % routers.len().max(1);
+            let level = self.vantages.get(router).and_then(|vantage| vantage.link.level());
+            level.map_or(len, |level| links::add_level(body, len, self.routers[router], level))
         })
     }
 
@@ -310,6 +313,11 @@ impl Reporter {
             return Err(DropReason::Late);
         }
         let note = Note::read(body)?;
+        for (vantage, level) in &note.levels {
+            if let Ok(place) = self.routers.binary_search(vantage) {
+                self.vantages[place].link.recall(*level);
+            }
+        }
         // One judge's word that an alarm is open outlasts another's that lags behind.
         let stands = |alarm, (known, at)| match Ord::cmp(&alarm, &known) {
             Ordering::Less => now.mono.since(at) < LEASE,

@@ -351,6 +351,42 @@ fn neither_floods_nor_loss_raise_a_sender_past_its_budget() {
     }
 }
 
+/// Every link has had nine times its packets for 2 s, to no victim.
+fn flooded_links() -> Rig {
+    let mut rig = Rig { flags: Sample::ACK, flood_weight: 4000, apart: 211, ..Rig::new(8, 8, Budget::MOST) };
+    rig.play(10, 0);
+    rig.play(2, SCATTERED);
+    assert_eq!(rig.rulings().last(), Some(&Ruling::Attack));
+    rig
+}
+
+const SCATTERED: u32 = 1 << 23;
+
+#[test]
+fn links_that_lose_their_baselines_in_a_flood_that_the_ledger_lacks_do_not_learn_it() {
+    for is_revised in [false, true] {
+        let mut rig = flooded_links();
+        rig.restart_collector(false);
+        if is_revised {
+            let mut old = std::mem::replace(&mut rig.judges, Rig::new(8, 8, Budget::MOST).judges);
+            rig.judges.regions()[0].succeed(&mut old.regions()[0]);
+        }
+        rig.play(20, SCATTERED);
+        assert!(!rig.rulings().contains(&Ruling::Clear), "revised: {is_revised}");
+        rig.play(8, 0);
+        assert_eq!(rig.rulings().last(), Some(&Ruling::Clear));
+    }
+}
+
+#[test]
+fn links_that_lose_their_baselines_and_miss_a_floods_end_read_clear_again() {
+    let mut rig = flooded_links();
+    rig.judges.regions()[0].set_alarm(Alarm::Volume);
+    rig.restart_collector(false);
+    rig.play(6, 0);
+    assert_eq!(rig.rulings().last(), Some(&Ruling::Clear));
+}
+
 #[test]
 fn a_stall_is_not_made_up_for() {
     let mut rig = Rig::new(300, 300, Budget::MOST);

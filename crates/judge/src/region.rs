@@ -57,6 +57,8 @@ struct SourceState {
     /// Its vantages that are in maintenance, and where the next note starts among them.
     out: BTreeSet<VantageId>,
     out_from: VantageId,
+    /// The place among its vantages at which the next note's levels start.
+    levels_from: usize,
 }
 
 impl RegionJudge {
@@ -70,6 +72,7 @@ impl RegionJudge {
             told: None,
             out: BTreeSet::new(),
             out_from: VantageId::default(),
+            levels_from: 0,
         };
         let by_reference: Vec<_> = cells.iter().collect();
         Self {
@@ -126,7 +129,7 @@ impl RegionJudge {
     fn on_links(&mut self, now: Now, place: usize, stamp: UnixMs, body: &[u8]) -> Result<(), DropReason> {
         let source = &self.assignment.sources[place];
         let (links, mut span) = (&mut self.links[source.cell], Span::default());
-        wire::links::read(body, |vantage, age_ms, report| {
+        let level = wire::links::read(body, |vantage, age_ms, report| {
             let seat = span.seat(vantage).or_else(|| {
                 span = source.span_near(vantage);
                 span.seat(vantage)
@@ -134,7 +137,11 @@ impl RegionJudge {
             if let Some(seat) = seat {
                 links.on_report(now, span.copy.into(), seat, UnixMs(stamp.0.saturating_sub(age_ms)), report);
             }
-        })
+        })?;
+        if let Some((vantage, level)) = level.filter(|it| source.span_near(it.0).seat(it.0).is_some()) {
+            links.on_level(vantage, level);
+        }
+        Ok(())
     }
 
     fn note(&mut self, now: Now, source: usize) -> Note {
@@ -152,13 +159,21 @@ impl RegionJudge {
             now.wall.since(order.at).max(now.mono.since(*came)) < ORDER_LASTS
         };
         let relearn = self.orders[cell].filter(is_recent).map(|(order, _)| order);
-        let alarm = self.alarm.map(|alarm| alarm.max(self.links[cell].alarm(now)));
+        let alarm = self.alarm.map(|alarm| alarm.max(self.links[cell].word()));
         let SourceState { out, out_from, .. } = &mut self.sources[source];
         let out = out.range(*out_from..).take(MAX_OUT).copied().collect();
         let maintenance = Maintenance { from: *out_from, out };
         *out_from = maintenance.next().unwrap_or_default();
         let (open, is_behind) = (self.open.len() as u32, alarm.is_none() || self.victims.has_unrecorded());
-        Note { alarm, relearn, victims, open, is_behind, maintenance }
+        let mut note = Note { alarm, relearn, victims, open, is_behind, maintenance, levels: Vec::new() };
+        if alarm == Some(Alarm::Volume) {
+            let (vantages, from) =
+                (&self.assignment.sources[source].vantages, &mut self.sources[source].levels_from);
+            let turn = vantages.iter().skip(*from).take(note.room_for_levels());
+            *from = Some(*from + turn.len()).filter(|&next| next < vantages.len()).unwrap_or(0);
+            note.levels = turn.filter_map(|&it| Some((it, self.links[cell].level(it)?))).collect();
+        }
+        note
     }
 
     /// Call it after each batch of pages, and at least every 10 ms.
@@ -215,6 +230,7 @@ impl RegionJudge {
     /// As [`victims::Judge::succeed`].
     pub fn succeed(&mut self, old: &mut Self) {
         self.victims.succeed(&mut old.victims);
+        self.links.iter_mut().for_each(|judge| old.links.iter().for_each(|old| judge.succeed(old)));
     }
 
     /// Passes an operator's order on to the cell's senders, if the cell is judged here.

@@ -79,6 +79,20 @@ impl Alarm {
     }
 }
 
+/// A link's normal packets a second, to within a tenth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Level(pub u8);
+
+impl Level {
+    pub fn of(pps: f32) -> Self {
+        Self((4.0 * pps.log2()).round() as u8)
+    }
+
+    pub fn pps(self) -> f32 {
+        (f32::from(self.0) / 4.0).exp2()
+    }
+}
+
 pub fn pack_scores(scores: [u8; AXES]) -> u32 {
     scores.iter().rev().fold(0, |packed, &score| packed << 4 | u32::from(score.min(FULL_SCORE)))
 }

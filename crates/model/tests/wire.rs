@@ -76,10 +76,16 @@ fn the_fullest_note_fits() {
         ],
         open: u32::MAX,
         is_behind: true,
+        levels: Vec::new(),
     };
-    let mut body = [0; wire::MAX_BODY];
-    let len = note.write(&mut body);
-    assert_eq!(Note::read(&body[..len]), Ok(note));
+    for victims in 0..=MAX_VICTIMS {
+        let mut note = Note { victims: note.victims[..victims].to_vec(), ..note.clone() };
+        note.levels =
+            vec![(VantageId(u32::MAX), floodwatch_model::link::Level(u8::MAX)); note.room_for_levels()];
+        let mut body = [0; wire::MAX_BODY];
+        let len = note.write(&mut body);
+        assert_eq!(Note::read(&body[..len]), Ok(note));
+    }
 }
 
 #[test]

@@ -30,6 +30,11 @@ const SMALL_UDP: f32 = 0.25;
 /// With more of its packets going to flooded victims, a lesson does not show what is normal.
 const MOST_FLOODED: f32 = 0.25;
 
+/// A link that carries under so many times its former normal is not flooded.
+const RETURNED: f32 = 2.0;
+/// No service makes half of a link's packets of these classes.
+const NEVER_MOST: [Axis; 5] = [Axis::Syn, Axis::SynAck, Axis::Rst, Axis::Reflected, Axis::Icmp];
+
 /// The sum of some deliveries.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Sum {
@@ -59,6 +64,16 @@ impl Sum {
         self.pps().as_array_ref()[Axis::SmallUdp as usize]
     }
 
+    fn without_plain_floods(&self) -> Self {
+        let mut packets = self.packets.to_array();
+        let flood: f32 = NEVER_MOST.iter().map(|&axis| packets[axis as usize]).sum();
+        if 2.0 * flood > all_of(self.packets) {
+            NEVER_MOST.iter().for_each(|&axis| packets[axis as usize] = 0.0);
+            packets[Axis::Packets as usize] = (all_of(self.packets) - flood).max(0.0);
+        }
+        Self { packets: packets.into(), ..*self }
+    }
+
     /// Short UDP stays, up to `small_udp` times the rest.
     fn without_classes(&self, small_udp: f32) -> Self {
         let (mut packets, rest) = ([0.0; AXES], unclassed(self.packets));
@@ -84,6 +99,8 @@ pub(crate) struct Learner {
     /// The short UDP that its first normal left out, until that flood has gone.
     left_out_pps: f32,
     is_ordered: bool,
+    /// The packets a second of a normal that it has lost, if its judges know.
+    pub former_pps: f32,
 }
 
 impl Learner {
@@ -156,15 +173,16 @@ impl Learner {
     fn first_normal(&mut self, lesson: &Sum, alarm: Alarm) -> Option<f32x8> {
         self.peak_pps = self.peak_pps.max(all_of(lesson.pps()));
         match alarm {
-            Alarm::Closed => Some(lesson.as_normal()),
+            Alarm::Closed => Some(lesson.without_plain_floods().as_normal()),
             Alarm::Class => Some(lesson.without_classes(SMALL_UDP).as_normal()),
             Alarm::SmallUdp => {
                 self.left_out_pps = lesson.small_udp_pps();
                 Some(lesson.without_classes(0.0).as_normal())
             }
-            // Only a fall shows that such a flood has ended.
-            Alarm::Volume => (all_of(lesson.as_normal()) < OUTAGE * self.peak_pps)
-                .then(|| lesson.without_classes(SMALL_UDP).as_normal()),
+            // Only a fall, or the normal that it once had, shows that such a flood has ended.
+            Alarm::Volume => (all_of(lesson.as_normal())
+                < (OUTAGE * self.peak_pps).max(RETURNED * self.former_pps))
+            .then(|| lesson.without_classes(SMALL_UDP).as_normal()),
         }
     }
 }

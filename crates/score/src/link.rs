@@ -1,6 +1,6 @@
 //! From a link's counts to its report.
 
-use floodwatch_model::link::{Abstention, Alarm, Axis, FULL_SCORE, LinkReport, pack_scores};
+use floodwatch_model::link::{Abstention, Alarm, Axis, FULL_SCORE, Level, LinkReport, pack_scores};
 use floodwatch_model::time::Mono;
 use wide::f32x8;
 
@@ -210,6 +210,16 @@ impl Link {
     /// Takes the last lesson as normal at once, on an operator's word that the open alarm is false.
     pub fn force_relearn(&mut self) {
         self.adopt(self.learner.latest());
+    }
+
+    /// What its judges keep for it. None while it is learning.
+    pub fn level(&self) -> Option<Level> {
+        self.is_warm.then(|| Level::of(all_of(self.limits.normal_pps)))
+    }
+
+    /// The level that it had before it lost its baseline. That serves only to tell that a flood has ended.
+    pub fn recall(&mut self, level: Level) {
+        self.learner.former_pps = level.pps();
     }
 
     /// What to save, every few seconds. None while it is learning.

@@ -380,17 +380,31 @@ proptest! {
 }
 
 #[test]
-#[should_panic(expected = "never learns")]
-fn known_bug_a_link_that_loses_its_baseline_and_misses_the_floods_end_abstains_for_good() {
-    let mut player = Player { word: Some(Alarm::Volume), ..Player::cold(1000.0, 100) };
-    player.play(3_600_000, CALM);
-    assert!(player.is_calm(), "it never learns");
-}
-
-#[test]
 #[should_panic(expected = "was learned")]
 fn known_bug_a_flood_that_grows_by_half_a_per_cent_a_minute_is_learned() {
     let mut player = Player::warm(1000.0, 100);
     (0..330).for_each(|minute| _ = player.play(60_000, (1.005f64.powi(minute), 0.0)));
     assert!(player.is_witness(), "five times the packets was learned");
+}
+
+#[test]
+fn a_link_that_loses_its_baseline_and_misses_the_floods_end_learns_by_its_former_level() {
+    let level = Player::warm(1000.0, 100).link.level().unwrap();
+    for (load, is_over) in [(CALM, true), ((1.5, 0.0), true), ((3.0, 0.0), false)] {
+        let mut player = Player { word: Some(Alarm::Volume), ..Player::cold(1000.0, 100) };
+        player.link.recall(level);
+        player.play(600_000, load);
+        assert_eq!((player.is_calm(), player.report() == LEARNING), (is_over, !is_over), "{load:?}");
+    }
+}
+
+#[test]
+fn a_flood_that_is_most_of_a_cold_links_packets_is_not_learned() {
+    for load in [SYN_FLOOD, (1.0, 1.2)] {
+        let mut player = Player::cold(1000.0, 10);
+        player.play(5000, load);
+        assert!(player.play(20_000, load).iter().all(|&it| it), "{load:?}");
+        player.play(2000, CALM);
+        assert!(player.is_calm());
+    }
 }

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use floodwatch_model::finding::Finding;
 use floodwatch_model::groups::Tolerance;
-use floodwatch_model::link::{AXES, Abstention, Alarm, Axis, LinkReport};
+use floodwatch_model::link::{AXES, Abstention, Alarm, Axis, Level, LinkReport};
 use floodwatch_model::names::{CellName, RegionName, VantageId};
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::Cell;
@@ -82,7 +82,10 @@ pub struct Judge {
     news: usize,
     next_tick: Mono,
     run: Option<Run>,
+    /// Kept until enough links have been heard to show that the flood is gone.
     last_attack: Option<(Mono, Alarm)>,
+    /// The normal that each link last had. One that loses it in a flood could not tell that this has ended.
+    levels: Vec<Option<Level>>,
     /// The first finding of a new flood, and when it is due.
     held: Option<(Mono, Finding)>,
     gauges: Gauges,
@@ -108,10 +111,33 @@ impl Judge {
             next_tick: Mono::default(),
             run: None,
             last_attack: None,
+            levels: vec![None; roster],
             held: None,
             gauges: Gauges::new(roster),
             scratch: Vec::with_capacity(roster),
         }
+    }
+
+    /// Takes what a judge of the revision before knew, if that had any of these vantages.
+    pub fn succeed(&mut self, old: &Self) {
+        for (seat, vantage) in self.vantages.iter().enumerate() {
+            if let Some(was) = old.seat_of(*vantage) {
+                self.levels[seat] = old.levels[was];
+                self.last_attack = self.last_attack.into_iter().chain(old.last_attack).max_by_key(|it| it.1);
+            }
+        }
+    }
+
+    fn seat_of(&self, vantage: VantageId) -> Option<usize> {
+        self.vantages.binary_search(&vantage).ok()
+    }
+
+    pub fn on_level(&mut self, vantage: VantageId, level: Level) {
+        self.seat_of(vantage).into_iter().for_each(|seat| self.levels[seat] = Some(level));
+    }
+
+    pub fn level(&self, vantage: VantageId) -> Option<Level> {
+        self.levels[self.seat_of(vantage)?]
     }
 
     /// Takes the vantages for which `is_out` holds out of service, from the next count on, and brings all
@@ -171,6 +197,9 @@ impl Judge {
             // Keeps the rhythm when called a little late, but does not catch up on ticks that were missed.
             self.next_tick = if now.mono < self.next_tick + TICK { self.next_tick } else { now.mono } + TICK;
             self.mark_dissent(now);
+            if self.last_attack.is_some() && self.alarm(now) == Alarm::Closed && self.would_see_flood(now) {
+                self.last_attack = None;
+            }
         } else if ground.is_none_or(|ground| ground == Ground::Quorum) {
             return None;
         }
@@ -185,7 +214,19 @@ impl Judge {
         self.held.as_ref().map_or(self.next_tick, |&(due, _)| due)
     }
 
-    /// What this judge has found lately. Vantages are told the higher of this and what the ledger holds.
+    /// Links that are silent, or have lost their normals, may be the flooded ones.
+    fn would_see_flood(&self, now: Now) -> bool {
+        let is_cold = |seat| self.abstention(now, seat) == Some(Abstention::Learning);
+        self.count.calm >= self.bounds.clear_quorum
+            || (self.count.heard() >= self.bounds.clear_quorum && !(0..self.seats.len()).any(is_cold))
+    }
+
+    /// The flood that may still be going on. Vantages are told the higher of this and what the ledger holds.
+    pub fn word(&self) -> Alarm {
+        self.last_attack.map_or(Alarm::Closed, |(_, alarm)| alarm)
+    }
+
+    /// What this judge has found lately.
     pub fn alarm(&self, now: Now) -> Alarm {
         let lately = self.last_attack.filter(|&(at, _)| now.mono.since(at) < CALM_BEFORE_CLEAR);
         lately.map_or(Alarm::Closed, |(_, alarm)| alarm)

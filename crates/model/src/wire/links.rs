@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::{DropReason, MAX_BODY};
-use crate::link::{Abstention, LinkReport};
+use crate::link::{Abstention, Level, LinkReport};
 use crate::names::VantageId;
 
 /// A run begins with its first vantage's number, and how many it holds.
@@ -73,14 +73,29 @@ pub fn write(
     at
 }
 
+/// Adds one vantage's normal behind a page of `len` bytes, as a run of none, if there is room. Gives the new length.
+pub fn add_level(body: &mut [u8], len: usize, vantage: VantageId, level: Level) -> usize {
+    let Some(room) = body.get_mut(len..len + RUN_HEAD + 1) else { return len };
+    room[..4].copy_from_slice(&vantage.0.to_le_bytes());
+    room[4..].copy_from_slice(&[0, level.0]);
+    len + room.len()
+}
+
 /// Hands each report to `each`, with its age in milliseconds. Those before a fault are handed over too.
+/// Gives the normal that ends the page, if one does.
 ///
 /// Which vantages have scores follows no pattern that a processor can learn, so nothing branches on that.
 #[inline]
-pub fn read(mut body: &[u8], mut each: impl FnMut(VantageId, u64, LinkReport)) -> Result<(), DropReason> {
+pub fn read(
+    mut body: &[u8],
+    mut each: impl FnMut(VantageId, u64, LinkReport),
+) -> Result<Option<(VantageId, Level)>, DropReason> {
     while !body.is_empty() {
         let (&[first @ .., count], rest) =
             body.split_first_chunk::<RUN_HEAD>().ok_or(DropReason::Malformed)?;
+        if let (0, &[level]) = (count, rest) {
+            return Ok(Some((VantageId(u32::from_le_bytes(first)), Level(level))));
+        }
         body = rest;
         for offset in 0..u32::from(count) {
             let entry = u64::from_le_bytes(body.first_chunk().copied().unwrap_or_else(|| padded(body)));
@@ -105,7 +120,7 @@ pub fn read(mut body: &[u8], mut each: impl FnMut(VantageId, u64, LinkReport)) -
             );
         }
     }
-    Ok(())
+    Ok(None)
 }
 
 #[cold]

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::DropReason;
 use crate::attack::Vector;
-use crate::link::Alarm;
+use crate::link::{Alarm, Level};
 use crate::names::VantageId;
 use crate::time::UnixMs;
 
@@ -31,6 +31,8 @@ pub struct Note {
     /// Whether the judge may know of a flood that the ledger lacks. What it leaves out may then be attacked too.
     pub is_behind: bool,
     pub maintenance: Maintenance,
+    /// In a flood of the usual mix: the normals that the sender's links last had, in turn.
+    pub levels: Vec<(VantageId, Level)>,
 }
 
 /// The kinds of traffic in an attack, among those that a standing service can have too.
@@ -96,6 +98,11 @@ pub struct Relearn {
 }
 
 impl Note {
+    /// How many levels fit beside its victims.
+    pub fn room_for_levels(&self) -> usize {
+        1 + 3 * MAX_VICTIMS.saturating_sub(self.victims.len())
+    }
+
     pub fn write(&self, body: &mut [u8]) -> usize {
         postcard::to_slice(self, body).expect("a note lists no more victims than fit").len()
     }
