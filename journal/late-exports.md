@@ -30,8 +30,8 @@ False alarms in 169 runs, before and after. The cell has 12 routers of 100 to 1,
 In a first sweep of four runs each, the scorer's three changes alone cured single and repeated stalls, and the change to the uptime cured the slow ones that have a clock. The three were not
 switched off one by one. On real processes the stopped generator then raised 0 alarms for 10 crowds.
 
-The bold figures stay. A router that falls behind just as its traffic doubles sends the same datagrams as one that is calm and then flooded. Remembering a debt for longer would
-cure the last row, but for as long it would blind the link to a flood with the normal mix.
+The bold figures stay. A router that falls behind just as its traffic doubles sends the same datagrams as one that is calm and then flooded. Remembering a debt for longer [later cured](bugs/backlog-that-stood.md)
+the first figure of the last row.
 
 **The price.** A delivery costs about 12 ns more, of 68, and a link 1,024 bytes for 768. A sampled flood with the normal mix that reaches only three quarters of a cell meets the deadline from +2,000%, not +700%.
 In cells of 12, three sampled ramps to exactly 3x were missed, where two had been late.

@@ -334,3 +334,12 @@ fn known_bug_in_a_small_cell_a_service_on_two_links_and_a_liar_raise_an_alarm() 
     let ruling = court.hear(0..3, witness(Axis::SmallUdp)).hear(3..7, CALM).ruling();
     assert_ne!(ruling, Some(Ruling::Attack), "a service and a liar raised an alarm");
 }
+
+#[test]
+#[should_panic(expected = "read clear")]
+fn known_bug_a_ramp_that_wavers_just_under_its_limit_closes_its_alarm() {
+    let level = |score: u32| LinkReport::Voting { anomalous: 0, scores: score };
+    let mut court = Court::of_100();
+    assert_eq!(court.hear(0..100, level(10)).ruling(), Some(Ruling::Attack));
+    assert_ne!(court.hear(0..100, level(8)).ruling(), Some(Ruling::Clear), "a ramp read clear");
+}

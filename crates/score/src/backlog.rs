@@ -13,6 +13,8 @@ const GAIN: f32 = 2.0;
 const CHANCE_SAMPLES: f32 = 8.0;
 /// After a stall of over 3 s, the decoder starts afresh.
 const MOST_OWED_S: f32 = 3.0 * GAIN * STALLED;
+/// After a stall that is twice what chance explains, a sender may only keep up for this long before it catches up.
+const HELD_S: f32 = 2.5;
 /// A backlog is spread out to this part of the limit.
 const HARMLESS: f32 = 0.87;
 /// A block's weight in the usual rate.
@@ -21,6 +23,8 @@ const USUAL_GAIN: f32 = 0.1;
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Backlog {
     owed_s: f32,
+    /// For how much longer only traffic above the usual pays it off.
+    held_s: f32,
     /// The packets a second of late, crowd and all, but no flood. Zero while nothing is to be excused.
     usual_pps: f32,
     /// What a backlog is spread out to.
@@ -45,6 +49,10 @@ impl Backlog {
             return borrowed;
         }
         let short = STALLED * seconds - packets * per_packet;
+        let is_stalled = short > 0.0 && spare > GAIN * CHANCE_SAMPLES * weight * per_packet;
+        self.held_s = if is_stalled { HELD_S } else { self.held_s - seconds };
+        let short =
+            if self.held_s > 0.0 && short < 0.0 { (seconds - packets * per_packet).min(0.0) } else { short };
         self.owed_s = (self.owed_s + GAIN * short).clamp(0.0, MOST_OWED_S);
         0.0
     }

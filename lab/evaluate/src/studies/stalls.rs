@@ -242,3 +242,9 @@ fn known_bug_a_backlog_that_no_clock_shows_raises_an_alarm() {
     let trial = |seed| Trial { trouble: Trouble::Crawl, clock: Clock::Sent, crowd: 2.0, seed };
     assert!(!(0..40).any(|seed| trial(seed).alarms()), "late exports raised an alarm");
 }
+
+#[test]
+fn exports_that_stall_and_only_keep_up_for_a_while_raise_no_alarm() {
+    let trial = |seed| Trial { trouble: Trouble::Lag, clock: Clock::Sent, crowd: 1.0, seed };
+    assert_eq!((1000..1169).into_par_iter().find_first(|&seed| trial(seed).alarms()), None);
+}
