@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::ops::RangeInclusive;
 
-use floodwatch_model::claim::{Part, Row, Table};
+use floodwatch_model::claim::{Finding, Part, Row, Table};
 use ipnet::IpNet;
 
 use super::trim::trimmed;
@@ -44,7 +44,12 @@ pub fn key_of(victim: IpNet, listed: u8) -> IpNet {
     IpNet::new(victim.addr(), length).map_or(victim, |key| key.trunc())
 }
 
-/// Whether one sender's part of a group shows traffic all over `victim`, a carpet in the block `key`.
+/// False for most of a carpet's hold, so that what is left of it can show before its attack ends.
+pub fn is_going_on(finding: &Finding) -> bool {
+    4 * u32::from(finding.latest_ms) < u32::from(finding.hold_ms)
+}
+
+/// Whether one sender's part of a group still shows traffic all over `victim`, a carpet in the block `key`.
 pub fn is_shown(key: IpNet, victim: IpNet, part: &Part) -> bool {
     let depth = victim.prefix_len().saturating_sub(key.prefix_len()).min(15);
     let is_wide = |table: &Table| {
@@ -54,7 +59,9 @@ pub fn is_shown(key: IpNet, victim: IpNet, part: &Part) -> bool {
         sum(|row| row.spread) >= (sum(|row| row.samples) / 2).clamp(4, 32)
             && 8 * upper.min(hosts().count() - upper) >= hosts().count()
     };
-    part.tables.iter().any(is_wide) || part.finding.iter().any(|it| it.left_out > 0 && it.victim == victim)
+    let shortest = part.tables.iter().map(|table| table.window).min();
+    part.tables.iter().any(|table| Some(table.window) == shortest && is_wide(table))
+        || part.finding.iter().any(|it| it.left_out > 0 && it.victim == victim && is_going_on(it))
 }
 
 pub fn overlap(one: IpNet, other: IpNet) -> bool {

@@ -24,7 +24,12 @@ impl Tracker {
         let is_shown = |named: &Key| parts.iter().any(|part| carpet::is_shown(key.net(), named.net(), part));
         let named = watch.lately_named(now).filter(|named| !key.is_host() && is_shown(named));
         let seen = confirmed.clone().filter(|_| !key.is_host());
-        let carpets: Vec<_> = seen.clone().map(|finding| Key::of(finding.victim)).chain(named).collect();
+        let carpets: Vec<_> = seen
+            .clone()
+            .filter(|finding| carpet::is_going_on(finding))
+            .map(|finding| Key::of(finding.victim))
+            .chain(named)
+            .collect();
         match carpets.is_empty() {
             false => self.intake.carpets.insert(key, carpets),
             true => self.intake.carpets.remove(&key),

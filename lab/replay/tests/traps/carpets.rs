@@ -226,12 +226,18 @@ fn known_bug_behind_lone_vantages_two_carpets_that_fill_most_of_a_block_change_t
 }
 
 #[test]
-#[should_panic(expected = "the host had no attack for a while")]
-fn known_bug_a_carpet_that_narrows_to_a_host_ends_before_the_host_is_named() {
-    let streams =
-        [stream(NTP, "10.1.0.0/22", 1e6, 2..6, WARM..33.0), stream(NTP, "10.1.0.9", 1.2e5, 2..6, 30.2..39.0)];
-    let mut network = Network::new(Setup::default(), streams);
-    assert_eq!(network.run(45.0).victims(), ["10.1.0.0/22", "10.1.0.9"].map(net));
-    let gap = network.attacks[1].began - network.attacks[0].ended.unwrap();
-    assert!(gap < 0.01, "the host had no attack for a while: {gap} s");
+fn a_host_that_outlasts_its_carpet_is_named_as_the_carpet_ends() {
+    for Setup { senders, .. } in layouts() {
+        for (seed, pps) in [(1, 4e4), (2, 6e4), (3, 1.2e5), (4, 2e5)] {
+            let streams = [
+                stream(NTP, "10.1.0.0/22", 1e6, 2..6, WARM..33.0),
+                stream(NTP, "10.1.0.9", pps, 2..6, 31.0..39.0),
+            ];
+            let mut network = Network::new(Setup { seed, senders, ..Setup::default() }, streams);
+            assert_eq!(network.run(45.0).victims(), ["10.1.0.0/22", "10.1.0.9"].map(net));
+            let gap = network.attacks[1].began - network.attacks[0].ended.unwrap();
+            // A judge repeats a flood in each tick. There is no node here to keep it for the carpet's end.
+            assert!(gap < 0.05, "{senders} senders, {pps} pps: the host had no attack for {gap} s");
+        }
+    }
 }
