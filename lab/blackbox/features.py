@@ -106,6 +106,8 @@ def tokens(shift: Shift) -> None:
     config.write_text(f'read_token = "{secret}"\n{config.read_text()}')
     site.start("s3")
     apply(shift)
+    # From now on only this token may report diversions.
+    shift.clients.controller_config = "tokens/a-controller"
     for rank, name in enumerate(f"a-{role}" for role in roles):
         use(name, "attacks")
         use(name, "release", "100.68.0.0/24", exits=(0,) if rank >= 2 else REFUSED)

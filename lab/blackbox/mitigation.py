@@ -40,9 +40,10 @@ def control(clients: Clients, env: dict[str, str]) -> None:
     ]
     limits = [f"allow = {json.dumps(ALLOW)}", f"hold_s = {HOLD_S}", f"max_hold_s = {MAX_HOLD_S}"]
     rules.write_text("\n".join([*limits, *outputs]))
-    command = clients.command("controller", "--rules", str(rules), "--state-dir", str(folder / "state"))
     with (folder / "controller.log").open("w") as errors:
         while not done.is_set():
+            words = ["controller", "--rules", str(rules), "--state-dir", str(folder / "state")]
+            command = clients.command(*words, config=clients.controller_config)
             if (folder / "state.restored").exists():  # a story has left a snapshot to start from
                 shutil.rmtree(folder / "state")
                 (folder / "state.restored").rename(folder / "state")
