@@ -41,3 +41,14 @@ A router so quiet that it sends a datagram every 20 s looks like a cache that is
 
 Over the whole mix (`unguarded.toml`, 342 floods, with two seconds laid in the past) the share caught at any delay went from 83 to 82%, all of it below 3 samples a second but for one flood, and the median from 12.1 to 11.3 s.
 There was no false alarm before or after, there or in 600 changes of services.
+
+## What is left is a limit of sampling
+
+A cache has exported about a flood's first 1.25 s by its timeout and 2 s. So we played the same 224 floods as sFlow, stopped each after 1.25 s, and set no deadline. That gives the detector the same samples with no cache.
+
+| samples a second | 3 to 10 | 10 to 30 | 30 to 100 | over 100 | all |
+|---|---|---|---|---|---|
+| cached IPFIX, within 12 s | 48% | 67% | 87% | 98% | 84% |
+| sFlow, floods of 1.25 s | 40% | 69% | 90% | 100% | 85% |
+
+With four times the samples the caches reach 95%. Naming more at the old rate would take fewer samples as proof, for every format.

@@ -83,6 +83,7 @@ No verdict was wrong, the slowest alarm took 1.9 s, and every region was known a
 
 **The offered load did rise,** from 33,000 datagrams a second to 41,000 on average and 48,000 at most, and fell back at once. That counts the servers' own datagrams too. By reading, claims and news that no note answers are repeated, and
 strained links send pieces. The budget bounds the first, and neither feeds itself.
+That was later listed as a breach of the budget, which it is not: the budget is 160,000 a second for each server. A sender cannot tell an overloaded judge from lost datagrams, against which the repeats are needed.
 
 ## On separate machines
 

@@ -10,6 +10,6 @@
 
 **What did not work.** All on paper. A larger burst lets each liar stall the collector for longer. Thinning the flows gives an innocent host a flood's weight now and then. Keeping whole datagrams breaks the check for copies, which forwarding between collectors needs.
 
-**Cost.** Up to 24 MB for a cell under overload. A flow that has waited 10 s is dropped.
+**Cost.** Up to 29 MB for a cell under overload. A flow that has waited 10 s is dropped.
 
 **Test.** `a_flood_at_the_end_of_a_long_sweep_is_claimed_by_a_collector_that_is_behind` in `crates/collector/tests/reporting.rs`.

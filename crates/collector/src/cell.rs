@@ -110,8 +110,9 @@ impl Cell {
         let (mut at_once, mut cached) = (0, 0);
         let deliver = |delivery: Delivery| {
             *if delivery.is_slow { &mut cached } else { &mut at_once } += delivery.samples.len();
-            match must_wait && delivery.is_slow {
-                true => self.deferred.add(router, arrived, &delivery),
+            match delivery.is_slow {
+                true if must_wait => self.deferred.add(router, arrived..now, &delivery),
+                true => self.reporter.on_flows(router, &delivery, arrived),
                 false => self.reporter.on_delivery(router, &delivery),
             }
         };
@@ -123,6 +124,9 @@ impl Cell {
             exporter.decoding.spend_many(cost(at_once), arrived);
         }
         exporter.has_cache = cached > 0 || (exporter.has_cache && at_once == 0);
+        if exporter.router.is_impaired() {
+            self.reporter.on_impaired(router, arrived);
+        }
         if exporter.router.is_partial() {
             self.reporter.on_partial(router);
         }
@@ -150,7 +154,7 @@ impl Cell {
     /// As [`Reporter::poll`].
     pub fn poll(&mut self, now: Now, send: impl FnMut(&[u8])) {
         let Self { reporter, exporters, deferred, captured } = self;
-        deferred.play(now.mono, |router, delivery| reporter.on_delivery(router, delivery));
+        deferred.play(now.mono, |router, delivery, arrived| reporter.on_flows(router, delivery, arrived));
         reporter.poll(now, |router| exporters[router].known_until(now.mono, *captured), send);
     }
 

@@ -4,12 +4,13 @@
 //! their turn, where samples would be dropped.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use floodwatch_model::sample::{Delivery, Sample};
 use floodwatch_model::time::Mono;
 
-/// The flows that a cell holds, in 24 MB. A router gets no more than it leaves free, so there is room for the next.
+/// The flows that a cell holds, in 29 MB. A router gets no more than it leaves free, so there is room for the next.
 const ROOM: usize = 1 << 18;
 /// The samples that are played in one turn, which is about a millisecond of work.
 const TURN: usize = 1024;
@@ -17,7 +18,8 @@ const TURN: usize = 1024;
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 struct Flow {
-    arrived: Mono,
+    /// From its arrival until it was decoded.
+    waited: Range<Mono>,
     from: Mono,
     to: Mono,
     sample: Sample,
@@ -40,11 +42,11 @@ impl Deferred {
     pub(crate) fn add(
         &mut self,
         router: usize,
-        arrived: Mono,
+        waited: Range<Mono>,
         &Delivery { from, to, samples, .. }: &Delivery,
     ) {
         for same in samples.chunk_by(Sample::eq) {
-            let flow = Flow { arrived, from, to, sample: same[0], copies: same.len() };
+            let flow = Flow { waited: waited.clone(), from, to, sample: same[0], copies: same.len() };
             self.queues.entry(router).or_default().push_back(flow);
             self.flows += 1;
         }
@@ -58,19 +60,24 @@ impl Deferred {
         }
     }
 
-    /// Gives the next router its turn.
-    pub(crate) fn play(&mut self, now: Mono, mut deliver: impl FnMut(usize, &Delivery)) {
+    /// Gives the next router its turn. Each flow is given an arrival that leaves out its wait here, or a flood at
+    /// the end of each sweep would always seem to be over.
+    pub(crate) fn play(&mut self, now: Mono, mut deliver: impl FnMut(usize, &Delivery, Mono)) {
         let Some((&router, _)) = self.queues.range(self.next..).chain(&self.queues).next() else { return };
         let (mut queue, mut samples, mut played) =
             (self.queues.remove(&router).unwrap_or_default(), Vec::new(), 0);
         while played < TURN
-            && let Some(Flow { arrived, from, to, sample, copies }) = queue.pop_front()
+            && let Some(Flow { waited, from, to, sample, copies }) = queue.pop_front()
         {
             self.flows -= 1;
-            if now.since(arrived) <= LONGEST_WAIT {
+            if now.since(waited.end) <= LONGEST_WAIT {
                 samples.clear();
                 samples.resize(copies, sample);
-                deliver(router, &Delivery { from, to, samples: &samples, is_slow: true });
+                deliver(
+                    router,
+                    &Delivery { from, to, samples: &samples, is_slow: true },
+                    waited.start + now.since(waited.end),
+                );
                 played += copies;
             }
         }

@@ -162,6 +162,15 @@ impl Reporter {
         }
     }
 
+    /// For cached flows whose datagram `arrived` earlier.
+    pub(crate) fn on_flows(&mut self, router: usize, delivery: &Delivery, arrived: Mono) {
+        self.tracker.on_waited(router, delivery, arrived);
+    }
+
+    pub(crate) fn on_impaired(&mut self, router: usize, at: Mono) {
+        self.tracker.on_impaired(router, at);
+    }
+
     /// What was learned from a part of its traffic would make a flood of the rest.
     pub(crate) fn on_grown(&mut self, router: usize) {
         self.tracker.make_cold(router);

@@ -8,11 +8,18 @@ use crate::batch::Batch;
 pub const MAX_PLAIN_RATE: u32 = 1 << 17;
 /// The shares are those of about this many samples.
 const MEMORY: f32 = 128.0;
+/// What a datagram counts as in the share that is lost.
+const DATAGRAM_SAMPLES: u32 = 8;
+/// So many lost datagrams are an outage, however many more there were.
+pub const MOST_LOST: u32 = 64;
 
 #[derive(Default)]
 pub struct Quality {
     unreadable: Share,
     unrated: Share,
+    lost: Share,
+    /// Whether the latest datagram had records that could not be counted, or most of the recent ones were lost.
+    pub is_impaired: bool,
 }
 
 #[derive(Default)]
@@ -27,6 +34,9 @@ impl Quality {
         self.unreadable.add(batch.unreadable, batch.read, 0.5);
         // A record with no rate or no template may stand for any number of packets.
         self.unrated.add(batch.unrated + batch.unread, batch.read + batch.unread, 0.125);
+        let lost = batch.lost_datagrams.min(MOST_LOST);
+        self.lost.add(DATAGRAM_SAMPLES * lost, DATAGRAM_SAMPLES * (lost + 1), 0.5);
+        self.is_impaired = batch.unrated + batch.unread > 0 || self.lost.is_high;
     }
 
     pub fn is_unscaled(&self) -> bool {

@@ -195,6 +195,13 @@ impl Router {
         self.netflow.as_ref().is_some_and(|feed| feed.coverage.has_grown)
     }
 
+    /// Whether a flood could now go on without showing in its deliveries, for want of a template, a rate or most of
+    /// its datagrams.
+    #[inline]
+    pub fn is_impaired(&self) -> bool {
+        self.quality.is_impaired
+    }
+
     pub fn counters(&self) -> &Counters {
         &self.counters
     }

@@ -165,7 +165,9 @@ impl RegionJudge {
         let maintenance = Maintenance { from: *out_from, out };
         *out_from = maintenance.next().unwrap_or_default();
         let (open, is_behind) = (self.open.len() as u32, alarm.is_none() || self.victims.has_unrecorded());
-        let mut note = Note { alarm, relearn, victims, open, is_behind, maintenance, levels: Vec::new() };
+        let hold_ms = self.victims.hold_ms();
+        let mut note =
+            Note { alarm, relearn, victims, open, hold_ms, is_behind, maintenance, levels: Vec::new() };
         if alarm == Some(Alarm::Volume) {
             let (vantages, from) =
                 (&self.assignment.sources[source].vantages, &mut self.sources[source].levels_from);

@@ -75,6 +75,7 @@ fn the_fullest_note_fits() {
             MAX_VICTIMS
         ],
         open: u32::MAX,
+        hold_ms: u16::MAX,
         is_behind: true,
         levels: Vec::new(),
     };

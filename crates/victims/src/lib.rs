@@ -4,6 +4,7 @@
 //! normal, `tables` and `assess` weigh what has risen, and the `outbox` decides which claim goes next.
 
 mod assess;
+mod blindness;
 mod classes;
 mod counters;
 mod gauges;

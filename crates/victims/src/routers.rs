@@ -4,6 +4,7 @@ use branches::prefetch_read_data;
 use floodwatch_model::claim::{LONGEST_MS, MOST_RUNS, Run};
 use floodwatch_model::names::VantageId;
 
+use crate::blindness::{Blindness, Sought};
 use crate::load::Load;
 use crate::sweeps::Sweeps;
 
@@ -34,6 +35,7 @@ pub struct Router {
     pub lacks_flags: bool,
     pub sweeps: Sweeps,
     pub load: Load,
+    pub blindness: Blindness,
     /// How many of its samples and normals are held.
     pub entries: u32,
     pub normals: u32,
@@ -55,6 +57,7 @@ impl Router {
             lacks_flags: false,
             sweeps: Sweeps::default(),
             load: Load::default(),
+            blindness: Blindness::default(),
             entries: 0,
             normals: 0,
             flows: 0,
@@ -131,9 +134,9 @@ impl Router {
 
 /// The routers for which a page says nothing. If they are too scattered to list, pages take turns: each is exact in one
 /// stretch of the roster, and leaves out all before and after it. Judges add up whom they have heard.
-pub fn unheard(routers: &[Router], now: Millis) -> Vec<Run> {
-    let runs =
-        routers.chunk_by(|a, b| a.is_heard(now) == b.is_heard(now)).filter(|run| !run[0].is_heard(now));
+pub fn unheard(routers: &[Router], now: Millis, sought: Sought) -> Vec<Run> {
+    let vouches = |it: &Router| it.is_heard(now) && !it.blindness.may_miss(now, it.is_slow, sought);
+    let runs = routers.chunk_by(|a, b| vouches(a) == vouches(b)).filter(|run| !vouches(&run[0]));
     let mut runs: Vec<Run> = runs.map(|run| (run[0].vantage, run[run.len() - 1].vantage)).collect();
     if runs.len() > MOST_RUNS {
         // Scrambled, or pages that go at a steady rhythm could always get the same turn.

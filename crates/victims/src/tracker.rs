@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 
 use self::hearing::{Heard, Hearing};
 use crate::assess::{Assessor, strength};
+use crate::blindness::Sought;
 use crate::intake::Intake;
 use crate::key::Key;
 use crate::outbox::Outbox;
@@ -59,6 +60,8 @@ struct Rising {
     is_answered: bool,
     /// When one last said so.
     named: Heard,
+    /// When its attack was first known to be open.
+    opened: Option<Millis>,
     /// When a gauge was last full.
     risen: Millis,
     /// The classes that have risen, and when the last of them did.
@@ -94,6 +97,8 @@ pub struct Tracker {
     /// Its routers that count for nothing. What they show is not learned either.
     in_maintenance: BTreeSet<VantageId>,
     hearing: Hearing,
+    /// As [`Sought::seen`].
+    seen: Millis,
     polled: Millis,
     next_second: Millis,
     next_look: Millis,
@@ -130,6 +135,7 @@ impl Tracker {
             suspicions: VecDeque::new(),
             in_maintenance: BTreeSet::new(),
             hearing: Hearing::default(),
+            seen: 0,
             polled,
             next_second,
             next_look,
@@ -153,6 +159,11 @@ impl Tracker {
 
     /// `router` is a place in the list given to `new`. A delivery without samples says that it is heard.
     pub fn on_delivery(&mut self, router: usize, delivery: &Delivery) {
+        self.on_waited(router, delivery, Mono(Duration::from_millis(self.now)).max(delivery.to));
+    }
+
+    /// For a delivery whose datagram `arrived` earlier. Cached flows are played from then.
+    pub fn on_waited(&mut self, router: usize, delivery: &Delivery, arrived: Mono) {
         let (from, to) = (millis(delivery.from), millis(delivery.to));
         self.now = self.now.max(to);
         if self.started.is_none() {
@@ -175,8 +186,10 @@ impl Tracker {
             }
         }
         if delivery.is_slow {
-            sender.on_heard(self.now, self.now);
-            return self.intake.on_flows(self.now, router as u32, to.saturating_sub(from), delivery.samples);
+            let (arrived, span) = (millis(arrived).min(self.now), to.saturating_sub(from));
+            sender.on_heard(arrived, arrived);
+            sender.blindness.on_flows(arrived, span);
+            return self.intake.on_flows(arrived..self.now, router as u32, span, delivery.samples);
         }
         sender.on_heard(from, to);
         if let Some(sample) = delivery.samples.first() {
@@ -190,6 +203,24 @@ impl Tracker {
         if self.now >= self.polled + u64::from(LONGEST_MS) {
             self.intake.routers.iter_mut().for_each(|router| router.on_stall(self.now));
         }
+    }
+
+    /// A flood could now go on without showing in the router's deliveries.
+    pub fn on_impaired(&mut self, router: usize, at: Mono) {
+        self.intake.routers[router].blindness.on_fault(millis(at));
+    }
+
+    /// An attack that only the judges' sum shows was there at least when it was opened, unless it is older than
+    /// this tracker.
+    fn last_seen(&mut self) -> Millis {
+        let (now, young_until) = (self.now, self.started.unwrap_or(self.now) + u64::from(LONGEST_MS));
+        let each = self.rising.iter_mut().filter_map(|(&key, state)| {
+            let watch = &self.intake.watches[self.intake.place(key)?];
+            state.opened = watch.open.and(state.opened.or(Some(now)));
+            let opened = state.opened?;
+            Some(watch.flooded.unwrap_or(if opened < young_until { 0 } else { opened }))
+        });
+        each.min().unwrap_or(if now < young_until { 0 } else { now })
     }
 
     /// The router's normals say nothing, and are learned anew.
@@ -209,6 +240,7 @@ impl Tracker {
         if now >= self.next_second && self.started.is_some() {
             self.next_second = now + 1000;
             self.intake.on_second(now);
+            self.seen = self.last_seen();
         }
 
         if now >= self.polled + millis(Mono(LEASE)) {
@@ -418,7 +450,8 @@ impl Tracker {
     /// Encodes the claims most worth sending, and returns their length, which is 0 if none is due.
     pub fn write_page(&mut self, now: Mono, page: &mut [u8]) -> usize {
         let now = self.now.max(millis(now));
-        self.outbox.write(now, self.roster, || routers::unheard(&self.intake.routers, now), page)
+        let sought = Sought { seen: self.seen, hold_ms: self.hearing.hold_ms() };
+        self.outbox.write(now, self.roster, || routers::unheard(&self.intake.routers, now, sought), page)
     }
 
     /// The normals. They hold no flood, so they can be saved at any time.

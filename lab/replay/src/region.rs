@@ -147,7 +147,7 @@ impl Region {
         let out = self.maintenance.iter().copied().collect();
         let (is_behind, maintenance) =
             (self.judge.has_unrecorded(), Maintenance { out, ..Default::default() });
-        let note = Note { victims, is_behind, maintenance, ..Note::default() };
+        let note = Note { victims, is_behind, maintenance, hold_ms: self.judge.hold_ms(), ..Note::default() };
         for (_, tracker) in self.trackers.iter_mut().filter(|_| !self.is_cut_off) {
             tracker.on_note(now, &note);
         }

@@ -131,6 +131,7 @@ impl Feed {
             },
         );
         let (lost, lag) = (stream.lost_before(now, &decoded), stream.lag(now, &message, &decoded));
+        batch.lost_datagrams = if decoded.step.follows_loss { decoded.step.lost_datagrams } else { 0 };
         let follows_loss = stream.has_skipped || decoded.step.follows_loss;
         (stream.heard, stream.has_skipped) = (now, follows_loss && batch.read == 0);
         if at_once > 0 {

@@ -23,6 +23,8 @@ pub struct Numbering {
 pub struct Step {
     /// Whether datagrams were lost in between.
     pub follows_loss: bool,
+    /// About how many, if so.
+    pub lost_datagrams: u32,
     pub is_overtaken: bool,
     /// How far it is beyond the records before it, if those could be read.
     pub skipped_records: Option<u32>,
@@ -76,6 +78,8 @@ impl Numbering {
         }
         Step {
             follows_loss: is_proven && !follows && step.cast_signed() > 0,
+            lost_datagrams: (step / if counts_records { before.max(records.unwrap_or(0)).max(1) } else { 1 })
+                .saturating_sub(1),
             is_overtaken,
             skipped_records: Some(step.wrapping_sub(before)),
         }

@@ -139,6 +139,11 @@ impl Trace {
         Self { heard: FxHashSet::default(), ..self.clone() }
     }
 
+    /// The calm that ends it.
+    pub fn hold(&self) -> Duration {
+        self.alone.map_or(self.hold, |alone| self.hold.max(alone.hold))
+    }
+
     fn stamp(&self) -> Option<UnixMs> {
         self.watched.map(|(_, last)| last)
     }

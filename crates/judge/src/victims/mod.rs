@@ -50,6 +50,8 @@ pub struct Judge {
     /// The keys with new words.
     stale: Vec<IpNet>,
     next_round: Mono,
+    /// The longest calm that an open attack needs, as of the last round.
+    hold_ms: u16,
     next_unconfirmed: Mono,
     has_unconfirmed: bool,
     witnesses: FxHashSet<VantageId>,
@@ -72,6 +74,7 @@ impl Judge {
             dossiers,
             stale,
             next_round,
+            hold_ms: 0,
             next_unconfirmed,
             has_unconfirmed: false,
             witnesses,
@@ -172,6 +175,8 @@ impl Judge {
         if is_round {
             self.next_round = now + TICK * 9 / 10;
             self.expire(now);
+            let holds = self.dossiers.values().flat_map(Dossier::traces).map(Trace::hold);
+            self.hold_ms = holds.max().unwrap_or_default().as_millis() as u16;
             keys = self.dossiers.keys().copied().collect();
         }
         for &key in &keys {
@@ -242,6 +247,10 @@ impl Judge {
     /// Whether a confirmed flood is in no open attack.
     pub fn has_unrecorded(&self) -> bool {
         self.unrecorded > 0
+    }
+
+    pub fn hold_ms(&self) -> u16 {
+        self.hold_ms
     }
 
     fn expire(&mut self, now: Mono) {

@@ -28,6 +28,8 @@ pub struct Note {
     pub victims: Vec<(IpNet, Kinds)>,
     /// How many there are in all.
     pub open: u32,
+    /// The longest calm that any of them needs to end, which is also how long its flood can take to show.
+    pub hold_ms: u16,
     /// Whether the judge may know of a flood that the ledger lacks. What it leaves out may then be attacked too.
     pub is_behind: bool,
     pub maintenance: Maintenance,

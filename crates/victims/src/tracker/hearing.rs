@@ -18,15 +18,24 @@ pub struct Heard(u64);
 pub struct Hearing {
     passed: Heard,
     latest: Option<Millis>,
+    /// The longest calm that an open attack needs, and when a judge said so.
+    hold: (u64, Millis),
 }
 
 impl Hearing {
     pub fn on_note(&mut self, now: Millis, note: &Note) {
+        if u64::from(note.hold_ms) >= self.hold.0 || now > self.hold.1 + u64::from(LONGEST_MS) / 2 {
+            self.hold = (note.hold_ms.into(), now);
+        }
         if !note.is_behind {
             let notes = TURNS * u64::from(note.open).div_ceil(IN_TURN as u64).max(1);
             let since = self.latest.replace(now).map_or(0, |latest| now - latest);
             self.passed.0 += since.min(OPEN_MS.div_ceil(notes));
         }
+    }
+
+    pub fn hold_ms(&self) -> u64 {
+        self.hold.0
     }
 
     pub fn now(&self) -> Heard {

@@ -5,6 +5,7 @@ mod caches;
 mod carpets;
 mod cuts;
 mod ends;
+mod faults;
 mod flags;
 mod floods;
 mod liars;

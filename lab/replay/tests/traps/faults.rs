@@ -1,0 +1,93 @@
+//! A router that is heard, but could be missing a flood, ends no attack.
+
+use std::time::Duration;
+
+use floodwatch_model::sample::{Delivery, Sample};
+use floodwatch_model::time::Mono;
+use rand::SeedableRng;
+
+use crate::network::{ALWAYS, Cache, Network, Setup, WARM, layouts, net, stream};
+use crate::packets::{ACK, NTP, WEB};
+
+const HOST: &str = "10.1.2.3";
+
+fn run_impaired(network: &mut Network, from_s: u32, until_s: u32) {
+    for second in from_s..until_s {
+        let now = network.run(second.into()).now();
+        for (routers, tracker) in &mut network.region.trackers {
+            (0..routers.len()).for_each(|router| tracker.on_impaired(router, now));
+        }
+    }
+}
+
+#[test]
+fn a_fault_that_hides_a_flood_does_not_end_its_attack() {
+    for (setup, restarts) in layouts().into_iter().flat_map(|it| [(it.clone(), false), (it, true)]) {
+        let mut network =
+            Network::new(setup, [WARM..40.0, 60.0..70.0].map(|when| stream(NTP, HOST, 1e6, 0..8, when)));
+        network.run(40.0);
+        if restarts {
+            network.restart(false);
+        }
+        run_impaired(&mut network, 41, 61);
+        network.run(80.0).assert_one(HOST, WARM..30.1, 72.0..73.0);
+    }
+}
+
+#[test]
+fn a_fault_that_a_flood_was_seen_through_holds_nothing() {
+    for setup in layouts() {
+        let mut network = Network::new(setup, [stream(NTP, HOST, 1e6, 0..8, WARM..40.0)]);
+        run_impaired(&mut network, 1, 50);
+        network.assert_one(HOST, WARM..30.1, 42.0..43.0);
+    }
+}
+
+#[test]
+fn after_an_outage_a_thin_flood_has_the_time_to_show_again() {
+    for senders in [1, 2] {
+        let setup = Setup { senders, weight: 4096, ..Setup::default() };
+        let mut network = Network::new(setup, [stream(ACK, HOST, 2.4e5, 0..8, WARM..90.0)]);
+        network.run(50.0).silent = 0..8;
+        network.run(62.0).silent = 0..0;
+        run_impaired(&mut network, 62, 63);
+        network.run(110.0).assert_one(HOST, WARM..40.0, 90.0..106.0);
+    }
+}
+
+fn cached() -> Network {
+    let cache = Some(Cache { sweep_ms: 1000, has_long_flows: true });
+    Network::new(Setup { cache, ..Setup::default() }, [stream(WEB, "10.9.0.0/16", 1e5, 0..8, ALWAYS)])
+}
+
+/// Four routers' records of a flood of the last `span_s`, which came `ago_s` ago.
+fn export_flood(network: &mut Network, span_s: u64, ago_s: u64) {
+    let (to, mut rng) = (Mono(network.now().0 - Duration::from_secs(ago_s)), SeedableRng::seed_from_u64(1));
+    let destination = Sample::destination_of(net(HOST).addr());
+    for router in 0..4 {
+        let samples: Vec<_> =
+            (0..200 * span_s).map(|_| Sample { destination, weight: 1024, ..NTP(&mut rng) }).collect();
+        let delivery =
+            Delivery { from: Mono(to.0 - Duration::from_secs(span_s)), to, samples: &samples, is_slow: true };
+        network.region.trackers[0].1.on_waited(router, &delivery, to);
+    }
+}
+
+#[test]
+fn a_restart_between_two_records_of_long_flows_ends_no_attack() {
+    let mut network = cached();
+    export_flood(network.run(100.0), 30, 0);
+    network.run(102.0).restart(true);
+    export_flood(network.run(130.0), 30, 0);
+    network.run(180.0).assert_one(HOST, 100.0..101.0, 160.0..176.0);
+}
+
+#[test]
+fn cached_flows_that_waited_out_a_pause_are_no_flood_now() {
+    for (ago_s, attacks) in [(0, 1), (15, 0)] {
+        let mut network = cached();
+        network.run(100.0).pause(120.0).run(120.01);
+        (0..3).rev().for_each(|before| export_flood(&mut network, 1, ago_s + before));
+        assert_eq!(network.run(130.0).attacks.len(), attacks, "{ago_s} s ago");
+    }
+}
