@@ -18,6 +18,8 @@ These were argued, not built both ways.
 | In what form? | The text of its file, with the prefix list apart | A binary delta | One parser, and one issuer for `init` and the servers. The list is most of a large part, and seldom changes. |
 | Against reflection | Pad each question to its answer | Check its stamp | A replay then gains nothing, and a sender with a wrong clock can still be reconfigured. |
 
+A number does not name a revision across a restore, so a sender [compares the texts' digests](bugs/collector-on-a-lost-revision.md) too.
+
 ## Swapping it in
 
 My first plan was to save the normals and build the cells anew, as a restart does. But a restart is covered by the router's other collector, and a revision reaches both at once.

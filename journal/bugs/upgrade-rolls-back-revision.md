@@ -10,6 +10,6 @@
 
 **What did not work** I had seen this case when I made the change, and judged that a step in the changelog would do. A step that is missed must not bring back a revoked token.
 
-**Cost** After a recovery too, a later file on most members comes into force with no `apply`.
+**Cost** The exception lasted until the next `apply`, which was [a bug of its own](undated-revision-stays-open.md).
 
 **Test** `a_later_file_that_most_members_run_takes_the_place_of_an_undated_revision`.

@@ -1,13 +1,17 @@
 //! Changes of configuration: mistakes are refused, and revisions reach a running cluster.
 
 use std::fs;
+use std::path::PathBuf;
 
-use floodwatch_config::{ClusterFile, KeyEntry};
+use floodwatch_config::{ClusterFile, KeyEntry, read_toml};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::status::Status;
+use floodwatch_record::Entry;
+use floodwatch_store::{Folder, Founding, RevisionFile, Store};
 use nix::sched::{CloneFlags, unshare};
 
-use crate::site::{Site, TRIO};
+use crate::network::Network;
+use crate::site::{Site, TRIO, server};
 use crate::support::{run, wait_for};
 
 const CALM: &str = r#"cell_vantages{region="r0",cell="c0",state="calm"}"#;
@@ -124,16 +128,114 @@ fn a_revision_is_applied_beside_a_full_disk() {
     site.apply(0);
 }
 
-/// A recovery, like 0.4.0, records a revision with no date.
+/// Stops all, and leaves s0 a ledger as 0.4.0 wrote it: its revision has no date.
+fn undate(site: &mut Site) {
+    site.wipe(&[1, 2]);
+    site.kill(&[0]);
+    let folder = Folder::writable(&site.data(0)).unwrap();
+    let (store, stored) = Store::open(folder, &"floodwatch".parse().unwrap()).unwrap();
+    let mut founding = Founding::on_what_is_left(&store, &stored).unwrap();
+    let revision = founding.state().revision().unwrap().clone();
+    founding.push(&Entry::Revision(revision.clone())).unwrap();
+    founding.finish(revision.members).unwrap();
+}
+
+/// Starts all, and returns the revisions that they run once they vouch for them.
+fn restart_all(site: &mut Site) -> [Option<f64>; 3] {
+    site.start(&TRIO);
+    site.wait_until_reading(Status::Clear);
+    TRIO.map(|k| site.metric(k, "config_revision"))
+}
+
 #[test]
 fn a_later_file_that_most_members_run_takes_the_place_of_an_undated_revision() {
+    let (mut site, _) = Site::with_history();
+    undate(&mut site);
+    site.revise(|file| set_keys(file, 20..=20, &[]));
+    assert_eq!(restart_all(&mut site), [Some(2.0); 3]);
+}
+
+#[test]
+fn an_undated_revision_that_most_members_have_run_gives_way_to_no_file() {
+    let (mut site, past) = Site::with_history();
+    undate(&mut site);
+    site.start(&TRIO);
+    site.alarm_after(&past);
+    site.revise(|file| set_keys(file, 20..=20, &[]));
+    assert_eq!(restart_all(&mut site), [Some(1.0); 3]);
+}
+
+#[test]
+fn the_revision_of_a_recovery_gives_way_to_no_file() {
     let (mut site, _) = Site::with_history();
     site.kill(&TRIO);
     site.revise(|file| file.tolerated_liars = 0.2);
     site.ledger(0, "recover --accept-risk", 0);
     site.wipe(&[1, 2]);
     site.revise(|file| set_keys(file, 20..=20, &[]));
-    site.start(&TRIO);
-    site.wait_until_reading(Status::Clear);
-    assert_eq!(TRIO.map(|k| site.metric(k, "config_revision")), [Some(3.0); 3]);
+    assert_eq!(restart_all(&mut site), [Some(2.0); 3]);
+}
+
+#[test]
+fn a_server_that_restarts_without_a_quorum_judges_by_the_revision_that_it_saved() {
+    let (mut site, _) = Site::with_history();
+    wait_for("s0 to save it", || RevisionFile::in_force(&site.data(0)).is_some());
+    site.kill(&TRIO);
+    site.revise(|file| set_keys(file, 1..=19, &[]));
+    site.start(&[0]);
+    wait_for("every vantage", || site.metric(0, CALM) == Some(20.0));
+    assert_eq!(site.metric(0, "config_revision"), Some(1.0));
+}
+
+#[test]
+fn a_member_that_has_moved_judges_by_the_ledgers_roster_until_apply() {
+    let (mut site, _) = Site::with_history();
+    site.revise(|file| {
+        set_keys(file, 20..=20, &[]);
+        file.servers[2].api = server(2, "http").api;
+    });
+    for is_wiped in [false, true] {
+        if is_wiped {
+            site.wipe(&[2]);
+        }
+        site.start(&[2]);
+        wait_for("s2 to be ready", || site.get(2, "/readyz").is_some());
+        wait_for("every vantage", || site.metric(2, CALM) == Some(20.0));
+    }
+    site.apply(0);
+    wait_for("all but the revoked vantage", || site.metric(2, CALM) == Some(19.0));
+}
+
+#[test]
+fn a_collector_that_restarts_on_a_file_that_was_never_applied_does_not_run_it() {
+    let mut network = Network::start("http");
+    let is_kept = |path: PathBuf| path.extension().is_some_and(|it| it == "part");
+    let files = || fs::read_dir(network.site.path("far")).unwrap().map(|it| it.unwrap().path());
+    wait_for("both to keep their parts", || files().filter(|path| is_kept(path.clone())).count() == 2);
+    network.write_roster(&[("c0", 101..=104)]);
+    network.site.run("init . --update --roster roster.csv", 0);
+    for file in fs::read_dir(network.site.path("collectors")).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), network.site.path("far").join(file.file_name())).unwrap();
+    }
+    network.site.kill(&TRIO);
+    network.restart_collectors();
+    wait_for("the ledger's revision", || network.collector_log(0).contains("revision 2 is in "));
+}
+
+#[test]
+fn a_collector_leaves_a_revision_that_a_restore_has_lost() {
+    let mut network = Network::start("http");
+    network.site.run("backup --config admin.toml early.backup", 0);
+    network.site.edit(|file| file.tolerated_liars = 0.2);
+    network.change("");
+    let lost: ClusterFile = read_toml(&network.site.path("cluster.toml")).unwrap();
+    fs::write(network.site.path("prefixes.csv"), "prefix\n203.0.113.0/24\n192.0.2.0/24\n").unwrap();
+    network.site.run("init . --update --prefixes prefixes.csv", 0);
+
+    network.site.wipe(&TRIO);
+    network.site.edit(|file| file.revision = lost.revision);
+    network.site.ledger(0, "restore early.backup", 0);
+    network.site.start(&TRIO);
+    network.site.wait_until_reading(Status::Clear);
+    network.flood("192.0.2.9", 101..=106);
 }

@@ -22,8 +22,13 @@ pub enum Section {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Question {
+    /// A server with a quorum offers the revision in force whatever its number.
     NewerThan(u64),
-    Piece { revision: u64, section: Section, number: u32 },
+    Piece {
+        revision: u64,
+        section: Section,
+        number: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

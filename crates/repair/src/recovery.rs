@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use floodwatch_config::ServerConfig;
 use floodwatch_ledger::Write;
 use floodwatch_model::names::{ServerName, list};
+use floodwatch_model::time::UnixMs;
 use floodwatch_record::{Entry, Revision};
 use floodwatch_store::{Founding, RevisionFile, Store, StoreError, Upkeep, digest_of};
 
@@ -134,13 +135,16 @@ fn found(config: &ServerConfig, store: &Store, mut founding: Founding) -> Result
         ),
         _ => {
             store.hold_revision(own.number, &file)?;
-            founding.end_slot()?;
-            founding.push(&Entry::Revision(own.clone()))?;
             own
         }
     };
     let (me, number, members) = (&config.name, revision.number, list(&revision.members));
     ensure!(revision.members.contains(me), "{me} is not a ledger member: do this on one of {members}");
+    if founding.state().revision() != Some(&revision) || founding.state().revised().is_none() {
+        founding.end_slot()?;
+        // With a date, so that no server's file takes its place. With an old one, so that its routers are not new.
+        founding.push(&Entry::Revised(revision.clone(), UnixMs(0)))?;
+    }
     founding.finish(revision.members)?;
     Upkeep::finish(store)?;
     println!(

@@ -87,17 +87,25 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
     };
     let (upgrade, disk, stored) = opened?;
     space::keep_measuring(config.data_dir.clone(), metrics.disk.clone())?;
-    let revisions = Arc::new(Revisions::open(config, disk.store().clone()).map_err(bad_configuration)?);
+    let revisions =
+        Arc::new(Revisions::open(config, disk.store().clone(), &stored).map_err(bad_configuration)?);
     let (config, desk) = (
         revisions.config(),
         desk::desk(disk.store().clone(), revisions.clone(), upgrade.clone(), feeds.clone()),
     );
+    let links = revisions.links();
     metrics.revision.set(config.topology.revision() as i64);
     // Reports come first: the peers can do without their UDP port, if a configuration gives both one number.
     let ingest =
         Ingest::start(&config, cluster_clock.over(clock.clone()), metrics.ingest.clone(), inputs.clone())?;
-    let peers =
-        Peers::start(revisions.watch(), revisions.logged(), revisions.applied(), desk, &metrics, inputs)?;
+    let peers = Peers::start(
+        revisions.watch_links(),
+        revisions.logged(),
+        revisions.applied(),
+        desk,
+        &metrics,
+        inputs,
+    )?;
     priority::wake_promptly();
     let handle = NodeHandle { requests, feeds };
     let api = api::start(revisions.clone(), peers.clone(), handle.clone(), disk.archive(), metrics.clone())?;
@@ -124,12 +132,13 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
     let serve = async {
         let token = config.file.founding_token.as_ref().map(|token| LedgerId(token.0));
         let start = Start {
-            stored: upgrade.finish(&config, &peers, stored).await?,
+            stored: upgrade.finish(&links, &peers, stored).await?,
             kept: disk.store().kept().into(),
             token: token.filter(|_| upgrade.is_blank()),
             nonce: rand::random(),
         };
-        let node = Node::new(Arc::new(config.topology.clone()), name, start, clock.now());
+        let mut node = Node::new(Arc::new(config.topology.clone()), name, start, clock.now());
+        node.learn_also_from(links.peers.keys().cloned());
         let (unspent, reads, feeds) = (token.map(|_| config), VecDeque::new(), publish);
         let driver = Driver {
             node,

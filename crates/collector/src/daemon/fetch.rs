@@ -29,10 +29,10 @@ impl<'a> Fetcher<'a> {
         Ok(Self { socket: UdpSocket::from_std(socket_towards(server, plan.dscp)?)?, server, plan })
     }
 
-    /// None if the server has no other revision. An error if it does not answer.
-    pub(super) async fn offer(&self) -> Result<Option<Offer>> {
-        match self.ask(&[Question::NewerThan(self.plan.revision)]).await.remove(0).context("no answer")? {
-            Answer::Offer(offer) if offer.revision != self.plan.revision => Ok(Some(offer)),
+    /// An offer that is not later than `held` has a quorum behind it. An error if the server does not answer.
+    pub(super) async fn offer(&self, held: u64) -> Result<Option<Offer>> {
+        match self.ask(&[Question::NewerThan(held)]).await.remove(0).context("no answer")? {
+            Answer::Offer(offer) => Ok(Some(offer)),
             _ => Ok(None),
         }
     }

@@ -28,6 +28,8 @@ use super::uplink::Uplink;
 const ROUTE_WAIT: Duration = Duration::from_millis(500);
 const LEAST_PERIOD: Duration = Duration::from_millis(100);
 const SAVE_AGAIN: Duration = Duration::from_secs(10);
+/// For this long after a revision, a server may still vouch for the one before: its quorum's lease, and its own.
+const OVERLAP: Duration = LEASE.saturating_mul(2);
 const MOST_FORMER: usize = 16;
 
 pub(super) struct Follower {
@@ -41,14 +43,20 @@ pub(super) struct Follower {
     former: Vec<Address>,
     /// The text of the list in use, once it has been needed.
     prefixes: Option<Arc<str>>,
+    /// The part that runs, and since when. None until a server has vouched for the sender's file, or replaced it.
+    running: Option<(Arc<str>, Instant)>,
+    taken: Option<Offer>,
+    /// The highest revision that it has gone back from. A server that is shut out may still offer it.
+    given_up: u64,
 }
 
 impl Follower {
-    /// `issued` are the judges in the sender's file.
+    /// `part` is what it starts on in place of its file, and `issued` are the judges in that file.
     pub(super) fn new(
         shared: Arc<Shared>,
         local: Local,
         kept: Kept,
+        part: Option<Arc<str>>,
         threads: usize,
         issued: Vec<Address>,
     ) -> Self {
@@ -62,6 +70,9 @@ impl Follower {
             uplinks: Vec::new(),
             former: issued,
             prefixes: None,
+            running: part.map(|part| (part, Instant::now())),
+            taken: None,
+            given_up: 0,
         }
     }
 
@@ -77,14 +88,17 @@ impl Follower {
             let pace = sleep(period);
             let is_stranded = silent > self.uplinks.len() && turn % 2 == 0;
             let server = if is_stranded { self.other_server(&plan).await } else { self.judge(turn) };
+            let may_go_back = self.running.as_ref().is_none_or(|(_, since)| since.elapsed() > OVERLAP);
             if let Some(server) = server
                 && let Ok(fetcher) = Fetcher::new(server, &plan)
-                && let Ok(offer) = fetcher.offer().await
+                && let Ok(offer) = fetcher.offer(plan.revision).await
             {
                 silent = 0;
-                // What it started with may never have been applied. What it has fetched since was.
-                let has_fetched = !self.fetched.borrow().is_empty();
-                if let Some(offer) = offer.filter(|offer| offer.revision > plan.revision || !has_fetched)
+                if let Some(offer) = offer.filter(|offer| self.taken != Some(*offer))
+                    && (offer.revision >= plan.revision || may_go_back)
+                    && (offer.revision <= plan.revision
+                        || offer.revision > self.given_up
+                        || fetcher.offer(offer.revision).await.ok() == Some(Some(offer)))
                     && let Err(why) = self.take(&fetcher, offer).await
                 {
                     warn!("cannot take revision {} from {server}: {why:#}", offer.revision);
@@ -129,16 +143,32 @@ impl Follower {
         };
         let text: Arc<str> = format!("{own}\n{list}").into();
         let (local, threads, part) = (self.local.clone(), self.threads, text.clone());
+        let (running, left) = (self.running.clone(), old.revision);
         let build = move || {
             let plan = local.role.plan(&part)?;
+            if running.map_or_else(|| plan.does_the_work_of(&old), |(running, _)| running == part) {
+                return Ok(None);
+            }
             if plan.prefixes != old.prefixes {
                 prefixes = Prefixes::new(&plan.prefixes).into();
             }
             warn_of_restart(&old, &plan);
-            anyhow::Ok(Revision::new(plan.into(), threads, prefixes, &known))
+            anyhow::Ok(Some(Revision::new(plan.into(), threads, prefixes, &known)))
         };
-        let mut next = spawn_blocking(build).await??;
+        if let Some(next) = spawn_blocking(build).await?? {
+            self.swap_in(next).await;
+        }
+        self.running = Some((text.clone(), Instant::now()));
+        if offer.revision < left {
+            self.given_up = self.given_up.max(left);
+        }
+        (self.prefixes, self.taken) = (Some(list), Some(offer));
+        self.fetched.send_replace(text);
+        Ok(())
+    }
 
+    async fn swap_in(&mut self, mut next: Revision) {
+        let number = next.plan.revision;
         self.maintain(&next.uplinks);
         let give_up = Instant::now() + ROUTE_WAIT;
         while next.uplinks.iter().any(|uplink| uplink.is_starting()) && Instant::now() < give_up {
@@ -148,10 +178,7 @@ impl Follower {
         next.take_over(&mut current);
         mem::swap(&mut next, &mut current);
         drop(current);
-        info!(pause = ?began.elapsed(), "revision {} is in force", offer.revision);
-        self.prefixes = Some(list);
-        self.fetched.send_replace(text);
-        Ok(())
+        info!(pause = ?began.elapsed(), "revision {number} is in force");
     }
 
     /// Keeps the way open to these judges, and to no others.

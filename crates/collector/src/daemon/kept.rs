@@ -1,8 +1,9 @@
-//! The newest part that was fetched, on disk, so that a restart needs neither a server nor a new file.
+//! The last part that was fetched, on disk, so that a restart needs neither a server nor a new file.
 //!
 //! Its first line names the key in the file that the sender was issued. A file with another key is a new start.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::Result;
 use floodwatch_config::{read_text, replace_durably};
@@ -23,15 +24,22 @@ impl Kept {
         Self { path: state.with_added_extension("part"), heading }
     }
 
-    /// None unless it is later than the issued file.
-    pub(super) fn load(&self, local: &Local, issued: &Plan) -> Option<Plan> {
+    /// It was in force, which the issued file may never have been. None if that file is of the same revision.
+    pub(super) fn load(&self, local: &Local, issued: &Plan) -> Option<(Plan, Arc<str>)> {
         let (text, name) = (read_text(&self.path).ok()?, self.path.display());
-        let plan = local.role.plan(text.strip_prefix(&self.heading)?);
-        let plan =
+        let text = text.strip_prefix(&self.heading)?;
+        let plan = local.role.plan(text);
+        let mut plan =
             plan.inspect_err(|why| warn!("{name} cannot be used, so it is fetched again: {why:#}")).ok()?;
-        (plan.revision > issued.revision)
-            .then_some(plan)
-            .inspect(|plan| info!("revision {} is in {name}", plan.revision))
+        if plan.does_the_work_of(issued) {
+            return None;
+        }
+        if plan.revision < issued.revision {
+            // No revision that is fetched could move these.
+            (plan.source, plan.metrics) = (issued.source.clone(), issued.metrics);
+        }
+        info!("revision {} is in {name}", plan.revision);
+        Some((plan, text.into()))
     }
 
     pub(super) fn save(&self, text: &str) -> Result<()> {

@@ -56,7 +56,8 @@ pub(crate) fn run(config: &Path, local: Local) -> Result<()> {
     let (kept, judges) =
         (Kept::new(&local.state, &issued), issued.cells.iter().flat_map(|it| it.judges.clone()).collect());
     let (own_source, own_metrics) = (issued.source.clone(), issued.metrics);
-    let plan = Arc::new(kept.load(&local, &issued).unwrap_or(issued));
+    let (plan, part) = kept.load(&local, &issued).unzip();
+    let plan = Arc::new(plan.unwrap_or(issued));
     // A collector may be given more routers later. A thread that is not needed sleeps. There is a lane for each
     // that there could be, since a collector on one core needs the most room for a backlog.
     let most = if matches!(local.role, Role::Collector { .. }) { MOST_THREADS } else { 1 };
@@ -76,7 +77,7 @@ pub(crate) fn run(config: &Path, local: Local) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let _inside = runtime.enter();
     let mut tasks = JoinSet::new();
-    tasks.spawn(Follower::new(shared.clone(), local, kept, threads, judges).run());
+    tasks.spawn(Follower::new(shared.clone(), local, kept, part, threads, judges).run());
     let own = shared.clone();
     tasks.spawn(async move {
         let listen = |address: &Option<_>| {

@@ -78,6 +78,16 @@ impl Role {
 }
 
 impl Plan {
+    /// Whether both have the same routers watch the same prefixes. How they reach the servers may differ.
+    pub(super) fn does_the_work_of(&self, other: &Self) -> bool {
+        let is_same =
+            |(a, b): (&CellPlan, &CellPlan)| (a.tag, a.roster, &a.routers) == (b.tag, b.roster, &b.routers);
+        (self.revision, self.tolerance, self.cells.len())
+            == (other.revision, other.tolerance, other.cells.len())
+            && (&self.prefixes, &self.tunnel_ends) == (&other.prefixes, &other.tunnel_ends)
+            && self.cells.iter().zip(&other.cells).all(is_same)
+    }
+
     fn collector(file: CollectorFile) -> Self {
         let cells = file.cells.into_iter().map(|cell| CellPlan {
             tag: CellTag::of(&cell.name),

@@ -142,8 +142,7 @@ impl Node {
         #[cfg(feature = "planted")]
         let jury = if self.bug == Some(crate::Bug::LoneEnd) { Jury { needed: 0, ..jury } } else { jury };
 
-        let is_new = |number| self.state.revision().is_none_or(|held| held.number < number);
-        let revision = self.wanted_revision.iter().filter(|wanted| is_new(wanted.number)).cloned();
+        let revision = self.wanted_revision.iter().filter(|wanted| self.is_owed(wanted)).cloned();
         let verdict = |(name, region): (&RegionName, &crate::region::Region)| {
             region.next_verdict(self.state.region(name), time, &jury)
         };

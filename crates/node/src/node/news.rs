@@ -243,8 +243,7 @@ impl Node {
                 repeats.extend(to_pending(name, region.owed()).take(REPEATED_AT_ONCE));
             }
         }
-        self.wanted_revision
-            .take_if(|wanted| self.state.revision().is_some_and(|held| held.number >= wanted.number));
+        self.wanted_revision = self.wanted_revision.take().filter(|wanted| self.is_owed(wanted));
         repeats.extend(self.wanted_revision.clone().map(Item::Revision));
         repeats.extend(self.owed_orders(time.best).into_iter().map(Item::Given));
         repeats.extend(self.owed_maintenance().map(Item::Maintenance));

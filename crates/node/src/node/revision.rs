@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 use std::time::Duration;
 
+use floodwatch_model::names::ServerName;
 use floodwatch_model::time::{Mono, Now};
 use floodwatch_record::Revision;
 
@@ -26,8 +27,21 @@ impl Node {
         self.state.revision()
     }
 
-    pub fn is_revision_dated(&self) -> bool {
-        self.state.revised().is_some()
+    /// The one in force, if a release up to 0.4.0 recorded it. Proposing it again gives it a date.
+    pub fn undated_revision(&self) -> Option<&Revision> {
+        self.revision().filter(|_| self.state.revised().is_none())
+    }
+
+    /// Whether the log would gain by it.
+    pub(super) fn is_owed(&self, wanted: &Revision) -> bool {
+        self.revision().is_none_or(|held| held.number < wanted.number)
+            || self.undated_revision() == Some(wanted)
+    }
+
+    /// Until the next topology. The servers of an old disk's revision may all be gone.
+    pub fn learn_also_from(&mut self, others: impl Iterator<Item = ServerName>) {
+        let listed = self.topology.servers().iter().map(|server| server.name.clone());
+        self.log.set_servers(listed.chain(others));
     }
 
     /// How long ago the log went straight from the revision that this server runs to the one in force.

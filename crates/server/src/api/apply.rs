@@ -84,11 +84,12 @@ pub async fn apply(
     }
     let (revisions, own, present) = (api.revisions.clone(), config.clone(), members.clone());
     let behind_own = last.clone().filter(|last| last.number < config.cluster.revision);
+    let is_ahead = last.as_ref().is_some_and(|last| last.number < api.revisions.links().cluster.revision);
     let check = move || {
         // Checked against a file that was never applied, that same file would pass for no change.
-        let Some(last) = behind_own else { return Draft::new(&own, false, &present, &text) };
+        let Some(last) = behind_own else { return Draft::new(&own, is_ahead, &present, &text) };
         let lacks = || Refusal::unavailable("this server lacks the revision in force: ask another");
-        Draft::new(&revisions.config_in(&last).ok_or_else(lacks)?, true, &present, &text)
+        Draft::new(&revisions.config_in(&last).ok_or_else(lacks)?, is_ahead, &present, &text)
     };
     let draft = spawn_blocking(check).await.expect("a panic aborts")?;
     if draft.callers.admit(&headers, Role::Admin).is_err() {
@@ -158,7 +159,7 @@ struct Draft {
 }
 
 impl Draft {
-    /// `own` is of the revision in force. `is_ahead` says that this server runs a later file all the same.
+    /// `own` is of the revision in force. `is_ahead` says that this server meets its peers by a later file.
     fn new(own: &ServerConfig, is_ahead: bool, members: &BTreeSet<ServerName>, text: &[u8]) -> Answer<Self> {
         let read = || {
             let cluster: ClusterFile = parse_toml(str::from_utf8(text)?)?;

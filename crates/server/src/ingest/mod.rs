@@ -11,7 +11,6 @@ mod uptake;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -100,7 +99,7 @@ impl Ingest {
 
     /// None without a quorum.
     pub fn confirm_revision(&self, number: Option<u64>) {
-        self.0.parts.confirmed.store(number.unwrap_or(0), Relaxed);
+        *self.0.parts.confirmed.lock() = number.map(|number| (number, Instant::now()));
     }
 
     /// Senders with an earlier one are behind from now on.

@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -13,6 +13,7 @@ use std::{io, thread};
 use floodwatch_config::{ServerConfig, prefixes_to_toml};
 use floodwatch_daemon::parts::{Answer, Offer, PIECE_LEN, Question, Section, Summary};
 use floodwatch_model::keys::{Sender, SenderKey};
+use floodwatch_model::time::LEASE;
 use floodwatch_model::wire::budget::Budget;
 use floodwatch_model::wire::{DropReason, Envelope};
 use floodwatch_setup::Issuer;
@@ -34,8 +35,8 @@ pub struct Parts {
     queued: Mutex<HashMap<Sender, u32>>,
     queue: SyncSender<Asked>,
     pub uptake: Mutex<Uptake>,
-    /// The revision that a quorum has just confirmed to be the last, or 0.
-    pub confirmed: AtomicU64,
+    /// The revision that a quorum has confirmed to be the last, and when that was told.
+    pub confirmed: Mutex<Option<(u64, Instant)>>,
 }
 
 struct Asked {
@@ -69,7 +70,7 @@ impl Parts {
         uptake.set_senders(Instant::now(), judged_by(&config.topology, &config.name));
         let (catalogue, uptake) = (Catalogue::of(config).into(), uptake.into());
         let parts =
-            Arc::new(Self { catalogue, queued: Mutex::default(), queue, uptake, confirmed: 0.into() });
+            Arc::new(Self { catalogue, queued: Mutex::default(), queue, uptake, confirmed: None.into() });
         let own = parts.clone();
         thread::Builder::new().name("parts".into()).spawn(move || own.serve(&questions, &port))?;
         Ok(parts)
@@ -108,8 +109,9 @@ impl Parts {
                 questions.recv_timeout(COUNT_EVERY)
             {
                 self.queued.lock().entry(key.sender).and_modify(|queued| *queued -= 1);
+                let confirmed = self.confirmed.lock().filter(|(_, at)| at.elapsed() < LEASE);
                 let answer = catalogue
-                    .answer(key.sender, question, self.confirmed.load(Relaxed))
+                    .answer(key.sender, question, confirmed.map(|(number, _)| number))
                     .unwrap_or(Answer::Nothing);
                 let held = if let Question::NewerThan(held) = question { held } else { 0 };
                 self.uptake.lock().on_asked(Instant::now(), key.sender, held);
@@ -140,12 +142,12 @@ impl Catalogue {
         })
     }
 
-    fn answer(&self, sender: Sender, question: Question, confirmed: u64) -> Option<Answer> {
+    fn answer(&self, sender: Sender, question: Question, confirmed: Option<u64>) -> Option<Answer> {
         let revision = self.config.cluster.revision;
         match question {
             _ if !self.is_offered.load(Relaxed) => None,
-            // A sender's file may be of a revision that was never applied.
-            Question::NewerThan(held) if held < revision || held > revision && revision == confirmed => {
+            // A sender may run a revision that was never applied, or one that a restore has lost.
+            Question::NewerThan(held) if held < revision || confirmed == Some(revision) => {
                 Some(Answer::Offer(Offer { revision, own: self.own(sender)?.1, prefixes: self.prefixes.1 }))
             }
             Question::Piece { revision: wanted, section, number } if wanted == revision => match section {

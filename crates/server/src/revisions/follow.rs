@@ -18,7 +18,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tracing::{error, info, warn};
 
-use super::{Parsed, Revisions, is_newcomer};
+use super::{Parsed, Revisions, is_newcomer, on_sockets_of};
 use crate::driver::NodeHandle;
 use crate::ingest::Ingest;
 use crate::metrics::Metrics;
@@ -43,7 +43,7 @@ impl Follower {
             let (revision, members) = logged.borrow_and_update().clone();
             configs.mark_unchanged();
             let number = revision.as_ref().map(|revision| revision.number);
-            let own = self.revisions.config();
+            let own = self.revisions.links();
             let is_unlogged = number < Some(own.cluster.revision);
             if is_unlogged && !members.is_empty() && members != own.topology.members().cloned().collect() {
                 warn!(
@@ -76,7 +76,7 @@ impl Follower {
                 }
             }
             self.forget_those_that_left(&members);
-            let (config, applied) = (self.revisions.config(), self.revisions.applied());
+            let (config, applied) = (self.revisions.links(), self.revisions.applied());
             let have_all_left = members.iter().all(|member| config.cluster.server(member).is_ok());
             if number == Some(config.cluster.revision) && number > noted && have_all_left {
                 noted = number;
@@ -90,13 +90,14 @@ impl Follower {
             tokio::select! {
                 _ = logged.changed() => {}
                 _ = configs.changed() => {}
+                never = self.date(&members), if taken.is_some() => never,
             }
         }
     }
 
     /// The first revision is the file that a majority of the members start with.
     async fn propose_own(&self, members: &BTreeSet<ServerName>) {
-        let own = self.revisions.config();
+        let own = self.revisions.links();
         if !may_propose(&own, members) {
             return;
         }
@@ -127,7 +128,7 @@ impl Follower {
         let is_last = move |node: &mut Node, now| {
             node.is_confirmed(now) && node.revision().is_some_and(|last| last.number == number)
         };
-        while number < self.revisions.config().cluster.revision && self.node.call(is_last).await != Some(true)
+        while number < self.revisions.links().cluster.revision && self.node.call(is_last).await != Some(true)
         {
             sleep(RETRY / 10).await;
         }
@@ -150,16 +151,33 @@ impl Follower {
     /// Up to 0.4.0, which dated no revision, a later file was in force once it had been copied to the servers. To go
     /// back from one that most members run would bring back old rosters, and revoked tokens.
     async fn is_outrun(&self, logged: &Revision, members: &BTreeSet<ServerName>) -> bool {
+        let own = self.revisions.links();
+        logged.number < own.cluster.revision
+            && may_propose(&own, members)
+            && self.node.call(|node, _| node.undated_revision().is_some()).await == Some(true)
+            && self.do_most_run(own.cluster.revision, members).await
+    }
+
+    /// Records an undated revision again, with a date, once most members run it. No file outruns it after that.
+    async fn date(&self, members: &BTreeSet<ServerName>) -> ! {
         let own = self.revisions.config();
-        if logged.number >= own.cluster.revision
-            || !may_propose(&own, members)
-            || self.node.call(|node, _| node.is_revision_dated()).await != Some(false)
+        while members.contains(&own.name)
+            && let Some(Some(revision)) = self.node.call(|node, _| node.undated_revision().cloned()).await
+            && revision.number == own.cluster.revision
         {
-            return false;
+            if self.do_most_run(revision.number, members).await {
+                self.node.call(move |node, _| node.propose_revision(revision)).await;
+            }
+            sleep(RETRY).await;
         }
+        std::future::pending().await
+    }
+
+    /// Counting this member, which does.
+    async fn do_most_run(&self, revision: u64, members: &BTreeSet<ServerName>) -> bool {
         let agrees = async |(peer, address): (ServerName, Address)| {
             let answer = timeout(PATIENCE, self.peers.ask(&peer, &address, &Errand::NameRevision)).await;
-            matches!(answer, Ok(Ok(Outcome::Running(number))) if number == own.cluster.revision)
+            matches!(answer, Ok(Ok(Outcome::Running(number))) if number == revision)
         };
         let peers = self.peers.addresses().into_iter().filter(|(peer, _)| members.contains(peer));
         let answers: FuturesUnordered<_> = peers.map(agrees).collect();
@@ -183,34 +201,46 @@ impl Follower {
             let prepared = revisions.prepared.lock().take_if(|(prepared, _)| *prepared == digest);
             let parsed = prepared.map_or_else(|| Parsed::of(&file), |(_, parsed)| Ok(parsed))?;
             let _changing = revisions.changing.lock();
-            let old = revisions.config();
-            if number <= old.cluster.revision && is_newcomer(&old, &parsed.cluster) {
-                return Ok(None);
-            } else if parsed.cluster.server(&old.name).is_err() {
-                bail!("it is not listed there, and stops once it has handed over");
+            let (old, links) = (revisions.config(), revisions.links());
+            let keeps_file = number <= links.cluster.revision && is_newcomer(&links, &parsed.cluster);
+            let is_listed = parsed.cluster.server(&old.name).is_ok();
+            let config = match (is_listed, keeps_file) {
+                (true, false) => Arc::new(parsed.configure(&links)?),
+                (true, true) => Arc::new(on_sockets_of(&links, parsed.configure(&links)?)),
+                (false, true) => links.clone(),
+                (false, false) => bail!("it is not listed there, and stops once it has handed over"),
+            };
+            if !keeps_file {
+                revisions.links.send_replace(config.clone());
             }
-            let config = Arc::new(parsed.configure(&old)?);
             revisions.config.send_replace(config.clone());
-            Ok(Some((old, config)))
+            Ok((old, config, links.cluster.revision, is_listed, keeps_file))
         };
-        let Some((old, config)) = spawn_blocking(change).await.expect("a panic aborts")? else {
+        let (old, config, linked_by, is_listed, keeps_file) =
+            spawn_blocking(change).await.expect("a panic aborts")?;
+        if keeps_file {
             info!(
-                "this server is new or has moved since revision {number}, so it keeps its file until `apply`"
+                "this server is new or has moved since revision {number}, so it keeps its addresses until `apply`"
             );
-            self.node.call(|node, _| node.run_ahead()).await;
-            return Ok(());
-        };
-        if number < old.cluster.revision {
-            warn!("cluster.toml says revision {}, which has not been applied", old.cluster.revision);
+        } else if number < linked_by {
+            warn!("cluster.toml says revision {linked_by}, which has not been applied");
         }
         if old.listen != config.listen {
             warn!("revision {number} gives this server other addresses: restart it to listen on them");
         }
         if old.cluster != config.cluster {
+            let running = config.cluster.revision;
             self.hand_over(config).await;
-            info!("revision {number} is in force");
+            info!("revision {running} is in force");
         }
-        self.ingest.offer_revision();
+        if !is_listed {
+            self.node.call(|node, _| node.run_ahead()).await;
+            return Ok(());
+        }
+        // Senders that were given the new addresses must not be sent back to the old.
+        if !keeps_file {
+            self.ingest.offer_revision();
+        }
         // A full or slow disk must not hold it up. Without the file, the next start fetches it again.
         let store = self.revisions.store.clone();
         let save =
@@ -235,7 +265,7 @@ impl Follower {
     }
 
     fn forget_those_that_left(&self, members: &BTreeSet<ServerName>) {
-        self.revisions.config.send_if_modified(|config| {
+        let forget = |config: &mut Arc<ServerConfig>| {
             let has_left =
                 |peer: &ServerName| !members.contains(peer) && config.cluster.server(peer).is_err();
             let left: Vec<_> = config.peers.keys().filter(|peer| has_left(peer)).cloned().collect();
@@ -244,7 +274,9 @@ impl Follower {
                 Arc::make_mut(config).peers.retain(|peer, _| !left.contains(peer));
             }
             is_news
-        });
+        };
+        self.revisions.config.send_if_modified(forget);
+        self.revisions.links.send_if_modified(forget);
     }
 }
 

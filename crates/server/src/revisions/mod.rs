@@ -1,7 +1,8 @@
 //! The configuration in force.
 //!
 //! The log names a revision by its hash, once a majority of the members hold it. Each server then takes it from
-//! its own disk or from a peer. A `cluster.toml` with a higher number serves only to find the others at a start.
+//! its own disk or from a peer. A `cluster.toml` with a higher number serves only to find the others: until the
+//! ledger has been heard, or for as long as it has this server at other addresses.
 
 mod follow;
 
@@ -11,10 +12,11 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use floodwatch_config::{ClusterFile, ServerConfig, parse_toml};
+use floodwatch_ledger::Stored;
 use floodwatch_model::names::ServerName;
 use floodwatch_model::topology::Topology;
 use floodwatch_record::Revision;
-use floodwatch_store::{Digest, RevisionFile, Store, digest_of};
+use floodwatch_store::{Digest, Founding, RevisionFile, Store, digest_of};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tracing::{info, warn};
@@ -50,6 +52,16 @@ impl Parsed {
     }
 }
 
+/// The revision in force, on the sockets that a server has opened by `links`.
+fn on_sockets_of(links: &ServerConfig, in_force: ServerConfig) -> ServerConfig {
+    ServerConfig { listen: links.listen, api_tls: links.api_tls.clone(), ..in_force }
+}
+
+/// Up to 0.4.0, which dated no revision, a later file was in force once it had been copied to the servers.
+fn is_dated(store: &Store, stored: &Stored) -> bool {
+    Founding::on_what_is_left(store, stored).is_ok_and(|history| history.state().revised().is_some())
+}
+
 /// Whether that revision lacks this server, or has it somewhere else.
 fn is_newcomer(own: &ServerConfig, cluster: &ClusterFile) -> bool {
     let addresses = |cluster: &ClusterFile| {
@@ -67,7 +79,10 @@ fn removal(name: &ServerName, number: u64) -> anyhow::Error {
 
 pub struct Revisions {
     store: Store,
+    /// What it judges by, and whom its API lets in.
     config: watch::Sender<Arc<ServerConfig>>,
+    /// How it meets its peers. It is the same as `config`, or else its file.
+    links: watch::Sender<Arc<ServerConfig>>,
     /// Held while a configuration is made from the last, so that a reload and a revision lose nothing of each other.
     changing: Mutex<()>,
     /// The last that was held, so that it is in force as soon as the log names it.
@@ -77,27 +92,36 @@ pub struct Revisions {
 }
 
 impl Revisions {
-    pub fn open(from_files: ServerConfig, store: Store) -> Result<Self> {
-        let in_force = || {
-            let Some(revision) = store.revision_in_force() else { return Ok(None) };
-            let parsed = Parsed::of(&revision)?;
-            let (stored, own) = (parsed.cluster.revision, from_files.cluster.revision);
-            let is_current = stored > own || stored == own && !is_newcomer(&from_files, &parsed.cluster);
-            is_current.then(|| parsed.configure(&from_files)).transpose()
-        };
-        let applied = in_force().context("in the revision that was last applied")?;
-        if let Some(applied) = applied.as_ref().filter(|applied| applied.cluster != from_files.cluster) {
-            let (number, path) = (applied.cluster.revision, from_files.file.cluster.display());
-            info!("revision {number} was applied, and is in force in place of {path}");
+    pub fn open(from_files: ServerConfig, store: Store, stored: &Stored) -> Result<Self> {
+        const CONTEXT: &str = "in the revision that was last applied";
+        let (note, own) = (Applied::open(&from_files).into(), from_files.cluster.revision);
+        let path = from_files.file.cluster.clone();
+        let saved = store.revision_in_force().map(|it| Parsed::of(&it)).transpose().context(CONTEXT)?;
+        let from_files = Arc::new(from_files);
+        let (mut config, mut links) = (from_files.clone(), from_files.clone());
+        if let Some(saved) = saved {
+            let number = saved.cluster.revision;
+            if number > own || number == own && !is_newcomer(&from_files, &saved.cluster) {
+                config = saved.configure(&from_files).context(CONTEXT)?.into();
+                links = config.clone();
+            } else if number < own
+                && is_dated(&store, stored)
+                // It fails for a server that has been added again since, or that no longer has those secrets.
+                && let Ok(saved) = saved.configure(&from_files)
+            {
+                config = on_sockets_of(&from_files, saved).into();
+            }
+            if config.cluster != from_files.cluster {
+                info!("revision {number} was applied, and is in force in place of {}", path.display());
+            }
         }
-        let note = Applied::open(&from_files).into();
-        let config = applied.unwrap_or(from_files);
-        if let Some(number) = store.removed_by().filter(|&number| number >= config.cluster.revision) {
-            return Err(removal(&config.name, number));
+        if let Some(number) = store.removed_by().filter(|&number| number >= links.cluster.revision) {
+            return Err(removal(&links.name, number));
         }
         Ok(Self {
             store,
-            config: watch::Sender::new(config.into()),
+            config: watch::Sender::new(config),
+            links: watch::Sender::new(links),
             changing: Mutex::default(),
             prepared: Mutex::default(),
             logged: Default::default(),
@@ -116,6 +140,14 @@ impl Revisions {
 
     pub fn config(&self) -> Arc<ServerConfig> {
         self.config.borrow().clone()
+    }
+
+    pub fn links(&self) -> Arc<ServerConfig> {
+        self.links.borrow().clone()
+    }
+
+    pub fn watch_links(&self) -> watch::Receiver<Arc<ServerConfig>> {
+        self.links.subscribe()
     }
 
     pub fn watch(&self) -> watch::Receiver<Arc<ServerConfig>> {
@@ -144,7 +176,7 @@ impl Revisions {
 
     /// Keeps a revision on disk, unless this server could not run with it. It waits for the disk.
     pub fn hold(&self, revision: &[u8]) -> Result<()> {
-        let (parsed, own) = (Parsed::of(revision)?, self.config());
+        let (parsed, own) = (Parsed::of(revision)?, self.links());
         let (cluster, number) = (&parsed.cluster, parsed.cluster.revision);
         ensure!(
             number != own.cluster.revision || *cluster == own.cluster,
@@ -156,7 +188,7 @@ impl Revisions {
             if needs_more {
                 self.reload()?;
             }
-            let next = parsed.clone().configure(&self.config())?;
+            let next = parsed.clone().configure(&self.links())?;
             if needs_check {
                 tls::check(&next)?;
             }
@@ -168,9 +200,16 @@ impl Revisions {
     /// Reads the server's secrets and certificates again. It waits for the disk.
     pub fn reload(&self) -> Result<()> {
         let _changing = self.changing.lock();
-        let renewed = self.config().with_renewed_credentials()?;
+        let (config, links) = (self.config(), self.links());
+        let renewed = links.with_renewed_credentials()?;
         tls::check(&renewed)?;
-        self.config.send_modify(|own| *own = ServerConfig { peers: own.peers.clone(), ..renewed }.into());
+        let running = match config.cluster == links.cluster {
+            true => renewed.clone(),
+            false => on_sockets_of(&renewed, config.with_renewed_credentials()?),
+        };
+        for (watched, renewed) in [(&self.links, renewed), (&self.config, running)] {
+            watched.send_modify(|own| *own = ServerConfig { peers: own.peers.clone(), ..renewed }.into());
+        }
         Ok(())
     }
 
