@@ -408,3 +408,19 @@ fn a_flood_that_is_most_of_a_cold_links_packets_is_not_learned() {
         assert!(player.is_calm());
     }
 }
+
+#[test]
+#[should_panic(expected = "never learns")]
+fn known_bug_a_link_whose_judges_have_lost_its_level_too_misses_the_floods_end_for_good() {
+    let mut player = Player { word: Some(Alarm::Volume), ..Player::cold(1000.0, 100) };
+    player.play(3_600_000, CALM);
+    assert!(player.is_calm(), "it never learns");
+}
+
+#[test]
+#[should_panic(expected = "was learned")]
+fn known_bug_a_flood_of_the_usual_mix_at_a_cold_start_is_learned() {
+    let mut player = Player::cold(1000.0, 100);
+    player.play(10_000, MIMIC);
+    assert!(!player.is_calm(), "the flood was learned");
+}

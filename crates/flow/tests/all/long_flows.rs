@@ -126,7 +126,7 @@ fn flows_that_differ_only_in_an_unread_field_are_each_spread_over_their_time() {
 }
 
 /// Two flows of 16,000 packets a second that differ only in this element. The second leaves `apart_ms` later.
-fn two_classes(element: u16, apart_ms: u64, more: impl Fn(u64) -> Vec<Element>) -> Vec<Arrival> {
+pub fn two_classes(element: u16, apart_ms: u64, more: impl Fn(u64) -> Vec<Element>) -> Vec<Arrival> {
     let mut exporter = Exporter::new(Ipfix);
     let export = |(class, ms): (u64, u64)| {
         let own = [number(34, 2, 1), number(element, 4, class)];

@@ -206,7 +206,7 @@ fn a_flood_that_dilutes_the_unread_records_leaves_the_normals() {
 }
 
 /// IPFIX with no cache for 40 s, whose clock is `behind_ms` at each time.
-fn ipfix_at_once(behind_ms: impl Fn(u64) -> u64) -> Vec<Arrival> {
+pub fn ipfix_at_once(behind_ms: impl Fn(u64) -> u64) -> Vec<Arrival> {
     let mut exporter = Exporter::new(Ipfix);
     let export = |ms: u64| {
         let record = flow(9, 1, &[number(34, 4, 1000)]);
