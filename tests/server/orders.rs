@@ -185,17 +185,14 @@ fn the_routes_of_a_dead_controller_are_listed_after_every_server_has_restarted()
     order(&cluster, &format!("divert {PREFIX}"));
     SERVERS.for_each(|server| until_in_force_at(&cluster, server, &["one"]));
     drop(one);
-    let restart_once_saved = |cluster: &mut Cluster, is_listed: bool| {
-        for server in SERVERS {
-            let file = cluster.path(&format!("data/s{server}/controllers.json"));
-            wait_for("the reports to be saved", || {
-                fs::read_to_string(&file).is_ok_and(|saved| saved.contains(PREFIX) == is_listed)
-            });
-            cluster.kill(server);
-        }
-        SERVERS.for_each(|server| cluster.restart(server));
-    };
-    restart_once_saved(&mut cluster, true);
+    for server in SERVERS {
+        let file = cluster.path(&format!("data/s{server}/controllers.json"));
+        wait_for("the reports to be saved", || {
+            fs::read_to_string(&file).is_ok_and(|saved| saved.contains(PREFIX))
+        });
+        cluster.kill(server);
+    }
+    SERVERS.for_each(|server| cluster.restart(server));
     for server in SERVERS {
         let DiversionPage { controllers, diversions, .. } = page(&cluster, server, "");
         assert!(controllers.iter().map(|own| (own.name.as_str(), own.up)).eq([("one", false)]));
@@ -203,6 +200,23 @@ fn the_routes_of_a_dead_controller_are_listed_after_every_server_has_restarted()
     }
 
     order(&cluster, "diversions --forget one");
-    restart_once_saved(&mut cluster, false);
+    SERVERS.for_each(|server| cluster.kill(server));
+    SERVERS.for_each(|server| cluster.restart(server));
     SERVERS.for_each(|server| assert_eq!(page(&cluster, server, "").controllers, []));
+}
+
+#[test]
+fn the_command_lists_a_dead_controllers_routes_that_its_first_server_has_missed() {
+    let mut cluster = Cluster::write("https").started();
+    cluster.kill(0);
+    let one = controller(&cluster, "one", "");
+    order(&cluster, &format!("divert {PREFIX}"));
+    until_in_force_at(&cluster, 1, &["one"]);
+    drop(one);
+    cluster.restart(0);
+    assert_eq!(page(&cluster, 0, "").controllers, []);
+    for _ in 0..10 {
+        let listed: DiversionPage = serde_json::from_str(&order(&cluster, "diversions --json")).unwrap();
+        assert!(listed.diversions.iter().map(|own| own.prefix.to_string()).eq([PREFIX]));
+    }
 }

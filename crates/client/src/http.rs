@@ -11,6 +11,7 @@ use floodwatch_model::status::{Status, Statuses, VerdictPage};
 use floodwatch_model::time::LEASE;
 use floodwatch_model::verdict::Verdict;
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use reqwest::{Method, RequestBuilder, Response, StatusCode, Url};
 use serde::de::DeserializeOwned;
@@ -155,6 +156,13 @@ impl Client {
     /// `GET path`, from any server.
     pub async fn fetch<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
         self.fetch_checked(path, |_| Ok(())).await
+    }
+
+    /// `GET path` from every server. Gives the answers that are whole in time.
+    pub(crate) async fn fetch_each<T: DeserializeOwned>(&self, path: &str, within: Duration) -> Vec<T> {
+        let fetch = async |server| parsed(self.ask(server, path).await.ok()?).await.ok();
+        let answers = join_all((0..self.servers.len()).map(|server| timeout(within, fetch(server)))).await;
+        answers.into_iter().flatten().flatten().collect()
     }
 
     /// Servers race only until one begins to answer, so that a slow link carries the answer once.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use bytes::Bytes;
-use floodwatch_model::mitigation::{NewOrder, Order};
+use floodwatch_model::mitigation::{DiversionPage, NewOrder, Order};
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, RequestBuilder, Response};
 use tokio::time::timeout;
@@ -12,8 +12,20 @@ use tokio::time::timeout;
 use crate::{Client, Error};
 
 const PATIENCE: Duration = Duration::from_secs(10);
+const WAIT_FOR_EACH: Duration = Duration::from_secs(2);
 
 impl Client {
+    /// `GET /v1/diversions`, with each controller's newest report. A server that was away has missed the last ones of a
+    /// controller that has since died, and cannot know that.
+    pub async fn diversions(&self, query: &str, with_orders: bool) -> Result<DiversionPage, Error> {
+        let path = |orders| format!("/v1/diversions?{query}&orders={orders}");
+        let mut page: DiversionPage = self.fetch(&path(with_orders)).await?;
+        for other in self.fetch_each(&path(false), WAIT_FOR_EACH).await {
+            take_newer(&mut page, other);
+        }
+        Ok(page)
+    }
+
     /// Gives the order through one server. With a `key` it is safe to try the next after a failure.
     pub async fn give(&self, server: usize, order: &NewOrder) -> Result<Order, Error> {
         let request = self.request(server, Method::POST, "/v1/admin/orders").json(order);
@@ -38,4 +50,28 @@ impl Client {
         let answer = timeout(PATIENCE, self.send(server, request)).await;
         answer.map_err(|_| Error::unavailable(&self.servers()[server], anyhow!("no answer")))?
     }
+}
+
+fn take_newer(page: &mut DiversionPage, other: DiversionPage) {
+    for controller in other.controllers {
+        let name = controller.name.clone();
+        if page
+            .controllers
+            .iter()
+            .any(|own| own.name == name && (own.up || own.heard_ms >= controller.heard_ms))
+        {
+            continue;
+        }
+        page.controllers.retain(|own| own.name != name);
+        page.controllers.push(controller);
+        for (own, newer) in [
+            (&mut page.diversions, &other.diversions),
+            (&mut page.waiting, &other.waiting),
+            (&mut page.past, &other.past),
+        ] {
+            own.retain(|row| row.controller != name);
+            own.extend(newer.iter().filter(|row| row.controller == name).cloned());
+        }
+    }
+    page.controllers.sort_by(|a, b| a.name.cmp(&b.name));
 }

@@ -4,7 +4,7 @@ import { sizeNow } from "./attack-list.js";
 import { Refusal } from "./cluster.js";
 import { byId, el, table } from "./dom.js";
 import { diversionTable } from "./mitigation-view.js";
-import { extent, withoutNeedless } from "./mitigation.js";
+import { extent, newestReports } from "./mitigation.js";
 import { orderButton } from "./order.js";
 import { Poll } from "./poll.js";
 import { sizeChart } from "./size-chart.js";
@@ -49,10 +49,10 @@ export class AttackView {
       /** @type {[Attack, DiversionPage | undefined]} */
       const [attack, done] = await Promise.all([
         cluster.ask(`/v1/attacks/${id}`),
-        cluster.getFullest(`/v1/diversions?attack=${id}`, (/** @type {DiversionPage} */ page) => page.controllers.length, controllers),
+        newestReports(cluster, `attack=${id}`, controllers),
       ]);
       if (!done) throw new Error("no server has answered");
-      [this.#attack, this.#done] = [attack, withoutNeedless(done)];
+      [this.#attack, this.#done] = [attack, done];
       this.#error = "";
     } catch (error) {
       const isAbsent = error instanceof Refusal && [400, 404].includes(error.status);

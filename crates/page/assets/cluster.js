@@ -105,20 +105,20 @@ export class Cluster {
   }
 
   /**
-   * If the first answer is not of the size that is `enough`, gives the largest of all the servers' that are up.
+   * The first answer, and unless that is enough those of all the servers that are up.
    * @template T
    * @param {string} path
-   * @param {(answer: T) => number} size
-   * @param {number} enough
-   * @returns {Promise<T | undefined>}
+   * @param {(answer: T) => boolean} isEnough
+   * @returns {Promise<T[]>}
    */
-  async getFullest(path, size, enough) {
+  async getAllUnless(path, isEnough) {
     /** @type {T | undefined} */
     const first = await this.get(path);
-    if (!first || size(first) >= enough) return first;
+    if (!first) return [];
+    if (isEnough(first)) return [first];
     const up = this.#bases.filter((base) => this.view?.servers.some(({ name, reachable }) => reachable && name === this.#servers.get(base)));
     const others = await Promise.all(up.map((base) => this.#json(base, path).catch(() => first)));
-    return others.reduce((best, next) => (size(next) > size(best) ? next : best), first);
+    return [first, ...others];
   }
 
   get #bases() {

@@ -12,16 +12,23 @@ export const isInForce = ({ state }) => ["announced", "held", "withdrawing"].inc
 const isRoute = ({ action }) => action !== "flowspec";
 
 /**
- * Leaves out the proposals of what is in force already, as for the same victim in another region.
- * @param {DiversionPage} page
- * @returns {DiversionPage}
+ * Each controller's newest report. A server that was away has missed the last ones of a controller that has since died.
+ * @param {import("./cluster.js").Cluster} cluster
+ * @param {string} query
+ * @param {number} controllers how many there are known to be
  */
-export function withoutNeedless(page) {
-  /** @param {Diversion} diversion */
-  const kind = ({ controller, action }) => `${controller} ${action}`;
-  const routes = Map.groupBy(page.diversions.filter((done) => isRoute(done) && done.state !== "withdrawing"), kind);
-  const nets = new Map([...routes].map(([key, own]) => [key, own.map(({ prefix }) => bits(prefix))]));
-  return { ...page, waiting: page.waiting.filter((own) => own.state !== "proposed" || !isCovered(bits(own.prefix), nets.get(kind(own)) ?? [])) };
+export async function newestReports(cluster, query, controllers) {
+  /** @param {DiversionPage} page */
+  const isWhole = (page) => page.controllers.length >= controllers && page.controllers.every(({ up }) => up);
+  const pages = await cluster.getAllUnless(`/v1/diversions?${query}`, isWhole);
+  const [first] = pages;
+  if (!first || pages.length === 1) return first;
+  const heard = pages.flatMap((page) => page.controllers.map((controller) => ({ page, controller })));
+  heard.sort(({ controller: a }, { controller: b }) => a.name.localeCompare(b.name) || Number(a.up) - Number(b.up) || a.heard_ms - b.heard_ms);
+  const newest = [...new Map(heard.map((own) => [own.controller.name, own])).values()];
+  /** @param {"diversions" | "waiting" | "past"} list */
+  const rows = (list) => newest.flatMap(({ page, controller }) => page[list].filter((done) => done.controller === controller.name));
+  return { ...first, controllers: newest.map(({ controller }) => controller), diversions: rows("diversions"), waiting: rows("waiting"), past: rows("past") };
 }
 
 /**
@@ -60,17 +67,15 @@ export class Mitigation {
   /** @param {import("./cluster.js").Cluster} cluster */
   async poll(cluster) {
     const knowsServers = cluster.view !== undefined;
-    /** @type {DiversionPage | undefined} */
-    const answer = await cluster.getFullest("/v1/diversions?orders=false", ({ controllers }) => controllers.length, this.#controllers);
-    if (answer) {
-      const page = withoutNeedless(answer);
+    const page = await newestReports(cluster, "orders=false", this.#controllers);
+    if (page) {
       const all = [...page.diversions, ...page.waiting];
       [this.page, this.#byAttack, this.#known] = [page, new Map(), new Map()];
       for (const done of all) for (const id of done.attacks) this.#byAttack.set(id, [...(this.#byAttack.get(id) ?? []), done]);
       this.#byPrefix = Map.groupBy(all.filter((done) => isRoute(done) && (isInForce(done) || !done.attacks.length)), ({ prefix }) => bits(prefix));
       if (knowsServers) this.#controllers = Math.max(1, page.controllers.length);
     }
-    await this.#poll.rest(answer && answer.diversions.length + answer.waiting.length);
+    await this.#poll.rest(page && page.diversions.length + page.waiting.length);
   }
 
   /** @param {import("./cluster.js").Cluster} cluster */

@@ -49,11 +49,18 @@ function outcomeOf({ kind, prefix, attack, by }, mitigation) {
     return page.diversions.some(isInside) ? { look: "waits", text: "Not all is withdrawn yet." } : { look: "plain", text: "Nothing inside it is in force." };
   }
   if (kind === "confirm" && mitigation.proposals(attack ?? "").length) return { look: "waits", text: "It is not carried out yet." };
-  if (kind === "confirm" || kind === "resume") return { look: "plain", text: "" };
+  if (kind === "confirm") {
+    const why = reasons(page.waiting.filter((done) => done.attacks.includes(attack ?? "") && done.state !== "refused"));
+    return why.length ? { look: "waits", text: `It is ${why.join("; ")}.` } : { look: "plain", text: "" };
+  }
+  if (kind === "resume") return { look: "plain", text: "" };
   const routes = page.diversions.filter((done) => done.action === kind && done.state !== "withdrawing" && isInside(done));
   const waiting = page.waiting.filter((done) => done.action === kind && done.by === by && !done.attacks.length && isInside(done));
-  const why = [...new Set(waiting.map(({ controller, state, reason }) => `${state} at ${controller}${reason ? `: ${reason}` : ""}`))];
+  const why = reasons(waiting);
   const isWhole = isCovered(net, routes.map((done) => bits(done.prefix)));
   const text = `It is ${[isWhole ? "in force" : routes.length > 0 && "in force in part", ...why].filter(Boolean).join("; ") || "not in force yet"}.`;
   return { look: isWhole && !why.length ? "done" : "waits", text };
 }
+
+/** @param {Diversion[]} waiting */
+const reasons = (waiting) => [...new Set(waiting.map(({ controller, state, reason }) => `${state} at ${controller}${reason ? `: ${reason}` : ""}`))];

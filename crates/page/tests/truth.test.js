@@ -6,7 +6,7 @@ import { assertFitsAPhone, tile } from "./browser.js";
 import { SERVER_TIME, open } from "./scripted.js";
 
 const limit = { timeout: Number(process.env.PATIENCE_MS ?? 120_000) };
-const CONTROLLER = { name: "ams", up: true, outputs: [] };
+const CONTROLLER = { name: "ams", up: true, heard_ms: SERVER_TIME, outputs: [] };
 const ROUTE = { prefix: "203.0.113.0/24", action: "divert", state: "announced", controller: "ams", attacks: [], by: null, since_ms: null, withdrawn_ms: null };
 const ATTACK = {
   ...{ id: "eu-1-1", region: "eu", victim: "203.0.113.7/32", vectors: ["syn"], source_ports: [], began_ms: SERVER_TIME, ended_ms: null },
@@ -68,7 +68,7 @@ test("a controller that one server has forgotten is read from another", limit, a
   await shows("#view h3", "Controllers (2)");
 });
 
-test("the dialog says that a proposal blackholes, and one that is in force needs no second word", limit, async (t) => {
+test("the dialog says that a proposal blackholes, and the notice why it then waits", limit, async (t) => {
   const proposal = { ...ROUTE, prefix: ATTACK.victim, action: "blackhole", state: "proposed" };
   const waiting = ["eu-1-1", "us-1-1"].map((id) => ({ ...proposal, attacks: [id] }));
   const { page, world, shows } = await start(t, { waiting });
@@ -76,9 +76,22 @@ test("the dialog says that a proposal blackholes, and one that is in force needs
   await shows("#attacks button", "Confirm");
   await page.getByRole("button", { name: "Confirm" }).click();
   assert.match(await page.innerText("#order-effect"), /blackhole 203\.0\.113\.7\/32\. All traffic to this prefix is dropped/);
-  world.diversions = [{ ...waiting.shift(), state: "announced", by: "noc" }];
+  const order = { id: 1, kind: "confirm", attack: "eu-1-1", prefix: ATTACK.victim, by: "noc" };
+  world.waiting = [{ ...waiting[0], state: "queued", reason: "the budget is full" }];
+  await page.evaluate(async (order) => (await import("/notices.js")).notify("key", "Recorded.", order), order);
+  await shows("#notice", "the budget is full");
+  [world.diversions, world.waiting] = [[{ ...waiting[0], state: "announced", by: "noc" }], []];
   await shows("#attacks", "blackholed");
   assert.equal(await page.innerText("#alerts"), "");
+});
+
+test("of a controller that is down, the newest report that any server has is shown", limit, async (t) => {
+  const down = { ...CONTROLLER, up: false };
+  const { page, world, shows, go } = await start(t, { controllers: [down], diversions: [ROUTE] });
+  world.answer = (_, server) => (server ? undefined : { controllers: [{ ...down, heard_ms: down.heard_ms - 9000 }], diversions: [] });
+  await go("#/mitigation");
+  await page.reload();
+  await shows("#view h3", "In force (1)");
 });
 
 test("nothing looks live a second after the servers fall silent", limit, async (t) => {

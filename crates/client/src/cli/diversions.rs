@@ -9,7 +9,6 @@ use floodwatch_model::mitigation::{
 };
 use floodwatch_model::time::UnixMs;
 use futures_util::future::join_all;
-use serde_json::Value;
 
 use super::{ClusterArgs, write_json_line};
 use crate::table::columns;
@@ -45,14 +44,14 @@ pub async fn run(args: Args) -> Result<()> {
         Some(id) => format!("attack={id}"),
         None => format!("past={}", args.past),
     };
-    let print = |answer: Value| match args.json {
+    let print = |answer: DiversionPage| match args.json {
         true => Ok(write_json_line(&mut io::stdout(), &answer)?),
-        false => Ok(write!(io::stdout(), "{}", render(&serde_json::from_value(answer)?))?),
+        false => Ok(write!(io::stdout(), "{}", render(&answer))?),
     };
-    match client.fetch(&format!("/v1/diversions?{query}")).await {
+    match client.diversions(&query, true).await {
         Ok(answer) => print(answer),
         Err(error) if error.is_transient() && args.attack.is_none() => {
-            let Ok(routes) = client.fetch(&format!("/v1/diversions?{query}&orders=false")).await else {
+            let Ok(routes) = client.diversions(&query, false).await else {
                 return Err(error.into());
             };
             print(routes)?;
@@ -69,8 +68,7 @@ pub(super) fn render(page: &DiversionPage) -> String {
         Some(_) => columns(heading, rows.map(|diversion| row(diversion))),
         None if page.controllers.is_empty() => "It is not known what is diverted.\n".into(),
         None if page.controllers.iter().any(|controller| !controller.up) => {
-            "Nothing was diverted at the last reports that this server has, but a controller is down.\n"
-                .into()
+            "Nothing was diverted at the last reports, but a controller is down.\n".into()
         }
         None => "Nothing is diverted.\n".into(),
     }];

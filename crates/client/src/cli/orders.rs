@@ -157,7 +157,7 @@ fn is_refused(order: &Order, page: &DiversionPage) -> bool {
 
 /// The rules may forbid what was ordered, and a controller may be down.
 async fn outcome(client: &Client, order: &Order) -> Result<DiversionPage> {
-    let read = async || client.fetch::<DiversionPage>("/v1/diversions?orders=false").await;
+    let read = async || client.diversions("past=false", false).await;
     let mut page = read().await.context("the order stands, but its outcome is not known")?;
     if page.controllers.iter().any(|controller| controller.up) {
         sleep(OBEYED_WITHIN).await;

@@ -31,7 +31,8 @@ pub struct Controllers {
     pub heard: Mutex<BTreeMap<String, Heard>>,
     /// Bounds the memory that bodies take.
     pub turns: Semaphore,
-    file: PathBuf,
+    /// Locked while it is written.
+    file: Mutex<PathBuf>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -66,7 +67,7 @@ impl Controllers {
             warn!("controllers that are down are not listed, since {} is unreadable: {why}", file.display());
             BTreeMap::new()
         });
-        Self { heard: Mutex::new(heard), turns: Semaphore::new(REPORTS_AT_ONCE), file }
+        Self { heard: Mutex::new(heard), turns: Semaphore::new(REPORTS_AT_ONCE), file: Mutex::new(file) }
     }
 
     /// Changes when a save is due.
@@ -78,10 +79,11 @@ impl Controllers {
     }
 
     /// Returns how many bytes it wrote.
-    fn save(&self) -> Result<usize> {
+    pub fn save(&self) -> Result<usize> {
+        let file = self.file.lock();
         let controllers = self.heard.lock().clone();
         let json = serde_json::to_vec(&Saved { version: VERSION, controllers })?;
-        floodwatch_config::replace_durably(&self.file, &json).map(|()| json.len())
+        floodwatch_config::replace_durably(&file, &json).map(|()| json.len())
     }
 }
 

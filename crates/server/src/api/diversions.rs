@@ -2,7 +2,8 @@
 //!
 //! Each controller reports to every server once a second, so none of this is passed on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,11 +14,13 @@ use axum::http::StatusCode;
 use axum::{Extension, Json};
 use floodwatch_model::attack::{Attack, AttackId};
 use floodwatch_model::mitigation::{
-    ControllerReport, ControllerStatus, Diversion, DiversionPage, DiversionState, MAX_REPORT_BYTES, Order,
-    OrderKind, is_controller_name,
+    Action, ControllerReport, ControllerStatus, Diversion, DiversionPage, DiversionState, MAX_REPORT_BYTES,
+    Order, OrderKind, is_controller_name,
 };
 use floodwatch_model::time::UnixMs;
+use ipnet::IpNet;
 use serde::Deserialize;
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use utoipa::IntoParams;
 
@@ -80,7 +83,7 @@ pub async fn list(
             outputs,
         });
         let is_asked = |done: &Arc<Diversion>| attack.as_ref().is_none_or(|attack| was_for(done, attack));
-        for diversion in diversions.into_iter().flatten().filter(is_asked) {
+        for diversion in without_needless(diversions.unwrap_or_default()).filter(is_asked) {
             match diversion.state {
                 DiversionState::Withdrawn => page.past.extend(past.then_some(diversion)),
                 state if state.is_in_force() => page.diversions.push(diversion),
@@ -97,6 +100,20 @@ pub async fn list(
         page.orders.retain(|order| bears_on(order, ended(order), attack, until));
     }
     Ok(Json(page))
+}
+
+/// Leaves out one controller's proposals of what it has in force already, as for the same victim in another region.
+fn without_needless(all: Vec<Arc<Diversion>>) -> impl Iterator<Item = Arc<Diversion>> {
+    let in_force = BTreeSet::from_iter([Action::Divert, Action::Blackhole].into_iter().flat_map(|action| {
+        let stays =
+            |own: &&Arc<Diversion>| matches!(own.state, DiversionState::Announced | DiversionState::Held);
+        let routes = all.iter().filter(stays).filter(|own| own.action == action).map(|own| own.prefix);
+        IpNet::aggregate(&routes.collect()).into_iter().map(move |prefix| (action, prefix))
+    }));
+    all.into_iter().filter(move |own| {
+        let mut around = successors(Some(own.prefix), IpNet::supernet);
+        own.state != DiversionState::Proposed || !around.any(|net| in_force.contains(&(own.action, net)))
+    })
 }
 
 /// A route that a person ordered names no attack, and counts for those that it met.
@@ -175,11 +192,43 @@ pub async fn report(
 
 /// Have this server forget a controller that has been retired
 #[utoipa::path(delete, path = "/v1/admin/controllers/{name}", params(("name" = String, Path)),
-    security(("operator" = [])), responses((status = 204, description = "This server does not list it now")))]
+    security(("operator" = [])), responses(
+        (status = 204, description = "This server does not list it now, nor after a restart"),
+        (status = 503, description = "This server could not save that", body = Refusal),
+    ))]
 pub async fn forget(
     State(api): State<Arc<Api>>,
     name: Result<Path<String>, PathRejection>,
 ) -> Answer<StatusCode> {
     api.controllers.heard.lock().remove(&name?.0);
+    let saved = spawn_blocking(move || api.controllers.save()).await.unwrap_or_else(|why| Err(why.into()));
+    saved
+        .map_err(|why| Refusal::unavailable(format!("it would be listed again after a restart: {why:#}")))?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_proposal_is_left_out_only_while_routes_of_its_kind_cover_it() {
+        let row = |(prefix, action, state): (&str, &str, &str)| {
+            let row = serde_json::json!({"prefix": prefix, "action": action, "state": state, "controller": "one", "attacks": []});
+            serde_json::from_value(row).unwrap()
+        };
+        for (routes, is_listed) in [
+            (
+                &[("192.0.2.0/25", "blackhole", "held"), ("192.0.2.128/25", "blackhole", "announced")][..],
+                false,
+            ),
+            (&[("192.0.0.0/16", "blackhole", "announced")], false),
+            (&[("192.0.2.0/25", "blackhole", "announced")], true),
+            (&[("192.0.2.0/24", "divert", "announced")], true),
+            (&[("192.0.2.0/24", "blackhole", "withdrawing")], true),
+        ] {
+            let all = routes.iter().copied().chain([("192.0.2.0/24", "blackhole", "proposed")]).map(row);
+            assert_eq!(without_needless(all.collect()).count(), routes.len() + usize::from(is_listed));
+        }
+    }
 }
