@@ -41,7 +41,7 @@ Verdict to the relay's socket with 5,000 open, 200 floods, `examples/verdict_to_
 
 So nearly all of the median is the wait, and the tail is the scheduler's. Waiting without a limit was not built: a route can queue behind the sync in flight, which
 doubles the tail, and a disk that hangs would stop all mitigation. Not waiting at all is nearly safe, because the ledger is itself a log of intent: after a crash
-the controller reads the verdicts and orders after its saved mark, and withdraws whatever they could have caused. The same sweep makes a full disk harmless. It
+the controller reads the verdicts and orders after its saved mark, and withdraws whatever they could have caused. The same sweep covers a full disk and, from the first verdict, [a damaged state file](bugs/damaged-state-stopped-the-start.md). It
 cannot see rules that changed meanwhile, nor unconfirmed floods, so a healthy disk gets its 2 ms.
 
 A command misses 10 ms at p99 on that machine (20 ms), and also with nothing open (14 ms): that is the start of a process.
@@ -62,6 +62,9 @@ vectors, peak and confirmation, which [earned blackholes that nobody had allowed
 - **Never withdraw after a new alarm.** An alarm can be recorded while the withdrawal is on its way, however fresh the status that allowed it. A server that was just cut off widens that
   window to its lease of 1 s. Waiting a lease longer only moves the window. The route comes back as soon as the alarm is read.
 - **Order two controllers' events at a receiver that does not.** A release can be delayed after it has left. Only the receiver can drop it, which the relay does by its epoch, and Alertmanager cannot.
+- **End an alert at the right time after its own death.** Alertmanager hears the same silence whether the flood goes on or has ended. Any end that is set ahead is either early, which reads as the
+  flood's end, or late. It is set late, and the next controller to start corrects it.
+- **Share a peer's budget with a twin that it cannot hear.** Each must be able to use its whole budget when the other is dead, and cannot tell dead from cut off. Only a shared relay could count for both.
 
 ## The reference model
 

@@ -366,3 +366,72 @@ fn a_controller_that_missed_a_flood_does_not_withdraw_what_another_still_holds()
     lab.bench.until("the relay keeps it", || lab.bench.read("hasty.err").contains("still wants it"));
     lab.until_the_router_has(&[A]);
 }
+
+#[test]
+#[ignore = "needs exabgp and bird2"]
+fn a_route_that_new_rules_forbid_stays_for_a_twin_only_until_that_is_paused() {
+    let lab = Lab::new("");
+    let _daemons = (lab.bird(), lab.exabgp());
+    let [strict, twin] = ["strict", "twin"].map(|name| lab.bench.controller(name));
+    lab.bench.cluster.attack("r0", &[A]);
+    lab.until_the_router_has(&[A]);
+    // By then each has told the relay again, after it hung up at the start of the session.
+    std::thread::sleep(Duration::from_secs(4));
+    lab.edit("rules.toml", &format!("'{A}', "), "");
+    signal(&strict, Signal::SIGHUP);
+    lab.bench.until("the relay keeps it", || lab.bench.read("strict.err").contains("still wants it"));
+    std::thread::sleep(Duration::from_secs(5));
+    assert!(lab.table().contains(A) && !lab.bench.read("exabgp.err").contains("does not answer"));
+    signal(&twin, Signal::SIGSTOP);
+    lab.until_the_router_has(&[]);
+    signal(&twin, Signal::SIGCONT);
+    lab.until_the_router_has(&[A]);
+}
+
+#[test]
+#[ignore = "needs exabgp and bird2"]
+fn a_blackhole_with_a_community_of_its_own_outlasts_another_outputs_diversion() {
+    let lab = Lab::new(
+        "[output.discard]
+        kind = 'exabgp'
+        socket = 'relay.sock'
+        blackhole = {next_hop_v4 = '192.0.2.99', next_hop_v6 = '100::1', communities = ['64500:666']}
+        [[policy]]
+        [[policy]]
+        action = 'blackhole'
+        min_routers = 1",
+    );
+    lab.edit("rules.toml", "repeat_s = 3600", "repeat_s = 1");
+    let _running = (lab.bird(), lab.exabgp(), lab.bench.controller("state"));
+    lab.bench.cluster.attack("r0", &[A]);
+    lab.until_the_states_are(&["announced", "announced"]);
+    lab.bench.until("it is blackholed", || lab.table().contains("(64500,666)"));
+    let updates = || {
+        let all = finish(&mut lab.bench.command("birdc", "-s bird.sock show protocols all")).out;
+        let withdrawn = all.lines().find(|line| line.contains("Import withdraws")).unwrap().to_owned();
+        (withdrawn, lab.table().contains("(64500,666)"))
+    };
+    let (withdrawn, _) = updates();
+    for _ in 0..30 {
+        std::thread::sleep(Duration::from_millis(100));
+        assert_eq!(updates(), (withdrawn.clone(), true));
+    }
+    lab.bench.cluster.clear("r0");
+    lab.until_the_router_has(&[]);
+}
+
+#[test]
+#[ignore = "needs exabgp and bird2"]
+fn a_damaged_state_file_stops_no_start_and_strands_no_route() {
+    let lab = Lab::new("");
+    let (_daemons, controller) = ((lab.bird(), lab.exabgp()), lab.bench.controller("state"));
+    lab.bench.cluster.attack("r0", &[A]);
+    lab.until_the_router_has(&[A]);
+    drop(controller);
+    lab.bench.write("state/state.jsonl", "nothing that can be read\n");
+    lab.bench.cluster.clear("r0");
+    lab.bench.cluster.attack("r1", &[B]);
+    let _controller = lab.bench.controller("state");
+    lab.until_the_router_has(&[B]);
+    assert_eq!(lab.bench.read("state/state.jsonl.damaged"), "nothing that can be read\n");
+}

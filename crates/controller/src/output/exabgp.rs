@@ -7,6 +7,7 @@ use std::future::pending;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail};
+use floodwatch_model::mitigation::Action;
 use floodwatch_model::time::Epoch;
 use futures_util::{SinkExt, StreamExt};
 use ipnet::IpNet;
@@ -16,7 +17,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::{Down, Kept, Refused};
 use crate::event::{Ending, News, Route};
 use crate::flowspec::{Match, Protocol, TcpFlags};
-use crate::relay::{Connection, DONE, DOWN, ERROR, KEPT, Line, connection};
+use crate::relay::{Connection, DONE, DOWN, ERROR, HERE, KEPT, Line, NAMED_BLACKHOLE, connection};
 use crate::rules::{Community, Peering};
 
 type Request = (Line, oneshot::Sender<Result<String>>);
@@ -78,13 +79,17 @@ impl ExaBgp {
             let list: Vec<_> = list.into_iter().map(Community::to_string).collect();
             attributes.extend((!list.is_empty()).then(|| format!("{keyword} [ {} ]", list.join(" "))));
         }
-        Line {
+        let mut line = Line {
             epoch: cause.epoch,
             neighbor: self.peering.neighbor,
             announce,
             what,
             attributes: attributes.join(" "),
+        };
+        if measure.action == Action::Blackhole && !line.is_blackhole() {
+            line.attributes += NAMED_BLACKHOLE;
         }
+        line
     }
 }
 
@@ -121,14 +126,17 @@ fn flow(prefix: IpNet, filter: Match) -> String {
 async fn converse(socket: PathBuf, mut requests: mpsc::Receiver<Request>, on_reset: impl Fn()) {
     let mut relay: Option<Connection> = None;
     loop {
-        let hung_up = async {
+        let unprompted = async {
             match &mut relay {
-                Some(relay) => _ = relay.next().await,
+                Some(relay) => relay.next().await.and_then(Result::ok),
                 None => pending().await,
             }
         };
         let is_lost = tokio::select! {
-            () = hung_up => true,
+            text = unprompted => match &mut relay {
+                Some(relay) if text.as_deref() == Some(HERE) => relay.send(HERE).await.is_err(),
+                _ => true,
+            },
             request = requests.recv() => {
                 let Some((line, mut reply)) = request else { return };
                 let was_connected = relay.is_some();
@@ -161,5 +169,11 @@ async fn ask(socket: &Path, relay: &mut Option<Connection>, line: &Line) -> Resu
         }
     };
     relay.send(line.to_string()).await?;
-    Ok(relay.next().await.context("the relay hung up: if it is from before 0.4, restart ExaBGP")??)
+    loop {
+        let text =
+            relay.next().await.context("the relay hung up: if it is from before 0.4, restart ExaBGP")??;
+        if text != HERE {
+            return Ok(text);
+        }
+    }
 }

@@ -181,6 +181,7 @@ impl Plan {
             self.set_claim(&victim, Some(claim), &Reason::default());
         }
         self.outlets.values_mut().for_each(|outlet| outlet.table.forget_attacks(region, &mut self.effects));
+        self.effects.forget_attacks(region);
     }
 
     /// What the regions read now. Call it at least once a second, for the holds to run at full speed. They stand

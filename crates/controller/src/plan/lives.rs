@@ -9,9 +9,10 @@ use floodwatch_model::time::Epoch;
 use super::Plan;
 use super::claims::{absorb, larger};
 use super::decide::{self, Decision, Place};
-use super::route::Reason;
+use super::route::{Reason, Source};
 use crate::event::Route;
-use crate::state::{Claim, Phase, Victim};
+use crate::rules::overlaps;
+use crate::state::{Claim, Phase, Sent, Victim};
 
 /// Of one victim's unseen attacks with different vectors, so many are remembered to be swept.
 const MOST_UNSEEN: usize = 64;
@@ -68,7 +69,9 @@ impl Plan {
         let (mut needed, mut kept) = (Vec::<Claim>::new(), BTreeSet::new());
         for attack in attacks {
             let attack = Claim { phase: Phase::Held(Duration::ZERO), earlier: Vec::new(), ..attack.clone() };
-            let places = decide::for_attack(victim, &attack, &self.rules, &self.orders).wants.into_keys();
+            let mut decision = decide::for_attack(victim, &attack, &self.rules, &self.orders);
+            self.keep_narrower(victim, &mut decision);
+            let places = decision.wants.into_keys();
             let count = kept.len();
             kept.extend(places.filter(|place| self.is_placed(place)));
             let is_alike = |own: &Claim| {
@@ -81,6 +84,33 @@ impl Plan {
             }
         }
         needed
+    }
+
+    /// Where new rules would widen a route, a hold keeps the one that the victim has.
+    pub(super) fn keep_narrower(&self, victim: &Victim, decision: &mut Decision) {
+        let asked = self.asked.get(&Source::Victim(victim.clone())).map_or(&[][..], |own| &own.places);
+        let mut narrower = Vec::new();
+        for ((output, wide, measure), want) in decision.wants.iter().filter(|(_, want)| want.only_keeps) {
+            let inside = self.outlets.get(output).into_iter().flat_map(|own| own.table.placed_inside(*wide));
+            for (Sent { route, ending, .. }, is_ordered) in inside {
+                let has_asked = |(name, target, own): &Place| {
+                    (name, *target, own.action) == (output, route.target, measure.action)
+                };
+                // Who asked for it is not saved.
+                let had_asked = self.is_restoring
+                    && !is_ordered
+                    && ending.is_none()
+                    && route.measure.action == measure.action
+                    && overlaps(route.target.prefix, victim.net)
+                    && want.attack.as_ref().is_none_or(|id| route.attacks.contains(id));
+                if had_asked || asked.iter().any(has_asked) {
+                    narrower.push(((output.clone(), route.target, *measure), want.clone()));
+                }
+            }
+        }
+        for (place, want) in narrower {
+            decision.wants.entry(place).or_insert(want);
+        }
     }
 
     fn is_placed(&self, (output, target, measure): &Place) -> bool {
@@ -106,8 +136,9 @@ impl Plan {
         let Some(claim) = self.claims.get(victim).cloned() else { return };
         let (reason, mut next) = (Reason::over("its hold has ended"), None);
         if !matches!(claim.phase, Phase::Released(_)) {
-            let wants = decide::for_claim(victim, &claim, false, &self.rules, &self.orders).wants;
-            let had_routes = wants.keys().any(|place| self.is_placed(place));
+            let mut decision = decide::for_claim(victim, &claim, false, &self.rules, &self.orders);
+            self.keep_narrower(victim, &mut decision);
+            let had_routes = decision.wants.keys().any(|place| self.is_placed(place));
             for attack in unseen(&claim) {
                 self.withdraw_unless_wanted(decide::for_attack(victim, &attack, &self.rules, &[]), &reason);
             }

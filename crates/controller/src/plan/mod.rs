@@ -74,6 +74,8 @@ pub struct Plan {
     catches_up_until: Option<Mono>,
     /// Whether it has yet to catch up for the first time.
     is_starting: bool,
+    /// Whether it has yet to find out whose the saved routes are.
+    is_restoring: bool,
     /// Since when the cluster has told of verdicts that the plan has not acted on.
     behind_since: Option<Mono>,
     reviewed: Option<Mono>,
@@ -100,7 +102,8 @@ struct Asked {
 
 impl Plan {
     pub fn new(now: Now, controller: SmolStr, mut rules: Rules, state: State) -> Result<Self> {
-        let State { claims, calms, routes, marks, orders, last_order, customers, skew_ms, past } = state;
+        let State { claims, calms, routes, marks, orders, last_order, customers, skew_ms, past, is_damaged } =
+            state;
         check_no_orphans(&rules, routes.iter().map(|((output, _), sent)| (output, sent)))?;
         rules.policies.set_list(&customers);
         let outlets = rules.profiles.iter().map(|(name, profile)| {
@@ -123,9 +126,10 @@ impl Plan {
             removed: BTreeMap::new(),
             unconfirmed: BTreeSet::new(),
             held_up: BTreeMap::new(),
-            sweep: Trail::new(None, Start::Next),
+            sweep: Trail::new(None, if is_damaged { Start::First } else { Start::Next }),
             catches_up_until: None,
             is_starting: true,
+            is_restoring: true,
             behind_since: Some(now.mono),
             reviewed: None,
             tickets: 0,
@@ -153,7 +157,9 @@ impl Plan {
                 None => plan.effects.facts.push(Fact::Route(output, target, None)),
             }
         }
-        plan.outlets.values_mut().for_each(|outlet| outlet.table.narrow(&mut plan.effects));
+        // What a hold keeps depends on what is in force.
+        plan.decide_all(&Reason::default());
+        plan.is_restoring = false;
         plan.expire_orders();
         for ((reader, region), mark) in marks {
             match reader.as_ref().map(|name| plan.outlets.get_mut(name).and_then(|own| own.reports.as_mut()))
@@ -328,6 +334,7 @@ impl Plan {
         let decided =
             claim.map(|claim| decide::for_claim(victim, claim, is_acting, &self.rules, &self.orders));
         let mut decision = decided.unwrap_or_default();
+        self.keep_narrower(victim, &mut decision);
         let set = if victim.is_confirmed { &mut self.attacked } else { &mut self.unconfirmed };
         _ = if open.is_some() { set.insert(victim.clone()) } else { set.remove(victim) };
         decision.notes.retain(|_| is_acting);

@@ -143,7 +143,7 @@ pub struct Entry {
     /// Whether the output cannot have it, unless by the try that is under way.
     pub is_untouched: bool,
     /// Whether a hold keeps a diversion that is not in force as such: an order has put a blackhole in its place, or
-    /// it is what is left of a wider one.
+    /// it is what is left of a wider one. So too for a rule that is narrowed, or gets another rate.
     pub covers_diversion: bool,
     /// Whether it must make room, though it is wanted.
     pub is_displaced: bool,
@@ -168,20 +168,24 @@ impl Entry {
     }
 
     fn asks(&self, measure: Measure, want: &Want) -> bool {
-        !want.only_keeps || (self.covers_diversion && measure.action == Action::Divert)
+        !want.only_keeps || (self.covers_diversion && measure.action != Action::Blackhole)
     }
 
     /// Call it after each change, before what is sent follows the wants.
     pub fn note_cover(&mut self) {
         let is_for_victim = |(source, measure): &(Source, Measure)| {
-            matches!(source, Source::Victim(_)) && measure.action == Action::Divert
+            matches!(source, Source::Victim(_)) && measure.action != Action::Blackhole
         };
-        if self.has_place()
-            && self.sent.as_ref().is_some_and(|sent| sent.route.measure.action == Action::Divert)
-        {
-            self.covers_diversion = self.best().is_some_and(|(measure, want)| {
-                want.rank.class == Class::Ordered && measure.action == Action::Blackhole
-            });
+        match self.sent.as_ref().filter(|_| self.has_place()).map(|sent| sent.route.measure) {
+            Some(Measure { action: Action::Divert, .. }) => {
+                self.covers_diversion = self.best().is_some_and(|(measure, want)| {
+                    want.rank.class == Class::Ordered && measure.action == Action::Blackhole
+                });
+            }
+            Some(rule @ Measure { action: Action::Flowspec, .. }) => {
+                self.covers_diversion &= self.best().is_some_and(|(measure, _)| measure != rule);
+            }
+            _ => {}
         }
         self.covers_diversion &= self.wants.keys().any(is_for_victim);
         self.sent.iter_mut().for_each(|sent| sent.covers_diversion = self.covers_diversion);

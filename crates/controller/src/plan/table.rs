@@ -22,7 +22,7 @@ use smol_str::SmolStr;
 
 use super::effects::Effects;
 use super::outlet::Failure;
-use super::route::{Entry, Rank, Reason, Retry, Source, Told, Urgency, Want};
+use super::route::{Class, Entry, Rank, Reason, Retry, Source, Told, Urgency, Want};
 use crate::event::{Cause, Ending, Event, Measure, News, Route, Target, rule};
 use crate::rules::Profile;
 use crate::state::{Fact, Sent};
@@ -115,22 +115,33 @@ impl Table {
     pub fn has(&self, target: Target, measure: Measure) -> bool {
         self.entries.get(&target).is_some_and(|(entry, _)| {
             let is_sent = entry.sent.as_ref().is_some_and(|sent| sent.route.measure == measure);
-            (entry.has_place() && is_sent) || (entry.covers_diversion && measure.action == Action::Divert)
+            (entry.has_place() && is_sent) || (entry.covers_diversion && measure.action != Action::Blackhole)
         })
     }
 
-    /// After a change of the rules: a hold keeps what is still permitted of a diversion that must go.
+    /// The routes that have a place inside `wide`, or the rules that match what it does. Each with whether it is ordered.
+    pub fn placed_inside(&self, wide: Target) -> impl Iterator<Item = (&Sent, bool)> {
+        let is_ordered = |entry: &Entry| entry.rank().is_some_and(|rank| rank.class == Class::Ordered);
+        let placed = self.inside(wide).filter(|(_, entry)| entry.has_place());
+        placed.filter_map(move |(_, entry)| Some((entry.sent.as_ref()?, is_ordered(entry))))
+    }
+
+    fn inside(&self, wide: Target) -> impl Iterator<Item = (Target, &Entry)> {
+        let all = self.entries.range(wide..).map(|(target, (entry, _))| (*target, entry));
+        all.take_while(move |(own, _)| wide.prefix.contains(&own.prefix))
+            .filter(move |(own, _)| own.filter == wide.filter)
+    }
+
+    /// After a change of the rules: a hold keeps what is still permitted of a diversion or a rule that must go, and a
+    /// rule takes its new rate.
     pub fn narrow(&mut self, effects: &mut Effects) {
-        let leaving =
-            self.budgets[0].leaving.iter().filter_map(|target| self.entries[target].0.sent.as_ref());
+        let leaving = self.budgets.iter().flat_map(|budget| &budget.leaving).map(|own| &self.entries[own].0);
+        let leaving = leaving.filter(|entry| !entry.is_displaced).filter_map(|entry| entry.sent.as_ref());
         let leaving = leaving
-            .filter(|sent| sent.route.measure.action == Action::Divert && !sent.route.attacks.is_empty());
+            .filter(|sent| sent.route.measure.action != Action::Blackhole && !sent.route.attacks.is_empty());
         for wide in Vec::from_iter(leaving.map(|sent| sent.route.target)) {
-            let inside = self.entries.range(wide..).map(|(target, _)| *target);
-            let inside = inside.take_while(|own| wide.prefix.contains(&own.prefix));
-            for target in
-                Vec::from_iter(inside.filter(|own| own.prefix != wide.prefix && own.filter.is_none()))
-            {
+            let inside = self.inside(wide).map(|(target, _)| target);
+            for target in Vec::from_iter(inside.filter(|own| *own != wide || own.filter.is_some())) {
                 self.change(target, effects, |entry| entry.covers_diversion = true);
             }
         }

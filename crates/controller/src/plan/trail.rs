@@ -17,6 +17,8 @@ const MOST_KEPT: usize = 1_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Start {
+    /// With each region's first verdict.
+    First,
     /// After the verdict that is the latest at its first start. A region that is added later is read whole.
     Next,
     /// With that verdict.
@@ -75,6 +77,7 @@ impl Trail {
             let owed_after = self.regions.get(region).map_or(u64::MAX, |lane| lane.mark.done);
             let done = match self.start {
                 _ if is_added => 0,
+                Start::First => 0,
                 Start::Next => seq,
                 Start::Latest | Start::AlwaysLatest => seq.saturating_sub(1),
             };
@@ -128,7 +131,7 @@ impl Trail {
         }
     }
 
-    /// Has it start afresh from the region's latest verdict, or from the first that it was still owed.
+    /// Has it start afresh, or from the first verdict that it was still owed if that is earlier.
     pub fn rewind(&mut self, region: &RegionName, effects: &mut Effects) {
         let done =
             self.regions.get(region).filter(|_| self.start != Start::AlwaysLatest).map(|lane| lane.mark.done);

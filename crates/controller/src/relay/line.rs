@@ -9,6 +9,9 @@ use anyhow::{Context, Result};
 use floodwatch_model::time::Epoch;
 use ipnet::IpNet;
 
+/// Ends the attributes of a blackhole that lacks the usual community. ExaBGP sends no peer a route's name.
+pub const NAMED_BLACKHOLE: &str = " name blackhole";
+
 /// `v1 EPOCH [neighbor ADDRESS] announce WHAT ATTRIBUTES`, or the same with `withdraw`. A relay of 0.3, which runs
 /// until ExaBGP restarts, understands a plain route with no neighbor.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,9 +26,10 @@ pub struct Line {
 }
 
 impl Line {
-    /// By the community of RFC 7999.
-    fn is_blackhole(&self) -> bool {
-        self.attributes.split(' ').any(|word| word == "65535:666")
+    /// By the community of RFC 7999, or by its name.
+    pub fn is_blackhole(&self) -> bool {
+        self.attributes.ends_with(NAMED_BLACKHOLE)
+            || self.attributes.split(' ').any(|word| word == "65535:666")
     }
 
     /// As ExaBGP names it.
@@ -185,6 +189,21 @@ mod tests {
             let last = fence.pass(Controller { number, process: Some(1) }, &line).pop().unwrap();
             assert_eq!(last.announce.then_some(&*last.attributes), expected);
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "the diversion replaces the blackhole")]
+    fn known_bug_an_output_for_all_neighbors_overwrites_the_blackhole_of_one_that_names_its_own() {
+        let mut fence = Fence::default();
+        let mut pass =
+            |number, text: &str| fence.pass(Controller { number, process: Some(1) }, &text.parse().unwrap());
+        pass(1, "v1 7 neighbor 192.0.2.1 announce route 203.0.113.0/24 next-hop 192.0.2.99 name blackhole");
+        let lines = pass(2, "v1 7 announce route 203.0.113.0/24 next-hop 192.0.2.66");
+        let reaches_it = |line: &&Line| line.neighbor.is_none_or(|own| own.to_string() == "192.0.2.1");
+        assert!(
+            lines.iter().rfind(reaches_it).is_none_or(Line::is_blackhole),
+            "the diversion replaces the blackhole"
+        );
     }
 
     #[test]

@@ -13,6 +13,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use floodwatch_model::time::Epoch;
 use futures_util::{SinkExt, StreamExt, stream};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, stdin, stdout};
 use tokio::net::{UnixListener, UnixStream};
@@ -20,14 +21,16 @@ use tokio::sync::{Mutex, mpsc, watch};
 use tokio::time::{sleep, timeout};
 use tokio_util::codec::{Framed, LinesCodec};
 
-pub use self::line::Line;
 use self::line::{Controller, Fence};
+pub use self::line::{Line, NAMED_BLACKHOLE};
 use self::sessions::{ABOUT_FAMILIES, ABOUT_SESSIONS, Sessions};
 
 const MAX_LINE_BYTES: usize = 4_096;
 const MAX_CONTROLLERS: usize = 64;
 /// ExaBGP answers within milliseconds, or not at all.
 const ANSWER_WITHIN: Duration = Duration::from_millis(500);
+/// A controller that takes longer to say that it is there is paused, and counts as gone.
+const HERE_WITHIN: Duration = Duration::from_secs(3);
 const ASK_EVERY: Duration = Duration::from_secs(1);
 
 /// ExaBGP's own answers.
@@ -37,6 +40,8 @@ pub const ERROR: &str = "error";
 pub const DOWN: &str = "down";
 /// Another controller wants the route for a newer attack, so it is not withdrawn.
 pub const KEPT: &str = "kept";
+/// The relay asks this unprompted. Any line answers it, and an idle controller says the same word.
+pub const HERE: &str = "here";
 
 /// A [`Line`] goes one way, and one of those answers comes back.
 pub type Connection = Framed<UnixStream, LinesCodec>;
@@ -49,6 +54,7 @@ pub fn connection(stream: UnixStream) -> Connection {
 pub async fn run(socket: &Path) -> Result<()> {
     let listener = listen(socket).await.with_context(|| format!("cannot listen on {}", socket.display()))?;
     let ((answer, answers), changes) = (mpsc::channel(1), watch::Sender::new(()));
+    let roll_calls = watch::Sender::new(());
     let (sessions, announcing_since) = (RefCell::default(), Cell::new(Instant::now()));
     let exabgp = Mutex::new(ExaBgp {
         answers,
@@ -66,7 +72,9 @@ pub async fn run(socket: &Path) -> Result<()> {
             // A process in another namespace reads as 0.
             let process = stream.peer_cred().ok().and_then(|peer| peer.pid()).filter(|&pid| pid != 0);
             let sender = Controller { number, process };
-            if let Err(error) = serve(connection(stream), sender, &exabgp, changes.subscribe()).await {
+            if let Err(error) =
+                serve(connection(stream), sender, &exabgp, changes.subscribe(), &roll_calls).await
+            {
                 tracing::warn!("dropped a controller: {error:#}");
             }
             exabgp.lock().await.fence.on_gone(sender);
@@ -121,17 +129,31 @@ async fn serve(
     sender: Controller,
     exabgp: &Mutex<ExaBgp<'_>>,
     mut changes: watch::Receiver<()>,
+    roll_calls: &watch::Sender<()>,
 ) -> Result<()> {
+    let mut called = roll_calls.subscribe();
     loop {
         let text = tokio::select! {
             biased;
             _ = changes.changed() => None,
             text = controller.next() => text.transpose()?,
+            _ = called.changed() => {
+                controller.send(HERE).await?;
+                timeout(HERE_WITHIN, controller.next()).await.context("it does not answer")?.transpose()?
+            }
         };
         let Some(text) = text else { return Ok(()) };
+        if text == HERE {
+            continue;
+        }
         // Answers do not say what they answer, so one line is in flight at a time.
-        let line = text.parse()?;
+        let line: Line = text.parse()?;
         let answer = exabgp.lock().await.obey(sender, &line).await?;
+        // A budget or a rule yields only to a controller that is there to change its mind.
+        if answer == KEPT && line.epoch == Epoch(0) {
+            roll_calls.send_replace(());
+            called.mark_unchanged();
+        }
         controller.send(answer).await?;
     }
 }

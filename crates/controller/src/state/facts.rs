@@ -195,6 +195,7 @@ pub enum Fact {
     Orders(Vec<Order>),
     /// The highest `id` of an order that has been read.
     LastOrder(u64),
+    /// It replaces one that differs only in its attacks.
     Past(Arc<Diversion>),
     Customers(Customers),
     /// By how many milliseconds the cluster's time is ahead of this machine's.
@@ -212,9 +213,22 @@ pub struct State {
     pub customers: Customers,
     pub skew_ms: Option<i64>,
     pub past: std::collections::VecDeque<Arc<Diversion>>,
+    /// Whether facts were lost from the file that it was read from.
+    pub is_damaged: bool,
 }
 
 impl State {
+    /// Any route may have been lost with them, so all that the ledger holds counts as done unseen.
+    pub fn note_damage(&mut self) {
+        (self.is_damaged, self.last_order) = (true, Some(0));
+        for claim in self.claims.values_mut() {
+            claim.is_unseen = true;
+            claim.earlier.iter_mut().for_each(|earlier| earlier.is_unseen = true);
+        }
+        let own = self.marks.iter_mut().filter(|((reader, _), _)| reader.is_none());
+        own.for_each(|(_, mark)| mark.done = 0);
+    }
+
     pub fn apply(&mut self, fact: Fact) {
         fn set<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, value: Option<V>) {
             _ = match value {
@@ -232,7 +246,15 @@ impl State {
             Fact::Customers(customers) => self.customers = customers,
             Fact::Skew(skew_ms) => self.skew_ms = Some(skew_ms),
             Fact::Past(diversion) => {
-                self.past.push_back(diversion);
+                let is_same = |own: &&mut Arc<Diversion>| {
+                    (own.withdrawn_ms, own.prefix) == (diversion.withdrawn_ms, diversion.prefix)
+                        && *diversion
+                            == Diversion { attacks: diversion.attacks.clone(), ..Diversion::clone(own) }
+                };
+                match self.past.iter_mut().find(is_same) {
+                    Some(known) => *known = diversion,
+                    None => self.past.push_back(diversion),
+                }
                 self.past.drain(..self.past.len().saturating_sub(MOST_PAST));
             }
         }

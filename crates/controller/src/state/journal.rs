@@ -2,22 +2,26 @@
 //! or not at all.
 //!
 //! A thread of its own writes it, so a slow or full disk delays no decision. When the file has doubled, or a
-//! write has failed, that thread writes it anew from its own copy of the state.
+//! write has failed, that thread writes it anew from its own copy of the state. Space is set aside beyond
+//! its end, so that lines can still be added when others have filled the disk.
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError, TrySendError};
 use std::time::{Duration, Instant};
 use std::{iter, mem, thread};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use floodwatch_config::replace_durably;
+use nix::fcntl::{FallocateFlags, fallocate};
+use serde_json::Value;
 use tokio::sync::watch;
 
 use super::facts::{Fact, State};
-use crate::event::News;
 
+const VERSION: u64 = 3;
 const HEADER: &str = "{\"version\":3}\n";
 /// Its lines are bare facts.
 const HEADER_2: &str = "{\"version\":2}\n";
@@ -27,38 +31,34 @@ const QUEUE: usize = 4_096;
 /// About a gigabyte. Only a disk that hangs for days lets so many wait.
 const MOST_WAITING: usize = 4_000_000;
 const SMALLEST_REWRITE_BYTES: usize = 1 << 20;
+/// Beyond that. Some ten thousand attacks, or hours of holds.
+const RESERVE_BYTES: usize = 16 << 20;
 const RETRY_EVERY: Duration = Duration::from_secs(1);
 
-/// A last line without its end was cut off by a crash, and nothing was done on its word. The error for a damaged
-/// line lists the routes of the sound ones, for a person to withdraw.
+/// A last line without its end was cut off by a crash, and nothing was done on its word. Any other that is not sound is
+/// damage.
 pub fn read(path: &Path) -> Result<State> {
     let (mut file, mut line) = (BufReader::new(File::open(path)?), Vec::new());
     file.read_until(b'\n', &mut line)?;
-    let has_sums = line == HEADER.as_bytes();
-    ensure!(
-        has_sums || line == HEADER_2.as_bytes(),
-        "it is damaged, or a later release wrote it: upgrade Floodwatch"
-    );
-    let (mut state, mut damaged) = (State::default(), None);
-    for number in 2.. {
+    let version = serde_json::from_slice::<Value>(&line).ok().and_then(|header| header["version"].as_u64());
+    ensure!(version <= Some(VERSION), "a later release wrote it: upgrade Floodwatch");
+    let has_sums = line != HEADER_2.as_bytes();
+    let (mut state, mut is_damaged) = (State::default(), has_sums && line != HEADER.as_bytes());
+    loop {
         line.clear();
         file.read_until(b'\n', &mut line)?;
         let Some((&end, text)) = line.split_last() else { break };
-        let json = if has_sums { checked(text) } else { Some(text) };
+        let json = checked(text).or((!has_sums).then_some(text));
         match (json.and_then(|json| serde_json::from_slice::<Vec<Fact>>(json).ok()), end) {
             (Some(facts), b'\n') => facts.into_iter().for_each(|fact| state.apply(fact)),
-            (None, b'\n') | (Some(_), _) => damaged = damaged.or(Some(number)),
+            (None, b'\n') | (Some(_), _) => is_damaged = true,
             (None, _) => {}
         }
     }
-    let Some(number) = damaged else { return Ok(state) };
-    let routes = state.routes.iter().filter(|(_, sent)| sent.may_be_in_force());
-    let routes =
-        routes.map(|((output, _), sent)| format!("{} at {output}", News::Announce(sent.route.clone())));
-    bail!(
-        "line {number} is damaged. The other lines have these in force: [{}]",
-        Vec::from_iter(routes).join("; ")
-    )
+    if is_damaged {
+        state.note_damage();
+    }
+    Ok(state)
 }
 
 fn checked(line: &[u8]) -> Option<&[u8]> {
@@ -135,11 +135,12 @@ impl Writer {
         loop {
             let (count, lines) = (batch.len() as u64, lines(batch.iter()));
             batch.drain(..).flatten().for_each(|fact| self.state.apply(fact));
-            let outcome = match self.file.take().filter(|_| lines.len() <= self.room) {
-                Some(file) => Some(self.append(file, &lines)),
-                None if self.tried.is_none_or(|tried| tried.elapsed() >= RETRY_EVERY) => Some(self.rewrite()),
-                None => None,
-            };
+            let mut outcome = self.file.take().map(|file| self.append(file, &lines));
+            let is_due = self.file.is_none() || self.room == 0;
+            if is_due && self.tried.is_none_or(|tried| tried.elapsed() >= RETRY_EVERY) {
+                let rewritten = self.rewrite();
+                outcome = outcome.filter(|_| rewritten.is_err() && self.file.is_some()).or(Some(rewritten));
+            }
             if self.file.is_some() {
                 on_written.take().into_iter().for_each(|call| call());
             }
@@ -169,17 +170,28 @@ impl Writer {
             let written = file.write_all(lines).and_then(|()| file.sync_data());
             written.with_context(|| format!("cannot write {}", self.path.display()))?;
         }
-        (self.file, self.room) = (Some(file), self.room - lines.len());
+        (self.file, self.room) = (Some(file), self.room.saturating_sub(lines.len()));
         Ok(())
     }
 
     fn rewrite(&mut self) -> Result<()> {
         self.tried = Some(Instant::now());
         let text = [HEADER.as_bytes(), &lines(self.state.clone().into_facts().map(|fact| [fact]))].concat();
-        replace_durably(&self.path, &text)?;
+        let replaced = replace_durably(&self.path, &text);
+        // It can fail after the old file has lost its name.
+        self.file.take_if(|old| !old.metadata().is_ok_and(|found| found.nlink() > 0));
+        replaced?;
+        self.file = None;
         let file = File::options().append(true).open(&self.path);
-        self.file = Some(file.with_context(|| format!("cannot write {}", self.path.display()))?);
+        let file = self.file.insert(file.with_context(|| format!("cannot write {}", self.path.display()))?);
         (self.room, self.tried) = (text.len().max(SMALLEST_REWRITE_BYTES), None);
+        // Not every file system can, and the file is sound without it.
+        _ = fallocate(
+            file,
+            FallocateFlags::FALLOC_FL_KEEP_SIZE,
+            0,
+            (text.len() + self.room + RESERVE_BYTES) as i64,
+        );
         Ok(())
     }
 }
@@ -191,4 +203,28 @@ fn lines(changes: impl Iterator<Item = impl serde::Serialize>) -> Vec<u8> {
         text.extend([sum(&json).as_bytes(), &json, b"]\n"].concat());
     }
     text
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn changes_are_saved_in_space_set_aside_while_no_new_file_can_be_made() {
+        let parent = tempfile::tempdir().unwrap();
+        let [folder, moved] = ["state", "moved"].map(|name| parent.path().join(name));
+        std::fs::create_dir(&folder).unwrap();
+        let mut journal = Journal::start(folder.join("file"), State::default(), || {}).unwrap();
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let mut save = |facts| {
+            let change = journal.write(facts).unwrap();
+            runtime.block_on(journal.progress().wait_for(|progress| progress.changes == change)).unwrap();
+        };
+        save(vec![Fact::LastOrder(1)]);
+        assert!(std::fs::metadata(folder.join("file")).unwrap().blocks() * 512 > RESERVE_BYTES as u64);
+        std::fs::rename(&folder, &moved).unwrap();
+        save(vec![Fact::LastOrder(2); SMALLEST_REWRITE_BYTES / 10]);
+        save(vec![Fact::LastOrder(3)]);
+        assert_eq!(read(&moved.join("file")).unwrap().last_order, Some(3));
+    }
 }

@@ -41,14 +41,23 @@ impl StateDir {
         Ok(Self { path: path.to_owned(), _lock: lock })
     }
 
-    /// No file is a first start. A damaged one is an error, since it may list routes that are in force.
+    /// No file is a first start. Of a damaged one the sound lines count, and a copy is kept.
     pub fn load(&self, rules: &Rules) -> Result<State> {
         let unusable = |path: &Path| {
             format!("cannot use {}; to start afresh, withdraw its routes and delete it", path.display())
         };
         let path = self.path.join(FILE);
         if path.try_exists().with_context(|| unusable(&path))? {
-            return journal::read(&path).with_context(|| unusable(&path));
+            let state = journal::read(&path).with_context(|| unusable(&path))?;
+            if state.is_damaged {
+                _ = fs::copy(&path, path.with_extension("jsonl.damaged"));
+                tracing::error!(
+                    "{} is damaged. What the ledger's attacks and orders may have left in force is withdrawn after a \
+                     hold, but look for routes of unconfirmed floods or of former rules at the receivers",
+                    path.display()
+                );
+            }
+            return Ok(state);
         }
         let mut state = State::default();
         for path in self.old_files()? {
@@ -122,7 +131,7 @@ mod tests {
             load(FILE, VERSION_2.as_bytes()).unwrap();
         let counts = [claims.len(), calms.len(), routes.len(), marks.len(), orders.len(), past.len()];
         assert!(!counts.contains(&0), "{counts:?}");
-        assert!(load(FILE, VERSION_2.replacen("claim", "clam", 1).as_bytes()).is_err());
+        assert!(load(FILE, VERSION_2.replacen("claim", "clam", 1).as_bytes()).unwrap().is_damaged);
     }
 
     #[test]
@@ -144,8 +153,11 @@ mod tests {
             let mut text = VERSION_3.as_bytes().to_vec();
             text[at] ^= 1 << (at % 8);
             fs::write(dir.path().join(FILE), text).unwrap();
-            assert!(journal::read(&dir.path().join(FILE)).is_err(), "byte {at}");
+            let state = journal::read(&dir.path().join(FILE)).unwrap();
+            assert!(state.is_damaged, "byte {at}");
+            assert!(state.routes.keys().all(|key| routes.contains_key(key)), "byte {at}");
         }
+        assert!(load(FILE, VERSION_3.replacen(":3}", ":4}", 1).as_bytes()).is_err());
     }
 
     proptest! {

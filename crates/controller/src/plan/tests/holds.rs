@@ -192,13 +192,43 @@ fn a_withdrawal_from_before_a_crash_spares_a_victim_that_is_under_attack_again()
 }
 
 #[test]
-#[should_panic(expected = "the hold was cut short")]
-fn known_bug_a_reload_that_would_widen_a_held_route_withdraws_it() {
-    let mut rig = Rig::new("never = ['10.0.1.0/28']");
-    let attack = rig.begin("10.0.1.200");
-    rig.end(&attack);
-    rig.has(&["10.0.1.128/25"]);
-    rig.reload("");
-    rig.settle();
-    assert!(!rig.in_force.is_empty(), "the hold was cut short");
+fn rules_that_would_widen_a_held_route_leave_it_for_the_rest_of_its_hold() {
+    for is_reloaded in [true, false] {
+        let mut rig = Rig::new("never = ['10.0.1.0/28']");
+        let attack = rig.begin("10.0.1.200");
+        rig.end(&attack);
+        rig.wait(5);
+        rig.plan.set_rules(super::rig::rules("")).unwrap();
+        if is_reloaded {
+            rig.settle();
+        }
+        rig.restart();
+        rig.wait(3);
+        rig.has(&["10.0.1.128/25"]);
+        rig.wait(3);
+        rig.has(&[]);
+    }
+}
+
+#[test]
+fn a_held_rule_takes_its_new_rate_for_the_rest_of_its_hold() {
+    let bgp = "[output.out]\nkind = 'exabgp'\nsocket = 's'\nflowspec = {}";
+    for output in ["", bgp] {
+        let text = |bps| {
+            let output = output.replace("flowspec", "actions = ['flowspec']\nflowspec");
+            format!("[[policy]]\naction = 'flowspec'\nbroad = true\nrate_bps = {bps}\n{output}")
+        };
+        let [mut rig, expected] = ["1e6", "2e6"].map(|bps| {
+            let mut rig = Rig::new(&text(bps));
+            let attack = rig.begin("10.0.1.7");
+            rig.end(&attack);
+            rig
+        });
+        rig.wait(5);
+        rig.reload(&text("2e6"));
+        rig.wait(3);
+        assert!(!rig.in_force.is_empty() && rig.in_force == expected.in_force, "{:?}", rig.in_force);
+        rig.wait(3);
+        rig.has(&[]);
+    }
 }

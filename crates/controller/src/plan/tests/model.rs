@@ -3,7 +3,7 @@
 //!
 //! - An open attack gets what it has earned by its own size, routers and confirmation.
 //! - An ended attack keeps what it had earned and has been in force since, until its victim's hold is over. A
-//!   diversion outlasts an ordered blackhole of its prefix.
+//!   diversion outlasts an ordered blackhole of its prefix. Where new rules would widen a route, it keeps that.
 //! - A release takes away what the attacks before it had earned inside it.
 //! - Of a prefix's orders the newest that the rules accept counts, and goes before any policy.
 
@@ -264,8 +264,17 @@ impl Model {
         let (mut must, mut may) = (Vec::new(), Vec::new());
         for place in 0..self.attacks.len() {
             let mut earned = self.unreleased(&self.attacks[place]);
+            let Attack { id, victim, .. } = &self.attacks[place];
+            let is_open_on_it =
+                |own: &&Attack| own.hold_s.is_none() && (&own.id.region, own.victim) == (&id.region, *victim);
+            let widened = self.attacks.iter().find(is_open_on_it).map(|own| self.unreleased(own));
             let attack = &mut self.attacks[place];
             if attack.hold_s.is_some() {
+                let unwidened =
+                    earned.iter().filter(|route| !widened.iter().flatten().any(|own| own == *route));
+                let narrower = unwidened
+                    .filter(|(wide, _)| *wide == net("10.0.1.0/24") && attack.victim != net("10.0.1.7/32"));
+                earned.extend(Vec::from_iter(narrower.map(|&(_, action)| (net("10.0.1.128/25"), action))));
                 may.extend(earned.iter().filter(was_in_force).copied());
                 earned.retain(|route| attack.keeps.contains(route));
             }

@@ -346,3 +346,36 @@ fn the_end_of_an_order_does_not_use_up_the_key_of_a_released_attack() {
     rig.wait(11);
     assert_eq!((rig.count("release"), rig.in_force_by_key.len()), (2, 0));
 }
+
+#[test]
+fn whatever_damage_takes_from_the_state_a_route_lasts_its_hold_and_no_longer() {
+    for lost in 1..8 {
+        let mut rig = Rig::new("");
+        let attack = rig.begin("10.0.1.7");
+        rig.end(&attack);
+        rig.order(Divert, B);
+        rig.is_up = false;
+        (lost & 1 > 0).then(|| rig.saved.routes.clear());
+        (lost & 2 > 0).then(|| rig.saved.claims.clear());
+        (lost & 4 > 0).then(|| rig.saved.marks.clear());
+        rig.saved.note_damage();
+        rig.restart();
+        rig.wait(8);
+        rig.has(&[A, B]);
+        rig.wait(4);
+        rig.has(&[B]);
+    }
+}
+
+#[test]
+fn after_a_restore_no_withdrawn_route_names_an_id_that_may_be_used_again() {
+    let mut rig = Rig::new("");
+    let attack = rig.begin("10.0.1.7");
+    rig.end(&attack);
+    rig.wait(30);
+    rig.restore(0);
+    for _ in 0..2 {
+        assert!(rig.plan.diversions().iter().map(|own| own.attacks.len()).eq([0]));
+        rig.restart();
+    }
+}
