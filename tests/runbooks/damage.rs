@@ -66,6 +66,44 @@ fn damage_under_a_running_server_is_repaired() {
     site.alarm_after(&past);
 }
 
+/// Their ids, a page at a time.
+fn page_through_attacks(site: &Site) -> Option<Vec<String>> {
+    let (mut ids, mut before) = (Vec::new(), String::new());
+    loop {
+        let page: serde_json::Value = site.get(0, &format!("/v1/attacks?limit=1{before}"))?.json().ok()?;
+        ids.extend(page["attacks"].as_array()?.iter().map(|attack| attack["id"].to_string()));
+        let Some(next) = page["next"].as_str() else { return Some(ids) };
+        before = format!("&before={next}");
+    }
+}
+
+#[test]
+fn a_slot_that_every_server_loses_stops_no_start_no_backup_and_no_paging() {
+    let (mut site, past) = settled();
+    site.start(&TRIO);
+    site.alarm_after(&past);
+    let all = eventually("every attack", || page_through_attacks(&site));
+    // The end of the first attack.
+    let end = past.iter().position(|verdict| !verdict.ended.is_empty()).unwrap();
+    site.signal(&TRIO, Signal::SIGSTOP);
+    TRIO.iter().for_each(|&k| flip(&site, k, end));
+    site.signal(&TRIO, Signal::SIGCONT);
+    for k in TRIO {
+        _ = site.get(k, "/v1/regions/r0/verdicts");
+        wait_for("the damage to be noted", || site.metric(k, "disk_slots_missing") == Some(1.0));
+    }
+    wait_for("a backup", || {
+        floodwatch(site.path("."), "backup --config admin.toml holed.backup").status().unwrap().success()
+    });
+    site.start(&TRIO);
+    site.wait_until_reading(Status::Clear);
+
+    site.wipe(&TRIO);
+    assert!(site.ledger(0, "restore holed.backup", 0).contains("HOLE"));
+    site.start(&TRIO);
+    assert_eq!(eventually("the other attacks", || page_through_attacks(&site)), all[..all.len() - 1]);
+}
+
 #[test]
 fn when_no_member_can_read_its_files_none_starts_again_at_seq_1() {
     let (mut site, past) = settled();

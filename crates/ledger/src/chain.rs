@@ -72,6 +72,13 @@ impl Chain {
         self.set_checkpoint(checkpoint);
     }
 
+    /// The slot is gone from the disk, and may be from every other. A start must not need it.
+    pub fn on_damaged(&mut self, number: u64) {
+        if let Some(last) = self.checkpoint.as_ref().filter(|last| last.link.number < number) {
+            self.weight_since_checkpoint = CHECKPOINT_WEIGHT.max(last.state.len());
+        }
+    }
+
     /// Names the checkpoint to take now, if one is due. It is not due again until as much more has come.
     pub fn take_due_checkpoint(&mut self) -> Option<Link> {
         let is_due = match (&self.checkpoint, self.slots_per_checkpoint) {

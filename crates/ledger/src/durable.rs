@@ -62,8 +62,8 @@ impl Meta {
     }
 
     /// The disk has been given every slot up to this one, while its server was stopped.
-    pub fn fill_up_to(&mut self, number: u64) {
-        self.gaps.fill_up_to(number);
+    pub fn fill_up_to(&mut self, number: u64, but_for: &[Gap]) {
+        self.gaps.fill_up_to(number, but_for);
     }
 
     /// Declares members dead. The next recovery does not wait for them, unless this disk is an old copy.

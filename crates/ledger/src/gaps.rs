@@ -92,9 +92,12 @@ impl Gaps {
         self.seams.iter().any(|seam| seam.number == link.number && *seam != link)
     }
 
-    pub fn fill_up_to(&mut self, number: u64) {
+    pub fn fill_up_to(&mut self, number: u64, but_for: &[Gap]) {
+        let overlap = |a: &Gap, b: &Gap| Gap { first: a.first.max(b.first), last: a.last.min(b.last) };
+        let left: Vec<_> = but_for.iter().flat_map(|a| self.gaps.iter().map(|b| overlap(a, b))).collect();
         self.gaps.retain(|gap| gap.last.number > number);
         self.gaps.iter_mut().for_each(|gap| gap.first = gap.first.max(number + 1));
+        left.into_iter().for_each(|gap| self.add(gap));
         self.drop_settled();
     }
 
@@ -148,7 +151,9 @@ mod tests {
             .into_iter()
             .for_each(|g| gaps.add(g));
         assert_eq!(gaps.as_slice(), [gap(1, 6), gap(10, 29)]);
-        gaps.fill_up_to(15);
+        gaps.fill_up_to(15, &[gap(6, 10)]);
+        assert_eq!(gaps.as_slice(), [gap(6, 6), gap(10, 10), gap(16, 29)]);
+        gaps.fill_up_to(15, &[]);
         assert_eq!(gaps.as_slice(), [gap(16, 29)]);
     }
 

@@ -122,7 +122,7 @@ pub fn run(Command::Ledger(command): Command) -> Result<ExitCode> {
     let done = |result: Result<()>| result.map(|()| ExitCode::SUCCESS);
     match command {
         Ledger::Show(server) => history::show(&server.load()?),
-        Ledger::Backup { server, file } => done(history::backup(&server.load()?, &file)),
+        Ledger::Backup { server, file } => history::backup(&server.load()?, &file),
         Ledger::Restore { server, file } => recovery::restore(&server.load_to_write()?, &file),
         Ledger::Export { file, region, csv } => done(history::export(&file, region.as_ref(), csv)),
         Ledger::StartWithout { dead, change } => recovery::start_without(

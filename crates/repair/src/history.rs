@@ -48,11 +48,7 @@ pub fn print_what_is_left(store: &Store, stored: &Stored) -> Result<()> {
     let voted = stored.meta.as_ref().and_then(Meta::voted).map_or(0, Slot::number);
     let (readable, last) = (left.base().number, store.head().number.max(voted));
     print_heads(&left, readable.max(last));
-    store.scrub()?;
-    let mut holes = store.damaged();
-    holes.extend(stored.meta.iter().flat_map(Meta::missing));
-    holes.sort_by_key(|hole| hole.first);
-    for Gap { first, last } in holes.iter().filter(|hole| hole.first <= readable) {
+    for Gap { first, last } in store.holes()?.iter().filter(|hole| hole.first <= readable) {
         println!("HOLE: slots {first} to {} are not on this disk. {MEND}", last.number);
     }
     if readable < last {
@@ -80,7 +76,15 @@ fn print_table(heads: Vec<(RegionName, u64, Epoch, Ruling)>) {
     }
 }
 
-pub fn backup(config: &ServerConfig, path: &Path) -> Result<()> {
+/// Of a backup.
+pub fn print_holes(holes: &[Gap]) {
+    for Gap { first, last } in holes {
+        eprintln!("HOLE: slots {first} to {} are not in this backup", last.number);
+    }
+}
+
+/// It fails if the file has holes, which another server may be able to fill.
+pub fn backup(config: &ServerConfig, path: &Path) -> Result<ExitCode> {
     ensure!(!path.exists(), "{} exists already: choose another name", path.display());
     let disk = Disk::read(config)?;
     let write = || -> Result<u64> {
@@ -95,7 +99,9 @@ pub fn backup(config: &ServerConfig, path: &Path) -> Result<()> {
     };
     let count = write().with_context(|| format!("writing {}", path.display()))?;
     println!("wrote {count} verdicts to {}", path.display());
-    Ok(())
+    let holes = open_backup(path)?.holes;
+    print_holes(&holes);
+    Ok(if holes.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 pub fn open_backup(path: &Path) -> Result<Backup> {
@@ -152,6 +158,7 @@ impl From<Verdict> for Row {
 
 pub fn export(path: &Path, region: Option<&RegionName>, csv: bool) -> Result<()> {
     let mut backup = open_backup(path)?;
+    print_holes(&backup.holes);
     let is_other = |verdict: &Verdict| region.is_some_and(|region| *region != verdict.region);
     let mut verdicts = backup.verdicts()?.filter(|verdict| !verdict.as_ref().is_ok_and(is_other)).peekable();
     if let Some(region) = region {

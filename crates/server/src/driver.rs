@@ -210,6 +210,7 @@ impl Driver {
 
     fn publish(&mut self, feed: Arc<Feed>) {
         self.metrics.disk.slots_missing.set(self.node.slots_missing() as i64);
+        self.disk.store().on_lost(self.node.lost_slots());
         self.ingest.confirm_revision(feed.is_confirmed().then(|| feed.revision()));
         self.pulse.beat(trouble(&feed));
         let last = self.feeds.send_replace(Some(feed.clone()));

@@ -3,6 +3,9 @@
 //! Format 1 has each region's verdicts in order. Formats 2 and 3 have each slot as it is stored, followed by its
 //! verdicts as readers get them, so that `jq` reads either.
 //!
+//! Format 4 is written only for a history with holes. Its header lists them, and a checkpoint follows the header,
+//! since the slots alone no longer give the state.
+//!
 //! A stopped server's backup ends with the slot that it voted for, if any. That may have been shown, or never chosen,
 //! so it is marked, has no lines of verdicts, and counts only for a recovery.
 
@@ -13,9 +16,10 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use floodwatch_ledger::{LedgerId, Meta, Slot};
+use floodwatch_ledger::{Gap, LedgerId, Link, Meta, Slot};
 use floodwatch_model::names::{ClusterName, RegionName};
 use floodwatch_model::verdict::Verdict;
+use floodwatch_record::State;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +32,9 @@ use crate::index::records;
 
 const MAX_LINE_BYTES: u64 = 16 << 20;
 const SLOT_LINE: &[u8] = br#"{"slot":"#;
+const STATE_LINE: &[u8] = br#"{"state":"#;
+const STATE_BYTES_PER_LINE: usize = 1 << 20;
+const FORMAT_WITH_HOLES: u32 = 4;
 
 #[derive(Serialize, Deserialize)]
 struct Header {
@@ -35,6 +42,16 @@ struct Header {
     cluster: ClusterName,
     #[serde(skip_serializing_if = "Option::is_none")]
     ledger: Option<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    holes: Vec<Gap>,
+    /// The slot after which the lines of state were taken.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    checkpoint: Option<Link>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StateLine {
+    state: String,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -83,13 +100,13 @@ impl<W: Write> Writer<W> {
 
 impl Store {
     /// Writes every slot that is stored when it begins, and returns how many verdicts they hold. The server
-    /// may be running. It fails if a slot is missing or damaged.
+    /// may be running. It fails if a slot is missing or damaged, unless that is [lost](Self::lost).
     pub fn backup(&self, out: impl Write) -> Result<u64> {
-        self.write_backup(out, std::iter::empty())
+        self.write_backup(out, self.lost(), std::iter::empty())
     }
 
     /// The same for a stopped server, with all that a recovery on this disk would keep: the slots that were restored
-    /// past its head, and then its vote.
+    /// past its head, and then its vote. It goes past its holes.
     pub fn backup_for_recovery(&self, meta: Option<&Meta>, out: impl Write) -> Result<u64> {
         let mut last = self.head();
         let unconfirmed = std::iter::from_fn(|| {
@@ -97,7 +114,7 @@ impl Store {
                 self.archived(last.number + 1).into_iter().chain(meta.and_then(Meta::voted).cloned());
             candidates.find(|slot| slot.prev() == last).inspect(|slot| last = slot.link())
         });
-        self.write_backup(out, unconfirmed)
+        self.write_backup(out, self.holes()?, unconfirmed)
     }
 
     /// Whatever the archive has under this number, though the log may not vouch for it.
@@ -105,14 +122,38 @@ impl Store {
         self.0.archive.page(number..number + 1, Reading::Forwards).pop().flatten()
     }
 
-    fn write_backup(&self, out: impl Write, mut unconfirmed: impl Iterator<Item = Slot>) -> Result<u64> {
+    fn write_backup(
+        &self,
+        out: impl Write,
+        holes: Vec<Gap>,
+        mut unconfirmed: impl Iterator<Item = Slot>,
+    ) -> Result<u64> {
         let ledger = self.ledger().filter(|_| self.head().number > 0);
         let ledger = ledger.ok_or_else(|| StoreError::Missing(self.folder().path().into()))?;
         let (cluster, ledger) = (self.0.cluster.clone(), Some(ledger.to_string()));
-        let mut writer = Writer::new(out, &Header { floodwatch_backup: FORMAT, cluster, ledger })?;
+        let after = |hole: &Gap| self.checkpoint().filter(|it| it.link.number >= hole.last.number);
+        let checkpoint = holes.last().map(|hole| after(hole).ok_or(StoreError::Incomplete)).transpose()?;
+        let floodwatch_backup = if holes.is_empty() { FORMAT } else { FORMAT_WITH_HOLES };
+        let header = Header {
+            floodwatch_backup,
+            cluster,
+            ledger,
+            holes,
+            checkpoint: checkpoint.as_ref().map(|it| it.link),
+        };
+        let mut writer = Writer::new(out, &header)?;
+        for part in checkpoint.iter().flat_map(|it| it.state.chunks(STATE_BYTES_PER_LINE)) {
+            writer.put(&StateLine { state: BASE64_STANDARD.encode(part) })?;
+        }
         let (head, mut written, mut verdicts) = (self.head().number, 0, 0);
         while written < head {
-            for slot in self.slots(written)? {
+            let next_hole = header.holes.iter().find(|hole| hole.first > written);
+            if let Some(hole) = next_hole.filter(|hole| hole.first == written + 1) {
+                written = hole.last.number;
+                continue;
+            }
+            let is_before_it = |slot: &Slot| next_hole.is_none_or(|hole| slot.number() < hole.first);
+            for slot in self.slots(written)?.into_iter().take_while(is_before_it) {
                 written = slot.number();
                 writer.put(&SlotLine::new(&slot, false))?;
                 for (_, record) in records(&slot) {
@@ -130,7 +171,9 @@ impl OldLedger {
     /// In format 1. Returns how many verdicts it wrote.
     pub fn backup(&self, out: impl Write) -> Result<u64> {
         let cluster = self.summary().owner.cluster.clone();
-        let mut writer = Writer::new(out, &Header { floodwatch_backup: 1, cluster, ledger: None })?;
+        let header =
+            Header { floodwatch_backup: 1, cluster, ledger: None, holes: Vec::new(), checkpoint: None };
+        let mut writer = Writer::new(out, &header)?;
         self.verdicts().try_for_each(|verdict| writer.put(&verdict?))?;
         writer.finish().map(|()| self.summary().heads().map(|head| head.seq).sum())
     }
@@ -143,6 +186,9 @@ pub struct Backup {
     pub cluster: ClusterName,
     /// None in format 1.
     pub ledger: Option<LedgerId>,
+    /// The slots that it lacks, in order.
+    pub holes: Vec<Gap>,
+    checkpoint: Option<Link>,
 }
 
 impl Backup {
@@ -156,7 +202,7 @@ impl Backup {
         reader.rewind()?;
         let mut last = read_line(&mut reader)?;
         let header: serde_json::Value = parse(&last, "its first line is not a backup's header")?;
-        if header["floodwatch_backup"].as_u64().is_some_and(|format| format > FORMAT.into()) {
+        if header["floodwatch_backup"].as_u64().is_some_and(|format| format > FORMAT_WITH_HOLES.into()) {
             return Err(StoreError::LaterFormat);
         }
         let header: Header = parse(&last, "its first line is not a backup's header")?;
@@ -171,22 +217,41 @@ impl Backup {
             return Err(bad("its checksum is wrong"));
         }
         let ledger = header.ledger.and_then(|ledger| ledger.parse().ok());
-        if ledger.is_some() != (header.floodwatch_backup > 1) {
+        let Header { floodwatch_backup: format, cluster, holes, checkpoint, .. } = header;
+        let is_covered = |hole: &Gap| checkpoint.is_some_and(|link| link.number >= hole.last.number);
+        if ledger.is_some() != (format > 1)
+            || holes.is_empty() == (format == FORMAT_WITH_HOLES)
+            || !holes.iter().all(is_covered)
+        {
             return Err(bad("its header does not fit its format"));
         }
-        Ok(Self { reader, lines: lines - 1, cluster: header.cluster, ledger })
+        Ok(Self { reader, lines: lines - 1, cluster, ledger, holes, checkpoint })
     }
 
-    fn lines(&mut self, of_slots: bool) -> Result<impl Iterator<Item = Result<Vec<u8>>>> {
+    /// Those that begin like this. None stands for the verdicts.
+    fn lines(&mut self, wanted: Option<&'static [u8]>) -> Result<impl Iterator<Item = Result<Vec<u8>>>> {
         self.reader.rewind()?;
         read_line(&mut self.reader)?;
         let lines = (0..self.lines).map(|_| read_line(&mut self.reader));
-        Ok(lines.filter(move |line| !line.as_ref().is_ok_and(|line| line.starts_with(SLOT_LINE) != of_slots)))
+        let kind = |line: &[u8]| [SLOT_LINE, STATE_LINE].into_iter().find(|kind| line.starts_with(kind));
+        Ok(lines.filter(move |line| !line.as_ref().is_ok_and(|line| kind(line) != wanted)))
+    }
+
+    /// The state after a slot that no hole follows. With no holes, that before the first.
+    pub(crate) fn checkpoint(&mut self) -> Result<(Link, State)> {
+        const COMPLAINT: &str = "its checkpoint cannot be read";
+        let Some(link) = self.checkpoint else { return Ok(Default::default()) };
+        let mut state = Vec::new();
+        for line in self.lines(Some(STATE_LINE))? {
+            let part = parse::<StateLine>(&line?, COMPLAINT)?.state;
+            BASE64_STANDARD.decode_vec(part, &mut state).map_err(|_| bad(COMPLAINT))?;
+        }
+        Ok((link, State::restore(&state).map_err(|_| bad(COMPLAINT))?))
     }
 
     /// Each region's are in order.
     pub fn verdicts(&mut self) -> Result<impl Iterator<Item = Result<Verdict>>> {
-        Ok(self.lines(false)?.map(|line| parse(&line?, "a line is not a verdict")))
+        Ok(self.lines(None)?.map(|line| parse(&line?, "a line is not a verdict")))
     }
 
     /// In the order of a conversion.
@@ -214,13 +279,19 @@ impl Backup {
         Ok(format1::by_time(regions.into_iter().map(verdicts_of).collect()))
     }
 
-    /// One unbroken chain from the first slot, each with whether it is known to be chosen.
+    /// One chain from the first slot, broken only by the holes. Each comes with whether it is known to be chosen.
     pub(crate) fn slots(&mut self) -> Result<impl Iterator<Item = Result<(Slot, bool)>>> {
-        let mut last = Default::default();
-        Ok(self.lines(true)?.map(move |line| {
+        let (mut last, holes, checkpoint) = (Link::default(), self.holes.clone(), self.checkpoint);
+        Ok(self.lines(Some(SLOT_LINE))?.map(move |line| {
+            last = holes
+                .iter()
+                .fold(last, |last, hole| if hole.first == last.number + 1 { hole.last } else { last });
             let SlotLine { base64, unconfirmed, .. } = parse(&line?, "a line is not a slot")?;
             let slot = BASE64_STANDARD.decode(base64).ok().and_then(|bytes| Slot::decode(bytes.into()).ok());
-            let slot = slot.filter(|slot| slot.prev() == last).ok_or_else(|| bad("its chain is broken"))?;
+            let slot = slot.filter(|slot| {
+                slot.prev() == last && checkpoint.is_none_or(|it| it.number != last.number || it == last)
+            });
+            let slot = slot.ok_or_else(|| bad("its chain is broken"))?;
             last = slot.link();
             Ok((slot, !unconfirmed))
         }))

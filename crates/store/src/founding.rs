@@ -158,17 +158,23 @@ impl Founding {
         Ok(self.finish_as(members.ledger, members.voters.iter().cloned())?)
     }
 
-    /// It must follow the last.
+    /// Goes on from a checkpoint, before which the history has these holes.
+    pub(crate) fn after(self, (base, state): (Link, State), holes: &[Gap]) -> Self {
+        Self { missing: holes.into(), ..Self::at(&self.store, base, state) }
+    }
+
+    /// It must follow the last, unless the checkpoint covers it.
     pub(crate) fn push_slot(&mut self, slot: Slot) -> Result<()> {
-        assert!(self.adopt(&slot), "a backup's chain was checked");
+        assert!(slot.number() <= self.base().number || self.adopt(&slot), "a backup's chain was checked");
         self.write(slot)
     }
 
     fn write(&mut self, slot: Slot) -> Result<()> {
-        self.slots.push(slot);
-        if self.slots.len() >= SLOTS_PER_WRITE {
+        let is_past_a_hole = self.slots.last().is_some_and(|last| last.link() != slot.prev());
+        if is_past_a_hole || self.slots.len() >= SLOTS_PER_WRITE {
             self.store.0.archive.put(&mem::take(&mut self.slots))?;
         }
+        self.slots.push(slot);
         Ok(())
     }
 

@@ -21,6 +21,36 @@ impl Store {
         self.0.held.lock().missing.iter().map(|gap| gap.last.number + 1 - gap.first).sum()
     }
 
+    /// No server can fill these gaps, so backups and searches need not wait for them. None is no news.
+    pub fn on_lost(&self, gaps: &[Gap]) {
+        if !gaps.is_empty() {
+            *self.0.lost.lock() = gaps.into();
+        }
+    }
+
+    /// The slots that no server has.
+    pub fn lost(&self) -> Vec<Gap> {
+        let mut lost = self.0.lost.lock().clone();
+        let held = self.0.held.lock();
+        lost.retain(|gap| held.missing.contains(gap));
+        lost
+    }
+
+    /// Whether no other server has more of the history up to this disk's head.
+    pub fn has_all_that_is_left(&self) -> bool {
+        let lost = self.lost();
+        self.0.held.lock().missing == lost
+    }
+
+    /// Every slot that this disk lacks or cannot read. It checks all of the disk.
+    pub fn holes(&self) -> Result<Vec<Gap>> {
+        self.scrub()?;
+        let mut holes = self.damaged();
+        holes.extend(&self.0.held.lock().missing);
+        holes.sort_by_key(|hole| hole.first);
+        Ok(holes)
+    }
+
     /// About a page of the slots after `after`. It is empty only at the head.
     pub fn slots(&self, after: u64) -> Result<Vec<Slot>> {
         self.few_slots(after, PAGE_BYTES)

@@ -9,7 +9,7 @@ use crate::{Backup, Founding, Store, Upkeep};
 impl Backup {
     /// The start of a new ledger on a disk that has never belonged to one.
     pub fn found(&mut self, store: &Store) -> Result<Founding> {
-        let mut founding = Founding::anew(store)?;
+        let mut founding = Founding::anew(store)?.after(self.checkpoint()?, &self.holes);
         if self.ledger.is_some() {
             self.slots()?.try_for_each(|slot| founding.push_slot(slot?.0))?;
         } else {
@@ -18,7 +18,7 @@ impl Backup {
         Ok(founding)
     }
 
-    /// Adds the slots that the disk lacks or cannot read, and returns how many, and the last that is now whole.
+    /// Adds the slots that the disk lacks or cannot read, and returns how many, and the last that it has.
     /// Those past its head count only for a recovery. A backup of an earlier ledger, or of format 1, must be a beginning of the disk's history.
     pub fn mend(&mut self, store: &Store) -> Result<(u64, u64)> {
         if self.ledger.is_none() {

@@ -10,6 +10,7 @@ use ipnet::IpNet;
 
 use crate::Store;
 use crate::error::{Result, StoreError};
+use crate::index::Hole;
 use crate::keys::{Keys, NEVER, customer_hash, leading_bits, region_hash};
 use crate::queries::Reader;
 
@@ -80,8 +81,13 @@ impl Store {
         let (index, mut reader, sieve) = (&self.0.index, Reader::new(self), search.sieve());
         let holes = index.mark.lock().holes.clone();
         let (mut attacks, mut misses, mut end) = (Vec::new(), 0, self.attacks_before(before)?);
-        // A page ends at a hole, and the next is refused, since it would lack whatever began there.
-        let hole = holes.iter().map(|hole| hole.begun).filter(|begun| *begun <= end).max();
+        // A page ends at a hole that another server may fill, and the next is refused, since it would lack whatever
+        // began there.
+        let lost = self.lost();
+        let may_be_filled =
+            |hole: &&Hole| !lost.iter().any(|gap| gap.first <= hole.first && hole.last <= gap.last.number);
+        let hole =
+            holes.iter().filter(may_be_filled).map(|hole| hole.begun).filter(|begun| *begun <= end).max();
         if hole == Some(end) {
             return Err(StoreError::Incomplete);
         }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
-use floodwatch_ledger::{Checkpoint, LedgerId, Meta, Slot, Stored, Write};
+use floodwatch_ledger::{Checkpoint, Gap, LedgerId, Meta, Slot, Stored, Write};
 use floodwatch_model::names::ClusterName;
 use parking_lot::Mutex;
 
@@ -37,6 +37,8 @@ pub(crate) struct Opened {
     pub archive: Archive,
     pub index: Index,
     pub held: Mutex<Held>,
+    /// The gaps that every server was last known to have.
+    pub lost: Mutex<Vec<Gap>>,
     journal: Mutex<Journal>,
     ledger: Mutex<Option<LedgerId>>,
     unsettled: Mutex<Unsettled>,
@@ -70,13 +72,12 @@ impl Store {
             unsettled.checkpoint = record.checkpoint.map(|new| (record.number, new)).or(unsettled.checkpoint);
             (unsettled.newest, settled, meta) = (record.number, record.settled, Some(record.meta));
         }
-        let checkpoint = unsettled.checkpoint.clone().map(|(_, checkpoint)| checkpoint);
-        let checkpoint = checkpoint.or_else(|| folder.load(CHECKPOINT));
         let store = Self(Arc::new(Opened {
             cluster: cluster.clone(),
             archive,
             index: Index::open(&folder)?,
             held: Mutex::default(),
+            lost: Mutex::default(),
             journal: journal.into(),
             ledger: folder.load(LEDGER).or(folder.path_of(LEDGER).exists().then_some(UNREADABLE)).into(),
             unsettled: unsettled.into(),
@@ -91,8 +92,15 @@ impl Store {
         } else if store.ledger().is_some() {
             store.damage().count(format_args!("the journal is lost, so this disk counts as an empty one"));
         }
+        let checkpoint = store.checkpoint();
         let tail = checkpoint.as_ref().map(|checkpoint| store.tail(checkpoint)).unwrap_or_default();
         Ok((store, Stored { meta, checkpoint, tail }))
+    }
+
+    /// The last that was written.
+    pub(crate) fn checkpoint(&self) -> Option<Checkpoint> {
+        let unsettled = self.0.unsettled.lock().checkpoint.clone();
+        unsettled.map(|(_, checkpoint)| checkpoint).or_else(|| self.0.folder.load(CHECKPOINT))
     }
 
     fn tail(&self, checkpoint: &Checkpoint) -> Vec<Slot> {

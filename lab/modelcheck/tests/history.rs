@@ -171,7 +171,7 @@ fn slots_that_are_lost_everywhere_stop_the_copy_of_no_other() {
     for number in [9, 20] {
         cluster.servers[0].disk.slots.insert(number, cluster.promises.shown[number as usize - 1].clone());
     }
-    cluster.servers[0].disk.meta.as_mut().unwrap().fill_up_to(20);
+    cluster.servers[0].disk.meta.as_mut().unwrap().fill_up_to(20, &[]);
     restart(&mut cluster, 0, None);
     assert_whole(&mut cluster);
 }

@@ -42,7 +42,12 @@ async fn copy(client: &Client, server: usize, path: &Path) -> Result<usize> {
     }
     // A proxy may end an answer in good order though its server has died.
     match Backup::of(draft.file().try_clone()?) {
-        Ok(_) | Err(StoreError::LaterFormat) => {}
+        Ok(backup) => {
+            for hole in backup.holes {
+                eprintln!("slots {} to {} are lost on every server", hole.first, hole.last.number);
+            }
+        }
+        Err(StoreError::LaterFormat) => {}
         Err(_) => return Err(cut_off().into()),
     }
     draft.create().with_context(cannot_write)?;

@@ -216,6 +216,17 @@ impl Ledger {
         self.meta.gaps.lack_with(&self.synced.gaps).slots.max((!self.reads.any_done()).into())
     }
 
+    /// The gaps that no server can fill: every member is heard, and all who are heard have just these. Else none.
+    pub fn lost(&self) -> &[Gap] {
+        let (own, members) = (self.meta.gaps.lack_with(&self.synced.gaps), self.members());
+        let beats = || self.peers.beats(members.map(|members| members.ledger));
+        let is_heard = |name: &ServerName| *name == self.setup.me || beats().any(|(heard, _)| heard == name);
+        let is_lost = own.slots > 0
+            && members.is_some_and(|members| members.all().all(is_heard))
+            && beats().all(|(_, beat)| beat.missing == own);
+        if is_lost { self.meta.gaps.as_slice() } else { &[] }
+    }
+
     /// Whether proposals have any effect here.
     pub fn is_voting(&self) -> bool {
         self.phase == Phase::Running && self.is_voter(&self.setup.me)
@@ -281,6 +292,7 @@ impl Ledger {
     /// These stored slots cannot be read. They are fetched from a peer, and come back in a write.
     pub fn on_damaged(&mut self, gap: Gap) {
         self.meta.gaps.add(gap);
+        self.chain.on_damaged(gap.last.number);
         self.settled = false;
     }
 

@@ -37,6 +37,11 @@ impl Node {
         self.quorum.confirmed_for(now.mono).is_some()
     }
 
+    /// See [`floodwatch_ledger::Ledger::lost`].
+    pub fn lost_slots(&self) -> &[floodwatch_ledger::Gap] {
+        self.log.lost()
+    }
+
     /// And whether it runs the revision that the ledger names.
     pub fn is_ready(&self, now: Now) -> bool {
         self.is_confirmed(now) && self.lacked_revision(now.mono).is_none()

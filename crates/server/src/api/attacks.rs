@@ -105,7 +105,8 @@ pub async fn list(
     // The last page may have stopped at another region's attack.
     let open = api.open_attacks_checking(search.region.as_ref(), None).await?;
     let before = match &selection.before {
-        Some(id) => Some(api.attack(&open, id).await?),
+        Some(id) if selection.open => Some(api.attack(&open, id).await?),
+        Some(id) => Some(api.attack_as_stored(&open, id).await?),
         None => None,
     };
     let limit = |default, most| selection.limit.map_or(default, |limit| limit.get().min(most));
@@ -114,9 +115,15 @@ pub async fn list(
         false => {
             api.stored_up_to(open.last_slot()).await?;
             let (before, limit) = (before.map(|attack| attack.id), limit(DEFAULT_PAGE, MAX_PAGE));
-            let found = api.stored(move |store| store.search(&search, before.as_ref(), limit)).await?;
+            let (found, has_lost) = api
+                .stored(move |store| {
+                    Ok((store.search(&search, before.as_ref(), limit)?, !store.lost().is_empty()))
+                })
+                .await?;
             let known = found.attacks.into_iter().filter(|stored| open.knows(&stored.id));
-            Found { attacks: known.map(|stored| as_of(&open, stored)).collect::<Answer<_>>()?, ..found }
+            // No server knows how an attack ended, if it did so in a slot that is lost.
+            let told = known.map(|stored| as_of(&open, stored)).filter(|attack| attack.is_ok() || !has_lost);
+            Found { attacks: told.collect::<Answer<_>>()?, ..found }
         }
     };
     let attacks = attacks.into_iter().map(DatedAttack::from).collect();
@@ -171,6 +178,11 @@ impl Api {
     }
 
     pub(super) async fn attack(&self, open: &OpenAttacks, id: &AttackId) -> Answer<Attack> {
+        as_of(open, self.attack_as_stored(open, id).await?)
+    }
+
+    /// It may lack its end.
+    async fn attack_as_stored(&self, open: &OpenAttacks, id: &AttackId) -> Answer<Attack> {
         if let Some(attack) = open.get(id) {
             return Ok(attack);
         }
@@ -182,6 +194,6 @@ impl Api {
         }
         let missing =
             || Refusal::new(StatusCode::NOT_FOUND, format!("there is no attack {id}")).with_code("no-attack");
-        as_of(open, stored.ok_or_else(missing)?)
+        stored.ok_or_else(missing)
     }
 }

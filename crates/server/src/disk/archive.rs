@@ -50,7 +50,7 @@ impl Archive {
 
     /// A snapshot of the history, read no faster than the client takes it.
     pub fn backup(&self) -> Result<impl Stream<Item = io::Result<Bytes>> + use<>> {
-        ensure!(self.store.missing() == 0, "{}: ask another", StoreError::Incomplete);
+        ensure!(self.store.has_all_that_is_left(), "{}: ask another", StoreError::Incomplete);
         let turn = self.backups.clone().try_acquire_owned().ok().context("another backup is running")?;
         let ((sender, mut chunks), store) = (mpsc::channel(2), self.store.clone());
         spawn_blocking(move || {

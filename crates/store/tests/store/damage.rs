@@ -161,15 +161,44 @@ fn a_slot_that_is_lost_everywhere_costs_readers_only_its_own_verdicts() {
     assert_eq!(store.damage().found(), 0);
 
     let mut meta = stored.meta.unwrap();
-    meta.fill_up_to(lost.number());
+    meta.fill_up_to(lost.number(), &[]);
     store.write(&Write { meta, checkpoint: None, slots: vec![lost] }).and_then(|()| keep_up(&store)).unwrap();
     assert_eq!(history(&store, "r0").unwrap(), all);
     assert_eq!(search(None).unwrap().attacks.len(), 400);
 }
 
 #[test]
-#[should_panic(expected = "the rest can be backed up")]
-fn known_bug_a_slot_that_is_lost_everywhere_stops_every_backup() {
-    let dir = tempdir().unwrap();
-    assert!(with_a_lost_slot(dir.path()).0.store.backup(Vec::new()).is_ok(), "the rest can be backed up");
+fn a_slot_that_is_lost_everywhere_stops_no_backup_and_no_search() {
+    let (dir, restored) = (tempdir().unwrap(), tempdir().unwrap());
+    let (server, lost) = with_a_lost_slot(dir.path());
+    assert!(server.store.backup(Vec::new()).is_err(), "another server may have it");
+    let hole = [Gap { first: lost.number(), last: lost.link() }];
+    server.store.on_lost(&hole);
+    let path = dir.path().join("backup");
+    assert_eq!(server.store.backup(std::fs::File::create(&path).unwrap()).unwrap(), 2 * VERDICTS - 2);
+
+    let (store, _) = open(restored.path());
+    let mut backup = floodwatch_store::Backup::open(&path).unwrap();
+    assert_eq!(backup.verdicts().unwrap().flatten().count() as u64, 2 * VERDICTS - 2);
+    let founding = backup.found(&store).unwrap();
+    assert_eq!(founding.seq(&region("r0")), VERDICTS);
+    assert_eq!(founding.finish([me()]).unwrap().meta.unwrap().missing(), hole);
+    store.on_lost(&hole);
+    keep_up(&store).unwrap();
+    assert_eq!(store.verdicts(&region("r0"), 101, 1000).unwrap(), expected("r0", VERDICTS)[101..]);
+    let all = store.search(&Default::default(), None, 1000).unwrap();
+    assert_eq!((all.attacks.len(), all.next), (396, None));
+}
+
+#[test]
+#[should_panic(expected = "the slots after it are kept")]
+fn known_bug_a_recovery_gives_up_all_after_a_lost_slot_that_no_checkpoint_covers() {
+    let dir = whole();
+    edit(dir.path(), "log/slots", |bytes| {
+        let at = (bytes.len() / 2..).find(|&at| bytes[at..].starts_with(b"\x02r0")).unwrap();
+        bytes[at + 5] ^= 1;
+    });
+    let (store, stored) = open(dir.path());
+    let founding = Founding::on_what_is_left(&store, &stored).unwrap();
+    assert_eq!(founding.seq(&region("r0")), VERDICTS, "the slots after it are kept");
 }

@@ -176,6 +176,18 @@ fn format_3_still_opens() {
     assert_eq!(history(&store, "r1").unwrap(), expected("r1", 9));
 }
 
+/// It lacks the slot of each region's verdict 3.
+#[test]
+fn a_backup_of_format_4_is_restored_with_its_hole() {
+    let dir = tempdir().unwrap();
+    let (store, _) = open(dir.path());
+    Backup::open(&fixture("backup-v4.jsonl")).unwrap().found(&store).unwrap().finish([me()]).unwrap();
+    keep_up(&store).unwrap();
+    let (r1, all) = (region("r1"), expected("r1", 9));
+    assert_eq!(store.verdicts(&r1, 0, 9).unwrap(), all[..2]);
+    assert_eq!(store.verdicts(&r1, 3, 9).unwrap(), all[3..]);
+}
+
 #[test]
 #[should_panic(expected = "no label is left that 0.3.0 refuses")]
 fn known_bug_deleting_the_log_does_not_take_an_empty_folder_back_to_0_3() {

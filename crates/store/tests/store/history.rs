@@ -77,7 +77,7 @@ fn a_history_with_a_gap_is_not_vouched_for_until_it_is_filled_from_the_end() {
         (last, pages) = (write.slots[0].prev(), pages + 1);
         store.write(&write).unwrap();
     }
-    write.meta.fill_up_to(head.number);
+    write.meta.fill_up_to(head.number, &[]);
     store.write(&write).unwrap();
     keep_up(&store).unwrap();
     assert!(pages > 1);
