@@ -10,7 +10,7 @@
 
 **What did not work** At first a page with any other hash spoke for no router. Seed 1107 of the simulator then never ended an attack: a sender and its judges can differ for long, and mostly by a router that was removed. The narrower rule alone then failed the script five times in five. I had believed the find's cause, which came from reading: a log of the pages showed that the old judge was the one deceived. Clearing what a trace had heard did not help by itself.
 
-**Cost** Four bytes a page. A judge that has no predecessor, or that is behind its sender, still believes the page.
+**Cost** Four bytes a page. A judge that has no predecessor, or that is behind its sender, still believed the page, until [a later fix](unknown-roster-ends-silence.md).
 
 **Test** `a_page_from_before_a_revision_does_not_speak_for_the_routers_that_it_added` and `a_replaced_judge_finds_no_calm`. The second was not run without the fix; the script was.
 

@@ -232,7 +232,13 @@ impl RegionJudge {
     /// As [`victims::Judge::succeed`].
     pub fn succeed(&mut self, old: &mut Self) {
         self.victims.succeed(&mut old.victims);
+        self.recall(&old.assignment);
         self.links.iter_mut().for_each(|judge| old.links.iter().for_each(|old| judge.succeed(old)));
+    }
+
+    /// As [`victims::Judge::recall`].
+    pub fn recall(&mut self, before: &Assignment) {
+        self.victims.recall(before.sources.iter().map(|source| &source.vantages[..]));
     }
 
     /// Passes an operator's order on to the cell's senders, if the cell is judged here.

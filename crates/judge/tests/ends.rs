@@ -1,6 +1,7 @@
 //! Which judge of a region may find a victim calm, how a flood that returns is dated, and whose words it has room for.
 
 use std::net::IpAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::{Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::{Cell, Seat};
+use floodwatch_model::wire::CellTag;
 use ipnet::IpNet;
 
 const START: UnixMs = UnixMs(1_000_000);
@@ -71,7 +73,7 @@ fn at(passed: Duration) -> Now {
     Now { wall: START + passed, mono: Mono(passed) }
 }
 
-fn open(victim: IpNet, routers: std::ops::Range<u32>, began: UnixMs) -> Recorded {
+fn open(victim: IpNet, routers: Range<u32>, began: UnixMs) -> Recorded {
     let entrance = |id| Entrance { vantage: VantageId(id), pps: 1 << 20, bps: 1 << 29 };
     Recorded::Open(Flood {
         victim: Some(victim),
@@ -90,7 +92,7 @@ fn open(victim: IpNet, routers: std::ops::Range<u32>, began: UnixMs) -> Recorded
 }
 
 /// Routers 10 to 13 see the flood. The judge hears only routers 0 to 3, which are calm, but may have seen one before.
-fn finds_calm(elsewhere: std::ops::Range<u32>, saw_one_before: bool) -> bool {
+fn finds_calm(elsewhere: Range<u32>, saw_one_before: bool) -> bool {
     let (own, judge) = judge_of_four();
     let mut judge = judge.beside(elsewhere.map(VantageId).collect(), 0);
     if saw_one_before {
@@ -288,7 +290,7 @@ fn thousands_of_unrecorded_floods_are_repeated_in_turns() {
 fn a_page_from_before_a_revision_does_not_speak_for_the_routers_that_it_added() {
     let finds_calm = |senders_roster: usize| {
         let ((had, mut old), (own, mut judge)) = (judge_of(4), judge_of(8));
-        hear(&mut old, at(Duration::ZERO), &had, &calm_claim());
+        judge.recall([&had[..]]);
         judge.on_recorded(&open(host(), 4..8, START));
         judge.succeed(&mut old);
         (1..400).any(|tick| {
@@ -311,23 +313,97 @@ fn a_new_judge_holds_an_attack_before_its_server_may_end_it() {
     assert!((600..603).any(|tick| judge.poll(at(TICK * tick)).is_some_and(|news| !news.holds.is_empty())));
 }
 
-#[test]
-#[should_panic(expected = "found calm")]
-fn known_bug_a_new_judge_does_not_wait_for_a_silent_cell_to_which_the_flood_has_moved() {
-    let cells = [("a", 0..4), ("b", 4..8)].map(|(name, routers)| Cell {
+/// Of the cells `a`, which has the routers below `border`, and `b`, which has the rest of eight.
+fn judge_of_two_cells(border: u32) -> Judge {
+    let cells = [("a", 0..border), ("b", border..8)].map(|(name, routers)| Cell {
         name: name.parse().unwrap(),
         region: "r".parse().unwrap(),
         roster: routers.map(VantageId).map(Seat::new).collect(),
         judges: vec![],
     });
-    let (tolerance, list) = (Tolerance { share: 0.25, most: None }, PrefixList::new(Vec::new()).unwrap());
-    let mut judge = Judge::new(cells[0].region.clone(), &[&cells[0], &cells[1]], tolerance, Arc::new(list));
-    judge.on_recorded(&open(host(), 0..4, START));
-    let heard: Vec<_> = (0..4).map(VantageId).collect();
-    for tick in 600..1000 {
-        let news = hear(&mut judge, at(TICK * tick), &heard, &calm_claim());
-        assert!(news.is_none_or(|news| news.calms.is_empty()), "found calm");
+    let tolerance = Tolerance { share: 0.25, most: None };
+    Judge::new(cells[0].region.clone(), &cells.each_ref(), tolerance, Arc::default())
+}
+
+/// From a sender that has the routers `has`, and in the judge's revision `listed`.
+fn send(judge: &mut Judge, now: Now, has: Range<u32>, listed: Range<u32>, claim: &Claim) {
+    let mut page = [0; MAX_PAGE];
+    let mut writer = Writer::new(&mut page, RosterTag::of(has.map(VantageId)), &[]).unwrap();
+    assert!(writer.push(claim));
+    let (length, routers) = (writer.written(), Vec::from_iter(listed.clone().map(VantageId)));
+    judge.on_page(now, listed.start.into(), &routers, now.wall, &page[..length]).unwrap();
+}
+
+#[test]
+fn a_judge_that_is_newer_than_an_attack_waits_for_every_cell_to_which_its_flood_may_have_moved() {
+    let says = |began_tick: u32, is_b_heard: bool| {
+        let mut judge = judge_of_two_cells(4);
+        judge.poll(at(TICK * 500));
+        judge.on_recorded(&open(host(), 0..4, at(TICK * began_tick).wall));
+        let news = (600..1000).filter_map(|tick| {
+            for routers in [0..4, 4..8].into_iter().take(1 + usize::from(is_b_heard)) {
+                send(&mut judge, at(TICK * tick), routers.clone(), routers, &calm_claim());
+            }
+            judge.poll(at(TICK * tick))
+        });
+        let last = news.last().unwrap();
+        (last.calms.len(), last.holds.len())
+    };
+    assert_eq!([says(0, false), says(0, true), says(590, false)], [(0, 1), (1, 0), (1, 0)]);
+}
+
+#[test]
+fn a_page_of_an_unknown_roster_is_as_silence_to_an_open_attack_but_can_begin_one() {
+    for revisions in [0, 2] {
+        let (_, mut judge) = judge_of(if revisions == 0 { 8 } else { 4 });
+        judge.on_recorded(&open(host(), 4..8, START));
+        for roster in [8, 9].into_iter().take(revisions) {
+            let (_, mut next) = judge_of(roster);
+            next.on_recorded(&open(host(), 4..8, START));
+            next.succeed(&mut judge);
+            judge = next;
+        }
+        let listed = 0..8 + revisions as u32 / 2;
+        let first_calm = (0..700).find(|&second| {
+            let now = at(Duration::from_secs(second));
+            send(&mut judge, now, 0..4, listed.clone(), &calm_claim());
+            judge.poll(now).is_some_and(|news| !news.calms.is_empty())
+        });
+        assert_eq!(first_calm, Some(600));
     }
+    let (own, mut judge) = judge_of(8);
+    send(&mut judge, at(TICK), 0..4, 0..8, &flood_claim(&own[..4], 40));
+    assert_eq!(judge.poll(at(TICK)).unwrap().floods.len(), 1);
+}
+
+#[test]
+fn after_a_revision_a_deaf_judge_holds_an_attack_only_where_those_who_confirmed_it_may_be() {
+    let held = |border: u32| {
+        let (mut old, mut next) = (judge_of_two_cells(4), judge_of_two_cells(border));
+        let mut claims = [0..4, 4..8].map(|ids| flood_claim(&Vec::from_iter(ids.map(VantageId)), 40));
+        claims[1].parts[0].finding.as_mut().unwrap().is_confirmed = false;
+        send(&mut old, at(TICK), 0..4, 0..4, &claims[0]);
+        send(&mut old, at(TICK), 4..8, 4..8, &claims[1]);
+        old.poll(at(TICK));
+        [&mut old, &mut next].into_iter().for_each(|judge| judge.on_recorded(&open(host(), 0..4, START)));
+        next.succeed(&mut old);
+        let holds = next.poll(at(TICK * 100)).unwrap().holds;
+        let is_held = |name: &str| holds.iter().any(|hold| hold.cell == CellTag::of(&name.parse().unwrap()));
+        ["a", "b"].map(is_held)
+    };
+    assert_eq!([4, 2].map(held), [[true, false], [true, true]]);
+}
+
+#[test]
+fn a_flood_that_moves_between_cells_is_not_added_to_itself() {
+    let size = |is_still_in_a: bool| {
+        let mut judge = judge_of_two_cells(4);
+        let claim = |ids: Range<u32>, first_ms| flood_claim(&Vec::from_iter(ids.map(VantageId)), first_ms);
+        send(&mut judge, at(TICK * if is_still_in_a { 108 } else { 101 }), 0..4, 0..4, &claim(0..4, 4000));
+        send(&mut judge, at(TICK * 108), 4..8, 4..8, &claim(4..8, 400));
+        judge.poll(at(TICK * 108)).unwrap().floods[0].rate.pps
+    };
+    assert_eq!([false, true].map(size).map(|pps| (pps as f64 / 1e6).round()), [1.0, 2.0]);
 }
 
 #[test]

@@ -210,12 +210,30 @@ pub struct CellSize {
     pub division: u32,
     pub rate: Rate,
     pub routers: u32,
+    /// When the flood was first and last seen there.
+    pub since: UnixMs,
+    pub seen: UnixMs,
 }
 
+/// By how much two cells can differ in dating one moment.
+const DATING_ERROR: Duration = Duration::from_millis(100);
+
 impl CellSize {
-    /// The rates, and the routers.
-    pub fn sum<'a>(cells: impl IntoIterator<Item = &'a Self>) -> (Rate, u32) {
-        cells.into_iter().fold(Default::default(), |(Rate { pps, bps }, routers), cell| {
+    /// The rates and the routers of the largest set that was flooded at once. A cell's figure outlasts its flood,
+    /// which may have moved on to another.
+    pub fn sum<'a>(cells: impl IntoIterator<Item = &'a Self, IntoIter: Clone>) -> (Rate, u32) {
+        let cells = cells.into_iter();
+        let beside = |last: &Self| Self::add(cells.clone().filter(|cell| cell.was_flooded_at(last.since)));
+        cells.clone().map(beside).max().unwrap_or_default()
+    }
+
+    /// Whether its flood began about then, or lasted through it.
+    fn was_flooded_at(&self, at: UnixMs) -> bool {
+        self.since <= at && (at <= self.since + DATING_ERROR || at + DATING_ERROR < self.seen)
+    }
+
+    fn add<'a>(cells: impl Iterator<Item = &'a Self>) -> (Rate, u32) {
+        cells.fold(Default::default(), |(Rate { pps, bps }, routers), cell| {
             let rate =
                 Rate { pps: pps.saturating_add(cell.rate.pps), bps: bps.saturating_add(cell.rate.bps) };
             (rate, cell.routers.saturating_add(routers))

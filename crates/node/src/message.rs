@@ -83,6 +83,13 @@ impl Item {
     pub(crate) fn is_calm(&self) -> bool {
         matches!(self, Self::Calm(..) | Self::Finding(Finding { ruling: Ruling::Clear, .. }))
     }
+
+    pub(crate) fn is_flood(&self) -> bool {
+        matches!(
+            self,
+            Self::Flood(..) | Self::Pending(..) | Self::Finding(Finding { ruling: Ruling::Attack, .. })
+        )
+    }
 }
 
 impl Message {

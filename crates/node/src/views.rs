@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use floodwatch_model::attack::Unconfirmed;
+use floodwatch_model::link::Abstention;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::time::Mono;
 use floodwatch_model::topology::Topology;
@@ -135,6 +136,12 @@ impl Views {
     ) {
         let lists = self.unconfirmed.entry(region.clone()).or_insert_with(|| Gauges::new(VIEW_LIFE));
         lists.add(now, judge, judge.clone(), list.len(), list.to_vec());
+    }
+
+    /// Whether cached flows are all that keeps the cell from calm.
+    pub(crate) fn is_cached(&self, now: Mono, cell: &CellName) -> bool {
+        let is_slow = |view: &CellView| view.abstaining.is_some_and(|some| some.why == Abstention::Slow);
+        self.view(now, cell).is_some_and(|view| view.calm_or_cached && is_slow(view))
     }
 
     pub(crate) fn view(&self, now: Mono, cell: &CellName) -> Option<&CellView> {

@@ -8,7 +8,7 @@ use floodwatch_model::claim::Group;
 use floodwatch_model::time::{Mono, Now, TICK, UnixMs};
 use floodwatch_model::wire::CellTag;
 use ipnet::IpNet;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::ends::{Hearing, Trace};
 use super::groups::{Groups, Owner};
@@ -123,7 +123,8 @@ impl Dossier {
         let tables = words.iter().flat_map(|word| &word.claim.parts).flat_map(|part| &part.tables);
         self.weighed = (now, (tables.map(|table| table.rows.len()).sum::<usize>() + words.len() / 8) as u32);
         let is_heard = |vantage| {
-            let hears = |word: &Word| word.speaks_for(vantage) && !word.leaves_out(vantage);
+            let hears =
+                |word: &Word| word.is_roster_known && word.speaks_for(vantage) && !word.leaves_out(vantage);
             self.words.values().any(|word| now.since(word.arrived) < FRESH && hears(word))
         };
         for sighting in self.sightings.iter().filter(|sighting| sighting.finding.is_confirmed) {
@@ -284,11 +285,16 @@ impl Dossier {
         self.open.iter().map(|open| &open.trace)
     }
 
-    /// Takes what another judge has seen of the same open attacks.
-    pub fn succeed(&mut self, traces: &FxHashMap<IpNet, &Trace>) {
+    /// Takes what another judge has seen of the same open attacks. The `gainers` have routers of other cells now,
+    /// which may have confirmed a flood there.
+    pub fn succeed(&mut self, before: &FxHashMap<IpNet, &Self>, gainers: &FxHashSet<CellTag>) {
         for open in &mut self.open {
-            if let Some(&trace) = traces.get(&open.trace.victim) {
-                open.trace = trace.clone();
+            let Some(old) = before.get(&open.trace.victim) else { continue };
+            if let Some(same) = old.traces().find(|it| it.victim == open.trace.victim) {
+                open.trace = same.handed_over();
+            }
+            for (&cell, &has_confirmed) in &old.passed {
+                *self.passed.entry(cell).or_default() |= has_confirmed || gainers.contains(&cell);
             }
         }
     }
@@ -359,6 +365,7 @@ mod tests {
         let claim = Claim { key: victim, calm_ms, flooded_ms, is_cold: false, carpets: Vec::new(), parts };
         Word {
             routers,
+            is_roster_known: true,
             unheard: Arc::default(),
             arrived: now,
             stamp: UnixMs(1_000_000) + now.0,

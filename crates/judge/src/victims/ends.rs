@@ -168,7 +168,8 @@ impl Trace {
         // A word that shows something counts only while it is among those that are added up.
         let is_calm = |word: &&Word| {
             let mut calms_ms = word.floods_on(self.victim).map(|flood| flood.1).chain([word.claim.calm_ms]);
-            (word.arrived >= seen + hold || is_judged(word))
+            (word.is_roster_known || now.since(seen) >= SILENCE_HOLDS)
+                && (word.arrived >= seen + hold || is_judged(word))
                 && calms_ms.all(|calm_ms| u128::from(calm_ms) >= hold.as_millis())
                 && (word.claim.parts.is_empty() || now.since(word.arrived) < FRESH)
         };
@@ -246,7 +247,11 @@ impl Trace {
     /// For each group that holds the attack, the witness that has been silent longest. A group does if its silent
     /// witnesses, with those that still see the flood, are more than its liars can be.
     fn holders(&self, hearing: Hearing) -> impl Iterator<Item = Witness> {
-        self.groups(hearing).into_iter().filter_map(move |members| {
+        let Hearing { groups, owner, began, .. } = hearing;
+        // Before this judge's time the flood may have moved to any cell.
+        let is_late = self.watched.is_none() && groups.judged_since.is_some_and(|since| began < since);
+        let asked = if is_late { groups.all(owner) } else { self.groups(hearing) };
+        asked.into_iter().filter_map(move |members| {
             let is_kept = |at: Option<Mono>| at.is_none_or(|at| hearing.now.since(at) < SILENCE_HOLDS);
             let counts = |witness: &&Witness| {
                 members.has(witness.vantage)
@@ -265,7 +270,9 @@ impl Trace {
                     |it: &&Witness| self.is_silent(it.vantage) || self.live.contains(&it.vantage);
                 silent.clone().next().is_some() && listed.clone().filter(is_unsettled).count() > members.liars
             };
-            silent.min_by_key(|witness| witness.listed).or(listed.clone().next()).copied().filter(|_| is_held)
+            let known = silent.min_by_key(|witness| witness.listed).or(listed.clone().next()).copied();
+            let any = members.serving().next().map(|&vantage| Witness { vantage, pps: 0, listed: None });
+            known.or(any.filter(|_| is_late)).filter(|_| is_held)
         })
     }
 

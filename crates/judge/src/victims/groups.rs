@@ -7,7 +7,7 @@ use floodwatch_model::attack::Basis;
 use floodwatch_model::claim::Group;
 use floodwatch_model::groups::{Limits, Prefix, PrefixList, Tolerance};
 use floodwatch_model::names::VantageId;
-use floodwatch_model::time::Mono;
+use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_model::topology::Cell;
 use floodwatch_model::wire::CellTag;
 use ipnet::IpNet;
@@ -26,6 +26,8 @@ pub struct Groups {
     pub out: Arc<BTreeSet<VantageId>>,
     /// New to the roster, and until when no quorum waits for each.
     pub joining: FxHashMap<VantageId, Mono>,
+    /// Since when this server has judged the region without a break.
+    pub judged_since: Option<UnixMs>,
 }
 
 /// A cell or a guard.
@@ -83,6 +85,7 @@ impl Groups {
             list,
             out: Arc::default(),
             joining: FxHashMap::default(),
+            judged_since: None,
         }
     }
 

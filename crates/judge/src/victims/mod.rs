@@ -101,7 +101,9 @@ impl Judge {
         let page = Page::decode(page)?;
         let from = self.senders.entry(sender).or_insert_with(|| Sender::new(speaks_for));
         // A sender takes a revision after its judges. Until then it cannot speak for the routers that it gains.
-        let routers = match self.earlier.get(&page.roster).filter(|_| page.roster != from.roster) {
+        let earlier = self.earlier.get(&page.roster).filter(|_| page.roster != from.roster);
+        let is_roster_known = earlier.is_some() || page.roster == from.roster;
+        let routers = match earlier {
             Some(had) => had.iter().copied().filter(|it| from.routers.binary_search(it).is_ok()).collect(),
             None => from.routers.clone(),
         };
@@ -135,6 +137,7 @@ impl Judge {
             let dossier = self.dossiers.entry(key).or_insert_with(|| Dossier::new(owner));
             let word = Word {
                 routers: routers.clone(),
+                is_roster_known,
                 unheard: unheard.clone(),
                 arrived: now.mono,
                 stamp,
@@ -167,6 +170,7 @@ impl Judge {
     /// Call it after each batch of pages, and at least once a tick.
     pub fn poll(&mut self, now: Now) -> Option<VictimNews> {
         let (clocks, now) = (now, now.mono);
+        self.groups.judged_since.get_or_insert(clocks.wall);
         let is_round = now >= self.next_round;
         if !is_round && self.stale.is_empty() {
             return None;
@@ -228,11 +232,21 @@ impl Judge {
     /// been told of those attacks.
     pub fn succeed(&mut self, old: &mut Self) {
         old.is_replaced = true;
-        self.earlier = old.senders.values().map(|sender| (sender.roster, sender.routers.clone())).collect();
-        let traces: Vec<_> =
-            old.dossiers.values().flat_map(Dossier::traces).map(Trace::handed_over).collect();
-        let traces = traces.iter().map(|trace| (trace.victim, trace)).collect();
-        self.dossiers.values_mut().for_each(|dossier| dossier.succeed(&traces));
+        self.groups.judged_since = old.groups.judged_since;
+        let moved = self.groups.vantages().filter_map(|vantage| {
+            self.groups.tag(vantage).filter(|&cell| old.groups.tag(vantage).is_some_and(|was| was != cell))
+        });
+        let gainers = moved.collect();
+        let before =
+            old.dossiers.values().flat_map(|dossier| dossier.traces().map(move |it| (it.victim, dossier)));
+        let before = before.collect();
+        self.dossiers.values_mut().for_each(|dossier| dossier.succeed(&before, &gainers));
+    }
+
+    /// Takes each sender's routers under the revision before.
+    pub fn recall<'a>(&mut self, rosters: impl IntoIterator<Item = &'a [VantageId]>) {
+        let tagged = |routers: &[VantageId]| (RosterTag::of(routers.iter().copied()), routers.into());
+        self.earlier = rosters.into_iter().map(tagged).collect();
     }
 
     /// Whether the router carries a confirmed flood.

@@ -28,6 +28,8 @@ pub const FRESH: Duration = Duration::from_millis(1500);
 pub struct Word {
     /// Sorted.
     pub routers: Arc<[VantageId]>,
+    /// If not, its sender may lack any of those routers.
+    pub is_roster_known: bool,
     pub unheard: Arc<[Run]>,
     pub arrived: Mono,
     pub stamp: UnixMs,
@@ -52,6 +54,7 @@ impl Word {
         let are_partial = self.unheard.len().min(other.unheard.len()) >= MOST_RUNS;
         other.claim.is_cold
             && !self.claim.is_cold
+            && self.is_roster_known
             && self.routers == other.routers
             && (are_partial || self.unheard.iter().all(|run| other.unheard.contains(run)))
     }
@@ -280,12 +283,15 @@ impl Sighting {
             && members.group == Group::Cell
             && !entrances.iter().any(|it| is_guard(it.vantage));
         let rate = Rate { pps: size.pps as u64, bps: size.bps as u64 };
+        let stamp = stamp(voices.iter().map(|voice| voice.word), at, members)?;
         Some(Self {
             cells: Vec::from_iter(is_added.then(|| CellSize {
                 cell: members.vantages[0],
                 division: members.division,
                 rate,
                 routers,
+                since: stamp - Duration::from_millis(finding.first_ms.into()),
+                seen: stamp - Duration::from_millis(finding.latest_ms.into()),
             })),
             holds_ms: Vec::from_iter(
                 finding.is_confirmed.then(|| ((members.group, members.vantages[0]), finding.hold_ms)),
@@ -293,7 +299,7 @@ impl Sighting {
             finding,
             at,
             is_size_sure: routers as usize > 2 * members.liars && !(is_spread && split_routers > 0),
-            stamp: stamp(voices.iter().map(|voice| voice.word), at, members)?,
+            stamp,
             basis: members.basis(),
             size,
             routers,

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use floodwatch_ledger::{Gap, Ledger, LedgerId, Link, Members, Setup, Slot, Standing, Stored};
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
-use floodwatch_model::time::{Mono, Now, TICK};
+use floodwatch_model::time::{Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::{MAX_REGIONS, Topology};
 use floodwatch_record::{Given, Revision, State};
 
@@ -72,6 +72,8 @@ pub struct Node {
     wanted_revision: Option<Revision>,
     /// The revision before the one in force, and until when it may still be run.
     grace: Option<(Option<u64>, Mono)>,
+    /// The date of the first revision that this server has yet to take.
+    superseded: Option<UnixMs>,
     is_newcomer: bool,
     wanted_orders: Vec<Given>,
     wanted_maintenance: floodwatch_record::Schedule,
@@ -115,6 +117,7 @@ impl Node {
             applied: Link::default(),
             wanted_revision: None,
             grace: None,
+            superseded: None,
             is_newcomer: false,
             wanted_orders: Vec::new(),
             wanted_maintenance: Default::default(),
@@ -174,6 +177,7 @@ impl Node {
         for (name, region) in &mut self.regions {
             region.set_cells(topology.cells_of(name).map(|cell| cell.name.clone()));
         }
+        self.drop_distrusted(now.mono, &topology);
         self.topology = topology;
     }
 
@@ -296,6 +300,7 @@ impl Node {
         let time = self.time(now);
         for (name, region) in &mut self.regions {
             let state = self.state.region(name);
+            region.set_cached(|cell| self.views.is_cached(now.mono, cell));
             region.tick(state, time, self.quorum.is_in_touch(now.mono));
             region.retain(now.mono, |episode| absent::counts(&self.topology, &self.state, name, episode));
             self.actions

@@ -112,7 +112,9 @@ impl Node {
         let source = Source { said: page.said, schedule: page.schedule };
         // A judge with another roster may be calm for want of the routers that it does not know.
         let is_current = self.is_current(now.mono, page.revision, page.is_ready);
+        let is_behind = self.is_behind(now.mono, page.revision);
         let items = page.items.iter().filter(|item| is_current || !item.is_calm());
+        let items = items.filter(|item| !(is_behind && item.is_flood()));
         items.for_each(|item| self.take(time, from, source, item));
     }
 

@@ -3,8 +3,10 @@
 use std::cmp::Ordering;
 use std::time::Duration;
 
-use floodwatch_model::names::ServerName;
+use floodwatch_model::groups::Guard;
+use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::topology::{Cell, Collector, Topology};
 use floodwatch_record::Revision;
 
 use super::Node;
@@ -73,15 +75,67 @@ impl Node {
         }
     }
 
+    /// Whether a judge of this revision may believe routers and keys that the one in force does not.
+    pub(super) fn is_behind(&self, now: Mono, running: u64) -> bool {
+        !self.is_current(now, running, true)
+    }
+
+    /// Drops the floods that began after a revision which this server missed, where `next` trusts less.
+    pub(super) fn drop_distrusted(&mut self, now: Mono, next: &Topology) {
+        if next.revision() <= self.topology.revision() {
+            return;
+        }
+        let Some(superseded) = self.superseded else { return };
+        self.superseded.take_if(|_| self.state.revision().is_none_or(|it| it.number <= next.revision()));
+        if !self.is_behind(now, self.topology.revision()) {
+            return;
+        }
+        self.outbox.forget_floods();
+        for (name, region) in &mut self.regions {
+            if trusts_less(next, &self.topology, name) {
+                region.retain(now, |episode| episode.begin.began < superseded + REVISION_GRACE);
+            }
+        }
+    }
+
     pub(super) fn on_revised(&mut self, now: Now) {
         let (Some(revision), revised) = (self.revision().cloned(), self.state.revised()) else { return };
         let time = self.time(now).best;
         let left = |at| REVISION_GRACE.saturating_sub(time.since(at));
         self.grace = revised.map(|revised| (revised.from, now.mono + left(revised.at)));
+        if self.topology.revision() < revision.number {
+            self.superseded = self.superseded.or(revised.map(|revised| revised.at));
+        }
         if self.lacked_revision(now.mono).is_some() {
             self.regions.values_mut().for_each(Region::forget_calm);
         }
         self.log.set_members(revision.members.iter().cloned());
         self.actions.push_back(Action::Revision(revision));
     }
+}
+
+/// Whether `next` tolerates more liars in the region, or lacks a key that could speak for it.
+fn trusts_less(next: &Topology, before: &Topology, region: &RegionName) -> bool {
+    let keeps = |now: &[u16], then: &[u16]| then.iter().all(|key| now.contains(key));
+    let is_trusted = |cell: &Cell| {
+        let liars = before.tolerance().liars(cell.roster.len());
+        cell.roster.iter().all(|then| {
+            next.seat(then.vantage).is_some_and(|(cell, now)| {
+                keeps(&now.keys, &then.keys) && next.tolerance().liars(cell.roster.len()) <= liars
+            })
+        })
+    };
+    let is_here = |it: &&Collector| {
+        it.vantages.iter().filter_map(|&vantage| before.seat(vantage)).any(|(cell, _)| cell.region == *region)
+    };
+    let stays = |then: &Collector| {
+        next.collectors().iter().any(|now| now.id == then.id && keeps(&now.keys, &then.keys))
+    };
+    let is_guard_alike = |guard: &Guard| {
+        next.tolerance().liars(guard.vantages.len()) <= before.tolerance().liars(guard.vantages.len())
+    };
+    let list = before.prefixes();
+    !(before.cells_of(region).all(is_trusted)
+        && before.collectors().iter().filter(is_here).all(stays)
+        && list.prefixes.iter().flat_map(|prefix| list.guards_of(prefix)).all(is_guard_alike))
 }

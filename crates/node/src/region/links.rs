@@ -24,6 +24,8 @@ pub(super) struct Links {
     unsettled: BTreeSet<CellName>,
     /// The cells that have shown a flood in the present attack on whole links.
     hit: BTreeSet<CellName>,
+    /// The cells that have no finding only because their routers export cached flows. No end waits for them.
+    cached: BTreeSet<CellName>,
 }
 
 impl Links {
@@ -34,6 +36,11 @@ impl Links {
 
     pub(super) fn forget_calm(&mut self) {
         self.calm.values_mut().for_each(|calm| *calm = None);
+    }
+
+    pub(super) fn set_cached(&mut self, is_cached: impl Fn(&CellName) -> bool) {
+        let silent = self.calm.iter().filter(|(_, calm)| calm.is_none()).map(|(cell, _)| cell);
+        self.cached = silent.filter(|cell| is_cached(cell)).cloned().collect();
     }
 
     pub(super) fn has_cells(&self) -> bool {
@@ -115,7 +122,9 @@ impl Links {
     /// Until when the cells that last showed a flood have been calm, if for long enough. All must be if it is not
     /// known which those were. It needs no time, so that a server which is alone can tell that a kept flood is over.
     pub(super) fn settle(&mut self) -> Option<UnixMs> {
-        let counts = |cell: &CellName| self.unsettled.is_empty() || self.unsettled.contains(cell);
+        let counts = |cell: &CellName| {
+            self.unsettled.is_empty() && !self.cached.contains(cell) || self.unsettled.contains(cell)
+        };
         let until = self.calm.iter().filter(|(cell, _)| counts(cell)).map(|(cell, calm)| {
             let since = calm.as_ref()?.since.max(self.floods.get(cell).map_or(UnixMs(0), |flood| flood.seen));
             Some(calm.as_ref()?.seen).filter(|&seen| seen >= since + CALM_BEFORE_CLEAR)
@@ -139,7 +148,8 @@ impl Links {
 
     /// When the flood was over, and until when every cell was calm, if that was long enough for an end.
     pub(super) fn long_calm(&self, time: Time) -> Option<(UnixMs, UnixMs)> {
-        let (since, until) = self.calm_of(time, |_| true)?;
+        let (since, until) =
+            self.calm_of(time, |cell| !self.cached.contains(cell) || self.hit.contains(cell))?;
         Some((self.over_since(time).unwrap_or(since), until))
     }
 

@@ -124,6 +124,11 @@ impl Region {
         self.links.set_cells(cells);
     }
 
+    /// Call it before `tick`.
+    pub(crate) fn set_cached(&mut self, is_cached: impl Fn(&CellName) -> bool) {
+        self.links.set_cached(is_cached);
+    }
+
     pub(crate) fn forget_calm(&mut self) {
         self.links.forget_calm();
     }
@@ -316,12 +321,14 @@ impl Region {
     fn weigh_links(&mut self, state: &RegionState, time: Time) {
         let (open, flood) = (state.key_of(None), self.links.flood(time));
         let is_explained = |flood: &Flood, share: u32| {
+            // A judge dates the flood anew after a break in its reports.
+            let since = open.map_or(flood.since, |key| state.open()[&key].began.min(flood.since));
             // What is left of a carpet explains it too, while that waits for the carpet's end.
             let pending = self.owed().chain(self.pending.with(Standing::Sheltered));
             let pending = pending.filter(|episode| episode.is_live(time));
             let pending = pending.map(|episode| (&episode.begin, &episode.begin.profile));
             self.watch.going_on(state, time, flood.seen).chain(pending).any(|(begin, profile)| {
-                let apart = begin.began.since(flood.since).max(flood.since.since(begin.began));
+                let apart = begin.began.since(since).max(since.since(begin.began));
                 begin.victim.is_some() && (apart <= COINCIDENCE || profile.routers >= flood.routers / share)
             })
         };

@@ -115,7 +115,7 @@ fn every_server_shows_the_vantages_as_the_judge_that_hears_most_does() {
     }
 }
 
-fn abstaining(cell: &str, why: Abstention, calm_or_cached: bool) -> CellView {
+pub fn abstaining(cell: &str, why: Abstention, calm_or_cached: bool) -> CellView {
     CellView {
         region: east(),
         cell: cell.parse().unwrap(),

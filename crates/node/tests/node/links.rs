@@ -1,13 +1,14 @@
 //! Floods that whole links show, and the attack with no victim.
 
 use floodwatch_model::attack::Flood;
-use floodwatch_model::link::Alarm;
+use floodwatch_model::link::{Abstention, Alarm};
 use floodwatch_model::verdict::FloodKind;
 use floodwatch_model::verdict::Ruling::{Attack, Clear};
 use floodwatch_node::RelearnError;
 
 use crate::cluster::{A, B, Cluster, NET, ms, story};
 use crate::judge::{east, flood, net};
+use crate::leases::abstaining;
 
 #[test]
 fn a_flood_with_no_victim_is_an_attack_until_every_cell_has_been_calm_for_two_seconds() {
@@ -186,4 +187,33 @@ fn an_attack_that_began_unexplained_gives_way_once_however_long_a_commit_takes()
         cluster.run(6000);
         assert_eq!(cluster.story().last(), story(&["+links -B"]).last(), "{delay_ms}");
     }
+}
+
+#[test]
+fn no_end_waits_for_a_cell_of_cached_flows_unless_it_showed_the_flood() {
+    for (flooded, why, verdicts) in
+        [("e1", Abstention::Slow, 2), ("e2", Abstention::Slow, 1), ("e1", Abstention::NoSamples, 1)]
+    {
+        let mut cluster = Cluster::calm();
+        cluster.find(0, flooded, Some(Attack));
+        cluster.find(0, "e1", Some(Clear));
+        cluster.find(0, "e2", None);
+        for _ in 0..20 {
+            let now = cluster.now(0);
+            cluster.hosts[0].node.on_view(now, abstaining("e2", why, why == Abstention::Slow));
+            cluster.run(250);
+        }
+        assert_eq!(cluster.story().len(), verdicts, "{flooded} {why:?}");
+    }
+}
+
+#[test]
+fn a_small_new_attack_does_not_explain_an_old_flood_whose_judge_dates_it_anew() {
+    let mut cluster = Cluster::calm();
+    cluster.find(0, "e1", Some(Attack));
+    cluster.run(12_000);
+    cluster.find(0, "e1", Some(Attack));
+    cluster.flood(0, A, 100_000);
+    cluster.run(5000);
+    assert_eq!(cluster.story(), story(&["+links", "+A"]));
 }

@@ -1,9 +1,12 @@
 //! A server vouches only for the revision that the log names.
 
+use std::sync::Arc;
+
 use floodwatch_model::status::Status;
+use floodwatch_model::topology::Topology;
 use floodwatch_record::Revision;
 
-use crate::cluster::{Cluster, ms};
+use crate::cluster::{A, Cluster, ms, revised, story};
 use crate::judge::{CELLS, east};
 
 fn log(cluster: &mut Cluster, number: u64) {
@@ -102,5 +105,40 @@ fn what_its_own_judge_found_calm_before_it_knew_of_a_revision_is_forgotten() {
     for _ in 0..50 {
         cluster.run(20);
         assert_eq!(cluster.east_on(0).status, Status::Unknown);
+    }
+}
+
+#[test]
+fn what_a_server_finds_after_a_revision_that_it_missed_counts_only_if_that_withdrew_no_trust() {
+    for (key, is_found_before, expected) in [(0, false, true), (1, false, false), (1, true, true)] {
+        let mut cluster = at_revision_1();
+        let next = revised(2, 3, &CELLS);
+        let mut cells = next.cells().to_vec();
+        cells[0].roster[0].keys = vec![key];
+        let next = Topology::new(next.cluster().clone(), 2, 0.25, next.servers().to_vec(), cells);
+        let next = Arc::new(next.unwrap());
+        let take = |cluster: &mut Cluster, host: usize| {
+            let now = cluster.now(host);
+            cluster.hosts[host].node.set_topology(now, next.clone());
+        };
+        cluster.cut_off(&[0]);
+        cluster.run(1000);
+        if is_found_before {
+            cluster.pulse(0, A, 500);
+        }
+        log(&mut cluster, 2);
+        (1..4).for_each(|host| take(&mut cluster, host));
+        cluster.run(5000);
+        if !is_found_before {
+            cluster.flood(0, A, 100_000);
+        }
+        cluster.run(1000);
+        cluster.cut_off(&[]);
+        cluster.run(1500);
+        assert_eq!(cluster.story(), story(&[]), "it has yet to fetch the revision");
+        cluster.stop(0, A);
+        take(&mut cluster, 0);
+        cluster.run(20_000);
+        assert_eq!(!cluster.story().is_empty(), expected, "{key} {is_found_before}");
     }
 }

@@ -108,7 +108,10 @@ fn a_status_lists_the_best_supported_unconfirmed_floods_of_all_judges() {
 #[test]
 fn the_parts_that_judges_of_different_cells_see_are_added_once_each() {
     let mut cluster = Cluster::calm();
+    let since = cluster.time();
     let part = |cell, pps| CellSize {
+        since,
+        seen: since,
         cell: VantageId(cell),
         division: 0,
         rate: Rate { pps, bps: 512 * pps },
@@ -133,9 +136,11 @@ fn the_parts_that_judges_of_different_cells_see_are_added_once_each() {
 #[test]
 fn a_cell_from_before_a_revision_is_not_added_to_one_from_after_it() {
     let mut cluster = Cluster::calm();
+    let since = cluster.time();
     for (host, division) in [(0, 1), (3, 2)] {
         let rate = Rate { pps: 900_000, bps: 512 * 900_000 };
-        let cells = vec![CellSize { cell: VantageId(division), division, rate, routers: 2 }];
+        let cells =
+            vec![CellSize { cell: VantageId(division), division, rate, routers: 2, since, seen: since }];
         let seen = flood(net(A), rate.pps, cluster.time());
         cluster.hosts[host].judge.floods.insert(net(A), Flood { cells, ..seen });
         cluster.run(600);

@@ -48,7 +48,8 @@ impl Cluster {
         if let Some(Sabotage::Planted(bug)) = self.sabotage {
             node.plant(bug);
         }
-        machine.process = Some(Process::new(node, &machine.name, self.plan.script.is_some()));
+        let process = machine.process.insert(Process::new(node, &machine.name, self.plan.script.is_some()));
+        process.recall(&self.plan.revisions[0], &machine.name);
         machine.deluded = None;
         self.resume(server);
     }

@@ -155,6 +155,8 @@ impl Dossier {
                 division: 0,
                 rate,
                 routers: routers as u32,
+                since: first,
+                seen,
             }],
             is_slow: false,
             since: if first <= self.ended { seen } else { first },

@@ -1,0 +1,15 @@
+# Restarts in turn ended an attack whose flood had moved to a silent cell
+
+**Found by** an independent test of the core, run by a model.
+
+**How it showed** A flood moved to another cell, which fell silent. Once each server had restarted, the first cell's calm ended the attack.
+
+**Cause** The ledger lists the routers of a flood's start, and a new judge waited only for their cells.
+
+**Fix** A judge that started after an attack began, and has not seen its flood, waits for every cell. A revision does not count as a start.
+
+**What did not work** Waiting for every cell whenever a judge has not seen the flood was rejected on paper: with five servers, the judges of one dead cell would hold every attack in the region.
+
+**Cost** If a server restarts in an attack that it then never sees, a silent cell can hold that for ten minutes. A new judge that still sees the flood in one cell does not learn that a silent one carried it too.
+
+**Test** `a_judge_that_is_newer_than_an_attack_waits_for_every_cell_to_which_its_flood_may_have_moved`.

@@ -1,0 +1,15 @@
+# A server that had missed a revision recorded what its old judges found
+
+**Found by** an independent test of the core, run by a model.
+
+**How it showed** A revision raised `max_liars` or revoked keys while one server was cut off. Liars raised a flood there, which was recorded when it returned.
+
+**Cause** Only calm was held against the revision.
+
+**Fix** A server that is behind the log proposes no verdict, and its peers ignore its floods. When it takes the revision, it drops those that began since the revision's date, in each region where that tolerates more liars or lacks a key. It offers the rest as usual.
+
+**What did not work** Dropping all that it found would lose real floods to any edit of a customer's name. Counting a kept flood's routers against the new f would miss revoked keys.
+
+**Cost** A real flood that only such a server saw is lost, if the revision withdrew trust there. No verdict is recorded while every server is over 2 s behind. A server that is restarted with the new file cannot tell under which revision it kept a flood.
+
+**Test** `what_a_server_finds_after_a_revision_that_it_missed_counts_only_if_that_withdrew_no_trust`.
