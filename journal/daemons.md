@@ -23,7 +23,7 @@ up after 2 s, every time.
 |---|---|
 | a resolver library that races name servers | It bypasses the system's own sources of names, and forgets an answer when its time is up. Not built. |
 | longer timeouts | Every reconnection would wait 5 s, and DNS that is down is not helped. Not built. |
-| **the system's resolver on a thread of its own, and the last answer kept** | Chosen. Only the first lookup is slow. A process that starts while DNS is down still cannot connect. |
+| **the system's resolver on a thread of its own, and the last answer kept** | Chosen. Only the first lookup is slow. Servers and collectors [keep the answers on disk](bugs/start-without-dns.md). |
 
 The HTTP library tries a name's addresses one after another, so one that drops packets hid the rest. Racing them first costs one
 spare connection. A webhook behind a dead first address, and a controller behind a dead first name server, were each told of a

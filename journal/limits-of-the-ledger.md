@@ -12,5 +12,7 @@ Each was looked at again for a fix that risks no verdict. The tests are in `lab/
 
 What was fixed is that [a fenced member said it was ready](bugs/ready-before-readmitted.md), which led operators into the last of these.
 
-Three more cost only time, and no fix was tried. A start needs TCP, so a link on which no large packet passes keeps a server out; [a merely slow one](bugs/slow-link-never-rejoins.md) no longer does. A process that starts while DNS is down
-has no address to dial. And a server does not start on a full disk, though it could serve as a learner there.
+A server now starts [on a full disk](bugs/start-on-a-full-disk.md), and [while DNS is down](bugs/start-without-dns.md). Two more limits cost only time:
+
+- A start needs TCP, so a link on which no large packet passes keeps a server out. [A merely slow one](bugs/slow-link-never-rejoins.md) does not. No fix was tried: the TLS handshake and a checkpoint would both need small segments.
+- A folder that was empty at the upgrade holds a `ledger.redb` that 0.3.0 refuses, so going back needs it emptied. That file is all that keeps 0.3.0 from starting a second ledger there, and 0.3.0 looks nowhere else, so it cannot lie in `log`.

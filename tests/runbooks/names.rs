@@ -13,7 +13,7 @@ use crate::support::{enter_private_network, ip, run};
 /// Each name's first address swallows packets, its second refuses them, and its third is the server's.
 #[test]
 #[ignore = "needs root and iproute2"]
-fn links_try_every_address_of_a_name_and_outlast_a_stall_while_no_name_can_be_looked_up() {
+fn links_try_every_address_of_a_name_and_outlast_a_stall_and_a_restart_while_no_name_can_be_looked_up() {
     enter_private_network();
     ["link add sink type veth peer name far", "address add 192.0.2.1/28 dev sink"].into_iter().for_each(ip);
     ["link set sink up arp off", "link set far up", "address add 192.0.2.20 dev lo"].into_iter().for_each(ip);
@@ -50,5 +50,8 @@ fn links_try_every_address_of_a_name_and_outlast_a_stall_while_no_name_can_be_lo
     site.wait_until_logged(2, "its last addresses stay in use");
     sleep(Duration::from_secs(2));
     site.signal(&[0, 1], SIGCONT);
+    let past = site.alarm_after(&past);
+
+    site.start(&TRIO);
     site.alarm_after(&past);
 }

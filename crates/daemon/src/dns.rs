@@ -5,11 +5,12 @@
 
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 use std::{io, thread};
 
-use floodwatch_config::Address;
+use floodwatch_config::{Address, read_text, replace_durably};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -28,6 +29,32 @@ const HEAD_START: Duration = Duration::from_millis(250);
 
 /// Names come from configuration alone, which bounds this.
 static NAMES: LazyLock<Mutex<HashMap<String, Arc<Name>>>> = LazyLock::new(Mutex::default);
+
+/// Where the last answers are kept: a line for each name, with its addresses.
+static FILE: Mutex<Option<PathBuf>> = Mutex::new(None);
+
+/// Makes the last answers outlast a restart. Call it before the first lookup. It waits for the disk.
+pub fn remember_in(path: PathBuf) {
+    for line in read_text(&path).unwrap_or_default().lines() {
+        let mut words = line.split(' ');
+        let name = Name::of(words.next().unwrap_or_default());
+        name.state.send_modify(|state| state.ips = words.filter_map(|ip| ip.parse().ok()).collect());
+    }
+    *FILE.lock() = Some(path);
+}
+
+/// It waits for the disk.
+fn save() {
+    let Some(path) = &*FILE.lock() else { return };
+    let line = |name: &Arc<Name>| {
+        let ips: String = name.state.borrow().ips.iter().map(|ip| format!(" {ip}")).collect();
+        format!("{}{ips}\n", name.text)
+    };
+    let text: String = NAMES.lock().values().map(line).collect();
+    if let Err(error) = replace_durably(path, text.as_bytes()) {
+        warn!("a start while DNS is down would lack an address: {error:#}");
+    }
+}
 
 /// Every address of `address`, never none: those with a route first, and among them IPv4, since a server may
 /// listen on no other. Only a name that has never had an answer can take long, or fail.
@@ -140,6 +167,7 @@ impl Name {
     }
 
     fn on_answer(&self, answer: io::Result<Vec<IpAddr>>) {
+        let is_news = answer.as_ref().is_ok_and(|ips| *ips != self.state.borrow().ips);
         self.state.send_modify(|state| {
             let (name, had_failed) = (&self.text, state.failure.take().is_some());
             match answer {
@@ -156,6 +184,9 @@ impl Name {
             }
             (state.asking_since, state.ended_at) = (None, Some(Instant::now()));
         });
+        if is_news {
+            save();
+        }
     }
 }
 

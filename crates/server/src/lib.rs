@@ -35,6 +35,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use floodwatch_config::ServerConfig;
+use floodwatch_daemon::dns;
 use floodwatch_daemon::signals::{Signal, Signals};
 use floodwatch_daemon::systemd::{Pulse, bad_configuration};
 use floodwatch_ledger::LedgerId;
@@ -72,6 +73,7 @@ pub fn run(config: ServerConfig, host: impl Host) -> Result<()> {
     // It may wait for space, or check a long history.
     let opening = spawn_blocking(move || {
         let (disk, stored) = Disk::open(&files, host, gauges, events)?;
+        dns::remember_in(files.data_dir.join("names"));
         anyhow::Ok((Arc::new(Upgrade::open(disk.store().clone())?), disk, stored))
     });
     let mut is_reload_due = false;

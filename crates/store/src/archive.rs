@@ -48,6 +48,17 @@ impl Archive {
         Ok(())
     }
 
+    /// For slots that were stored, but perhaps not synced. Where there is no space for another copy, the one on the
+    /// disk will do.
+    pub fn put_again(&self, run: &[Slot]) -> Result<()> {
+        let is_held = |slot: &Slot| {
+            self.page(slot.number()..slot.number() + 1, Reading::FromDisk).pop().flatten().as_ref()
+                == Some(slot)
+        };
+        self.put(run)
+            .or_else(|error| if error.is_full() && run.iter().all(is_held) { Ok(()) } else { Err(error) })
+    }
+
     pub fn sync(&self) -> Result<()> {
         self.slots.sync()?;
         self.places.0.sync()

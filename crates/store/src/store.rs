@@ -68,7 +68,7 @@ impl Store {
         let mut unsettled = Unsettled { due: journal.due(), ..Unsettled::default() };
         let (mut meta, mut settled) = (None, 0);
         for record in records {
-            runs(&record.slots).try_for_each(|run| archive.put(run))?;
+            runs(&record.slots).try_for_each(|run| archive.put_again(run))?;
             unsettled.checkpoint = record.checkpoint.map(|new| (record.number, new)).or(unsettled.checkpoint);
             (unsettled.newest, settled, meta) = (record.number, record.settled, Some(record.meta));
         }

@@ -26,9 +26,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use floodwatch_config::read_text;
-use floodwatch_daemon::probes;
 use floodwatch_daemon::signals::{Signal, Signals};
 use floodwatch_daemon::systemd::bad_configuration;
+use floodwatch_daemon::{dns, probes};
 use floodwatch_victims::Prefixes;
 use tokio::task::JoinSet;
 use tracing::{error, info, warn};
@@ -74,6 +74,7 @@ pub(crate) fn run(config: &Path, local: Local) -> Result<()> {
     };
     save().context("the baseline needs a writable place: set one with --state")?;
 
+    dns::remember_in(local.state.with_added_extension("names"));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let _inside = runtime.enter();
     let mut tasks = JoinSet::new();

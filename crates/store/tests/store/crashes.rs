@@ -133,6 +133,19 @@ fn no_power_cut_loses_a_verdict_that_was_shown_or_looks_like_damage() {
 }
 
 #[test]
+fn a_store_opens_on_a_full_disk_unless_a_slot_must_be_written_again() {
+    let dir = tempdir().unwrap();
+    drop(Server::with(dir.path(), 9));
+    let full = Arc::new(Mutex::new(Machine { failure: Some(ErrorKind::StorageFull), ..Machine::default() }));
+    let (store, stored) = Store::open(Disk::folder(&full, &dir), &cluster()).unwrap();
+    assert_eq!(stored.tail.last().unwrap().link(), store.head());
+    drop(store);
+
+    File::create(dir.path().join("log/slots")).unwrap();
+    assert!(Store::open(Disk::folder(&full, &dir), &cluster()).is_err_and(|error| error.is_full()));
+}
+
+#[test]
 fn a_write_that_finds_the_disk_full_can_be_repeated_and_history_is_read_meanwhile() {
     let (source, dir) = (tempdir().unwrap(), tempdir().unwrap());
     drop(Server::with(source.path(), 9));
