@@ -11,6 +11,6 @@ its disk alike, before its node starts. A first start needs every member, so the
 
 **What did not work.** Nothing else was tried. Keeping the order of 0.4.0, region by region, was dropped on paper: one verdict that a copy lacks in the first region changes every later slot.
 
-**Cost.** The upgrade takes two conversions in a row, where it took one. An old backup cannot mend a history of several regions that 0.4.0 converted, since that has the other order.
+**Cost.** The upgrade takes two conversions in a row, where it took one. A history of several regions that 0.4.0 converted has the other order, so a mend [tries both](old-backup-other-order.md).
 
 **Test.** `every_member_holds_the_whole_history_before_it_joins_the_upgraded_ledger` in `tests/runbooks/upgrade.rs`, and `a_backup_from_before_the_upgrade_supplies_the_slots_that_were_made_of_its_verdicts` in `crates/store/tests/store/backups.rs`.

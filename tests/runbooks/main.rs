@@ -18,3 +18,4 @@ mod slips;
 mod support;
 mod upgrade;
 mod vantages;
+mod years;

@@ -206,19 +206,27 @@ fn a_member_that_has_moved_judges_by_the_ledgers_roster_until_apply() {
     wait_for("all but the revoked vantage", || site.metric(2, CALM) == Some(19.0));
 }
 
-#[test]
-fn a_collector_that_restarts_on_a_file_that_was_never_applied_does_not_run_it() {
-    let mut network = Network::start("http");
-    let is_kept = |path: PathBuf| path.extension().is_some_and(|it| it == "part");
+fn wait_until_parts_are_kept(network: &Network) {
+    let is_kept = |path: &PathBuf| path.extension().is_some_and(|it| it == "part");
     let files = || fs::read_dir(network.site.path("far")).unwrap().map(|it| it.unwrap().path());
-    wait_for("both to keep their parts", || files().filter(|path| is_kept(path.clone())).count() == 2);
-    network.write_roster(&[("c0", 101..=104)]);
-    network.site.run("init . --update --roster roster.csv", 0);
+    wait_for("both to keep their parts", || files().filter(is_kept).count() == 2);
+}
+
+fn restart_collectors_alone_on_new_files(network: &mut Network) {
     for file in fs::read_dir(network.site.path("collectors")).unwrap().map(Result::unwrap) {
         fs::copy(file.path(), network.site.path("far").join(file.file_name())).unwrap();
     }
     network.site.kill(&TRIO);
     network.restart_collectors();
+}
+
+#[test]
+fn a_collector_that_restarts_on_a_file_that_was_never_applied_does_not_run_it() {
+    let mut network = Network::start("http");
+    wait_until_parts_are_kept(&network);
+    network.write_roster(&[("c0", 101..=104)]);
+    network.site.run("init . --update --roster roster.csv", 0);
+    restart_collectors_alone_on_new_files(&mut network);
     wait_for("the ledger's revision", || network.collector_log(0).contains("revision 2 is in "));
 }
 
@@ -238,4 +246,16 @@ fn a_collector_leaves_a_revision_that_a_restore_has_lost() {
     network.site.start(&TRIO);
     network.site.wait_until_reading(Status::Clear);
     network.flood("192.0.2.9", 101..=106);
+}
+
+#[test]
+#[should_panic(expected = "it runs the revision that it kept")]
+fn known_bug_a_collector_starts_on_an_unapplied_file_that_has_another_key() {
+    let mut network = Network::start("http");
+    wait_until_parts_are_kept(&network);
+    network.site.edit(|file| file.collectors.iter_mut().for_each(|it| it.generations = Some(vec![0, 1])));
+    network.site.run("init . --update", 0);
+    restart_collectors_alone_on_new_files(&mut network);
+    wait_for("its start", || network.collector_log(0).contains("listening on"));
+    assert!(network.collector_log(0).contains("revision 2 is in "), "it runs the revision that it kept");
 }

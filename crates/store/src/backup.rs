@@ -254,6 +254,13 @@ impl Backup {
         Ok(self.lines(None)?.map(|line| parse(&line?, "a line is not a verdict")))
     }
 
+    /// Region by region, which is how 0.4.0 converted them.
+    pub(crate) fn old_verdicts_as_written(
+        &mut self,
+    ) -> Result<impl Iterator<Item = Result<format1::Verdict>>> {
+        Ok(self.lines(None)?.map(|line| parse(&line?, "a line is not a verdict")))
+    }
+
     /// In the order of a conversion.
     pub(crate) fn old_verdicts(&mut self) -> Result<impl Iterator<Item = Result<format1::Verdict>>> {
         #[derive(Deserialize)]

@@ -59,9 +59,13 @@ impl Backup {
         store.0.archive.sync().map(|()| (added, last))
     }
 
-    /// The slots that a conversion makes of its verdicts.
-    fn old_slots(&mut self) -> Result<impl Iterator<Item = Result<Slot>>> {
-        let (mut verdicts, mut packer) = (self.old_verdicts()?, Packer::default());
+    /// The slots that a conversion makes of its verdicts: this release's, or that of 0.4.0.
+    fn old_slots(&mut self, is_by_time: bool) -> Result<impl Iterator<Item = Result<Slot>>> {
+        let mut verdicts: Box<dyn Iterator<Item = _>> = match is_by_time {
+            true => Box::new(self.old_verdicts()?),
+            false => Box::new(self.old_verdicts_as_written()?),
+        };
+        let mut packer = Packer::default();
         Ok(std::iter::from_fn(move || {
             let filled =
                 verdicts.find_map(|it| it.map(|verdict| packer.push(&verdict.into_entry())).transpose());
@@ -71,12 +75,16 @@ impl Backup {
 
     /// The disk's history may have had later verdicts in the last of those slots. So they count as far as it vouches.
     fn mend_from_old(&mut self, store: &Store) -> Result<(u64, u64)> {
-        let (mut added, mut last) = (0, 0);
-        for slot in self.old_slots()? {
-            let link = slot?.link();
-            last = if store.vouches_for(link) { link.number } else { last };
+        let (mut added, mut last, mut is_by_time) = (0, 0, true);
+        for order in [true, false] {
+            for slot in self.old_slots(order)? {
+                let link = slot?.link();
+                if link.number > last && store.vouches_for(link) {
+                    (last, is_by_time) = (link.number, order);
+                }
+            }
         }
-        for slot in self.old_slots()?.take(last as usize) {
+        for slot in self.old_slots(is_by_time)?.take(last as usize) {
             let slot = slot?;
             if store.slot(slot.number()).is_err() {
                 store.0.archive.put(&[slot])?;

@@ -196,3 +196,18 @@ fn known_bug_deleting_the_log_does_not_take_an_empty_folder_back_to_0_3() {
     fs::remove_dir_all(dir.path().join("log")).unwrap();
     assert!(!dir.path().join("ledger.redb").exists(), "no label is left that 0.3.0 refuses");
 }
+
+/// 0.4.0 restored the first backup, and then wrote the second.
+#[test]
+fn an_old_backup_mends_a_history_that_0_4_converted_region_by_region() {
+    let (dir, [old, converted]) =
+        (tempdir().unwrap(), ["backup-v1-long.jsonl", "backup-v2-converted.jsonl"].map(fixture));
+    let (store, _) = open(dir.path());
+    Backup::open(&converted).unwrap().found(&store).unwrap().finish([me()]).unwrap();
+    let whole = history(&store, "r1").unwrap();
+    let mut slots = fs::read(dir.path().join("log/slots")).unwrap();
+    slots[100] ^= 1;
+    fs::write(dir.path().join("log/slots"), slots).unwrap();
+    assert_eq!(Backup::open(&old).unwrap().mend(&store).unwrap(), (1, 1));
+    assert_eq!(history(&store, "r1").unwrap(), whole);
+}
