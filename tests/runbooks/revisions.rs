@@ -259,3 +259,15 @@ fn known_bug_a_collector_starts_on_an_unapplied_file_that_has_another_key() {
     wait_for("its start", || network.collector_log(0).contains("listening on"));
     assert!(network.collector_log(0).contains("revision 2 is in "), "it runs the revision that it kept");
 }
+
+#[test]
+#[should_panic(expected = "it judges by no file that was never applied")]
+fn known_bug_a_server_with_an_empty_disk_runs_its_file_until_it_reaches_a_quorum() {
+    let (mut site, _) = Site::with_history();
+    site.kill(&TRIO);
+    site.wipe(&[0]);
+    site.revise(|file| set_keys(file, 1..=19, &[]));
+    site.start(&[0]);
+    let running = crate::support::eventually("its start", || site.metric(0, "config_revision"));
+    assert!(running < 2.0, "it judges by no file that was never applied");
+}

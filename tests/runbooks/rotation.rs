@@ -92,6 +92,19 @@ fn a_rotation_cannot_skip_its_overlap() {
     assert!(site.apply(0).contains("adds generation 1"));
 }
 
+#[test]
+fn a_server_with_the_file_of_a_rotation_that_was_called_off_takes_part_in_the_next() {
+    let (mut site, past) = Site::with_history();
+    site.run("rotate start .", 0);
+    let stale = fs::read(site.path("server-s2.toml")).unwrap();
+    site.revise(|file| file.secret_generations = vec![0]);
+    site.run("rotate start .", 0);
+    fs::write(site.path("server-s2.toml"), stale).unwrap();
+    site.apply(0);
+    site.start(&[2]);
+    site.alarm_after(&past);
+}
+
 pub struct Company(CertifiedIssuer<'static, KeyPair>);
 
 fn today() -> u64 {

@@ -213,3 +213,13 @@ fn a_cell_is_not_left_with_only_a_dead_judge() {
     site.wait_until_logged(2, "linked to s0");
     site.apply(0);
 }
+
+#[test]
+#[should_panic(expected = "the comment stays")]
+fn known_bug_a_command_that_changes_the_cluster_file_drops_its_comments() {
+    let site = Site::write("http");
+    let read = || fs::read_to_string(site.path("cluster.toml")).unwrap();
+    fs::write(site.path("cluster.toml"), format!("# Ask Alice first.\n{}", read())).unwrap();
+    site.run("init . --update --max-liars 1", 0);
+    assert!(read().contains("# Ask Alice first."), "the comment stays");
+}

@@ -66,6 +66,10 @@ impl Secrets {
     /// Makes the generation after the cluster's newest, and forgets those before that.
     pub fn add_generation(&mut self, cluster: &ClusterFile) -> Result<()> {
         let number = cluster.newest_generation();
+        // Of a rotation that was called off. Servers may have it, and only its number tells one from another.
+        if self.generation(number + 1).is_ok() {
+            return Ok(());
+        }
         let Generation { fleet_secret, authority } = self.generation(number)?;
         (self.generation, self.fleet_secret, self.authority) =
             (number, fleet_secret.clone(), authority.cloned());
