@@ -415,3 +415,21 @@ fn a_replaced_judge_finds_no_calm() {
         assert!(hear(&mut old, at(TICK * tick), &own, &calm_claim()).is_none_or(|it| it.calms.is_empty()));
     }
 }
+
+#[test]
+fn a_new_judge_that_sees_the_flood_in_one_cell_still_waits_for_its_recorded_witnesses_in_another() {
+    let finds_calm = |is_b_heard: bool| {
+        let mut judge = judge_of_two_cells(4);
+        judge.on_recorded(&open(host(), 0..8, START));
+        let flood = flood_claim(&Vec::from_iter((0..4).map(VantageId)), 4000);
+        (600..1000).any(|tick| {
+            let now = at(TICK * tick);
+            send(&mut judge, now, 0..4, 0..4, &if tick < 700 { flood.clone() } else { calm_claim() });
+            if is_b_heard {
+                send(&mut judge, now, 4..8, 4..8, &calm_claim());
+            }
+            judge.poll(now).is_some_and(|news| !news.calms.is_empty())
+        })
+    };
+    assert_eq!([false, true].map(finds_calm), [false, true]);
+}

@@ -91,4 +91,5 @@ once_failed! {
     a_restored_machine_dates_no_flood_by_its_old_time: 40020544;
     rounding_hides_no_loss_of_a_fifth_of_a_second: 9082946;
     a_flood_that_is_told_of_last_has_time_to_be_recorded: 9305957;
+    a_later_carpet_stands_for_no_kept_flood: 2849;
 }

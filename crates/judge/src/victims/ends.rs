@@ -111,6 +111,9 @@ impl Trace {
                 None if is_within(LISTED) || is_within(SILENCE_HOLDS) && !is_heard(witness.vantage) => {
                     next.witnesses.push(witness)
                 }
+                None if witness.listed.is_none() && !is_heard(witness.vantage) => {
+                    next.witnesses.push(Witness { listed: Some(sighting.at), ..witness })
+                }
                 None => {}
             }
         }

@@ -146,6 +146,11 @@ impl Episode {
         began <= self.seen.max(self.begin.began) + GAP
     }
 
+    /// A gap joins floods on one victim only. A wider attack that began after this one stopped is another.
+    fn may_meet(&self, attacked: Option<IpNet>, began: UnixMs) -> bool {
+        attacked == self.begin.victim || began <= self.last_news()
+    }
+
     pub(super) fn touches(&self, other: &Self) -> bool {
         self.begin.began <= other.reach() && other.begin.began <= self.reach()
     }
@@ -197,6 +202,8 @@ impl Episode {
     ) -> Option<UnixMs> {
         let ended = state.spans_around(victim).filter(|&span| !self.is_void(span, time));
         let open = state.covering(victim).map(|key| (key, &state.open()[&key]));
+        let ended = ended.filter(|span| self.may_meet(span.victim, span.from));
+        let open = open.filter(|(_, begin)| self.may_meet(begin.victim, begin.began));
         let mut stretches: Vec<_> = ended.map(|span| (span.from, speaks_until(span))).collect();
         stretches.extend(open.map(|(key, begin)| (begin.began, watch.last_seen(key, begin) + GAP)));
         stretches.sort_unstable();
@@ -253,7 +260,7 @@ impl Episode {
             return (!is_covered).then_some(Standing::Owed);
         };
         let is_inside = state.covering(victim).any(|key| Some(key) != state.key_of(Some(victim)));
-        let may_be_covered = oldest <= covered.unwrap_or(self.start()) + GAP;
+        let may_be_covered = oldest <= self.last_news().min(covered.unwrap_or(self.start()) + GAP);
         Some(match () {
             () if is_covered && !self.is_live(time) => Standing::Covered,
             () if is_inside && (self.is_live(time) || !self.is_calm() || may_be_covered) => {

@@ -22,6 +22,7 @@ use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::time::{LEASE, Mono, TICK, TICK_MS, UnixMs};
 use floodwatch_model::verdict::FloodKind;
 use floodwatch_record::{Key, Record, RegionState};
+use ipnet::IpNet;
 
 use self::draft::Draft;
 pub(crate) use self::episode::{Episode, Source};
@@ -31,6 +32,7 @@ use self::links::Links;
 pub(crate) use self::peaks::Peak;
 use self::peaks::Peaks;
 use self::pending::Pending;
+use self::size::Size;
 use self::watch::{Quiet, Watch, attack_at};
 use crate::attacks::Open;
 use crate::clock::Time;
@@ -75,6 +77,8 @@ pub(crate) struct Region {
     watch: Watch,
     peaks: Peaks,
     holds: Holds<Key>,
+    /// Of the floods that have no attack yet.
+    sizes: BTreeMap<Option<IpNet>, Size>,
     /// Floods that were taken for part of an attack that has ended since, or may have, until the next review.
     orphans: Vec<Episode>,
     /// The other servers' words, sorted, and when each was said.
@@ -106,6 +110,7 @@ impl Region {
             watch: Watch::default(),
             peaks: Peaks::default(),
             holds: Holds::default(),
+            sizes: BTreeMap::new(),
             orphans: Vec::new(),
             words: BTreeMap::new(),
             recorded: None,
@@ -168,6 +173,8 @@ impl Region {
             }
             // A judge that takes the attack for open may date a new flood by the old.
             episode.begin.began = if flood.since > before { flood.since } else { flood.seen };
+        } else if !flood.cells.is_empty() {
+            self.sizes.entry(flood.victim).or_default().complete(flood, &mut episode);
         }
         let around = flood.victim.into_iter().flat_map(|victim| state.covering(victim));
         for key in around
@@ -305,6 +312,10 @@ impl Region {
         if time.mono >= self.next_sweep {
             self.next_sweep = time.mono + SWEEP_EVERY;
             self.watch.sweep(state, time);
+            self.sizes.retain(|_, size| {
+                size.expire(time);
+                size.get().is_some()
+            });
         }
         self.weigh_links(state, time);
         if self.links.has_cells() {

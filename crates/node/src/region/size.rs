@@ -1,4 +1,4 @@
-//! An open attack's size now. With over three servers, each judge knows only the part of its own cells.
+//! A flood's size now. With over three servers, each judge knows only the part of its own cells.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -7,7 +7,10 @@ use std::time::Duration;
 
 use floodwatch_model::attack::{CellSize, Flood, MAX_ENTRANCES};
 use floodwatch_model::time::UnixMs;
+use floodwatch_record::Profile;
 
+use super::episode::Episode;
+use super::watch::VETO;
 use crate::clock::Time;
 
 /// A judge repeats a flood twice a second, so a size that is older than this is not the size now.
@@ -36,6 +39,16 @@ impl Size {
             self.words.push((Arc::new(flood.clone()), said));
         }
         self.add_up();
+    }
+
+    /// Takes a judge's word, and gives its `news` the other judges' parts.
+    pub(super) fn complete(&mut self, flood: &Flood, news: &mut Episode) {
+        // The other words may be of the flood before a pause.
+        self.retain(|held, _| held.seen + VETO > flood.seen || flood.is_slow);
+        self.add(flood, news.said);
+        if let Some(whole) = self.get().filter(|whole| whole.rate > flood.rate && !flood.cells.is_empty()) {
+            news.begin.profile.merge(&Profile::of(whole));
+        }
     }
 
     pub(super) fn retain(&mut self, keeps: impl Fn(&Flood, UnixMs) -> bool) {

@@ -150,14 +150,7 @@ impl Watch {
     ) -> UnixMs {
         let watched = self.entry(key, begin);
         let (before, mut news) = (watched.newest(), news.clone());
-        // The other words may be of the flood before a pause.
-        watched.size.retain(|held, _| held.seen + VETO > flood.seen || flood.is_slow);
-        watched.size.add(flood, news.said);
-        if let Some(whole) =
-            watched.size.get().filter(|whole| whole.rate > flood.rate && !flood.cells.is_empty())
-        {
-            news.begin.profile.merge(&Profile::of(whole));
-        }
+        watched.size.complete(flood, &mut news);
         self.update(key, begin, time, &news);
         before
     }

@@ -342,3 +342,18 @@ fn a_flood_on_a_host_inside_an_open_carpet_adds_its_vectors_to_that_attack() {
     let open = cluster.hosts[1].node.open_attacks(None).unwrap().newest(None, 9);
     assert!(open.len() == 1 && open[0].vectors.contains(&Vector::Ntp), "{open:?}");
 }
+
+#[test]
+fn a_carpet_does_not_cover_a_flood_that_stopped_just_before_it() {
+    let mut cluster = in_outage();
+    let onset = cluster.time();
+    cluster.flood(0, A, 100_000);
+    cluster.run(500);
+    cluster.stop(0, A);
+    cluster.run(1000);
+    cluster.flood(0, NET, 100_000);
+    cluster.run(3000);
+    cluster.cut_off(&[]);
+    cluster.run(3000);
+    assert_eq!(dates(&cluster, A), [(onset, Some(onset + ms(500)))]);
+}

@@ -317,3 +317,16 @@ fn a_carpet_ends_after_an_outage_only_once_what_is_left_of_it_can_have_been_told
     cluster.run(1000);
     assert_eq!(cluster.story(), story(&["+NET", "+A -NET"]));
 }
+
+#[test]
+#[should_panic(expected = "it is lost")]
+fn known_bug_clocks_that_are_set_back_together_as_the_quorum_returns_lose_a_kept_flood() {
+    let mut cluster = in_outage();
+    cluster.pulse(0, A, 500);
+    for error_ms in [-60_000, 0] {
+        cluster.hosts.iter_mut().for_each(|host| host.clock_error_ms = error_ms);
+        cluster.cut_off(&[]);
+        cluster.run(20_000);
+    }
+    assert!(!cluster.history().is_empty(), "it is lost");
+}

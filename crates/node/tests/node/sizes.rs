@@ -3,8 +3,9 @@
 use floodwatch_model::attack::{Attack, CellSize, Flood, Rate, Unconfirmed, Vector, VictimNews};
 use floodwatch_model::names::VantageId;
 
-use crate::cluster::{A, Cluster, ms};
+use crate::cluster::{A, Cluster, NET, ms};
 use crate::judge::{east, flood, net};
+use crate::kept::in_outage;
 
 fn open_on(cluster: &Cluster, host: usize) -> Attack {
     cluster.hosts[host].node.open_attacks(None).unwrap().newest(None, 1).remove(0)
@@ -146,4 +147,53 @@ fn a_cell_from_before_a_revision_is_not_added_to_one_from_after_it() {
         cluster.run(600);
     }
     assert_eq!(open_on(&cluster, 1).peak_pps, 900_000);
+}
+
+/// All of it enters through the one cell.
+fn flood_through(cluster: &mut Cluster, host: usize, victim: &str, cell: u32, pps: u64) {
+    let whole = flood(net(victim), pps, cluster.time());
+    let Flood { rate, routers, since, seen, .. } = whole;
+    let cells = vec![CellSize { cell: VantageId(cell), division: 0, rate, routers, since, seen }];
+    cluster.hosts[host].judge.floods.insert(net(victim), Flood { cells, ..whole });
+}
+
+#[test]
+fn a_kept_flood_has_the_parts_of_all_judges() {
+    let mut cluster = in_outage();
+    flood_through(&mut cluster, 0, A, 0, 300_000);
+    flood_through(&mut cluster, 3, A, 1, 200_000);
+    cluster.run(1000);
+    [0, 3].into_iter().for_each(|host| cluster.stop(host, A));
+    cluster.run(3000);
+    cluster.cut_off(&[]);
+    cluster.run(3000);
+    assert_eq!(cluster.history()[0].ended[0].peak_pps, 500_000);
+}
+
+#[test]
+#[should_panic(expected = "the host's flood is left out")]
+fn known_bug_a_carpets_size_leaves_out_a_hosts_flood_through_another_cell() {
+    let mut cluster = Cluster::calm();
+    flood_through(&mut cluster, 0, NET, 0, 300_000);
+    cluster.run(1000);
+    flood_through(&mut cluster, 3, A, 1, 200_000);
+    cluster.run(2000);
+    assert_eq!(open_on(&cluster, 1).peak_pps, 500_000, "the host's flood is left out");
+}
+
+#[test]
+#[should_panic(expected = "the peak has fallen")]
+fn known_bug_a_peak_that_rose_just_before_every_server_died_is_lost() {
+    let mut cluster = Cluster::calm();
+    cluster.flood(0, A, 100_000);
+    cluster.run(1000);
+    for pps in [150_000, 170_000] {
+        let risen = flood(net(A), pps, cluster.time());
+        tell(&mut cluster, 0, vec![risen], None);
+        cluster.run(60);
+    }
+    assert_eq!(open_on(&cluster, 0).peak_pps, 170_000);
+    (0..4).for_each(|host| cluster.restart(host));
+    cluster.run(1000);
+    assert_eq!(open_on(&cluster, 0).peak_pps, 170_000, "the peak has fallen");
 }

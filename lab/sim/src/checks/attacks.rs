@@ -176,10 +176,15 @@ impl Insider {
             let reach = |attack: &Attack| {
                 let reach = widened(attack.span, CALM_BEFORE_CLEAR + slack);
                 let explains = sighting.victim.is_none() && attack.victim.is_some();
-                let start = if explains { attack.span.start - COINCIDENCE } else { reach.start };
+                let is_wider = sighting.victim.is_some() && sighting.victim != attack.victim;
+                let start = match () {
+                    () if explains => attack.span.start - COINCIDENCE,
+                    () if is_wider => attack.span.start - slack,
+                    () => reach.start,
+                };
                 Span::new(start.min(attack.opened), reach.end.max(until(attack) + slack))
             };
-            // An attack that begins just after a flood has stopped stands for both.
+            // An attack that begins just after a flood on its own victim has stopped stands for both.
             let own =
                 floods.iter().filter(|it| Some(it.net) == sighting.victim && it.span.contains(sighting.seen));
             let last = own.map(|flood| flood.span.end).fold(sighting.seen, UnixUs::max);
