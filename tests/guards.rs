@@ -115,6 +115,23 @@ fn a_record_whose_paths_do_not_add_up_is_refused() {
 }
 
 #[test]
+fn a_path_with_no_next_hop_or_for_multicast_changes_no_guard() {
+    let dir = fixture();
+    let whole = fs::read(dir.path().join("table.mrt")).unwrap();
+    let drift = |at: usize, byte: u8, guard: &str| {
+        let mut bytes = whole.clone();
+        bytes[at] = byte;
+        fs::write(dir.path().join("table.mrt"), bytes).unwrap();
+        fs::write(dir.path().join("list.csv"), format!("prefix,vantages\n203.0.113.0/24,{guard}\n")).unwrap();
+        run(&dir, &format!("{PROPOSE} --prefixes list.csv --drift")).1
+    };
+    // The type of its first path's next hop, and the record's subtype.
+    for drift in [drift(COUNT_AT + 23, 99, "1-3"), drift(COUNT_AT - 14, 3, "1-2")] {
+        assert!(drift.contains("prefixes differ") && !drift.contains("203.0.113.0/24:"), "{drift}");
+    }
+}
+
+#[test]
 fn a_peering_routers_own_dump_does_not_make_it_a_guard() {
     let dir = fixture();
     let whole = fs::read(dir.path().join("table.mrt")).unwrap();

@@ -435,3 +435,24 @@ fn a_revision_that_apply_would_refuse_is_not_written() {
     let error = run(dir.path(), "init site --update --prefixes prefixes.csv").unwrap_err();
     assert!(error.contains("over the limit of 64 MiB") && read() == before, "{error}");
 }
+
+#[test]
+fn the_last_admin_token_in_force_is_kept_until_another_is_applied() {
+    let dir = deployment("--max-liars 1");
+    let apply = || {
+        let cluster = Deployment::open(dir.path()).unwrap().cluster().clone();
+        floodwatch_config::note_in_force(dir.path(), &cluster).unwrap();
+    };
+    for command in ["token add . admin", "token revoke . admin --old"] {
+        run(dir.path(), command).unwrap();
+        apply();
+    }
+    let read = || fs::read(dir.path().join("admin.toml")).unwrap();
+    let in_force = read();
+    run(dir.path(), "token add . admin").unwrap();
+    for command in ["token revoke . admin --old", "token revoke . admin"] {
+        assert!(run(dir.path(), command).unwrap_err().contains("lock you out") && read() == in_force);
+    }
+    apply();
+    run(dir.path(), "token revoke . admin --old").unwrap();
+}

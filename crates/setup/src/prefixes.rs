@@ -9,31 +9,31 @@ use floodwatch_model::groups::{Limits, Listing, PrefixList};
 use floodwatch_model::names::check_label;
 use ipnet::IpNet;
 
-use crate::table::{self, Column, Row, optional, whole};
+use crate::table::{self, Column, Row, is_digits, optional, whole};
 
 const COLUMNS: [Column; 8] = [
-    Column { name: "prefix", is_required: true, mistaken_for: &[], split_after: 0 },
+    Column { name: "prefix", is_required: true, mistaken_for: &[], joins: None },
     Column {
         name: "customer",
         is_required: false,
         mistaken_for: &["customer", "customers", "client"],
-        split_after: 0,
+        joins: None,
     },
     Column {
         name: "vantages",
         is_required: false,
         mistaken_for: &["vantage", "vantages", "guard", "guards", "router", "routers"],
-        split_after: usize::MAX,
+        joins: Some(is_one_guard),
     },
-    Column { name: "floor_pps", is_required: false, mistaken_for: &["floor"], split_after: 3 },
-    Column { name: "floor_bps", is_required: false, mistaken_for: &["floor"], split_after: 3 },
-    Column { name: "ceiling_pps", is_required: false, mistaken_for: &["ceiling"], split_after: 3 },
-    Column { name: "ceiling_bps", is_required: false, mistaken_for: &["ceiling"], split_after: 3 },
+    Column { name: "floor_pps", is_required: false, mistaken_for: &["floor"], joins: Some(is_one_rate) },
+    Column { name: "floor_bps", is_required: false, mistaken_for: &["floor"], joins: Some(is_one_rate) },
+    Column { name: "ceiling_pps", is_required: false, mistaken_for: &["ceiling"], joins: Some(is_one_rate) },
+    Column { name: "ceiling_bps", is_required: false, mistaken_for: &["ceiling"], joins: Some(is_one_rate) },
     Column {
         name: "exempt",
         is_required: false,
         mistaken_for: &["exempt", "exemption", "exempted"],
-        split_after: 0,
+        joins: None,
     },
 ];
 
@@ -99,6 +99,14 @@ fn listing(fields: &[String; 8]) -> Result<Listing> {
     })
 }
 
+fn is_one_guard(first: &str, rest: &str) -> bool {
+    [first, rest].iter().all(|half| !half.is_empty() && half.parse::<VantageIds>().is_ok())
+}
+
+fn is_one_rate(first: &str, rest: &str) -> bool {
+    first.len() <= 3 && is_digits(first) && is_digits(rest.trim_end_matches([' ', 'k', 'K', 'M', 'G', 'T']))
+}
+
 /// As in `1,250`.
 fn has_thousands(numbers: &str) -> bool {
     numbers.split(|c: char| c != ',' && !c.is_ascii_digit()).any(|run| {
@@ -122,9 +130,7 @@ fn rate(field: &str) -> Result<u64> {
     let scales = [('k', 1e3), ('K', 1e3), ('M', 1e6), ('G', 1e9), ('T', 1e12)];
     let is_plain = !whole(field).contains('.') || field.contains(['e', 'E']);
     let rate = scales.into_iter().find_map(scaled).or_else(|| field.parse().ok().filter(|_| is_plain));
-    // It is the second half of `20,000`, in a row that leaves out its last fields.
-    let is_padded = matches!(field.as_bytes(), [b'0', b'0'..=b'9', ..]);
-    let rate = rate.filter(|rate| (0.0..1e18).contains(rate) && !is_padded).map(|rate| rate.round() as u64);
+    let rate = rate.filter(|rate| (0.0..1e18).contains(rate)).map(|rate| rate.round() as u64);
     rate.with_context(|| format!("{field:?} is not a rate: write 400000, 400k or 1.5G"))
 }
 
@@ -162,6 +168,7 @@ mod tests {
         import("prefix,customer,exempt\n10.0.0.0/8,a,no,\n11.0.0.0/8,b,no,\n")
             .expect("each row ends in a comma");
         import("prefix,ceiling_pps,ticket\n10.0.0.0/8,400000,471\n").expect("no comma follows six digits");
+        import("prefix,vantages,ceiling_bps,exempt\n10.0.0.0/8,3,4G\n11.0.0.0/8,3,4000000,\n").unwrap();
     }
 
     #[test]
@@ -195,12 +202,15 @@ mod tests {
                 "line 3: a number may be split",
             ),
             ("prefix,vantages,#note\n10.0.0.0/8,1001,1002\n", "line 2: a number may be split"),
+            ("prefix,vantages,#note\n10.0.0.0/8,101-102,104\n", "line 2: a number may be split"),
+            ("prefix,vantages,#note\n10.0.0.0/8,101,103-104\n", "line 2: a number may be split"),
+            ("prefix,vantages,ceiling_bps,exempt\n10.0.0.0/8,1001,1002\n", "line 2: a number may be split"),
+            ("prefix,vantages,ceiling_bps\n10.0.0.0/8,101,102\n", "line 2: a number may be split"),
+            ("prefix,ceiling_bps,#note\n10.0.0.0/8,1,5 G\n", "line 2: a number may be split"),
+            ("prefix,ceiling_pps,customer\n10.0.0.0/8,400,000\n", "line 2: a number may be split"),
             ("prefix,ceiling_bps,ceiling_pps\n10.0.0.0/8,1,5G,\n", "line 2: it has more fields"),
             ("prefix,customer,#note\n10.0.0.0/8,Acme, Inc,\n11.0.0.0/8,b,\n", "line 2: it has more fields"),
-            (
-                "prefix,floor_pps,floor_bps,exempt\n10.0.0.0/8,20,000\n",
-                "line 2: floor_bps: \"000\" is not a rate",
-            ),
+            ("prefix,floor_pps,floor_bps,exempt\n10.0.0.0/8,20,000\n", "line 2: a number may be split"),
             ("prefix;vantages\n10.0.0.0/8;1,250\n", "line 2: vantages: \"1,250\" may be one number"),
             ("prefix;vantages\n10.0.0.0/8;7 1,250-1,251\n", "may be one number"),
         ] {

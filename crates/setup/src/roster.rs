@@ -12,22 +12,22 @@ use floodwatch_model::topology::COLLECTORS_PER_ROUTER;
 use crate::table::{self, Column, Row, optional, whole};
 
 const COLUMNS: [Column; 7] = [
-    Column { name: "vantage", is_required: true, mistaken_for: &[], split_after: 0 },
-    Column { name: "region", is_required: true, mistaken_for: &[], split_after: 0 },
+    Column { name: "vantage", is_required: true, mistaken_for: &[], joins: None },
+    Column { name: "region", is_required: true, mistaken_for: &[], joins: None },
     Column {
         name: "cell",
         is_required: false,
         mistaken_for: &["cell", "cells", "cellname", "site", "pop"],
-        split_after: 0,
+        joins: None,
     },
-    Column { name: "name", is_required: false, mistaken_for: &[], split_after: 0 },
-    Column { name: "exporter", is_required: false, mistaken_for: &["exporter", "exporters"], split_after: 0 },
-    Column { name: "agent", is_required: false, mistaken_for: &["agent", "agents"], split_after: 0 },
+    Column { name: "name", is_required: false, mistaken_for: &[], joins: None },
+    Column { name: "exporter", is_required: false, mistaken_for: &["exporter", "exporters"], joins: None },
+    Column { name: "agent", is_required: false, mistaken_for: &["agent", "agents"], joins: None },
     Column {
         name: "collectors",
         is_required: false,
         mistaken_for: &["collector", "collectors"],
-        split_after: 0,
+        joins: None,
     },
 ];
 

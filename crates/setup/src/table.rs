@@ -14,9 +14,11 @@ pub struct Column {
     pub is_required: bool,
     /// If the column is missing, an unknown one with any of these words in its name was probably meant as it.
     pub mistaken_for: &'static [&'static str],
-    /// How many digits people may type before a comma that belongs to the field: three in `400,000`.
-    pub split_after: usize,
+    /// Whether two fields would be one of its values with a comma between them, as `400` and `000` are.
+    pub joins: Option<Joins>,
 }
+
+type Joins = fn(&str, &str) -> bool;
 
 pub struct Row<const N: usize> {
     pub line: usize,
@@ -97,7 +99,7 @@ fn plain(name: &str) -> String {
 
 struct Header<const N: usize> {
     places: [Option<usize>; N],
-    split_after: [usize; N],
+    joins: [Option<Joins>; N],
     /// Up to its last name.
     width: usize,
     /// With the empty ones after that, which a spreadsheet gives every row.
@@ -132,14 +134,28 @@ impl<const N: usize> Header<N> {
             }
         }
         let width = (0..names.len()).rfind(|&place| !names[place].is_empty()).map_or(0, |last| last + 1);
-        let split_after = columns.each_ref().map(|column| column.split_after);
-        Ok(Self { places, split_after, width, fields: names.len(), ignored: unknown })
+        let joins = columns.each_ref().map(|column| column.joins);
+        Ok(Self { places, joins, width, fields: names.len(), ignored: unknown })
     }
 
     /// Whether it is one of the table's, and no title.
     fn is_row(&self, record: &StringRecord, columns: &[Column; N], is_key: fn(&str) -> bool) -> bool {
         let field = |column: usize| self.places[column].and_then(|at| record.get(at)).unwrap_or_default();
         is_key(field(0)) && (0..N).all(|column| !columns[column].is_required || !field(column).is_empty())
+    }
+
+    /// A row may leave off its last fields, so the second half of a number can pass for the next one.
+    fn spills(&self, column: usize, record: &StringRecord, all_are_as_long: bool) -> bool {
+        let Some(place) = self.places[column] else { return false };
+        let [whole, rest] = [place, place + 1].map(|place| record.get(place).unwrap_or_default());
+        let is_read = self.places.contains(&Some(place + 1));
+        match self.joins[column] {
+            Some(joins) => {
+                let is_thousands = rest.len() == 3 && is_digits(rest);
+                joins(whole, rest) && (!is_read || record.len() < self.width || is_thousands)
+            }
+            None => !is_read && !all_are_as_long && is_digits(whole) && is_digits(rest),
+        }
     }
 
     fn read(
@@ -173,20 +189,10 @@ impl<const N: usize> Header<N> {
                     && (record.len() <= self.fields || !may_be_split(&record, text, all_are_as_long)),
                 "line {line}: it has more fields than the header: put quotes around a field that holds {delimiter:?}"
             );
-            // Where rows may leave off their last fields, half of a number can pass for a column that is not read.
-            let spills = |(place, split_after): (Option<usize>, usize)| {
-                let Some(place) = place else { return false };
-                let (whole, rest) =
-                    (record.get(place).unwrap_or_default(), record.get(place + 1).unwrap_or_default());
-                !self.places.contains(&Some(place + 1))
-                    && (!all_are_as_long || whole.len() <= split_after)
-                    && whole.parse::<u64>().is_ok()
-                    && rest.trim_end_matches(['k', 'K', 'M', 'G', 'T']).parse::<u64>().is_ok()
-            };
             ensure!(
-                delimiter != ',' || !self.places.into_iter().zip(self.split_after).any(spills),
-                "line {line}: a number may be split at its comma: write it without one. If it is not, give every row \
-                 all its fields, and move the column after it to the front"
+                delimiter != ',' || !(0..N).any(|column| self.spills(column, &record, all_are_as_long)),
+                "line {line}: a number may be split at its comma: write it without one. If those are two fields, \
+                 give every row all its fields, write a rate of 500 as 0.5k, and put unread columns first"
             );
             let field =
                 |place: Option<usize>| place.and_then(|place| record.get(place)).unwrap_or_default().into();
@@ -213,6 +219,10 @@ fn may_be_split(record: &StringRecord, text: &str, all_are_as_long: bool) -> boo
         is_number(a) && is_number(b)
             || is_word(a) && is_word(b) && !all_are_as_long && typed.contains(&format!("{a}, {b}"))
     })
+}
+
+pub fn is_digits(field: &str) -> bool {
+    !field.is_empty() && field.bytes().all(|byte| byte.is_ascii_digit())
 }
 
 /// A whole number, which a spreadsheet may have written as `12.0`.

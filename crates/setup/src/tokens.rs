@@ -92,7 +92,7 @@ fn change(
     role: Option<Role>,
     edit: impl FnOnce(&mut TokenEntry) -> Result<()>,
 ) -> Result<Deployment> {
-    let revised = Deployment::revise(dir, false, |cluster, _| {
+    let revised = Deployment::revise(dir, false, |cluster, in_force| {
         let known = cluster.all_tokens().into_iter().find(|entry| entry.name == *name);
         let entry = known.or(role.map(|role| TokenEntry::new(name.clone(), role)));
         let mut entry =
@@ -101,9 +101,21 @@ fn change(
         cluster.tokens.retain(|other| other.name != *name);
         cluster.tokens.push(entry);
         cluster.tokens.sort_by(|a, b| a.name.cmp(&b.name));
+        // The first token stays in secrets.toml. Any other is lost with its file.
+        let (before, after) = (admin_tokens(in_force), admin_tokens(cluster));
+        ensure!(
+            before.is_empty() || before.iter().any(|token| token.is_none() || after.contains(token)),
+            "that would lock you out, since no other admin token is in force: add one, apply, and then do this"
+        );
         Ok(())
     });
     Ok(revised?.deployment)
+}
+
+/// None is the one that `init` wrote.
+fn admin_tokens(cluster: &ClusterFile) -> Vec<Option<TokenDigest>> {
+    let admins = cluster.all_tokens().into_iter().filter(|entry| entry.role == Role::Admin);
+    admins.flat_map(|it| it.digests.into_iter().map(Some).chain(it.initial.then_some(None))).collect()
 }
 
 fn list(cluster: &ClusterFile) -> Result<()> {

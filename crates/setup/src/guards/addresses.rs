@@ -10,8 +10,8 @@ use crate::Router;
 use crate::table::{self, Column, Row, whole};
 
 const COLUMNS: [Column; 2] = [
-    Column { name: "address", is_required: true, mistaken_for: &[], split_after: 0 },
-    Column { name: "vantage", is_required: true, mistaken_for: &[], split_after: 0 },
+    Column { name: "address", is_required: true, mistaken_for: &[], joins: None },
+    Column { name: "vantage", is_required: true, mistaken_for: &[], joins: None },
 ];
 
 type Pairs = Vec<(IpAddr, VantageId)>;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::iter::successors;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -90,7 +90,8 @@ impl<'a> Selection<'a> {
                 (false, true) => *route = Route { is_tagged: true, ..Route::default() },
                 _ => {}
             }
-            route.next_hops.extend(path.next_hop);
+            // With none it leaves through some router that is not known.
+            route.next_hops.insert(path.next_hop.unwrap_or(Ipv4Addr::UNSPECIFIED.into()));
             route.origins.extend(path.origin_asns.iter().flatten().map(|asn| asn.to_u32()));
         }
         route.is_ours |= is_ours;
@@ -131,6 +132,14 @@ pub fn read(path: &Path, selection: &Selection, routes: &mut Routes) -> Result<(
         let record = raw.parse().with_context(damaged)?;
         let stated = match &record.message {
             MrtMessage::TableDumpV2Message(TableDumpV2Message::RibAfi(rib)) => {
+                use bgpkit_parser::models::TableDumpV2Type::*;
+                if let RibIpv4Multicast
+                | RibIpv4MulticastAddPath
+                | RibIpv6Multicast
+                | RibIpv6MulticastAddPath = rib.rib_type
+                {
+                    continue;
+                }
                 let has_path_ids = rib.rib_entries.first().is_some_and(|entry| entry.path_id.is_some());
                 Some(paths_in(body, has_path_ids).with_context(damaged)?)
             }

@@ -1,0 +1,15 @@
+# Two token commands lost the only admin token
+
+**Found by** an independent test of the operator's tools, run by a model.
+
+**How it showed.** From the admin token's second rotation on, `token add admin` and `token revoke admin --old` with no `apply` between them left no token that the servers knew.
+
+**Cause.** `revoke` rewrote `admin.toml`, the last copy of the token in force.
+
+**Fix.** A token command is refused if no admin token that is in force would stay. `apply` refuses such a revision anyway.
+
+**What did not work.** Refusing it for the first token too would stop an operator from replacing that before the cluster is founded. It stays in `secrets.toml`, so it cannot be lost.
+
+**Cost.** None.
+
+**Test.** `the_last_admin_token_in_force_is_kept_until_another_is_applied`, in `tests/setup.rs`.

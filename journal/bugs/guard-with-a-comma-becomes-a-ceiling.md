@@ -1,0 +1,15 @@
+# A guard with a comma became a ceiling
+
+**Found by** an independent test of the operator's tools, run by a model.
+
+**How it showed.** Under the manual's own header, the row `P,acme,101,102` gave the guard 101 and a ceiling of 102 bit/s, so calm was an attack. Ranges, and `1,5 G`, lost their second halves too.
+
+**Cause.** The search for split numbers looked only at bare numbers before a column that is not read.
+
+**Fix.** Each column says whether two fields would be one of its values. Such a pair is refused if the second is not read, if the row leaves off fields, or if the second has three digits. That replaces the refusal of a rate with a leading zero.
+
+**What did not work.** Three earlier fixes each matched the reported row, and not what the column can hold. Refusing every such pair would refuse clean rows such as `3,4000000`.
+
+**Cost.** In a file with commas, a rate of three digits after a guard must be written as `0.5k`. A whole row in which `1001,1002` fills `vantages` and a last column of rates is still read as two fields.
+
+**Test.** `names_the_line_and_the_cause_of_a_bad_row`, of the prefix list.
