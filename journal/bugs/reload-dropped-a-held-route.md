@@ -10,6 +10,6 @@
 
 **What did not work** The reference model first allowed the narrower route only where the wider had been a diversion. At seed 12411 a reload turned a blackhole into a diversion for an open attack, and a held one then kept a part of that. No new address came under a route, so I widened the model's rule.
 
-**Cost** Rules that widen a held route still end it, since a hold puts no new address under a route.
+**Cost** Rules that would widen a held route [needed another fix](reload-withdrew-a-held-route.md).
 
 **Test** `new_rules_narrow_a_held_diversion_and_put_nothing_else_in_force`.

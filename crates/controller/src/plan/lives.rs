@@ -14,8 +14,8 @@ use crate::event::Route;
 use crate::rules::overlaps;
 use crate::state::{Claim, Phase, Sent, Victim};
 
-/// Of one victim's unseen attacks with different vectors, so many are remembered to be swept.
-const MOST_UNSEEN: usize = 64;
+/// Of one victim's earlier attacks that keep nothing of their own, so many are remembered.
+const MOST_EARLIER: usize = 64;
 
 impl Plan {
     /// An attack that is open, whether it is new or not.
@@ -71,15 +71,16 @@ impl Plan {
             let attack = Claim { phase: Phase::Held(Duration::ZERO), earlier: Vec::new(), ..attack.clone() };
             let mut decision = decide::for_attack(victim, &attack, &self.rules, &self.orders);
             self.keep_narrower(victim, &mut decision);
-            let places = decision.wants.into_keys();
+            let places = Vec::from_iter(decision.wants.into_keys().filter(|place| self.is_placed(place)));
+            // New rules may give it what they give no smaller attack.
+            let stands_out = !places.is_empty() && !needed.iter().any(|own| outdoes(own, &attack));
             let count = kept.len();
-            kept.extend(places.filter(|place| self.is_placed(place)));
+            kept.extend(places);
             let is_alike = |own: &Claim| {
                 own.is_unseen && (&own.vectors, &own.source_ports) == (&attack.vectors, &attack.source_ports)
             };
-            if kept.len() > count
-                || (attack.is_unseen && needed.len() < MOST_UNSEEN && !needed.iter().any(is_alike))
-            {
+            let may_matter = stands_out || (attack.is_unseen && !needed.iter().any(is_alike));
+            if kept.len() > count || (may_matter && needed.len() < MOST_EARLIER) {
                 needed.push(attack);
             }
         }
@@ -169,6 +170,13 @@ impl Plan {
             }
         }
     }
+}
+
+/// Whether `newer` passes every limit of a policy that `attack` does.
+fn outdoes(newer: &Claim, attack: &Claim) -> bool {
+    larger(newer.peak, attack.peak) == newer.peak
+        && newer.routers >= attack.routers
+        && newer.confirmed.is_some() >= attack.confirmed.is_some()
 }
 
 /// The attacks that another controller, or this one on a full disk, may have acted on. Each is made out to have

@@ -308,12 +308,15 @@ impl Plan {
     }
 
     fn decide_all(&mut self, reason: &Reason) {
+        let before = Vec::from_iter(self.outlets.values().map(|outlet| outlet.table.narrowable()));
         for (victim, claim) in self.claims.to_vec() {
             self.claims.set(&victim, Some(claim), &self.rules);
             self.decide(&victim, reason);
         }
         self.obey_all(reason);
-        self.outlets.values_mut().for_each(|outlet| outlet.table.narrow(&mut self.effects));
+        for (outlet, before) in self.outlets.values_mut().zip(before) {
+            outlet.table.narrow(before, &mut self.effects);
+        }
     }
 
     /// The one way in which a claim changes. `reason` explains what is withdrawn for it.

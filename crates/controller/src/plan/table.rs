@@ -132,14 +132,25 @@ impl Table {
             .filter(move |(own, _)| own.filter == wide.filter)
     }
 
+    /// The diversions and rules that are in force for attacks, to be given to `narrow` once the wants have changed.
+    pub fn narrowable(&self) -> Vec<Target> {
+        let is_so = |entry: &Entry| {
+            let sent = entry.sent.as_ref().filter(|_| entry.has_place() && !entry.is_displaced);
+            sent.is_some_and(|Sent { route, covers_diversion, .. }| {
+                (route.measure.action != Action::Blackhole || *covers_diversion) && !route.attacks.is_empty()
+            })
+        };
+        self.entries.iter().filter(|(_, (entry, _))| is_so(entry)).map(|(target, _)| *target).collect()
+    }
+
     /// After a change of the rules: a hold keeps what is still permitted of a diversion or a rule that must go, and a
     /// rule takes its new rate.
-    pub fn narrow(&mut self, effects: &mut Effects) {
-        let leaving = self.budgets.iter().flat_map(|budget| &budget.leaving).map(|own| &self.entries[own].0);
-        let leaving = leaving.filter(|entry| !entry.is_displaced).filter_map(|entry| entry.sent.as_ref());
-        let leaving = leaving
-            .filter(|sent| sent.route.measure.action != Action::Blackhole && !sent.route.attacks.is_empty());
-        for wide in Vec::from_iter(leaving.map(|sent| sent.route.target)) {
+    pub fn narrow(&mut self, mut before: Vec<Target>, effects: &mut Effects) {
+        before.retain(|own| {
+            let leaving = self.entries.get(own).map(|(entry, _)| entry).filter(|entry| entry.is_leaving());
+            leaving.is_some_and(|entry| entry.best().is_none() || own.filter.is_some())
+        });
+        for wide in before {
             let inside = self.inside(wide).map(|(target, _)| target);
             for target in Vec::from_iter(inside.filter(|own| *own != wide || own.filter.is_some())) {
                 self.change(target, effects, |entry| entry.covers_diversion = true);

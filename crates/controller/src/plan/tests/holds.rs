@@ -232,3 +232,28 @@ fn a_held_rule_takes_its_new_rate_for_the_rest_of_its_hold() {
         rig.has(&[]);
     }
 }
+
+#[test]
+#[should_panic(expected = "the order outlives its time")]
+fn known_bug_a_hold_takes_over_a_timed_order_for_a_route_that_it_had_lost() {
+    use floodwatch_model::mitigation::OrderKind::{Divert, Pause};
+    let mut rig = Rig::new("");
+    let attack = rig.begin("10.0.1.7");
+    rig.end(&attack);
+    for (kind, about) in [(Pause, ""), (Divert, A)] {
+        rig.give(kind, about, Some(Duration::from_secs(1)));
+        rig.wait(2);
+    }
+    assert!(rig.in_force.is_empty(), "the order outlives its time");
+}
+
+#[test]
+fn new_rules_judge_a_larger_attack_that_smaller_ones_have_followed() {
+    let mut rig = Rig::new("");
+    for bps in [9, 1, 1] {
+        let attack = rig.begin_with("r0", "10.0.1.7", |began| began.bps = bps);
+        rig.end(&attack);
+    }
+    rig.reload("[[policy]]\nfrom_bps = 5");
+    rig.has(&[A]);
+}
