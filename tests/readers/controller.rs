@@ -258,9 +258,13 @@ fn it_refuses_to_start_where_it_could_strand_routes() {
     let start = || bench.run("controller --rules rules.toml --state-dir state");
     bench.write("rules.toml", &LOGGER.replace("output.log", "output.renamed"));
     start().assert_refused("lists 1 diverted prefixes, but no output has that name");
-    bench.write("rules.toml", LOGGER);
-    bench.write("state/state.jsonl", &bench.read("state/state.jsonl").replacen("route", "r0ute", 1));
-    start().assert_refused("to start afresh");
+    bench.write("rules.toml", &format!("{LIMITS}{LOGGER}"));
+    bench.write("state/state.jsonl", &bench.read("state/state.jsonl").replace("route", "r0ute"));
+    bench.cluster.clear("r0");
+    let controller = bench.controller("state");
+    bench.until("the route of the lost lines is withdrawn", || routes(&bench).is_empty());
+    assert!(bench.read("state.err").contains("state.jsonl is damaged"));
+    drop(controller);
     bench.write("state/state.jsonl", "{\"version\":4}\n");
     start().assert_refused("upgrade Floodwatch");
 }
@@ -325,4 +329,17 @@ fn reports_take_up_a_replaced_token_where_reading_needs_none() {
     bench.write("reader.toml", &bench.read("reader.toml").replace(crate::fake_cluster::TOKEN, "replaced"));
     bench.cluster.attack("r0", &[A]);
     bench.until("the route is reported", || !bench.cluster.world().diversions.is_empty());
+}
+
+#[test]
+fn a_controller_that_reaches_no_server_takes_up_a_new_file() {
+    let bench = with_logger("");
+    let right = bench.read("reader.toml");
+    bench.write("reader.toml", &right.replace("http://", "https://"));
+    let mut command = bench.command(FLOODWATCH, "controller --rules rules.toml --state-dir state");
+    let _controller = bench.spawn("state", &mut command);
+    bench.until("it has started", || bench.read("state.err").contains("is starting"));
+    bench.cluster.attack("r0", &[A]);
+    bench.write("reader.toml", &right);
+    bench.until("A is diverted", || routes(&bench) == [A]);
 }

@@ -109,3 +109,37 @@ fn pages_of_attacks_join_without_a_gap() {
     assert_eq!(seqs, (0..250).rev().map(|k| 2 * k + 1).collect::<Vec<_>>());
     assert!(page(&cluster, 0, "?open=true").unwrap().attacks.is_empty());
 }
+
+#[test]
+#[should_panic(expected = "the chart is lost")]
+fn known_bug_a_restart_of_every_server_loses_an_ended_attacks_chart() {
+    let mut cluster = Cluster::running();
+    let fleet = Fleet::start(&cluster);
+    cluster.wait_until_reading(Status::Clear);
+    wait_for("calm vantages", || states(&cluster, "r0") == [VantageState::Calm; 20]);
+    fleet.flood(true);
+    let mut id = None;
+    wait_for("the victim's attack", || {
+        let mut open = page(&cluster, 0, "?open=true").into_iter().flat_map(|page| page.attacks);
+        id = open.find(|attack| attack.victim.is_some()).map(|attack| attack.id);
+        id.is_some()
+    });
+    let path = format!("/v1/attacks/{}/sizes", id.unwrap());
+    let has_chart = |cluster: &Cluster, server| {
+        let sizes = cluster.get(server, &path).send().and_then(|answer| answer.json::<serde_json::Value>());
+        sizes.is_ok_and(|sizes| sizes["pps"].as_array().is_some_and(|points| !points.is_empty()))
+    };
+    wait_for("its chart", || has_chart(&cluster, 0));
+    fleet.flood(false);
+    for server in 0..3 {
+        wait_for("its end", || {
+            page(&cluster, server, "?open=true").is_some_and(|page| page.attacks.is_empty())
+        });
+    }
+    for server in 0..3 {
+        cluster.kill(server);
+        cluster.restart(server);
+        wait_for("its answer", || cluster.get(server, &path).send().is_ok());
+    }
+    assert!((0..3).any(|server| has_chart(&cluster, server)), "the chart is lost");
+}

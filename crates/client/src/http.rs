@@ -1,5 +1,6 @@
 //! Single requests to a cluster.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -38,6 +39,8 @@ pub struct Client {
     /// The server that answered last, which is asked first.
     preferred: Arc<AtomicUsize>,
     is_controller: bool,
+    /// A digest of what it was made from.
+    settings: u64,
 }
 
 impl Client {
@@ -46,10 +49,16 @@ impl Client {
         if servers.is_empty() {
             return Err(Error::Settings("no server is named".into()));
         }
+        let settings = BuildHasherDefault::<DefaultHasher>::default().hash_one((servers, token, ca_pem));
         let urls = servers.iter().map(|server| base_url(server)).collect::<Result<Vec<_>, _>>()?;
         let http = connector(&urls, token, ca_pem)?;
         let servers = urls.iter().map(|url| url.as_str().trim_end_matches('/').to_owned()).collect();
-        Ok(Self { http, servers, preferred: Arc::default(), is_controller: false })
+        Ok(Self { http, servers, preferred: Arc::default(), is_controller: false, settings })
+    }
+
+    /// Whether both were made from the same servers, token and authority.
+    pub fn is_like(&self, other: &Self) -> bool {
+        self.settings == other.settings
     }
 
     /// Servers keep some streams back for controllers.

@@ -12,7 +12,7 @@ use floodwatch_model::listed::PrefixPage;
 use floodwatch_model::mitigation::OrderPage;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::verdict::Verdict;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep};
 
 use crate::plan::{Plan, is_watched};
@@ -20,6 +20,7 @@ use crate::plan::{Plan, is_watched};
 const ORDERS_EVERY: Duration = Duration::from_millis(250);
 const SIZES_EVERY: Duration = Duration::from_secs(1);
 const PREFIXES_EVERY: Duration = Duration::from_secs(1);
+const FILES_EVERY: Duration = Duration::from_secs(1);
 const PAUSE_AFTER_FAILED_READ: Duration = Duration::from_millis(200);
 /// After an outage, attacks wait at most this long for the orders that were given meanwhile.
 const WAIT_FOR_ORDERS: Duration = Duration::from_secs(1);
@@ -37,6 +38,8 @@ pub enum Input {
     History((RegionName, u64), Vec<Verdict>),
     /// A client with a new token, or None if the old one works after all.
     Access(Result<Option<Client>>),
+    /// A client from files that have changed, if the cluster answers it.
+    Files(Option<Client>),
 }
 
 pub struct Intake {
@@ -52,6 +55,7 @@ pub struct Intake {
     is_sizing: bool,
     is_refused: bool,
     is_listing: bool,
+    is_rereading: bool,
     /// Until then the board has only what the plan had seen before.
     has_statuses: bool,
     /// Of the prefix list that the plan has been given.
@@ -78,6 +82,7 @@ impl Intake {
             is_sizing,
             is_refused,
             is_listing: false,
+            is_rereading: false,
             has_statuses: false,
             revision: None,
             misnamed: None,
@@ -121,7 +126,7 @@ impl Intake {
                 }
                 // What is under way may be of the old ledger.
                 (self.tasks, self.reading, self.is_sizing, self.is_refused) = Default::default();
-                (self.is_listing, self.revision) = (false, None);
+                (self.is_listing, self.is_rereading, self.revision) = (false, false, None);
                 self.read_orders(Duration::ZERO);
             }
             Input::Orders(answer) => {
@@ -164,6 +169,12 @@ impl Intake {
             Input::History(asked, page) => {
                 self.reading.remove(&asked);
                 plan.on_history(&asked.0, page);
+            }
+            Input::Files(None) => self.is_rereading = false,
+            Input::Files(Some(client)) => {
+                tracing::info!("its files have changed, and the cluster answers by the new ones");
+                *self = Self::new(self.args.clone(), client, plan);
+                return Ok(true);
             }
             Input::Access(client) => {
                 self.is_refused = false;
@@ -262,11 +273,14 @@ impl Intake {
     }
 
     fn check_access(&mut self, error: &Error) {
-        if !is_refused_with(error, &[401, 403]) || std::mem::replace(&mut self.is_refused, true) {
-            return;
-        }
         let (args, old) = (self.args.clone(), self.client.clone());
-        self.tasks.spawn(async move { Input::Access(regain_access(&args, &old).await) });
+        if is_refused_with(error, &[401, 403]) {
+            if !std::mem::replace(&mut self.is_refused, true) {
+                self.tasks.spawn(async move { Input::Access(regain_access(&args, &old).await) });
+            }
+        } else if !std::mem::replace(&mut self.is_rereading, true) {
+            self.tasks.spawn(async move { Input::Files(reread(args, &old).await) });
+        }
     }
 }
 
@@ -276,6 +290,13 @@ pub fn is_refused_with(error: &Error, statuses: &[u16]) -> bool {
         Error::AllFailed(errors) => errors.iter().any(|error| is_refused_with(error, statuses)),
         Error::Settings(_) | Error::Unavailable { .. } => false,
     }
+}
+
+/// A server that is out of reach may have been replaced, or have a certificate of a new authority.
+async fn reread(args: Arc<ClusterArgs>, old: &Client) -> Option<Client> {
+    sleep(FILES_EVERY).await;
+    let client = spawn_blocking(move || args.client()).await.ok()?.ok().filter(|new| !new.is_like(old))?;
+    client.as_controller().fetch::<OrderPage>("/v1/orders").await.ok().map(|_| client)
 }
 
 async fn regain_access(args: &ClusterArgs, old: &Client) -> Result<Option<Client>> {
