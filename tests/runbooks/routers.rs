@@ -3,7 +3,8 @@
 use std::fs;
 use std::thread::sleep;
 
-use floodwatch_config::KeyEntry;
+use floodwatch_config::{CollectorEntry, KeyEntry, RouterEntry};
+use floodwatch_model::keys::CollectorId;
 use floodwatch_model::names::VantageId;
 use floodwatch_model::status::Status;
 
@@ -136,4 +137,23 @@ fn a_collector_that_starts_on_a_file_that_was_never_applied_goes_back() {
     Site::copy(network.site.path("collectors"), network.site.path("far"));
     network.restart_collectors();
     wait_for("the ledger's revision", || network.collector_log(0).contains("revision 2 is in force"));
+}
+
+#[test]
+fn a_retired_collectors_id_is_not_given_out_again() {
+    let (site, _) = Site::with_history();
+    let revise = |vantages: &str| {
+        let (id, address) = (CollectorId(1), "127.0.0.1:6343".parse().unwrap());
+        site.revise(|file| {
+            file.collectors = vec![CollectorEntry::new(id, address, vantages.parse().unwrap())]
+        });
+    };
+    let exporter = "127.0.0.9".parse().ok();
+    site.edit(|file| {
+        file.routers = vec![RouterEntry { vantage: VantageId(1), name: None, exporter, agent: None }]
+    });
+    revise("");
+    site.apply(0);
+    revise("1");
+    assert!(site.apply(2).contains("collector 1 is retired"));
 }

@@ -224,6 +224,14 @@ fn check_succession(old: &ServerConfig, cluster: &ClusterFile) -> Result<()> {
         "revision {number} is in force, and this is another file with that number: make your change in the \
          folder from which {number} was applied, and run `floodwatch init --update` there"
     );
+    for retired in old.cluster.collectors.iter().filter(|collector| collector.is_retired()) {
+        ensure!(
+            cluster.collectors.iter().all(|it| it.id != retired.id || it.is_retired()),
+            "collector {0} is retired, and its key would count again: in cluster.toml give the new one an id that \
+             was never used, keep a table for {0} with no vantages, and run `floodwatch init --update`",
+            retired.id.0
+        );
+    }
     let generation = old.cluster.newest_generation();
     ensure!(
         cluster.secret_generations.contains(&generation),
