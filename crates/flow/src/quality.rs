@@ -18,7 +18,7 @@ pub struct Quality {
     unreadable: Share,
     unrated: Share,
     lost: Share,
-    /// Whether the latest datagram had records that could not be counted, or most of the recent ones were lost.
+    /// Whether the latest datagram had records with no template, or the recent ones lack rates or were mostly lost.
     pub is_impaired: bool,
 }
 
@@ -36,7 +36,7 @@ impl Quality {
         self.unrated.add(batch.unrated + batch.unread, batch.read + batch.unread, 0.125);
         let lost = batch.lost_datagrams.min(MOST_LOST);
         self.lost.add(DATAGRAM_SAMPLES * lost, DATAGRAM_SAMPLES * (lost + 1), 0.5);
-        self.is_impaired = batch.unrated + batch.unread > 0 || self.lost.is_high;
+        self.is_impaired = batch.unread > 0 || self.unrated.is_high || self.lost.is_high;
     }
 
     pub fn is_unscaled(&self) -> bool {
@@ -61,5 +61,19 @@ impl Share {
         }
         self.share = (self.share * MEMORY + bad as f32) / (MEMORY + of as f32);
         self.is_high = self.share > if self.is_high { limit / 2.0 } else { limit };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unrated_records_impair_only_a_router_that_they_make_abstain() {
+        for (unrated, is_impaired) in [(1, false), (50, true)] {
+            let mut quality = Quality::default();
+            (0..1000).for_each(|_| quality.on_batch(&Batch { read: 100, unrated, ..Batch::default() }));
+            assert_eq!((quality.is_impaired, quality.check().is_err()), (is_impaired, is_impaired));
+        }
     }
 }

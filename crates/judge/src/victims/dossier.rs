@@ -118,7 +118,8 @@ impl Dossier {
         let open: Vec<_> = self.open.iter().map(|open| open.trace.victim).collect();
         let (limits, open, is_ongoing) = (&limits, &open[..], self.is_open());
         let case = Case { key, limits, liars: 0, selection: 0.0, is_ongoing, open, inside: None };
-        self.sightings = if limits.is_exempt { Vec::new() } else { Sighting::all(case, &words, &all) };
+        self.sightings =
+            if limits.is_exempt { Vec::new() } else { Sighting::all(case, &words, &all, &self.sightings) };
         (self.is_stale, self.has_news) = (false, false);
         let tables = words.iter().flat_map(|word| &word.claim.parts).flat_map(|part| &part.tables);
         self.weighed = (now, (tables.map(|table| table.rows.len()).sum::<usize>() + words.len() / 8) as u32);

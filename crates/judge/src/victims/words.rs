@@ -103,9 +103,10 @@ pub struct Sighting {
 
 impl Sighting {
     /// The confirmed floods on a key, and one that is unconfirmed. Each is sought without those before it.
-    pub fn all(case: Case, words: &[&Word], groups: &[Members]) -> Vec<Self> {
+    /// `earlier` are those that these replace.
+    pub fn all(case: Case, words: &[&Word], groups: &[Members], earlier: &[Self]) -> Vec<Self> {
         let (mut all, mut taken) = (Vec::<Self>::new(), Vec::new());
-        while let Some(next) = Self::of(case, words, groups, &taken) {
+        while let Some(next) = Self::of(case, words, groups, &taken, earlier) {
             let Finding { victim, is_confirmed, .. } = next.finding;
             if is_confirmed {
                 all.retain(|part| !victim.contains(&part.finding.victim));
@@ -120,7 +121,13 @@ impl Sighting {
     }
 
     /// None unless some group shows a flood, confirmed or not. No group overrules another, and each has its own f.
-    fn of(case: Case, words: &[&Word], groups: &[Members], taken: &[IpNet]) -> Option<Self> {
+    fn of(
+        case: Case,
+        words: &[&Word],
+        groups: &[Members],
+        taken: &[IpNet],
+        earlier: &[Self],
+    ) -> Option<Self> {
         let is_guard = |vantage| groups.iter().any(|it| it.group != Group::Cell && it.has(vantage));
         let by = |members| Self::by(members, case, words, taken, &is_guard);
         let mut each: Vec<_> = groups.iter().filter_map(by).collect();
@@ -150,6 +157,14 @@ impl Sighting {
             all.add(other.finding, other.at);
         }
         all.cells.retain(|_| are_cells_sure || !is_guard_sure);
+        // A finding dates a lasting flood by the start of its window, which slides.
+        let earlier = earlier.iter().filter(|it| carpet::overlap(victim, it.finding.victim));
+        for known in earlier.flat_map(|it| &it.cells) {
+            all.cells
+                .iter_mut()
+                .filter(|it| it.cell == known.cell)
+                .for_each(|it| it.since = it.since.min(known.since));
+        }
         let (Rate { pps, bps }, routers) = CellSize::sum(&all.cells);
         (all.size, all.routers) =
             (larger(all.size, Size { pps: pps as f32, bps: bps as f32 }), all.routers.max(routers));
