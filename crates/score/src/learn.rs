@@ -32,8 +32,6 @@ const MOST_FLOODED: f32 = 0.25;
 
 /// A link that carries under so many times its former normal is not flooded.
 const RETURNED: f32 = 2.0;
-/// No service makes half of a link's packets of these classes.
-const NEVER_MOST: [Axis; 5] = [Axis::Syn, Axis::SynAck, Axis::Rst, Axis::Reflected, Axis::Icmp];
 
 /// The sum of some deliveries.
 #[derive(Clone, Copy, Debug, Default)]
@@ -62,16 +60,6 @@ impl Sum {
 
     fn small_udp_pps(&self) -> f32 {
         self.pps().as_array_ref()[Axis::SmallUdp as usize]
-    }
-
-    fn without_plain_floods(&self) -> Self {
-        let mut packets = self.packets.to_array();
-        let flood: f32 = NEVER_MOST.iter().map(|&axis| packets[axis as usize]).sum();
-        if 2.0 * flood > all_of(self.packets) {
-            NEVER_MOST.iter().for_each(|&axis| packets[axis as usize] = 0.0);
-            packets[Axis::Packets as usize] = (all_of(self.packets) - flood).max(0.0);
-        }
-        Self { packets: packets.into(), ..*self }
     }
 
     /// Short UDP stays, up to `small_udp` times the rest.
@@ -173,7 +161,7 @@ impl Learner {
     fn first_normal(&mut self, lesson: &Sum, alarm: Alarm) -> Option<f32x8> {
         self.peak_pps = self.peak_pps.max(all_of(lesson.pps()));
         match alarm {
-            Alarm::Closed => Some(lesson.without_plain_floods().as_normal()),
+            Alarm::Closed => Some(lesson.as_normal()),
             Alarm::Class => Some(lesson.without_classes(SMALL_UDP).as_normal()),
             Alarm::SmallUdp => {
                 self.left_out_pps = lesson.small_udp_pps();
