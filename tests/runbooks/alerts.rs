@@ -155,21 +155,17 @@ fn every_alert_fires_for_its_failure() {
         company.issue(&network.site, 1, &[&private_address().ip().to_string()], 7);
         network.site.signal(&[1], Signal::SIGHUP);
     });
-    // Only a server that has moved keeps a file that was not applied.
+    // One misses a revision, and cannot fetch it while its file is another with that number.
+    network.site.kill(&[2]);
+    network.site.run("token add . another --role read", 0);
+    network.site.apply(0);
     let applied = fs::read(network.site.path("cluster.toml")).unwrap();
-    prometheus.expect("RevisionsDiffer", || {
-        network.site.edit(|file| file.revision += 1);
-        network
-            .site
-            .edit(|file| file.servers[1..].iter_mut().for_each(|it| it.reports = private_address().into()));
+    prometheus.expect("RevisionsDiffer ConfigurationConflict", || {
+        network.site.edit(|file| file.max_liars = Some(0));
         network.site.start(&[2]);
     });
-    prometheus.expect("ConfigurationConflict", || {
-        network.site.edit(|file| file.max_liars = Some(0));
-        network.site.start(&[1]);
-    });
     fs::write(network.site.path("cluster.toml"), applied).unwrap();
-    network.site.start(&[1, 2]);
+    network.site.start(&[2]);
     network.site.wait_until_reading(Status::Clear);
     prometheus.expect("ScrapeFails LinkDown ServerDown NoServerReady RegionUnknown CollectorUnheard", || {
         network.site.kill(&[1, 2])
