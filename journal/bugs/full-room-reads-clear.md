@@ -6,7 +6,7 @@
 
 **Cause** A key that is picked while its router is overrun has no normal, so that a service is not taken for a flood. But only a cold tracker or key raised the doubt that withholds calm.
 
-**Fix** Such a key raises the doubt too, in the longest window. The region then reads unknown. The flood is still not named, which stays a known issue.
+**Fix** Such a key raises the doubt too, in the longest window. The region then reads unknown. [A later fix](overrun-router-misses-a-flood.md) names the larger floods.
 
 **What did not work** With the doubt in every window, a calm crowd of 32,000 hosts read unknown nearly all the time: some always fill a short window by chance. Limiting it to hosts changed nothing.
 

@@ -78,6 +78,12 @@ impl Care {
     pub fn usual_share(&self, weight: f32, is_host: bool) -> f32 {
         self.share(weight, self.length, is_host)
     }
+
+    /// How much of that count one usual packet is, at a router that samples one in `weight`.
+    pub fn count_of_packet(&self, weight: f32, is_host: bool) -> f32 {
+        let thinned = self.thinned(weight, is_host);
+        self.usual_share(thinned, is_host) / thinned
+    }
 }
 
 /// For how long a host at the default floor takes to receive what a sample stands for.

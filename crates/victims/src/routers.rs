@@ -1,5 +1,7 @@
 //! What the tracker knows about each router: whether it is heard, how it samples, and its share of memory.
 
+use std::ops::Range;
+
 use branches::prefetch_read_data;
 use floodwatch_model::claim::{LONGEST_MS, MOST_RUNS, Run};
 use floodwatch_model::names::VantageId;
@@ -19,12 +21,16 @@ pub const MEMORY_MS: u64 = 300_000;
 const WARM_MS: u64 = LONGEST_MS as u64 + 2 * FOLD_MS;
 /// By then every busy key that can be picked has been.
 pub const PICKED_MS: u64 = 8000;
+/// By then a key that had no room has been picked again, and has learned its normal.
+const MISSED_MS: u64 = PICKED_MS + MEMORY_MS;
 /// Less than the shortest calm that ends an attack, so that no end can rest on silence.
 const SILENT_MS: u64 = 1500;
 /// Flow caches commonly export once a minute.
 const SLOW_SILENT_MS: u64 = 75_000;
 /// After a silence, a router's calm counts once it has been heard for this long.
 const RETURN_MS: u64 = 2000;
+/// This much of each silence is learned as a lull, or a router that seldom has a sample would seem busy.
+const LULL_MS: u64 = 500;
 
 pub struct Router {
     pub vantage: VantageId,
@@ -44,8 +50,12 @@ pub struct Router {
     pub heard_ms: u64,
     /// When it was first heard after its last silence, and when it was last heard.
     stretch: Option<(Millis, Millis)>,
+    /// The silences before that, as far back as a normal remembers.
+    silences: Vec<Range<Millis>>,
     /// The first and last of the recent times at which there was no room for a key that it makes busy.
     overrun: Option<(Millis, Millis)>,
+    /// The most that it gave such a key, in this period of [`MISSED_MS`] and in the one before.
+    busiest: [f32; 2],
 }
 
 impl Router {
@@ -63,7 +73,9 @@ impl Router {
             flows: 0,
             heard_ms: 0,
             stretch: None,
+            silences: Vec::new(),
             overrun: None,
+            busiest: [0.0; 2],
         }
     }
 
@@ -79,7 +91,11 @@ impl Router {
         let (since, until) = match self.stretch {
             Some(stretch) if from <= stretch.1 + self.silent_ms() => stretch,
             Some((_, until)) if from <= until + self.patience() => (from, until),
-            _ => (from, from),
+            _ => {
+                self.silences.retain(|silence| from < silence.end + MEMORY_MS);
+                self.silences.push(self.silence_begins()..from);
+                (from, from)
+            }
         };
         self.heard_ms += to.saturating_sub(until);
         self.stretch = Some((since, until.max(to)));
@@ -93,6 +109,20 @@ impl Router {
     /// How long a gap can be that its next records account for.
     fn patience(&self) -> u64 {
         if self.is_slow { SLOW_SILENT_MS } else { SILENT_MS }
+    }
+
+    /// From when its traffic is unknown, if it is not heard again in time.
+    fn silence_begins(&self) -> Millis {
+        self.stretch.map_or(0, |(_, until)| until + if self.is_slow { self.silent_ms() } else { LULL_MS })
+    }
+
+    /// For how much of that time it was not silent.
+    pub fn heard_in(&self, now: Millis, time: Range<Millis>) -> u64 {
+        let is_silent = self.stretch.is_none_or(|(_, until)| now > until + self.patience());
+        let present = is_silent.then(|| self.silence_begins()..now);
+        let past = self.silences.iter().rev().take_while(|silence| silence.end > time.start);
+        let overlap = |it: &Range<Millis>| it.end.min(time.end).saturating_sub(it.start.max(time.start));
+        time.end.saturating_sub(time.start + past.chain(&present).map(overlap).sum::<u64>())
     }
 
     pub fn is_heard(&self, now: Millis) -> bool {
@@ -111,8 +141,16 @@ impl Router {
         }
     }
 
-    pub fn on_overrun(&mut self, now: Millis) {
-        let recent = self.overrun.filter(|&(_, last)| now < last + PICKED_MS + MEMORY_MS);
+    /// There is no room for a key to which it gave `counts` a second, of the count that picks one.
+    pub fn on_overrun(&mut self, now: Millis, counts: f32) {
+        let recent = self.overrun.filter(|&(_, last)| now < last + MISSED_MS);
+        self.busiest = match recent {
+            Some((_, last)) if last / MISSED_MS == now / MISSED_MS => {
+                [self.busiest[0].max(counts), self.busiest[1]]
+            }
+            Some(_) => [counts, self.busiest[0]],
+            None => [counts, 0.0],
+        };
         self.overrun = Some((recent.map_or(now, |(first, _)| first), now));
     }
 
@@ -122,13 +160,17 @@ impl Router {
             && self.overrun.is_some_and(|(first, last)| (first..last + PICKED_MS).contains(&picked))
     }
 
-    /// How much of its normals the `span` before the longest window replaces. A young normal is a plain mean.
-    pub fn gain(&self, now: Millis, span: u64, exposure_ms: u64) -> f32 {
-        if self.stretch.is_none_or(|stretch| now > stretch.1 + self.patience() + span) {
-            return 0.0;
-        }
-        span as f32
-            / self.heard_ms.saturating_sub(LONGEST_MS.into()).min(exposure_ms).min(MEMORY_MS).max(span) as f32
+    /// The most that a normal which it has missed can be, in counts a second. Busier keys are picked sooner, so
+    /// one far above this is no service that had no room.
+    pub fn most_missed(&self) -> f32 {
+        self.busiest[0].max(self.busiest[1])
+    }
+
+    /// How much of its normals is replaced by `heard_ms` from before the longest window. A young normal is a plain mean.
+    pub fn gain(&self, now: Millis, heard_ms: u64, exposure_ms: u64) -> f32 {
+        let unlearned_ms = self.heard_in(now, now.saturating_sub(LONGEST_MS.into())..now);
+        let covered_ms = self.heard_ms.saturating_sub(unlearned_ms).min(exposure_ms).min(MEMORY_MS);
+        heard_ms as f32 / covered_ms.max(heard_ms).max(1) as f32
     }
 }
 

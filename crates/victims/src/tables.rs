@@ -204,13 +204,14 @@ impl View<'_> {
     ///
     /// A router with no normal is taken to have had a third of `presumed`, and a share of its other traffic. So a
     /// flood that is there from the start is found if it is that large, and standing traffic is not taken for one.
+    /// One that only lacked room is short of no more than the busiest key that it had no room for.
     pub fn table(&self, shape: Shape, least: f32, unexplained: f32, presumed: Option<Size>) -> Option<Table> {
         let sieve = self.sieve(shape);
-        let is_cold = |strand: &Strand| {
-            !self.is_warm || !strand.router.is_warm() || strand.router.has_missed(self.watch.picked, self.now)
-        };
+        let is_new = |strand: &Strand| !self.is_warm || !strand.router.is_warm();
+        let is_cold =
+            |strand: &Strand| is_new(strand) || strand.router.has_missed(self.watch.picked, self.now);
         let is_bounded = presumed.is_none_or(|presumed| presumed.pps.is_finite());
-        let strands = self.strands.iter().filter(|strand| is_bounded || !is_cold(strand));
+        let strands = self.strands.iter().filter(|strand| is_bounded || !is_new(strand));
         let (mut normal, mut credit) = (self.doubt * sieve.seconds, 0.0);
         for class in Class::ALL.into_iter().filter(|_| self.is_warm && shape != Shape::Volume) {
             let scale = self.thinned(class, self.weight) / self.thinned(sieve.class, self.weight);
@@ -245,12 +246,23 @@ impl View<'_> {
                 let others: f32 = others.filter(|entry| !sieve.passes(entry)).map(|entry| entry.weight).sum();
                 let among_others =
                     if shape == Shape::Volume { 0.0 } else { AMONG_OTHERS * others / row.packets };
-                row.normal = row.samples as f32 * share.max(among_others);
+                let most = if is_new(strand) { f32::MAX } else { self.most_normal(strand, &sieve, row) };
+                row.normal = most.min(row.samples as f32 * share.max(among_others));
             }
         }
         // The shared normal of other traffic can only cancel other traffic that is there.
         let explained = -credit.min(trimmed(rows.iter().map(|row| row.explained.max(0.0)), self.liars));
         Some(Table { shape, window: self.window as u8, rows, normal, explained })
+    }
+
+    /// In the samples of its `row`, at a router that may have had no room for the key.
+    fn most_normal(&self, strand: &Strand, sieve: &Sieve, row: &Row) -> f32 {
+        let count = |entry: &Entry| {
+            let care = &self.cares[entry.class as usize];
+            entry.weight * care.count_of_packet(strand.router.weight, self.watch.key.is_host())
+        };
+        let counts: f32 = strand.entries.iter().filter(|entry| sieve.passes(entry)).map(count).sum();
+        row.normal + row.samples as f32 * strand.router.most_missed() * self.seconds() / counts
     }
 
     fn sieve(&self, shape: Shape) -> Sieve {

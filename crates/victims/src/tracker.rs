@@ -174,7 +174,10 @@ impl Tracker {
         if self.in_maintenance.contains(&sender.vantage) {
             return;
         }
-        sender.is_slow = delivery.is_slow;
+        if std::mem::replace(&mut sender.is_slow, delivery.is_slow) != delivery.is_slow {
+            self.intake.on_changed(self.now, router);
+        }
+        let sender = &mut self.intake.routers[router];
         if let Some(tcp) = delivery.samples.iter().find(|sample| sample.protocol == Sample::TCP) {
             sender.lacks_flags = tcp.flags & Sample::GUESSED != 0;
         }
@@ -226,6 +229,7 @@ impl Tracker {
     /// The router's normals say nothing, and are learned anew.
     pub fn make_cold(&mut self, router: usize) {
         self.intake.routers[router].heard_ms = 0;
+        self.intake.on_changed(self.now, router);
     }
 
     /// Call it after each batch of deliveries, and at least every 10 ms.

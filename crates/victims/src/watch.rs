@@ -289,8 +289,10 @@ impl Watch {
 
     /// Moves the samples that have left the longest window into the normals, unless they came under attack.
     pub fn fold(&mut self, now: Millis, learning: &mut Learning) {
-        // An old normal changes slowly.
-        self.next_fold = now + if self.exposure_ms < 4 * FOLD_MS { FOLD_MS } else { 2 * FOLD_MS };
+        // An old normal changes slowly, but a new router must have one by the time that it is warm.
+        let is_young = self.exposure_ms < 4 * FOLD_MS
+            || self.log.iter().any(|entry| !learning.routers[entry.router as usize].is_warm());
+        self.next_fold = now + if is_young { FOLD_MS } else { 2 * FOLD_MS };
         let until = now.saturating_sub(LONGEST_MS.into());
         let old = self.log.partition_point(|entry| entry.age(now) > LONGEST_MS);
         let span = until.saturating_sub(self.learned);
@@ -299,9 +301,19 @@ impl Watch {
             self.next_fold = now + FOLD_MS / 2 - span;
             return;
         }
-        let (per_s, exposure_ms) = (1e3 / span.max(1) as f32, self.exposure_ms + span);
-        let gain =
-            if span == 0 { 0.0 } else { learning.routers[learning.eldest].gain(now, span, exposure_ms) };
+        // Silence is no lull, so only the time in which a router was heard is learned.
+        let learned = self.learned;
+        let heard = |router: &Router| router.heard_in(now, learned..until);
+        let eldest = &learning.routers[learning.eldest];
+        let others = self.log.range(..old).map(|entry| heard(&learning.routers[entry.router as usize]));
+        let heard_ms = if heard(eldest) == span { span } else { others.fold(heard(eldest), u64::max) };
+        let exposure_ms = self.exposure_ms + heard_ms;
+        let gain = eldest.gain(now, heard_ms, exposure_ms);
+        // A router's gain, and what each of its packets adds to its normal.
+        let gains = |router: &Router| {
+            let (heard_ms, gain) = (heard(router), router.gain(now, heard(router), exposure_ms));
+            (gain, gain * 1e3 / heard_ms.max(1) as f32)
+        };
         self.lengths.fade(gain);
         // As numbers, they sort by router and class several times faster than entries do.
         let mut samples: Vec<u64> = Vec::with_capacity(old);
@@ -310,8 +322,8 @@ impl Watch {
             from.entries -= 1;
             if span > 0 && u64::from(entry.age(now)) <= now.saturating_sub(self.learned) {
                 if Lengths::counts(entry.class) {
-                    let rate = per_s * entry.weight / (learning.weight)(from, entry.class);
-                    self.lengths.add(entry.class, entry.length, from.gain(now, span, exposure_ms) * rate);
+                    let samples = entry.weight / (learning.weight)(from, entry.class);
+                    self.lengths.add(entry.class, entry.length, gains(from).1 * samples);
                 }
                 samples.push(
                     u64::from(tag(entry.router, entry.class)) << 32 | u64::from(entry.weight.to_bits()),
@@ -350,9 +362,9 @@ impl Watch {
             from.normals -= u32::from(own.is_some());
             let mut own = own.unwrap_or(Normal { router, class, pps: 0.0 });
             let is_trusted = self.distrusted.iter().all(|held| held.0 != from.vantage);
-            own.pps += f32::from(is_trusted)
-                * from.gain(now, span, exposure_ms)
-                * (run.iter().map(|&sample| f32::from_bits(sample as u32)).sum::<f32>() * per_s - own.pps);
+            let packets: f32 = run.iter().map(|&sample| f32::from_bits(sample as u32)).sum();
+            let (gain, each) = gains(from);
+            own.pps += f32::from(is_trusted) * (each * packets - gain * own.pps);
             normals.push((own, run.len()));
         }
         self.keep(normals, learning);

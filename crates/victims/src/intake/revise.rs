@@ -27,6 +27,7 @@ impl Intake {
         self.room.renumber(&places, self.routers.len());
         if places.iter().enumerate().any(|(was, &is)| is != Some(was)) {
             self.renumber(&places);
+            self.choose_eldest(now);
         }
         if !Arc::ptr_eq(&self.prefixes, &next.prefixes) {
             self.relist(now, next.prefixes.clone());
@@ -40,8 +41,6 @@ impl Intake {
             watch.normals.retain_mut(|own| stays(&mut own.router));
         }
         self.flows.values_mut().for_each(|flows| flows.retain_mut(|(router, ..)| stays(router)));
-        let eldest = (0..self.routers.len()).max_by_key(|&place| self.routers[place].heard_ms);
-        self.eldest = eldest.unwrap_or(0);
     }
 
     fn relist(&mut self, now: Millis, prefixes: Arc<Prefixes>) {

@@ -7,12 +7,13 @@
 use std::collections::VecDeque;
 
 use floodwatch_judge::victims::trim::trimmed;
+use floodwatch_model::claim::LONGEST_MS;
 
 use super::Intake;
 use crate::counters::RECENT_S;
 use crate::key::Key;
 use crate::routers::Millis;
-use crate::watch::Watch;
+use crate::watch::{Entry, Watch};
 
 /// The common room: so many keys for each router, and so many more. An even part of it is a router's share.
 const KEYS_EACH: usize = 32;
@@ -166,11 +167,35 @@ impl Intake {
         if has_share || !self.room.is_full() {
             self.room.charge(place, Charge::Held(payer));
         } else if !self.room.is_on_trial(place) {
-            bearers.into_iter().for_each(|router| self.routers[router as usize].on_overrun(now));
+            for (router, counts) in self.rates(now, watch, &bearers) {
+                self.routers[router as usize].on_overrun(now, counts);
+            }
             self.remove(place);
             return false;
         }
         true
+    }
+
+    /// What each of the sorted `routers` usually gives a key, in counts a second.
+    fn rates(&self, now: Millis, watch: &Watch, routers: &[u32]) -> Vec<(u32, f32)> {
+        let watched_ms = now.saturating_sub(watch.picked).clamp(TRIALS_MS as u64 / 2, LONGEST_MS.into());
+        // A flood's samples say nothing of that.
+        let is_usual = |entry: &&Entry| {
+            u64::from(entry.age(now)) <= watched_ms
+                && watch.flooded.is_none_or(|at| now > at + u64::from(entry.age(now)))
+        };
+        let samples = watch.log.iter().filter(is_usual);
+        let samples = samples.map(|it| (0, it.router, it.class, it.weight * 1e3 / watched_ms as f32));
+        let normals = watch.normals.iter().map(|own| (1, own.router, own.class, own.pps));
+        let mut rates = vec![[0.0f32; 2]; routers.len()];
+        for (kind, router, class, pps) in samples.chain(normals) {
+            if let Ok(place) = routers.binary_search(&router) {
+                let weight = self.routers[router as usize].weight;
+                rates[place][kind] +=
+                    pps * self.cares[class as usize].count_of_packet(weight, watch.key.is_host());
+            }
+        }
+        routers.iter().zip(rates).map(|(&router, [recent, normal])| (router, recent.max(normal))).collect()
     }
 
     /// The routers that make a key busy: each by itself, or all together if they do without the loudest.
@@ -180,9 +205,8 @@ impl Intake {
             (entry.router, self.cares[entry.class as usize].share(entry.weight, entry.length, is_host))
         });
         let normals = watch.normals.iter().map(|own| {
-            let care = &self.cares[own.class as usize];
-            let weight = care.thinned(self.routers[own.router as usize].weight, is_host);
-            (own.router, RECENT_S * own.pps / weight * care.usual_share(weight, is_host))
+            let (care, weight) = (&self.cares[own.class as usize], self.routers[own.router as usize].weight);
+            (own.router, RECENT_S * own.pps * care.count_of_packet(weight, is_host))
         });
         let mut counts: Vec<_> = samples.chain(normals).collect();
         counts.sort_unstable_by_key(|count| count.0);

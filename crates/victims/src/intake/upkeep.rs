@@ -6,7 +6,7 @@ use super::{BUSY_KEY, Intake};
 use crate::counters::RECENT_S;
 use crate::key::Key;
 use crate::prefixes::Match;
-use crate::routers::{FOLD_MS, Millis};
+use crate::routers::{FOLD_MS, Millis, Router};
 use crate::watch::{Learning, Watch};
 
 /// The samples and normals that are folded at once, beyond what keeps pace with the traffic. The busiest keys are
@@ -57,9 +57,21 @@ impl Intake {
             self.routers.iter().map(|router| router.weight).filter(|&weight| weight > 0.0).collect();
         weights.sort_unstable_by(f32::total_cmp);
         self.weight = weights.get(weights.len() / 2).copied().unwrap_or(0.0);
-        let eldest = (0..self.routers.len())
-            .max_by_key(|&at| (self.routers[at].is_heard(now), self.routers[at].heard_ms));
-        self.eldest = eldest.unwrap_or(0);
+        self.choose_eldest(now);
+    }
+
+    /// The router may be warm no longer.
+    #[cold]
+    pub fn on_changed(&mut self, now: Millis, router: usize) {
+        if router == self.eldest {
+            self.choose_eldest(now);
+        }
+    }
+
+    /// A warm router if there is one, so that no liar can make the others cold.
+    pub(super) fn choose_eldest(&mut self, now: Millis) {
+        let rank = |router: &Router| (router.is_warm(), router.is_heard(now), router.heard_ms);
+        self.eldest = (0..self.routers.len()).max_by_key(|&at| rank(&self.routers[at])).unwrap_or(0);
     }
 
     /// Folds the keys whose turn it is, after `elapsed`. Each is looked at several times in a period.

@@ -70,21 +70,31 @@ fn services_that_had_no_room_are_no_attacks_when_they_get_some() {
     Network::new(Setup::default(), [crowd, Stream { stride: 1024, ..late }]).run(90.0).assert_calm();
 }
 
-/// With no room for baselines, it cannot be told from a service that has always been there.
 #[test]
-#[should_panic(expected = "the flood was not named")]
-fn known_bug_an_overrun_router_misses_a_flood_that_could_be_a_service() {
+fn an_overrun_router_names_a_flood_far_above_the_services_that_had_no_room() {
     let crowd =
         Stream { weight: Some(8192), pps: 32_768.0 * 2.0 * 8192.0, ..crowd(GRE_HUB, 0.0, 1..5, ALWAYS) };
     let mut network = Network::new(Setup::default(), [crowd, stream(GRE_HUB, HOST, 1e6, 1..5, 30.0..40.0)]);
-    assert!(network.run(40.0).victims().contains(&net(HOST)), "the flood was not named");
+    network.run(50.0).assert_one(HOST, 30.0..31.0, 42.0..46.0);
+}
+
+#[test]
+fn a_liar_that_fills_the_common_room_hides_no_flood_from_routers_beyond_their_share() {
+    let services = stream(GRE_HUB, "10.64.0.0/11", 8192.0 * 8.0 * 1024.0, 3..6, 4.0..f64::MAX);
+    let streams = [
+        crowd(NTP, 6e4, 0..1, ALWAYS),
+        Stream { stride: 256, ..services },
+        stream(GRE_HUB, HOST, 2.4e5, 3..6, 30.0..40.0),
+    ];
+    let mut network = Network::new(Setup { routers: 12, ..Setup::default() }, streams);
+    network.run(50.0).assert_one(HOST, 30.0..31.0, 42.0..46.0);
 }
 
 #[test]
 fn an_overrun_router_vouches_for_no_calm_beside_a_flood_that_could_be_a_service() {
     let crowd =
         Stream { weight: Some(8192), pps: 32_768.0 * 2.0 * 8192.0, ..crowd(GRE_HUB, 0.0, 1..5, ALWAYS) };
-    let mut network = Network::new(Setup::default(), [crowd, stream(GRE_HUB, HOST, 1e6, 1..5, 30.0..40.0)]);
+    let mut network = Network::new(Setup::default(), [crowd, stream(GRE_HUB, HOST, 2e5, 1..5, 30.0..40.0)]);
     let is_blind = |network: &Network| {
         network
             .region

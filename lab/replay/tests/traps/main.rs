@@ -8,6 +8,7 @@ mod ends;
 mod faults;
 mod flags;
 mod floods;
+mod learning;
 mod liars;
 mod moves;
 mod network;
