@@ -13,6 +13,8 @@ const SETTLED_MS: u64 = LONGEST_MS as u64 + 2000;
 const SAME_MS: u64 = 5000;
 /// The longest timeout of a cache that we support, and its sweep.
 const TIMEOUT_MS: u64 = 62_000;
+/// As long as silence holds an attack. The judges hear this router, so their own limit never runs out.
+const LONGEST_HOLD_MS: u64 = 600_000;
 
 /// What the open attacks ask of a router.
 #[derive(Clone, Copy)]
@@ -46,10 +48,27 @@ impl Blindness {
 
     pub fn may_miss(&self, now: Millis, is_slow: bool, Sought { seen, hold_ms }: Sought) -> bool {
         let flow_ms = if is_slow { self.flow_ms } else { 0 };
-        let is_new = |(since, until)| seen < since + SETTLED_MS + flow_ms && now < until + hold_ms + flow_ms;
+        let is_new = |(since, until): (Millis, Millis)| {
+            seen < since + SETTLED_MS + flow_ms
+                && now < (until + hold_ms + flow_ms).min(since + LONGEST_HOLD_MS)
+        };
         // The long flows that were being played went with the last process, and their next records may be far off.
         let awaits_flows =
             is_slow && seen == 0 && self.first_flow.is_some_and(|first| now < first + TIMEOUT_MS);
         awaits_flows || self.fault.is_some_and(is_new)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fault_that_stands_holds_no_attack_for_over_ten_minutes() {
+        let mut blindness = Blindness::default();
+        for at in (1000..700_000).step_by(1000) {
+            blindness.on_fault(at);
+            assert_eq!(blindness.may_miss(at, false, Sought { seen: 8000, hold_ms: 2000 }), at <= 600_000);
+        }
     }
 }

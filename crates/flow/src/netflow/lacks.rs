@@ -63,13 +63,14 @@ impl Lacks {
         self.has_ended |= self.end(now, Lack::Template(domain, origin.template));
         let lack = Lack::Rate(domain, origin.sampler, origin.template, origin.interface);
         let Some(rate) = rate else { return self.note(now, lack) };
-        // With no rate it was counted 1 in 1.
-        if self.end(now, lack) && rate > 1 {
-            self.has_ended = true;
-            // The sampler's quiet interfaces would each end theirs later.
-            self.open.retain(
-                |it, _| !matches!(*it, Lack::Rate(own, by, ..) if (own, by) == (domain, origin.sampler)),
-            );
+        if self.open.contains_key(&lack) {
+            // Those of the sampler's quiet interfaces end now too, and not with their next records.
+            let is_own =
+                |it: &Lack| matches!(*it, Lack::Rate(own, by, ..) if (own, by) == (domain, origin.sampler));
+            for lack in Vec::from_iter(self.open.keys().copied().filter(is_own)) {
+                // With no rate it was counted 1 in 1.
+                self.has_ended |= self.end(now, lack) && rate > 1;
+            }
         }
     }
 
@@ -84,5 +85,30 @@ impl Lacks {
         self.open
             .remove(&lack)
             .is_some_and(|[since, _]| now >= since + HARMLESS || Some(now) < self.young_until)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_quiet_interfaces_lack_ends_when_its_samplers_rate_comes() {
+        for (rated_s, is_harmful) in [(2, false), (32, true)] {
+            let mut lacks = Lacks::restored();
+            let mut play = |second: Micros, interface, rate| {
+                lacks.on_datagram(second * SECOND);
+                let origin = Origin { interface, ..Origin::default() };
+                lacks.on_record(
+                    second * SECOND,
+                    Domain { format: crate::Format::Ipfix, id: 0 },
+                    origin,
+                    rate,
+                );
+                lacks.has_ended
+            };
+            assert!(!play(0, 1, None) && !play(rated_s - 1, 2, None));
+            assert_eq!((play(rated_s, 2, Some(1000)), play(40, 1, Some(1000))), (is_harmful, false));
+        }
     }
 }
