@@ -1,6 +1,6 @@
 # Five faults of exports that are still open
 
-**Found by** an independent test of the latest fixes, run by a model. Each showed on real processes, and not in its control. None has a test in the repository yet, and no fix has been tried.
+**Found by** an independent test of the latest fixes, run by a model. Each showed on real processes, and not in its control. No fix has been tried. The first two have tests that are expected to fail: `known_bug_an_ipfix_clock_that_is_slewed_back_is_no_queue` and `known_bug_running_totals_count_once_whatever_the_latest_ttl`.
 
 | how it showed | cause, by reading | brought in by |
 |---|---|---|

@@ -39,3 +39,10 @@ fn known_bug_ipfix_that_stays_a_second_late_supports_no_clear() {
     let arrivals = delayed(ipfix_at_once(|_| 0), |ms| if ms < 6000 { 0 } else { 1050 });
     play(arrivals).assert_status(35_000..40_000, Err(NoSamples));
 }
+
+#[test]
+#[should_panic(expected = "at 38000 ms")]
+fn known_bug_an_ipfix_clock_that_is_slewed_back_is_no_queue() {
+    let arrivals = ipfix_at_once(|ms| (ms.saturating_sub(4000) / 12).min(2500));
+    play(arrivals).assert_status(38_000..40_000, Ok(()));
+}

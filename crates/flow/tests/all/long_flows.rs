@@ -28,6 +28,14 @@ fn sum(arrivals: Vec<Arrival>) -> f64 {
 }
 
 #[test]
+#[should_panic(expected = "times the truth")]
+fn known_bug_running_totals_count_once_whatever_the_latest_ttl() {
+    let ttl = |ms: u64| number(192, 1, 60 + ms / TIMEOUT_MS % 4);
+    let more = |ms| vec![number(86, 8, 16 * (ms - BEGAN_MS)), time(152, BEGAN_MS), time(153, ms), ttl(ms)];
+    play(records(120_000, more)).assert_steady(40_000..90_000, 16_000.0);
+}
+
+#[test]
 fn running_totals_count_once_with_no_word_of_the_timeout() {
     // It has 16 packets a millisecond, and a third as many from 60 s on.
     let total = |ms: u64| 48 * (ms.min(60_000) - BEGAN_MS) + 16 * ms.saturating_sub(60_000);
