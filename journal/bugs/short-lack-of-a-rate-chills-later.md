@@ -10,6 +10,6 @@
 
 **What did not work.** Measuring up to the last record that lacked the rate was rejected on paper: one cached record can stand for a minute.
 
-**Cost.** A template that is missing for a moment, and whose next record comes 30 s later, still makes its router cold.
+**Cost.** A pass over a router's open lacks for each datagram, while it has any. The first fix left out templates, and the same tester showed the bug with one. A template that comes in time now ends its lack at once.
 
-**Test.** `a_quiet_interfaces_lack_ends_when_its_samplers_rate_comes`, in `crates/flow/src/netflow/lacks.rs`.
+**Test.** `a_quiet_interfaces_lack_ends_when_its_samplers_rate_comes`, in `crates/flow/src/netflow/lacks.rs`, and `a_template_that_comes_soon_costs_nothing_however_late_its_next_record`.

@@ -130,6 +130,7 @@ impl Feed {
                 }
             },
         );
+        lacks.on_templates(now, message.domain, |id| self.decoder.templates.has((admitted.id, id)));
         let (lost, lag) = (stream.lost_before(now, &decoded), stream.lag(now, &message, &decoded));
         batch.lost_datagrams = if decoded.step.follows_loss { decoded.step.lost_datagrams } else { 0 };
         let follows_loss = stream.has_skipped || decoded.step.follows_loss;

@@ -51,6 +51,18 @@ impl Lacks {
         self.note(now, Lack::Template(domain, template));
     }
 
+    /// Forgets the templates that have come in time. Their next records may be far off.
+    #[inline]
+    pub fn on_templates(&mut self, now: Micros, domain: Domain, has: impl Fn(u16) -> bool) {
+        if !self.open.is_empty() {
+            let young_until = self.young_until;
+            self.open.retain(|lack, &mut [since, _]| {
+                is_harmful(now, since, young_until)
+                    || !matches!(*lack, Lack::Template(own, id) if own == domain && has(id))
+            });
+        }
+    }
+
     #[inline(always)]
     pub fn on_record(&mut self, now: Micros, domain: Domain, origin: Origin, rate: Option<u32>) {
         if rate.is_none() || !self.open.is_empty() {
@@ -82,10 +94,12 @@ impl Lacks {
 
     /// Whether it was open, and for long enough to spoil a normal.
     fn end(&mut self, now: Micros, lack: Lack) -> bool {
-        self.open
-            .remove(&lack)
-            .is_some_and(|[since, _]| now >= since + HARMLESS || Some(now) < self.young_until)
+        self.open.remove(&lack).is_some_and(|[since, _]| is_harmful(now, since, self.young_until))
     }
+}
+
+fn is_harmful(now: Micros, since: Micros, young_until: Option<Micros>) -> bool {
+    now >= since + HARMLESS || Some(now) < young_until
 }
 
 #[cfg(test)]

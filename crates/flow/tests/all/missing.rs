@@ -270,6 +270,18 @@ fn a_rate_of_zero_that_is_corrected_makes_the_router_learn_anew() {
 }
 
 #[test]
+fn a_template_that_comes_soon_costs_nothing_however_late_its_next_record() {
+    let sets = |exporter: &Exporter, ms| {
+        let record = flow(9, 1, &[number(34, 4, 1000)]);
+        let known = [(300, 0), (301, 42_000)].into_iter().filter(|&(_, from)| ms >= from);
+        let sent = [300].into_iter().chain([40_000, 75_000].contains(&ms).then_some(301));
+        let templates = known.flat_map(|(id, _)| exporter.template(id, &record));
+        templates.chain(sent.flat_map(|id| data(id, std::slice::from_ref(&record)))).collect()
+    };
+    assert_eq!(growths(80_000, sets), [0; 0]);
+}
+
+#[test]
 fn a_missing_template_that_comes_makes_the_router_learn_anew_however_small_its_share() {
     let sets = |exporter: &Exporter, ms| {
         let record = flow(9, 1, &[number(34, 4, 1000)]);
