@@ -87,6 +87,16 @@ fn a_list_that_has_drifted_keeps_its_customers_and_limits() {
 }
 
 #[test]
+fn a_proposal_with_a_low_floor_reads_back() {
+    let dir = fixture();
+    fs::write(dir.path().join("list.csv"), "prefix,floor_pps\n198.51.100.0/24,500\n").unwrap();
+    let propose = || run(&dir, &format!("{PROPOSE} --prefixes list.csv"));
+    fs::write(dir.path().join("list.csv"), propose().1).unwrap();
+    let (code, again, error) = propose();
+    assert!(code == 0 && again.contains("198.51.100.0/24,,3,0.5k,"), "{again}{error}");
+}
+
+#[test]
 fn a_table_that_is_cut_short_or_none_at_all_is_refused() {
     let dir = fixture();
     let whole = fs::read(dir.path().join("table.mrt")).unwrap();

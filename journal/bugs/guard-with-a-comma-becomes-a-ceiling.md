@@ -6,9 +6,9 @@
 
 **Cause.** The search for split numbers looked only at bare numbers before a column that is not read.
 
-**Fix.** Each column says whether two fields would be one of its values. Such a pair is refused if the second is not read, if the row leaves off fields, or if the second has three digits. That replaces the refusal of a rate with a leading zero.
+**Fix.** Each column says whether two fields would be one of its values. Such a pair is refused if the second is not read, if the row leaves off fields, or if the second has three digits.
 
-**What did not work.** Three earlier fixes each matched the reported row, and not what the column can hold. Refusing every such pair would refuse clean rows such as `3,4000000`.
+**What did not work.** Three earlier fixes each matched the reported row, and not what the column can hold. Refusing every such pair would refuse clean rows such as `3,4000000`. I took the refusal of a rate with a leading zero for dead, and removed it with its test. The next tester read `10,000M` as 10, so it is back. That tester also showed that `init` now refused the output of `guards` with a floor of 500, which is therefore written as `0.5k`.
 
 **Cost.** In a file with commas, a rate of three digits after a guard must be written as `0.5k`. A whole row in which `1001,1002` fills `vantages` and a last column of rates is still read as two fields.
 

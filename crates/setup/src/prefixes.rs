@@ -130,7 +130,9 @@ fn rate(field: &str) -> Result<u64> {
     let scales = [('k', 1e3), ('K', 1e3), ('M', 1e6), ('G', 1e9), ('T', 1e12)];
     let is_plain = !whole(field).contains('.') || field.contains(['e', 'E']);
     let rate = scales.into_iter().find_map(scaled).or_else(|| field.parse().ok().filter(|_| is_plain));
-    let rate = rate.filter(|rate| (0.0..1e18).contains(rate)).map(|rate| rate.round() as u64);
+    // It is the second half of `10,000M`, in a row that leaves out its last field.
+    let is_padded = matches!(field.as_bytes(), [b'0', b'0'..=b'9', ..]);
+    let rate = rate.filter(|rate| (0.0..1e18).contains(rate) && !is_padded).map(|rate| rate.round() as u64);
     rate.with_context(|| format!("{field:?} is not a rate: write 400000, 400k or 1.5G"))
 }
 
@@ -208,6 +210,7 @@ mod tests {
             ("prefix,vantages,ceiling_bps\n10.0.0.0/8,101,102\n", "line 2: a number may be split"),
             ("prefix,ceiling_bps,#note\n10.0.0.0/8,1,5 G\n", "line 2: a number may be split"),
             ("prefix,ceiling_pps,customer\n10.0.0.0/8,400,000\n", "line 2: a number may be split"),
+            ("prefix,ceiling_bps,ceiling_pps\n10.0.0.0/8,10,000M\n", "ceiling_pps: \"000M\" is not a rate"),
             ("prefix,ceiling_bps,ceiling_pps\n10.0.0.0/8,1,5G,\n", "line 2: it has more fields"),
             ("prefix,customer,#note\n10.0.0.0/8,Acme, Inc,\n11.0.0.0/8,b,\n", "line 2: it has more fields"),
             ("prefix,floor_pps,floor_bps,exempt\n10.0.0.0/8,20,000\n", "line 2: a number may be split"),
