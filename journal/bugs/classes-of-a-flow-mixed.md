@@ -10,6 +10,6 @@
 
 **What did not work.** Hashing every unread field was dropped on paper. Vendors put counters and times there, so no record would find the one before, and totals would count again.
 
-**Cost.** A hash for each such field of each record. If one of them changes in mid-flow, as a next hop can, that record is cut to the timeout like a flow's first. Flows that differ only in a vendor's field still rest on the first fix.
+**Cost.** A hash for each such field of each record. A field that changed in mid-flow made totals count again, so [the rule was changed once more](totals-with-a-changing-field.md).
 
 **Test.** `flows_that_differ_in_any_likely_key_are_told_apart_however_they_come` in `crates/flow/tests/all/long_flows.rs`.

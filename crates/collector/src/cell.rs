@@ -35,6 +35,8 @@ pub struct Cell {
     pub reporter: Reporter,
     pub(crate) exporters: Vec<Exporter>,
     deferred: Deferred,
+    /// As of the latest poll.
+    clock: Now,
     /// Set if its one vantage captures packets, and has no router: up to when it has.
     pub(crate) captured: Option<Result<Mono, Abstention>>,
 }
@@ -63,6 +65,7 @@ impl Cell {
             exporters: setup.routers.iter().map(exporter).collect(),
             reporter: Reporter::new(setup),
             deferred: Deferred::default(),
+            clock: Now::default(),
             captured: None,
         }
     }
@@ -116,6 +119,7 @@ impl Cell {
                 false => self.reporter.on_delivery(router, &delivery),
             }
         };
+        exporter.router.set_clock(self.clock);
         let result = exporter.router.on_datagram(arrived, port, bytes, scratch, deliver);
         let cost = |samples: usize| samples.max(bytes.len() / SAMPLE_BYTES).max(LEAST_SAMPLES) as u32;
         if is_in_share {
@@ -153,7 +157,8 @@ impl Cell {
 
     /// As [`Reporter::poll`].
     pub fn poll(&mut self, now: Now, send: impl FnMut(&[u8])) {
-        let Self { reporter, exporters, deferred, captured } = self;
+        let Self { reporter, exporters, deferred, clock, captured } = self;
+        *clock = now;
         deferred.play(now.mono, |router, delivery, arrived| reporter.on_flows(router, delivery, arrived));
         reporter.poll(now, |router| exporters[router].known_until(now.mono, *captured), send);
     }

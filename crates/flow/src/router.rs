@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use floodwatch_model::link::Abstention;
 use floodwatch_model::sample::Delivery;
-use floodwatch_model::time::Mono;
+use floodwatch_model::time::{Mono, Now};
 
 use crate::background::Background;
 use crate::batch::Batch;
@@ -50,6 +50,14 @@ impl Router {
 
     pub fn set_tunnel_ends(&mut self, tunnels: Arc<TunnelEnds>) {
         self.tunnels = tunnels;
+    }
+
+    /// A recent reading of our own clocks, by which an exporter's clock that has been corrected is told from a queue.
+    #[inline]
+    pub fn set_clock(&mut self, clock: Now) {
+        if let Some(feed) = &mut self.netflow {
+            feed.clock = clock;
+        }
     }
 
     /// Asks for the state that this datagram will need. Call it a datagram or two ahead.

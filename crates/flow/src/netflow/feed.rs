@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use floodwatch_model::sample::Sample;
+use floodwatch_model::time::Now;
 use smallvec::SmallVec;
 
 use super::coverage::Coverage;
@@ -35,6 +36,8 @@ const SAME_TIME: Micros = 20 * MILLISECOND;
 pub struct Feed {
     pub decoder: Decoder,
     pub coverage: Coverage,
+    /// A recent reading of our own clocks.
+    pub clock: Now,
     streams: SmallVec<[Stream; 1]>,
     entrances: Entrances,
     cache: Option<Cache>,
@@ -131,7 +134,8 @@ impl Feed {
             },
         );
         lacks.on_templates(now, message.domain, |id| self.decoder.templates.has((admitted.id, id)));
-        let (lost, lag) = (stream.lost_before(now, &decoded), stream.lag(now, &message, &decoded));
+        let (lost, lag) =
+            (stream.lost_before(now, &decoded), stream.lag(now, self.clock, &message, &decoded));
         batch.lost_datagrams = if decoded.step.follows_loss { decoded.step.lost_datagrams } else { 0 };
         let follows_loss = stream.has_skipped || decoded.step.follows_loss;
         (stream.heard, stream.has_skipped) = (now, follows_loss && batch.read == 0);

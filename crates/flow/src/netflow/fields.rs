@@ -53,8 +53,10 @@ pub enum Field {
     Destination6,
     FrameSection,
     IpSection,
-    /// Any other that a cache may tell flows apart by.
+    /// Any other that a cache tells flows apart by.
     Key,
+    /// One that some caches do that by, and others only take from a flow's latest packet.
+    Detail,
     Unused,
 }
 
@@ -115,18 +117,20 @@ impl Field {
             311 => Self::Probability,
             312 => Self::FrameLength,
             313 => Self::IpSection,
-            // The ToS and its parts, the TTL, IPv6's flow label, and ICMP's type and code.
-            5 | 55 | 98 | 195 | 196 | 192 | 31 | 32 | 139 | 176..=179 => Self::Key,
-            // Ethernet's addresses and tags, and MPLS labels.
-            56..=59 | 80 | 81 | 243..=246 | 254..=256 | 351 | 47 | 70..=79 | 140 => Self::Key,
-            // Next hops, autonomous systems, VRFs and physical ports.
-            15..=18 | 62 | 63 | 128 | 129 | 90 | 234..=236 | 252 | 253 => Self::Key,
-            // The application, tunnels' keys, and where it was observed.
-            95 | 295 | 296 | 138 | 141..=143 | 149 => Self::Key,
+            // The ToS and its parts, and ICMP's type and code.
+            5 | 55 | 98 | 195 | 196 | 32 | 139 | 176..=179 => Self::Key,
+            // Ethernet's tags, MPLS labels and VRFs.
+            58 | 59 | 243..=246 | 254..=256 | 351 | 70..=79 | 90 | 234..=236 => Self::Key,
+            // Tunnels' keys, and where it was observed.
+            295 | 296 | 138 | 141..=143 | 149 => Self::Key,
+            // The TTL, IPv6's flow label, Ethernet's addresses and physical ports.
+            192 | 31 | 56 | 57 | 80 | 81 | 252 | 253 => Self::Detail,
+            // Next hops, autonomous systems, the application, and all of a vendor's own.
+            15..=18 | 47 | 62 | 63 | 128 | 129 | 140 | 95 | 0x8000.. => Self::Detail,
             _ => Self::Unused,
         };
         let fits = match field {
-            Self::FrameSection | Self::IpSection | Self::Key => length != Some(0),
+            Self::FrameSection | Self::IpSection | Self::Key | Self::Detail => length != Some(0),
             Self::Source6 | Self::Destination6 => length == Some(16),
             Self::Source4 | Self::Destination4 => length == Some(4),
             _ => matches!(length, Some(1..=8)),
@@ -187,13 +191,14 @@ pub struct Values<'a> {
     pub source6: u128,
     pub destination6: u128,
     pub section: &'a [u8],
-    /// A digest of its [`Field::Key`]s.
+    /// Digests of its [`Field::Key`]s and its [`Field::Detail`]s.
     pub keys: u64,
+    pub details: u64,
 }
 
 impl Default for Values<'_> {
     fn default() -> Self {
-        Self { numbers: [0; _], source6: 0, destination6: 0, section: &[], keys: 0 }
+        Self { numbers: [0; _], source6: 0, destination6: 0, section: &[], keys: 0, details: 0 }
     }
 }
 

@@ -3,10 +3,15 @@
 //! Some exporters repeat a flow's first start in every record, some its running totals, and some give no start.
 //! A firewall's teardown sums up the flow's updates. So the largest flows are remembered. The others are cut to
 //! the active timeout.
+//!
+//! No record says which of its fields are the cache's keys. Two that differ in a detail, such as the TTL, are of
+//! two flows if they leave the cache together, and may be of one if they are a timeout apart.
 
+use std::cmp::Reverse;
 use std::hash::BuildHasher;
 
 use foldhash::HashMap;
+use smallvec::SmallVec;
 
 use super::fields::{Field, Values};
 use super::flow::{Counting, Flow};
@@ -21,10 +26,14 @@ const LEAST_TIMEOUT_MS: u32 = 500;
 /// Most exporters need no memory, and the few flows that are kept for them only serve to find that out.
 const FEW_FLOWS: usize = 64;
 const MOST_FLOWS: usize = 4096;
+/// Of flows that differ only in their details.
+const MOST_ALIKE: usize = 8;
+/// Flows that began together leave a cache within this time, since it is swept about once a second.
+const SWEEP_MS: u32 = 1500;
 
 #[derive(Default)]
 pub struct LongFlows {
-    flows: HashMap<u64, (Counted, Sweep)>,
+    flows: HashMap<u64, SmallVec<[Followed; 1]>>,
     /// The time between two records of one flow, if any flow has had two.
     interval_ms: Option<u32>,
     /// The recent share of totals that did not grow with their flow. Some exporters' begin again in each record.
@@ -39,13 +48,29 @@ struct Counted {
     bytes: u64,
 }
 
-/// The records with one key that left a cache together. They are of flows that differ in a vendor's own field, or
-/// in one that is not exported, so none of them goes on from another.
+#[derive(Clone, Copy)]
+struct Followed {
+    counted: Counted,
+    /// A digest of its latest record's.
+    details: u64,
+    sweep: Sweep,
+}
+
+/// The records with one key that left a cache together.
 #[derive(Clone, Copy)]
 struct Sweep {
     came_ms: i64,
-    /// Where the span of the first of them begins.
+    /// Where the span of the first of them begins, and its length.
     from_ms: i64,
+    span_ms: u32,
+    /// For so long, a record with other details is of another flow.
+    lasts_ms: u32,
+}
+
+impl Followed {
+    fn is_beside(&self, now_ms: i64, details: u64) -> bool {
+        details != self.details && now_ms < self.sweep.came_ms + i64::from(self.sweep.lasts_ms)
+    }
 }
 
 impl LongFlows {
@@ -70,16 +95,33 @@ impl LongFlows {
         let ends = (it.source, it.destination, it.source_port, it.destination_port, it.protocol);
         // A firewall's flow is its connection, and each of its events may have other fields.
         let class = (values[Field::FirewallEvent] == 0).then(|| {
-            (values.keys, [Field::Output, Field::Sampler, Field::DestinationPort].map(|it| values[it]))
+            let keys = if start.is_some() { 0 } else { values.keys };
+            (keys, values[Field::Sampler], values[Field::DestinationPort])
         });
-        let key = self.flows.hasher().hash_one((ends, flow.input, flow.is_egress, start, class));
-        let before = self.flows.get(&key).copied().filter(|(it, _)| ended_ms < it.ended_ms + MEMORY_MS);
+        let hasher = self.flows.hasher();
+        let key = hasher.hash_one((ends, flow.input, flow.is_egress, start, class));
+        let details =
+            class.map_or(0, |_| hasher.hash_one((values.keys, values.details, values[Field::Output])));
+        let mut alike = self.flows.remove(&key).unwrap_or_default();
+        alike.retain(|it| ended_ms < it.counted.ended_ms + MEMORY_MS);
         // Records with no start may be one flow's, however often they come.
-        let sweep_ms = if start.is_some() { LEAST_TIMEOUT_MS } else { 1 };
-        let sweep = before.map(|(_, it)| it).filter(|it| now_ms < it.came_ms + i64::from(sweep_ms));
+        let sweep_ms = i64::from(if start.is_some() { LEAST_TIMEOUT_MS } else { 1 });
+        let is_repeat = |it: &Followed| it.details == details && now_ms < it.sweep.came_ms + sweep_ms;
+        // Only its span rests on the record before, and flows with no start leave at any time.
+        let is_loose = start.is_none() && flow.counting == Counting::Delta;
         let mut counted = Counted { ended_ms, packets: flow.packets, bytes: flow.bytes };
-        let span_ms = match before {
-            Some((before, _)) => {
+        let beside = alike.iter().rfind(|it| it.is_beside(now_ms, details)).map(|it| it.sweep);
+        let place = alike.iter().position(is_repeat).or_else(|| match flow.counting {
+            Counting::Total => total_before(&alike, now_ms, details, counted, start.is_some()),
+            _ => alike.iter().position(|it| it.details == details).or_else(|| {
+                let is_free = |it: &Followed| !it.is_beside(now_ms, details);
+                alike.iter().rposition(is_free).filter(|_| !is_loose || beside.is_none())
+            }),
+        });
+        let before = place.map(|place| alike[place]);
+        let mut sweep = before.filter(is_repeat).map(|it| it.sweep);
+        let span_ms = match (before, beside) {
+            (Some(Followed { counted: before, .. }), _) => {
                 let interval_ms = (ended_ms - sweep.map_or(before.ended_ms, |it| it.from_ms)).max(0) as u32;
                 counted = self.subtract(flow, before, counted, start.is_some());
                 if interval_ms >= LEAST_TIMEOUT_MS && sweep.is_none() {
@@ -92,15 +134,29 @@ impl LongFlows {
                     None => interval_ms.min(timeout_ms.unwrap_or(MAX_TIMEOUT_MS)),
                 }
             }
-            None => self.cut(flow, life_ms, timeout_ms),
+            (None, Some(beside)) if is_loose => sweep.insert(beside).span_ms,
+            (None, _) => self.cut(flow, life_ms, timeout_ms),
         };
         flow.ages_ms = Some([end_ms.saturating_add(span_ms), end_ms]);
         let is_needed = self.interval_ms.is_some() || flow.counting != Counting::Delta;
         if self.flows.len() >= if is_needed { MOST_FLOWS } else { FEW_FLOWS } {
             self.make_room(ended_ms);
         }
-        let sweep = sweep.unwrap_or(Sweep { came_ms: now_ms, from_ms: ended_ms - i64::from(span_ms) });
-        self.flows.insert(key, (counted, sweep));
+        let is_measured = before.is_some() || timeout_ms.or(self.interval_ms).is_some();
+        let lasts_ms = if is_loose && is_measured { span_ms / 2 } else { SWEEP_MS.min(span_ms / 2) };
+        let sweep = sweep.unwrap_or(Sweep {
+            came_ms: now_ms,
+            from_ms: ended_ms - i64::from(span_ms),
+            span_ms,
+            lasts_ms,
+        });
+        // Details that come again then show which record was a loose flow's own.
+        let spent = place.filter(|&place| !is_loose || alike[place].details == details);
+        if let Some(spent) = spent.or((alike.len() == MOST_ALIKE).then_some(0)) {
+            alike.remove(spent);
+        }
+        alike.push(Followed { counted, details, sweep });
+        self.flows.insert(key, alike);
     }
 
     /// Takes out of the record what has been counted, and gives the flow's counts with it.
@@ -154,9 +210,30 @@ impl LongFlows {
     /// Keeps the larger half, at most.
     #[cold]
     fn make_room(&mut self, now_ms: i64) {
-        let mut flows: Vec<_> =
-            self.flows.drain().filter(|(_, (it, _))| now_ms < it.ended_ms + MEMORY_MS).collect();
-        flows.sort_unstable_by_key(|(_, (it, _))| std::cmp::Reverse(it.packets));
-        self.flows.extend(flows.iter().take(flows.len() / 2).copied());
+        let is_recent = |it: &Followed| now_ms < it.counted.ended_ms + MEMORY_MS;
+        let mut flows: Vec<_> = self.flows.drain().filter(|(_, alike)| alike.iter().any(is_recent)).collect();
+        flows.sort_unstable_by_key(|(_, alike)| Reverse(alike.iter().map(|it| it.counted.packets).max()));
+        flows.truncate(flows.len() / 2);
+        self.flows.extend(flows);
     }
+}
+
+/// The flow whose totals come closest to these from below. If two of a size are mixed up, their sum is still right.
+/// Totals with a start may have begun again, and so may follow larger ones.
+fn total_before(
+    alike: &[Followed],
+    now_ms: i64,
+    details: u64,
+    own: Counted,
+    has_start: bool,
+) -> Option<usize> {
+    let share = |part: u64, whole: u64| if part == whole { 1.0 } else { part as f64 / whole as f64 };
+    let fit = |(place, it): (usize, &Followed)| {
+        let (packets, bytes) = (share(it.counted.packets, own.packets), share(it.counted.bytes, own.bytes));
+        let (is_below, is_same) = (packets.max(bytes) <= 1.0, it.details == details);
+        let closeness = if is_below { packets.min(bytes).to_bits() } else { 0 };
+        (!it.is_beside(now_ms, details) && (is_below || is_same || has_start))
+            .then_some((is_below, closeness, is_same, place))
+    };
+    alike.iter().enumerate().filter_map(fit).max().map(|(.., place)| place)
 }

@@ -1,10 +1,12 @@
 //! One session's records in time: whether they come from a cache, how late they are, and how many were lost.
 
+use floodwatch_model::time::Now;
+
 use super::decoder::Decoded;
 use super::flow::Flow;
 use super::message::Message;
 use crate::health::Format;
-use crate::timing::{Lag, MAX_GAP, Micros, Pace, SECOND};
+use crate::timing::{Lag, MAX_GAP, MILLISECOND, Micros, Pace, SECOND, micros};
 
 /// An exporter has no cache once this many records in a row were single, fresh packets.
 const SINGLES: u32 = 64;
@@ -55,16 +57,17 @@ impl Stream {
         now < self.cached_until || (1..=SINGLES).contains(&self.singles)
     }
 
-    /// How late the datagram is. IPFIX has no uptime, so the time of its export serves.
+    /// How late the datagram is. IPFIX has no uptime, so the time of its export serves. `clock` is ours.
     #[inline]
-    pub fn lag(&mut self, now: Micros, message: &Message, decoded: &Decoded) -> Micros {
+    pub fn lag(&mut self, now: Micros, clock: Now, message: &Message, decoded: &Decoded) -> Micros {
         if let Some(uptime) = message.uptime_ms {
             return self.lag.get_or_insert_with(|| Lag::new(now, uptime)).of(now, uptime);
         }
         let time = message.unix_s.wrapping_mul(1000);
         let lag = self.lag.get_or_insert_with(|| Lag::by_wall_clock(now, time));
+        let own = clock.wall.0.wrapping_add(now / MILLISECOND).wrapping_sub(micros(clock.mono) / MILLISECOND);
         // It may be of the second before, and would pass for a clock that was set back.
-        if decoded.step.is_overtaken { lag.latest() } else { lag.of(now, time) }
+        if decoded.step.is_overtaken { lag.latest() } else { lag.beside(now, time, own as u32) }
     }
 
     /// The records that were lost just before this datagram.

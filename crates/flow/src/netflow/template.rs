@@ -87,7 +87,7 @@ impl Template {
     /// Takes one record. `None` if it is cut short.
     #[inline(always)]
     pub fn read<'a>(&self, rest: &mut &'a [u8], values: &mut Values<'a>) -> Option<()> {
-        values.keys = 0;
+        (values.keys, values.details) = (0, 0);
         for run in &self.runs {
             // Each number is loaded as eight bytes, which may reach past the record.
             let (bytes, fixed) = (*rest, rest.split_off(..run.length)?);
@@ -129,6 +129,7 @@ fn put<'a>(values: &mut Values<'a>, field: Field, bytes: &'a [u8]) {
         Field::Destination6 => values.destination6 = address(),
         Field::FrameSection | Field::IpSection => values.section = bytes,
         Field::Key => values.keys = FixedState::with_seed(values.keys).hash_one(bytes),
+        Field::Detail => values.details = FixedState::with_seed(values.details).hash_one(bytes),
         _ => {}
     }
 }
@@ -154,7 +155,7 @@ impl Builder {
             Field::FrameSection | Field::IpSection => {
                 self.fields.has_any([Field::FrameSection, Field::IpSection])
             }
-            Field::Key => false,
+            Field::Key | Field::Detail => false,
             _ => self.fields.has(field),
         };
         if is_repeat {

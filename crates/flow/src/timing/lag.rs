@@ -1,7 +1,8 @@
 //! How long a sender's datagrams wait on their way, by its own uptime. Their calm is that much older.
 //!
 //! A standing queue looks just like a clock that has lost as much time at once. It is taken for the queue, which
-//! costs that router's calm, where the other guess would vouch for traffic that nobody has seen yet.
+//! costs that router's calm, where the other guess would vouch for traffic that nobody has seen yet. Only a wall
+//! clock that now shows the right time is taken to have been corrected.
 
 use super::{MILLISECOND, Micros, SECOND};
 
@@ -10,11 +11,12 @@ const PROBATION: Micros = 3 * SECOND;
 const PROVEN: f64 = 1.0 / 128.0;
 /// A lag that a lease can spare may be drift or a longer path, and fades at `FADING`. That outruns any believed clock.
 const SPARE: Micros = 250 * MILLISECOND;
-/// A wall clock can also lose a second without ever going back, as at a leap second.
-const WALL_SPARE: Micros = 1100 * MILLISECOND;
 const FADING: f64 = 2.0 * PROVEN;
 /// A longer one fades only by the clock's measured drift, and by what a crystal can wander.
 const WANDER: f64 = 1e-4;
+/// A wall clock that never goes back can be slewed by up to a tenth, and lose a second at once, as at a leap second.
+const SLEW: f64 = 1.0 / 8.0;
+const LEAP: Micros = 1100 * MILLISECOND;
 /// With less lag than this, the clock's drift is being measured.
 const IN_STEP: Micros = 12 * MILLISECOND;
 /// No network holds a datagram for longer (RFC 793), so the clock has stood still.
@@ -29,6 +31,10 @@ pub struct Lag {
     /// When the uptime last stepped, and how much later that was than by the quickest path.
     stepped: Option<Micros>,
     behind: f64,
+    /// The part of that which came faster than a slew.
+    sudden: f64,
+    /// How long before the datagram that showed it the latest step may have come.
+    unsure: Micros,
     /// The uptime over which the drift was measured, and how much more time we counted.
     kept: f64,
     slip: f64,
@@ -40,7 +46,8 @@ pub struct Lag {
 
 impl Lag {
     pub fn new(now: Micros, uptime_ms: u32) -> Self {
-        let (grain_ms, stepped, behind, kept, slip, doubt, is_believed, lag) = Default::default();
+        let (grain_ms, stepped, behind, sudden, unsure, kept, slip, doubt, is_believed, lag) =
+            Default::default();
         Self {
             is_wall_clock: false,
             uptime_ms,
@@ -48,6 +55,8 @@ impl Lag {
             arrived: now,
             stepped,
             behind,
+            sudden,
+            unsure,
             kept,
             slip,
             doubt,
@@ -85,6 +94,19 @@ impl Lag {
         self.lag
     }
 
+    /// As [`Self::of`], for a wall clock. `own_ms` is ours.
+    #[inline]
+    pub fn beside(&mut self, now: Micros, time_ms: u32, own_ms: u32) -> Micros {
+        self.of(now, time_ms);
+        let apart = f64::from(own_ms.wrapping_sub(time_ms).cast_signed()) * MILLISECOND as f64;
+        let is_right = (-(SPARE as f64)..(SPARE + self.unsure) as f64).contains(&apart);
+        if self.stepped == Some(now) && is_right && self.sudden < (LEAP + self.unsure) as f64 {
+            self.behind = self.behind.min(apart.max(0.0));
+            self.lag = self.lag.min((self.behind as Micros).saturating_sub(self.unsure));
+        }
+        self.lag
+    }
+
     #[inline]
     fn on_step(&mut self, now: Micros, step_ms: u32, gap: Micros) {
         let mut rest = if self.grain_ms == 1 { 0 } else { step_ms };
@@ -96,10 +118,13 @@ impl Lag {
         let unsure = gap.min(Micros::from(self.grain_ms) * MILLISECOND);
         let fading = match self.is_believed {
             false => 0.0,
-            true if self.lag < if self.is_wall_clock { WALL_SPARE } else { SPARE } => FADING,
+            true if self.lag < SPARE => FADING,
             true => ((self.slip - (IN_STEP + self.doubt) as f64) / self.kept).max(0.0) + WANDER,
         };
         self.behind = (self.behind + elapsed - step * (1.0 + fading)).max(0.0);
+        let noise = unsure.max(std::mem::replace(&mut self.unsure, unsure)) as f64;
+        let is_sudden = (elapsed - step).abs() > SLEW * step + noise;
+        self.sudden = (self.sudden + f64::from(is_sudden) * (elapsed - step)).clamp(0.0, self.behind);
         let lag = if self.is_believed { (self.behind as Micros).saturating_sub(unsure) } else { 0 };
         if lag.max(std::mem::replace(&mut self.lag, lag)) < IN_STEP {
             (self.kept, self.slip) = (self.kept + step, self.slip + elapsed - step);

@@ -28,11 +28,50 @@ fn sum(arrivals: Vec<Arrival>) -> f64 {
 }
 
 #[test]
-#[should_panic(expected = "times the truth")]
-fn known_bug_running_totals_count_once_whatever_the_latest_ttl() {
-    let ttl = |ms: u64| number(192, 1, 60 + ms / TIMEOUT_MS % 4);
-    let more = |ms| vec![number(86, 8, 16 * (ms - BEGAN_MS)), time(152, BEGAN_MS), time(153, ms), ttl(ms)];
-    play(records(120_000, more)).assert_steady(40_000..90_000, 16_000.0);
+fn running_totals_count_once_whatever_changes_within_their_flow() {
+    // The TTL, a next hop, a MAC address, the way out, a vendor's field, the ToS and a label.
+    let cases = [192, 15, 56, 14, 0x8001].map(|it| [(it, true), (it, false)]);
+    for (element, has_start) in cases.into_iter().flatten().chain([(5, true), (70, true)]) {
+        let values: [fn(u64) -> u64; 4] = [|it| it % 2, |it| it % 4, |it| it * it / 3 % 4, |it| it];
+        for (kind, value) in values.into_iter().enumerate() {
+            println!("element {element}, start {has_start}, kind {kind}");
+            let more = |ms| {
+                let own = [number(86, 8, 16 * (ms - BEGAN_MS)), number(element, 4, value(ms / TIMEOUT_MS))];
+                [&own[..], &[time(153, ms), time(152, BEGAN_MS)][..1 + usize::from(has_start)]].concat()
+            };
+            let trace = play(records(120_000, more));
+            trace.assert_steady(15_100..119_000, 16_000.0);
+            assert!(trace.given[1..].iter().all(|it| it.span_ms.end - it.span_ms.start < 6000.0));
+        }
+    }
+}
+
+#[test]
+fn deltas_are_spread_over_their_time_beside_a_vendors_counter() {
+    for start in [vec![], vec![time(152, BEGAN_MS)]] {
+        let more = |ms| [&[number(2, 8, 80_000), number(0x8001, 4, ms)], &start[..]].concat();
+        let trace = play(records(120_000, more));
+        assert!(
+            trace.given[1..].iter().all(|it| (4000.0..6000.0).contains(&(it.span_ms.end - it.span_ms.start)))
+        );
+    }
+}
+
+#[test]
+fn the_totals_of_a_large_and_a_small_flow_are_told_apart_whatever_their_ttls() {
+    let mut exporter = Exporter::new(Ipfix);
+    let sweep = |ms: u64| {
+        let turn = ms / TIMEOUT_MS;
+        let total = |each_ms: u64, ttl| {
+            let own = [number(86, 8, each_ms * (ms - BEGAN_MS)), time(152, BEGAN_MS), time(153, ms)];
+            [&flow(9, 0, &[])[..5], &[number(34, 2, 1), number(192, 1, ttl)], &own].concat()
+        };
+        let mut both = [total(1, turn % 3), total(31, (turn + 1) % 3)];
+        both.rotate_left(turn as usize / 2 % 2);
+        (ms * 1000, exporter.message(ms, 2, &[&exporter.template(300, &both[0]), &data(300, &both)]))
+    };
+    let trace = play((BEGAN_MS + TIMEOUT_MS..=90_000).step_by(TIMEOUT_MS as usize).map(sweep).collect());
+    trace.assert_steady(BEGAN_MS + 100..89_000, 32_000.0);
 }
 
 #[test]
@@ -134,7 +173,7 @@ fn flows_that_differ_only_in_an_unread_field_are_each_spread_over_their_time() {
 }
 
 /// Two flows of 16,000 packets a second that differ only in this element. The second leaves `apart_ms` later.
-pub fn two_classes(element: u16, apart_ms: u64, more: impl Fn(u64) -> Vec<Element>) -> Vec<Arrival> {
+fn two_classes(element: u16, apart_ms: u64, more: impl Fn(u64) -> Vec<Element>) -> Vec<Arrival> {
     let mut exporter = Exporter::new(Ipfix);
     let export = |(class, ms): (u64, u64)| {
         let own = [number(34, 2, 1), number(element, 4, class)];
@@ -153,12 +192,17 @@ fn flows_that_differ_in_any_likely_key_are_told_apart_however_they_come() {
         |_| vec![number(2, 8, 80_000), time(152, BEGAN_MS)],
         |ms| vec![number(86, 8, 16 * (ms - BEGAN_MS)), time(152, BEGAN_MS)],
     ];
-    // The ToS, the way out, a sampler, a VLAN and an MPLS label.
-    for (element, counts) in [5, 14, 48, 58, 70].into_iter().flat_map(|it| counts.map(|counts| (it, counts)))
+    // The ToS, the way out, a sampler, a VLAN, an MPLS label, the TTL and a vendor's field.
+    for (element, counts) in
+        [5, 14, 48, 58, 70, 192, 0x8001].into_iter().flat_map(|it| counts.map(|counts| (it, counts)))
     {
         for apart_ms in [0, 20, 700] {
             println!("element {element}, {apart_ms} ms apart");
             play(two_classes(element, apart_ms, counts)).assert_steady(20_000..140_000, 32_000.0);
         }
+    }
+    // Flows that began apart leave apart.
+    for apart_ms in [1600, 2500, 4000, 4900] {
+        play(two_classes(0x8001, apart_ms, counts[0])).assert_steady(20_000..140_000, 32_000.0);
     }
 }

@@ -12,7 +12,7 @@ use crate::agent::Agent;
 use crate::exporter::*;
 use crate::flows::{at_once, single};
 use crate::timing::{delayed, drowned};
-use crate::trace::{Arrival, at, play};
+use crate::trace::{Arrival, Trace, at, from_port, play, play_by_clock};
 
 /// A datagram each 10 ms, with the one record that `record` gives for that time.
 pub fn each_10_ms(options: &[u8], until_ms: u64, record: impl Fn(u64) -> Vec<Element>) -> Vec<Arrival> {
@@ -206,7 +206,7 @@ fn a_flood_that_dilutes_the_unread_records_leaves_the_normals() {
 }
 
 /// IPFIX with no cache for 40 s, whose clock is `behind_ms` at each time.
-pub fn ipfix_at_once(behind_ms: impl Fn(u64) -> u64) -> Vec<Arrival> {
+fn ipfix_at_once(behind_ms: impl Fn(u64) -> u64) -> Vec<Arrival> {
     let mut exporter = Exporter::new(Ipfix);
     let export = |ms: u64| {
         let record = flow(9, 1, &[number(34, 4, 1000)]);
@@ -231,11 +231,48 @@ fn delayed_ipfix_supports_no_clear() {
 }
 
 #[test]
+fn ipfix_that_stays_a_second_late_supports_no_clear() {
+    for ahead_ms in [0, 5000, -5000] {
+        let arrivals = delayed(ipfix_at_once(|_| 0), |ms| if ms < 6000 { 0 } else { 1050 });
+        play_ahead(arrivals, |_| ahead_ms).assert_status(8000..40_000, Err(NoSamples));
+    }
+}
+
+/// A clock that `ipfix_at_once` leaves alone is so far ahead of the collector's.
+fn play_ahead(arrivals: Vec<Arrival>, ahead_ms: impl Fn(u64) -> i64) -> Trace {
+    let wall_ms = |ms: u64| (UNIX_MS + ms).wrapping_sub_signed(ahead_ms(ms));
+    play_by_clock(Router::new(Arc::default()), from_port(1, arrivals), wall_ms)
+}
+
+#[test]
 fn an_ipfix_clock_that_is_set_back_is_no_queue() {
-    // The second is a leap second, which repeats its time.
-    for (at_ms, by_ms, known_ms) in [(10_000, 5000, 1000), (10_630, 1000, 20_000), (10_300, 500, 1000)] {
-        let arrivals = ipfix_at_once(|ms| if ms < at_ms { 0 } else { by_ms });
-        play(arrivals).assert_status(known_ms..40_000, Ok(()));
+    for (at_ms, by_ms) in [(10_000, 5000), (10_300, 500)] {
+        play(ipfix_at_once(|ms| if ms < at_ms { 0 } else { by_ms })).assert_status(1000..40_000, Ok(()));
+    }
+    // A leap second repeats its time, on the collector too.
+    let leap = |ms| if ms < 10_630 { 0 } else { 1000 };
+    play_ahead(ipfix_at_once(leap), |ms| leap(ms) as i64).assert_status(12_000..40_000, Ok(()));
+}
+
+#[test]
+fn an_ipfix_clock_that_is_slewed_back_is_no_queue() {
+    for (ahead_ms, one_in) in [(2500, 12), (2500, 10), (900, 12), (1200, 25)] {
+        let slewed = || ipfix_at_once(|ms| (ms.saturating_sub(4000) / one_in).min(ahead_ms));
+        // The network may stall meanwhile.
+        let stalled = delayed(slewed(), |ms| if ms < 8000 { 0 } else { 11_000_u64.saturating_sub(ms) });
+        for arrivals in [slewed(), stalled] {
+            play_ahead(arrivals, |_| ahead_ms as i64).assert_status(35_000..40_000, Ok(()));
+        }
+    }
+}
+
+#[test]
+fn a_queue_is_not_hidden_by_a_clock_that_is_ahead() {
+    // It fills as slowly as a slew, or is as long as the clock is ahead.
+    for (ahead_ms, one_in) in [(0, 12), (1000, 12), (60_000, 12), (2500, 0), (2500, 2)] {
+        let queue = |ms: u64| (ms.saturating_sub(4000) * 1000 / (1000 * one_in).max(1)).min(2500);
+        play_ahead(delayed(ipfix_at_once(|_| 0), queue), |_| ahead_ms)
+            .assert_status(37_000..42_000, Err(NoSamples));
     }
 }
 

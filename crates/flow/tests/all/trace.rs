@@ -7,9 +7,10 @@ use std::time::Duration;
 use floodwatch_flow::{Router, Scratch};
 use floodwatch_model::link::Abstention;
 use floodwatch_model::sample::Sample;
-use floodwatch_model::time::{LEASE, Mono, TICK};
+use floodwatch_model::time::{LEASE, Mono, Now, TICK, UnixMs};
 
 use crate::build::{VICTIM, address};
+use crate::exporter::UNIX_MS;
 
 /// When it arrives, in microseconds, and the datagram.
 pub type Arrival = (u64, Vec<u8>);
@@ -49,8 +50,16 @@ pub fn from_port(port: u16, arrivals: Vec<Arrival>) -> Vec<(u16, Arrival)> {
     arrivals.into_iter().map(|arrival| (port, arrival)).collect()
 }
 
-/// Goes on for five seconds after the last arrival.
-pub fn play_from_ports(mut router: Router, mut arrivals: Vec<(u16, Arrival)>) -> Trace {
+pub fn play_from_ports(router: Router, arrivals: Vec<(u16, Arrival)>) -> Trace {
+    play_by_clock(router, arrivals, |ms| UNIX_MS + ms)
+}
+
+/// Goes on for five seconds after the last arrival. `wall_ms` gives the collector's wall clock.
+pub fn play_by_clock(
+    mut router: Router,
+    mut arrivals: Vec<(u16, Arrival)>,
+    wall_ms: impl Fn(u64) -> u64,
+) -> Trace {
     arrivals.sort_by_key(|(_, arrival)| arrival.0);
     let (mut scratch, mut given, mut statuses) = (Scratch::default(), Vec::new(), Vec::new());
     let (victim, until_ms) = (address(VICTIM), arrivals.last().map_or(0, |(_, last)| last.0 / 1000) + 5000);
@@ -59,6 +68,7 @@ pub fn play_from_ports(mut router: Router, mut arrivals: Vec<(u16, Arrival)>) ->
     for ms in (0..until_ms).step_by(10) {
         while let Some((port, (micros, bytes))) = arrivals.next_if(|(_, arrival)| arrival.0 <= ms * 1000) {
             let now = at(0) + Duration::from_micros(micros);
+            router.set_clock(Now { wall: UnixMs(wall_ms(ms)), mono: at(ms) });
             _ = router.on_datagram(now, port, &bytes, &mut scratch, |it| {
                 assert!(
                     it.from <= it.to && it.to <= now && it.samples.iter().all(|sample| sample.weight > 0)
