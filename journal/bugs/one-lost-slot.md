@@ -16,7 +16,7 @@ A server that finds damage after its last checkpoint takes a new one at once.
 My first restore wrote the slots on both sides of a hole as one run, which put the later ones under wrong numbers. The test with real servers caught that.
 
 **What is left.** If a slot after the last checkpoint is damaged on every disk before any server notices, and all stop, the state after it exists nowhere. The slot may have held a revision, an order or a change of members,
-so to go on would be a guess. That stays an operator's decision, by `ledger recover`, which also gives up the later slots.
+so to go on would be a guess. That stays an operator's decision, by `ledger recover`, which [keeps the later slots](recovery-stopped-at-a-hole.md).
 
 **Cost.** A copy that stalls for 5 s and goes on has the index made again from the first slot. The index's mark gains a list of holes, in format 3.
 

@@ -283,7 +283,12 @@ fn paced(body: Body, world: Arc<Mutex<World>>) -> Body {
 
 async fn open_attacks(State((index, world)): State<Server>) -> Result<Json<AttackPage>, StatusCode> {
     let world = world.lock().unwrap();
-    let page = AttackPage { attacks: world.open(), cursor: world.cursor(world.ledger.len()), next: None };
+    let page = AttackPage {
+        attacks: world.open(),
+        cursor: world.cursor(world.ledger.len()),
+        next: None,
+        incomplete: false,
+    };
     if world.modes[index] == Mode::CutOff { Err(StatusCode::SERVICE_UNAVAILABLE) } else { Ok(Json(page)) }
 }
 

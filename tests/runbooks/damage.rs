@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use floodwatch_model::status::Status;
+use floodwatch_model::status::{Status, VerdictPage};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -97,11 +97,37 @@ fn a_slot_that_every_server_loses_stops_no_start_no_backup_and_no_paging() {
     });
     site.start(&TRIO);
     site.wait_until_reading(Status::Clear);
+    assert_eq!(eventually("the other attacks", || page_through_attacks(&site)), all[..all.len() - 1]);
+    assert!(site.run("attacks --all --config admin.toml", 0).contains("may lack attacks"));
 
     site.wipe(&TRIO);
     assert!(site.ledger(0, "restore holed.backup", 0).contains("HOLE"));
     site.start(&TRIO);
     assert_eq!(eventually("the other attacks", || page_through_attacks(&site)), all[..all.len() - 1]);
+}
+
+#[test]
+fn a_slot_that_every_stopped_server_has_lost_costs_a_recovery_only_its_own_verdict() {
+    let (mut site, past) = settled();
+    let end = past.iter().position(|verdict| !verdict.ended.is_empty()).unwrap();
+    TRIO.iter().for_each(|&k| flip(&site, k, end));
+    site.start(&TRIO);
+    site.wait_for_reason(0, "damaged ledger slot");
+    site.wipe(&[1, 2]);
+    site.kill(&[0]);
+    assert!(site.ledger(0, "recover --accept-risk", 0).contains("No checkpoint covers"));
+    site.start(&TRIO);
+    for (flooded, status) in [(false, Status::Clear), (true, Status::Attack)] {
+        site.vantages.order(|orders| orders.flooded = flooded);
+        site.wait_until_reading(status);
+    }
+    for (k, verdict) in TRIO.into_iter().flat_map(|k| past.iter().map(move |verdict| (k, verdict))) {
+        let path = format!("/v1/regions/r0/verdicts?after={}&limit=1", verdict.seq - 1);
+        if *verdict != past[end] {
+            let page: VerdictPage = eventually("a verdict", || site.get(k, &path)?.json().ok());
+            assert_eq!(page.verdicts[0], *verdict);
+        }
+    }
 }
 
 #[test]

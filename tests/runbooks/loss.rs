@@ -214,7 +214,7 @@ fn damage_does_not_hide_which_survivor_has_the_longest_history() {
     [10, 130].into_iter().for_each(|at| bytes[at] ^= 1);
     fs::write(slots, bytes).unwrap();
     for said in [site.ledger(0, "show", 1), site.ledger(0, "recover", 1)] {
-        assert!(said.contains("HOLE: slots 1 to") && said.contains("DAMAGE hides"), "{said}");
+        assert!(said.contains("HOLE: slots 1 to") && said.contains("No checkpoint covers"), "{said}");
         assert_eq!(last_slot(&said), last_slot(&whole));
     }
 

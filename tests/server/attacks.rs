@@ -36,7 +36,7 @@ fn an_attack_is_listed_with_its_size_while_it_is_open_and_kept_when_it_has_ended
         };
         open.as_ref().is_some_and(|page| matches!(&page.attacks[..], [attack] if is_sized(attack)))
     });
-    let AttackPage { attacks, cursor, next } = open.unwrap();
+    let AttackPage { attacks, cursor, next, .. } = open.unwrap();
     let attack = &attacks[0];
     assert_eq!(
         (attack.victim.unwrap().to_string(), attack.ended_ms, next),

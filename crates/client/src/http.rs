@@ -152,7 +152,7 @@ impl Client {
     /// Every open attack, newest first, and the cursor from which a stream goes on from them.
     pub async fn open_attacks(&self) -> Result<(Vec<Attack>, String), Error> {
         const PATH: &str = "/v1/attacks?open=true";
-        let AttackPage { mut attacks, cursor, mut next } = self.fetch(PATH).await?;
+        let AttackPage { mut attacks, cursor, mut next, .. } = self.fetch(PATH).await?;
         // Later pages are read later, which is harmless: the stream repeats what has happened since the first.
         while let Some(before) = next {
             let page: AttackPage = self.fetch(&format!("{PATH}&before={before}")).await?;

@@ -105,6 +105,9 @@ pub struct AttackPage<A = Attack> {
     pub cursor: String,
     /// Pass it as `before` for the next page. Null on the last.
     pub next: Option<AttackId>,
+    /// Present, and true, if the page may lack attacks that began or ended in a slot which every server has lost.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub incomplete: bool,
 }
 
 /// What a flood is made of. Stored by its place in this list, so new ones go last.

@@ -39,6 +39,7 @@ export class SearchView {
   pager = new Pager();
   #error = "";
   #isRefused = false;
+  #isIncomplete = false;
   #query = new URLSearchParams();
   #floor;
 
@@ -75,10 +76,11 @@ export class SearchView {
       this.#query.set("limit", String(this.#wanted - this.#found.length));
       if (this.#next) this.#query.set("before", this.#next);
       try {
-        /** @type {{attacks: Attack[], next: string | null}} */
+        /** @type {{attacks: Attack[], next: string | null, incomplete?: boolean}} */
         const page = await cluster.ask(`/v1/attacks?${this.#query}`);
         [this.#next, this.#error] = [page.next, ""];
         this.#found.push(...page.attacks);
+        this.#isIncomplete ||= page.incomplete === true;
       } catch (error) {
         this.#isRefused = error instanceof Refusal && error.status === 400;
         this.#error = error instanceof Refusal && this.#isRefused ? error.message : "No server can vouch for the history just now. Trying again.";
@@ -96,9 +98,10 @@ export class SearchView {
   draw() {
     const found = `${this.#next === null ? "" : "The newest "}${words.count(this.#found.length, "attack")}.${this.pager.first ? ` These are from number ${words.number(this.pager.first + 1)} on.` : ""}`;
     const status = this.#error || (this.#isSearching ? "Searching…" : this.#found.length ? found : "No attack matches.");
+    const caveat = this.#isIncomplete ? " Every server has lost a part of the history, so some attacks may be missing." : "";
     const rows = this.pager.rows(this.#found).map((attack) => this.#row(attack));
     return [
-      el("p", { role: "status", class: this.#error ? "advisory" : "quiet" }, status),
+      el("p", { role: "status", class: this.#error || caveat ? "advisory" : "quiet" }, status + caveat),
       el("div", {}, rows.length > 0 && table(HEADINGS, rows)),
       this.pager.buttons("Newer", rows.length > 0 && (Boolean(this.#next) || this.#found.length > this.#wanted) && "Older"),
     ];

@@ -48,13 +48,26 @@ pub fn print_what_is_left(store: &Store, stored: &Stored) -> Result<()> {
     let voted = stored.meta.as_ref().and_then(Meta::voted).map_or(0, Slot::number);
     let (readable, last) = (left.base().number, store.head().number.max(voted));
     print_heads(&left, readable.max(last));
-    for Gap { first, last } in store.holes()?.iter().filter(|hole| hole.first <= readable) {
+    let mut holes = store.holes()?;
+    holes.extend(left.missing().iter().filter(|hole| hole.last.number > store.head().number));
+    for Gap { first, last } in holes.iter().filter(|hole| hole.first <= readable) {
         println!("HOLE: slots {first} to {} are not on this disk. {MEND}", last.number);
     }
+    print_skipped(&left);
     if readable < last {
         println!("DAMAGE hides every slot after {readable}, up to {last}. {MEND}");
     }
     Ok(())
+}
+
+pub fn print_skipped(history: &Founding) {
+    for Gap { first, last } in history.skipped() {
+        println!(
+            "No checkpoint covers slots {first} to {}. A recovery keeps the later slots, and loses any order or \
+             maintenance in those: check `floodwatch diversions` and `floodwatch maintenance` afterwards",
+            last.number
+        );
+    }
 }
 
 pub fn print_heads(history: &Founding, last_slot: u64) {
@@ -91,7 +104,7 @@ pub fn backup(config: &ServerConfig, path: &Path) -> Result<ExitCode> {
         let draft = Draft::new(path)?;
         let count = match &disk.holds {
             Holds::Old(old) => old.backup(draft.file())?,
-            Holds::New(stored) => disk.store.backup_for_recovery(stored.meta.as_ref(), draft.file())?,
+            Holds::New(stored) => disk.store.backup_for_recovery(stored, draft.file())?,
             Holds::Nothing => return Err(disk.missing()),
         };
         draft.create()?;

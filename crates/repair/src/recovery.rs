@@ -13,7 +13,9 @@ use floodwatch_record::{Entry, Revision};
 use floodwatch_store::{Founding, RevisionFile, Store, StoreError, Upkeep, digest_of};
 
 use crate::disk::{Disk, Holds};
-use crate::history::{open_backup, print_heads, print_holes, print_old_heads, print_what_is_left};
+use crate::history::{
+    open_backup, print_heads, print_holes, print_old_heads, print_skipped, print_what_is_left,
+};
 
 const NEXT: &str = "Empty the data folder of every other server, and then start all the members. If the \
                     deployment's folder has a later revision, apply it at once.";
@@ -85,7 +87,6 @@ pub fn recover(config: &ServerConfig, from_nothing: bool, accepted: bool) -> Res
 pub fn restore(config: &ServerConfig, path: &Path) -> Result<ExitCode> {
     let (mut backup, wanted) = (open_backup(path)?, config.topology.cluster().clone());
     ensure!(backup.cluster == wanted, StoreError::OtherCluster { found: backup.cluster, wanted });
-    print_holes(&backup.holes);
     let Disk { store, holds } = Disk::write(config)?;
     let stored = match holds {
         Holds::New(stored) => stored,
@@ -94,14 +95,20 @@ pub fn restore(config: &ServerConfig, path: &Path) -> Result<ExitCode> {
             config.data_dir.display()
         ),
         Holds::Nothing => {
+            print_holes(&backup.holes);
             let founding = backup.found(&store)?;
             print_heads(&founding, founding.base().number);
+            print_skipped(&founding);
             return found(config, &store, founding);
         }
     };
     let (added, last) = backup.mend(&store)?;
+    print_holes(&backup.holes);
+    for slot in &backup.given_up {
+        println!("slot {} is left out: a recovery has given up the numbers of its verdicts", slot.first);
+    }
     if let Some(mut meta) = stored.meta {
-        meta.fill_up_to(last, &backup.holes);
+        meta.fill_up_to(last, &[backup.holes, backup.given_up].concat());
         store.write(&Write { meta, checkpoint: None, slots: Vec::new() })?;
     }
     println!(

@@ -3,7 +3,7 @@
 //! Format 1 has each region's verdicts in order. Formats 2 and 3 have each slot as it is stored, followed by its
 //! verdicts as readers get them, so that `jq` reads either.
 //!
-//! Format 4 is written only for a history with holes. Its header lists them, and a checkpoint follows the header,
+//! Format 4 is written only for a history with holes. Its header lists them, and the last checkpoint follows the header,
 //! since the slots alone no longer give the state.
 //!
 //! A stopped server's backup ends with the slot that it voted for, if any. That may have been shown, or never chosen,
@@ -16,19 +16,19 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use floodwatch_ledger::{Gap, LedgerId, Link, Meta, Slot};
+use floodwatch_ledger::{Gap, LedgerId, Link, Slot, Stored};
 use floodwatch_model::names::{ClusterName, RegionName};
 use floodwatch_model::verdict::Verdict;
 use floodwatch_record::State;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::FORMAT;
-use crate::Store;
 use crate::archive::Reading;
 use crate::error::{Result, StoreError};
 use crate::format1::{self, OldLedger};
 use crate::index::records;
+use crate::remains::Restored;
+use crate::{FORMAT, Founding, Store};
 
 const MAX_LINE_BYTES: u64 = 16 << 20;
 const SLOT_LINE: &[u8] = br#"{"slot":"#;
@@ -102,19 +102,25 @@ impl Store {
     /// Writes every slot that is stored when it begins, and returns how many verdicts they hold. The server
     /// may be running. It fails if a slot is missing or damaged, unless that is [lost](Self::lost).
     pub fn backup(&self, out: impl Write) -> Result<u64> {
-        self.write_backup(out, self.lost(), std::iter::empty())
+        self.write_backup(out, Restored { holes: self.lost(), checkpoint: None }, std::iter::empty())
     }
 
     /// The same for a stopped server, with all that a recovery on this disk would keep: the slots that were restored
-    /// past its head, and then its vote. It goes past its holes.
-    pub fn backup_for_recovery(&self, meta: Option<&Meta>, out: impl Write) -> Result<u64> {
-        let mut last = self.head();
-        let unconfirmed = std::iter::from_fn(|| {
-            let mut candidates =
-                self.archived(last.number + 1).into_iter().chain(meta.and_then(Meta::voted).cloned());
-            candidates.find(|slot| slot.prev() == last).inspect(|slot| last = slot.link())
+    /// past its head, and its vote. It goes past its holes.
+    pub fn backup_for_recovery(&self, stored: &Stored, out: impl Write) -> Result<u64> {
+        let (left, head) = (Founding::on_what_is_left(self, stored)?, self.head().number);
+        let mut holes = self.holes()?;
+        let beyond = left.missing().iter().filter(|hole| hole.last.number > head);
+        holes.extend(beyond.map(|hole| Gap { first: hole.first.max(head + 1), ..*hole }));
+        let is_held =
+            |number: &u64| !left.missing().iter().any(|it| it.first <= *number && *number <= it.last.number);
+        let unconfirmed = (head + 1..=left.base().number).filter(is_held).map(|number| {
+            let voted = left.unstored().iter().find(|voted| voted.number() == number).cloned();
+            voted.or_else(|| self.archived(number)).ok_or(StoreError::Incomplete)
         });
-        self.write_backup(out, self.holes()?, unconfirmed)
+        let checkpoint =
+            Restored::load(self).checkpoint.filter(|(link, _)| link.number <= left.base().number);
+        self.write_backup(out, Restored { holes, checkpoint }, unconfirmed)
     }
 
     /// Whatever the archive has under this number, though the log may not vouch for it.
@@ -125,24 +131,24 @@ impl Store {
     fn write_backup(
         &self,
         out: impl Write,
-        holes: Vec<Gap>,
-        mut unconfirmed: impl Iterator<Item = Slot>,
+        Restored { holes, checkpoint }: Restored,
+        mut unconfirmed: impl Iterator<Item = Result<Slot>>,
     ) -> Result<u64> {
         let ledger = self.ledger().filter(|_| self.head().number > 0);
         let ledger = ledger.ok_or_else(|| StoreError::Missing(self.folder().path().into()))?;
         let (cluster, ledger) = (self.0.cluster.clone(), Some(ledger.to_string()));
-        let after = |hole: &Gap| self.checkpoint().filter(|it| it.link.number >= hole.last.number);
-        let checkpoint = holes.last().map(|hole| after(hole).ok_or(StoreError::Incomplete)).transpose()?;
+        let own = || self.checkpoint().map(|own| (own.link, own.state.into()));
+        let checkpoint = holes.first().and_then(|_| checkpoint.max(own()));
         let floodwatch_backup = if holes.is_empty() { FORMAT } else { FORMAT_WITH_HOLES };
         let header = Header {
             floodwatch_backup,
             cluster,
             ledger,
             holes,
-            checkpoint: checkpoint.as_ref().map(|it| it.link),
+            checkpoint: checkpoint.as_ref().map(|(link, _)| *link),
         };
         let mut writer = Writer::new(out, &header)?;
-        for part in checkpoint.iter().flat_map(|it| it.state.chunks(STATE_BYTES_PER_LINE)) {
+        for part in checkpoint.iter().flat_map(|(_, state)| state.chunks(STATE_BYTES_PER_LINE)) {
             writer.put(&StateLine { state: BASE64_STANDARD.encode(part) })?;
         }
         let (head, mut written, mut verdicts) = (self.head().number, 0, 0);
@@ -162,7 +168,7 @@ impl Store {
                 }
             }
         }
-        unconfirmed.try_for_each(|slot| writer.put(&SlotLine::new(&slot, true)))?;
+        unconfirmed.try_for_each(|slot| writer.put(&SlotLine::new(&slot?, true)))?;
         writer.finish().map(|()| verdicts)
     }
 }
@@ -188,6 +194,8 @@ pub struct Backup {
     pub ledger: Option<LedgerId>,
     /// The slots that it lacks, in order.
     pub holes: Vec<Gap>,
+    /// Those that [`Self::mend`] has left out, since a recovery has given up their verdicts' numbers.
+    pub given_up: Vec<Gap>,
     checkpoint: Option<Link>,
 }
 
@@ -218,14 +226,10 @@ impl Backup {
         }
         let ledger = header.ledger.and_then(|ledger| ledger.parse().ok());
         let Header { floodwatch_backup: format, cluster, holes, checkpoint, .. } = header;
-        let is_covered = |hole: &Gap| checkpoint.is_some_and(|link| link.number >= hole.last.number);
-        if ledger.is_some() != (format > 1)
-            || holes.is_empty() == (format == FORMAT_WITH_HOLES)
-            || !holes.iter().all(is_covered)
-        {
+        if ledger.is_some() != (format > 1) || holes.is_empty() == (format == FORMAT_WITH_HOLES) {
             return Err(bad("its header does not fit its format"));
         }
-        Ok(Self { reader, lines: lines - 1, cluster, ledger, holes, checkpoint })
+        Ok(Self { reader, lines: lines - 1, cluster, ledger, holes, given_up: Vec::new(), checkpoint })
     }
 
     /// Those that begin like this. None stands for the verdicts.
@@ -237,16 +241,15 @@ impl Backup {
         Ok(lines.filter(move |line| !line.as_ref().is_ok_and(|line| kind(line) != wanted)))
     }
 
-    /// The state after a slot that no hole follows. With no holes, that before the first.
-    pub(crate) fn checkpoint(&mut self) -> Result<(Link, State)> {
+    pub(crate) fn restored(&mut self) -> Result<Restored> {
         const COMPLAINT: &str = "its checkpoint cannot be read";
-        let Some(link) = self.checkpoint else { return Ok(Default::default()) };
         let mut state = Vec::new();
         for line in self.lines(Some(STATE_LINE))? {
             let part = parse::<StateLine>(&line?, COMPLAINT)?.state;
             BASE64_STANDARD.decode_vec(part, &mut state).map_err(|_| bad(COMPLAINT))?;
         }
-        Ok((link, State::restore(&state).map_err(|_| bad(COMPLAINT))?))
+        State::restore(&state).map_err(|_| bad(COMPLAINT))?;
+        Ok(Restored { holes: self.holes.clone(), checkpoint: self.checkpoint.map(|link| (link, state)) })
     }
 
     /// Each region's are in order.

@@ -10,6 +10,7 @@ use floodwatch_record::{Entry, Record, State};
 use crate::archive::Reading;
 use crate::error::{Result, StoreError};
 use crate::packer::Packer;
+use crate::remains::{Restored, lost_ends};
 use crate::{Store, format1};
 
 const SLOTS_PER_WRITE: usize = 64;
@@ -20,6 +21,9 @@ pub struct Founding {
     state: State,
     packer: Packer,
     missing: Vec<Gap>,
+    /// The holes that no checkpoint covers, so that the state lacks what they held.
+    skipped: Vec<Gap>,
+    restored: Restored,
     slots: Vec<Slot>,
     voters: BTreeSet<ServerName>,
 }
@@ -32,22 +36,39 @@ impl Founding {
         Ok(Self::at(store, Link::default(), State::default()))
     }
 
-    /// On as much as this disk can vouch for by the chain: its checkpoint, the slots that follow it, restored
-    /// ones too, and then the slot that it voted for, which may have been shown.
+    /// On as much as this disk can vouch for: its checkpoint, the slots after that, restored ones too, and then the
+    /// slot that it voted for, which may have been shown.
     pub fn on_what_is_left(store: &Store, stored: &Stored) -> Result<Self> {
         let checkpoint = stored.checkpoint.as_ref();
         let start = checkpoint.and_then(|at| Some(Self::at(store, at.link, State::restore(&at.state).ok()?)));
         let mut founding = start.unwrap_or_else(|| Self::at(store, Link::default(), State::default()));
         // A disk without a journal cannot tell what it lacks. The scrub will.
-        let missing = stored.meta.iter().flat_map(|meta| meta.missing());
-        founding.missing.extend(missing.filter(|gap| gap.last.number <= founding.packer.base.number));
-        founding.adopt_archive(store.0.archive.end()?);
-        if let Some(voted) = stored.meta.as_ref().and_then(|meta| meta.voted())
-            && founding.adopt(voted)
-        {
-            founding.slots.push(voted.clone());
+        let (missing, base) = (stored.meta.iter().flat_map(|meta| meta.missing()), founding.base());
+        let below = missing.filter(|gap| gap.first <= base.number);
+        founding.missing.extend(below.map(|gap| Gap { last: gap.last.min(base), ..*gap }));
+        founding.go_through(Restored::load(store), stored.meta.as_ref().and_then(|meta| meta.voted()))
+    }
+
+    /// Takes the stored slots after the base, and goes past the holes between them.
+    pub(crate) fn go_through(mut self, restored: Restored, voted: Option<&Slot>) -> Result<Self> {
+        self.flush()?;
+        self.restored = restored;
+        self.restored.checkpoint.take_if(|(link, _)| link.number <= self.packer.base.number);
+        loop {
+            self.adopt_archive(self.store.0.archive.end()?);
+            let hole = self.restored.hole_after(&self.store, self.base(), voted);
+            if let Some(voted) = voted.filter(|voted| hole.is_none_or(|hole| hole.last == voted.link()))
+                && self.adopt(voted)
+            {
+                self.slots.push(voted.clone());
+            } else if let Some(hole) = hole {
+                self.missing.push(hole);
+                self.skipped.push(hole);
+                self.arrive(hole.last);
+            } else {
+                return Ok(self);
+            }
         }
-        Ok(founding)
     }
 
     fn at(store: &Store, base: Link, state: State) -> Self {
@@ -58,6 +79,8 @@ impl Founding {
             state,
             packer,
             missing: Vec::new(),
+            skipped: Vec::new(),
+            restored: Restored::default(),
             slots: Vec::new(),
             voters: BTreeSet::new(),
         }
@@ -75,16 +98,46 @@ impl Founding {
     }
 
     fn adopt(&mut self, slot: &Slot) -> bool {
-        let follows = slot.prev() == self.packer.base;
+        let follows = slot.prev() == self.packer.base && !self.restored.contradicts(slot);
         if follows {
-            slot.entries()
-                .iter()
-                .flat_map(|entry| Entry::decode(entry))
-                .for_each(|entry| self.state.apply(&entry));
-            self.packer.base = slot.link();
+            for mut entry in slot.entries().iter().flat_map(|entry| Entry::decode(entry)) {
+                if let Entry::Verdict(record) = &mut entry
+                    && !self.skipped.is_empty()
+                {
+                    record.ended.extend(lost_ends(self.state.region(&record.region), record));
+                }
+                self.state.apply(&entry);
+            }
+            self.arrive(slot.link());
             self.voters.extend(slot.members().into_iter().flat_map(|members| &members.voters).cloned());
         }
         follows
+    }
+
+    /// A backup's checkpoint knows what the holes before it held.
+    fn arrive(&mut self, base: Link) {
+        self.packer.base = base;
+        if let Some((link, state)) = self.restored.checkpoint.take_if(|(link, _)| link.number <= base.number)
+            && let Ok(state) = State::restore(&state)
+        {
+            self.state = state;
+            self.skipped.retain(|hole| hole.last.number > link.number);
+        }
+    }
+
+    /// The holes so far, as far as they are known without a scrub.
+    pub fn missing(&self) -> &[Gap] {
+        &self.missing
+    }
+
+    /// The slots so far that the archive lacks.
+    pub(crate) fn unstored(&self) -> &[Slot] {
+        &self.slots
+    }
+
+    /// The holes of which even the effect is lost, on open attacks, orders and maintenance.
+    pub fn skipped(&self) -> &[Gap] {
+        &self.skipped
     }
 
     pub fn state(&self) -> &State {
@@ -158,18 +211,8 @@ impl Founding {
         Ok(self.finish_as(members.ledger, members.voters.iter().cloned())?)
     }
 
-    /// Goes on from a checkpoint, before which the history has these holes.
-    pub(crate) fn after(self, (base, state): (Link, State), holes: &[Gap]) -> Self {
-        Self { missing: holes.into(), ..Self::at(&self.store, base, state) }
-    }
-
-    /// It must follow the last, unless the checkpoint covers it.
-    pub(crate) fn push_slot(&mut self, slot: Slot) -> Result<()> {
-        assert!(slot.number() <= self.base().number || self.adopt(&slot), "a backup's chain was checked");
-        self.write(slot)
-    }
-
-    fn write(&mut self, slot: Slot) -> Result<()> {
+    /// Stores a slot, and leaves the state as it is.
+    pub(crate) fn write(&mut self, slot: Slot) -> Result<()> {
         let is_past_a_hole = self.slots.last().is_some_and(|last| last.link() != slot.prev());
         if is_past_a_hole || self.slots.len() >= SLOTS_PER_WRITE {
             self.store.0.archive.put(&mem::take(&mut self.slots))?;
@@ -192,8 +235,8 @@ impl Founding {
         self.flush()?;
         self.store.0.archive.sync()?;
         let index = &self.store.0.index;
-        if index.mark.lock().link.number > self.base().number {
-            // It holds verdicts that were given up.
+        if index.mark.lock().link.number > self.base().number || !self.skipped.is_empty() {
+            // It may hold verdicts that were given up.
             *index.mark.lock() = Default::default();
             index.save()?;
         }

@@ -28,6 +28,7 @@ mod label;
 mod overlay;
 mod packer;
 mod queries;
+mod remains;
 mod restore;
 mod revisions;
 mod scrub;

@@ -40,6 +40,8 @@ pub struct Found {
     pub attacks: Vec<Attack>,
     /// Where to go on. None at the end of the history.
     pub next: Option<AttackId>,
+    /// It went past a slot that is lost, and so lacks any attack that began there.
+    pub is_incomplete: bool,
 }
 
 impl Search {
@@ -91,6 +93,7 @@ impl Store {
         if hole == Some(end) {
             return Err(StoreError::Incomplete);
         }
+        let start = end;
         let last = end.saturating_sub(MOST_ROWS).max(hole.unwrap_or(0));
         'rows: while end > last {
             let first = end.saturating_sub(ROWS_AT_ONCE).max(last);
@@ -113,6 +116,8 @@ impl Store {
         if index.mark.lock().holes != holes {
             return Err(StoreError::Incomplete);
         }
-        Ok(Found { attacks, next: next.map(|attack| attack.id) })
+        let is_incomplete =
+            holes.iter().any(|hole| !may_be_filled(&hole) && (end..=start).contains(&hole.begun));
+        Ok(Found { attacks, next: next.map(|attack| attack.id), is_incomplete })
     }
 }

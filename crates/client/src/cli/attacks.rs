@@ -74,10 +74,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let page = match &args.id {
         Some(id) => {
             let attack = client.fetch(&format!("/v1/attacks/{id}")).await?;
-            AttackPage { attacks: vec![attack], cursor: String::new(), next: None }
+            AttackPage { attacks: vec![attack], cursor: String::new(), next: None, incomplete: false }
         }
         None => args.list(&client).await?,
     };
+    if page.incomplete {
+        eprintln!("warning: every server has lost a part of the history, so this list may lack attacks");
+    }
     if args.json {
         match args.id {
             Some(_) => write_json_line(&mut out, &page.attacks[0])?,
@@ -122,6 +125,7 @@ impl Args {
             ensure!(page.next != all.next, "the server's pages do not go on");
             all.attacks.extend(page.attacks);
             all.next = page.next;
+            all.incomplete |= page.incomplete;
         }
         Ok(all)
     }

@@ -110,7 +110,7 @@ pub async fn list(
         None => None,
     };
     let limit = |default, most| selection.limit.map_or(default, |limit| limit.get().min(most));
-    let Found { attacks, next } = match selection.open {
+    let Found { attacks, next, is_incomplete } = match selection.open {
         true => search_open(&open, &search, before.as_ref(), limit(MAX_OPEN_PAGE, MAX_OPEN_PAGE)),
         false => {
             api.stored_up_to(open.last_slot()).await?;
@@ -122,12 +122,14 @@ pub async fn list(
                 .await?;
             let known = found.attacks.into_iter().filter(|stored| open.knows(&stored.id));
             // No server knows how an attack ended, if it did so in a slot that is lost.
-            let told = known.map(|stored| as_of(&open, stored)).filter(|attack| attack.is_ok() || !has_lost);
-            Found { attacks: told.collect::<Answer<_>>()?, ..found }
+            let (told, untold): (Vec<_>, Vec<_>) =
+                known.map(|stored| as_of(&open, stored)).partition(|attack| attack.is_ok() || !has_lost);
+            let is_incomplete = found.is_incomplete || !untold.is_empty();
+            Found { attacks: told.into_iter().collect::<Answer<_>>()?, next: found.next, is_incomplete }
         }
     };
     let attacks = attacks.into_iter().map(DatedAttack::from).collect();
-    Ok(Json(AttackPage { attacks, cursor: open.cursor().to_string(), next }))
+    Ok(Json(AttackPage { attacks, cursor: open.cursor().to_string(), next, incomplete: is_incomplete }))
 }
 
 fn search_open(open: &OpenAttacks, search: &Search, before: Option<&Attack>, limit: usize) -> Found {
@@ -135,7 +137,7 @@ fn search_open(open: &OpenAttacks, search: &Search, before: Option<&Attack>, lim
     attacks.retain(|attack| search.matches(attack));
     let next = attacks.get(limit).map(|_| attacks[limit - 1].id.clone());
     attacks.truncate(limit);
-    Found { attacks, next }
+    Found { attacks, next, is_incomplete: false }
 }
 
 /// One attack

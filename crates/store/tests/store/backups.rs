@@ -9,7 +9,7 @@ use tempfile::{NamedTempFile, tempdir};
 use crate::formats::fixture;
 use crate::server::{REGIONS, Server, cluster, copy_of, expected, files, history, keep_up, me, open};
 
-fn backup_of(store: &Store) -> Backup {
+pub fn backup_of(store: &Store) -> Backup {
     let file = NamedTempFile::new().unwrap();
     store.backup(file.as_file()).unwrap();
     Backup::open(file.path()).unwrap()
@@ -70,6 +70,7 @@ fn attacks_that_a_recovery_gave_up_leave_nothing_in_the_index() {
     let middle = bytes.len() / 4;
     bytes[middle] ^= 1;
     fs::write(dir.path().join("log/slots"), bytes).unwrap();
+    ["a", "b"].iter().for_each(|half| fs::write(dir.path().join(format!("log/journal-{half}")), "").unwrap());
     let (store, stored) = open(dir.path());
     Founding::on_what_is_left(&store, &stored).unwrap().finish([me()]).unwrap();
     drop(store);
@@ -90,7 +91,7 @@ fn a_stopped_servers_backup_keeps_its_vote_for_a_recovery_and_for_nothing_else()
     let [behind, ahead] = [(); 2].map(|()| copy_of(dead.path()));
     server.show_and_die();
     let (store, stored) = open(dead.path());
-    assert_eq!(store.backup_for_recovery(stored.meta.as_ref(), file.as_file()).unwrap(), 10);
+    assert_eq!(store.backup_for_recovery(&stored, file.as_file()).unwrap(), 10);
     let mut backup = Backup::open(file.path()).unwrap();
 
     let empty = tempdir().unwrap();

@@ -187,18 +187,5 @@ fn a_slot_that_is_lost_everywhere_stops_no_backup_and_no_search() {
     keep_up(&store).unwrap();
     assert_eq!(store.verdicts(&region("r0"), 101, 1000).unwrap(), expected("r0", VERDICTS)[101..]);
     let all = store.search(&Default::default(), None, 1000).unwrap();
-    assert_eq!((all.attacks.len(), all.next), (396, None));
-}
-
-#[test]
-#[should_panic(expected = "the slots after it are kept")]
-fn known_bug_a_recovery_gives_up_all_after_a_lost_slot_that_no_checkpoint_covers() {
-    let dir = whole();
-    edit(dir.path(), "log/slots", |bytes| {
-        let at = (bytes.len() / 2..).find(|&at| bytes[at..].starts_with(b"\x02r0")).unwrap();
-        bytes[at + 5] ^= 1;
-    });
-    let (store, stored) = open(dir.path());
-    let founding = Founding::on_what_is_left(&store, &stored).unwrap();
-    assert_eq!(founding.seq(&region("r0")), VERDICTS, "the slots after it are kept");
+    assert_eq!((all.attacks.len(), all.next, all.is_incomplete), (396, None, true));
 }

@@ -3,5 +3,6 @@ mod crashes;
 mod damage;
 mod formats;
 mod history;
+mod holes;
 mod search;
 mod server;

@@ -151,7 +151,16 @@ impl Server {
     }
 
     fn propose(&mut self) {
-        let entries = REGIONS.map(|name| Entry::Verdict(record(name, self.seq() + 1)).encode().into()).into();
+        self.propose_these(REGIONS.map(|name| record(name, self.seq() + 1)));
+    }
+
+    pub fn commit_these(&mut self, records: impl IntoIterator<Item = Record>) {
+        self.propose_these(records);
+        self.tick().and_then(|()| self.tick()).unwrap();
+    }
+
+    fn propose_these(&mut self, records: impl IntoIterator<Item = Record>) {
+        let entries = records.into_iter().map(|record| Entry::Verdict(record).encode().into()).collect();
         self.ledger.propose(Proposal { after: self.ledger.head(), rank: 0, entries });
     }
 

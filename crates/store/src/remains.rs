@@ -1,0 +1,77 @@
+//! What a recovery keeps of a damaged history: every slot that is known to belong to it, on both sides of each hole.
+
+use std::collections::BTreeSet;
+
+use floodwatch_ledger::{Gap, LedgerId, Link, Slot};
+use floodwatch_model::verdict::Ruling;
+use floodwatch_record::{Change, End, Key, Record, RegionState};
+use serde::{Deserialize, Serialize};
+
+use crate::Store;
+use crate::error::Result;
+
+const RESTORED: &str = "restored";
+
+/// What backups have told of a history beside its slots. Past a disk's head, nothing else vouches for what follows a hole.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Restored {
+    pub holes: Vec<Gap>,
+    /// The state after a slot.
+    pub checkpoint: Option<(Link, Vec<u8>)>,
+}
+
+impl Restored {
+    /// A recovery leaves the file behind, under a ledger that is no longer the disk's.
+    pub fn load(store: &Store) -> Self {
+        let saved = store.folder().load::<(Option<LedgerId>, Self)>(RESTORED);
+        saved.filter(|(ledger, _)| *ledger == store.ledger()).unwrap_or_default().1
+    }
+
+    pub fn add_to(self, store: &Store) -> Result<()> {
+        let mut all = Self::load(store);
+        all.holes.retain(|hole| !self.holes.contains(hole));
+        all.holes.extend(self.holes);
+        all.checkpoint = all.checkpoint.max(self.checkpoint);
+        store.folder().save(RESTORED, &(store.ledger(), all))
+    }
+
+    /// A slot that was only voted for may have lost to another.
+    pub fn contradicts(&self, slot: &Slot) -> bool {
+        self.holes.iter().any(|hole| hole.last.number == slot.number() && hole.last != slot.link())
+    }
+
+    /// The hole that begins after `base`. None if nothing is known to follow, so that the history had better end here.
+    pub fn hole_after(&self, store: &Store, base: Link, voted: Option<&Slot>) -> Option<Gap> {
+        let held = store.0.held.lock().clone();
+        let mut last = base;
+        loop {
+            let next = last.number + 1;
+            let own = (next <= held.head.number).then(|| store.gap_from(next, &held));
+            let told = self.holes.iter().filter(|hole| (hole.first..=hole.last.number).contains(&next));
+            last = told.chain(&own).map(|hole| hole.last).min()?;
+            let is_followed = store.archived(last.number + 1).iter().chain(voted).any(|it| it.prev() == last);
+            if is_followed || self.checkpoint.as_ref().is_some_and(|(link, _)| link.number <= last.number) {
+                return Some(Gap { first: base.number + 1, last });
+            }
+        }
+    }
+}
+
+/// The ends that a verdict shows to have been in a hole: of every attack if it is a clear, and else of those whose
+/// victim it opens again. The judges end any other that is over.
+pub(crate) fn lost_ends(region: &RegionState, record: &Record) -> Vec<End> {
+    let ending: BTreeSet<_> = record.ended.iter().map(|end| end.last.key).collect();
+    let opening = record.keyed_begins().filter(|(key, _)| !ending.contains(key));
+    let over: BTreeSet<Key> = match record.status {
+        Ruling::Clear => region.open().keys().copied().collect(),
+        Ruling::Attack => opening.filter_map(|(_, begin)| region.key_of(begin.victim)).collect(),
+    };
+    // The last moment at which it is known to have been open.
+    let at = region.head().map_or(record.epoch, |head| head.epoch).start();
+    let end = |key: &Key| {
+        let begin = &region.open()[key];
+        let last = Change { key: *key, victim: begin.victim, profile: begin.profile.clone() };
+        End { last, ended: at, calm_until: at }
+    };
+    over.difference(&ending).map(end).collect()
+}
