@@ -10,6 +10,6 @@
 
 **What did not work.** On paper: making every silence wait out the hold. A router with few samples is silent all the time, and would never vouch again. Counting any fault was dropped too, since one template that never comes would hold every attack for ten minutes.
 
-**Cost.** A page lists routers for all its claims at once, so one attack that is out of sight can delay the end of others through the same routers. An attack whose flood ended during a restart ends up to 62 s late if caches carried it.
+**Cost.** One attack that was out of sight held others through the same routers, until [a later fix](fault-near-a-floods-end.md). An attack whose flood ended during a restart ends up to 62 s late if caches carried it.
 
 **Test.** `lab/replay/tests/traps/faults.rs`, and `a_router_is_impaired_by_unread_records_or_by_losing_most_datagrams` in `crates/flow/tests/all/missing.rs`.

@@ -56,6 +56,8 @@ pub struct Assessor<'a> {
     pub unripe_ms: Cell<Option<u16>>,
     /// Set if only the lack of a normal keeps a flood from being confirmed: the shortest such window, in ms.
     pub doubted_ms: Cell<Option<u32>>,
+    /// The shortest window that shows a flood which is going on, as far as this tracker can, in ms.
+    pub shown_ms: Cell<Option<u32>>,
     /// Set if a flood lacks only more samples like those that have come.
     pub is_suspect: Cell<bool>,
     /// The routers whose samples are an unconfirmed flood all by themselves.
@@ -293,6 +295,8 @@ impl Assessor<'_> {
                 }
                 let table = view.table(shape, least, unexplained, presumed);
                 let table = table.filter(|table| is_spread || case.could_stand(table, loudest, lowest));
+                let own_liars = case.liars.min(team.here - 1);
+                let stands_here = is_spread && table.iter().any(|it| case.could_stand(it, own_liars, demand));
                 let table = table.map(|mut table| {
                     view.complete(&mut table);
                     table
@@ -306,6 +310,19 @@ impl Assessor<'_> {
                 if may_suspect && !is_confirmed && case.is_suspect(&table) {
                     self.is_suspect.set(true);
                 }
+                let is_promising = is_spread && case.is_promising(&table, view.part / 2.0);
+                let is_recent = |latest_ms: u16| u32::from(latest_ms) <= WINDOWS_MS[window] / 2;
+                let is_shown = match &found {
+                    Some(found) if is_confirmed => is_recent(found.latest_ms),
+                    _ => {
+                        is_promising
+                            && stands_here
+                            && table.rows.iter().any(|row| row.samples > 0 && is_recent(row.latest_ms))
+                    }
+                };
+                if is_shown && self.shown_ms.get().is_none_or(|ms| ms > WINDOWS_MS[window]) {
+                    self.shown_ms.set(Some(WINDOWS_MS[window]));
+                }
                 if let Some(mut found) = found.clone() {
                     // Whichever shape shows a reflection first, it has one name.
                     if let Some(port) =
@@ -314,9 +331,7 @@ impl Assessor<'_> {
                         (found.vectors, found.source_ports) = (vec![Vector::Reflection], vec![port]);
                     }
                     // A longer window can only add an earlier start, which no longer matters.
-                    let is_ongoing = u32::from(found.latest_ms) <= WINDOWS_MS[window] / 2;
-                    settled
-                        .extend((found.is_confirmed && is_ongoing && found.hold_ms <= 2000).then_some(shape));
+                    settled.extend((is_confirmed && is_shown && found.hold_ms <= 2000).then_some(shape));
                     first_ms[window] = first_ms[window].max(Some(stretched(found.first_ms as u16, window)));
                     shown |= class_bits(shape);
                     confirmed |= if is_confirmed { class_bits(shape) } else { 0 };
@@ -333,7 +348,7 @@ impl Assessor<'_> {
                             .min(),
                     );
                 }
-                if is_spread && case.is_promising(&table, view.part / 2.0) {
+                if is_promising {
                     first_ms[window] = table
                         .rows
                         .iter()

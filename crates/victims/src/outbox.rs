@@ -4,12 +4,13 @@
 //! the rest is refreshed in turn. Within each of those, routers take turns, so decoys crowd out no victim.
 
 use floodwatch_judge::victims::rule::unexplained;
-use floodwatch_model::claim::{Claim, Finding, Group, Part, RosterTag, Run, Table, WINDOWS_MS, Writer};
+use floodwatch_model::claim::{Claim, Finding, Group, Part, RosterTag, Table, WINDOWS_MS, Writer};
 use floodwatch_model::names::VantageId;
 use rustc_hash::FxHashMap;
 
+use crate::blindness::Sight;
 use crate::key::Key;
-use crate::routers::Millis;
+use crate::routers::{Millis, Unheard};
 
 /// With 95% lost, one of the 40 repeats reaches one of three judges 998 times in 1,000.
 const NEWS_MS: u64 = 320;
@@ -17,6 +18,8 @@ const NEWS_EVERY_MS: u64 = 8;
 /// For a confirmed flood that no judge has answered.
 const UNANSWERED_EVERY_MS: u64 = 50;
 const REFRESH_EVERY_MS: u64 = 400;
+/// The claims that one page leaves for the next, because other routers could be missing their floods.
+const MOST_PASSED: usize = 64;
 
 /// The judges' word that a claim's attack is open.
 #[derive(Clone, Copy, PartialEq)]
@@ -29,6 +32,7 @@ pub enum Answer {
 
 struct Item {
     claim: Claim,
+    sight: Sight,
     /// The claim's ages count back from here.
     assessed: Millis,
     /// As the claims before it dated an unanswered flood. A refresh looks at a short window alone.
@@ -96,14 +100,14 @@ impl Outbox {
         }
     }
 
-    pub fn put(&mut self, now: Millis, key: Key, claim: Claim, is_news: bool, answer: Answer) {
+    pub fn put(&mut self, now: Millis, key: Key, claim: Claim, sight: Sight, is_news: bool, answer: Answer) {
         let held = self.items.remove(&key);
         let began = held.as_ref().and_then(Item::unanswered_since);
         let (news_until, was_news, sent) =
             held.map_or((0, false, None), |it| (it.news_until, it.is_unsent_news, it.sent));
         let news_until = if is_news { now + NEWS_MS } else { news_until };
         let is_unsent_news = is_news || was_news;
-        let item = Item { claim, assessed: now, began, news_until, answer, is_unsent_news, sent };
+        let item = Item { claim, sight, assessed: now, began, news_until, answer, is_unsent_news, sent };
         self.unanswered_since = self.unanswered_since.into_iter().chain(item.unanswered_since()).min();
         self.items.insert(key, item);
         if is_news {
@@ -123,27 +127,31 @@ impl Outbox {
         self.has_news
     }
 
-    pub fn write(
-        &mut self,
-        now: Millis,
-        roster: RosterTag,
-        unheard: impl FnOnce() -> Vec<Run>,
-        page: &mut [u8],
-    ) -> usize {
+    pub fn write(&mut self, now: Millis, roster: RosterTag, unheard: &Unheard, page: &mut [u8]) -> usize {
         if now >= self.next_draw {
             self.draw(now);
         }
-        let mut writer = (!self.queue.is_empty()).then(|| Writer::new(page, roster, &unheard())).flatten();
-        let Some(writer) = writer.as_mut() else { return 0 };
-        let empty = writer.written();
-        while let Some(key) = self.queue.pop() {
+        let Some(sight) = self.queue.iter().rev().find_map(|key| Some(self.items.get(key)?.sight)) else {
+            self.has_news = false;
+            return 0;
+        };
+        let Some(mut writer) = Writer::new(page, roster, &unheard.runs(sight)) else { return 0 };
+        let (empty, mut passed) = (writer.written(), Vec::new());
+        'page: while passed.len() < MOST_PASSED
+            && let Some(key) = self.queue.pop()
+        {
             let Some(item) = self.items.get_mut(&key) else { continue };
+            // A host's confirmed flood is nobody's calm, so it can go on any page.
+            if !(key.is_host() && item.is_confirmed() || unheard.are_the_same(sight, item.sight)) {
+                passed.push(key);
+                continue;
+            }
             let mut claim = aged(item, now);
             let is_alone = writer.written() == empty;
             while !writer.push(&claim) {
                 if !is_alone {
-                    self.queue.push(key);
-                    return writer.written();
+                    passed.push(key);
+                    break 'page;
                 }
                 if !shorten(&mut claim) {
                     break;
@@ -151,7 +159,8 @@ impl Outbox {
             }
             (item.sent, item.is_unsent_news) = (Some(now), false);
         }
-        self.has_news = false;
+        self.queue.extend(passed.into_iter().rev());
+        self.has_news &= !self.queue.is_empty();
         if writer.written() == empty { 0 } else { writer.written() }
     }
 
@@ -270,6 +279,7 @@ mod tests {
                 carpets: Vec::new(),
                 parts: vec![part],
             },
+            Sight::default(),
             true,
             Answer::NotDue,
         );
@@ -277,7 +287,7 @@ mod tests {
 
     fn next(outbox: &mut Outbox, now: Millis) -> Vec<Key> {
         let mut page = [0; MAX_PAGE];
-        let length = outbox.write(now, RosterTag::default(), Vec::new, &mut page);
+        let length = outbox.write(now, RosterTag::default(), &Unheard::new(&[], now, 0), &mut page);
         Page::decode(&page[..length])
             .into_iter()
             .flat_map(|page| page.claims)

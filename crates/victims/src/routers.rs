@@ -1,12 +1,13 @@
 //! What the tracker knows about each router: whether it is heard, how it samples, and its share of memory.
 
+use std::cell::OnceCell;
 use std::ops::Range;
 
 use branches::prefetch_read_data;
 use floodwatch_model::claim::{LONGEST_MS, MOST_RUNS, Run};
 use floodwatch_model::names::VantageId;
 
-use crate::blindness::{Blindness, Sought};
+use crate::blindness::{Blindness, Sight};
 use crate::load::Load;
 use crate::sweeps::Sweeps;
 
@@ -174,19 +175,45 @@ impl Router {
     }
 }
 
-/// The routers for which a page says nothing. If they are too scattered to list, pages take turns: each is exact in one
-/// stretch of the roster, and leaves out all before and after it. Judges add up whom they have heard.
-pub fn unheard(routers: &[Router], now: Millis, sought: Sought) -> Vec<Run> {
-    let vouches = |it: &Router| it.is_heard(now) && !it.blindness.may_miss(now, it.is_slow, sought);
-    let runs = routers.chunk_by(|a, b| vouches(a) == vouches(b)).filter(|run| !vouches(&run[0]));
-    let mut runs: Vec<Run> = runs.map(|run| (run[0].vantage, run[run.len() - 1].vantage)).collect();
-    if runs.len() > MOST_RUNS {
-        // Scrambled, or pages that go at a steady rhythm could always get the same turn.
-        let turn = (now.wrapping_mul(0x9e37_79b9_7f4a_7c15).swap_bytes() >> 8) as usize;
-        let first = turn % (runs.len() - 1).div_ceil(MOST_RUNS - 1) * (MOST_RUNS - 1);
-        let whole = (runs[0].0, runs[runs.len() - 1].1);
-        runs = runs[first.min(runs.len() - MOST_RUNS)..][..MOST_RUNS].to_vec();
-        (runs[0].0, runs[MOST_RUNS - 1].1) = whole;
+/// Which routers a page says nothing for. That depends on when the floods of its claims were last seen.
+pub struct Unheard<'a> {
+    routers: &'a [Router],
+    now: Millis,
+    hold_ms: u64,
+    /// Those that are heard, and could be missing some flood.
+    doubtful: OnceCell<Vec<&'a Router>>,
+}
+
+impl<'a> Unheard<'a> {
+    /// `hold_ms` is how long a flood can take to show.
+    pub fn new(routers: &'a [Router], now: Millis, hold_ms: u64) -> Self {
+        Self { routers, now, hold_ms, doubtful: OnceCell::new() }
     }
-    runs
+
+    fn may_miss(&self, router: &Router, sight: Sight) -> bool {
+        router.blindness.may_miss(self.now, router.is_slow, sight, self.hold_ms)
+    }
+
+    pub fn are_the_same(&self, one: Sight, other: Sight) -> bool {
+        let is_doubtful = |it: &&Router| it.is_heard(self.now) && self.may_miss(it, Sight::default());
+        let doubtful = self.doubtful.get_or_init(|| self.routers.iter().filter(is_doubtful).collect());
+        doubtful.iter().all(|router| self.may_miss(router, one) == self.may_miss(router, other))
+    }
+
+    /// If they are too scattered to list, pages take turns: each is exact in one stretch of the roster, and leaves out
+    /// all before and after it. Judges add up whom they have heard.
+    pub fn runs(&self, sight: Sight) -> Vec<Run> {
+        let vouches = |it: &Router| it.is_heard(self.now) && !self.may_miss(it, sight);
+        let runs = self.routers.chunk_by(|a, b| vouches(a) == vouches(b)).filter(|run| !vouches(&run[0]));
+        let mut runs: Vec<Run> = runs.map(|run| (run[0].vantage, run[run.len() - 1].vantage)).collect();
+        if runs.len() > MOST_RUNS {
+            // Scrambled, or pages that go at a steady rhythm could always get the same turn.
+            let turn = (self.now.wrapping_mul(0x9e37_79b9_7f4a_7c15).swap_bytes() >> 8) as usize;
+            let first = turn % (runs.len() - 1).div_ceil(MOST_RUNS - 1) * (MOST_RUNS - 1);
+            let whole = (runs[0].0, runs[runs.len() - 1].1);
+            runs = runs[first.min(runs.len() - MOST_RUNS)..][..MOST_RUNS].to_vec();
+            (runs[0].0, runs[MOST_RUNS - 1].1) = whole;
+        }
+        runs
+    }
 }

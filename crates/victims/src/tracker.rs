@@ -16,12 +16,12 @@ use rustc_hash::FxHashMap;
 
 use self::hearing::{Heard, Hearing};
 use crate::assess::{Assessor, strength};
-use crate::blindness::Sought;
+use crate::blindness::Sight;
 use crate::intake::Intake;
 use crate::key::Key;
 use crate::outbox::Outbox;
 use crate::prefixes::Prefixes;
-use crate::routers::{self, Millis};
+use crate::routers::{Millis, Unheard};
 use crate::saved::{self, Unreadable};
 
 const WINDOWS: usize = WINDOWS_MS.len();
@@ -60,8 +60,10 @@ struct Rising {
     is_answered: bool,
     /// When one last said so.
     named: Heard,
-    /// When its attack was first known to be open.
-    opened: Option<Millis>,
+    /// When its attack was first known to be open. Its flood was there at least then.
+    opened: Sight,
+    /// The latest in which this tracker saw the flood itself.
+    sight: Option<Sight>,
     /// When a gauge was last full.
     risen: Millis,
     /// The classes that have risen, and when the last of them did.
@@ -97,8 +99,6 @@ pub struct Tracker {
     /// Its routers that count for nothing. What they show is not learned either.
     in_maintenance: BTreeSet<VantageId>,
     hearing: Hearing,
-    /// As [`Sought::seen`].
-    seen: Millis,
     polled: Millis,
     next_second: Millis,
     next_look: Millis,
@@ -135,7 +135,6 @@ impl Tracker {
             suspicions: VecDeque::new(),
             in_maintenance: BTreeSet::new(),
             hearing: Hearing::default(),
-            seen: 0,
             polled,
             next_second,
             next_look,
@@ -213,19 +212,6 @@ impl Tracker {
         self.intake.routers[router].blindness.on_fault(millis(at));
     }
 
-    /// An attack that only the judges' sum shows was there at least when it was opened, unless it is older than
-    /// this tracker.
-    fn last_seen(&mut self) -> Millis {
-        let (now, young_until) = (self.now, self.started.unwrap_or(self.now) + u64::from(LONGEST_MS));
-        let each = self.rising.iter_mut().filter_map(|(&key, state)| {
-            let watch = &self.intake.watches[self.intake.place(key)?];
-            state.opened = watch.open.and(state.opened.or(Some(now)));
-            let opened = state.opened?;
-            Some(watch.flooded.unwrap_or(if opened < young_until { 0 } else { opened }))
-        });
-        each.min().unwrap_or(if now < young_until { 0 } else { now })
-    }
-
     /// The router's normals say nothing, and are learned anew.
     pub fn make_cold(&mut self, router: usize) {
         self.intake.routers[router].heard_ms = 0;
@@ -244,7 +230,6 @@ impl Tracker {
         if now >= self.next_second && self.started.is_some() {
             self.next_second = now + 1000;
             self.intake.on_second(now);
-            self.seen = self.last_seen();
         }
 
         if now >= self.polled + millis(Mono(LEASE)) {
@@ -401,6 +386,7 @@ impl Tracker {
             cares: &intake.cares,
             unripe_ms: None.into(),
             doubted_ms: None.into(),
+            shown_ms: None.into(),
             is_suspect: false.into(),
             flooded: Vec::new().into(),
             is_inside_attack: intake.may_be_the_victim(watch.key, watch.owner),
@@ -414,6 +400,8 @@ impl Tracker {
         // A window that stays the same is weighed once in its length.
         let doubted_until = assessor.doubted_ms.get().map_or(0, |ms| self.now + u64::from(ms) + REFRESH_MS);
         state.doubted_until = state.doubted_until.max(doubted_until);
+        let sight = assessor.shown_ms.get().map(|window_ms| Sight { at: self.now, window_ms });
+        state.sight = state.sight.into_iter().chain(sight).max_by_key(|sight| sight.from());
         if assessor.is_suspect.get()
             && !std::mem::replace(&mut state.was_suspect, true)
             && self.suspicions.back() != Some(&self.now)
@@ -454,8 +442,8 @@ impl Tracker {
     /// Encodes the claims most worth sending, and returns their length, which is 0 if none is due.
     pub fn write_page(&mut self, now: Mono, page: &mut [u8]) -> usize {
         let now = self.now.max(millis(now));
-        let sought = Sought { seen: self.seen, hold_ms: self.hearing.hold_ms() };
-        self.outbox.write(now, self.roster, || routers::unheard(&self.intake.routers, now, sought), page)
+        let unheard = Unheard::new(&self.intake.routers, now, self.hearing.hold_ms());
+        self.outbox.write(now, self.roster, &unheard, page)
     }
 
     /// The normals. They hold no flood, so they can be saved at any time.

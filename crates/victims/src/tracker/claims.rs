@@ -3,12 +3,13 @@
 use floodwatch_judge::victims::carpet::{self, key_of};
 use floodwatch_judge::victims::rule::RECENT_MS;
 use floodwatch_model::attack::Vector;
-use floodwatch_model::claim::{Claim, Finding, Part};
+use floodwatch_model::claim::{Claim, Finding, LONGEST_MS, Part};
 use floodwatch_model::time::Mono;
 use floodwatch_model::wire::note::{Kinds, Note};
 use ipnet::IpNet;
 
 use super::{REFRESH_MS, Rising, Tracker, millis};
+use crate::blindness::Sight;
 use crate::key::Key;
 use crate::outbox::{Answer, adds_up};
 use crate::routers::Millis;
@@ -93,7 +94,8 @@ impl Tracker {
             };
             let is_cold = !(self.intake.is_warm() && self.intake.watches[place].is_warm());
             let claim = Claim { key: key.net(), calm_ms, flooded_ms, carpets, is_cold, parts };
-            self.outbox.put(now, key, claim, is_news, answer);
+            let sight = state.sight.unwrap_or(if is_open { state.opened } else { self.news() });
+            self.outbox.put(now, key, claim, sight, is_news, answer);
         } else {
             self.outbox.remove(key);
         }
@@ -129,16 +131,25 @@ impl Tracker {
         note.victims.iter().for_each(|&(victim, kinds)| self.on_open(victim, kinds));
     }
 
+    /// What stands for the sight of an attack that is first heard of now. Until the judges have had the time to list
+    /// them all, it may be of any age.
+    fn news(&self) -> Sight {
+        Sight { at: if self.hearing.has_listed_all() { self.now } else { 0 }, window_ms: LONGEST_MS }
+    }
+
     /// A judge says that an attack on `victim` is open. From then on its calm is claimed too.
     fn on_open(&mut self, victim: IpNet, kinds: Kinds) {
         let owner = self.intake.prefixes.owner_of(Key::of(victim)).unwrap_or_default();
         let key = Key::of(key_of(victim, owner.length.saturating_sub(128 - victim.max_prefix_len())));
         let place = self.intake.place(key).unwrap_or_else(|| self.intake.watch(self.now, key, owner));
-        let watch = &mut self.intake.watches[place];
+        let news = self.news();
+        let (watch, state) = (&mut self.intake.watches[place], self.rising.entry(key).or_default());
+        if watch.open.is_none() {
+            state.opened = news;
+        }
         // Two carpets can share a block, and a judge can lag behind another.
         watch.open = Some(watch.open.map_or(kinds, |held| held.and(kinds)));
         watch.on_named(self.now, Key::of(victim));
-        let state = self.rising.entry(key).or_default();
         (state.named, state.is_answered) = (self.hearing.now(), self.now >= state.unanswered_until);
         if state.is_answered {
             self.outbox.on_answered(key);

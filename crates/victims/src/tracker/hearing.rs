@@ -42,6 +42,11 @@ impl Hearing {
         self.passed
     }
 
+    /// Whether one judge has had two turns through its list.
+    pub fn has_listed_all(&self) -> bool {
+        self.passed.0 >= 2 * OPEN_MS / TURNS
+    }
+
     pub fn has_lapsed(&self, named: Heard) -> bool {
         self.passed.0 >= named.0 + OPEN_MS
     }

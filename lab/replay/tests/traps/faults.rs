@@ -55,6 +55,27 @@ fn after_an_outage_a_thin_flood_has_the_time_to_show_again() {
     }
 }
 
+#[test]
+fn a_fault_that_begins_shortly_before_a_floods_end_holds_nothing() {
+    for setup in layouts() {
+        let mut network = Network::new(setup, [stream(NTP, HOST, 1e6, 0..8, WARM..50.0)]);
+        run_impaired(&mut network, 48, 60);
+        network.assert_one(HOST, WARM..30.1, 52.0..53.0);
+    }
+}
+
+#[test]
+fn an_attack_that_a_fault_holds_holds_no_later_one() {
+    for setup in layouts() {
+        let floods =
+            [stream(NTP, HOST, 1e6, 0..8, WARM..40.0), stream(NTP, "10.2.2.9", 1e6, 0..8, 50.0..53.0)];
+        let mut network = Network::new(setup, floods);
+        run_impaired(&mut network, 41, 70);
+        let ends: Vec<_> = network.attacks.iter().map(|attack| attack.ended).collect();
+        assert!(matches!(ends[..], [None, Some(55.0..56.0)]), "{ends:?}");
+    }
+}
+
 fn cached() -> Network {
     let cache = Some(Cache { sweep_ms: 1000, has_long_flows: true });
     Network::new(Setup { cache, ..Setup::default() }, [stream(WEB, "10.9.0.0/16", 1e5, 0..8, ALWAYS)])
@@ -78,6 +99,27 @@ fn a_restart_between_two_records_of_long_flows_ends_no_attack() {
     let mut network = cached();
     export_flood(network.run(100.0), 30, 0);
     network.run(102.0).restart(true);
+    export_flood(network.run(130.0), 30, 0);
+    network.run(180.0).assert_one(HOST, 100.0..101.0, 160.0..176.0);
+}
+
+#[test]
+fn nor_does_a_restart_whose_judges_return_late() {
+    let mut network = cached();
+    export_flood(network.run(100.0), 50, 0);
+    network.run(102.0).restart(true).region.is_cut_off = true;
+    network.run(125.0).restart_judge().region.is_cut_off = false;
+    export_flood(network.run(150.0), 50, 0);
+    network.run(220.0).assert_one(HOST, 100.0..101.0, 200.0..216.0);
+}
+
+#[test]
+fn nor_does_a_move_of_the_caches_to_another_tracker() {
+    let cache = Some(Cache { sweep_ms: 1000, has_long_flows: true });
+    let calm = stream(WEB, "10.9.0.0/16", 1e5, 0..8, ALWAYS);
+    let mut network = Network::new(Setup { cache, senders: 2, ..Setup::default() }, [calm]);
+    export_flood(network.run(100.0), 30, 0);
+    network.run(102.0).exchange_routers();
     export_flood(network.run(130.0), 30, 0);
     network.run(180.0).assert_one(HOST, 100.0..101.0, 160.0..176.0);
 }

@@ -90,3 +90,15 @@ fn routers_that_move_to_another_cell_keep_their_normals() {
         network.run(40.0).exchange_routers().run(99.0).assert_one(HOST, start..start + 1.0, 91.0..97.0);
     }
 }
+
+#[test]
+fn moves_wear_no_normal_down() {
+    for (apart, pps, routers) in [(4.0, 3e5, 0..8), (12.0, 3e5, 0..8), (20.0, 1e5, 0..4), (45.0, 3e5, 0..8)] {
+        let setup = Setup { senders: 2, ..Setup::default() };
+        let mut network = Network::new(setup, [stream(GRE_HUB, HOST, pps, routers, ALWAYS)]);
+        for turn in 0..12 {
+            network.run(WARM + apart * f64::from(turn)).exchange_routers();
+        }
+        network.run(WARM + apart * 12.0 + 30.0).assert_calm();
+    }
+}
