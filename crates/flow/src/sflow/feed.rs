@@ -21,6 +21,8 @@ pub struct Feed {
     streams: Streams,
     samplers: Samplers,
     entrances: Entrances,
+    /// Only by samples that were surely taken on the way in.
+    sure_entrances: Entrances,
     ports: Option<Box<Ports>>,
 }
 
@@ -61,7 +63,7 @@ impl Feed {
         let lag = stream.lag.of(now, datagram.uptime_ms);
         let rate = stream.pace.weight().max(1.0);
         let decoded = read_samples(&datagram, tunnels, scratch, batch, &mut |count| {
-            let sampled = self.samplers.packets_at(stream.id, count.port);
+            let sampled = self.samplers.on_count(now, stream.id, count);
             self.ports.get_or_insert_default().on_count(now, count, sampled, rate);
         });
         let (read, mut repeats, mut all_rated) = (scratch.samples.len(), 0, true);
@@ -78,7 +80,13 @@ impl Feed {
             let lag = || self.ports.as_ref()?.lag_of(sampler);
             run.is_repeat = match self.samplers.way(now, run, lag) {
                 Way::Round { is_repeat } => is_repeat,
-                way => !self.entrances.counts(now, sampler, input, way == Way::Out, MAX_GAP),
+                Way::CountedOut => !self.sure_entrances.counts(now, sampler, input, true, MAX_GAP),
+                way => {
+                    if way == Way::In {
+                        self.sure_entrances.counts(now, sampler, input, false, MAX_GAP);
+                    }
+                    !self.entrances.counts(now, sampler, input, way == Way::Out, MAX_GAP)
+                }
             };
             repeats += run.count * u32::from(run.is_repeat);
             all_rated &= rate > 0;

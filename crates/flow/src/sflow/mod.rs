@@ -7,6 +7,7 @@ mod run;
 mod sampler;
 mod samplers;
 mod shortfall;
+mod sides;
 mod stream;
 mod ways;
 mod wire;

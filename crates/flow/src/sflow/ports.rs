@@ -40,7 +40,7 @@ struct Poll {
 impl Ports {
     #[inline(never)]
     pub fn on_count(&mut self, now: Micros, count: PortCount, sampled: Option<u32>, sampling_rate: f32) {
-        let PortCount { port, packets, lag } = count;
+        let PortCount { port, packets, lag, .. } = count;
         let mut poll = Poll { at: now, lag, packets, sampled, per_second: None, has_matched: false };
         match self.polls.get(&port) {
             None if self.polls.len() == MAX_PORTS => return,

@@ -7,7 +7,7 @@ use super::run::{Run, with_samples};
 use super::sampler::{Context, Sampler, growth};
 use super::stream::Stream;
 use super::ways::{Way, Ways};
-use super::wire::Origin;
+use super::wire::{Origin, PortCount};
 use crate::health::Counters;
 use crate::scratch::Scratch;
 use crate::timing::{MAX_GAP, Micros, SECOND};
@@ -53,6 +53,7 @@ impl Samplers {
             sampler.count += run.count;
             (sampler.stated, sampler.newest) = (sampler.stated.max(rate), run.last);
             sampler.homes = sampler.homes.map(|home| if home == input || home == output { home } else { 0 });
+            sampler.ways.sides.on_samples(input == sampler.homes[0], run.count);
         }
         self.recent
     }
@@ -85,9 +86,16 @@ impl Samplers {
                 },
             )
         };
-        match followed {
-            Some(followed) => followed.ways.of(now, home, run),
-            None => Ways::default().of(now, home, run),
+        let Some(followed) = followed else { return Ways::default().of(now, home, run) };
+        match (followed.ways.of(now, home, run), followed.ways.sides.home) {
+            (Way::Unknown, Some(side)) if !followed.homes.contains(&0) => {
+                if followed.homes[side] == output {
+                    Way::CountedOut
+                } else {
+                    Way::In
+                }
+            }
+            (way, _) => way,
         }
     }
 
@@ -96,9 +104,13 @@ impl Samplers {
         !places.is_empty() && places.iter().all(|&place| self.all[usize::from(place)].is_unbroken())
     }
 
-    /// The packets that a port's samples have stood for, if it takes any.
-    pub fn packets_at(&self, stream: u32, port: u32) -> Option<u32> {
-        self.places.get(&(stream, port)).map(|&place| self.all[usize::from(place)].packets)
+    /// Takes a port's counters, and gives the packets that its samples have stood for, if it takes any.
+    pub fn on_count(&mut self, now: Micros, stream: u32, count: PortCount) -> Option<u32> {
+        let sampler = &mut self.all[usize::from(*self.places.get(&(stream, count.port))?)];
+        if let Some((came, left)) = count.packets.zip(count.sent) {
+            sampler.ways.sides.on_poll(now, [came, left, sampler.packets]);
+        }
+        Some(sampler.packets)
     }
 
     /// Turns the stated rates of the datagram's samples into weights, of zero where there is no credible rate.

@@ -1,6 +1,7 @@
 //! On which way through the router a packet was sampled. sFlow does not say.
 
 use super::run::Run;
+use super::sides::Sides;
 use super::wire::Origin;
 use crate::timing::{MAX_GAP, Micros};
 
@@ -8,6 +9,10 @@ use crate::timing::{MAX_GAP, Micros};
 pub enum Way {
     In,
     Out,
+    /// Nothing says which. Most ports sample only on the way in.
+    Unknown,
+    /// Out, by its port's counters. Those of the other members of its LAG may not tell.
+    CountedOut,
     /// It leaves by the interface that it came in by, so it may be either.
     Round {
         is_repeat: bool,
@@ -21,6 +26,7 @@ pub struct Ways {
     until: [Micros; 2],
     /// Of the samples that turned round, how many more were counted than left out.
     lead: i32,
+    pub sides: Sides,
 }
 
 impl Ways {
@@ -30,7 +36,8 @@ impl Ways {
         let Origin { input, output, .. } = run.origin;
         if input == output {
             // A port that samples both ways sees such a packet twice.
-            let is_twice = input != 0 && home == Some(input) && self.until.iter().all(|&until| now < until);
+            let is_shown = home == Some(input) && self.until.iter().all(|&until| now < until);
+            let is_twice = input != 0 && (is_shown || self.sides.are_both_sampled);
             let is_repeat = is_twice && self.lead > 0;
             self.lead += i32::from(is_twice) * if is_repeat { -1 } else { 1 } * run.count as i32;
             return Way::Round { is_repeat };
@@ -39,6 +46,10 @@ impl Ways {
         if is_out || (input != 0 && home == Some(input)) {
             self.until[usize::from(is_out)] = now + MAX_GAP;
         }
-        if is_out { Way::Out } else { Way::In }
+        match home {
+            None => Way::Unknown,
+            Some(_) if is_out => Way::Out,
+            Some(_) => Way::In,
+        }
     }
 }

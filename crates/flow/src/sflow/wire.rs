@@ -52,12 +52,13 @@ pub struct Counts {
     pub drops: u32,
 }
 
-/// A port's own count of the packets that it has received. It wraps.
+/// A port's own count of the packets that it has received, and of those that it has sent. They wrap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PortCount {
     pub port: u32,
     /// `None` if the agent does not know.
     pub packets: Option<u32>,
+    pub sent: Option<u32>,
     /// The LAG that it is a member of, or 0.
     pub lag: u32,
 }
@@ -225,11 +226,13 @@ fn counter_sample(mut xdr: Xdr, is_expanded: bool) -> Option<Option<PortCount>> 
     for _ in 0..records {
         match xdr.tagged() {
             Some((INTERFACE_COUNTERS, mut record)) => {
-                let [port, .., unicast, multicast, broadcast] = record.words::<11>()?;
                 // A counter that the agent lacks is all ones for good, so it adds nothing to a difference.
-                let packets =
-                    (unicast != u32::MAX).then(|| unicast.wrapping_add(multicast).wrapping_add(broadcast));
-                count = count.or(Some((port, packets)));
+                let sum = |[unicast, multicast, broadcast]: [u32; 3]| {
+                    (unicast != u32::MAX).then(|| unicast.wrapping_add(multicast).wrapping_add(broadcast))
+                };
+                let ([port, ..], packets) = (record.words::<8>()?, sum(record.words()?));
+                let sent = record.words::<5>().and_then(|_| record.words()).and_then(sum);
+                count = count.or(Some((port, packets, sent)));
             }
             // Two padded MAC addresses come before it (sflow.org/sflow_lag.txt).
             Some((LAG_COUNTERS, mut record)) => lag = record.words::<5>().map_or(0, |[.., lag]| lag),
@@ -238,7 +241,7 @@ fn counter_sample(mut xdr: Xdr, is_expanded: bool) -> Option<Option<PortCount>> 
             Some(_) => {}
         }
     }
-    Some(count.map(|(port, packets)| PortCount { port, packets, lag }))
+    Some(count.map(|(port, packets, sent)| PortCount { port, packets, sent, lag }))
 }
 
 #[inline]

@@ -86,6 +86,12 @@ pub fn counter_sample(is_expanded: bool, port: u32, packets: u32) -> Vec<u8> {
     tagged(format, &[&head, &tagged(2, &[&[0; 52]]), &generic])
 }
 
+/// A port's counts of the packets that came in and left.
+pub fn two_way_sample(port: u32, [came, left]: [u32; 2]) -> Vec<u8> {
+    let counts = words(&[port, 6, 0, 1, 1, 3, 0, 0, came, 0, 0, 0, 0, 0, 0, 0, left, 0, 0, 0, 0, 0]);
+    tagged(2, &[&words(&[1, port, 1]), &tagged(1, &[&counts])])
+}
+
 /// A port's counters, which say what LAG it is in.
 pub fn lag_sample(port: u32, lag: u32) -> Vec<u8> {
     let generic = tagged(1, &[&words(&[port, 6, 0, 1, 1, 3, 0, 0, u32::MAX, 0, 0]), &[0; 44]]);

@@ -6,8 +6,8 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::agent::{Agent, CALM_PPS, Flush, Telling, renumbered};
-use crate::build::{Head, datagram, ethernet, lag_sample, raw_header};
-use crate::trace::{Trace, play};
+use crate::build::{Head, datagram, ethernet, lag_sample, raw_header, two_way_sample};
+use crate::trace::{Arrival, Trace, play};
 
 const FLOODED_PPS: f64 = 100.0 * CALM_PPS;
 
@@ -339,5 +339,53 @@ fn a_packet_on_a_hairpin_counts_once_at_a_port_that_samples_both_ways() {
     for tell in [both, only_in] {
         play(Agent { tell, pool_ms: None, ..Agent::default() }.run(0..6000))
             .assert_steady(500..5900, CALM_PPS);
+    }
+}
+
+/// Each 20 s, these ports give their counters. They grow by so many packets a millisecond, in and out.
+fn polled(tell: Telling, ports: &[(u32, [u32; 2])]) -> Vec<Arrival> {
+    let mut arrivals = Agent { tell, pool_ms: None, ..Agent::default() }.run(0..70_000);
+    for ms in (1000..70_000).step_by(20_000) {
+        let counts: Vec<_> =
+            ports.iter().map(|&(port, each)| two_way_sample(port, each.map(|it| it * ms))).collect();
+        arrivals.push((u64::from(ms) * 1000, datagram(0, 0, ms, &counts)));
+    }
+    arrivals.sort_by_key(|arrival| arrival.0);
+    renumbered(arrivals, |_, place| place)
+}
+
+#[test]
+fn a_packet_between_exactly_two_lags_counts_once_by_their_members_counters() {
+    let one_way: Telling = |_, head| {
+        let head = Head { input: 1_000_001, output: 1_000_002, ..head };
+        vec![head, Head { sampler: 20, ..head }]
+    };
+    // A third of the packets go back.
+    let both_ways: Telling = |_, head| {
+        let [input, output] =
+            if head.sequence % 3 == 1 { [1_000_002, 1_000_001] } else { [1_000_001, 1_000_002] };
+        vec![Head { input, output, ..head }, Head { sampler: 20, input, output, ..head }]
+    };
+    for (tell, first, second, times) in [
+        (one_way, [400, 0], [0, 400], 1.0),
+        (both_ways, [267, 133], [133, 267], 1.0),
+        // Both are members of one LAG, and the counters of one may not tell on which way it samples.
+        (one_way, [400, 0], [400, 0], 2.0),
+        (one_way, [0, 400], [0, 400], 2.0),
+        (one_way, [400, 400], [0, 400], 2.0),
+        (both_ways, [267, 133], [267, 133], 2.0),
+    ] {
+        println!("{first:?} and {second:?}");
+        play(polled(tell, &[(5, first), (20, second)])).assert_steady(22_000..69_000, times * CALM_PPS);
+    }
+}
+
+#[test]
+fn a_packet_counts_once_at_a_port_that_carries_only_a_hairpin_by_its_counters() {
+    let twice: Telling = |_, head| vec![Head { output: head.input, ..head }; 2];
+    play(polled(twice, &[(5, [400, 400])])).assert_steady(22_000..69_000, CALM_PPS);
+    // It samples only one way, or its counters stand still.
+    for counts in [[800, 800], [0, 0]] {
+        play(polled(twice, &[(5, counts)])).assert_steady(22_000..69_000, 2.0 * CALM_PPS);
     }
 }
