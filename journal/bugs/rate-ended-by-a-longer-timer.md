@@ -10,6 +10,6 @@
 
 **What did not work.** The level at the last announcement will not do as the usual one. A flood at that time would hide the rise, and the rate would stand for good.
 
-**Cost.** A flood of over 62 times at 1 in 1,000, or 10 times at 1 in 100, still ends an overdue rate until its next announcement. The router then abstains.
+**Cost.** A flood of over 62 times at 1 in 1,000, or 10 times at 1 in 100, still ended an overdue rate, which took [another fix](overdue-rate-ended-in-a-flood.md).
 
 **Test.** `a_rate_outlasts_a_lengthening_of_its_timer` and the one after it, in `crates/flow/tests/all/sessions.rs`.

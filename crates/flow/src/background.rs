@@ -8,7 +8,7 @@ use floodwatch_model::sample::Sample;
 use crate::timing::{MAX_GAP, MILLISECOND, Micros, seconds};
 
 /// Destinations are hashed to so many groups. The quieter half of them is the background.
-const GROUPS: usize = 16;
+pub const GROUPS: usize = 16;
 /// A window has at least this length, and so many samples.
 const WINDOW: Micros = 300 * MILLISECOND;
 const WINDOW_SAMPLES: u32 = 128;
@@ -67,7 +67,7 @@ impl Background {
 
 /// By the /24 or the /48, so that a carpet falls into few.
 #[inline(always)]
-fn group(destination: u128) -> usize {
+pub fn group(destination: u128) -> usize {
     let block = if destination >> 64 == 0 { destination as u64 >> 8 } else { (destination >> 80) as u64 };
     (block.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - GROUPS.ilog2())) as usize
 }

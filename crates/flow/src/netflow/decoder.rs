@@ -178,7 +178,7 @@ impl Decoder {
             flow.rate =
                 if fields.has_any(RATE_FIELDS) { rates::stated(fields, &values) } else { message.rate };
             if flow.rate.is_none() {
-                sessions[place].rates.on_packets(flow.packets);
+                sessions[place].rates.on_packets(flow.sample.destination, flow.packets);
                 let asked = (*revision, flow.origin);
                 flow.rate = match *found {
                     Some((known, rate)) if known == asked => rate,

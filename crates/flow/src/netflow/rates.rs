@@ -94,8 +94,8 @@ impl Rates {
 
     /// Takes a record that has no rate of its own.
     #[inline]
-    pub fn on_packets(&mut self, packets: u64) {
-        self.volume.add(packets);
+    pub fn on_packets(&mut self, destination: u128, packets: u64) {
+        self.volume.add(destination, packets);
     }
 
     pub fn set_timeout(&mut self, template: Option<u16>, seconds: u16) {

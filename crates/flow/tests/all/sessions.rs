@@ -23,9 +23,19 @@ fn swelling(
     rate: impl Fn(u64) -> Option<u64>,
     times: impl Fn(u64) -> u64,
 ) -> Vec<Arrival> {
+    exporting(format, span_ms, rate, |ms| flow(host, 10 * times(ms), &[]))
+}
+
+/// With this flow each 10 ms.
+fn exporting(
+    format: Format,
+    span_ms: Range<u64>,
+    rate: impl Fn(u64) -> Option<u64>,
+    flow: impl Fn(u64) -> Vec<Element>,
+) -> Vec<Arrival> {
     let (mut exporter, mut arrivals) = (Exporter::new(format), Vec::new());
     for ms in span_ms.clone().step_by(10) {
-        let record = flow(host, 10 * times(ms), &[number(158, 4, 10_000), number(159, 4, 0)]);
+        let record = [flow(ms), vec![number(158, 4, 10_000), number(159, 4, 0)]].concat();
         let mut sets = Vec::new();
         if (ms - span_ms.start).is_multiple_of(1000) {
             sets.push((0, exporter.template(300, &record)));
@@ -86,14 +96,31 @@ fn a_process_that_restarts_has_only_the_rate_that_it_announces_anew() {
 
 #[test]
 fn a_rate_ends_when_it_is_taken_back_or_no_longer_repeated() {
-    for (later, from_ms) in [(Some(0), 10_100), (None, 13_100)] {
+    // From then on it counts so many times the packets: every one, of traffic that may have fallen as well.
+    for (later, times, from_ms) in
+        [(Some(0), 1, 10_100), (Some(0), 1000, 10_100), (None, 1000, 13_100), (None, 250, 13_100)]
+    {
         let rate = |ms| if ms < 10_000 { Some(1000) } else { later };
-        // From then on it counts every packet.
         let trace =
-            play(from_port(1, swelling(Ipfix, 9, 0..20_000, rate, |ms| if ms < 10_000 { 1 } else { 1000 })));
+            play(from_port(1, swelling(Ipfix, 9, 0..20_000, rate, |ms| if ms < 10_000 { 1 } else { times })));
         trace.assert_steady(100..9900, 1e6);
-        trace.assert_steady(from_ms..19_900, 1e6);
+        trace.assert_steady(from_ms..19_900, 1000.0 * times as f64);
     }
+    // One that alone is no longer repeated ends with no change in its packets.
+    let (mut exporter, record) =
+        (Exporter::new(Ipfix), [number(158, 4, 10_000), number(159, 4, 0), number(48, 1, 1)]);
+    let export = |ms: u64| {
+        let record = flow(9, 10, &record);
+        let rates = [2, 1].map(|id| vec![number(1, 4, 7), number(48, 1, id), number(34, 4, 1000)]);
+        let rates = &rates[..if !ms.is_multiple_of(1000) { 0 } else { 1 + usize::from(ms < 10_000) }];
+        let round =
+            rates.first().map(|_| [exporter.template(300, &record), exporter.options(400, rates)].concat());
+        let sets = [round.unwrap_or_default(), data(300, &[record])].concat();
+        (ms * 1000, exporter.message(ms, 1 + rates.len() as u32, &[&sets]))
+    };
+    let trace = play(from_port(1, (0..20_000).step_by(10).map(export).collect()));
+    trace.assert_steady(100..9900, 1e6);
+    trace.assert_steady(13_100..19_900, 1000.0);
     // One that is announced only once, or seldom, stands.
     for every_ms in [1_000_000, 15_000] {
         let rate = |ms: u64| ms.is_multiple_of(every_ms).then_some(1000);
@@ -150,4 +177,32 @@ fn a_rate_ends_when_sampling_stops_long_after_its_last_announcement_or_just_afte
         let sent = swelling(Ipfix, 9, 0..80_000, |ms| (ms < announced_until).then_some(1000), times);
         play(from_port(1, sent)).assert_steady(64_100..79_900, 1e6);
     }
+}
+
+/// The rate is overdue from 13 s on. From 20 s on, every second record is of a flood of so many times the traffic, and
+/// the others count `times` as many packets. They go to so many /24s.
+fn overdue(blocks: u64, flood: u64, times: u64) -> Trace {
+    let record = |ms: u64| match (ms >= 20_000, ms.is_multiple_of(20)) {
+        (true, true) => flow(9, 20 * flood, &[]),
+        (is_later, _) => {
+            let mut record = flow(9, if is_later { 20 * times } else { 10 }, &[]);
+            record[1] = number(12, 4, 0x0a00_0001 + 256 * (ms / 20 % blocks));
+            record
+        }
+    };
+    play(from_port(1, exporting(Ipfix, 0..50_000, |ms| (ms < 10_000).then_some(1000), record)))
+}
+
+#[test]
+fn an_overdue_rate_outlasts_a_flood_of_any_size_but_not_the_end_of_sampling() {
+    for flood in [100, 1000, 100_000] {
+        overdue(50, flood, 1).assert_steady(20_100..49_900, 1e6 * (flood + 1) as f64);
+    }
+    overdue(50, 1000, 1000).assert_steady(23_100..49_900, 2e6);
+}
+
+#[test]
+#[should_panic(expected = "times the truth")]
+fn known_bug_an_overdue_rate_outlasts_a_very_large_flood_on_a_link_with_few_destinations() {
+    overdue(1, 1000, 1).assert_steady(20_100..49_900, 1001e6);
 }
