@@ -19,6 +19,8 @@ const LEAST_SAMPLES: usize = 4;
 const SAMPLE_BYTES: usize = 200;
 /// Some 40 ms of work.
 const LEAST_BURST: u32 = 48_000;
+/// A cached flow that is dropped may be all that tells of a flood until its next record, a timeout later.
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(62);
 /// A router's state is fetched from memory while this many datagrams before its own are read.
 const AHEAD: usize = 4;
 
@@ -46,6 +48,8 @@ pub(crate) struct Exporter {
     /// As much again for only decoding datagrams, if its latest samples came from a cache.
     decoding: Bucket,
     has_cache: bool,
+    /// When some of its cached flows were last dropped.
+    cut: Option<Mono>,
     pub(crate) router: Router,
     pub(crate) over_share: u64,
 }
@@ -58,6 +62,7 @@ impl Cell {
             share: share.clone(),
             decoding: share.clone(),
             has_cache: false,
+            cut: None,
             router: Router::new(tunnel_ends.clone()),
             over_share: 0,
         };
@@ -108,6 +113,10 @@ impl Cell {
         {
             // The decoder takes these for lost, and scales up the rest.
             exporter.over_share += 1;
+            if exporter.has_cache {
+                exporter.cut = Some(arrived);
+                self.reporter.on_impaired(router, arrived);
+            }
             return false;
         }
         let (mut at_once, mut cached) = (0, 0);
@@ -147,7 +156,7 @@ impl Cell {
         let (own, other) = (&mut self.exporters[place], &mut old.exporters[from]);
         std::mem::swap(&mut own.router, &mut other.router);
         own.router.set_tunnel_ends(ends.clone());
-        (own.over_share, self.captured) = (other.over_share, old.captured);
+        (own.over_share, own.cut, self.captured) = (other.over_share, other.cut, old.captured);
     }
 
     /// How many cached flows wait for their turn.
@@ -159,7 +168,12 @@ impl Cell {
     pub fn poll(&mut self, now: Now, send: impl FnMut(&[u8])) {
         let Self { reporter, exporters, deferred, clock, captured } = self;
         *clock = now;
-        deferred.play(now.mono, |router, delivery, arrived| reporter.on_flows(router, delivery, arrived));
+        let cut =
+            deferred.play(now.mono, |router, delivery, arrived| reporter.on_flows(router, delivery, arrived));
+        if let Some(router) = cut {
+            exporters[router].cut = Some(now.mono);
+            reporter.on_impaired(router, now.mono);
+        }
         reporter.poll(now, |router| exporters[router].known_until(now.mono, *captured), send);
     }
 
@@ -171,6 +185,12 @@ impl Cell {
 
 impl Exporter {
     fn known_until(&self, now: Mono, captured: Option<Result<Mono, Abstention>>) -> Result<Mono, Abstention> {
-        captured.unwrap_or_else(|| self.router.known_until(now))
+        match captured.unwrap_or_else(|| self.router.known_until(now)) {
+            // A slow router leaves the quorum for clear only since its floods will show in the end.
+            Err(Abstention::Slow) if self.cut.is_some_and(|cut| now.since(cut) < LONGEST_TIMEOUT) => {
+                Err(Abstention::NoSamples)
+            }
+            known => known,
+        }
     }
 }

@@ -61,9 +61,14 @@ impl Deferred {
     }
 
     /// Gives the next router its turn. Each flow is given an arrival that leaves out its wait here, or a flood at
-    /// the end of each sweep would always seem to be over.
-    pub(crate) fn play(&mut self, now: Mono, mut deliver: impl FnMut(usize, &Delivery, Mono)) {
-        let Some((&router, _)) = self.queues.range(self.next..).chain(&self.queues).next() else { return };
+    /// the end of each sweep would always seem to be over. Gives the router if any of its flows were dropped.
+    pub(crate) fn play(
+        &mut self,
+        now: Mono,
+        mut deliver: impl FnMut(usize, &Delivery, Mono),
+    ) -> Option<usize> {
+        let (&router, _) = self.queues.range(self.next..).chain(&self.queues).next()?;
+        let mut has_dropped = false;
         let (mut queue, mut samples, mut played) =
             (self.queues.remove(&router).unwrap_or_default(), Vec::new(), 0);
         while played < TURN
@@ -79,9 +84,12 @@ impl Deferred {
                     waited.start + now.since(waited.end),
                 );
                 played += copies;
+            } else {
+                has_dropped = true;
             }
         }
         self.queues.extend((!queue.is_empty()).then_some((router, queue)));
         self.next = router + 1;
+        has_dropped.then_some(router)
     }
 }

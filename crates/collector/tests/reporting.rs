@@ -17,7 +17,7 @@ use floodwatch_model::topology::{Cell, Collector, Parts, Seat, Server, Topology}
 use floodwatch_model::verdict::Ruling;
 use floodwatch_model::wire::budget::Budget;
 use floodwatch_model::wire::note::{Note, Relearn};
-use floodwatch_model::wire::{CellTag, DropReason, Envelope, Kind};
+use floodwatch_model::wire::{CellTag, DropReason, Envelope, Kind, links};
 use floodwatch_victims::Prefixes;
 use rand::prelude::*;
 
@@ -517,22 +517,74 @@ fn two_routers(share: u32) -> floodwatch_collector::Cell {
     floodwatch_collector::Cell::new(setup, &Arc::default(), share)
 }
 
+/// So many packets' first bytes, which come from no cache.
+fn sections(sequence: u32, packets: u16) -> Vec<u8> {
+    let template = words(&[2, 16, 258, 2, 313, 20, 34, 2]);
+    let packet = |host| words(&[0x4500, 468, 0, 0, 0x4011, 0, 0xc612, 1, 0x0a00, host, 4096]);
+    message(
+        sequence,
+        template,
+        [words(&[258, 4 + 22 * packets]), (0..packets).flat_map(packet).collect()].concat(),
+    )
+}
+
 #[test]
 fn a_routers_share_is_counted_in_samples() {
-    let mut cell = two_routers(100_000);
-    let (mut taken, mut scratch) = ([0; 2], Default::default());
     // For a second, in which the collector is behind, each sends 100 datagrams.
-    for turn in 0..100 {
-        let at = Mono(Duration::from_secs(1000) + STEP * turn);
-        for (router, flows) in [(0, 2000), (1, 20)] {
-            let bytes = &ipfix(turn * u32::from(flows), flows);
-            let arrival = floodwatch_collector::Arrival { router, at, port: 1, bytes };
-            taken[router] += u32::from(cell.on_datagram(at + 3 * STEP, arrival, &mut scratch));
+    let taken = |share, export: fn(u32, u16) -> Vec<u8>| {
+        let (mut cell, mut taken, mut scratch) = (two_routers(share), [0; 2], Default::default());
+        for turn in 0..100 {
+            let at = Mono(Duration::from_secs(1000) + STEP * turn);
+            for (router, records) in [(0, 2000), (1, 20)] {
+                let bytes = &export(turn * u32::from(records), records);
+                let arrival = floodwatch_collector::Arrival { router, at, port: 1, bytes };
+                taken[router] += usize::from(cell.on_datagram(at + 3 * STEP, arrival, &mut scratch));
+            }
         }
+        (taken, cell.deferred())
+    };
+    // A burst of 48,000 samples, and a second's share. The three datagrams of its first 25 ms give none.
+    assert_eq!(taken(7000, sections), ([28 + 3, 100], 0));
+    // Each flow counts as 16 samples. Five datagrams are played, and 66 fill the router's room to wait.
+    assert_eq!(taken(100_000, ipfix), ([5 + 66, 100], 66 * 2000));
+}
+
+#[test]
+fn a_cache_whose_flows_are_dropped_stays_in_the_quorum_for_clear() {
+    // The sweep is too long to wait, or the collector stays behind.
+    for (datagrams, stall_s, why) in
+        [(100, 0, Abstention::NoSamples), (20, 11, Abstention::NoSamples), (20, 0, Abstention::Slow)]
+    {
+        let (mut cell, mut scratch) = (two_routers(7000), Default::default());
+        let mut now = Now { wall: UnixMs(1_800_000_000_000), mono: Mono(Duration::from_secs(1000)) };
+        let (mut sequence, mut said) = (0, Vec::new());
+        for second in 0..70 {
+            for flows in if second == 0 { vec![2000; datagrams] } else { vec![1; 2] } {
+                let bytes = &ipfix(sequence, flows);
+                let arrival = floodwatch_collector::Arrival { router: 0, at: now.mono, port: 1, bytes };
+                cell.on_datagram(now.mono + STEP * if second == 0 { 3 } else { 0 }, arrival, &mut scratch);
+                sequence += u32::from(flows);
+            }
+            now = now + Duration::from_secs(if second == 0 { stall_s } else { 0 });
+            let mut latest = None;
+            for _ in 0..1000 {
+                now = now + STEP / 10;
+                cell.poll(now, |datagram| {
+                    let (envelope, key) =
+                        (Envelope::parse(datagram).unwrap(), SECRET.collector_key(CollectorId(1), 0));
+                    if envelope.header.kind == Kind::Links {
+                        let page = envelope.open(&key.into()).unwrap();
+                        let each =
+                            |vantage, _, it| latest = latest.filter(|_| vantage != VantageId(0)).or(Some(it));
+                        links::read(page, each).unwrap();
+                    }
+                });
+            }
+            said.extend(latest);
+        }
+        assert_eq!(said[5..60], [LinkReport::Abstaining(why); 55], "{datagrams} datagrams, {stall_s} s");
+        assert_eq!(said[69], LinkReport::Abstaining(Abstention::Slow));
     }
-    let played = taken[0] - cell.deferred() as u32 / 2000;
-    assert!((3..=6).contains(&played) && taken[1] == 100, "{played} of {taken:?}");
-    assert!(taken[0] < 80, "what waits has a bound too");
 }
 
 #[test]
