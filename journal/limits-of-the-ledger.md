@@ -12,7 +12,8 @@ Each was looked at again for a fix that risks no verdict. The tests are in `lab/
 
 What was fixed is that [a fenced member said it was ready](bugs/ready-before-readmitted.md), which led operators into the last of these.
 
-A server now starts [on a full disk](bugs/start-on-a-full-disk.md), and [while DNS is down](bugs/start-without-dns.md). Two more limits cost only time:
+A server now starts [on a full disk](bugs/start-on-a-full-disk.md), [while DNS is down](bugs/start-without-dns.md), and [where no large packet passes](bugs/no-link-without-large-packets.md). These limits cost only time:
 
-- A start needs TCP, so a link on which no large packet passes keeps a server out. [A merely slow one](bugs/slow-link-never-rejoins.md) does not. No fix was tried: the TLS handshake and a checkpoint would both need small segments.
+- A first start needs DNS and space. It has no earlier answer to go by, and a ledger that is on no disk would promise nothing.
+- `backup` waits 30 s for a frozen server before it asks the next. It cannot tell that from a slow disk or link, and each change of server starts the copy again.
 - A folder that was empty at the upgrade holds a `ledger.redb` that 0.3.0 refuses, so going back needs it emptied. That file is all that keeps 0.3.0 from starting a second ledger there, and 0.3.0 looks nowhere else, so it cannot lie in `log`.

@@ -128,6 +128,33 @@ fn a_revision_is_applied_beside_a_full_disk() {
     site.apply(0);
 }
 
+#[test]
+#[ignore = "needs root"]
+fn a_member_that_restarts_on_a_full_disk_answers_readers_and_is_not_ready() {
+    unshare(CloneFlags::CLONE_NEWNS).unwrap();
+    run("mount", "--make-rprivate /");
+    let mut site = Site::write("http");
+    fs::create_dir_all(site.data(0)).unwrap();
+    run("mount", &format!("-t tmpfs -o size=8m,mode=700 small {}", site.data(0).display()));
+    site.start(&TRIO);
+    let past = site.alarm_after(&[]);
+    site.kill(&[0]);
+    let past = site.alarm_after(&past);
+    // Not even the last page of the history has room.
+    let slots = fs::File::options().write(true).open(site.data(0).join("log/slots")).unwrap();
+    slots.set_len(slots.metadata().unwrap().len().next_multiple_of(4096)).unwrap();
+    fs::write(site.data(0).join("filler"), vec![0; 8 << 20]).unwrap_err();
+    site.start(&[0]);
+    site.wait_until_reading(Status::Clear);
+    assert_eq!(site.metric(0, "disk_full"), Some(1.0));
+    assert!(site.get(0, "/readyz").is_none());
+
+    fs::remove_file(site.data(0).join("filler")).unwrap();
+    wait_for("its vote to count", || site.get(0, "/readyz").is_some());
+    site.kill(&[1]);
+    site.alarm_after(&past);
+}
+
 /// Stops all, and leaves s0 a ledger as 0.4.0 wrote it: its revision has no date.
 fn undate(site: &mut Site) {
     site.wipe(&[1, 2]);
@@ -249,15 +276,32 @@ fn a_collector_leaves_a_revision_that_a_restore_has_lost() {
 }
 
 #[test]
-#[should_panic(expected = "it runs the revision that it kept")]
-fn known_bug_a_collector_starts_on_an_unapplied_file_that_has_another_key() {
+fn a_collector_whose_later_file_has_another_key_runs_that_only_once_it_is_applied() {
     let mut network = Network::start("http");
     wait_until_parts_are_kept(&network);
-    network.site.edit(|file| file.collectors.iter_mut().for_each(|it| it.generations = Some(vec![0, 1])));
-    network.site.run("init . --update", 0);
+    network.site.revise(|file| file.collectors.iter_mut().for_each(|it| it.generations = Some(vec![1])));
     restart_collectors_alone_on_new_files(&mut network);
     wait_for("its start", || network.collector_log(0).contains("listening on"));
     assert!(network.collector_log(0).contains("revision 2 is in "), "it runs the revision that it kept");
+    network.site.start(&TRIO);
+    network.site.wait_until_reading(Status::Clear);
+
+    // The key that it kept counts for nothing from here on.
+    network.wait_for_collectors(&network.site.apply(0));
+    network.flood("203.0.113.9", 101..=106);
+}
+
+#[test]
+fn collectors_that_restart_on_the_new_addresses_of_all_servers_are_heard_before_apply() {
+    let mut network = Network::start("http");
+    wait_until_parts_are_kept(&network);
+    network.site.revise(|file| file.servers = TRIO.map(|k| server(k, "http")).into());
+    restart_collectors_alone_on_new_files(&mut network);
+    network.site.start(&TRIO);
+    network.site.wait_until_reading(Status::Clear);
+    network.flood("203.0.113.9", 101..=106);
+    network.wait_for_collectors(&network.site.apply(0));
+    network.calm();
 }
 
 #[test]

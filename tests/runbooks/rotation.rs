@@ -93,16 +93,42 @@ fn a_rotation_cannot_skip_its_overlap() {
 }
 
 #[test]
-fn a_server_with_the_file_of_a_rotation_that_was_called_off_takes_part_in_the_next() {
+fn a_rotation_after_one_that_was_called_off_has_new_secrets_and_takes_no_server_with_the_old() {
     let (mut site, past) = Site::with_history();
+    let path = site.path("server-s2.toml");
+    let next_secret = || read_toml::<ServerFile>(&path).unwrap().next.unwrap().fleet_secret;
     site.run("rotate start .", 0);
-    let stale = fs::read(site.path("server-s2.toml")).unwrap();
+    let (stale, leaked) = (fs::read(&path).unwrap(), next_secret());
+    site.start(&[2]);
+    site.wait_until_reading(Status::Clear);
     site.revise(|file| file.secret_generations = vec![0]);
+    site.apply(0);
     site.run("rotate start .", 0);
-    fs::write(site.path("server-s2.toml"), stale).unwrap();
+    assert!(next_secret() != leaked);
+
+    let fresh = fs::read(&path).unwrap();
+    fs::write(&path, stale).unwrap();
+    assert!(site.apply(2).contains("s2: its file has generation 1 of the secrets from another rotation"));
+    fs::write(&path, fresh).unwrap();
     site.apply(0);
     site.start(&[2]);
     site.alarm_after(&past);
+}
+
+#[test]
+fn a_copy_of_the_folder_that_drew_other_secrets_applies_nothing() {
+    let (site, _) = Site::with_history();
+    fs::create_dir(site.path("copy")).unwrap();
+    for name in ["cluster.toml", "secrets.toml"] {
+        fs::copy(site.path(name), site.path("copy").join(name)).unwrap();
+    }
+    [".", "copy"].iter().for_each(|dir| _ = site.run(&format!("rotate start {dir}"), 0));
+    assert!(site.run("apply copy --config admin.toml", 2).contains("from another rotation"));
+    site.apply(0);
+    site.run("rotate finish copy", 0);
+    assert!(site.run("apply copy --config admin.toml", 2).contains("from another rotation"));
+    fs::copy(site.path("cluster.toml"), site.path("copy/cluster.toml")).unwrap();
+    assert!(site.run("init copy --update", 2).contains("from another rotation"));
 }
 
 pub struct Company(CertifiedIssuer<'static, KeyPair>);
@@ -189,6 +215,30 @@ fn a_running_cluster_moves_to_a_companys_authority_and_renews_its_certificates()
     site.wait_until_logged(0, "no link to s2");
     assert_eq!(site.metric(0, r#"link_up{peer="s2"}"#), Some(0.0));
     site.kill(&[2]);
+    site.alarm_after(&past);
+}
+
+#[test]
+fn under_a_companys_authority_a_dead_member_is_replaced_on_another_host() {
+    let mut site = Site::write("https");
+    let (company, host) = (Company::new(&site), private_address().ip().to_string());
+    site.run("init . --update --ca company.pem", 0);
+    site.trust_admin_file();
+    TRIO.iter().for_each(|&k| company.issue(&site, k, &[&host], 365));
+    site.start(&TRIO);
+    let past = site.alarm_after(&[]);
+
+    site.wipe(&[2]);
+    let other = host.replacen("127.1", "127.", 1);
+    site.revise(|file| {
+        let moved = &mut file.servers[2];
+        moved.peer = moved.peer.to_string().replace(&host, &other).parse().unwrap();
+        moved.api = moved.api.as_str().replace(&host, &other).parse().unwrap();
+    });
+    company.issue(&site, 2, &[&other], 365);
+    site.start(&[2]);
+    site.apply(0);
+    site.kill(&[0]);
     site.alarm_after(&past);
 }
 

@@ -215,8 +215,7 @@ fn a_cell_is_not_left_with_only_a_dead_judge() {
 }
 
 #[test]
-#[should_panic(expected = "the comment stays")]
-fn known_bug_a_command_that_changes_the_cluster_file_drops_its_comments() {
+fn a_command_that_changes_the_cluster_file_keeps_its_comments() {
     let site = Site::write("http");
     let read = || fs::read_to_string(site.path("cluster.toml")).unwrap();
     fs::write(site.path("cluster.toml"), format!("# Ask Alice first.\n{}", read())).unwrap();

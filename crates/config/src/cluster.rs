@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use url::Url;
 
-use crate::{Address, Dscp, TokenEntry, VantageIds, Version, prefixes, tokens};
+use crate::{Address, Dscp, SecretMark, TokenEntry, VantageIds, Version, prefixes, tokens};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -38,6 +38,8 @@ pub struct ClusterFile {
     /// Which generations of the fleet secret and of the cluster's own authority count: two during a rotation.
     #[serde(default = "first_generation", skip_serializing_if = "is_first_generation")]
     pub secret_generations: Vec<u32>,
+    /// Tells the secrets of the last rotation from any others that were drawn under their number.
+    pub secret_mark: Option<SecretMark>,
     /// PEM text of the company's authorities, if those issue the servers' certificates.
     pub ca: Option<String>,
     #[serde(rename = "server")]
@@ -202,6 +204,7 @@ impl ClusterFile {
             max_liars: None,
             tunnel_ends: Vec::new(),
             secret_generations: first_generation(),
+            secret_mark: None,
             ca: None,
             servers,
             tokens: Vec::new(),

@@ -4,8 +4,9 @@
 //! The revision says which count, so that all servers change at once. A generation is trusted from the moment
 //! that a server has it, and shown to peers only once a revision names it, so no two servers lose each other.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use floodwatch_model::keys::FleetSecret;
+use serde::{Deserialize, Serialize};
 
 use crate::{CertificateFiles, ClusterFile, Identity, PeerTls, ServerFile};
 
@@ -16,7 +17,43 @@ pub struct Certificates {
     api: Option<Identity>,
 }
 
+/// A generation's number, and a one-way function of its fleet secret.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SecretMark(String);
+
+impl SecretMark {
+    pub fn of(generation: u32, secret: &FleetSecret) -> Self {
+        let hash = blake3::derive_key("floodwatch secret mark v1", &secret.0);
+        Self(format!("{generation}:{}", hex::encode(&hash[..8])))
+    }
+}
+
+impl ClusterFile {
+    /// Whether it names another secret as that generation. The mark of a rotation that was called off names none
+    /// that counts.
+    pub fn disowns(&self, generation: u32, secret: &FleetSecret) -> bool {
+        self.secret_mark.as_ref().is_some_and(|mark| {
+            mark.0.starts_with(&format!("{generation}:")) && *mark != SecretMark::of(generation, secret)
+        })
+    }
+}
+
 impl ServerFile {
+    /// Not for a server's own `cluster.toml`, which may be that of a rotation that was called off.
+    pub(crate) fn check_secrets(&self, cluster: &ClusterFile) -> Result<()> {
+        let newest = cluster.newest_generation();
+        ensure!(
+            !self
+                .generations(cluster)
+                .any(|(number, secret, _)| number == newest && cluster.disowns(number, secret)),
+            "its file has generation {newest} of the secrets from another rotation: give it the server-{}.toml that \
+             goes with revision {}",
+            self.name,
+            cluster.revision
+        );
+        Ok(())
+    }
+
     /// Oldest first, without those that the revision has retired.
     fn generations(
         &self,

@@ -18,6 +18,10 @@ impl VantageIds {
         self.0.iter().cloned().flatten().map(VantageId)
     }
 
+    pub fn contains(&self, vantage: VantageId) -> bool {
+        self.0.iter().any(|range| range.contains(&vantage.0))
+    }
+
     /// Counts without listing, so that an enormous range is refused quickly.
     pub fn count(&self) -> u64 {
         self.0.iter().map(|range| u64::from(range.end() - range.start()) + 1).sum()

@@ -25,6 +25,7 @@ pub use certificates::{CertificateFiles, Identity, NextSecrets, PeerTls, peer_tl
 pub use client::ClientFile;
 pub use cluster::{CellEntry, ClusterFile, CollectorEntry, KeyEntry, RouterEntry, ServerEntry};
 pub use collector::{CollectorCell, CollectorFile};
+pub use credentials::SecretMark;
 pub use dscp::Dscp;
 pub use durable::{Draft, folder_of, make_private_folder, replace, replace_durably};
 pub use files::{Version, parse_toml, read_text, read_toml, write_toml};

@@ -81,6 +81,9 @@ pub struct ServerConfig {
     pub listen: Listen,
     /// Every other server.
     pub peers: BTreeMap<ServerName, Address>,
+    /// Where an operator is moving servers to. A company's certificate names the host, and a moved member must
+    /// vote before its move is recorded.
+    pub moving: BTreeMap<ServerName, Address>,
     pub peer_tls: Option<PeerTls>,
     pub api_tls: Option<Identity>,
     /// Without one, reading needs no token.
@@ -106,12 +109,14 @@ impl ServerConfig {
     /// What `load` would refuse in one server's file, without reading and placing the cluster again.
     pub fn check(path: &Path, cluster: &ClusterFile) -> Result<()> {
         let file = ServerFile::load(path)?;
-        let check = || file.check_peers(cluster).and_then(|()| file.endpoints(cluster));
+        let check =
+            || file.check_peers(cluster).and(file.check_secrets(cluster)).and(file.endpoints(cluster));
         check().map(drop).with_context(|| format!("in {}", path.display()))
     }
 
     /// The same server in another revision. It reads no file, and keeps `data_dir`, which a command line may have set.
     pub fn with_cluster(&self, cluster: ClusterFile, topology: Topology) -> Result<Self> {
+        self.file.check_secrets(&cluster)?;
         Ok(Self {
             data_dir: self.data_dir.clone(),
             ..Self::new(&self.path, self.certificates.clone(), self.file.clone(), cluster, topology)?
@@ -166,6 +171,7 @@ impl ServerConfig {
             former_secret,
             listen,
             peers,
+            moving: BTreeMap::new(),
             peer_tls,
             api_tls,
             read_token: file.read_token.clone(),

@@ -14,7 +14,8 @@ use floodwatch_config::{Address, read_text, replace_durably};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::net::TcpStream;
+use socket2::SockRef;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 use tracing::{info, warn};
@@ -82,14 +83,24 @@ pub fn known(address: &Address) -> Vec<SocketAddr> {
 
 /// Connects to whichever of its addresses answers first. The caller sets the time limit.
 pub async fn connect(address: &Address) -> io::Result<TcpStream> {
-    race(lookup(address).await?).await
+    connect_in_segments(address, None).await
 }
 
-async fn race(addresses: Vec<SocketAddr>) -> io::Result<TcpStream> {
+/// The same, and neither end sends a TCP segment of over `most` bytes.
+pub async fn connect_in_segments(address: &Address, most: Option<u32>) -> io::Result<TcpStream> {
+    race(lookup(address).await?, most).await
+}
+
+async fn race(addresses: Vec<SocketAddr>, segment: Option<u32>) -> io::Result<TcpStream> {
+    let attempt = |address: SocketAddr| async move {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        segment.map(|bytes| SockRef::from(&socket).set_tcp_mss(bytes)).transpose()?;
+        socket.connect(address).await
+    };
     let (mut untried, mut attempts) = (addresses.into_iter(), FuturesUnordered::new());
     let mut failure = io::ErrorKind::AddrNotAvailable.into();
     loop {
-        attempts.extend(untried.next().map(TcpStream::connect));
+        attempts.extend(untried.next().map(attempt));
         match timeout(HEAD_START, attempts.next()).await {
             Ok(Some(Ok(stream))) => return Ok(stream),
             Ok(Some(Err(error))) => failure = error,
@@ -249,7 +260,7 @@ mod tests {
         let deaf = tokio::net::TcpSocket::new_v4().unwrap();
         deaf.bind("127.0.0.1:0".parse().unwrap()).unwrap();
         let (open, closed) = (listener.local_addr().unwrap(), deaf.local_addr().unwrap());
-        assert_eq!(race(vec![closed, open]).await.unwrap().peer_addr().unwrap(), open);
-        assert_eq!(race(vec![closed]).await.unwrap_err().kind(), io::ErrorKind::ConnectionRefused);
+        assert_eq!(race(vec![closed, open], None).await.unwrap().peer_addr().unwrap(), open);
+        assert_eq!(race(vec![closed], None).await.unwrap_err().kind(), io::ErrorKind::ConnectionRefused);
     }
 }

@@ -17,6 +17,7 @@ use ipnet::IpNet;
 use serde::Deserialize;
 
 use crate::authority::Authority;
+use crate::comments::with_comments_of;
 use crate::judges;
 use crate::secrets::{Generation, Secrets};
 
@@ -57,7 +58,12 @@ impl Deployment {
     fn new(dir: &Path, cluster: ClusterFile, secrets: Secrets) -> Result<Self> {
         let (topology, tunnel_ends) = (cluster.topology()?, cluster.all_tunnel_ends());
         for &number in &cluster.secret_generations {
-            let has_authority = secrets.generation(number)?.authority.is_some() || cluster.ca.is_some();
+            let Generation { fleet_secret, authority } = secrets.generation(number)?;
+            ensure!(
+                !cluster.disowns(number, fleet_secret),
+                "{SECRETS} has generation {number} from another rotation: take both files from one folder"
+            );
+            let has_authority = authority.is_some() || cluster.ca.is_some();
             ensure!(
                 has_authority,
                 "there is no ca here, and no [authority] in {SECRETS}: give one with --ca"
@@ -140,7 +146,7 @@ impl Deployment {
             note_in_force(dir, in_force)?;
         }
         if *cluster != (ClusterFile { revision: cluster.revision, ..edited }) {
-            replace_durably(&path, text.as_bytes())?;
+            replace_durably(&path, with_comments_of(&read_text(&path)?, &text)?.as_bytes())?;
         } else {
             replace_durably(&path, with_revision(read_text(&path)?, cluster.revision)?.as_bytes())?;
         }

@@ -72,12 +72,14 @@ fn up_to(most: usize) -> clap::builder::RangedI64ValueParser<u32> {
 
 pub fn run(args: &Args) -> Result<()> {
     let routers = args.roster.as_deref().map(|path| import(path, roster::import)).transpose()?;
-    let prefixes = args.prefixes.as_deref().map(|path| import(path, prefixes::import)).transpose()?;
     let ca = args.ca.as_deref().map(read_authorities).transpose()?;
     let change = |cluster: &mut ClusterFile, in_force: &ClusterFile| {
         cluster.ca = ca.or(cluster.ca.take());
         routers.iter().for_each(|routers| roster::correct(cluster, in_force, routers));
-        cluster.prefixes = prefixes.map_or(cluster.prefixes.clone(), Arc::new);
+        if let Some(path) = &args.prefixes {
+            let is_router = |vantage| cluster.cells.iter().any(|cell| cell.vantages.contains(vantage));
+            cluster.prefixes = Arc::new(import(path, |text| prefixes::import(text, is_router))?);
+        }
         cluster.tolerated_liars = args.tolerated_liars.unwrap_or(cluster.tolerated_liars);
         cluster.max_liars = args.max_liars.or(cluster.max_liars);
         Ok(())
@@ -145,9 +147,7 @@ fn read_authorities(path: &Path) -> Result<String> {
     Ok(text)
 }
 
-type Importer<T> = fn(&str) -> Result<(T, Vec<String>)>;
-
-pub(crate) fn import<T>(path: &Path, read: Importer<T>) -> Result<T> {
+pub(crate) fn import<T>(path: &Path, read: impl Fn(&str) -> Result<(T, Vec<String>)>) -> Result<T> {
     let (imported, ignored) = read(&read_text(path)?).with_context(|| format!("in {}", path.display()))?;
     if !ignored.is_empty() {
         let ignored = list(ignored.iter().map(|name| format!("{name:?}")));

@@ -8,6 +8,7 @@ mod bounds;
 mod changes;
 mod check;
 pub mod cli;
+mod comments;
 mod deployment;
 mod guards;
 mod init;

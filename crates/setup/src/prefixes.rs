@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use anyhow::{Context, Error, Result, bail, ensure};
 use floodwatch_config::VantageIds;
 use floodwatch_model::groups::{Limits, Listing, PrefixList};
-use floodwatch_model::names::check_label;
+use floodwatch_model::names::{VantageId, check_label};
 use ipnet::IpNet;
 
 use crate::table::{self, Column, Row, is_digits, optional, whole};
@@ -38,8 +38,9 @@ const COLUMNS: [Column; 8] = [
 ];
 
 /// The list, and the columns that were not read. What one row of a prefix leaves empty, another may give.
-pub(crate) fn import(text: &str) -> Result<(PrefixList, Vec<String>)> {
-    let table = table::read(text, &COLUMNS, |field| net(field.trim()).is_ok())?;
+pub(crate) fn import(text: &str, is_router: impl Fn(VantageId) -> bool) -> Result<(PrefixList, Vec<String>)> {
+    let is_router = |field: &str| field.parse().is_ok_and(|number| is_router(VantageId(number)));
+    let table = table::read(text, &COLUMNS, |field| net(field.trim()).is_ok(), &is_router)?;
     let mut listings = HashMap::<_, (usize, Listing)>::new();
     for Row { line, fields } in &table.rows {
         let row = listing(fields).with_context(|| format!("line {line}"))?;
@@ -140,6 +141,10 @@ fn rate(field: &str) -> Result<u64> {
 mod tests {
     use super::*;
 
+    fn import(text: &str) -> Result<(PrefixList, Vec<String>)> {
+        super::import(text, |vantage| matches!(vantage.0, 1..=9 | 1001..=1009))
+    }
+
     #[test]
     fn rows_of_one_prefix_are_its_guards_and_prefixes_share_a_guard() {
         let text = "Prefix;Customer;Vantages;Ceiling (bps);floor_pps;exempt\n\
@@ -169,6 +174,8 @@ mod tests {
         assert_eq!(import(typed).unwrap(), import(clean).unwrap());
         import("prefix,customer,exempt\n10.0.0.0/8,a,no,\n11.0.0.0/8,b,no,\n")
             .expect("each row ends in a comma");
+        import("prefix,vantages,floor_pps\n10.0.0.0/8,1001,2000\n11.0.0.0/8,1001,1.002k\n")
+            .expect("no routers");
         import("prefix,ceiling_pps,ticket\n10.0.0.0/8,400000,471\n").expect("no comma follows six digits");
         import("prefix,vantages,ceiling_bps,exempt\n10.0.0.0/8,3,4G\n11.0.0.0/8,3,4000000,\n").unwrap();
     }
@@ -207,6 +214,8 @@ mod tests {
             ("prefix,vantages,#note\n10.0.0.0/8,101-102,104\n", "line 2: a number may be split"),
             ("prefix,vantages,#note\n10.0.0.0/8,101,103-104\n", "line 2: a number may be split"),
             ("prefix,vantages,ceiling_bps,exempt\n10.0.0.0/8,1001,1002\n", "line 2: a number may be split"),
+            ("prefix,vantages,ceiling_bps\n10.0.0.0/8,1001,1002\n", "line 2: a number may be split"),
+            ("prefix,vantages,floor_pps,exempt\n10.0.0.0/8,1,2,\n", "line 2: a number may be split"),
             ("prefix,vantages,ceiling_bps\n10.0.0.0/8,101,102\n", "line 2: a number may be split"),
             ("prefix,ceiling_bps,#note\n10.0.0.0/8,1,5 G\n", "line 2: a number may be split"),
             ("prefix,ceiling_pps,customer\n10.0.0.0/8,400,000\n", "line 2: a number may be split"),

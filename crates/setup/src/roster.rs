@@ -43,7 +43,7 @@ pub struct Router {
 
 /// The routers, and the columns that were not read. A row with no cell joins one named after its region.
 pub(crate) fn import(text: &str) -> Result<(Vec<Router>, Vec<String>)> {
-    let table = table::read(text, &COLUMNS, |field| vantage(field.trim()).is_ok())?;
+    let table = table::read(text, &COLUMNS, |field| vantage(field.trim()).is_ok(), &|_| false)?;
     let (mut routers, mut line_of, mut homes) = (Vec::new(), HashMap::new(), HashMap::new());
     for Row { line, fields } in &table.rows {
         let router = Router::read(fields).with_context(|| format!("line {line}"))?;

@@ -46,7 +46,7 @@ pub fn run(command: Command) -> Result<()> {
             "the end of the last rotation is not in force: run `floodwatch apply` first"
         );
         let mut secrets: Secrets = read_toml(&dir.join(SECRETS))?;
-        secrets.add_generation(cluster)?;
+        cluster.secret_mark = Some(secrets.add_generation(cluster)?);
         cluster.secret_generations.push(newest + 1);
         replace_durably(&dir.join(SECRETS), toml::to_string(&secrets)?.as_bytes())
     });

@@ -1,7 +1,7 @@
 //! `secrets.toml`, from which every key, token and certificate is issued.
 
 use anyhow::{Context, Result};
-use floodwatch_config::{ClusterFile, Secret, Version};
+use floodwatch_config::{ClusterFile, Secret, SecretMark, Version};
 use floodwatch_model::keys::FleetSecret;
 use serde::{Deserialize, Serialize};
 
@@ -63,19 +63,16 @@ impl Secrets {
         found.with_context(|| format!("secret_generations names {number}, which secrets.toml does not hold"))
     }
 
-    /// Makes the generation after the cluster's newest, and forgets those before that.
-    pub fn add_generation(&mut self, cluster: &ClusterFile) -> Result<()> {
+    /// Makes the generation after the cluster's newest, and forgets those before that. It takes the place of one
+    /// that was called off, which may have leaked.
+    pub fn add_generation(&mut self, cluster: &ClusterFile) -> Result<SecretMark> {
         let number = cluster.newest_generation();
-        // Of a rotation that was called off. Servers may have it, and only its number tells one from another.
-        if self.generation(number + 1).is_ok() {
-            return Ok(());
-        }
         let Generation { fleet_secret, authority } = self.generation(number)?;
         (self.generation, self.fleet_secret, self.authority) =
             (number, fleet_secret.clone(), authority.cloned());
         let authority =
             self.authority.as_ref().map(|_| Authority::new(&cluster.name, number + 1)).transpose()?;
-        self.next = Some(Next { fleet_secret: FleetSecret(rand::random()), authority });
-        Ok(())
+        let next = self.next.insert(Next { fleet_secret: FleetSecret(rand::random()), authority });
+        Ok(SecretMark::of(number + 1, &next.fleet_secret))
     }
 }

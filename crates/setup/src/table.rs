@@ -32,8 +32,13 @@ pub struct Table<const N: usize> {
     pub ignored: Vec<String>,
 }
 
-/// The first of `columns` is a row's key, which `is_key` recognises.
-pub fn read<const N: usize>(text: &str, columns: &[Column; N], is_key: fn(&str) -> bool) -> Result<Table<N>> {
+/// The first of `columns` is a row's key, which `is_key` recognises. A field that `is_router` may be the rest of a guard.
+pub fn read<const N: usize>(
+    text: &str,
+    columns: &[Column; N],
+    is_key: fn(&str) -> bool,
+    is_router: &dyn Fn(&str) -> bool,
+) -> Result<Table<N>> {
     let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n");
     let required = || columns.iter().filter(|column| column.is_required).map(|column| column.name);
     for delimiter in DELIMITERS {
@@ -48,7 +53,7 @@ pub fn read<const N: usize>(text: &str, columns: &[Column; N], is_key: fn(&str) 
                 if let Some((row, _)) = above.iter().find(|(_, it)| header.is_row(it, columns, is_key)) {
                     bail!("line {row}: this row stands above the header: move line {line} to the top");
                 }
-                return header.read(&text, line, records, delimiter as char, is_key);
+                return header.read(&text, line, records, delimiter as char, is_key, is_router);
             }
             above.push((line, record));
         }
@@ -145,14 +150,21 @@ impl<const N: usize> Header<N> {
     }
 
     /// A row may leave off its last fields, so the second half of a number can pass for the next one.
-    fn spills(&self, column: usize, record: &StringRecord, all_are_as_long: bool) -> bool {
+    fn spills(
+        &self,
+        column: usize,
+        record: &StringRecord,
+        all_are_as_long: bool,
+        is_router: &dyn Fn(&str) -> bool,
+    ) -> bool {
         let Some(place) = self.places[column] else { return false };
         let [whole, rest] = [place, place + 1].map(|place| record.get(place).unwrap_or_default());
         let is_read = self.places.contains(&Some(place + 1));
         match self.joins[column] {
             Some(joins) => {
                 let is_thousands = rest.len() == 3 && is_digits(rest);
-                joins(whole, rest) && (!is_read || record.len() < self.width || is_thousands)
+                joins(whole, rest)
+                    && (!is_read || record.len() < self.width || is_thousands || is_router(rest))
             }
             None => !is_read && !all_are_as_long && is_digits(whole) && is_digits(rest),
         }
@@ -165,6 +177,7 @@ impl<const N: usize> Header<N> {
         records: impl Iterator<Item = (usize, StringRecord)>,
         delimiter: char,
         is_key: fn(&str) -> bool,
+        is_router: &dyn Fn(&str) -> bool,
     ) -> Result<Table<N>> {
         const UNCLOSED: &str =
             "a quote is not closed, so it takes in the lines below: close it, or remove it";
@@ -190,9 +203,10 @@ impl<const N: usize> Header<N> {
                 "line {line}: it has more fields than the header: put quotes around a field that holds {delimiter:?}"
             );
             ensure!(
-                delimiter != ',' || !(0..N).any(|column| self.spills(column, &record, all_are_as_long)),
+                delimiter != ','
+                    || !(0..N).any(|column| self.spills(column, &record, all_are_as_long, is_router)),
                 "line {line}: a number may be split at its comma: write it without one. If those are two fields, \
-                 give every row all its fields, write a rate of 500 as 0.5k, and put unread columns first"
+                 give every row all its fields, write a small rate as 0.5k or 2k, and put unread columns first"
             );
             let field =
                 |place: Option<usize>| place.and_then(|place| record.get(place)).unwrap_or_default().into();

@@ -41,6 +41,9 @@ pub(super) struct Follower {
     uplinks: Vec<(Arc<Uplink>, AbortHandle)>,
     /// Earlier judges. If a revision names only judges that are out of reach, the next is learned from these.
     former: Vec<Address>,
+    /// The sender's own file, while that is later than what runs and has another key. Servers take one key or the
+    /// other, by whether the file has been applied.
+    rival: Option<Arc<Plan>>,
     /// The text of the list in use, once it has been needed.
     prefixes: Option<Arc<str>>,
     /// The part that runs, and since when. None until a server has vouched for the sender's file, or replaced it.
@@ -51,14 +54,14 @@ pub(super) struct Follower {
 }
 
 impl Follower {
-    /// `part` is what it starts on in place of its file, and `issued` are the judges in that file.
+    /// `part` is what it starts on in place of its file, which is `issued`.
     pub(super) fn new(
         shared: Arc<Shared>,
         local: Local,
         kept: Kept,
         part: Option<Arc<str>>,
         threads: usize,
-        issued: Vec<Address>,
+        issued: Arc<Plan>,
     ) -> Self {
         let fetched = watch::Sender::default();
         tokio::spawn(save(kept, fetched.subscribe()));
@@ -68,7 +71,8 @@ impl Follower {
             threads,
             fetched,
             uplinks: Vec::new(),
-            former: issued,
+            former: issued.cells.iter().flat_map(|cell| &cell.judges).cloned().collect(),
+            rival: Some(issued),
             prefixes: None,
             running: part.map(|part| (part, Instant::now())),
             taken: None,
@@ -81,13 +85,18 @@ impl Follower {
         self.maintain(&first);
         let mut silent = 0;
         for turn in usize::from(rand::random::<u16>()).. {
+            self.try_rival_key().await;
             let (plan, period) = {
                 let revision = self.shared.revision.read();
                 (revision.plan.clone(), revision.note_period().max(LEAST_PERIOD))
             };
             let pace = sleep(period);
             let is_stranded = silent > self.uplinks.len() && turn % 2 == 0;
-            let server = if is_stranded { self.other_server(&plan).await } else { self.judge(turn) };
+            let server = if is_stranded {
+                any_of(self.former.iter().chain(&plan.other_servers)).await
+            } else {
+                self.judge(turn)
+            };
             let may_go_back = self.running.as_ref().is_none_or(|(_, since)| since.elapsed() > OVERLAP);
             if let Some(server) = server
                 && let Ok(fetcher) = Fetcher::new(server, &plan)
@@ -111,17 +120,26 @@ impl Follower {
         Ok(())
     }
 
+    async fn try_rival_key(&mut self) {
+        let running = self.shared.revision.read().plan.clone();
+        self.rival.take_if(|rival| rival.revision <= running.revision || rival.has_the_key_of(&running));
+        if let Some(rival) = self.rival.clone()
+            && let Some(server) = any_of(rival.servers()).await
+            && let Ok(fetcher) = Fetcher::new(server, &rival)
+            && let Ok(Some(offer)) = fetcher.offer(running.revision).await
+            && self.taken != Some(offer)
+            && let Err(why) = self.take(&fetcher, offer).await
+        {
+            warn!("cannot take revision {} from {server}: {why:#}", offer.revision);
+        }
+    }
+
     /// Of those that send notes, if any do: a dead one would cost each turn its whole patience.
     fn judge(&self, turn: usize) -> Option<SocketAddr> {
         let all = self.uplinks.iter().map(|(uplink, _)| uplink);
         let is_any_up = all.clone().any(|uplink| uplink.is_up());
         let asked: Vec<_> = all.filter(|uplink| uplink.is_up() || !is_any_up).collect();
         asked.get(if is_any_up { turn } else { turn / 2 } % asked.len().max(1))?.address()
-    }
-
-    async fn other_server(&self, plan: &Plan) -> Option<SocketAddr> {
-        let server = self.former.iter().chain(&plan.other_servers).choose(&mut rand::rng())?;
-        timeout(ROUTE_WAIT, dns::lookup(server)).await.ok()?.ok()?.choose(&mut rand::rng()).copied()
     }
 
     async fn take(&mut self, fetcher: &Fetcher<'_>, offer: Offer) -> Result<()> {
@@ -200,6 +218,11 @@ impl Follower {
             }
         }
     }
+}
+
+async fn any_of(servers: impl Iterator<Item = &Address>) -> Option<SocketAddr> {
+    let server = servers.choose(&mut rand::rng())?;
+    timeout(ROUTE_WAIT, dns::lookup(server)).await.ok()?.ok()?.choose(&mut rand::rng()).copied()
 }
 
 fn warn_of_restart(old: &Plan, new: &Plan) {

@@ -52,12 +52,11 @@ const MOST_THREADS: usize = 8;
 pub(crate) fn run(config: &Path, local: Local) -> Result<()> {
     let mut signals = Signals::listen()?;
     let plan = |text: String| local.role.plan(&text).with_context(|| format!("in {}", config.display()));
-    let issued = read_text(config).and_then(plan).map_err(bad_configuration)?;
-    let (kept, judges) =
-        (Kept::new(&local.state, &issued), issued.cells.iter().flat_map(|it| it.judges.clone()).collect());
+    let issued = Arc::new(read_text(config).and_then(plan).map_err(bad_configuration)?);
+    let kept = Kept::new(&local.state, &issued);
     let (own_source, own_metrics) = (issued.source.clone(), issued.metrics);
     let (plan, part) = kept.load(&local, &issued).unzip();
-    let plan = Arc::new(plan.unwrap_or(issued));
+    let plan = plan.map_or_else(|| issued.clone(), Arc::new);
     // A collector may be given more routers later. A thread that is not needed sleeps. There is a lane for each
     // that there could be, since a collector on one core needs the most room for a backlog.
     let most = if matches!(local.role, Role::Collector { .. }) { MOST_THREADS } else { 1 };
@@ -78,7 +77,7 @@ pub(crate) fn run(config: &Path, local: Local) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let _inside = runtime.enter();
     let mut tasks = JoinSet::new();
-    tasks.spawn(Follower::new(shared.clone(), local, kept, part, threads, judges).run());
+    tasks.spawn(Follower::new(shared.clone(), local, kept, part, threads, issued).run());
     let own = shared.clone();
     tasks.spawn(async move {
         let listen = |address: &Option<_>| {

@@ -78,14 +78,41 @@ impl Role {
 }
 
 impl Plan {
-    /// Whether both have the same routers watch the same prefixes. How they reach the servers may differ.
+    /// Whether both have the same routers watch the same prefixes, under one key. How they reach the servers may differ.
     pub(super) fn does_the_work_of(&self, other: &Self) -> bool {
         let is_same =
             |(a, b): (&CellPlan, &CellPlan)| (a.tag, a.roster, &a.routers) == (b.tag, b.roster, &b.routers);
         (self.revision, self.tolerance, self.cells.len())
             == (other.revision, other.tolerance, other.cells.len())
+            && self.has_the_key_of(other)
             && (&self.prefixes, &self.tunnel_ends) == (&other.prefixes, &other.tunnel_ends)
             && self.cells.iter().zip(&other.cells).all(is_same)
+    }
+
+    /// It tells keys apart, and gives none away.
+    pub(super) fn key_mark(&self) -> blake3::Hash {
+        self.key.derive("floodwatch kept part v1").into()
+    }
+
+    pub(super) fn has_the_key_of(&self, other: &Self) -> bool {
+        self.key_mark() == other.key_mark()
+    }
+
+    /// Every server that it knows.
+    pub(super) fn servers(&self) -> impl Iterator<Item = &Address> {
+        self.cells.iter().flat_map(|cell| &cell.judges).chain(&self.other_servers)
+    }
+
+    /// Takes from a later file what no revision that is fetched could move: where it listens, and the way to a cell's
+    /// judges if all of them have moved. That file may never be applied, so it reports to the old addresses too.
+    pub(super) fn take_addresses_of(&mut self, later: &Self) {
+        (self.source, self.metrics) = (later.source.clone(), later.metrics);
+        for cell in &mut self.cells {
+            if !later.servers().any(|server| cell.judges.contains(server)) {
+                let twin = later.cells.iter().find(|twin| twin.tag == cell.tag).or(later.cells.first());
+                cell.judges.extend(twin.into_iter().flat_map(|twin| &twin.judges).cloned());
+            }
+        }
     }
 
     fn collector(file: CollectorFile) -> Self {

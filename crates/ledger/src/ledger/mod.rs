@@ -140,6 +140,8 @@ pub struct Ledger {
     /// Starting members, the pass of any roll call, and their nonces, until their incarnations are synced here.
     joiners: BTreeMap<(ServerName, Option<u64>), u64>,
     reads: Reads,
+    /// A read has ended since the start, when this server was not joining.
+    has_joined: bool,
     catch_up: CatchUp,
     backfill: Backfill,
     now: Mono,
@@ -174,6 +176,7 @@ impl Ledger {
             clocks: Clocks::new(setup.nonce),
             joiners: BTreeMap::new(),
             reads: Reads::default(),
+            has_joined: false,
             catch_up: CatchUp::default(),
             backfill: Backfill::default(),
             now,
@@ -230,6 +233,11 @@ impl Ledger {
     /// Whether proposals have any effect here.
     pub fn is_voting(&self) -> bool {
         self.phase == Phase::Running && self.is_voter(&self.setup.me)
+    }
+
+    /// Whether it is a member whose vote has yet to count. Operators take a ready one for one that can stand in for another.
+    pub fn is_joining(&self) -> bool {
+        self.is_recovering() || !self.has_joined && self.is_wanted() && !self.is_voting()
     }
 
     /// Who is kept informed, besides the members.

@@ -30,6 +30,10 @@ impl Ledger {
         self.needed().chain(&self.setup.servers).filter(|server| **server != self.setup.me).cloned().collect()
     }
 
+    pub(super) fn is_stalled(&self) -> bool {
+        self.writing.as_ref().is_some_and(|(_, ticks)| *ticks > STALLED_TICKS)
+    }
+
     pub(super) fn beat(&self) -> Beat {
         let voting = self.is_voting();
         let offers_needed = self.synced.members.as_ref().and_then(|members| {
@@ -38,11 +42,10 @@ impl Ledger {
             }
             self.synced.joined.then(|| members.overlap() as u8)
         });
-        let is_stalled = self.writing.as_ref().is_some_and(|(_, ticks)| *ticks > STALLED_TICKS);
         Beat {
             head: self.meta.tip.head,
             synced: self.synced.tip.head.number,
-            fit: self.phase == Phase::Running && !is_stalled,
+            fit: self.phase == Phase::Running && !self.is_stalled(),
             voting,
             offers_needed,
             blank: self

@@ -166,9 +166,8 @@ impl Ledger {
     }
 
     fn serve_reads(&mut self) {
-        // Operators take a ready member for one that can stand in for another, so its vote must count first.
-        let is_joining = !self.reads.any_done() && self.is_wanted() && !self.is_voting();
-        if self.is_recovering() || is_joining || self.head() != self.meta.tip.head {
+        // A start ends with a write. While that cannot be had, the member reads as a learner does.
+        if self.is_joining() && !self.is_stalled() || self.head() != self.meta.tip.head {
             return;
         }
         let head = self.head().number;
@@ -179,6 +178,7 @@ impl Ledger {
             voters.iter().for_each(|voter| self.send(voter, Body::Read { nonce, id, head }));
         }
         let done = self.meta.members.as_ref().and_then(|members| self.reads.take_done(members, head));
+        self.has_joined |= done.is_some() && !self.is_joining();
         self.actions.extend(done.map(Action::ReadDone));
     }
 

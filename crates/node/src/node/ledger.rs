@@ -143,11 +143,11 @@ impl Node {
         let jury = if self.bug == Some(crate::Bug::LoneEnd) { Jury { needed: 0, ..jury } } else { jury };
 
         let revision = self.wanted_revision.iter().filter(|wanted| self.is_owed(wanted)).cloned();
-        let is_behind = self.is_behind(now.mono, self.topology.revision());
+        let is_current = self.lacked_revision(now.mono).is_none();
         let verdict = |(name, region): (&RegionName, &crate::region::Region)| {
             region.next_verdict(self.state.region(name), time, &jury)
         };
-        let verdicts = self.regions.iter().filter(|_| !is_behind).filter_map(verdict).map(Entry::Verdict);
+        let verdicts = self.regions.iter().filter(|_| is_current).filter_map(verdict).map(Entry::Verdict);
         // The regions that do not fit have the next slot to themselves, since the others must wait a tick.
         let (mut entries, mut begins, mut room) = (Vec::new(), 0, MAX_BATCH);
         let owed =

@@ -110,11 +110,10 @@ impl Node {
         self.peers.insert(from.clone(), (now.mono, page.is_ready));
         let time = self.time(now);
         let source = Source { said: page.said, schedule: page.schedule };
-        // A judge with another roster may be calm for want of the routers that it does not know.
+        // A judge with another roster may be calm for want of the routers that it does not know, or believe routers
+        // and keys that the revision in force does not.
         let is_current = self.is_current(now.mono, page.revision, page.is_ready);
-        let is_behind = self.is_behind(now.mono, page.revision);
-        let items = page.items.iter().filter(|item| is_current || !item.is_calm());
-        let items = items.filter(|item| !(is_behind && item.is_flood()));
+        let items = page.items.iter().filter(|item| is_current || !(item.is_calm() || item.is_flood()));
         items.for_each(|item| self.take(time, from, source, item));
     }
 

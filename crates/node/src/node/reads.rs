@@ -43,8 +43,13 @@ impl Node {
     }
 
     /// And whether it runs the revision that the ledger names.
-    pub fn is_ready(&self, now: Now) -> bool {
+    fn may_answer(&self, now: Now) -> bool {
         self.is_confirmed(now) && self.lacked_revision(now.mono).is_none()
+    }
+
+    /// And, if it is a member, whether its vote has counted since its start.
+    pub fn is_ready(&self, now: Now) -> bool {
+        self.may_answer(now) && !self.log.is_joining()
     }
 
     /// Of one region, or of all. None until this server holds a ledger.
@@ -160,7 +165,7 @@ impl Node {
         let now_ms = if time.is_known() { time.latest } else { time.best };
         let ledger = self.log.members().map(|members| members.ledger);
         let statuses = Statuses { regions, now_ms, ledger: ledger.map(|id| id.to_string()) };
-        let is_confirmed = self.is_ready(now);
+        let is_confirmed = self.may_answer(now);
         self.publisher.feed(now.mono, statuses, ledger, is_confirmed, revision)
     }
 

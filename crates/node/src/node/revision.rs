@@ -3,11 +3,12 @@
 use std::cmp::Ordering;
 use std::time::Duration;
 
-use floodwatch_model::groups::Guard;
+use floodwatch_model::groups::{Guard, Limits};
 use floodwatch_model::names::{RegionName, ServerName};
-use floodwatch_model::time::{Mono, Now};
+use floodwatch_model::time::{Mono, Now, UnixMs};
 use floodwatch_model::topology::{Cell, Collector, Topology};
 use floodwatch_record::Revision;
+use ipnet::IpNet;
 
 use super::Node;
 use crate::action::Action;
@@ -75,26 +76,26 @@ impl Node {
         }
     }
 
-    /// Whether a judge of this revision may believe routers and keys that the one in force does not.
-    pub(super) fn is_behind(&self, now: Mono, running: u64) -> bool {
-        !self.is_current(now, running, true)
-    }
-
-    /// Drops the floods that began after a revision which this server missed, where `next` trusts less.
+    /// Drops the floods that were found by a revision which was not in force, where `next` might not have found them:
+    /// by one that this server ran for too long, or by a file that was never applied.
     pub(super) fn drop_distrusted(&mut self, now: Mono, next: &Topology) {
-        if next.revision() <= self.topology.revision() {
-            return;
-        }
-        let Some(superseded) = self.superseded else { return };
+        let since = match next.revision().cmp(&self.topology.revision()) {
+            Ordering::Greater => self.superseded.map(|at| at + REVISION_GRACE),
+            Ordering::Less => Some(UnixMs(0)),
+            Ordering::Equal => return,
+        };
         self.superseded.take_if(|_| self.state.revision().is_none_or(|it| it.number <= next.revision()));
-        if !self.is_behind(now, self.topology.revision()) {
-            return;
-        }
+        let Some(since) = since.filter(|_| self.lacked_revision(now).is_some()) else { return };
         self.outbox.forget_floods();
+        let is_unapplied = next.revision() < self.topology.revision();
         for (name, region) in &mut self.regions {
-            if trusts_less(next, &self.topology, name) {
-                region.retain(now, |episode| episode.begin.began < superseded + REVISION_GRACE);
-            }
+            let is_distrusted = trusts_less(next, &self.topology, name);
+            let is_listed_otherwise = |victim| listings(next, victim).ne(listings(&self.topology, victim));
+            region.retain(now, |episode| {
+                let is_doubtful =
+                    is_distrusted || is_unapplied && episode.begin.victim.is_some_and(is_listed_otherwise);
+                episode.begin.began < since || !is_doubtful
+            });
         }
     }
 
@@ -112,6 +113,14 @@ impl Node {
         self.log.set_members(revision.members.iter().cloned());
         self.actions.push_back(Action::Revision(revision));
     }
+}
+
+/// The listed prefixes around a victim, with what decides whether it is flooded.
+fn listings(topology: &Topology, victim: IpNet) -> impl Iterator<Item = (IpNet, Limits, Vec<&Guard>)> {
+    let list = topology.prefixes();
+    let place = |net| list.prefixes.binary_search_by_key(&net, |prefix| prefix.net).ok();
+    let around = std::iter::successors(Some(victim), IpNet::supernet).filter_map(place);
+    around.map(|place| &list.prefixes[place]).map(|it| (it.net, it.limits, list.guards_of(it).collect()))
 }
 
 /// Whether `next` tolerates more liars in the region, or lacks a key that could speak for it.

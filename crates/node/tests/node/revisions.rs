@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use floodwatch_model::groups::{Listing, PrefixList};
 use floodwatch_model::status::Status;
-use floodwatch_model::topology::Topology;
+use floodwatch_model::topology::{Parts, Topology};
 use floodwatch_record::Revision;
 
-use crate::cluster::{A, Cluster, ms, revised, story};
+use crate::cluster::{A, Cluster, NET, ms, revised, story};
 use crate::judge::{CELLS, east};
 
 fn log(cluster: &mut Cluster, number: u64) {
@@ -112,11 +113,7 @@ fn what_its_own_judge_found_calm_before_it_knew_of_a_revision_is_forgotten() {
 fn what_a_server_finds_after_a_revision_that_it_missed_counts_only_if_that_withdrew_no_trust() {
     for (key, is_found_before, expected) in [(0, false, true), (1, false, false), (1, true, true)] {
         let mut cluster = at_revision_1();
-        let next = revised(2, 3, &CELLS);
-        let mut cells = next.cells().to_vec();
-        cells[0].roster[0].keys = vec![key];
-        let next = Topology::new(next.cluster().clone(), 2, 0.25, next.servers().to_vec(), cells);
-        let next = Arc::new(next.unwrap());
+        let next = second(key, None);
         let take = |cluster: &mut Cluster, host: usize| {
             let now = cluster.now(host);
             cluster.hosts[host].node.set_topology(now, next.clone());
@@ -141,4 +138,63 @@ fn what_a_server_finds_after_a_revision_that_it_missed_counts_only_if_that_withd
         cluster.run(20_000);
         assert_eq!(!cluster.story().is_empty(), expected, "{key} {is_found_before}");
     }
+}
+
+/// Revision 2, with that key for the first router, and a list of that prefix alone.
+fn second(key: u16, listed: Option<&str>) -> Arc<Topology> {
+    let plain = revised(2, 3, &CELLS);
+    let mut cells = plain.cells().to_vec();
+    cells[0].roster[0].keys = vec![key];
+    let listing = listed.map(|net| Listing { net: net.parse().unwrap(), ..Listing::default() });
+    let parts = Parts {
+        cluster: plain.cluster().clone(),
+        revision: 2,
+        tolerance: plain.tolerance(),
+        servers: plain.servers().to_vec(),
+        cells,
+        collectors: Vec::new(),
+        prefixes: PrefixList::new(listing.into_iter().collect()).unwrap().into(),
+    };
+    Arc::new(parts.try_into().unwrap())
+}
+
+#[test]
+fn what_a_server_finds_by_an_unapplied_file_counts_only_if_the_revision_in_force_would_have_found_it() {
+    let files = [(0, None, true), (1, None, false), (0, Some(NET), false), (0, Some("10.0.0.0/8"), true)];
+    for (key, listed, expected) in files {
+        let mut cluster = at_revision_1();
+        cluster.cut_off(&[0]);
+        let now = cluster.now(0);
+        cluster.hosts[0].node.set_topology(now, second(key, listed));
+        cluster.run(1500);
+        cluster.flood(0, A, 100_000);
+        cluster.run(1000);
+        cluster.cut_off(&[]);
+        cluster.run(1500);
+        assert_eq!(cluster.story(), story(&[]), "it has yet to fetch the revision");
+        cluster.stop(0, A);
+        cluster.revise(&[0], 1, &CELLS);
+        cluster.run(20_000);
+        assert_eq!(!cluster.story().is_empty(), expected, "{key} {listed:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the real flood is recorded")]
+fn known_bug_a_real_flood_that_only_a_server_with_a_withdrawn_key_saw_is_lost() {
+    let mut cluster = at_revision_1();
+    let take = |cluster: &mut Cluster, host: usize| {
+        let now = cluster.now(host);
+        cluster.hosts[host].node.set_topology(now, second(1, None));
+    };
+    cluster.cut_off(&[0]);
+    log(&mut cluster, 2);
+    (1..4).for_each(|host| take(&mut cluster, host));
+    cluster.run(5000);
+    cluster.pulse(0, A, 500);
+    cluster.cut_off(&[]);
+    cluster.run(1500);
+    take(&mut cluster, 0);
+    cluster.run(20_000);
+    assert!(!cluster.story().is_empty(), "the real flood is recorded");
 }

@@ -23,11 +23,13 @@ use super::applied::Applied;
 use super::doorman::Doorman;
 use super::hello::{Conflict, Hello, Logged};
 use super::knock::knock;
-use super::wire::{SILENCE, STUCK, Wire, promptly};
+use super::wire::{SILENCE, STUCK, Silence, Wire, promptly};
 use crate::tls::{MutualTls, Stream};
 
 const REPEAT_COMPLAINT: Duration = Duration::from_secs(60);
 const MAX_COMPLAINTS: usize = 512;
+/// With its headers it is under 500 bytes, and every path must pass 576.
+const SMALL_SEGMENT: u32 = 400;
 
 pub struct Local {
     hello: watch::Sender<Hello>,
@@ -103,9 +105,33 @@ impl Local {
     ) -> Result<(Wire, SocketAddr, Hello)> {
         let known = dns::lookup(address).await?;
         self.doorman.expect(peer, known.iter().map(SocketAddr::ip).collect());
-        // Each address has its turn, however many before it are silent.
-        let tcp = timeout(SILENCE * known.len() as u32, knock(|| dns::connect(address))).await;
-        let tcp = tcp.ok().context("it does not answer")??;
+        let patience = SILENCE * known.len() as u32;
+        let connect = |segment| async move {
+            // Each address has its turn, however many before it are silent.
+            let attempts = knock(move || dns::connect_in_segments(address, segment));
+            anyhow::Ok(timeout(patience, attempts).await.ok().context(Silence)??)
+        };
+        let (wire, answered, theirs) = match self.greet(peer, address, connect(None).await?, &ours).await {
+            // Small packets have passed, and a greeting is a large one.
+            Err(error) if error.is::<Silence>() => {
+                self.greet(peer, address, connect(Some(SMALL_SEGMENT)).await?, &ours).await
+            }
+            greeted => greeted,
+        }?;
+        self.check(&ours, &theirs)?;
+        if theirs.server != *peer {
+            return Err(Conflict::WrongServer { wanted: peer.clone(), found: theirs.server }.into());
+        }
+        Ok((wire, answered, theirs))
+    }
+
+    async fn greet(
+        &self,
+        peer: &ServerName,
+        address: &Address,
+        tcp: TcpStream,
+        ours: &Hello,
+    ) -> Result<(Wire, SocketAddr, Hello)> {
         tcp.set_nodelay(true)?;
         SockRef::from(&tcp).set_tcp_user_timeout(Some(STUCK))?;
         let answered = tcp.peer_addr()?;
@@ -114,12 +140,7 @@ impl Local {
             Some(tls) => promptly(tls.connect(peer, address, tcp)).await?,
             None => Box::new(tcp),
         };
-        let (wire, theirs) = Wire::greet(stream, &ours).await?;
-        self.check(&ours, &theirs)?;
-        if theirs.server != *peer {
-            return Err(Conflict::WrongServer { wanted: peer.clone(), found: theirs.server }.into());
-        }
-        Ok((wire, answered, theirs))
+        Wire::greet(stream, ours).await.map(|(wire, theirs)| (wire, answered, theirs))
     }
 
     pub async fn answer(&self, tcp: TcpStream, from: IpAddr) -> Result<(Wire, Hello)> {

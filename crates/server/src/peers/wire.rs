@@ -32,6 +32,8 @@ pub const SILENCE: Duration = Duration::from_secs(1);
 /// Heartbeats may still come while what this server sends is stuck, and TCP would back off for minutes.
 pub const STUCK: Duration = Duration::from_secs(5);
 const MAX_HELLO_BYTES: usize = 32 << 10;
+/// A greeting is padded to this, so that a path which drops large packets shows at once, and not at a checkpoint.
+const FULL_PACKET: usize = 1500;
 /// A checkpoint, or a revision with its prefixes.
 pub const MAX_FRAME_BYTES: usize = 128 << 20;
 /// Only the ledger's answers are larger, and it asks again for any that is lost.
@@ -65,9 +67,13 @@ fn next_beat() -> Instant {
     *FIRST + HEARTBEAT * (FIRST.elapsed().div_duration_f64(HEARTBEAT) as u32 + 1)
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("it does not answer")]
+pub struct Silence;
+
 /// Bounds one step that waits for a peer.
 pub async fn promptly<T, E: Into<anyhow::Error>>(step: impl Future<Output = Result<T, E>>) -> Result<T> {
-    timeout(SILENCE, step).await.ok().context("it does not answer")?.map_err(Into::into)
+    timeout(SILENCE, step).await.ok().context(Silence)?.map_err(Into::into)
 }
 
 impl Wire {
@@ -78,7 +84,9 @@ impl Wire {
         let stream: Stream =
             Box::new(InspectReader::new(stream, move |bytes| _ = count.fetch_add(bytes.len(), Relaxed)));
         let mut framed = LengthDelimitedCodec::builder().max_frame_length(MAX_HELLO_BYTES).new_framed(stream);
-        promptly(framed.send(Bytes::from(serde_json::to_vec(ours)?))).await?;
+        let mut greeting = serde_json::to_vec(ours)?;
+        greeting.resize(greeting.len().max(FULL_PACKET), b' ');
+        promptly(framed.send(Bytes::from(greeting))).await?;
         let frame = promptly(async { framed.next().await.context("it closed the connection") }).await?;
         const STRANGER: &str = "it sent no greeting: is it a server's peer port, with the same use of TLS?";
         let theirs = serde_json::from_slice(&frame.context(STRANGER)?).context(STRANGER)?;

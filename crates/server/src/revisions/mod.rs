@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use floodwatch_config::{ClusterFile, ServerConfig, parse_toml};
+use floodwatch_config::{ClusterFile, ServerConfig, ServerEntry, parse_toml};
 use floodwatch_ledger::Stored;
 use floodwatch_model::names::ServerName;
 use floodwatch_model::topology::Topology;
@@ -183,7 +183,8 @@ impl Revisions {
             "it runs with another cluster.toml that also says revision {number}"
         );
         if cluster.server(&own.name).is_ok() {
-            let needs_more = cluster.newest_generation() != own.cluster.newest_generation();
+            let secrets = |cluster: &ClusterFile| (cluster.newest_generation(), cluster.secret_mark.clone());
+            let needs_more = secrets(cluster) != secrets(&own.cluster);
             let needs_check = needs_more || cluster.ca != own.cluster.ca;
             if needs_more {
                 self.reload()?;
@@ -193,8 +194,25 @@ impl Revisions {
                 tls::check(&next)?;
             }
         }
+        self.expect_moves(cluster);
         *self.prepared.lock() = Some((digest_of(revision), parsed));
         Ok(self.store.hold_revision(number, revision)?)
+    }
+
+    /// Until the next revision is held, or put in force.
+    fn expect_moves(&self, next: &ClusterFile) {
+        let _changing = self.changing.lock();
+        self.links.send_if_modified(|own| {
+            let has_moved =
+                |it: &&ServerEntry| own.cluster.server(&it.name).is_ok_and(|old| old.peer != it.peer);
+            let moved = next.servers.iter().filter(|_| own.cluster.ca.is_some()).filter(has_moved);
+            let moving = moved.map(|it| (it.name.clone(), it.peer.clone())).collect();
+            let is_news = own.moving != moving;
+            if is_news {
+                Arc::make_mut(own).moving = moving;
+            }
+            is_news
+        });
     }
 
     /// Reads the server's secrets and certificates again. It waits for the disk.

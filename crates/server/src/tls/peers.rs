@@ -64,10 +64,14 @@ impl MutualTls {
         // A member that is leaving is known by where it is dialled.
         let others = config.peers.iter().filter(|_| config.cluster.ca.is_some());
         let others = others.map(|(name, at)| (name.clone(), vec![at.host.to_string(), peer_tls_name(name)]));
+        let mut names: HashMap<_, _> = others.chain(names).collect();
+        for (server, at) in &config.moving {
+            names.entry(server.clone()).and_modify(|names| names.push(at.host.to_string()));
+        }
         Ok(Some(Self {
             acceptor: Arc::new(server).into(),
             connector: Arc::new(client).into(),
-            names: others.chain(names).collect(),
+            names,
             takes_hosts: config.cluster.ca.is_some(),
             expiry: expiry.unwrap_or(0),
         }))

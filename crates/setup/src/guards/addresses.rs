@@ -17,7 +17,7 @@ const COLUMNS: [Column; 2] = [
 type Pairs = Vec<(IpAddr, VantageId)>;
 
 pub fn import(text: &str) -> Result<(Pairs, Vec<String>)> {
-    let table = table::read(text, &COLUMNS, |field| field.trim().parse::<IpAddr>().is_ok())?;
+    let table = table::read(text, &COLUMNS, |field| field.trim().parse::<IpAddr>().is_ok(), &|_| false)?;
     let pair = |Row { line, fields: [address, vantage] }: &Row<2>| {
         let pair = address.parse().ok().zip(whole(vantage).parse().ok().map(VantageId));
         pair.with_context(|| format!("line {line}: write an IP address and a vantage's number"))
@@ -55,6 +55,10 @@ impl<'a> Addresses<'a> {
         }
         owners.extend(by_address(more));
         Ok(Self { routers, owners })
+    }
+
+    pub fn is_router(&self, vantage: VantageId) -> bool {
+        self.routers.contains_key(&vantage)
     }
 
     pub fn routers_at(&self, next_hop: IpAddr) -> Option<&BTreeSet<VantageId>> {

@@ -55,7 +55,8 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let routers = import(&args.roster, roster::import)?;
     let more = args.addresses.as_deref().map(|path| import(path, addresses::import)).transpose()?;
     let addresses = Addresses::new(&routers, more.unwrap_or_default())?;
-    let list = args.prefixes.as_deref().map(|path| import(path, prefixes::import)).transpose()?;
+    let read = |text: &str| prefixes::import(text, |vantage| addresses.is_router(vantage));
+    let list = args.prefixes.as_deref().map(|path| import(path, read)).transpose()?;
     let list: PrefixList = list.unwrap_or_default();
     let (selection, mut routes) = (Selection::new(&args.community, &args.within, &list), Routes::new());
     args.tables.iter().try_for_each(|table| mrt::read(table, &selection, &mut routes))?;

@@ -129,8 +129,13 @@ pub fn write(out: impl Write, rows: &[Row], addresses: &Addresses) -> Result<()>
     for Row { listing: Listing { net, customer, guards, limits }, change, unknown } in rows {
         let rates = [limits.floor_pps, limits.floor_bps, limits.ceiling_pps, limits.ceiling_bps];
         let rates = rates.map(|rate| match rate {
-            // After a number and a comma, three digits would read as its thousands.
-            Some(rate @ 100..1000) => format!("{}k", rate as f64 / 1e3),
+            // After a guard and a comma, those would read as its thousands, or as one more of its routers.
+            Some(rate)
+                if (100..1000).contains(&rate)
+                    || rate.try_into().is_ok_and(|it| addresses.is_router(VantageId(it))) =>
+            {
+                format!("{}k", rate as f64 / 1e3)
+            }
             rate => rate.map(|rate| rate.to_string()).unwrap_or_default(),
         });
         let unknown = (!unknown.is_empty()).then(|| format!("unknown next hops: {}", list(unknown)));
