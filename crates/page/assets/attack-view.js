@@ -102,17 +102,19 @@ export class AttackView {
   #actions(attack, { diversions, waiting, orders }) {
     const isOpen = attack.ended_ms === null;
     const acknowledged = orders.findLast(({ kind }) => kind === "acknowledge");
-    // A release reaches only what is inside its prefix, and a host may be diverted as its /24.
-    const [widest] = [...diversions, ...waiting.filter(({ state }) => state !== "refused")].toSorted((a, b) => words.length(a.prefix) - words.length(b.prefix));
+    // A release reaches only what is inside its prefix. A host may be diverted as its /24, and a carpet in pieces.
+    const routes = [...diversions, ...waiting.filter(({ state }) => state !== "refused")].map(({ prefix }) => prefix);
+    const [widest] = routes.concat((routes.length > 0 && attack.victim) || []).sort((a, b) => words.length(a) - words.length(b));
+    const isProposed = waiting.some(({ state, attacks }) => state === "proposed" && attacks.includes(attack.id));
     /** @type {(OrderKind | false)[]} */
-    const kinds = isOpen ? [!acknowledged && "acknowledge", waiting.some(({ state }) => state === "proposed") && "confirm", "divert", "blackhole"] : [];
+    const kinds = isOpen ? [!acknowledged && "acknowledge", isProposed && "confirm", "divert", "blackhole"] : [];
     return el(
       "p",
       { class: "actions" },
       el("span", { class: `badge ${isOpen ? "attack" : "clear"}`, "data-key": "state" }, !isOpen ? "✓ ended" : this.#isLive ? "▲ open" : "▲ open when last heard"),
       acknowledged && el("span", { "data-key": "acknowledged" }, `Acknowledged by ${acknowledged.by}`),
       ...kinds.map((kind) => kind && el("span", { "data-key": kind }, orderButton(kind, attack))),
-      widest && el("span", { "data-key": "release" }, orderButton("release", { victim: widest.prefix })),
+      widest && el("span", { "data-key": "release" }, orderButton("release", { victim: widest })),
     );
   }
 

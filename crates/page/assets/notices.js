@@ -46,7 +46,10 @@ function outcomeOf({ kind, prefix, attack, by }, mitigation) {
   /** @param {Diversion} done */
   const isInside = (done) => bits(done.prefix).startsWith(net);
   if (kind === "release" || kind === "pause") {
-    return page.diversions.some(isInside) ? { look: "waits", text: "Not all is withdrawn yet." } : { look: "plain", text: "Nothing inside it is in force." };
+    if (page.diversions.some(isInside)) return { look: "waits", text: "Not all is withdrawn yet." };
+    const wider = new Set(page.diversions.filter((done) => net.startsWith(bits(done.prefix))).map((done) => `${done.action} ${done.prefix}`));
+    if (wider.size) return { look: "waits", text: `It is still under ${[...wider].join(" and ")}, which must be released whole.` };
+    return { look: "plain", text: "Nothing inside it is in force." };
   }
   if (kind === "confirm" && mitigation.proposals(attack ?? "").length) return { look: "waits", text: "It is not carried out yet." };
   if (kind === "confirm") {

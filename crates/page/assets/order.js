@@ -8,7 +8,7 @@ import * as words from "./words.js";
 /** @type {Record<OrderKind, {verb: string, effect: string, needs?: "prefix" | "attack", lasts?: string}>} */
 const KINDS = {
   acknowledge: { verb: "Acknowledge", needs: "attack", effect: "Tells the floor that you are looking at this attack. It changes no route." },
-  confirm: { verb: "Confirm", needs: "attack", effect: "The controllers carry out what their policy proposes for this attack." },
+  confirm: { verb: "Confirm", needs: "attack", effect: "The controllers carry out what their policy proposes for this attack, and whatever more it proposes as it grows, even a blackhole." },
   divert: { verb: "Divert", needs: "prefix", lasts: "until released", effect: "Every controller diverts this prefix, as far as its rules allow." },
   blackhole: { verb: "Blackhole", needs: "prefix", lasts: "until released", effect: "All traffic to this prefix is dropped, the customer's own too." },
   release: {
@@ -48,7 +48,7 @@ function offer(name, isAsked) {
 function proposed(proposals) {
   const steps = new Set(proposals.map(({ action, prefix }) => `${action === "flowspec" ? "filter" : action} ${prefix}`));
   const warning = proposals.some(({ action }) => action === "blackhole") ? ` ${KINDS.blackhole.effect}` : "";
-  return steps.size ? ` That is to ${[...steps].join(" and ")}.${warning}` : "";
+  return steps.size ? ` For now that is to ${[...steps].join(" and ")}.${warning}` : "";
 }
 
 /**
@@ -59,7 +59,8 @@ export function takeOrders(cluster, { mitigation }) {
   const dialog = /** @type {HTMLDialogElement} */ (byId("order"));
   /**
    * Its `doubts` are the orders that it has sent with no answer. They are told of if the dialog closes.
-   * @type {{kind: OrderKind, attack: string | undefined, key: string, closed: AbortController, doubts: Map<string, string>} | undefined}
+   * The ledger takes only one try at each, so `spans` has the times that they asked for.
+   * @type {{kind: OrderKind, attack: string | undefined, key: string, closed: AbortController, doubts: Map<string, string>, spans: Map<string, Set<number | undefined>>} | undefined}
    */
   let draft;
 
@@ -71,7 +72,7 @@ export function takeOrders(cluster, { mitigation }) {
     // The key makes an order count once, to however many servers it must be sent.
     const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
     draft?.closed.abort();
-    draft = { kind, key, attack: needs === "attack" ? attack : undefined, closed: new AbortController(), doubts: new Map() };
+    draft = { kind, key, attack: needs === "attack" ? attack : undefined, closed: new AbortController(), doubts: new Map(), spans: new Map() };
     const { closed, doubts } = draft;
     closed.signal.onabort = () => doubts.forEach((what, id) => notify(id, `${what}: no server has confirmed the order, though it may have been given.`));
     show(byId("order-title"), needs === "attack" ? `${verb} ${attack} on ${words.victim({ victim: prefix || null })}` : verb);
@@ -100,13 +101,15 @@ export function takeOrders(cluster, { mitigation }) {
     if (!draft || field("give").ariaDisabled) return;
     /** @param {string} name */
     const given = (name) => (!field(name).disabled && field(name).value.trim()) || undefined;
-    const { kind, attack, key, closed, doubts } = draft;
+    const { kind, attack, key, closed, doubts, spans } = draft;
     const prefix = given("prefix")?.replace(/^[^/]*$/, (host) => `${host}/${host.includes(":") ? 128 : 32}`);
     const order = { kind, attack, key, prefix, for_s: Number(given("for")) || undefined, by: given("by"), note: given("note") };
     const what = [KINDS[kind].verb, attack ?? prefix].filter(Boolean).join(" ");
     const post = { token: given("token") ?? cluster.token, body: JSON.stringify(order), cancelled: closed.signal };
     const id = `${key} ${prefix}`;
     const wasInDoubt = doubts.has(id);
+    const tried = new Set(wasInDoubt ? spans.get(id) : []).add(order.for_s);
+    spans.set(id, tried);
     localStorage.setItem("name", order.by ?? "");
     field("give").ariaDisabled = "true";
     show(byId("order-error"));
@@ -116,6 +119,8 @@ export function takeOrders(cluster, { mitigation }) {
       const recorded = await cluster.ask("/v1/admin/orders", post);
       doubts.delete(id);
       const late = closed.signal.aborted ? " It had left before it was cancelled." : "";
+      const end = recorded.expires_ms ? `${words.date(recorded.expires_ms)} UTC` : "it is released";
+      if (tried.size > 1) notify(`${id} times`, `${what} was sent with different times, and stands until ${end}.`);
       notify(id, `${what}: order ${recorded.id} is recorded, from ${recorded.by}.${late}`, recorded);
       if (!closed.signal.aborted) dialog.close();
     } catch (error) {

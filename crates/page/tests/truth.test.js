@@ -189,3 +189,50 @@ test("a phone shows 40 regions on its side, and a search's times upright", limit
   });
   assert.ok(spare >= 0, `${-spare} px are hidden`);
 });
+
+/** Opens the attack's own page. */
+async function startAtAttack(t, attack, more) {
+  const stage = await start(t, { attacks: [attack], ...more });
+  stage.world.answer = ({ pathname }) => (pathname === `/v1/attacks/${attack.id}` ? attack : undefined);
+  await stage.go(`#/attack/${attack.id}`);
+  await stage.shows("#mitigation-now", "Mitigation now");
+  return stage;
+}
+
+test("an attack's page confirms only its own proposal, and says that this holds as it grows", limit, async (t) => {
+  const { page, world, shows } = await startAtAttack(t, ATTACK, { waiting: [{ ...ROUTE, state: "proposed", attacks: ["us-1-1"] }] });
+  assert.equal(await page.locator(".actions [data-order=confirm]").count(), 0);
+  world.waiting.push({ ...world.waiting[0], attacks: [ATTACK.id] });
+  await shows(".actions [data-order=confirm]", "Confirm");
+  await page.click(".actions [data-order=confirm]");
+  assert.match(await page.innerText("#order-effect"), /as it grows, even a blackhole/);
+});
+
+test("an attack's Release reaches every piece of its route", limit, async (t) => {
+  const diversions = ["203.0.113.64/26", "203.0.113.128/25"].map((prefix) => ({ ...ROUTE, prefix, attacks: [ATTACK.id] }));
+  const { page } = await startAtAttack(t, { ...ATTACK, victim: ROUTE.prefix }, { diversions });
+  assert.equal(await page.getAttribute(".actions [data-order=release]", "data-prefix"), ROUTE.prefix);
+});
+
+test("a release is not done while a wider route stays", limit, async (t) => {
+  const { page, shows } = await start(t, { diversions: [{ ...ROUTE, prefix: "203.0.112.0/23", action: "blackhole" }] });
+  const order = { id: 1, kind: "release", prefix: ROUTE.prefix, by: "noc" };
+  await page.evaluate(async (order) => (await import("/notices.js")).notify("key", "Recorded.", order), order);
+  await shows("#notice .waits", "blackhole 203.0.112.0/23");
+});
+
+test("an order that is sent again with another time says which time it has", limit, async (t) => {
+  const { page, world, shows, go } = await start(t, { diversions: [ROUTE] });
+  await go("#/mitigation");
+  await shows(".actions [data-order=divert]", "Divert");
+  await page.click(".actions [data-order=divert]");
+  await page.fill("#order-prefix", ROUTE.prefix);
+  let answer = 503;
+  world.answer = ({ pathname }) => (pathname === "/v1/admin/orders" ? answer : undefined);
+  await page.click("#order-give");
+  await shows("#order-error", "Sending it again is safe");
+  answer = { id: 1, kind: "divert", prefix: ROUTE.prefix, by: "noc", given_ms: SERVER_TIME, expires_ms: null };
+  await page.selectOption("#order-for", "900");
+  await page.click("#order-give");
+  await shows("#notice .waits", "stands until it is released");
+});

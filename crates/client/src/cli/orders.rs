@@ -7,7 +7,9 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use floodwatch_model::attack::AttackId;
-use floodwatch_model::mitigation::{Diversion, DiversionPage, DiversionState, NewOrder, Order, OrderKind};
+use floodwatch_model::mitigation::{
+    Action, Diversion, DiversionPage, DiversionState, NewOrder, Order, OrderKind,
+};
 use ipnet::IpNet;
 use tokio::time::sleep;
 
@@ -146,11 +148,16 @@ pub async fn run(command: Command) -> Result<()> {
 
 /// A controller that has not answered may yet obey it.
 fn is_refused(order: &Order, page: &DiversionPage) -> bool {
-    let is_for_it =
-        |row: &&Arc<Diversion>| Some(row.prefix) == order.prefix && row.by.as_ref() == Some(&order.by);
+    let action = match order.kind {
+        OrderKind::Divert => Action::Divert,
+        OrderKind::Blackhole => Action::Blackhole,
+        _ => return false,
+    };
+    let is_for_it = |row: &&Arc<Diversion>| {
+        Some(row.prefix) == order.prefix && row.action == action && row.by.as_ref() == Some(&order.by)
+    };
     let rows = || page.diversions.iter().chain(&page.waiting).filter(is_for_it);
-    matches!(order.kind, OrderKind::Divert | OrderKind::Blackhole)
-        && !page.controllers.is_empty()
+    !page.controllers.is_empty()
         && page.controllers.iter().all(|controller| rows().any(|row| row.controller == controller.name))
         && rows().all(|row| row.state == DiversionState::Refused)
 }
@@ -182,4 +189,34 @@ pub(super) fn seconds(text: &str) -> Result<u32> {
     let seconds = units.into_iter().find_map(read).context("write a time like 90s, 30m, 2h or 7d")?;
     ensure!(seconds > 0, "an order must stand for a second at least");
     Ok(seconds)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{from_value, json};
+
+    use super::*;
+
+    #[test]
+    fn an_earlier_diversion_is_no_obedience_to_a_blackhole() {
+        let prefix = "203.0.113.0/24";
+        let row = |action, state| json!({"prefix": prefix, "action": action, "state": state, "controller": "ams", "attacks": [], "by": "noc"});
+        let page = from_value(json!({
+            "controllers": [{"name": "ams", "up": true, "heard_ms": 1, "outputs": []}],
+            "diversions": [row("divert", "announced")],
+            "waiting": [row("blackhole", "refused")],
+            "past": [],
+            "orders": [],
+        }))
+        .unwrap();
+        let order = |kind| {
+            from_value(
+                json!({"id": 1, "kind": kind, "prefix": prefix, "by": "noc", "given_ms": 1, "up_to": {}}),
+            )
+        };
+        assert_eq!(
+            ["divert", "blackhole"].map(|kind| is_refused(&order(kind).unwrap(), &page)),
+            [false, true]
+        );
+    }
 }

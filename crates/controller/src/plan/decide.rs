@@ -25,8 +25,8 @@ pub type Place = (SmolStr, Target, Measure);
 #[derive(Debug, Default)]
 pub struct Decision {
     pub wants: BTreeMap<Place, Want>,
-    /// What reaches no output, and why.
-    pub notes: BTreeSet<(Action, DiversionState, String)>,
+    /// What reaches no output, and why. A proposal has the prefix that confirming it would send.
+    pub notes: BTreeSet<(Action, DiversionState, String, Option<IpNet>)>,
     /// Why an order keeps it from an output.
     pub overruled: Option<Reason>,
 }
@@ -127,7 +127,7 @@ pub fn for_attack(victim: &Victim, claim: &Claim, rules: &Rules, orders: &[Order
                     let verb = if order.kind == OrderKind::Pause { "paused" } else { "released" };
                     decision.overrule(action, verb, order);
                 } else if let Some(doubt) = doubt.clone().filter(|_| claim.confirmed.is_none()) {
-                    decision.notes.insert((action, DiversionState::Proposed, doubt));
+                    decision.notes.insert((action, DiversionState::Proposed, doubt, Some(prefix)));
                 } else {
                     let by = doubt.and(claim.confirmed.as_ref()).map(|(_, by)| by.clone());
                     let is_one_customers =
@@ -138,6 +138,7 @@ pub fn for_attack(victim: &Victim, claim: &Claim, rules: &Rules, orders: &[Order
                             action,
                             DiversionState::Queued,
                             "the prefix list has not been read".into(),
+                            None,
                         ));
                     }
                     let want = Want { by, only_keeps: want.only_keeps || is_blind, ..want.clone() };
@@ -280,7 +281,8 @@ impl<'a> Case<'a> {
     /// What to announce for a part of the victim. It is widened only over addresses whose policies bear that.
     fn prefixes(&self, net: IpNet, step: &Step, profile: &Profile) -> Vec<IpNet> {
         let action = step.measure.action;
-        let is_confirmed = self.claim.confirmed.is_some();
+        // A step in doubt is only ever sent once it is confirmed.
+        let is_confirmed = self.claim.confirmed.is_some() || step.doubt.is_some();
         let bears = |zone: &Zone| match action {
             // A diversion drops nothing, and few networks take a narrower route. So only a wish to be left alone stops it.
             Action::Divert => {
@@ -329,7 +331,7 @@ fn doubt(policy: &Policy, action: Action, claim: &Claim) -> Option<String> {
 
 impl Decision {
     fn refuse(&mut self, action: Action, why: &str) {
-        self.notes.insert((action, DiversionState::Refused, why.into()));
+        self.notes.insert((action, DiversionState::Refused, why.into(), None));
     }
 
     fn overrule(&mut self, action: Action, verb: &str, order: &Order) {

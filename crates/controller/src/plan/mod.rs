@@ -373,8 +373,10 @@ impl Plan {
                 outlet.table.unwant(target, &(source.clone(), measure), reason, effects);
             }
         }
-        let note =
-            |(action, state, why)| Arc::new(Diversion { action, state, reason: Some(why), ..about.clone() });
+        let note = |(action, state, why, prefix): (_, _, _, Option<_>)| {
+            let prefix = prefix.unwrap_or(about.prefix);
+            Arc::new(Diversion { prefix, action, state, reason: Some(why), ..about.clone() })
+        };
         let notes: Vec<_> = decision.notes.into_iter().map(note).collect();
         for note in notes.iter().filter(|note| !old.notes.contains(note)) {
             let verb = match note.state {

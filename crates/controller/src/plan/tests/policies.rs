@@ -196,3 +196,20 @@ fn a_pause_withdraws_everything_until_it_ends() {
     rig.settle();
     rig.has(&[A, B]);
 }
+
+#[test]
+fn a_proposal_names_the_route_that_confirming_it_sends() {
+    let wide = format!("{BLACKHOLE}[output.out]\nkind = 'command'\nprogram = 'x'\nblackhole.length_v4 = 22");
+    let asking = "[[policy]]\nconfirm = true\n";
+    let beside = format!("{asking}[[policy]]\nprefixes = ['10.0.1.128/25']\nconfirm = true");
+    for (rules, prefix) in [(wide.as_str(), "10.0.0.0/22"), (asking, "10.0.1.0/24"), (&beside, "10.0.1.0/24")]
+    {
+        let mut rig = Rig::new(rules);
+        let attack = rig.begin("10.0.1.7");
+        let listed =
+            |rig: &Rig| Vec::from_iter(rig.plan.diversions().iter().map(|own| (own.prefix, own.state)));
+        assert_eq!(listed(&rig), [(net(prefix), Proposed)]);
+        rig.order(Confirm, &attack.to_string());
+        assert_eq!(listed(&rig), [(net(prefix), Announced)]);
+    }
+}
