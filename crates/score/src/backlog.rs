@@ -14,6 +14,7 @@ const CHANCE_SAMPLES: f32 = 8.0;
 /// After a stall of over 3 s, the decoder starts afresh.
 const MOST_OWED_S: f32 = 3.0 * GAIN * STALLED;
 /// After a stall that is twice what chance explains, a sender may only keep up for this long before it catches up.
+/// After that it has no backlog: what was missing was lost, or never sent.
 const HELD_S: f32 = 2.5;
 /// A backlog is spread out to this part of the limit.
 const HARMLESS: f32 = 0.87;
@@ -23,8 +24,10 @@ const USUAL_GAIN: f32 = 0.1;
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Backlog {
     owed_s: f32,
-    /// For how much longer only traffic above the usual pays it off.
+    /// For how much longer it is kept. Until then only traffic above the usual pays it off.
     held_s: f32,
+    /// What the link has fallen short by since it last stalled, less what it has made up.
+    falling_s: f32,
     /// The packets a second of late, crowd and all, but no flood. Zero while nothing is to be excused.
     usual_pps: f32,
     /// What a backlog is spread out to.
@@ -42,15 +45,24 @@ impl Backlog {
             return 0.0;
         }
         let per_packet = self.usual_pps.recip();
-        let spare = self.owed_s - GAIN * CHANCE_SAMPLES * weight * per_packet;
+        let chance = GAIN * CHANCE_SAMPLES * weight * per_packet;
+        let short = STALLED * seconds - packets * per_packet;
+        let (falling_s, was_held) = (self.falling_s + GAIN * short, self.held_s > 0.0);
+        (self.held_s, self.falling_s) = if falling_s > 2.0 * chance {
+            (HELD_S, 0.0)
+        } else {
+            (self.held_s - seconds, falling_s.max(0.0))
+        };
+        if was_held && self.held_s <= 0.0 {
+            (self.owed_s, self.owed_before_s) = (self.falling_s, self.falling_s);
+            return 0.0;
+        }
+        let spare = self.owed_s - chance;
         if spare > 0.0 && packets > self.harmless_pps * seconds {
             let borrowed = (packets / self.harmless_pps - seconds).min(spare);
             (self.owed_s, self.borrowed_s) = (self.owed_s - borrowed, self.borrowed_s + borrowed);
             return borrowed;
         }
-        let short = STALLED * seconds - packets * per_packet;
-        let is_stalled = short > 0.0 && spare > GAIN * CHANCE_SAMPLES * weight * per_packet;
-        self.held_s = if is_stalled { HELD_S } else { self.held_s - seconds };
         let short =
             if self.held_s > 0.0 && short < 0.0 { (seconds - packets * per_packet).min(0.0) } else { short };
         self.owed_s = (self.owed_s + GAIN * short).clamp(0.0, MOST_OWED_S);
@@ -64,6 +76,10 @@ impl Backlog {
             // Sampling makes a slow catching up uneven, and its deliveries one by one would pay far too much.
             let due = (packets / self.harmless_pps - seconds).max(GAIN * (1.0 - STALLED) * seconds);
             self.owed_s = self.owed_s.max(self.owed_before_s - due);
+            // It is still catching up.
+            if self.held_s > 0.0 && packets > self.harmless_pps * seconds {
+                self.held_s = HELD_S;
+            }
         }
         (self.owed_before_s, self.harmless_pps) = (self.owed_s, HARMLESS * limit_pps);
         // A flood is not usual, or its end would pass for a stall and excuse the next one.

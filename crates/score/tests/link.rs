@@ -159,6 +159,28 @@ fn a_backlog_never_scores_as_a_flood_and_a_flood_after_a_stall_soon_does() {
     }
 }
 
+/// Whether a flood of 2 s scores in full, if it comes so long after a silence.
+fn is_flagged_after(sampling: f64, silence_ms: u64, calm_ms: u64) -> bool {
+    let mut player = Player::warm(sampling, 10);
+    player.ms += silence_ms;
+    player.play(calm_ms, CALM);
+    player.play(2000, (6.0, 0.0));
+    matches!(player.report(), LinkReport::Voting { scores, .. } if unpack_scores(scores)[Axis::Packets as usize] == FULL_SCORE)
+}
+
+#[test]
+fn a_silence_excuses_no_flood_once_the_link_has_only_kept_up_for_a_while() {
+    for (sampling, silence_ms) in [1.0, 2048.0].into_iter().flat_map(|it| [(it, 3000), (it, 60_000)]) {
+        assert!(is_flagged_after(sampling, silence_ms, 3000), "1 in {sampling}, {silence_ms} ms");
+    }
+}
+
+#[test]
+#[should_panic(expected = "taken for a backlog")]
+fn known_bug_a_short_flood_of_the_usual_mix_just_after_a_silence_is_missed() {
+    assert!(is_flagged_after(1.0, 3000, 1000), "it is taken for a backlog");
+}
+
 #[test]
 fn a_quiet_router_and_one_lump_a_second_are_steady() {
     for (sampling, span_ms) in [(40_000.0, 10), (40_000.0, 1000), (1000.0, 1000)] {
