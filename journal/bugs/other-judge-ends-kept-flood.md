@@ -6,8 +6,8 @@
 
 **Cause.** Servers took a judge's hold only for an open attack. For a kept flood, any judge's calm was enough.
 
-**Fix.** A kept flood is held by the same rule as an open attack. If it is still held when the quorum returns, it is opened.
+**Fix.** A kept flood is held by the same rule as an open attack. If it is still held when the quorum returns, it is opened. A server that could not hear the hold keeps with its calm the cells that its judge had heard. A hold in any other cell undoes that calm.
 
-**Cost.** None was measured. A server that is cut off from the judges that hold the flood still takes its own judge's calm.
+**Cost.** None was measured. The kept floods' format is now 3.
 
-**Test.** `a_kept_flood_is_held_like_an_open_attack`, in `crates/node/tests/node/holds.rs`.
+**Test.** `a_kept_flood_is_held_like_an_open_attack` and the test after it, in `crates/node/tests/node/holds.rs`.

@@ -418,9 +418,10 @@ fn a_replaced_judge_finds_no_calm() {
 
 #[test]
 fn a_new_judge_that_sees_the_flood_in_one_cell_still_waits_for_its_recorded_witnesses_in_another() {
-    let finds_calm = |is_b_heard: bool| {
+    let finds_calm = |(first, is_b_heard): (u32, bool)| {
         let mut judge = judge_of_two_cells(4);
-        judge.on_recorded(&open(host(), 0..8, START));
+        // Its begin may list them, or only a change.
+        [first, 8].into_iter().for_each(|routers| judge.on_recorded(&open(host(), 0..routers, START)));
         let flood = flood_claim(&Vec::from_iter((0..4).map(VantageId)), 4000);
         (600..1000).any(|tick| {
             let now = at(TICK * tick);
@@ -431,5 +432,5 @@ fn a_new_judge_that_sees_the_flood_in_one_cell_still_waits_for_its_recorded_witn
             judge.poll(now).is_some_and(|news| !news.calms.is_empty())
         })
     };
-    assert_eq!([false, true].map(finds_calm), [false, true]);
+    assert_eq!([(8, false), (4, false), (8, true), (4, true)].map(finds_calm), [false, false, true, true]);
 }

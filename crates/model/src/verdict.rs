@@ -65,7 +65,7 @@ pub struct Began {
     pub slow: bool,
 }
 
-/// An open attack has a new vector, or its peak has doubled.
+/// An open attack has a new vector, has reached another cell, or its peak has doubled.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
 pub struct Changed {
     pub id: AttackId,

@@ -28,9 +28,7 @@ pub(crate) fn counts(topology: &Topology, state: &State, region: &RegionName, ep
     if out.is_empty() {
         return true;
     }
-    let list = topology.prefixes();
-    let owner = list.prefixes.iter().rfind(|prefix| begin.victim.is_some_and(|it| prefix.net.contains(&it)));
-    let guards = owner.into_iter().flat_map(|prefix| list.guards_of(prefix)).map(|guard| &guard.vantages);
+    let guards = episode.guards(topology.prefixes()).map(|guard| &guard.vantages);
     let roster = match begin.basis {
         Basis::Guard => guards.filter(|guard| listed.iter().any(|it| guard.contains(it))).map(Vec::len).min(),
         Basis::Cell | Basis::Links => out.iter().filter_map(|&it| Some(cell_of(it)?.roster.len())).min(),

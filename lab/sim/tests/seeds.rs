@@ -92,4 +92,5 @@ once_failed! {
     rounding_hides_no_loss_of_a_fifth_of_a_second: 9082946;
     a_flood_that_is_told_of_last_has_time_to_be_recorded: 9305957;
     a_later_carpet_stands_for_no_kept_flood: 2849;
+    a_kept_flood_from_the_future_is_neither_lost_nor_dated_anew: 31007707, 33011825;
 }

@@ -31,6 +31,8 @@ struct Open {
     trace: Trace,
     began: UnixMs,
     vectors: Vec<Vector>,
+    /// As the ledger last listed them, if this judge is newer than the attack.
+    entrances: Vec<Entrance>,
     told_calm: Option<Mono>,
     told_hold: Option<Mono>,
 }
@@ -300,20 +302,25 @@ impl Dossier {
         }
     }
 
-    pub fn on_open(&mut self, victim: IpNet, flood: &Flood) {
-        if let Some(open) = self.open.iter_mut().find(|open| open.trace.victim == victim) {
-            (open.began, open.vectors) = (flood.since, flood.vectors.clone());
-            return;
-        }
-        let seen = self.traces.extract_if(.., |(_, trace)| trace.is_of(victim, flood.since)).next();
-        let trace = seen.map_or_else(|| Trace::recorded(victim, flood), |seen| seen.1);
-        self.open.push(Open {
-            trace,
-            began: flood.since,
-            vectors: flood.vectors.clone(),
-            told_calm: None,
-            told_hold: None,
+    /// A judge that `is_late` started after the attack, and takes from the ledger who else has carried its flood.
+    pub fn on_open(&mut self, victim: IpNet, flood: &Flood, is_late: bool) {
+        let place = self.open.iter().position(|open| open.trace.victim == victim).unwrap_or_else(|| {
+            let seen = self.traces.extract_if(.., |(_, trace)| trace.is_of(victim, flood.since)).next();
+            let trace = seen.map_or_else(|| Trace::recorded(victim, flood), |seen| seen.1);
+            let (vectors, entrances, told_calm, told_hold) = Default::default();
+            self.open.push(Open { trace, began: flood.since, vectors, entrances, told_calm, told_hold });
+            self.open.len() - 1
         });
+        let open = &mut self.open[place];
+        (open.began, open.vectors) = (flood.since, flood.vectors.clone());
+        if is_late {
+            let before = std::mem::replace(&mut open.entrances, flood.entrances.clone());
+            flood
+                .entrances
+                .iter()
+                .filter(|it| !before.contains(it))
+                .for_each(|it| open.trace.add_witness(it));
+        }
     }
 
     pub fn on_ended(&mut self, victim: IpNet, at: UnixMs) {
@@ -400,7 +407,7 @@ mod tests {
             if tick == 1 {
                 let flood =
                     dossier.flood(Now { wall: UnixMs(1_000_000) + now.0, mono: now }, victim, &groups, 0);
-                dossier.on_open(victim, &flood.unwrap());
+                dossier.on_open(victim, &flood.unwrap(), false);
             }
             holds.clear();
             dossier.calms(now, &groups, &mut Vec::new(), &mut holds);

@@ -99,6 +99,13 @@ impl Trace {
         Self { victim, seen, watched, hold, alone, witnesses, is_cut, heard, live, seeing }
     }
 
+    /// One that the ledger lists.
+    pub fn add_witness(&mut self, &Entrance { vantage, pps, .. }: &Entrance) {
+        if self.witnesses.iter().all(|witness| witness.vantage != vantage) {
+            self.witnesses.push(Witness { vantage, pps, listed: None });
+        }
+    }
+
     /// As a flood slides out of the windows, they show it older and thinner than it was.
     pub fn renew(&mut self, sighting: &Sighting, is_heard: impl Fn(VantageId) -> bool) {
         let mut next = Self::seen(self.victim, sighting);

@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_model::attack::{Flood, Recorded, Unconfirmed, VictimNews};
+use floodwatch_model::attack::{CellSize, Flood, Recorded, Unconfirmed, VictimNews};
 use floodwatch_model::claim::{BadPage, Finding, Page, RosterTag};
 use floodwatch_model::groups::{PrefixList, Tolerance};
 use floodwatch_model::names::{RegionName, VantageId};
@@ -32,7 +32,7 @@ use self::dossier::Dossier;
 use self::ends::Trace;
 use self::groups::{Groups, Owner};
 use self::room::{Sender, shortlist};
-use self::words::{FRESH, Word};
+use self::words::{FRESH, Sighting, Word};
 
 const UNCONFIRMED_EVERY: Duration = Duration::from_millis(240);
 
@@ -162,7 +162,10 @@ impl Judge {
         let key = carpet::key_of(victim, self.groups.listed_length(owner));
         let dossier = self.dossiers.entry(key).or_insert_with(|| Dossier::new(owner));
         match recorded {
-            Recorded::Open(flood) => dossier.on_open(victim, flood),
+            Recorded::Open(flood) => {
+                let is_late = self.groups.judged_since.is_none_or(|since| flood.since < since);
+                dossier.on_open(victim, flood, is_late);
+            }
             Recorded::Ended { at, .. } => dossier.on_ended(victim, *at),
         }
     }
@@ -192,18 +195,21 @@ impl Judge {
         let (mut floods, mut calms, mut holds) = (Vec::new(), Vec::new(), Vec::new());
         for key in keys {
             let Some(dossier) = self.dossiers.get(&key) else { continue };
-            // A carpet that is seen speaks for its parts, if it has their vectors. After that, what is left of it
-            // begins anew.
-            let is_due = |part: &&Finding| {
-                let speaks_for = |whole: &Finding| {
-                    whole.victim.contains(&part.victim)
-                        && part.vectors.iter().all(|vector| whole.vectors.contains(vector))
+            // A carpet that is seen speaks for its parts, if it has their vectors. Once it is recorded, it must
+            // also have their cells, or it would lack their sizes. After that, what is left of it begins anew.
+            let is_due = |part: &&Sighting| {
+                let Finding { victim, ref vectors, .. } = part.finding;
+                let speaks_for = |whole: &Sighting, is_recorded: bool| {
+                    let has = |cell: &CellSize| whole.cells.iter().any(|own| own.cell == cell.cell);
+                    whole.finding.victim.contains(&victim)
+                        && vectors.iter().all(|vector| whole.finding.vectors.contains(vector))
+                        && (!is_recorded || whole.cells.is_empty() || part.cells.iter().all(has))
                 };
-                let is_over = |wider: &Dossier| wider.confirmed().any(|it| speaks_for(&it.finding));
-                dossier.covers(part.victim) || !self.wider(key, dossier.owner).any(is_over)
+                let is_over =
+                    |wider: &Dossier| wider.confirmed().any(|it| speaks_for(it, wider.covers(victim)));
+                dossier.covers(victim) || !self.wider(key, dossier.owner).any(is_over)
             };
-            let due: Vec<_> =
-                dossier.confirmed().map(|it| &it.finding).filter(is_due).map(|it| it.victim).collect();
+            let due: Vec<_> = dossier.confirmed().filter(is_due).map(|it| it.finding.victim).collect();
             let Some(dossier) = self.dossiers.get_mut(&key) else { continue };
             let flood = |victim| dossier.flood(clocks, victim, &self.groups, self.unrecorded);
             floods.extend(due.into_iter().filter_map(flood));

@@ -22,8 +22,12 @@ const REWRITE_EVERY: Duration = Duration::from_millis(250);
 enum Kept {
     /// Each flood with when it was seen, when it was told, and whether it is unexplained.
     V1(Vec<(RegionName, (Begin, UnixMs, UnixMs, bool))>),
-    V2(Vec<(RegionName, Episode)>, Vec<(RegionName, Vec<Peak>)>),
+    V2(Vec<(RegionName, EpisodeV2)>, Vec<(RegionName, Vec<Peak>)>),
+    V3(Vec<(RegionName, Episode)>, Vec<(RegionName, Vec<Peak>)>),
 }
+
+/// The fields of an [`Episode`] up to `checked`.
+type EpisodeV2 = (Begin, UnixMs, UnixMs, bool, UnixMs, u64, Option<u64>);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Keeper {
@@ -35,15 +39,25 @@ pub(super) struct Keeper {
 impl Node {
     /// Bytes that cannot be read are passed over: the other servers that heard the floods keep them too.
     pub(super) fn take_kept(&mut self, now: Now, kept: Bytes) {
-        let from_v1 = |(name, (begin, seen, said, is_unexplained))| {
+        let from_v2 = |(name, (begin, seen, said, is_unexplained, calm, schedule, checked))| {
             (
                 name,
-                Episode { is_unexplained, ..Episode::new(begin, seen, Source { said, schedule: u64::MAX }) },
+                Episode {
+                    is_unexplained,
+                    calm,
+                    checked,
+                    knew: seen,
+                    ..Episode::new(begin, seen, Source { said, schedule })
+                },
             )
+        };
+        let from_v1 = |(name, (begin, seen, said, is_unexplained))| {
+            from_v2((name, (begin, seen, said, is_unexplained, UnixMs(0), u64::MAX, None)))
         };
         let (floods, peaks) = match postcard::from_bytes(&kept) {
             Ok(Kept::V1(floods)) => (floods.into_iter().map(from_v1).collect(), Vec::new()),
-            Ok(Kept::V2(floods, peaks)) => (floods, peaks),
+            Ok(Kept::V2(floods, peaks)) => (floods.into_iter().map(from_v2).collect(), peaks),
+            Ok(Kept::V3(floods, peaks)) => (floods, peaks),
             Err(_) => Default::default(),
         };
         let time = self.time(now);
@@ -72,7 +86,7 @@ impl Node {
         self.keeper.has_floods = !floods.is_empty();
         let bytes = match floods.is_empty() && peaks.is_empty() {
             true => Bytes::new(),
-            false => postcard::to_stdvec(&Kept::V2(floods, peaks)).expect("floods are plain data").into(),
+            false => postcard::to_stdvec(&Kept::V3(floods, peaks)).expect("floods are plain data").into(),
         };
         if !bytes.is_empty() {
             self.keeper.next_write = time.mono + REWRITE_EVERY;

@@ -172,11 +172,10 @@ impl Node {
         self.peers.retain(|name, _| servers.contains(name));
         self.log.set_servers(servers);
         for name in topology.regions() {
-            self.regions.entry(name.clone()).or_insert_with(|| Region::new(name.clone(), now.mono));
+            let new = || Region::new(name.clone(), topology.clone(), now.mono);
+            self.regions.entry(name.clone()).or_insert_with(new);
         }
-        for (name, region) in &mut self.regions {
-            region.set_cells(topology.cells_of(name).map(|cell| cell.name.clone()));
-        }
+        self.regions.values_mut().for_each(|region| region.set_topology(topology.clone()));
         self.drop_distrusted(now.mono, &topology);
         self.topology = topology;
     }
@@ -325,7 +324,7 @@ impl Node {
     /// In a rolling change, a flood may come from a region that this server does not have yet.
     fn add_region(&mut self, now: Mono, name: &RegionName) {
         if !self.regions.contains_key(name) && self.regions.len() < 4 * MAX_REGIONS {
-            self.regions.insert(name.clone(), Region::new(name.clone(), now));
+            self.regions.insert(name.clone(), Region::new(name.clone(), self.topology.clone(), now));
         }
     }
 }

@@ -118,10 +118,17 @@ impl<'a> Draft<'a> {
             if self.bytes + json_bytes(&episode.begin.profile) > most_bytes {
                 break;
             }
-            if !taken.iter().any(|wider| holds(wider, episode) && (are_live || wider.touches(episode))) {
+            if !taken.iter().any(|wider| self.holds(wider, episode) && (are_live || wider.touches(episode))) {
                 taken.push(episode);
                 self.add(episode, are_live);
             }
+        }
+    }
+
+    fn holds(&self, wider: &Episode, inner: &Episode) -> bool {
+        match (wider.begin.victim, inner.begin.victim) {
+            (Some(wider), Some(inner)) => self.watch.cover().holds(wider, inner),
+            (wider, inner) => wider == inner,
         }
     }
 
@@ -131,7 +138,7 @@ impl<'a> Draft<'a> {
             episode.begin.victim.and_then(covered).filter(|&to| to < episode.seen).unwrap_or_default();
         // A record that began after its evidence would not cover it, and it would be recorded in every tick.
         let began = episode.begin.began.max(after).min(episode.seen);
-        let begin = Begin { began, ..episode.begin.clone() };
+        let begin = Begin { began, ..episode.to_begin() };
         if is_live {
             return self.open(begin);
         }
@@ -173,7 +180,8 @@ impl<'a> Draft<'a> {
     /// The largest first.
     fn what_is_left<'p>(&self, carpet: IpNet, end: &End, pending: &'p Pending) -> Vec<&'p Episode> {
         let is_ending = |key| key == end.last.key || self.ending.contains(&key);
-        let is_bared = |victim: IpNet| carpet.contains(&victim) && self.state.covering(victim).all(is_ending);
+        let cover = self.watch.cover();
+        let is_bared = |victim| cover.holds(carpet, victim) && cover.open(self.state, victim).all(is_ending);
         let sheltered = pending.with(Standing::Sheltered).filter(|own| own.seen + LEASE > end.calm_until);
         let mut left: Vec<_> = sheltered
             .filter(|own| {
@@ -237,12 +245,5 @@ impl<'a> Draft<'a> {
             witnesses: cells.witnesses.max(largest.map_or(0, |(_, _, profile)| profile.routers)),
             ..cells
         }
-    }
-}
-
-fn holds(wider: &Episode, inner: &Episode) -> bool {
-    match (wider.begin.victim, inner.begin.victim) {
-        (Some(wider), Some(inner)) => wider.contains(&inner),
-        (wider, inner) => wider == inner,
     }
 }

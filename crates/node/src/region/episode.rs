@@ -5,17 +5,21 @@
 
 use std::time::Duration;
 
-use floodwatch_model::attack::Flood;
+use floodwatch_model::attack::{CellSize, Entrance, Flood, Vouch};
+use floodwatch_model::groups::{Guard, PrefixList};
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, Mono, UnixMs};
-use floodwatch_record::{Begin, Key, RegionState, Span};
+use floodwatch_record::{Begin, Key, Profile, RegionState, Span};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
+use super::size::{add_plateau, sum_of};
 use super::watch::{VETO, Watch};
 use crate::clock::Time;
 
 /// Floods on one victim that are closer than this are one attack, as they would be if it were open.
 pub(super) const GAP: Duration = CALM_BEFORE_CLEAR;
+/// A victim's attack explains the links' flood if they began this close together.
+pub(super) const COINCIDENCE: Duration = Duration::from_secs(5);
 
 /// One flood on one victim, merged over judges and ticks. Servers keep these on disk, in postcard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +37,15 @@ pub(crate) struct Episode {
     pub schedule: u64,
     /// How many attacks had ended in its region when it was last found that none of them covers it.
     pub checked: Option<u64>,
+    /// The date of the last verdict that was known when it was found unexplained. A later attack may explain it.
+    pub knew: UnixMs,
+    /// What the judges that found it calm had heard.
+    pub vouches: Vec<Vouch>,
+    /// Each cell's largest part, and from when until when it stayed at about that.
+    pub plateaus: Vec<CellSize>,
+    /// As they were at its peak.
+    #[serde(skip)]
+    pub entrances: Vec<Entrance>,
     /// When `seen` came, if the time was not known then and it lay ahead of the time that this server carried.
     #[serde(skip)]
     pub ahead: Option<Mono>,
@@ -79,12 +92,25 @@ impl Episode {
             calm: UnixMs(0),
             schedule,
             checked: None,
+            knew: UnixMs(0),
+            vouches: Vec::new(),
+            plateaus: Vec::new(),
+            entrances: Vec::new(),
             ahead: None,
         }
     }
 
     pub(crate) fn of(flood: &Flood, source: Source) -> Self {
-        Self::new(Begin::of(flood), flood.seen, source)
+        Self {
+            plateaus: flood.cells.iter().map(|&part| CellSize { since: part.seen, ..part }).collect(),
+            entrances: flood.entrances.clone(),
+            ..Self::new(Begin::of(flood), flood.seen, source)
+        }
+    }
+
+    /// Its vectors and sizes may be of another flood.
+    pub(super) fn forget_profile(&mut self) {
+        (self.begin.profile, self.plateaus, self.entrances) = (Profile::default(), Vec::new(), Vec::new());
     }
 
     /// Evidence that was stamped ahead of its arrival is dated by that. A machine that has just been restored still
@@ -131,6 +157,19 @@ impl Episode {
         }
     }
 
+    /// They count only with its calm.
+    pub(super) fn on_vouches(&mut self, vouches: &[Vouch]) {
+        for vouch in vouches {
+            match self.vouches.iter_mut().find(|own| own.cell == vouch.cell) {
+                Some(own) => own.watched = own.watched.and(vouch.watched),
+                None => self.vouches.push(*vouch),
+            }
+        }
+        if !self.is_calm() {
+            self.vouches.clear();
+        }
+    }
+
     /// Only cached flows lag behind the word of them.
     pub(super) fn last_news(&self) -> UnixMs {
         if self.begin.is_slow { self.seen.max(self.said) } else { self.seen }
@@ -167,13 +206,27 @@ impl Episode {
         self.begin.began = self.begin.began.min(other.begin.began);
         self.begin.basis = self.begin.basis.min(other.begin.basis);
         self.begin.is_slow &= other.begin.is_slow;
+        if other.begin.profile.peak > self.begin.profile.peak && !other.entrances.is_empty() {
+            self.entrances.clone_from(&other.entrances);
+        }
         self.begin.profile.merge(&other.begin.profile);
+        other.plateaus.iter().for_each(|&part| add_plateau(&mut self.plateaus, part));
         if other.seen > self.seen {
             (self.seen, self.ahead) = (other.seen, other.ahead);
         }
+        self.on_vouches(&[]);
         (self.said, self.calm) = (self.said.max(other.said), self.calm.max(other.calm));
+        self.on_vouches(if other.calm >= self.seen + VETO { &other.vouches } else { &[] });
         (self.schedule, self.checked) = (self.schedule.max(other.schedule), self.checked.max(other.checked));
         self.is_unexplained |= other.is_unexplained;
+        self.knew = self.knew.max(other.knew);
+    }
+
+    /// Those of its victim's longest prefix.
+    pub(crate) fn guards<'a>(&self, list: &'a PrefixList) -> impl Iterator<Item = &'a Guard> + use<'a> {
+        let owner =
+            list.prefixes.iter().rfind(|it| self.begin.victim.is_some_and(|victim| it.net.contains(&victim)));
+        owner.into_iter().flat_map(|prefix| list.guards_of(prefix))
     }
 
     pub(super) fn start(&self) -> UnixMs {
@@ -188,8 +241,11 @@ impl Episode {
 
     /// Whether it is the ended attack's own flood, of which those who dated the attack may have heard less.
     fn is_of(&self, span: Span, time: Time) -> bool {
-        let meets = self.may_be_from(span.from) && self.start() <= speaks_until(span);
-        meets && self.seen <= span.to && !self.is_void(span, time)
+        self.meets(span) && self.seen <= span.to && !self.is_void(span, time)
+    }
+
+    fn meets(&self, span: Span) -> bool {
+        self.may_be_from(span.from) && self.start() <= speaks_until(span)
     }
 
     /// How far from its start the attacks on its victim or around it cover it without a gap.
@@ -200,8 +256,8 @@ impl Episode {
         watch: &Watch,
         time: Time,
     ) -> Option<UnixMs> {
-        let ended = state.spans_around(victim).filter(|&span| !self.is_void(span, time));
-        let open = state.covering(victim).map(|key| (key, &state.open()[&key]));
+        let ended = watch.cover().ended(state, victim).filter(|&span| !self.is_void(span, time));
+        let open = watch.cover().open(state, victim).map(|key| (key, &state.open()[&key]));
         let ended = ended.filter(|span| self.may_meet(span.victim, span.from));
         let open = open.filter(|(_, begin)| self.may_meet(begin.victim, begin.began));
         let mut stretches: Vec<_> = ended.map(|span| (span.from, speaks_until(span))).collect();
@@ -211,6 +267,13 @@ impl Episode {
             let at = covered.unwrap_or(self.start());
             if from <= at + GAP && until >= at { Some(until) } else { covered }
         })
+    }
+
+    /// As it is recorded. Judges whose servers could not hear each other may each have kept a part of its size.
+    pub(super) fn to_begin(&self) -> Begin {
+        let mut begin = self.begin.clone();
+        begin.profile.raise(sum_of(&self.plateaus).0);
+        begin
     }
 
     /// Also notes what the ledger shows of it.
@@ -256,10 +319,11 @@ impl Episode {
         }
         let covered = self.covered_until(victim, state, watch, time);
         let is_covered = covered.is_some_and(|until| self.seen <= until);
-        let Some(oldest) = state.covering(victim).map(|key| state.open()[&key].began).min() else {
+        let around = || watch.cover().open(state, victim);
+        let Some(oldest) = around().map(|key| state.open()[&key].began).min() else {
             return (!is_covered).then_some(Standing::Owed);
         };
-        let is_inside = state.covering(victim).any(|key| Some(key) != state.key_of(Some(victim)));
+        let is_inside = around().any(|key| Some(key) != state.key_of(Some(victim)));
         let may_be_covered = oldest <= self.last_news().min(covered.unwrap_or(self.start()) + GAP);
         Some(match () {
             () if is_covered && !self.is_live(time) => Standing::Covered,
@@ -272,11 +336,21 @@ impl Episode {
 
     /// Likewise for a flood on whole links, which any attack of its time explains unless it is far larger.
     fn beside_victims(&self, Outlook { state, watch, time, .. }: Outlook) -> Option<Standing> {
-        let counts = |span: &Span| span.victim.is_none() || !self.is_unexplained;
+        // An attack on whole links ends with no calm only when a victim's takes its place.
+        let is_replaced = |span: &Span| span.victim.is_none() && span.calm < VETO && self.meets(*span);
+        let replaced =
+            state.spans().filter(|it| self.is_unexplained && is_replaced(it)).map(|it| it.to).max();
+        let explains = |began: UnixMs, routers: u32| {
+            let is_large = routers > 0 && routers >= self.begin.profile.routers / 4;
+            let was_there = began <= self.start() + COINCIDENCE;
+            let is_beside = was_there && (is_large || self.start() <= began + COINCIDENCE);
+            !self.is_unexplained || began > self.knew && (is_beside || Some(began) <= replaced)
+        };
+        let counts = |span: &Span| span.victim.is_none() || explains(span.from, 0);
         if state.spans().filter(counts).any(|span| self.is_of(span, time)) {
             return None;
         }
-        let open = state.open().iter().filter(|_| !self.is_unexplained);
+        let open = state.open().iter().filter(|(_, begin)| explains(begin.began, begin.profile.routers));
         let mut open =
             open.filter(|(_, begin)| self.is_live(time) || self.may_be_from(begin.began)).peekable();
         let lasted =

@@ -33,8 +33,14 @@ impl<K: Ord + Copy> Holds<K> {
     }
 
     pub(super) fn is_held(&self, key: K) -> bool {
+        self.is_held_against(key, &[])
+    }
+
+    /// Even with the vouches that were given `earlier`.
+    pub(super) fn is_held_against(&self, key: K, earlier: &[Vouch]) -> bool {
         let Some(Words { holds, vouches }) = self.0.get(&key) else { return false };
-        holds.iter().any(|(hold, _)| !vouches.iter().any(|(vouch, _)| vouch.lifts(hold)))
+        let vouches = || vouches.iter().map(|(vouch, _)| vouch).chain(earlier);
+        holds.iter().any(|(hold, _)| !vouches().any(|vouch| vouch.lifts(hold)))
     }
 
     pub(super) fn expire(&mut self, now: Mono) {

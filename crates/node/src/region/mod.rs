@@ -3,7 +3,9 @@
 //! A proposal names the slot after the log's head, so one that was made from a stale state loses its slot,
 //! and is made afresh from the state that won.
 
+mod cover;
 mod draft;
+mod early;
 mod episode;
 mod holds;
 mod links;
@@ -13,6 +15,7 @@ mod size;
 mod watch;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_model::attack::{Calm, Flood, Hold, Recorded, SILENCE_HOLDS};
@@ -20,13 +23,14 @@ use floodwatch_model::finding::Finding;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, RegionName, ServerName};
 use floodwatch_model::time::{LEASE, Mono, TICK, TICK_MS, UnixMs};
+use floodwatch_model::topology::Topology;
 use floodwatch_model::verdict::FloodKind;
 use floodwatch_record::{Key, Record, RegionState};
 use ipnet::IpNet;
 
 use self::draft::Draft;
+use self::episode::{COINCIDENCE, GAP, Outlook, Standing};
 pub(crate) use self::episode::{Episode, Source};
-use self::episode::{GAP, Outlook, Standing};
 use self::holds::Holds;
 use self::links::Links;
 pub(crate) use self::peaks::Peak;
@@ -56,8 +60,6 @@ const WORD_LIFE: Duration = Duration::from_millis(250);
 const MAX_WORD: usize = 200;
 /// How long the links' flood must go unexplained beside victims' attacks, before it is an attack of its own.
 const UNEXPLAINED_FOR: Duration = Duration::from_secs(1);
-/// A victim's attack explains the links' flood if they began this close together.
-const COINCIDENCE: Duration = Duration::from_secs(5);
 /// How long no judge must tell of an attack in a region that has left the configuration, before it ends.
 const RETIRED_FOR: Duration = Duration::from_secs(10);
 
@@ -102,12 +104,12 @@ pub(crate) struct Region {
 }
 
 impl Region {
-    pub(crate) fn new(name: RegionName, now: Mono) -> Self {
+    pub(crate) fn new(name: RegionName, topology: Arc<Topology>, now: Mono) -> Self {
         Self {
             name,
             links: Links::default(),
             pending: Pending::default(),
-            watch: Watch::default(),
+            watch: Watch::new(topology),
             peaks: Peaks::default(),
             holds: Holds::default(),
             sizes: BTreeMap::new(),
@@ -125,8 +127,9 @@ impl Region {
         }
     }
 
-    pub(crate) fn set_cells(&mut self, cells: impl Iterator<Item = CellName>) {
-        self.links.set_cells(cells);
+    pub(crate) fn set_topology(&mut self, topology: Arc<Topology>) {
+        self.links.set_cells(topology.cells_of(&self.name).map(|cell| cell.name.clone()));
+        self.watch.topology = topology;
     }
 
     /// Call it before `tick`.
@@ -176,11 +179,14 @@ impl Region {
         } else if !flood.cells.is_empty() {
             self.sizes.entry(flood.victim).or_default().complete(flood, &mut episode);
         }
-        let around = flood.victim.into_iter().flat_map(|victim| state.covering(victim));
-        for key in around
-            .filter(|key| state.open()[key].victim != flood.victim && flood.seen >= state.open()[key].began)
-        {
-            self.watch.on_part(key, &state.open()[&key], flood);
+        let around = flood.victim.into_iter().flat_map(|victim| self.watch.cover().open(state, victim));
+        let is_wider =
+            |key: &Key| state.open()[key].victim != flood.victim && flood.seen >= state.open()[key].began;
+        for key in around.filter(is_wider).collect::<Vec<_>>() {
+            // Without a quorum a carpet stays open long after its flood.
+            if flood.since <= self.watch.reach(key, &state.open()[&key]) || self.holds.is_held(key) {
+                self.watch.on_part(key, &state.open()[&key], flood, episode.said);
+            }
         }
         self.on_episode(state, time, episode)
     }
@@ -188,11 +194,16 @@ impl Region {
     /// Takes a flood that another server keeps. If it is recorded, it may still tell when that was last seen.
     pub(crate) fn on_kept(&mut self, state: &RegionState, time: Time, episode: Episode) -> bool {
         self.watch.on_episode(state, time, &episode);
-        self.on_episode(state, time, episode)
+        let is_new = self.pending.add_kept(episode, outlook(state, &self.watch, time, self.in_touch_since));
+        self.on_pending(time, is_new)
     }
 
     fn on_episode(&mut self, state: &RegionState, time: Time, episode: Episode) -> bool {
         let is_new = self.pending.add(episode, outlook(state, &self.watch, time, self.in_touch_since));
+        self.on_pending(time, is_new)
+    }
+
+    fn on_pending(&mut self, time: Time, is_new: bool) -> bool {
         if is_new {
             self.owed_since.get_or_insert(time.mono);
         }
@@ -335,7 +346,9 @@ impl Region {
             // A judge dates the flood anew after a break in its reports.
             let since = open.map_or(flood.since, |key| state.open()[&key].began.min(flood.since));
             // What is left of a carpet explains it too, while that waits for the carpet's end.
-            let pending = self.owed().chain(self.pending.with(Standing::Sheltered));
+            let doubtful =
+                self.pending.with(Standing::Doubtful).filter(|it| state.key_of(it.begin.victim).is_none());
+            let pending = self.owed().chain(self.pending.with(Standing::Sheltered)).chain(doubtful);
             let pending = pending.filter(|episode| episode.is_live(time));
             let pending = pending.map(|episode| (&episode.begin, &episode.begin.profile));
             self.watch.going_on(state, time, flood.seen).chain(pending).any(|(begin, profile)| {
@@ -352,7 +365,8 @@ impl Region {
         {
             let source = Source { said: flood.seen, schedule: self.links_schedule };
             let episode = Episode::of(&Flood { since, ..flood.clone() }, source);
-            self.on_episode(state, time, Episode { is_unexplained: true, ..episode });
+            let knew = state.head().map_or(UnixMs(0), |head| head.epoch.start() + TICK);
+            self.on_episode(state, time, Episode { is_unexplained: true, knew, ..episode });
         }
         let Some(key) = open else { return self.links.forget_hits() };
         if let Some(flood) = flood.filter(|_| is_replaced) {
@@ -375,9 +389,10 @@ impl Region {
     }
 
     /// The floods that are owed one if the attacks that cover them have ended meanwhile, or end too early.
+    /// So are those from the future, if the time is put right.
     pub(crate) fn doubtful(&self, time: Time) -> impl Iterator<Item = &Episode> {
         let past = self.pending.with(Standing::Sheltered).filter(move |episode| !episode.is_live(time));
-        self.pending.with(Standing::Doubtful).chain(past)
+        self.pending.with(Standing::Doubtful).chain(past).chain(self.pending.early())
     }
 
     /// What goes to disk in an outage.

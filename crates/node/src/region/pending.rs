@@ -14,12 +14,13 @@ use floodwatch_model::time::{Mono, UnixMs};
 use floodwatch_record::RegionState;
 use ipnet::IpNet;
 
+use super::early::Early;
 use super::episode::{Episode, GAP, Outlook, Standing};
 use super::holds::Holds;
 use crate::clock::Time;
 
 /// The most victims that wait in one region. Judges repeat those that are turned away.
-const MAX_VICTIMS: usize = 16_384;
+pub(super) const MAX_VICTIMS: usize = 16_384;
 /// The most floods that wait for one victim. Further ones lengthen the last.
 const MAX_PER_VICTIM: usize = 16;
 /// Judges are asked about a flood only after this long without it. While it goes on unanswered, they repeat it
@@ -33,17 +34,35 @@ pub(super) struct Pending {
     /// The victims whose calm is awaited, since when, and the date that the judges were given.
     asked: BTreeMap<Option<IpNet>, (Mono, UnixMs)>,
     holds: Holds<IpNet>,
+    early: Early,
 }
 
 impl Pending {
-    /// Returns whether it is owed, and was not known.
-    pub(super) fn add(&mut self, mut episode: Episode, outlook: Outlook) -> bool {
+    /// Takes what a judge has just said. Returns whether it is owed, and was not known.
+    pub(super) fn add(&mut self, episode: Episode, outlook: Outlook) -> bool {
+        let ahead = outlook.time.is_ahead_of_carried(episode.seen).then_some(outlook.time.mono);
+        self.insert(Episode { ahead, ..episode }, outlook)
+    }
+
+    /// The same for one from a disk or a peer, whose arrival says nothing of its date.
+    pub(super) fn add_kept(&mut self, episode: Episode, outlook: Outlook) -> bool {
+        if outlook.time.is_ahead_of_carried(episode.seen) {
+            self.early.add(episode, outlook.time);
+            return false;
+        }
+        self.insert(episode, outlook)
+    }
+
+    fn insert(&mut self, mut episode: Episode, outlook: Outlook) -> bool {
         let time = outlook.time;
-        episode.ahead = time.is_ahead_of_carried(episode.seen).then_some(time.mono);
         episode.mend(time);
         let (victim, standing) = (episode.begin.victim, episode.assess(outlook));
         let is_full = self.floods.len() >= MAX_VICTIMS && !self.floods.contains_key(&victim);
-        if standing == Standing::Covered || is_full || time.is_future(episode.seen) {
+        if standing == Standing::Covered || is_full {
+            return false;
+        }
+        if time.is_future(episode.seen) {
+            self.early.add(episode, time);
             return false;
         }
         let floods = self.floods.entry(victim).or_default();
@@ -55,15 +74,16 @@ impl Pending {
             None => floods.push((episode, standing)),
         }
         // It may have bridged the gap to the next.
-        settle(floods, outlook);
+        settle(floods, outlook, &self.holds, &mut self.early);
         same.is_none() && standing == Standing::Owed
     }
 
     /// Returns the floods that the ledger now covers.
     pub(super) fn review(&mut self, outlook: Outlook) -> Vec<Episode> {
+        self.early.take_past(outlook.time).into_iter().for_each(|episode| _ = self.insert(episode, outlook));
         let mut covered = Vec::new();
         self.floods.retain(|_, floods| {
-            settle(floods, outlook);
+            settle(floods, outlook, &self.holds, &mut self.early);
             covered.extend(floods.extract_if(.., |(_, it)| *it == Standing::Covered).map(|(own, _)| own));
             !floods.is_empty()
         });
@@ -71,6 +91,7 @@ impl Pending {
     }
 
     pub(super) fn retain(&mut self, keeps: impl Fn(&Episode) -> bool) {
+        self.early.retain(&keeps);
         self.floods.retain(|_, floods| {
             floods.retain(|(own, _)| keeps(own));
             !floods.is_empty()
@@ -95,6 +116,7 @@ impl Pending {
         }
         if (has_seen_it || calm.began + GAP >= own.begin.began) && calm.since < calm.seen && !is_held {
             own.on_calm(calm.seen);
+            own.on_vouches(&calm.vouches);
         }
     }
 
@@ -105,6 +127,10 @@ impl Pending {
         if last.is_some_and(|(own, _)| latest + GAP >= own.start()) {
             self.holds.on_hold(now, hold.victim, *hold);
         }
+    }
+
+    pub(super) fn early(&self) -> impl Iterator<Item = &Episode> {
+        self.early.iter()
     }
 
     pub(super) fn expire_holds(&mut self, now: Mono) {
@@ -173,7 +199,7 @@ fn is_unended((episode, standing): &(Episode, Standing)) -> bool {
 }
 
 /// Brings one victim's floods up to date: each is believable, whole, and has its standing.
-fn settle(floods: &mut Vec<(Episode, Standing)>, outlook: Outlook) {
+fn settle(floods: &mut Vec<(Episode, Standing)>, outlook: Outlook, holds: &Holds<IpNet>, early: &mut Early) {
     let time = outlook.time;
     // Without a quorum the time may come from messages that waited out a pause of this machine.
     if outlook.is_in_touch {
@@ -181,10 +207,17 @@ fn settle(floods: &mut Vec<(Episode, Standing)>, outlook: Outlook) {
             own.check_arrival(outlook);
             own.mend(time);
         }
-        floods.retain(|(own, _)| own.ahead.is_some() || !time.is_future(own.seen));
+        let future = floods.extract_if(.., |(own, _)| own.ahead.is_none() && time.is_future(own.seen));
+        future.for_each(|(own, _)| early.add(own, time));
     }
     floods.sort_by_key(|(own, _)| own.begin.began);
     floods.dedup_by(|(next, _), (own, _)| own.joins(next, time).then(|| own.merge(next)).is_some());
+    // Its calm may come from a server that did not hear the judge which holds it.
+    if let Some((last, _)) = floods.last_mut()
+        && last.begin.victim.is_some_and(|victim| holds.is_held_against(victim, &last.vouches))
+    {
+        last.calm = UnixMs(0);
+    }
     floods.iter_mut().for_each(|(own, standing)| *standing = own.assess(outlook));
     // An open attack would have lasted through the silence too. Until now, either part may have been recorded.
     if outlook.has_heard_all && time.is_known() {

@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use floodwatch_model::attack::{Flood, Rate};
 use floodwatch_model::time::{LEASE, Mono, UnixMs};
+use floodwatch_model::topology::Topology;
 use floodwatch_record::{Begin, Change, End, Key, Profile, RegionState};
 use ipnet::IpNet;
 
+use super::cover::Cover;
 use super::episode::{Episode, GAP};
 use super::size::Size;
 use crate::attacks::Open;
@@ -47,8 +49,9 @@ pub(super) struct Total {
     pub largest: Option<(u64, Key)>,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub(super) struct Watch {
+    pub topology: Arc<Topology>,
     attacks: BTreeMap<Key, Watched>,
     changed: BTreeSet<Key>,
     /// Those with a peak that the other servers have not been told of.
@@ -67,7 +70,7 @@ impl Watched {
     fn note_return(&mut self, since: UnixMs, seen: UnixMs) {
         if seen >= self.newest() + VETO {
             self.resumed = if since > self.newest() { since } else { seen };
-            self.recent.iter_mut().for_each(|recent| recent.begin.profile = Profile::default());
+            self.recent.iter_mut().for_each(Episode::forget_profile);
         }
     }
 
@@ -99,6 +102,29 @@ impl Total {
 }
 
 impl Watch {
+    pub(super) fn new(topology: Arc<Topology>) -> Self {
+        let (attacks, changed, risen, quiet, total, seen) = Default::default();
+        Self { topology, attacks, changed, risen, quiet, total, seen }
+    }
+
+    pub(super) fn cover(&self) -> Cover<'_> {
+        Cover(self.topology.prefixes())
+    }
+
+    /// Notes whether its profile is worth a verdict. One that has reached another cell is, since a judge that
+    /// restarts knows only from the ledger whose silence holds it.
+    fn compare(&mut self, key: Key, recorded: &Profile) -> bool {
+        let profile = &self.attacks[&key].profile;
+        let cell = |&vantage| Some(self.topology.place_of(vantage)?.0);
+        let is_new = |new| !recorded.entrances.iter().any(|it| cell(it) == Some(new));
+        let mut added = profile.entrances.iter().filter(|it| !recorded.entrances.contains(it));
+        let is_changed = profile.outgrows(recorded) || added.any(|it| cell(it).is_some_and(is_new));
+        if is_changed {
+            self.changed.insert(key);
+        }
+        is_changed
+    }
+
     fn entry(&mut self, key: Key, begin: &Begin) -> &mut Watched {
         self.attacks.entry(key).or_insert_with(|| Watched {
             profile: Arc::new(begin.profile.clone()),
@@ -125,9 +151,7 @@ impl Watch {
             false => watched.unchecked = Some((watched.newest().max(seen), time.mono)),
         }
         let has_risen = watched.profile.peak != peak;
-        if watched.profile.outgrows(&begin.profile) {
-            self.changed.insert(key);
-        }
+        self.compare(key, &begin.profile);
         if has_risen {
             self.risen.insert(key);
         }
@@ -155,14 +179,13 @@ impl Watch {
         before
     }
 
-    /// A flood inside a carpet gets no attack of its own, so the carpet's must name its vectors.
-    pub(super) fn on_part(&mut self, key: Key, begin: &Begin, flood: &Flood) {
+    /// A flood inside a carpet gets no attack of its own, so the carpet's must have its vectors and its size.
+    pub(super) fn on_part(&mut self, key: Key, begin: &Begin, flood: &Flood, said: UnixMs) {
         let (vectors, source_ports) = (flood.vectors.clone(), flood.source_ports.clone());
-        let profile = &mut self.entry(key, begin).profile;
+        let Watched { profile, size, .. } = self.entry(key, begin);
         Arc::make_mut(profile).merge(&Profile { vectors, source_ports, ..Profile::default() });
-        if profile.outgrows(&begin.profile) {
-            self.changed.insert(key);
-        }
+        size.add_inner(flood, said);
+        self.compare(key, &begin.profile);
     }
 
     /// Takes a pending flood, if an open attack is its own.
@@ -177,8 +200,9 @@ impl Watch {
         let mut ended = victim.into_iter().flat_map(|victim| state.spans_around(victim));
         // If it was merged with the last attack's flood, nothing tells whose vectors and size it has.
         if began + GAP < begin.began && ended.any(|span| span.victim == victim && span.to > began + GAP) {
-            let begin_alone = Begin { profile: Profile::default(), ..episode.begin.clone() };
-            return self.update(key, begin, time, &Episode { begin: begin_alone, ..episode.clone() });
+            let mut dates = episode.clone();
+            dates.forget_profile();
+            return self.update(key, begin, time, &dates);
         }
         self.update(key, begin, time, episode);
     }
@@ -193,12 +217,9 @@ impl Watch {
     }
 
     pub(super) fn on_last_seen(&mut self, key: Key, begin: &Begin, seen: UnixMs) {
-        // With no victim it may end while its flood goes on, and that must not put off our own word.
-        if begin.victim.is_some() {
-            let watched = self.entry(key, begin);
-            watched.note_return(seen, seen);
-            watched.seen = watched.seen.max(seen);
-        }
+        let watched = self.entry(key, begin);
+        watched.note_return(seen, seen);
+        watched.seen = watched.seen.max(seen);
     }
 
     pub(super) fn on_quiet(&mut self, key: Key, begin: &Begin, quiet: Quiet) {
@@ -231,10 +252,10 @@ impl Watch {
         let Some(watched) = self.attacks.get_mut(&key) else { return };
         let mut profile = recorded.clone();
         profile.merge(&watched.profile);
-        if !profile.outgrows(recorded) {
+        watched.profile = Arc::new(profile);
+        if !self.compare(key, recorded) {
             self.changed.remove(&key);
         }
-        watched.profile = Arc::new(profile);
     }
 
     /// Returns the last word on its flood, which may be newer than the end.
@@ -324,11 +345,16 @@ impl Watch {
         self.attacks.get(&key).map_or(begin.began, Watched::newest)
     }
 
+    /// Until when a flood that begins is one with the attack's.
+    pub(super) fn reach(&self, key: Key, begin: &Begin) -> UnixMs {
+        let recent = self.attacks.get(&key).and_then(|watched| watched.recent.as_ref());
+        recent.map(Episode::reach).unwrap_or_default().max(self.last_seen(key, begin) + GAP)
+    }
+
     /// A restarted judge's calm dates from its start, so it dates an end only if nobody remembers the flood.
     fn ended(&self, key: Key, begin: &Begin) -> UnixMs {
         let (quiet, seen) = (self.quiet[&key], self.last_seen(key, begin));
-        let is_remembered = begin.victim.is_some() && seen > begin.began;
-        (if is_remembered { seen } else { seen.max(quiet.since) }).min(quiet.until).max(begin.began)
+        (if seen > begin.began { seen } else { seen.max(quiet.since) }).min(quiet.until).max(begin.began)
     }
 
     /// On each open attack's flood that this server has been told of.

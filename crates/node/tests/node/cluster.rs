@@ -9,10 +9,10 @@ use floodwatch_ledger::{LedgerId, MemoryStore, Write};
 use floodwatch_model::names::{ServerName, VantageId};
 use floodwatch_model::status::RegionStatus;
 use floodwatch_model::time::{Mono, Now, TICK, UnixMs};
-use floodwatch_model::topology::{Cell, Seat, Server, Topology};
+use floodwatch_model::topology::{Cell, Parts, Seat, Server, Topology};
 use floodwatch_model::verdict::{Ruling, Verdict};
 use floodwatch_node::{Action, Feed, Message, Node, Start, Ticket};
-use floodwatch_record::Entry;
+use floodwatch_record::{Entry, Record};
 
 use crate::judge::{CELLS, Judge, east, flood, net, region_of};
 
@@ -78,6 +78,22 @@ pub fn revised(number: u64, members: u8, cells: &[&str]) -> Arc<Topology> {
     };
     let (servers, cells) = ((0..4).map(server).collect(), cells.iter().zip(0..).map(cell).collect());
     Arc::new(Topology::new("test".parse().unwrap(), number, 0.25, servers, cells).unwrap())
+}
+
+/// The usual one, but for a change.
+pub fn revised_with(revision: u64, change: impl FnOnce(&mut Parts)) -> Arc<Topology> {
+    let usual = topology(3, &CELLS);
+    let mut parts = Parts {
+        cluster: usual.cluster().clone(),
+        revision,
+        tolerance: usual.tolerance(),
+        servers: usual.servers().to_vec(),
+        cells: usual.cells().to_vec(),
+        collectors: Vec::new(),
+        prefixes: Arc::default(),
+    };
+    change(&mut parts);
+    Arc::new(parts.try_into().unwrap())
 }
 
 impl Cluster {
@@ -295,11 +311,15 @@ impl Cluster {
     }
 
     /// Of `east`, after its first verdict, from the disk that holds the most.
-    pub fn history(&self) -> Vec<Verdict> {
+    pub fn records(&self) -> Vec<Record> {
         let store = self.hosts.iter().map(|host| &host.store).max_by_key(|store| store.slots.len()).unwrap();
         let entries = store.slots.values().flat_map(|slot| slot.entries());
         let records = entries.filter_map(|bytes| Entry::decode(bytes).unwrap().into_verdict());
-        records.filter(|record| record.region == east()).skip(1).map(|record| record.to_verdict()).collect()
+        records.filter(|record| record.region == east()).skip(1).collect()
+    }
+
+    pub fn history(&self) -> Vec<Verdict> {
+        self.records().iter().map(Record::to_verdict).collect()
     }
 
     /// Each verdict in a word for each attack: `+` began, `~` changed, `-` ended, and `links` for no victim.

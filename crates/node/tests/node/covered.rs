@@ -1,11 +1,14 @@
 //! Which kept floods need a record of their own, and when they are over.
 
+use std::sync::Arc;
+
 use floodwatch_model::attack::{Basis, Entrance, Flood, Vector};
+use floodwatch_model::groups::{Listing, PrefixList};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::verdict::Ruling::{Attack, Clear};
 
-use crate::cluster::{A, B, Cluster, NET, ms, story};
+use crate::cluster::{A, B, Cluster, NET, ms, revised_with, story};
 use crate::judge::{CELLS, Judge, flood, net};
 use crate::kept::in_outage;
 use crate::orders::take_out;
@@ -356,4 +359,64 @@ fn a_carpet_does_not_cover_a_flood_that_stopped_just_before_it() {
     cluster.cut_off(&[]);
     cluster.run(3000);
     assert_eq!(dates(&cluster, A), [(onset, Some(onset + ms(500)))]);
+}
+
+#[test]
+fn what_a_peer_keeps_under_a_later_date_is_not_dated_by_its_arrival() {
+    let mut cluster = Cluster::calm();
+    cluster.cut_off(&[0]);
+    set_site(&mut cluster, 0, 3_600_000);
+    cluster.restart(0);
+    cluster.pulse(0, A, 500);
+    set_site(&mut cluster, 0, 0);
+    // `s1` carries the time, and cannot check it.
+    cluster.cut_off(&[0, 1, 2]);
+    cluster.run(1500);
+    cluster.restart(0);
+    (cluster.hosts[0].is_cut_off, cluster.hosts[1].is_cut_off, cluster.deaf_to_all) = (false, false, Some(0));
+    cluster.run(1500);
+    cluster.deaf_to_all = None;
+    cluster.cut_off(&[]);
+    cluster.run(20_000);
+    assert_eq!(cluster.story(), story(&[]));
+}
+
+#[test]
+fn a_carpet_covers_no_flood_in_a_prefix_that_is_listed_apart() {
+    for is_kept in [false, true] {
+        let listed = ["192.0.0.0/16", NET].map(|it| Listing { net: net(it), ..Listing::default() });
+        let list = Arc::new(PrefixList::new(listed.into()).unwrap());
+        let mut cluster =
+            Cluster::on(revised_with(1, |parts| parts.prefixes = list), &Default::default()).calmed();
+        cluster.cut_off(if is_kept { &[1, 2] } else { &[] });
+        cluster.run(500);
+        cluster.flood(0, "192.0.0.0/16", 200_000);
+        cluster.run(1000);
+        let inside = Flood { vectors: vec![Vector::Ntp], ..flood(net(A), 100_000, cluster.time()) };
+        cluster.hosts[0].judge.floods.insert(net(A), inside);
+        cluster.run(1000);
+        cluster.cut_off(&[]);
+        cluster.run(2000);
+        let open = cluster.hosts[1].node.open_attacks(None).unwrap().newest(None, 9);
+        let vectors: Vec<_> = open.into_iter().map(|attack| attack.vectors).collect();
+        assert_eq!(vectors, [[Vector::Ntp], [Vector::Syn]], "{is_kept}");
+    }
+}
+
+#[test]
+fn a_carpet_that_awaits_its_end_in_an_outage_takes_nothing_from_a_later_flood_inside_it() {
+    let mut cluster = Cluster::calm();
+    cluster.flood(0, NET, 100_000);
+    cluster.run(3000);
+    cluster.stop(0, NET);
+    cluster.cut_off(&[1, 2]);
+    cluster.run(10_000);
+    let inside = Flood { vectors: vec![Vector::Ntp], ..flood(net(A), 100_000, cluster.time()) };
+    cluster.hosts[0].judge.floods.insert(net(A), inside);
+    cluster.find(0, "e1", Some(Attack));
+    cluster.run(4000);
+    cluster.cut_off(&[]);
+    cluster.run(3000);
+    assert_eq!(cluster.story(), story(&["+NET", "+A -NET"]));
+    assert_eq!(cluster.records().last().unwrap().ended[0].last.profile.vectors, [Vector::Syn]);
 }

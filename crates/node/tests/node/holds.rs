@@ -65,18 +65,19 @@ fn a_kept_flood_is_held_like_an_open_attack() {
 }
 
 #[test]
-#[should_panic(expected = "it was ended")]
-fn known_bug_a_server_that_is_cut_off_from_the_judges_of_its_silent_witnesses_ends_a_kept_flood() {
-    let mut cluster = in_outage();
-    cluster.find(3, "e2", Some(Ruling::Clear));
-    cluster.hosts[3].judge.hears = Some("e2");
-    cluster.flood(0, A, 100_000);
-    cluster.run(3000);
-    cluster.stop(0, A);
-    cluster.hosts[0].judge.held_by = Some("e1");
-    cluster.cut_off(&[0, 1, 2]);
-    cluster.run(10_000);
-    cluster.cut_off(&[]);
-    cluster.run(17_000);
-    assert!(cluster.history()[0].ended.is_empty(), "it was ended");
+fn the_calm_of_a_server_that_was_cut_off_from_the_holding_judge_counts_only_for_the_cells_that_it_heard() {
+    for (heard, expected) in [("e2", "+A"), ("e1", "+A -A clear")] {
+        let mut cluster = in_outage();
+        cluster.find(3, "e2", Some(Ruling::Clear));
+        cluster.hosts[3].judge.hears = Some(heard);
+        cluster.flood(0, A, 100_000);
+        cluster.run(3000);
+        cluster.stop(0, A);
+        cluster.hosts[0].judge.held_by = Some("e1");
+        cluster.cut_off(&[0, 1, 2]);
+        cluster.run(10_000);
+        cluster.cut_off(&[]);
+        cluster.run(20_000);
+        assert_eq!(cluster.story(), story(&[expected]));
+    }
 }

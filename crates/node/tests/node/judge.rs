@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use floodwatch_model::attack::{
-    Basis, Calm, Entrance, Flood, Hold, Rate, Recorded, Vector, VictimNews, Vouch,
+    Basis, Calm, CellSize, Entrance, Flood, Hold, Rate, Recorded, Vector, VictimNews, Vouch,
 };
 use floodwatch_model::finding::Finding;
 use floodwatch_model::link::Alarm;
@@ -105,7 +105,8 @@ impl Judge {
             self.seen.insert(*victim, now);
             let is_open = self.open.get_mut(victim).map(|seen| *seen = now).is_some();
             if !is_open || tick.is_multiple_of(10) {
-                news.floods.push(Flood { seen: now, since: flood.since.min(now), ..flood.clone() });
+                let cells = flood.cells.iter().map(|&cell| CellSize { seen: now, ..cell }).collect();
+                news.floods.push(Flood { seen: now, since: flood.since.min(now), cells, ..flood.clone() });
             }
         }
         for (&victim, since) in &mut self.open {

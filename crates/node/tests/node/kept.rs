@@ -319,14 +319,35 @@ fn a_carpet_ends_after_an_outage_only_once_what_is_left_of_it_can_have_been_told
 }
 
 #[test]
-#[should_panic(expected = "it is lost")]
-fn known_bug_clocks_that_are_set_back_together_as_the_quorum_returns_lose_a_kept_flood() {
-    let mut cluster = in_outage();
-    cluster.pulse(0, A, 500);
-    for error_ms in [-60_000, 0] {
-        cluster.hosts.iter_mut().for_each(|host| host.clock_error_ms = error_ms);
-        cluster.cut_off(&[]);
-        cluster.run(20_000);
+fn a_kept_flood_outlasts_clocks_that_are_set_back_together_as_the_quorum_returns() {
+    for restarts in [false, true] {
+        let mut cluster = in_outage();
+        let onset = cluster.time();
+        cluster.pulse(0, A, 500);
+        for error_ms in [-60_000, 0] {
+            cluster.hosts.iter_mut().for_each(|host| host.clock_error_ms = error_ms);
+            cluster.cut_off(&[]);
+            cluster.run(10_000);
+            (0..4).filter(|_| restarts).for_each(|host| cluster.restart(host));
+            cluster.run(10_000);
+        }
+        assert_eq!(cluster.story(), story(&["+A -A clear"]));
+        assert_eq!(cluster.history()[0].began[0].began_ms, onset);
     }
-    assert!(!cluster.history().is_empty(), "it is lost");
+}
+
+#[test]
+fn a_flood_that_release_0_5_kept_in_its_first_format_is_recorded() {
+    let mut cluster = in_outage();
+    // One flood on 192.0.2.1 in `east`, from 1 s to 1.5 s after the start, and calm since. No peaks.
+    let time = |millis| postcard::to_stdvec(&(crate::cluster::START + ms(millis))).unwrap();
+    let (head, profile) =
+        (b"\x01\x01\x04east\x01\x00\xc0\x00\x02\x01\x20\x00\x01\x00", b"\x01\x00\x00\x02\x00\x09\x09");
+    let dates = [time(1500), time(1500), vec![0], time(3500), vec![0, 0, 0]].concat();
+    cluster.run(3000);
+    cluster.hosts[0].kept = [&head[..], &time(1000), profile, &dates].concat().into();
+    cluster.restart(0);
+    cluster.cut_off(&[]);
+    cluster.run(1000);
+    assert_eq!(cluster.story(), story(&["+A -A clear"]));
 }

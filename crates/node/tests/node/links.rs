@@ -217,3 +217,42 @@ fn a_small_new_attack_does_not_explain_an_old_flood_whose_judge_dates_it_anew() 
     cluster.run(5000);
     assert_eq!(cluster.story(), story(&["+links", "+A"]));
 }
+
+#[test]
+fn a_silence_after_the_flood_does_not_date_its_end() {
+    let mut cluster = Cluster::calm();
+    cluster.find(0, "e1", Some(Attack));
+    cluster.run(3000);
+    let stopped = cluster.time();
+    for (ruling, millis) in [(Some(Clear), 500), (None, 15_000), (Some(Clear), 3000)] {
+        cluster.find(0, "e1", ruling);
+        cluster.run(millis);
+    }
+    assert_eq!(cluster.history()[1].ended[0].ended_ms, stopped);
+}
+
+#[test]
+fn a_server_that_was_cut_off_records_no_flood_that_a_victims_attack_has_explained_meanwhile() {
+    for (named_after_ms, goes_on) in [(100, false), (100, true), (8000, false), (8000, true)] {
+        let mut cluster = Cluster::calm();
+        cluster.cut_off(&[0]);
+        cluster.find(3, "e2", Some(Clear));
+        let set_links =
+            |cluster: &mut Cluster, ruling| [0, 3].map(|host| cluster.find(host, "e1", Some(ruling)));
+        set_links(&mut cluster, Attack);
+        cluster.run(named_after_ms);
+        let wide = Flood { routers: 90, ..flood(net(A), 100_000, cluster.time()) };
+        cluster.hosts[3].judge.floods.insert(net(A), wide);
+        cluster.run(8000);
+        if goes_on {
+            cluster.cut_off(&[]);
+            cluster.run(3000);
+        }
+        cluster.stop(3, A);
+        set_links(&mut cluster, Clear);
+        cluster.run(4000);
+        cluster.cut_off(&[]);
+        cluster.run(4000);
+        assert_eq!(cluster.story().join(" "), story(&["+links +A -links -A clear"])[0], "{named_after_ms}");
+    }
+}

@@ -1,6 +1,6 @@
 //! An attack has the size and the vectors of its own flood, and its peak never falls.
 
-use floodwatch_model::attack::{Attack, CellSize, Flood, Rate, Unconfirmed, Vector, VictimNews};
+use floodwatch_model::attack::{Attack, CellSize, Entrance, Flood, Rate, Unconfirmed, Vector, VictimNews};
 use floodwatch_model::names::VantageId;
 
 use crate::cluster::{A, Cluster, NET, ms};
@@ -171,14 +171,61 @@ fn a_kept_flood_has_the_parts_of_all_judges() {
 }
 
 #[test]
-#[should_panic(expected = "the host's flood is left out")]
-fn known_bug_a_carpets_size_leaves_out_a_hosts_flood_through_another_cell() {
+fn judges_that_were_cut_off_from_each_other_add_the_parts_of_a_kept_flood_that_came_at_once() {
+    for (does_move, peak) in [(false, 500_000), (true, 300_000)] {
+        let mut cluster = Cluster::calm();
+        cluster.cut_off(&[0, 1, 2]);
+        cluster.run(1500);
+        flood_through(&mut cluster, 0, A, 0, 300_000);
+        cluster.run(1000);
+        if does_move {
+            cluster.stop(0, A);
+        }
+        flood_through(&mut cluster, 3, A, 1, 200_000);
+        cluster.run(1500);
+        cluster.stop(3, A);
+        flood_through(&mut cluster, 0, A, 0, 300_000);
+        cluster.run(1000);
+        cluster.stop(0, A);
+        cluster.run(3000);
+        (0..4).for_each(|host| cluster.restart(host));
+        cluster.cut_off(&[]);
+        cluster.run(3000);
+        assert_eq!(cluster.history()[0].ended[0].peak_pps, peak);
+    }
+}
+
+#[test]
+fn a_verdict_tells_of_a_flood_that_reaches_another_cell() {
+    let mut cluster = Cluster::calm();
+    for (routers, verdicts) in [(&[0, 7][..], 1), (&[0, 7, 8], 1), (&[0, 7, 8, 1], 2)] {
+        let entrances =
+            routers.iter().map(|&it| Entrance { vantage: VantageId(it), pps: 1, bps: 1 }).collect();
+        let seen = flood(net(A), 100_000, cluster.time());
+        cluster.hosts[0]
+            .judge
+            .floods
+            .insert(net(A), Flood { routers: routers.len() as u32, entrances, ..seen });
+        cluster.run(2000);
+        assert_eq!(cluster.history().len(), verdicts);
+    }
+    assert!(cluster.history()[1].changed[0].entrances.contains(&VantageId(1)));
+}
+
+#[test]
+fn a_carpets_size_takes_in_its_hosts_floods_through_other_cells() {
     let mut cluster = Cluster::calm();
     flood_through(&mut cluster, 0, NET, 0, 300_000);
     cluster.run(1000);
     flood_through(&mut cluster, 3, A, 1, 200_000);
+    flood_through(&mut cluster, 3, "192.0.2.0/30", 1, 250_000);
+    flood_through(&mut cluster, 3, "192.0.2.8/32", 1, 50_000);
+    flood_through(&mut cluster, 0, "192.0.2.9/32", 0, 100_000);
     cluster.run(2000);
-    assert_eq!(open_on(&cluster, 1).peak_pps, 500_000, "the host's flood is left out");
+    assert_eq!((open_on(&cluster, 1).pps, open_on(&cluster, 1).peak_pps), (600_000, 600_000));
+    cluster.hosts[3].judge.floods.clear();
+    cluster.run(2000);
+    assert_eq!(open_on(&cluster, 1).pps, 300_000);
 }
 
 #[test]
