@@ -13,6 +13,7 @@ use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Sample;
 use rustc_hash::FxHashMap;
 
+use self::flows::Playing;
 use self::room::Room;
 use crate::classes::{Care, Dice};
 use crate::counters::{Counters, LEAST_SHARE};
@@ -72,6 +73,7 @@ pub struct Intake {
     /// Cached flows, which are played over as long as they took. So their rate is the true one.
     /// Each with its router, and whether only a guess at that one's sweeps puts it so late.
     flows: BTreeMap<Millis, Vec<(u32, Sample, bool)>>,
+    playing: Playing,
     /// The median router's sampling weight, and the router that has been heard longest.
     pub weight: f32,
     eldest: usize,
@@ -113,6 +115,7 @@ impl Intake {
             woken: Vec::new(),
             active: FxHashMap::default(),
             flows: BTreeMap::new(),
+            playing: Playing::default(),
             weight: 0.0,
             eldest: 0,
             doubt: 1.0,

@@ -164,7 +164,7 @@ impl Tracker {
     /// For a delivery whose datagram `arrived` earlier. Cached flows are played from then.
     pub fn on_waited(&mut self, router: usize, delivery: &Delivery, arrived: Mono) {
         let (from, to) = (millis(delivery.from), millis(delivery.to));
-        self.now = self.now.max(to);
+        self.now = self.now.max(to).max(millis(arrived));
         if self.started.is_none() {
             (self.started, self.waking_until) = (Some(self.now), self.now + WAKING_MS);
         }
@@ -188,10 +188,10 @@ impl Tracker {
             }
         }
         if delivery.is_slow {
-            let (arrived, span) = (millis(arrived).min(self.now), to.saturating_sub(from));
+            let (arrived, span) = (millis(arrived), to.saturating_sub(from));
             sender.on_heard(arrived, arrived);
             sender.blindness.on_flows(arrived, span);
-            return self.intake.on_flows(arrived..self.now, router as u32, span, delivery.samples);
+            return self.intake.on_flows(arrived..self.now, router as u32, from..to, delivery.samples);
         }
         sender.on_heard(from, to);
         if let Some(sample) = delivery.samples.first() {

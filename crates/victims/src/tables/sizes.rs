@@ -15,7 +15,9 @@ impl View<'_> {
     /// Whether it has the samples of these classes for a good size, at more than `fewest` routers.
     pub fn is_sized(&self, classes: u32, fewest: usize) -> bool {
         let each: Vec<_> = self.strands.iter().map(|strand| of(strand, classes).count() as f32).collect();
-        let enough = if self.window < 2 { SIZE_SAMPLES } else { SIZE_SAMPLES / 6 };
+        // A cache's news is seconds old anyway, and its flows bunch.
+        let is_slow = self.strands.iter().all(|strand| strand.entries.is_empty() || strand.router.is_slow);
+        let enough = if self.window < 2 || is_slow { SIZE_SAMPLES } else { SIZE_SAMPLES / 6 };
         each.iter().filter(|&&count| count > 0.0).count() > fewest
             && trimmed(each.into_iter(), self.most_trimmed) >= enough as f32
     }

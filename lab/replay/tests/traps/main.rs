@@ -14,6 +14,7 @@ mod moves;
 mod network;
 mod packets;
 mod pauses;
+mod peaks;
 mod restarts;
 mod revisions;
 mod services;
