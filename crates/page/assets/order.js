@@ -120,8 +120,9 @@ export function takeOrders(cluster, { mitigation }) {
       doubts.delete(id);
       const late = closed.signal.aborted ? " It had left before it was cancelled." : "";
       const end = recorded.expires_ms ? `${words.date(recorded.expires_ms)} UTC` : "it is released";
-      if (tried.size > 1) notify(`${id} times`, `${what} was sent with different times, and stands until ${end}.`);
-      notify(id, `${what}: order ${recorded.id} is recorded, from ${recorded.by}.${late}`, recorded);
+      const text = `${what}: order ${recorded.id} is recorded, from ${recorded.by}.${late}`;
+      if (tried.size > 1) notify(id, `${text} It was sent with different times, and stands until ${end}.`);
+      else notify(id, text, recorded);
       if (!closed.signal.aborted) dialog.close();
     } catch (error) {
       if (closed.signal.aborted) return;
