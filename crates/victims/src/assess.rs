@@ -278,7 +278,7 @@ impl Assessor<'_> {
                 let mut is_doubted = false;
                 // Among so many keys with no normal, some always fill a short window by chance.
                 let is_long = window + 1 == WINDOWS_MS.len();
-                let is_missed = |strand: &Strand| strand.router.has_missed(watch.picked, self.now);
+                let is_missed = |strand: &Strand| strand.router.missed(watch.picked, self.now).is_some();
                 if !is_open && (!view.is_warm || is_long && view.strands.iter().any(is_missed)) {
                     // A presumed normal can only lower what stands without one.
                     let table = view.table(shape, least, unexplained, None);

@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use self::flows::Playing;
 use self::room::Room;
 use crate::classes::{Care, Dice};
-use crate::counters::{Counters, LEAST_SHARE};
+use crate::counters::{Counters, LEAST_SHARE, RECENT_S};
 use crate::key::Key;
 use crate::prefixes::{Match, Prefixes};
 use crate::routers::{Millis, Router};
@@ -31,6 +31,9 @@ const BUSY_KEY: usize = 512;
 /// A key's samples are halved once at most for each so many that it has kept in this time.
 const SPARED: usize = 4;
 const SPARED_MS: u32 = 250;
+
+/// An overrun router's trials go this many times as readily to the keys that it does not know to be busy.
+const NEW_FIRST: f32 = 8.0;
 
 /// A guard's member that has sampled none of its prefixes for this long stands by.
 const ACTIVE_MS: u64 = 60_000;
@@ -211,7 +214,13 @@ impl Intake {
             match step.place {
                 Some(place) => self.watches[place as usize].prefetch_further(router, class),
                 None => {
-                    let chance = self.room.chance(now, router);
+                    let mut chance = self.room.chance(now, router);
+                    if let Some(overrun) = &mut self.routers[router as usize].overrun {
+                        let is_new =
+                            chance < 1.0 && overrun.is_under(step.key, class, 1.0 / RECENT_S / step.share);
+                        chance *= if is_new { NEW_FIRST } else { 1.0 };
+                        overrun.add(step.key, class, &self.cares[class as usize], step.entry.weight);
+                    }
                     step.is_picked = (chance >= 1.0 || self.dice.roll() < chance)
                         && self.counters.add(step.digest, class, step.share);
                 }

@@ -13,6 +13,7 @@ mod key;
 mod lengths;
 mod load;
 mod outbox;
+mod overrun;
 mod prefixes;
 mod routers;
 mod saved;

@@ -9,6 +9,7 @@ use floodwatch_model::names::VantageId;
 
 use crate::blindness::{Blindness, Sight};
 use crate::load::Load;
+use crate::overrun::Overrun;
 use crate::sweeps::Sweeps;
 
 /// Milliseconds of [`floodwatch_model::time::Mono`].
@@ -22,8 +23,6 @@ pub const MEMORY_MS: u64 = 300_000;
 const WARM_MS: u64 = LONGEST_MS as u64 + 2 * FOLD_MS;
 /// By then every busy key that can be picked has been.
 pub const PICKED_MS: u64 = 8000;
-/// By then a key that had no room has been picked again, and has learned its normal.
-const MISSED_MS: u64 = PICKED_MS + MEMORY_MS;
 /// Less than the shortest calm that ends an attack, so that no end can rest on silence.
 const SILENT_MS: u64 = 1500;
 /// Flow caches commonly export once a minute.
@@ -53,10 +52,8 @@ pub struct Router {
     stretch: Option<(Millis, Millis)>,
     /// The silences before that, as far back as a normal remembers.
     silences: Vec<Range<Millis>>,
-    /// The first and last of the recent times at which there was no room for a key that it makes busy.
-    overrun: Option<(Millis, Millis)>,
-    /// The most that it gave such a key, in this period of [`MISSED_MS`] and in the one before.
-    busiest: [f32; 2],
+    /// Set while there has lately been no room for a key that it makes busy.
+    pub overrun: Option<Box<Overrun>>,
 }
 
 impl Router {
@@ -76,7 +73,6 @@ impl Router {
             stretch: None,
             silences: Vec::new(),
             overrun: None,
-            busiest: [0.0; 2],
         }
     }
 
@@ -142,29 +138,9 @@ impl Router {
         }
     }
 
-    /// There is no room for a key to which it gave `counts` a second, of the count that picks one.
-    pub fn on_overrun(&mut self, now: Millis, counts: f32) {
-        let recent = self.overrun.filter(|&(_, last)| now < last + MISSED_MS);
-        self.busiest = match recent {
-            Some((_, last)) if last / MISSED_MS == now / MISSED_MS => {
-                [self.busiest[0].max(counts), self.busiest[1]]
-            }
-            Some(_) => [counts, self.busiest[0]],
-            None => [counts, 0.0],
-        };
-        self.overrun = Some((recent.map_or(now, |(first, _)| first), now));
-    }
-
-    /// Whether a key that was `picked` then may have been busy before, with no room for its normal.
-    pub fn has_missed(&self, picked: Millis, now: Millis) -> bool {
-        now < picked + MEMORY_MS
-            && self.overrun.is_some_and(|(first, last)| (first..last + PICKED_MS).contains(&picked))
-    }
-
-    /// The most that a normal which it has missed can be, in counts a second. Busier keys are picked sooner, so
-    /// one far above this is no service that had no room.
-    pub fn most_missed(&self) -> f32 {
-        self.busiest[0].max(self.busiest[1])
+    /// Some if a key that was `picked` then may have been busy before, with no room for its normal.
+    pub fn missed(&self, picked: Millis, now: Millis) -> Option<&Overrun> {
+        self.overrun.as_deref().filter(|overrun| overrun.has_missed(picked, now))
     }
 
     /// How much of its normals is replaced by `heard_ms` from before the longest window. A young normal is a plain mean.

@@ -10,6 +10,7 @@ use floodwatch_model::claim::Class::{self, *};
 use floodwatch_model::claim::{CLASSES, Row, Shape, Size, Table, WINDOWS_MS};
 
 use crate::classes::Care;
+use crate::overrun::Overrun;
 use crate::routers::{Millis, Router};
 use crate::watch::{Entry, Normal, Watch};
 
@@ -204,12 +205,11 @@ impl View<'_> {
     ///
     /// A router with no normal is taken to have had a third of `presumed`, and a share of its other traffic. So a
     /// flood that is there from the start is found if it is that large, and standing traffic is not taken for one.
-    /// One that only lacked room is short of no more than the busiest key that it had no room for.
+    /// One that only lacked room is short of no more than it remembers.
     pub fn table(&self, shape: Shape, least: f32, unexplained: f32, presumed: Option<Size>) -> Option<Table> {
         let sieve = self.sieve(shape);
         let is_new = |strand: &Strand| !self.is_warm || !strand.router.is_warm();
-        let is_cold =
-            |strand: &Strand| is_new(strand) || strand.router.has_missed(self.watch.picked, self.now);
+        let is_cold = |strand: &Strand| is_new(strand) || self.missed(strand).is_some();
         let is_bounded = presumed.is_none_or(|presumed| presumed.pps.is_finite());
         let strands = self.strands.iter().filter(|strand| is_bounded || !is_new(strand));
         let (mut normal, mut credit) = (self.doubt * sieve.seconds, 0.0);
@@ -246,7 +246,8 @@ impl View<'_> {
                 let others: f32 = others.filter(|entry| !sieve.passes(entry)).map(|entry| entry.weight).sum();
                 let among_others =
                     if shape == Shape::Volume { 0.0 } else { AMONG_OTHERS * others / row.packets };
-                let most = if is_new(strand) { f32::MAX } else { self.most_normal(strand, &sieve, row) };
+                let overrun = self.missed(strand).filter(|_| !is_new(strand));
+                let most = overrun.map_or(f32::MAX, |overrun| self.most_normal(overrun, strand, &sieve, row));
                 row.normal = most.min(row.samples as f32 * share.max(among_others));
             }
         }
@@ -255,14 +256,23 @@ impl View<'_> {
         Some(Table { shape, window: self.window as u8, rows, normal, explained })
     }
 
+    fn missed<'a>(&self, strand: &Strand<'a>) -> Option<&'a Overrun> {
+        strand.router.missed(self.watch.picked, self.now)
+    }
+
     /// In the samples of its `row`, at a router that may have had no room for the key.
-    fn most_normal(&self, strand: &Strand, sieve: &Sieve, row: &Row) -> f32 {
-        let count = |entry: &Entry| {
-            let care = &self.cares[entry.class as usize];
-            entry.weight * care.count_of_packet(strand.router.weight, self.watch.key.is_host())
-        };
-        let counts: f32 = strand.entries.iter().filter(|entry| sieve.passes(entry)).map(count).sum();
-        row.normal + row.samples as f32 * strand.router.most_missed() * self.seconds() / counts
+    fn most_normal(&self, overrun: &Overrun, strand: &Strand, sieve: &Sieve, row: &Row) -> f32 {
+        let (key, age_ms) = (self.watch.key, self.now.saturating_sub(self.watch.picked));
+        let (mut packets, mut counts) = (0.0, 0.0);
+        for entry in strand.entries.iter().filter(|entry| sieve.passes(entry)) {
+            let each = self.cares[entry.class as usize].count_of_packet(strand.router.weight, key.is_host());
+            (packets, counts) = (packets + entry.weight, counts + entry.weight * each);
+        }
+        let own = |&class: &Class| overrun.most_pps(key, class, &self.cares[class as usize], age_ms);
+        let pps = classes(sieve.shape).iter().map(own).sum::<Option<f32>>().unwrap_or(f32::INFINITY);
+        let samples = row.samples as f32 * self.seconds();
+        // Where a service is spread thinly, the routers that happen to have a sample stand for those with none.
+        row.normal + f32::min(samples * overrun.busiest() / counts, samples * pps / packets + 1.0)
     }
 
     fn sieve(&self, shape: Shape) -> Sieve {

@@ -36,6 +36,9 @@ const WAKING_MS: u64 = WINDOWS_MS[1] as u64;
 /// For how long calm waits for a suspect rise to be named. The lease in hand outlasts it, so nothing blinks.
 const SUSPICION_MS: u64 = 500;
 
+/// The samples of a rise that chance seldom gives any of thousands of services.
+const DOUBTFUL_RISE: f32 = 10.0;
+
 /// Windows with fewer samples are cheap to weigh. Those with more are enough to size a flood.
 const FEW: u32 = 48;
 const MANY: u32 = 512;
@@ -277,7 +280,7 @@ impl Tracker {
         let (now, watch) = (self.now, &self.intake.watches[place]);
         let is_open = watch.open.is_some();
         let is_missed = |entry: &crate::watch::Entry| {
-            self.intake.routers[entry.router as usize].has_missed(watch.picked, now)
+            self.intake.routers[entry.router as usize].missed(watch.picked, now).is_some()
         };
         let is_cold = || !self.intake.is_warm() || !watch.is_warm() || watch.log.iter().any(is_missed);
         if now < state.doubted_until && is_cold() {
@@ -399,7 +402,11 @@ impl Tracker {
         let parts = assessor.parts(&intake.watches[place], windows);
         // A window that stays the same is weighed once in its length.
         let doubted_until = assessor.doubted_ms.get().map_or(0, |ms| self.now + u64::from(ms) + REFRESH_MS);
-        state.doubted_until = state.doubted_until.max(doubted_until);
+        // A service that had no room is no reason for doubt, once its routers know it.
+        let is_known = || intake.rise(self.now, watch).is_some_and(|rise| rise < DOUBTFUL_RISE);
+        if doubted_until > 0 && !(intake.is_warm() && watch.is_warm() && is_known()) {
+            state.doubted_until = state.doubted_until.max(doubted_until);
+        }
         let sight = assessor.shown_ms.get().map(|window_ms| Sight { at: self.now, window_ms });
         state.sight = state.sight.into_iter().chain(sight).max_by_key(|sight| sight.from());
         if assessor.is_suspect.get()

@@ -253,6 +253,11 @@ impl Watch {
             && Class::ALL.into_iter().any(is_short)
     }
 
+    /// A flood's samples say nothing of what is usual.
+    pub fn is_after_flood(&self, entry: &Entry, now: Millis) -> bool {
+        self.flooded.is_none_or(|at| now > at + u64::from(entry.age(now)))
+    }
+
     pub fn has_normal(&self) -> bool {
         !self.normals.is_empty() || self.shared.iter().any(|shared| shared.pool > 0.0)
     }

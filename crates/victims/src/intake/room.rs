@@ -3,16 +3,18 @@
 //! The common room goes to whoever comes first. Once it is full, a new key is on trial for a few seconds, which is
 //! enough to confirm a flood. It then stays if it is under attack, or if a router whose own traffic makes it busy
 //! has some of its share left. So liars can fill the common room and their own shares, and take nothing away.
+//! A thin flood needs longer, so the trial of a key that has risen goes on.
 
 use std::collections::VecDeque;
 
-use floodwatch_judge::victims::trim::trimmed;
+use floodwatch_judge::victims::trim::{excess, trimmed};
 use floodwatch_model::claim::LONGEST_MS;
 
 use super::Intake;
 use crate::counters::RECENT_S;
 use crate::key::Key;
-use crate::routers::Millis;
+use crate::overrun::Overrun;
+use crate::routers::{MEMORY_MS, Millis};
 use crate::watch::{Entry, Watch};
 
 /// The common room: so many keys for each router, and so many more. An even part of it is a router's share.
@@ -23,6 +25,8 @@ const KEYS_SHARED: usize = 16_384;
 const TRIALS_MS: f64 = 4000.0;
 /// The part of the count that picks a key, from which some routers' traffic makes it busy.
 const BUSY: f32 = 0.5;
+/// The rise from which a trial goes on, in samples.
+const LEAST_RISE: f32 = 2.0;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Charge {
@@ -38,6 +42,8 @@ struct Account {
     held: usize,
     /// Oldest first. Some may have left, or been charged anew.
     trials: VecDeque<Key>,
+    /// Likewise, those whose trial goes on because they have risen.
+    risen: VecDeque<Key>,
     /// By when the trials that it has begun are paid for, in milliseconds.
     paid: f64,
 }
@@ -127,19 +133,55 @@ impl Intake {
             return self.room.charge(place, Charge::Held(Some(router)));
         }
         self.room.charge(place, Charge::Trial(router));
+        // From now on its keys may wait for their turn.
+        self.on_overrun(now, router as usize, 0.0);
         let share = self.room.share();
         let account = &mut self.room.accounts[router as usize];
         account.paid = account.paid.max(now as f64) + TRIALS_MS / share as f64;
         account.trials.push_back(self.watches[place].key);
         let over: Vec<_> = account.trials.drain(..account.trials.len().saturating_sub(share)).collect();
+        let tried = |intake: &Self, key| {
+            intake.place(key).filter(|&it| intake.room.charges[it] == Charge::Trial(router))
+        };
+        let has_risen = |watch: &Watch| !watch.is_attacked && self.rise(now, watch) >= Some(LEAST_RISE);
+        let (risen, mut over): (Vec<_>, Vec<_>) = over
+            .into_iter()
+            .partition(|&key| tried(self, key).is_some_and(|it| has_risen(&self.watches[it])));
+        let longer = &mut self.room.accounts[router as usize].risen;
+        longer.extend(risen);
+        over.extend(longer.drain(..longer.len().saturating_sub(share / 2)));
         for key in over {
-            let Some(place) = self.place(key).filter(|&it| self.room.charges[it] == Charge::Trial(router))
-            else {
-                continue;
-            };
-            self.room.charge(place, Charge::Free);
-            self.settle(now, place);
+            if let Some(place) = tried(self, key) {
+                self.room.charge(place, Charge::Free);
+                self.settle(now, place);
+            }
         }
+    }
+
+    /// The most samples that a class has beyond twice what is known of the key, without the loudest routers. None if
+    /// a router has no room, and cannot tell yet.
+    pub fn rise(&self, now: Millis, watch: &Watch) -> Option<f32> {
+        let age_ms = now.saturating_sub(watch.picked);
+        let seconds = age_ms.min(LONGEST_MS.into()) as f32 / 1e3;
+        let mut entries: Vec<_> = watch.log.iter().filter(|entry| entry.age(now) <= LONGEST_MS).collect();
+        entries.sort_unstable_by_key(|entry| (entry.class, entry.router));
+        let rise = |own: &[&Entry]| {
+            let Entry { router, class, .. } = *own[0];
+            let missed = match self.routers[router as usize].missed(watch.picked, now) {
+                Some(overrun) => overrun.most_pps(watch.key, class, &self.cares[class as usize], age_ms)?,
+                None => 0.0,
+            };
+            let learned = watch.normals.binary_search_by_key(&(router, class), |it| (it.router, it.class));
+            let usual = (missed + learned.map_or(0.0, |place| watch.normals[place].pps)) * seconds;
+            Some(own.len() as f32 * (1.0 - 2.0 * usual / own.iter().map(|entry| entry.weight).sum::<f32>()))
+        };
+        entries.chunk_by(|a, b| a.class == b.class).try_fold(0.0, |most, class| {
+            let rises: Vec<_> =
+                class.chunk_by(|a, b| a.router == b.router).map(rise).collect::<Option<_>>()?;
+            // A sender with part of its cell may have too few of a flood's routers for any to outlast the trimming.
+            let loudest = if self.part < 1.0 { self.liars.min(rises.len() - 1) } else { self.liars };
+            Some(excess(rises.into_iter(), loudest, self.liars, 0.0).max(most))
+        })
     }
 
     /// It had room before the restart.
@@ -168,22 +210,41 @@ impl Intake {
             self.room.charge(place, Charge::Held(payer));
         } else if !self.room.is_on_trial(place) {
             for (router, counts) in self.rates(now, watch, &bearers) {
-                self.routers[router as usize].on_overrun(now, counts);
+                self.on_overrun(now, router as usize, counts);
             }
+            self.remember(now, place);
             self.remove(place);
             return false;
         }
         true
     }
 
+    /// There is no room for a key to which the router gives `counts` a second.
+    pub fn on_overrun(&mut self, now: Millis, router: usize, counts: f32) {
+        let (routers, router) = (self.routers.len(), &mut self.routers[router]);
+        let seed = Key::host(router.vantage.0.into()).digest(self.seed);
+        let new = || Box::new(Overrun::new(now, routers, router.weight, seed));
+        router.overrun.get_or_insert_with(new).on_refused(now, counts);
+    }
+
+    /// Leaves with its overrun routers what a key has had while it was followed.
+    fn remember(&mut self, now: Millis, place: usize) {
+        let watch = &self.watches[place];
+        let samples = watch.log.iter().filter(|entry| watch.is_after_flood(entry, now));
+        let samples = samples.map(|entry| (entry.router, entry.class, entry.weight));
+        let learned_s = watch.exposure_ms.min(MEMORY_MS) as f32 / 1e3;
+        let learned = watch.normals.iter().map(|own| (own.router, own.class, own.pps * learned_s));
+        for (router, class, packets) in samples.chain(learned) {
+            if let Some(overrun) = &mut self.routers[router as usize].overrun {
+                overrun.add(watch.key, class, &self.cares[class as usize], packets);
+            }
+        }
+    }
+
     /// What each of the sorted `routers` usually gives a key, in counts a second.
     fn rates(&self, now: Millis, watch: &Watch, routers: &[u32]) -> Vec<(u32, f32)> {
         let watched_ms = now.saturating_sub(watch.picked).clamp(TRIALS_MS as u64 / 2, LONGEST_MS.into());
-        // A flood's samples say nothing of that.
-        let is_usual = |entry: &&Entry| {
-            u64::from(entry.age(now)) <= watched_ms
-                && watch.flooded.is_none_or(|at| now > at + u64::from(entry.age(now)))
-        };
+        let is_usual = |it: &&Entry| u64::from(it.age(now)) <= watched_ms && watch.is_after_flood(it, now);
         let samples = watch.log.iter().filter(is_usual);
         let samples = samples.map(|it| (0, it.router, it.class, it.weight * 1e3 / watched_ms as f32));
         let normals = watch.normals.iter().map(|own| (1, own.router, own.class, own.pps));

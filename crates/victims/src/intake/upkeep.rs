@@ -58,6 +58,11 @@ impl Intake {
         weights.sort_unstable_by(f32::total_cmp);
         self.weight = weights.get(weights.len() / 2).copied().unwrap_or(0.0);
         self.choose_eldest(now);
+        for router in &mut self.routers {
+            let is_heard = router.is_heard(now);
+            router.overrun.take_if(|overrun| overrun.is_over(now));
+            router.overrun.iter_mut().for_each(|overrun| overrun.on_second(is_heard));
+        }
     }
 
     /// The router may be warm no longer.

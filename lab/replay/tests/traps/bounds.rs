@@ -72,9 +72,8 @@ fn services_that_had_no_room_are_no_attacks_when_they_get_some() {
 
 #[test]
 fn an_overrun_router_names_a_flood_far_above_the_services_that_had_no_room() {
-    let crowd =
-        Stream { weight: Some(8192), pps: 32_768.0 * 2.0 * 8192.0, ..crowd(GRE_HUB, 0.0, 1..5, ALWAYS) };
-    let mut network = Network::new(Setup::default(), [crowd, stream(GRE_HUB, HOST, 1e6, 1..5, 30.0..40.0)]);
+    let mut network =
+        Network::new(Setup::default(), [services(), stream(GRE_HUB, HOST, 1e6, 1..5, 30.0..40.0)]);
     network.run(50.0).assert_one(HOST, 30.0..31.0, 42.0..46.0);
 }
 
@@ -90,18 +89,34 @@ fn a_liar_that_fills_the_common_room_hides_no_flood_from_routers_beyond_their_sh
     network.run(50.0).assert_one(HOST, 30.0..31.0, 42.0..46.0);
 }
 
+/// 32,768 services of 16 kpps each.
+fn services() -> Stream {
+    Stream { weight: Some(8192), pps: 32_768.0 * 2.0 * 8192.0, ..crowd(GRE_HUB, 0.0, 1..5, ALWAYS) }
+}
+
+fn is_blind(network: &Network) -> bool {
+    network.region.trackers.iter().any(|(_, tracker)| tracker.suspects_since() == Some(Default::default()))
+}
+
 #[test]
 fn an_overrun_router_vouches_for_no_calm_beside_a_flood_that_could_be_a_service() {
-    let crowd =
-        Stream { weight: Some(8192), pps: 32_768.0 * 2.0 * 8192.0, ..crowd(GRE_HUB, 0.0, 1..5, ALWAYS) };
-    let mut network = Network::new(Setup::default(), [crowd, stream(GRE_HUB, HOST, 2e5, 1..5, 30.0..40.0)]);
-    let is_blind = |network: &Network| {
-        network
-            .region
-            .trackers
-            .iter()
-            .any(|(_, tracker)| tracker.suspects_since() == Some(Default::default()))
-    };
+    let mut network =
+        Network::new(Setup::default(), [services(), stream(GRE_HUB, HOST, 2e5, 1..5, 30.0..40.0)]);
     assert!(!is_blind(network.run(29.0)));
-    assert!(is_blind(network.run(38.0)));
+    for second in 32..40 {
+        assert!(is_blind(network.run(second.into())) || network.victims() == [net(HOST)], "at {second} s");
+    }
+}
+
+#[test]
+fn an_overrun_router_names_floods_that_are_smaller_than_its_services_and_is_calm_beside_those() {
+    let busy = stream(GRE_HUB, "10.64.0.0/11", 8192.0 * 6e4, 1..5, ALWAYS);
+    let streams = [
+        crowd(NTP, 3e4, 0..1, ALWAYS),
+        Stream { stride: 256, weight: Some(16_384), ..busy },
+        stream(GRE_HUB, HOST, 4e4, 1..5, 30.0..40.0),
+    ];
+    let mut network = Network::new(Setup { routers: 12, ..Setup::default() }, streams);
+    assert!((27..30).all(|second| !is_blind(network.run(second.into()))));
+    network.run(46.0).assert_one(HOST, 30.0..36.0, 41.0..46.0);
 }
