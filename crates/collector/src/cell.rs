@@ -140,6 +140,9 @@ impl Cell {
         if exporter.router.is_impaired() {
             self.reporter.on_impaired(router, arrived);
         }
+        if let Some(kept) = exporter.router.kept_in_loss() {
+            self.reporter.on_loss(router, arrived, kept);
+        }
         if exporter.router.is_partial() {
             self.reporter.on_partial(router);
         }

@@ -171,6 +171,10 @@ impl Reporter {
         self.tracker.on_impaired(router, at);
     }
 
+    pub(crate) fn on_loss(&mut self, router: usize, at: Mono, kept: f32) {
+        self.tracker.on_loss(router, at, kept);
+    }
+
     /// What was learned from a part of its traffic would make a flood of the rest.
     pub(crate) fn on_grown(&mut self, router: usize) {
         self.tracker.make_cold(router);

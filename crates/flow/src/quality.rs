@@ -18,7 +18,9 @@ pub struct Quality {
     unreadable: Share,
     unrated: Share,
     lost: Share,
-    /// Whether the latest datagram had records with no template, or the recent ones lack rates or were mostly lost.
+    /// The datagrams that were lost, and that no weights make up for.
+    short: Share,
+    /// Whether the latest datagram had records with no template, or the recent ones lack rates.
     pub is_impaired: bool,
 }
 
@@ -36,7 +38,13 @@ impl Quality {
         self.unrated.add(batch.unrated + batch.unread, batch.read + batch.unread, 0.125);
         let lost = batch.lost_datagrams.min(MOST_LOST);
         self.lost.add(DATAGRAM_SAMPLES * lost, DATAGRAM_SAMPLES * (lost + 1), 0.5);
-        self.is_impaired = batch.unread > 0 || self.unrated.is_high || self.lost.is_high;
+        let short = lost * u32::from(batch.made_up == 0.0);
+        self.short.add(DATAGRAM_SAMPLES * short, DATAGRAM_SAMPLES * (lost + 1), 0.25);
+        self.is_impaired = batch.unread > 0 || self.unrated.is_high;
+    }
+
+    pub fn kept_in_loss(&self) -> Option<f32> {
+        self.lost.is_high.then_some(if self.short.is_high { 0.0 } else { 1.0 - self.lost.share })
     }
 
     pub fn is_unscaled(&self) -> bool {

@@ -203,11 +203,16 @@ impl Router {
         self.netflow.as_ref().is_some_and(|feed| feed.coverage.has_grown)
     }
 
-    /// Whether a flood could now go on without showing in its deliveries, for want of a template, a rate or most of
-    /// its datagrams.
+    /// Whether a flood could now go on without showing in its deliveries, for want of a template or a rate.
     #[inline]
     pub fn is_impaired(&self) -> bool {
         self.quality.is_impaired
+    }
+
+    /// While most of its datagrams are lost: the share that comes, or zero unless their weights make up for the rest.
+    #[inline]
+    pub fn kept_in_loss(&self) -> Option<f32> {
+        self.quality.kept_in_loss()
     }
 
     pub fn counters(&self) -> &Counters {

@@ -1,7 +1,10 @@
 //! Whether a router that is heard could be missing the flood of an open attack. Its calm then ends none.
 //!
 //! Records that cannot be read, or datagrams that are mostly lost, hide nothing if the flood has been seen through
-//! them. So only a fault that is newer than the samples which last showed it counts.
+//! them. So only a fault that is newer than the samples which last showed it counts. Nor does a loss that leaves
+//! enough samples of a flood as heavy as that was.
+
+use floodwatch_model::claim::LONGEST_MS;
 
 use crate::routers::Millis;
 
@@ -28,19 +31,34 @@ impl Sight {
     }
 }
 
+#[derive(Clone, Copy)]
+pub enum Cause {
+    Unread,
+    Loss,
+}
+
+#[derive(Clone, Copy)]
+struct Fault {
+    since: Millis,
+    until: Millis,
+    /// The share of a flood's samples that came through it at first. Once that has halved, it is a new fault.
+    kept: f32,
+}
+
 #[derive(Default)]
 pub struct Blindness {
-    /// The start and the end of its latest fault.
-    fault: Option<(Millis, Millis)>,
+    /// The latest of each cause.
+    faults: [Option<Fault>; 2],
     /// When its first cached flow came, and how long its flows have lasted at most.
     first_flow: Option<Millis>,
     flow_ms: u64,
 }
 
 impl Blindness {
-    pub fn on_fault(&mut self, at: Millis) {
-        let same = self.fault.filter(|&(_, until)| at <= until + SAME_MS + self.flow_ms);
-        self.fault = Some((same.map_or(at, |(since, _)| since), at));
+    pub fn on_fault(&mut self, at: Millis, cause: Cause, kept: f32) {
+        let fault = &mut self.faults[cause as usize];
+        let same = fault.filter(|it| at <= it.until + SAME_MS + self.flow_ms && kept >= it.kept / 2.0);
+        *fault = Some(Fault { until: at, ..same.unwrap_or(Fault { since: at, until: at, kept }) });
     }
 
     #[inline]
@@ -52,13 +70,32 @@ impl Blindness {
     /// `hold_ms` is how long a flood can take to show.
     pub fn may_miss(&self, now: Millis, is_slow: bool, sight: Sight, hold_ms: u64) -> bool {
         let flow_ms = if is_slow { self.flow_ms } else { 0 };
-        let is_new = |(since, until): (Millis, Millis)| {
-            let is_seen_through = sight.from() >= since + flow_ms && now >= sight.at + ADDED_UP_MS;
-            !is_seen_through && now < (until + hold_ms + flow_ms).min(since + LONGEST_HOLD_MS)
+        let hides = |&Fault { since, until, kept }: &Fault| {
+            let is_seen_through =
+                (since == 0 || sight.from() >= since + flow_ms) && now >= sight.at + ADDED_UP_MS;
+            // Its window may have been a lucky one, and twice as much may be lost by now.
+            let thinned_ms = 4.0 * sight.window_ms as f32 / kept;
+            let would_show = !is_slow
+                && (1.0..=LONGEST_MS as f32).contains(&thinned_ms)
+                && now >= since.max(sight.at) + ADDED_UP_MS + thinned_ms as u64;
+            !is_seen_through && !would_show && now < (until + hold_ms + flow_ms).min(since + LONGEST_HOLD_MS)
         };
         // The long flows that were being played went with its last tracker, and their next records may be far off.
         let awaits_flows = |first: Millis| is_slow && sight.at <= first && now < first + TIMEOUT_MS;
-        self.first_flow.is_some_and(awaits_flows) || self.fault.is_some_and(is_new)
+        self.first_flow.is_some_and(awaits_flows) || self.faults.iter().flatten().any(hides)
+    }
+
+    /// What comes through each fault that still stands, if every open attack has been seen through it `from` then on.
+    pub fn harmless(&self, now: Millis, from: Millis) -> [Option<f32>; 2] {
+        let is_harmless = |it: &Fault| {
+            now <= it.until + SAME_MS + self.flow_ms && (it.since == 0 || from >= it.since + self.flow_ms)
+        };
+        self.faults.map(|fault| Some(fault.filter(is_harmless)?.kept))
+    }
+
+    /// Those faults are older than any sight.
+    pub fn inherit(&mut self, now: Millis, harmless: [Option<f32>; 2]) {
+        self.faults = harmless.map(|kept| Some(Fault { since: 0, until: now, kept: kept? }));
     }
 }
 
@@ -70,7 +107,7 @@ mod tests {
     fn a_fault_that_stands_holds_no_attack_for_over_ten_minutes() {
         let (mut blindness, sight) = (Blindness::default(), Sight { at: 8000, window_ms: 9600 });
         for at in (1000..700_000).step_by(1000) {
-            blindness.on_fault(at);
+            blindness.on_fault(at, Cause::Unread, 0.0);
             assert_eq!(blindness.may_miss(at, false, sight, 2000), at <= 600_000);
         }
     }

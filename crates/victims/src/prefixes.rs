@@ -45,6 +45,7 @@ pub struct Prefixes {
     /// The routers that are in any guard.
     guarding: FxHashSet<VantageId>,
     fineness: f32,
+    digest: u64,
 }
 
 impl Prefixes {
@@ -80,14 +81,19 @@ impl Prefixes {
         }
         close(&mut around, &mut ranges, u128::MAX);
         // Of those that start together, only the last has any address.
-        let (firsts, matches): (Vec<_>, _) =
+        let (firsts, matches): (Vec<_>, Vec<_>) =
             ranges.chunk_by(|a, b| a.0 == b.0).map(|same| same[same.len() - 1]).unzip();
         let start = |block: u128| firsts.partition_point(|&first| first <= V4 + (block << 16)) as u32 - 1;
         let starts = if firsts.len() > 256 { (0..=1 << 16).map(start).collect() } else { Vec::new() };
         let befores = firsts.iter().map(|first| first.wrapping_sub(1) as u32).collect();
         let guarding = list.guards.iter().flat_map(|guard| &guard.vantages).copied().collect();
         let fineness = owners.iter().map(|owner| fineness(&owner.limits)).fold(1.0, f32::min);
-        Self { owners, guards, firsts, matches, starts, befores, guarding, fineness }
+        let counted =
+            |found: &Option<Match>| found.filter(|it| !it.is_exempt).map_or(0, |it| 1 + u64::from(it.length));
+        let ranges = firsts.iter().zip(&matches);
+        let digest =
+            ranges.fold(0, |digest, (&first, found)| Key::host(first).digest(digest ^ counted(found)));
+        Self { owners, guards, firsts, matches, starts, befores, guarding, fineness, digest }
     }
 
     /// None if the list leaves the address out.
@@ -130,6 +136,11 @@ impl Prefixes {
 
     pub(crate) fn guard_places(&self) -> FxHashMap<Group, u32> {
         self.guards.iter().map(|guard| guard.0).zip(0..).collect()
+    }
+
+    /// The same for lists under which each key has the same addresses. It is stored.
+    pub(crate) fn digest(&self) -> u64 {
+        self.digest
     }
 
     /// The lowest limit that any customer has, as a share of the default.

@@ -18,12 +18,31 @@ pub struct Unreadable;
 /// A new format is a new variant.
 #[derive(Serialize, Deserialize)]
 enum Saved {
-    First {
-        routers: Vec<SavedRouter>,
-        keys: Vec<SavedKey>,
-        /// For how long all other keys had stayed under the count.
-        unseen_ms: u64,
-    },
+    First(Normals),
+    Second(Normals, Circumstances),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Normals {
+    routers: Vec<SavedRouter>,
+    keys: Vec<SavedKey>,
+    /// For how long all other keys had stayed under the count.
+    unseen_ms: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Circumstances {
+    /// The digest of the prefix list.
+    list: Option<u64>,
+    troubles: Vec<Trouble>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Trouble {
+    vantage: VantageId,
+    harmless_faults: [Option<f32>; 2],
+    /// The busiest key that it had no room for.
+    busiest: Option<f32>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -42,7 +61,14 @@ struct SavedKey {
     normals: Vec<(VantageId, Class, f32)>,
 }
 
-pub fn save(intake: &Intake) -> Vec<u8> {
+/// Every open attack has been seen in samples `from` then on.
+pub fn save(intake: &Intake, now: Millis, from: Millis) -> Vec<u8> {
+    let troubles = intake.routers.iter().map(|it| Trouble {
+        vantage: it.vantage,
+        harmless_faults: it.blindness.harmless(now, from),
+        busiest: it.overrun.as_ref().map(|overrun| overrun.busiest()),
+    });
+    let troubles = troubles.filter(|it| it.figures().next().is_some()).collect();
     let routers = intake.routers.iter();
     let routers =
         routers.map(|it| SavedRouter { vantage: it.vantage, weight: it.weight, heard_ms: it.heard_ms });
@@ -58,18 +84,16 @@ pub fn save(intake: &Intake) -> Vec<u8> {
             normals: normals.collect(),
         }
     });
-    postcard::to_stdvec(&Saved::First {
-        routers: routers.collect(),
-        keys: keys.collect(),
-        unseen_ms: intake.counters.unseen_ms(),
-    })
-    .expect("all of it can be encoded")
+    let normals =
+        Normals { routers: routers.collect(), keys: keys.collect(), unseen_ms: intake.counters.unseen_ms() };
+    let circumstances = Circumstances { list: Some(intake.prefixes.digest()), troubles };
+    postcard::to_stdvec(&Saved::Second(normals, circumstances)).expect("all of it can be encoded")
 }
 
 pub fn restore(intake: &mut Intake, now: Millis, saved: &[u8]) -> Result<(), Unreadable> {
-    let Saved::First { routers, keys, unseen_ms } = read(saved)?;
+    let (Normals { routers, keys, unseen_ms }, Circumstances { troubles, .. }) = read(saved)?;
     intake.counters.inherit(unseen_ms.min(MEMORY_MS));
-    take_routers(intake, &routers);
+    take_routers(intake, now, &routers, &troubles);
     for saved in keys {
         let key = Key::of(saved.net);
         let owner =
@@ -91,8 +115,8 @@ pub fn restore(intake: &mut Intake, now: Millis, saved: &[u8]) -> Result<(), Unr
 
 /// Adds to what the other routers have learned. Those that move bring an even part of the shared normals.
 pub fn adopt(intake: &mut Intake, now: Millis, saved: &[u8]) -> Result<(), Unreadable> {
-    let Saved::First { routers, keys, .. } = read(saved)?;
-    let part = take_routers(intake, &routers) as f32 / routers.len().max(1) as f32;
+    let (Normals { routers, keys, .. }, Circumstances { troubles, .. }) = read(saved)?;
+    let part = take_routers(intake, now, &routers, &troubles) as f32 / routers.len().max(1) as f32;
     for saved in keys {
         let key = Key::of(saved.net);
         let (normals, held) = (saved.normals_in(intake), intake.place(key));
@@ -121,13 +145,17 @@ pub fn adopt(intake: &mut Intake, now: Millis, saved: &[u8]) -> Result<(), Unrea
     Ok(())
 }
 
-fn read(bytes: &[u8]) -> Result<Saved, Unreadable> {
-    let saved = postcard::from_bytes(bytes).map_err(|_| Unreadable)?;
-    let Saved::First { routers, keys, .. } = &saved;
+fn read(bytes: &[u8]) -> Result<(Normals, Circumstances), Unreadable> {
+    let saved = match postcard::from_bytes(bytes).map_err(|_| Unreadable)? {
+        Saved::First(normals) => (normals, Circumstances::default()),
+        Saved::Second(normals, circumstances) => (normals, circumstances),
+    };
+    let (Normals { routers, keys, .. }, Circumstances { troubles, .. }) = &saved;
     let shared = keys.iter().flat_map(|key| &key.shared).flat_map(|shared| [shared.1, shared.2]);
     let normals = keys.iter().flat_map(|key| &key.normals).map(|own| own.2);
-    let mut figures = shared.chain(normals).chain(routers.iter().map(|router| router.weight));
-    let is_sane = figures.all(|figure| (0.0..1e15).contains(&figure));
+    let figures = shared.chain(normals).chain(routers.iter().map(|router| router.weight));
+    let is_sane =
+        figures.chain(troubles.iter().flat_map(Trouble::figures)).all(|figure| (0.0..1e15).contains(&figure));
     if is_sane { Ok(saved) } else { Err(Unreadable) }
 }
 
@@ -136,13 +164,25 @@ fn place_of(intake: &Intake, vantage: VantageId) -> Option<usize> {
 }
 
 /// Returns how many of them are here.
-fn take_routers(intake: &mut Intake, routers: &[SavedRouter]) -> usize {
+fn take_routers(intake: &mut Intake, now: Millis, routers: &[SavedRouter], troubles: &[Trouble]) -> usize {
     let here: Vec<_> = routers.iter().filter_map(|it| Some((place_of(intake, it.vantage)?, it))).collect();
     for &(place, saved) in &here {
         let router = &mut intake.routers[place];
         (router.weight, router.heard_ms) = (saved.weight, saved.heard_ms.min(u32::MAX.into()));
     }
+    for trouble in troubles {
+        let Some(place) = place_of(intake, trouble.vantage) else { continue };
+        intake.routers[place].blindness.inherit(now, trouble.harmless_faults);
+        // The keys that are taken up now have their normals.
+        trouble.busiest.into_iter().for_each(|counts| intake.on_overrun(now + 1, place, counts));
+    }
     here.len()
+}
+
+impl Trouble {
+    fn figures(&self) -> impl Iterator<Item = f32> {
+        self.harmless_faults.into_iter().chain([self.busiest]).flatten()
+    }
 }
 
 impl SavedKey {

@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 
 use self::hearing::{Heard, Hearing};
 use crate::assess::{Assessor, strength};
-use crate::blindness::Sight;
+use crate::blindness::{Cause, Sight};
 use crate::intake::Intake;
 use crate::key::Key;
 use crate::outbox::Outbox;
@@ -212,7 +212,12 @@ impl Tracker {
 
     /// A flood could now go on without showing in the router's deliveries.
     pub fn on_impaired(&mut self, router: usize, at: Mono) {
-        self.intake.routers[router].blindness.on_fault(millis(at));
+        self.intake.routers[router].blindness.on_fault(millis(at), Cause::Unread, 0.0);
+    }
+
+    /// Most of the router's datagrams are lost. A flood still shows at its rate in the share that is `kept`.
+    pub fn on_loss(&mut self, router: usize, at: Mono, kept: f32) {
+        self.intake.routers[router].blindness.on_fault(millis(at), Cause::Loss, kept);
     }
 
     /// The router's normals say nothing, and are learned anew.
@@ -455,7 +460,11 @@ impl Tracker {
 
     /// The normals. They hold no flood, so they can be saved at any time.
     pub fn save(&self) -> Vec<u8> {
-        saved::save(&self.intake)
+        let is_open =
+            |key: Key| self.intake.place(key).is_some_and(|it| self.intake.watches[it].open.is_some());
+        let open = self.rising.iter().filter(|(key, _)| is_open(**key));
+        let sights = open.map(|(_, state)| state.sight.unwrap_or(state.opened).from());
+        saved::save(&self.intake, self.now, sights.fold(self.news().from(), u64::min))
     }
 
     /// Takes up what `save` gave, before the first delivery. The roster may have changed since.

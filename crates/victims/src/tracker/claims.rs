@@ -133,7 +133,7 @@ impl Tracker {
 
     /// What stands for the sight of an attack that is first heard of now. Until the judges have had the time to list
     /// them all, it may be of any age.
-    fn news(&self) -> Sight {
+    pub(super) fn news(&self) -> Sight {
         Sight { at: if self.hearing.has_listed_all() { self.now } else { 0 }, window_ms: LONGEST_MS }
     }
 

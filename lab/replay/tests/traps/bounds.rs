@@ -120,3 +120,9 @@ fn an_overrun_router_names_floods_that_are_smaller_than_its_services_and_is_calm
     assert!((27..30).all(|second| !is_blind(network.run(second.into()))));
     network.run(46.0).assert_one(HOST, 30.0..36.0, 41.0..46.0);
 }
+
+#[test]
+fn services_that_had_no_room_are_no_attacks_after_a_restart() {
+    let busy = Stream { stride: 1024, ..stream(GRE_HUB, "10.1.0.0/16", 64.0 * 1e5, 1..5, 6.0..99.0) };
+    Network::new(Setup::default(), [services(), busy]).run(30.0).restart(true).run(40.0).assert_calm();
+}

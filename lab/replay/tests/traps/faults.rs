@@ -7,7 +7,7 @@ use floodwatch_model::time::Mono;
 use rand::SeedableRng;
 
 use crate::network::{ALWAYS, Cache, Network, Setup, WARM, layouts, net, stream};
-use crate::packets::{ACK, NTP, WEB};
+use crate::packets::{ACK, GAME, GRE_HUB, NTP, WEB};
 
 const HOST: &str = "10.1.2.3";
 
@@ -61,6 +61,48 @@ fn a_fault_that_begins_shortly_before_a_floods_end_holds_nothing() {
         let mut network = Network::new(setup, [stream(NTP, HOST, 1e6, 0..8, WARM..50.0)]);
         run_impaired(&mut network, 48, 60);
         network.assert_one(HOST, WARM..30.1, 52.0..53.0);
+    }
+}
+
+#[test]
+fn nor_does_one_that_stood_before_a_restart_in_which_the_flood_ended() {
+    for setup in layouts() {
+        let mut network = Network::new(setup, [stream(NTP, HOST, 1e6, 0..8, WARM..40.0)]);
+        run_impaired(&mut network, 1, 40);
+        run_impaired(network.run(40.0).restart(true).restart(true), 41, 50);
+        network.assert_one(HOST, WARM..30.1, 42.0..44.0);
+    }
+}
+
+/// A tracker saved it after 30 s of this service, and of a fault at every router.
+#[test]
+fn normals_of_the_second_format_open_whole() {
+    let streams = [stream(GRE_HUB, "10.1.9.9", 2e5, 0..8, ALWAYS), stream(GAME, HOST, 4e6, 0..8, 1.0..4.0)];
+    let mut network = Network::new(Setup::default(), streams);
+    network.region.trackers[0].1.restore(Mono::default(), include_bytes!("second.normals")).unwrap();
+    network.run(3.0).restart(true).streams.pop();
+    run_impaired(&mut network, 3, 30);
+    network.assert_one(HOST, 1.0..1.15, 5.0..7.0);
+}
+
+#[test]
+fn but_one_that_held_an_attack_before_a_restart_still_does() {
+    let mut network = Network::new(Setup::default(), [stream(NTP, HOST, 1e6, 0..8, WARM..40.0)]);
+    run_impaired(&mut network, 41, 60);
+    run_impaired(network.restart(true), 60, 62);
+    run_impaired(network.restart(true), 62, 80);
+    network.run(90.0).assert_one(HOST, WARM..30.1, 81.0..82.0);
+}
+
+#[test]
+fn a_loss_that_begins_as_a_flood_ends_holds_its_attack_only_if_it_could_hide_that() {
+    for (kept, ended) in [(0.4, 43.0..45.0), (0.02, 61.0..62.0), (0.0, 61.0..62.0)] {
+        let mut network = Network::new(Setup::default(), [stream(NTP, HOST, 1e6, 0..8, WARM..40.0)]);
+        for second in 41..60 {
+            let now = network.run(second.into()).now();
+            (0..8).for_each(|router| network.region.trackers[0].1.on_loss(router, now, kept));
+        }
+        network.run(70.0).assert_one(HOST, WARM..30.1, ended);
     }
 }
 
