@@ -9,7 +9,7 @@ use crate::intake::Intake;
 use crate::key::Key;
 use crate::lengths::Lengths;
 use crate::routers::{MEMORY_MS, Millis};
-use crate::watch::Normal;
+use crate::watch::{Normal, SELDOM};
 
 #[derive(Debug, thiserror::Error)]
 #[error("the saved normals cannot be read")]
@@ -113,10 +113,12 @@ pub fn restore(intake: &mut Intake, now: Millis, saved: &[u8]) -> Result<(), Unr
     Ok(())
 }
 
-/// Adds to what the other routers have learned. Those that move bring an even part of the shared normals.
+/// Adds to what the other routers have learned. Those that move bring as much of a pool as can be theirs,
+/// and an even part of a prior.
 pub fn adopt(intake: &mut Intake, now: Millis, saved: &[u8]) -> Result<(), Unreadable> {
     let (Normals { routers, keys, .. }, Circumstances { troubles, .. }) = read(saved)?;
-    let part = take_routers(intake, now, &routers, &troubles) as f32 / routers.len().max(1) as f32;
+    let movers = take_routers(intake, now, &routers, &troubles) as f32;
+    let part = movers / routers.len().max(1) as f32;
     for saved in keys {
         let key = Key::of(saved.net);
         let (normals, held) = (saved.normals_in(intake), intake.place(key));
@@ -127,8 +129,10 @@ pub fn adopt(intake: &mut Intake, now: Millis, saved: &[u8]) -> Result<(), Unrea
         let has_lengths = normals.iter().any(|own| Lengths::counts(own.class));
         intake.learn(place, |watch, learning| {
             for (class, prior, pool) in saved.shared {
-                watch.shared[class as usize].prior += part * prior;
-                watch.shared[class as usize].pool += part * pool;
+                let shared = &mut watch.shared[class as usize];
+                shared.prior += part * prior;
+                // Leavers leave their part behind, so a pool that returns may be here still.
+                shared.pool = (shared.pool + part * pool).max(pool.min(movers * SELDOM));
             }
             watch.add_normals(normals, learning);
             if held.is_none() {

@@ -24,7 +24,7 @@ const FEWEST_MISSED: f32 = 8.0;
 /// Beyond this many routers in a class, those that seldom see it share one normal.
 const OWN_NORMALS: usize = 4;
 /// In samples a second. It bounds what a liar can add to the shared normal.
-const SELDOM: f32 = 0.3;
+pub const SELDOM: f32 = 0.3;
 
 /// A sample, as a key keeps it.
 #[derive(Clone, Copy, Debug)]

@@ -102,3 +102,16 @@ fn moves_wear_no_normal_down() {
         network.run(WARM + apart * 12.0 + 30.0).assert_calm();
     }
 }
+
+#[test]
+fn a_service_that_is_spread_thinly_over_the_movers_keeps_its_normal() {
+    let network = |routers, when| {
+        let setup = Setup { routers, weight: 32_768, ..Setup::default() };
+        Network::new(setup, [stream(GRE_HUB, HOST, 2e5, 0..96, when)])
+    };
+    let saved = network(1024, ALWAYS).run(90.0).region.trackers[0].1.save();
+    let mut home = network(96, 90.0..f64::MAX);
+    let now = home.run(90.0).now();
+    home.region.trackers[0].1.adopt(now, &saved).unwrap();
+    home.run(130.0).assert_calm();
+}
