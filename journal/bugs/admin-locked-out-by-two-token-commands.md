@@ -8,8 +8,8 @@
 
 **Fix.** A token command is refused if no admin token that is in force would stay. `apply` refuses such a revision anyway.
 
-**What did not work.** Refusing it for the first token too would stop an operator from replacing that before the cluster is founded. It stays in `secrets.toml`, so it cannot be lost.
+**What did not work.** Refusing it for the first token too would stop an operator from replacing that before the cluster is founded. So I let it pass always, since it stays in `secrets.toml`. The next tester showed that no command puts it back. Now it passes only until the first `apply` has spent the folder's founding token.
 
 **Cost.** None.
 
-**Test.** `the_last_admin_token_in_force_is_kept_until_another_is_applied`, in `tests/setup.rs`.
+**Test.** `the_last_admin_token_in_force_is_kept_until_another_is_applied`, in `tests/setup.rs`, and `the_first_admin_token_is_kept_until_another_is_applied`.

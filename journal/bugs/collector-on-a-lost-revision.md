@@ -12,7 +12,7 @@
 
 **Cost** Each sender fetches its own text once at a start, and each answer to its poll is some 70 bytes longer.
 
-**What is left** A sender that knows none of the surviving servers' addresses has nobody to ask, and one whose key the restored revision lacks is answered by nobody. Both need a new file.
+**What is left** A sender that knows none of the surviving servers' addresses has nobody to ask, and one that has no key which the restored revision knows is answered by nobody. Both need a new file.
 One that has only ever run its own file keeps it, if a restore reuses that number for a revision that differs only in judges. Such a file cannot be told from one whose judges' addresses were edited for a NAT or a proxy, and to replace that would cut the collector off.
 
 **Test** `a_collector_leaves_a_revision_that_a_restore_has_lost` and `a_collector_that_restarts_on_a_file_that_was_never_applied_does_not_run_it`.

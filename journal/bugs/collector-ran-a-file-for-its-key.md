@@ -6,10 +6,10 @@
 
 **Cause** The kept revision was tied to the key in the file. Without that, a collector whose key had been revoked would have ignored its new file.
 
-**Fix** Only the servers know which key counts. So the collector starts on the revision that it kept, and asks under both keys until it runs the later revision or its key. It takes what either is offered.
+**Fix** Only the servers know which key counts. So the collector starts on the revision that it kept, and asks under both keys while its file is later, or no server answers. It takes what either is offered.
 
-**What did not work** Nothing else was tried. A file with another key and no later revision is still a new start: it is of another deployment, or follows a restore.
+**What did not work** The first version asked under the file's key only while that file was later. A test of the operator's tools then restored a backup from before a rotation, and the collector stayed on its dead key even with the folder's file. A file with another key and no later revision is still a new start: it is of another deployment, or follows a restore.
 
-**Cost** While the file is not applied, the collector polls 0.4 s more slowly, and servers count its questions as of an unknown key. After a revocation it reports under the old key until it has fetched its revision.
+**Cost** While the file is not applied, the collector polls about half as often, and servers count its questions as of an unknown key. After a revocation it reports under the old key until it has fetched its revision.
 
-**Test** `a_collector_whose_later_file_has_another_key_runs_that_only_once_it_is_applied`.
+**Test** `a_collector_whose_later_file_has_another_key_runs_that_only_once_it_is_applied` and `a_collector_whose_key_a_restore_has_lost_goes_back_to_the_key_in_its_file`.

@@ -172,3 +172,14 @@ fn a_large_file_is_applied_beside_another_client() {
     let apply = request(&site, &site.token, Method::PUT, "v1/admin/cluster?dry_run=true");
     assert_eq!(status(apply.timeout(std::time::Duration::from_secs(120)).body(file)), 200);
 }
+
+#[test]
+fn the_first_admin_token_is_kept_until_another_is_applied() {
+    let (site, _) = Site::with_history();
+    site.apply(0);
+    site.run("token add . admin", 0);
+    assert!(site.run("token revoke . admin --old", 2).contains("lock you out"));
+    site.apply(0);
+    site.run("token revoke . admin --old", 0);
+    site.apply(0);
+}

@@ -292,6 +292,40 @@ fn a_collector_whose_later_file_has_another_key_runs_that_only_once_it_is_applie
 }
 
 #[test]
+fn a_collector_whose_key_a_restore_has_lost_goes_back_to_the_key_in_its_file() {
+    let mut network = Network::start("http");
+    network.site.run("backup --config admin.toml early.backup", 0);
+    let early = fs::read(network.site.path("cluster.toml")).unwrap();
+    network.site.edit(|file| file.collectors.iter_mut().for_each(|it| it.generations = Some(vec![0, 1])));
+    network.change("");
+    network.site.wipe(&TRIO);
+    fs::write(network.site.path("cluster.toml"), early).unwrap();
+    network.site.ledger(0, "restore early.backup", 0);
+    network.site.start(&TRIO);
+    network.site.wait_until_reading(Status::Clear);
+}
+
+#[test]
+#[should_panic(expected = "it takes the judges of the revision in force")]
+fn known_bug_a_collector_keeps_a_file_that_differs_from_the_revision_of_its_number_only_in_judges() {
+    let mut network = Network::start("http");
+    wait_until_parts_are_kept(&network);
+    network.stop_collectors();
+    let cluster: ClusterFile = read_toml(&network.site.path("cluster.toml")).unwrap();
+    let (judge, gone) = (cluster.servers[2].reports.to_string(), server(2, "http").reports.to_string());
+    for path in fs::read_dir(network.site.path("far")).unwrap().map(|it| it.unwrap().path()) {
+        match path.extension().and_then(|it| it.to_str()) {
+            Some("toml") => fs::write(&path, fs::read_to_string(&path).unwrap().replace(&judge, &gone)),
+            _ => fs::remove_file(path),
+        }
+        .unwrap();
+    }
+    network.restart_collectors();
+    wait_until_parts_are_kept(&network);
+    assert!(network.collector_log(0).contains("is in force"), "it takes the judges of the revision in force");
+}
+
+#[test]
 fn collectors_that_restart_on_the_new_addresses_of_all_servers_are_heard_before_apply() {
     let mut network = Network::start("http");
     wait_until_parts_are_kept(&network);

@@ -52,7 +52,7 @@ fn back_up(site: &Site, name: &str) -> Vec<String> {
 }
 
 #[test]
-fn a_long_history_outlasts_a_rotation_new_members_lost_disks_a_recovery_and_a_restore() {
+fn a_long_history_outlasts_a_rotation_new_members_lost_disks_damage_a_death_a_recovery_and_a_restore() {
     let mut site = Site::write("https");
     give_a_long_history(&site);
     site.start(&TRIO);
@@ -83,6 +83,21 @@ fn a_long_history_outlasts_a_rotation_new_members_lost_disks_a_recovery_and_a_re
         site.start(&[k]);
     }
     wait_until_whole(&site, &members);
+
+    site.kill(&[3]);
+    let mut slots = fs::read(site.data(3).join("log/slots")).unwrap();
+    let quarter = slots.len() / 4;
+    slots[quarter..2 * quarter].fill(0);
+    fs::write(site.data(3).join("log/slots"), slots).unwrap();
+    site.ledger(3, "show", 1);
+    site.start(&[3]);
+    wait_for("the scrub", || site.metric(3, "disk_damage_repaired_total") > Some(0.0));
+    wait_until_whole(&site, &members);
+
+    site.kill(&[3, 5]);
+    site.ledger(3, "start-without s5 --accept-risk", 0);
+    site.start(&[3]);
+    wait_until_whole(&site, &[3, 4]);
 
     site.wipe(&[4, 5]);
     site.kill(&[3]);

@@ -313,9 +313,14 @@ impl Deployment {
     }
 }
 
+/// The first `apply` from this folder spends it.
+pub(crate) fn founding_token(dir: &Path, server: &ServerEntry) -> Option<FoundingToken> {
+    ServerFile::load(&server_path(dir, &server.name)).ok()?.founding_token
+}
+
 /// An unspent founding token that would otherwise be left to no member.
 fn token_of_renamed(dir: &Path, old: &ClusterFile, new: &ClusterFile) -> Option<FoundingToken> {
-    let token = |server: &ServerEntry| ServerFile::load(&server_path(dir, &server.name)).ok()?.founding_token;
+    let token = |server: &ServerEntry| founding_token(dir, server);
     let is_kept = new.servers.iter().any(|server| server.member && token(server).is_some());
     old.servers.iter().filter(|server| !is_kept && new.server(&server.name).is_err()).find_map(token)
 }

@@ -11,6 +11,7 @@ use floodwatch_config::{
 };
 
 use crate::Deployment;
+use crate::deployment::founding_token;
 use crate::secrets::random_token;
 use crate::turn::take_turn;
 
@@ -101,10 +102,11 @@ fn change(
         cluster.tokens.retain(|other| other.name != *name);
         cluster.tokens.push(entry);
         cluster.tokens.sort_by(|a, b| a.name.cmp(&b.name));
-        // The first token stays in secrets.toml. Any other is lost with its file.
+        // Until the servers have run, the first revision is in force nowhere.
+        let is_unfounded = in_force.servers.iter().any(|server| founding_token(dir, server).is_some());
         let (before, after) = (admin_tokens(in_force), admin_tokens(cluster));
         ensure!(
-            before.is_empty() || before.iter().any(|token| token.is_none() || after.contains(token)),
+            before.is_empty() || before.iter().any(|it| after.contains(it) || it.is_none() && is_unfounded),
             "that would lock you out, since no other admin token is in force: add one, apply, and then do this"
         );
         Ok(())

@@ -41,9 +41,8 @@ pub(super) struct Follower {
     uplinks: Vec<(Arc<Uplink>, AbortHandle)>,
     /// Earlier judges. If a revision names only judges that are out of reach, the next is learned from these.
     former: Vec<Address>,
-    /// The sender's own file, while that is later than what runs and has another key. Servers take one key or the
-    /// other, by whether the file has been applied.
-    rival: Option<Arc<Plan>>,
+    /// The sender's own file.
+    issued: Arc<Plan>,
     /// The text of the list in use, once it has been needed.
     prefixes: Option<Arc<str>>,
     /// The part that runs, and since when. None until a server has vouched for the sender's file, or replaced it.
@@ -72,7 +71,7 @@ impl Follower {
             fetched,
             uplinks: Vec::new(),
             former: issued.cells.iter().flat_map(|cell| &cell.judges).cloned().collect(),
-            rival: Some(issued),
+            issued,
             prefixes: None,
             running: part.map(|part| (part, Instant::now())),
             taken: None,
@@ -85,21 +84,25 @@ impl Follower {
         self.maintain(&first);
         let mut silent = 0;
         for turn in usize::from(rand::random::<u16>()).. {
-            self.try_rival_key().await;
             let (plan, period) = {
                 let revision = self.shared.revision.read();
                 (revision.plan.clone(), revision.note_period().max(LEAST_PERIOD))
             };
             let pace = sleep(period);
-            let is_stranded = silent > self.uplinks.len() && turn % 2 == 0;
-            let server = if is_stranded {
-                any_of(self.former.iter().chain(&plan.other_servers)).await
+            let (is_stranded, issued) = (silent > self.uplinks.len(), self.issued.clone());
+            // Servers may take only the file's key: once it is applied, or after a restore.
+            let may_differ =
+                (is_stranded || issued.revision > plan.revision) && !issued.has_the_key_of(&plan);
+            let (server, asker) = if may_differ && rand::random() {
+                (any_of(issued.servers()).await, &issued)
+            } else if is_stranded && turn % 2 == 0 {
+                (any_of(self.former.iter().chain(&plan.other_servers)).await, &plan)
             } else {
-                self.judge(turn)
+                (self.judge(turn), &plan)
             };
             let may_go_back = self.running.as_ref().is_none_or(|(_, since)| since.elapsed() > OVERLAP);
             if let Some(server) = server
-                && let Ok(fetcher) = Fetcher::new(server, &plan)
+                && let Ok(fetcher) = Fetcher::new(server, asker)
                 && let Ok(offer) = fetcher.offer(plan.revision).await
             {
                 silent = 0;
@@ -118,20 +121,6 @@ impl Follower {
             pace.await;
         }
         Ok(())
-    }
-
-    async fn try_rival_key(&mut self) {
-        let running = self.shared.revision.read().plan.clone();
-        self.rival.take_if(|rival| rival.revision <= running.revision || rival.has_the_key_of(&running));
-        if let Some(rival) = self.rival.clone()
-            && let Some(server) = any_of(rival.servers()).await
-            && let Ok(fetcher) = Fetcher::new(server, &rival)
-            && let Ok(Some(offer)) = fetcher.offer(running.revision).await
-            && self.taken != Some(offer)
-            && let Err(why) = self.take(&fetcher, offer).await
-        {
-            warn!("cannot take revision {} from {server}: {why:#}", offer.revision);
-        }
     }
 
     /// Of those that send notes, if any do: a dead one would cost each turn its whole patience.
