@@ -9,7 +9,7 @@ use floodwatch_client::{Client, Follower};
 use floodwatch_model::attack::Unconfirmed;
 use serde_json::Value;
 
-use crate::fake_cluster::Mode;
+use crate::fake_cluster::{Mode, TOKEN};
 use crate::harness::{A, Bench};
 use crate::support::FLOODWATCH;
 
@@ -151,4 +151,25 @@ fn drops_a_cursor_that_is_refused_as_too_long() {
     let mut next = || bench.cluster.runtime.block_on(follower.next()).is_ok();
     // Connected, an event, the end, the refusal, and connected again.
     assert_eq!([(); 5].map(|()| next()), [true, true, false, false, true]);
+}
+
+#[test]
+fn takes_up_a_new_file_when_its_token_and_servers_are_replaced_and_misses_nothing() {
+    let bench = Bench::new();
+    let list = |servers: &[String], token| {
+        bench.write("reader.toml", &format!("servers = {servers:?}\ntoken = '{token}'"))
+    };
+    list(&bench.cluster.urls[..1], TOKEN);
+    let _watch = bench.spawn("watch", &mut bench.command(FLOODWATCH, "watch --json"));
+    until_r0_reads(&bench, "clear", 1);
+    bench.cluster.world().modes[0] = Mode::Down;
+    bench.cluster.world().token = Some("second");
+    bench.cluster.attack("r0", &[A]);
+    bench.cluster.clear("r0");
+    list(&bench.cluster.urls[1..], "second");
+    until_r0_reads(&bench, "clear", 3);
+    let seqs =
+        || Vec::from_iter(lines_of_r0(&bench, "verdict").iter().filter_map(|line| line["seq"].as_u64()));
+    bench.until("the last verdict is printed", || seqs().last() == Some(&3));
+    assert_eq!(seqs(), [1, 2, 3]);
 }

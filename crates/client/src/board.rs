@@ -55,7 +55,7 @@ struct Stream {
 }
 
 /// Whether the server knows which verdict is the region's latest. "There is none" counts too.
-pub(crate) fn is_confirmed(status: &RegionStatus) -> bool {
+pub fn is_confirmed(status: &RegionStatus) -> bool {
     status.seq.is_some() || status.alarm_open == Some(false)
 }
 
@@ -112,6 +112,11 @@ impl Board {
         let gone = replaced.map(|_| self.seen())?;
         self.regions.clear();
         Some(gone)
+    }
+
+    /// Whether a server that has a quorum is heard.
+    pub fn is_in_touch(&self, now: Now) -> bool {
+        self.streams.values().any(|stream| stream.has_quorum && stream.is_talking(now))
     }
 
     pub fn ledger(&self) -> Option<&String> {

@@ -85,6 +85,12 @@ impl Feed {
         self.subscription.board()
     }
 
+    /// Goes on with other servers or credentials, with no gap and no repeat.
+    pub fn change_client(&mut self, client: &Client) {
+        self.subscription.change_client(client);
+        (self.client, self.replaying_since) = (client.clone(), None);
+    }
+
     async fn step(&mut self) -> Option<Update> {
         self.read_what_is_missing();
         tokio::select! {

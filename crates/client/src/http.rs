@@ -57,7 +57,7 @@ impl Client {
     }
 
     /// Whether both were made from the same servers, token and authority.
-    pub fn is_like(&self, other: &Self) -> bool {
+    pub(crate) fn is_like(&self, other: &Self) -> bool {
         self.settings == other.settings
     }
 
@@ -137,7 +137,7 @@ impl Client {
     }
 
     /// From a server that has a quorum in `ledger`.
-    pub(crate) async fn confirmed_statuses(&self, ledger: &Option<String>) -> Option<Statuses> {
+    pub async fn confirmed_statuses(&self, ledger: &Option<String>) -> Option<Statuses> {
         let ask = |server| async move {
             let statuses = self.statuses_of(server).await?;
             let is_usable =

@@ -25,7 +25,7 @@ pub mod words;
 
 pub use arrival::{Arrival, Event};
 pub use attack_feed::{AttackFeed, AttackUpdate, OpenAttacks, begun};
-pub use board::Board;
+pub use board::{Board, is_confirmed};
 pub use connector::connector;
 pub use error::Error;
 pub use feed::{Feed, Update};

@@ -87,6 +87,11 @@ impl Subscription {
         self.lanes = Lanes::start(&self.client, self.lanes.seats.taken(), cursor);
     }
 
+    /// Goes on with other servers or credentials. The new streams start at the present.
+    pub(crate) fn change_client(&mut self, client: &Client) {
+        *self = Self::knowing(client, std::mem::take(&mut self.board));
+    }
+
     fn on_arrival(&mut self, arrival: Arrival) -> Option<Arrival> {
         let Arrival { server, at, .. } = arrival;
         match &arrival.event {

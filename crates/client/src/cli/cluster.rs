@@ -1,12 +1,17 @@
 //! The options that point a command at a cluster.
 
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::ensure;
 use floodwatch_config::{ClientFile, read_text};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
 
 use crate::Client;
 
+const FILES_EVERY: Duration = Duration::from_secs(1);
 /// There is no `--token`, since every user of a machine can read a command line.
 pub const TOKEN_VARIABLE: &str = "FLOODWATCH_TOKEN";
 
@@ -40,5 +45,14 @@ impl ClusterArgs {
             .or_else(|| file.token.map(|token| token.expose().to_owned()));
         let ca = self.ca.as_deref().map(read_text).transpose()?.or(file.ca);
         Ok(Client::new(&servers, token.as_deref(), ca.as_deref().map(str::as_bytes))?)
+    }
+
+    /// A client from files that have changed since `old`, if the cluster answers it. A server that is out of reach
+    /// may have been replaced, or have a certificate of a new authority. It pauses first.
+    pub async fn reread(self: Arc<Self>, old: Client) -> Option<Client> {
+        sleep(FILES_EVERY).await;
+        let client =
+            spawn_blocking(move || self.client()).await.ok()?.ok().filter(|new| !new.is_like(&old))?;
+        client.confirmed_statuses(&None).await.map(|_| client)
     }
 }

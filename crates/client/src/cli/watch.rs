@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, IsTerminal, Write};
+use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_model::attack::Attack;
@@ -12,6 +13,7 @@ use floodwatch_model::time::UnixMs;
 use floodwatch_model::verdict::Verdict;
 use serde::Serialize;
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::times::Dated;
@@ -40,17 +42,15 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let client = args.cluster.client()?;
     client.check_access().await?;
-    let feed = Feed::new(&client, []);
+    let (cluster, clients) = (Arc::new(args.cluster), watch::Sender::new(client));
     if io::stdout().is_terminal() && !args.json {
         let (latest, open) = watch::channel(Open::default());
-        tokio::spawn(poll_attacks(client, latest));
-        follow(
-            feed,
-            Screen { open, drawn: String::new(), last_trouble: String::new(), restores: BTreeMap::new() },
-        )
-        .await
+        tokio::spawn(poll_attacks(clients.subscribe(), latest));
+        let screen =
+            Screen { open, drawn: String::new(), last_trouble: String::new(), restores: BTreeMap::new() };
+        follow(cluster, clients, screen).await
     } else {
-        follow(feed, Lines { json: args.json, shown: BTreeMap::new() }).await
+        follow(cluster, clients, Lines { json: args.json, shown: BTreeMap::new() }).await
     }
 }
 
@@ -61,7 +61,12 @@ trait View {
     fn refresh(&mut self, board: &Board) -> io::Result<()>;
 }
 
-async fn follow(mut feed: Feed, mut view: impl View) -> anyhow::Result<()> {
+async fn follow(
+    cluster: Arc<ClusterArgs>,
+    clients: watch::Sender<Client>,
+    mut view: impl View,
+) -> anyhow::Result<()> {
+    let (mut feed, mut rereading) = (Feed::new(&clients.borrow(), []), JoinSet::new());
     let mut refresh = interval(REFRESH);
     refresh.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut postponed = false;
@@ -70,6 +75,15 @@ async fn follow(mut feed: Feed, mut view: impl View) -> anyhow::Result<()> {
             _ = refresh.tick() => {
                 view.refresh(feed.board())?;
                 postponed = false;
+                if rereading.is_empty() && !feed.board().is_in_touch(clock::now()) {
+                    rereading.spawn(cluster.clone().reread(clients.borrow().clone()));
+                }
+            }
+            Some(reread) = rereading.join_next() => {
+                if let Ok(Some(client)) = reread {
+                    feed.change_client(&client);
+                    clients.send_replace(client);
+                }
             }
             update = feed.next() => match update {
                 Update::Verdict(verdict) => {
@@ -171,10 +185,10 @@ struct Open {
     fresh_until: Option<Instant>,
 }
 
-async fn poll_attacks(client: Client, latest: watch::Sender<Open>) {
+async fn poll_attacks(clients: watch::Receiver<Client>, latest: watch::Sender<Open>) {
     let mut named = BTreeSet::new();
     loop {
-        let mut pause = POLL_ATTACKS;
+        let (mut pause, client) = (POLL_ATTACKS, clients.borrow().clone());
         if let Ok((mut open, _)) = client.open_attacks().await {
             pause = pause.max(PAUSE_FOR_AN_ATTACK * open.len() as u32);
             open.sort_by_key(|attack| Reverse(attack.bps));
