@@ -42,7 +42,7 @@ Verdict to the relay's socket with 5,000 open, 200 floods, `examples/verdict_to_
 So nearly all of the median is the wait, and the tail is the scheduler's. Waiting without a limit was not built: a route can queue behind the sync in flight, which
 doubles the tail, and a disk that hangs would stop all mitigation. Not waiting at all is nearly safe, because the ledger is itself a log of intent: after a crash
 the controller reads the verdicts and orders after its saved mark, and withdraws whatever they could have caused. The same sweep covers a full disk and, from the first verdict, [a damaged state file](bugs/damaged-state-stopped-the-start.md). It
-cannot see rules that changed meanwhile, nor unconfirmed floods, so a healthy disk gets its 2 ms.
+needs the rules of that time, and cannot see unconfirmed floods, so [all that it could not find waits for the disk](bugs/unsaved-routes-were-sent.md).
 
 A command misses 10 ms at p99 on that machine (20 ms), and also with nothing open (14 ms): that is the start of a process.
 
@@ -59,8 +59,8 @@ vectors, peak and confirmation, which [earned blackholes that nobody had allowed
 
 - **Tell a hidden flood from one that has ended.** If routers sample after they divert or discard, both give the same samples for as long as the route stands. A controller that ever
   withdraws after the one also does after the other.
-- **Never withdraw after a new alarm.** An alarm can be recorded while the withdrawal is on its way, however fresh the status that allowed it. A server that was just cut off widens that
-  window to its lease of 1 s. Waiting a lease longer only moves the window. The route comes back as soon as the alarm is read.
+- **Never withdraw after a new alarm.** An alarm can be recorded while the withdrawal is on its way, however fresh the status that allowed it.
+  [A read](bugs/stale-clear-ended-a-hold.md) shows that none was recorded within the hold, so such an alarm is a new attack after a whole hold. The route comes back as soon as it is read.
 - **Order two controllers' events at a receiver that does not.** A release can be delayed after it has left. Only the receiver can drop it, which the relay does by its epoch, and Alertmanager cannot.
 - **End an alert at the right time after its own death.** Alertmanager hears the same silence whether the flood goes on or has ended. Any end that is set ahead is either early, which reads as the
   flood's end, or late. It is set late, and the next controller to start corrects it.
@@ -68,7 +68,7 @@ vectors, peak and confirmation, which [earned blackholes that nobody had allowed
 
 ## The reference model
 
-`plan/tests/model.rs` says in four rules what must be in force, and the plan is held against it after each step of 2,000 seeded histories (`SEEDS` sets the number). It has attacks, orders,
+`plan/tests/model.rs` says in four rules what must be in force, and the plan is held against it after each step of 2,000 seeded histories (`SEEDS` sets the number, and `FIRST_SEED` where they begin). It has attacks, orders,
 reloads, crashes and unknown regions. Budgets and failing outputs are left to `random.rs`. It found four faults in the first version of the fixes, which had passed the tests written for the reported bugs.
 
 ## Flowspec that spares the victim

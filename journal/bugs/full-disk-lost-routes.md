@@ -10,6 +10,6 @@
 
 **What did not work** I weighed announcing nothing that is not saved, which lets a full disk stop all mitigation. A spare file to delete gives its space to whoever is filling the disk.
 
-**Cost** The fault remains once that space is used, after a start on a disk that is full already, and where the file system cannot allocate ahead.
+**Cost** The fault remained once that space was used, which [needed another fix](unsaved-routes-were-sent.md).
 
-**Test** `changes_are_saved_in_space_set_aside_while_no_new_file_can_be_made`. What remains is `known_bug_an_unconfirmed_flood_on_a_full_disk_is_forgotten_in_a_crash`.
+**Test** `changes_are_saved_in_space_set_aside_while_no_new_file_can_be_made`.

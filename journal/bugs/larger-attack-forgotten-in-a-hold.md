@@ -13,4 +13,4 @@ Seed 1787 then showed that a diversion beneath an ordered blackhole was not narr
 
 **Cost** A claim holds up to 64 such attacks.
 
-**Test** `new_rules_judge_a_larger_attack_that_smaller_ones_have_followed`. What remains is `known_bug_a_hold_takes_over_a_timed_order_for_a_route_that_it_had_lost` and `known_bug_a_reload_can_leave_a_diversion_where_a_blackhole_was_held`.
+**Test** `new_rules_judge_a_larger_attack_that_smaller_ones_have_followed`. The [takeover](hold-took-over-an-order.md) and [seed 12411](reload-acted-between-two-steps.md) were fixed later.

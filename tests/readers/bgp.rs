@@ -391,16 +391,26 @@ fn a_route_that_new_rules_forbid_stays_for_a_twin_only_until_that_is_paused() {
 #[test]
 #[ignore = "needs exabgp and bird2"]
 fn a_blackhole_with_a_community_of_its_own_outlasts_another_outputs_diversion() {
-    let lab = Lab::new(
-        "[output.discard]
+    let neighbor = "neighbor = '127.0.0.1'";
+    for (diverting, discarding) in [("", ""), (neighbor, ""), ("", neighbor)] {
+        a_blackhole_outlasts_a_diversion(diverting, discarding);
+    }
+}
+
+/// With more keys for each output.
+fn a_blackhole_outlasts_a_diversion(diverting: &str, discarding: &str) {
+    let lab = Lab::new(&format!(
+        "{diverting}
+        [output.discard]
+        {discarding}
         kind = 'exabgp'
         socket = 'relay.sock'
-        blackhole = {next_hop_v4 = '192.0.2.99', next_hop_v6 = '100::1', communities = ['64500:666']}
+        blackhole = {{next_hop_v4 = '192.0.2.99', next_hop_v6 = '100::1', communities = ['64500:666']}}
         [[policy]]
         [[policy]]
         action = 'blackhole'
-        min_routers = 1",
-    );
+        min_routers = 1"
+    ));
     lab.edit("rules.toml", "repeat_s = 3600", "repeat_s = 1");
     let _running = (lab.bird(), lab.exabgp(), lab.bench.controller("state"));
     lab.bench.cluster.attack("r0", &[A]);

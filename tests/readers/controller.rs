@@ -265,7 +265,7 @@ fn it_refuses_to_start_where_it_could_strand_routes() {
     bench.until("the route of the lost lines is withdrawn", || routes(&bench).is_empty());
     assert!(bench.read("state.err").contains("state.jsonl is damaged"));
     drop(controller);
-    bench.write("state/state.jsonl", "{\"version\":4}\n");
+    bench.write("state/state.jsonl", "{\"version\":5}\n");
     start().assert_refused("upgrade Floodwatch");
 }
 

@@ -145,6 +145,26 @@ fn it_starts_on_a_full_disk_and_strands_nothing() {
 }
 
 #[test]
+#[ignore = "needs root, for a hosts file of its own"]
+fn it_starts_again_while_no_name_can_be_looked_up() {
+    crate::support::enter_private_network();
+    nix::sched::unshare(nix::sched::CloneFlags::CLONE_NEWNS).unwrap();
+    run("mount", "--make-rprivate /");
+    let bench = with_logger("");
+    bench.write("hosts", "127.0.0.1 localhost\n");
+    run("mount", &format!("--bind {} /etc/hosts", bench.path("hosts").display()));
+    bench.write("reader.toml", &bench.read("reader.toml").replace("127.0.0.1", "localhost"));
+    let controller = bench.controller("state");
+    bench.until("it has noted the address", || bench.read("state/names").contains("127.0.0.1"));
+    drop(controller);
+    bench.write("hosts", "");
+    let _controller = bench.controller("state");
+    bench.cluster.attack("r0", &[A]);
+    bench.until("A is diverted", || routes(&bench) == [A]);
+    assert!(bench.read("state.err").contains("its last addresses stay in use"));
+}
+
+#[test]
 fn it_takes_up_a_replaced_token_and_ends_if_it_gets_none() {
     let bench = with_logger("");
     let mut controller = bench.controller("state");

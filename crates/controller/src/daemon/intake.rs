@@ -6,21 +6,21 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use floodwatch_client::cli::ClusterArgs;
-use floodwatch_client::{AttackFeed, AttackUpdate, Client, Error, clock};
+use floodwatch_client::{AttackFeed, AttackUpdate, Client, Error, clock, is_confirmed};
 use floodwatch_model::attack::Attack;
 use floodwatch_model::listed::PrefixPage;
 use floodwatch_model::mitigation::OrderPage;
 use floodwatch_model::names::RegionName;
+use floodwatch_model::status::Statuses;
 use floodwatch_model::verdict::Verdict;
-use tokio::task::{JoinSet, spawn_blocking};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use crate::plan::{Plan, is_watched};
+use crate::plan::{Clocks, Plan, is_watched};
 
 const ORDERS_EVERY: Duration = Duration::from_millis(250);
 const SIZES_EVERY: Duration = Duration::from_secs(1);
 const PREFIXES_EVERY: Duration = Duration::from_secs(1);
-const FILES_EVERY: Duration = Duration::from_secs(1);
 const PAUSE_AFTER_FAILED_READ: Duration = Duration::from_millis(200);
 /// After an outage, attacks wait at most this long for the orders that were given meanwhile.
 const WAIT_FOR_ORDERS: Duration = Duration::from_secs(1);
@@ -34,6 +34,7 @@ pub enum Input {
     Orders(Result<OrderPage, Error>),
     PastOrders(OrderPage),
     Sizes(Vec<Attack>),
+    Proof(Clocks, Option<Statuses>),
     Prefixes(Result<PrefixPage, Error>),
     History((RegionName, u64), Vec<Verdict>),
     /// A client with a new token, or None if the old one works after all.
@@ -53,6 +54,7 @@ pub struct Intake {
     tasks: JoinSet<Input>,
     reading: BTreeSet<(RegionName, u64)>,
     is_sizing: bool,
+    is_proving: bool,
     is_refused: bool,
     is_listing: bool,
     is_rereading: bool,
@@ -81,6 +83,7 @@ impl Intake {
             reading,
             is_sizing,
             is_refused,
+            is_proving: false,
             is_listing: false,
             is_rereading: false,
             has_statuses: false,
@@ -126,7 +129,7 @@ impl Intake {
                 }
                 // What is under way may be of the old ledger.
                 (self.tasks, self.reading, self.is_sizing, self.is_refused) = Default::default();
-                (self.is_listing, self.is_rereading, self.revision) = (false, false, None);
+                (self.is_listing, self.is_proving, self.is_rereading, self.revision) = Default::default();
                 self.read_orders(Duration::ZERO);
             }
             Input::Orders(answer) => {
@@ -147,6 +150,12 @@ impl Intake {
             Input::Sizes(attacks) => {
                 self.is_sizing = false;
                 plan.on_sizes(&attacks);
+            }
+            Input::Proof(clocks, statuses) => {
+                self.is_proving = false;
+                if let Some(statuses) = statuses {
+                    plan.on_proof(clocks, &statuses.regions);
+                }
             }
             Input::Prefixes(answer) => {
                 self.is_listing = false;
@@ -263,6 +272,17 @@ impl Intake {
                 Input::Prefixes(answer)
             });
         }
+        let clocks = plan.unproven();
+        if !clocks.is_empty() && !std::mem::replace(&mut self.is_proving, true) {
+            let (client, ledger) = (self.client.clone(), self.feed.board().ledger().cloned());
+            self.tasks.spawn(async move {
+                let statuses = client.confirmed_statuses(&ledger).await;
+                if statuses.as_ref().is_none_or(|own| !own.regions.iter().all(is_confirmed)) {
+                    sleep(PAUSE_AFTER_FAILED_READ).await;
+                }
+                Input::Proof(clocks, statuses)
+            });
+        }
         if plan.needs_sizes() && !std::mem::replace(&mut self.is_sizing, true) {
             let client = self.client.clone();
             self.tasks.spawn(async move {
@@ -279,7 +299,7 @@ impl Intake {
                 self.tasks.spawn(async move { Input::Access(regain_access(&args, &old).await) });
             }
         } else if !std::mem::replace(&mut self.is_rereading, true) {
-            self.tasks.spawn(async move { Input::Files(reread(args, &old).await) });
+            self.tasks.spawn(async move { Input::Files(args.reread(old).await) });
         }
     }
 }
@@ -290,13 +310,6 @@ pub fn is_refused_with(error: &Error, statuses: &[u16]) -> bool {
         Error::AllFailed(errors) => errors.iter().any(|error| is_refused_with(error, statuses)),
         Error::Settings(_) | Error::Unavailable { .. } => false,
     }
-}
-
-/// A server that is out of reach may have been replaced, or have a certificate of a new authority.
-async fn reread(args: Arc<ClusterArgs>, old: &Client) -> Option<Client> {
-    sleep(FILES_EVERY).await;
-    let client = spawn_blocking(move || args.client()).await.ok()?.ok().filter(|new| !new.is_like(old))?;
-    client.as_controller().fetch::<OrderPage>("/v1/orders").await.ok().map(|_| client)
 }
 
 async fn regain_access(args: &ClusterArgs, old: &Client) -> Result<Option<Client>> {

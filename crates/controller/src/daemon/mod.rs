@@ -15,7 +15,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use floodwatch_client::cli::ClusterArgs;
 use floodwatch_client::clock;
-use floodwatch_config::folder_of;
+use floodwatch_config::{folder_of, make_private_folder};
+use floodwatch_daemon::dns;
 use floodwatch_daemon::signals::{Signal, Signals};
 use floodwatch_daemon::systemd::{Pulse, bad_configuration};
 use tokio::sync::watch;
@@ -33,7 +34,7 @@ use crate::state::{Fact, Journal, Progress, State, StateDir};
 
 /// How often the holds are run and the status is published, if nothing arrives.
 const TICK: Duration = Duration::from_millis(100);
-/// A new route waits this long for its record to be synced. If the disk is slower and the machine then
+/// A new route that the ledger could give back waits this long for its record to be synced. If the disk is slower and the machine then
 /// crashes, the verdict that asked for it is read again, since the mark after it was not saved either.
 const WAIT_FOR_DISK: Duration = Duration::from_millis(2);
 const WAIT_AT_EXIT: Duration = Duration::from_secs(2);
@@ -55,11 +56,21 @@ pub enum Mode {
 enum Memory {
     Disk {
         journal: Journal,
+        progress: watch::Receiver<Progress>,
         /// The last change that gave a route a place, and until when it is waited for.
         awaited: (u64, Instant),
         _dir: StateDir,
     },
     Tally(Tally),
+}
+
+impl Memory {
+    /// How many facts are on the disk, once the writer has news.
+    async fn saved(&mut self) -> Option<u64> {
+        let Self::Disk { progress, .. } = self else { return None };
+        progress.changed().await.ok()?;
+        Some(progress.borrow_and_update().saved)
+    }
 }
 
 struct Controller {
@@ -85,6 +96,10 @@ pub async fn run(settings: Settings) -> Result<()> {
     if let Some(address) = settings.listen {
         http::start(address, status.subscribe())?;
     }
+    if let Mode::Act { state_dir } = &settings.mode {
+        make_private_folder(state_dir)?;
+        dns::remember_in(state_dir.join("names"));
+    }
     let start = async {
         client.check_access().await?;
         let Mode::Act { state_dir } = &settings.mode else { return Ok(None) };
@@ -99,10 +114,16 @@ pub async fn run(settings: Settings) -> Result<()> {
     let ((rules, built), client) = (settings.load(&outputs)?, settings.cluster.client()?);
     outputs.install(built);
     let state = dir.as_ref().map_or_else(|| Ok(State::default()), |dir| dir.load(&rules))?;
-    let plan = Plan::new(clock::now(), settings.name.as_str().into(), rules, state.clone())?;
+    let mut plan = Plan::new(clock::now(), settings.name.as_str().into(), rules, state.clone())?;
     let memory = match dir {
-        Some(dir) => Memory::Disk { journal: dir.keep(state)?, awaited: (0, Instant::now()), _dir: dir },
-        None => Memory::Tally(Tally::default()),
+        Some(dir) => {
+            let journal = dir.keep(state)?;
+            Memory::Disk { progress: journal.progress(), journal, awaited: (0, Instant::now()), _dir: dir }
+        }
+        None => {
+            plan.on_saved(u64::MAX);
+            Memory::Tally(Tally::default())
+        }
     };
     plan.outputs().iter().for_each(|output| tracing::info!("output {} is starting", output.name));
     let intake = Intake::new(settings.cluster.clone(), client, &plan);
@@ -143,15 +164,17 @@ impl Controller {
         let mut end = std::pin::pin!(sleep(lasts.unwrap_or(Duration::MAX)));
         let (mut wake, mut tick, mut pulse) = (Instant::now(), Instant::now(), Pulse::default());
         loop {
-            let (mut input, mut outcome, mut signal) = (None, None, None);
+            let (mut input, mut outcome, mut signal, mut saved) = (None, None, None, None);
             tokio::select! {
                 next = self.intake.next() => input = Some(next),
                 next = self.outputs.next() => outcome = Some(next),
+                Some(next) = self.memory.saved() => saved = Some(next),
                 next = signals.next() => signal = Some(next),
                 () = &mut end => signal = Some(Signal::Stop),
                 () = sleep_until(wake) => {}
             }
             self.plan.set_time(clock::now());
+            saved.into_iter().for_each(|facts| self.plan.on_saved(facts));
             match signal {
                 Some(Signal::Stop) => return Ok(()),
                 Some(Signal::Reload) => self.reload(),

@@ -1,11 +1,14 @@
 //! Each victim's life: its attack, the hold after it, and its release.
 //!
 //! A hold runs on its region's clock, which stands still while the region is unknown. That clock is saved, so
-//! a restart neither starts a hold again nor cuts it short.
+//! a restart neither starts a hold again nor cuts it short. A server that was just cut off still says `clear`, so a
+//! hold ends only once a read has shown that no attack was recorded within it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
+use floodwatch_client::is_confirmed;
 use floodwatch_model::attack::{AttackId, Rate};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{RegionStatus, Status};
@@ -25,6 +28,9 @@ const DROPPED_AFTER: Duration = Duration::from_hours(1);
 /// A restart loses less than this of a hold.
 const SAVE_EVERY: Duration = Duration::from_millis(200);
 
+type Heads = Arc<[(RegionName, Option<u64>)]>;
+pub type Clocks = Vec<(RegionName, Duration)>;
+
 #[derive(Debug, Default)]
 pub struct Claims {
     /// With when its phase ends.
@@ -39,6 +45,8 @@ struct Region {
     calm: Calm,
     saved: Calm,
     was_calm: bool,
+    /// Once each region has reached its `seq`, every attack is known that was recorded until the clock read so.
+    awaited: Option<(Duration, Heads)>,
     ends: BTreeSet<(Duration, Victim)>,
 }
 
@@ -97,6 +105,32 @@ impl Claims {
         old.map(|(claim, _)| claim)
     }
 
+    /// The regions with a phase that is over unless an attack has been recorded, and what their clocks read.
+    pub fn unproven(&self) -> Clocks {
+        let is_due = |region: &Region| {
+            let is_over = region.ends.first().is_some_and(|(end, _)| *end <= region.calm.seen);
+            is_over && region.was_calm && region.awaited.is_none()
+        };
+        let due = self.regions.iter().filter(|(_, region)| is_due(region));
+        due.map(|(name, region)| (name.clone(), region.calm.seen)).collect()
+    }
+
+    /// `statuses` are of a read that began after `unproven` gave `clocks`.
+    pub fn on_proof(&mut self, clocks: Clocks, statuses: &[RegionStatus]) {
+        let heads = Arc::from_iter(statuses.iter().map(|status| (status.region.clone(), status.seq)));
+        for (name, clock) in clocks {
+            let status = statuses.iter().find(|status| status.region == name);
+            if status.is_none_or(is_confirmed) {
+                self.regions.entry(name).or_default().awaited = Some((clock, Arc::clone(&heads)));
+            }
+        }
+    }
+
+    /// The verdicts that it waits for may never come.
+    pub fn rewind(&mut self) {
+        self.regions.values_mut().for_each(|region| region.awaited = None);
+    }
+
     /// Runs the clocks, and returns the victims whose phase has ended. Only time between two sights of a known
     /// region counts.
     pub fn run_holds(
@@ -105,8 +139,7 @@ impl Claims {
         passed: Duration,
         effects: &mut Effects,
     ) -> Vec<Victim> {
-        let listed: BTreeMap<_, _> =
-            statuses.iter().map(|status| (&status.region, is_watched(status))).collect();
+        let listed: BTreeMap<_, _> = statuses.iter().map(|status| (&status.region, status)).collect();
         for &name in listed.keys() {
             self.regions.entry(name.clone()).or_default().calm.unlisted = Duration::ZERO;
         }
@@ -116,7 +149,7 @@ impl Claims {
                 region.calm.unlisted = (region.calm.unlisted + passed).min(DROPPED_AFTER);
             }
             let is_dropped = region.calm.unlisted >= DROPPED_AFTER && !statuses.is_empty();
-            let is_calm = listed.get(name).copied().unwrap_or(is_dropped);
+            let is_calm = listed.get(name).map_or(is_dropped, |status| is_watched(status));
             if is_calm && region.was_calm && !region.ends.is_empty() {
                 region.calm.seen += passed;
             }
@@ -126,7 +159,10 @@ impl Claims {
                 region.saved = region.calm;
                 effects.facts.push(Fact::Calm(name.clone(), region.calm));
             }
-            let ended = region.ends.iter().take_while(|(end, _)| is_calm && *end <= seen);
+            let has_come = |(name, seq): &(RegionName, _)| listed.get(name).is_none_or(|own| own.seq >= *seq);
+            let proven = region.awaited.take_if(|(_, heads)| is_calm && heads.iter().all(has_come));
+            let proven = proven.map(|(clock, _)| clock);
+            let ended = region.ends.iter().take_while(|(end, _)| Some(*end) <= proven);
             due.extend(ended.map(|(_, victim)| victim.clone()));
         }
         due

@@ -15,12 +15,32 @@ pub struct Effects {
     pub now: Now,
     pub controller: SmolStr,
     pub facts: Vec<Fact>,
+    /// How many facts came before those, and how many of all are on the disk.
+    pub taken: u64,
+    pub saved: u64,
+    /// How many there were once the rules and the prefix list were among them.
+    pub rules_end: u64,
+    /// Whether the rules are not among them yet.
+    pub has_other_rules: bool,
     /// Rises whenever the list of diversions changes.
     pub revision: u64,
     pub past: VecDeque<Arc<Diversion>>,
 }
 
 impl Effects {
+    pub fn count(&self) -> u64 {
+        self.taken + self.facts.len() as u64
+    }
+
+    pub fn change_rules(&mut self, fact: Fact) {
+        self.facts.push(fact);
+        self.rules_end = self.count();
+    }
+
+    pub fn has_saved_rules(&self) -> bool {
+        !self.has_other_rules && self.rules_end <= self.saved
+    }
+
     pub fn remember(&mut self, withdrawn: Diversion) {
         let withdrawn = Arc::new(withdrawn);
         self.facts.push(Fact::Past(withdrawn.clone()));

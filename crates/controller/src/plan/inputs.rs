@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_client::begun;
+use floodwatch_client::{begun, is_confirmed};
 use floodwatch_model::attack::{Attack, AttackId, Rate};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::RegionStatus;
@@ -12,7 +12,7 @@ use floodwatch_model::time::{Epoch, LEASE, UnixMs};
 use floodwatch_model::verdict::{Began, FloodKind, Verdict};
 use ipnet::IpNet;
 
-use super::claims::{absorb, is_watched, larger};
+use super::claims::{Clocks, absorb, is_watched, larger};
 use super::decide;
 use super::effects::Effects;
 use super::route::{Reason, Told};
@@ -169,6 +169,7 @@ impl Plan {
     /// The ledger no longer holds what was read of this region. Its claims stay until their attacks are seen gone.
     pub fn on_rewound(&mut self, region: &RegionName) {
         self.sweep.rewind(region, &mut self.effects);
+        self.claims.rewind();
         let reports = self.outlets.values_mut().filter_map(|outlet| outlet.reports.as_mut());
         reports.for_each(|reports| reports.rewind(region, &mut self.effects));
         // Orders may be numbered again too, and any release from now on is newer than these confirmations.
@@ -196,7 +197,6 @@ impl Plan {
         {
             self.decide(&victim, &Reason::default());
         }
-        let is_confirmed = |status: &&RegionStatus| status.seq.is_some() || status.alarm_open == Some(false);
         // A reader's board keeps a region's last `seq` through an outage.
         let is_in_touch =
             statuses.iter().any(|status| is_watched(status) || status.alarm_open == Some(false));
@@ -206,7 +206,7 @@ impl Plan {
             (!is_current || is_dating).then(|| self.behind_since.filter(|_| is_in_touch).unwrap_or(now));
         self.each_trail(|trail, effects| {
             trail.on_regions(statuses.iter().map(|status| &status.region), effects);
-            for status in statuses.iter().filter(is_confirmed) {
+            for status in statuses.iter().filter(|own| is_confirmed(own)) {
                 trail.on_head(&status.region, status.seq.zip(status.epoch), effects);
             }
         });
@@ -229,6 +229,16 @@ impl Plan {
         }
     }
 
+    /// Unless this is empty, holds wait for a read of the statuses that begins now.
+    pub fn unproven(&self) -> Clocks {
+        self.claims.unproven()
+    }
+
+    /// That read's answer.
+    pub fn on_proof(&mut self, clocks: Clocks, statuses: &[RegionStatus]) {
+        self.claims.on_proof(clocks, statuses);
+    }
+
     fn note_removed(&mut self, statuses: &[RegionStatus]) {
         let listed = BTreeSet::from_iter(statuses.iter().map(|status| &status.region));
         self.removed.retain(|region, _| !listed.contains(region));
@@ -247,6 +257,8 @@ impl Plan {
                     _ => self.sweep_released(&victim),
                 }
             }
+            self.former_rules.clone().iter().for_each(|former| self.sweep_former(former));
+            self.save_rules();
         }
     }
 

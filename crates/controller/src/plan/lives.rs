@@ -181,7 +181,7 @@ fn outdoes(newer: &Claim, attack: &Claim) -> bool {
 
 /// The attacks that another controller, or this one on a full disk, may have acted on. Each is made out to have
 /// earned whatever any size or person would have brought about.
-fn unseen(claim: &Claim) -> Vec<Claim> {
+pub fn unseen(claim: &Claim) -> Vec<Claim> {
     let at_worst = |attack: &Claim| Claim {
         peak: Rate { pps: u64::MAX, bps: u64::MAX },
         confirmed: attack.confirmed.clone().or(Some((0, "".into()))),

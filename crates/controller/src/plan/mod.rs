@@ -9,6 +9,7 @@ mod decide;
 mod effects;
 mod inputs;
 mod lives;
+mod memory;
 mod orders;
 mod outlet;
 mod reports;
@@ -29,7 +30,7 @@ use ipnet::IpNet;
 use smol_str::SmolStr;
 
 use self::claims::Claims;
-pub use self::claims::is_watched;
+pub use self::claims::{Clocks, is_watched};
 use self::decide::{Decision, Place};
 use self::effects::Effects;
 use self::outlet::Outlet;
@@ -46,6 +47,10 @@ const WAIT_FOR_ATTACKS: std::time::Duration = std::time::Duration::from_secs(3);
 #[derive(Debug)]
 pub struct Plan {
     rules: Rules,
+    /// Those that the state had at the start.
+    former_rules: Option<Rules>,
+    /// The text of those that were last given to be saved.
+    saved_rules: Option<Arc<str>>,
     claims: Claims,
     orders: Vec<Order>,
     /// The cluster's time, when the monotonic clock read so.
@@ -102,8 +107,19 @@ struct Asked {
 
 impl Plan {
     pub fn new(now: Now, controller: SmolStr, mut rules: Rules, state: State) -> Result<Self> {
-        let State { claims, calms, routes, marks, orders, last_order, customers, skew_ms, past, is_damaged } =
-            state;
+        let State {
+            claims,
+            calms,
+            routes,
+            marks,
+            orders,
+            last_order,
+            customers,
+            skew_ms,
+            rules: saved_rules,
+            past,
+            is_damaged,
+        } = state;
         check_no_orphans(&rules, routes.iter().map(|((output, _), sent)| (output, sent)))?;
         rules.policies.set_list(&customers);
         let outlets = rules.profiles.iter().map(|(name, profile)| {
@@ -112,6 +128,8 @@ impl Plan {
         let mut plan = Self {
             outlets: outlets.collect(),
             rules,
+            former_rules: saved_rules.as_ref().and_then(|text| memory::former_rules(text, &customers)),
+            saved_rules,
             claims: Claims::default(),
             orders,
             cluster_time: skew_ms
@@ -137,6 +155,7 @@ impl Plan {
             // A server must not take the list of an earlier run for this one's.
             effects: Effects { now, controller, past, revision: now.wall.0 << 10, ..Effects::default() },
         };
+        plan.save_rules();
         calms.into_iter().for_each(|(region, calm)| plan.claims.restore_calm(region, calm));
         for (victim, claim) in claims {
             // It may have ended meanwhile, and must get nothing new because a pause has run out or the rules differ.
@@ -160,6 +179,7 @@ impl Plan {
         // What a hold keeps depends on what is in force.
         plan.decide_all(&Reason::default());
         plan.is_restoring = false;
+        plan.note_unplaced_orders();
         plan.expire_orders();
         for ((reader, region), mark) in marks {
             match reader.as_ref().map(|name| plan.outlets.get_mut(name).and_then(|own| own.reports.as_mut()))
@@ -198,8 +218,10 @@ impl Plan {
             let new = || Outlet::new(name.into(), profile.clone(), rules.repeat);
             self.outlets.entry(name.into()).or_insert_with(new).configure(profile.clone(), rules.repeat);
         }
-        self.rules = rules;
+        let former = std::mem::replace(&mut self.rules, rules);
+        self.save_rules();
         self.decide_all(&Reason::own("the rules have changed"));
+        self.sweep_former(&former);
         Ok(())
     }
 
@@ -207,10 +229,12 @@ impl Plan {
     pub fn on_prefixes(&mut self, prefixes: Vec<Listed>) {
         let customers = self.rules.policies.select(prefixes);
         if customers != self.customers {
-            self.effects.facts.push(Fact::Customers(customers.clone()));
+            let former = self.rules.policies.is_list_known().then(|| self.rules.clone());
+            self.effects.change_rules(Fact::Customers(customers.clone()));
             self.rules.policies.set_list(&customers);
             self.customers = customers;
             self.decide_all(&Reason::own("the prefix list has changed"));
+            former.iter().for_each(|former| self.sweep_former(former));
         }
     }
 
@@ -264,8 +288,9 @@ impl Plan {
         }
     }
 
-    /// What has changed since the last call. Save it before the deliveries that came with it are made.
+    /// What has changed since the last call. Save it before the deliveries that came with it are made, if that is quick.
     pub fn take_facts(&mut self) -> Vec<Fact> {
+        self.effects.taken = self.effects.count();
         std::mem::take(&mut self.effects.facts)
     }
 
@@ -309,11 +334,12 @@ impl Plan {
 
     fn decide_all(&mut self, reason: &Reason) {
         let before = Vec::from_iter(self.outlets.values().map(|outlet| outlet.table.narrowable()));
+        // Orders first, or a victim could earn a route that its order is about to give up.
+        self.obey_all(reason);
         for (victim, claim) in self.claims.to_vec() {
             self.claims.set(&victim, Some(claim), &self.rules);
             self.decide(&victim, reason);
         }
-        self.obey_all(reason);
         for (outlet, before) in self.outlets.values_mut().zip(before) {
             outlet.table.narrow(before, &mut self.effects);
         }

@@ -129,12 +129,26 @@ impl Plan {
         self.ask(Source::Orders(prefix), decision, &Diversion { by, ..self.blank(prefix) }, &reason);
     }
 
+    /// A saved order that had no place yet may have got one that is not saved.
+    pub(super) fn note_unplaced_orders(&mut self) {
+        let rules = self.former_rules.as_ref().unwrap_or(&self.rules);
+        let unplaced = self.orders.iter().find(|order| {
+            let decision = ordered(order).map(|(_, action)| decide::for_order(order, action, rules));
+            decision.is_some_and(|own| !own.wants.keys().all(|place| self.is_known(place)))
+        });
+        self.unswept_after =
+            unplaced.map_or(self.unswept_after, |own| self.unswept_after.min(Some(own.id - 1)));
+    }
+
     /// All the recent orders, once after a start. Those that came and went unseen are treated as missed floods are.
     pub fn on_past_orders(&mut self, orders: &[Order]) {
         let after = self.unswept_after.take().unwrap_or(u64::MAX);
         for order in orders.iter().filter(|order| order.id > after) {
             let Some((_, action)) = ordered(order) else { continue };
             let mut decision = decide::for_order(order, action, &self.rules);
+            if let Some(former) = &self.former_rules {
+                self.sweep_difference(decide::for_order(order, action, former), &decision);
+            }
             // The servers' clocks say which have expired, and ours may be wrong.
             let has_expired = order.expires_ms.is_some() && self.orders.iter().all(|own| own.id != order.id);
             if order.ended_by.or(order.replaced_by).is_none() && !has_expired {

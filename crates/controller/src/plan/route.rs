@@ -60,6 +60,8 @@ pub struct Want {
     /// Whether it counts only while just that is in force.
     pub only_keeps: bool,
     pub cause: Cause,
+    /// Whether its hold is over, so that the key of its cause may have been used.
+    pub is_spent: bool,
     pub attack: Option<AttackId>,
     pub customer: Option<SmolStr>,
     pub by: Option<SmolStr>,
@@ -147,6 +149,8 @@ pub struct Entry {
     pub covers_diversion: bool,
     /// Whether it must make room, though it is wanted.
     pub is_displaced: bool,
+    /// It is not announced until so many facts are saved.
+    pub waits_for: Option<u64>,
     pub is_in_flight: bool,
     /// Whether the output was reset or replaced after the last event had left.
     pub is_overtaken: bool,
@@ -162,9 +166,27 @@ impl Entry {
     }
 
     fn counted(&self) -> impl Iterator<Item = (Measure, &Want)> {
-        let in_force = self.sent.as_ref().filter(|_| self.has_place()).map(|sent| sent.route.measure);
         let all = self.wants.iter().map(|(&(_, measure), want)| (measure, want));
-        all.filter(move |&(measure, want)| self.asks(measure, want) || Some(measure) == in_force)
+        all.filter(|&(measure, want)| self.asks(measure, want) || Some(measure) == self.earned())
+    }
+
+    /// What is in force, unless only by an order. A hold may keep that.
+    pub fn earned(&self) -> Option<Measure> {
+        let sent = self.sent.as_ref().filter(|sent| self.has_place() && !sent.is_only_ordered)?;
+        Some(sent.route.measure)
+    }
+
+    /// Call it after each change. What `is_new` in its place has been earned only if a victim asks for it.
+    pub fn note_earner(&mut self, is_new: bool) {
+        let Some(sent) = &self.sent else { return };
+        let own = self.wants.iter().filter(|((_, measure), _)| *measure == sent.route.measure);
+        let (orders, victims): (Vec<_>, Vec<_>) =
+            own.partition(|(_, want)| want.rank.class == Class::Ordered);
+        let is_only_ordered = match is_new || sent.is_only_ordered {
+            true => self.is_leaving() || !victims.iter().any(|(_, want)| self.asks(sent.route.measure, want)),
+            false => victims.is_empty() && !orders.is_empty(),
+        };
+        self.sent.iter_mut().for_each(|sent| sent.is_only_ordered = is_only_ordered);
     }
 
     fn asks(&self, measure: Measure, want: &Want) -> bool {
@@ -176,7 +198,7 @@ impl Entry {
         let is_for_victim = |(source, measure): &(Source, Measure)| {
             matches!(source, Source::Victim(_)) && measure.action != Action::Blackhole
         };
-        match self.sent.as_ref().filter(|_| self.has_place()).map(|sent| sent.route.measure) {
+        match self.earned() {
             Some(Measure { action: Action::Divert, .. }) => {
                 self.covers_diversion = self.best().is_some_and(|(measure, want)| {
                     want.rank.class == Class::Ordered && measure.action == Action::Blackhole
@@ -219,7 +241,8 @@ impl Entry {
     /// What to say of it now. Its cause never goes back, so a withdrawal is as new as every announcement.
     pub fn route(&self, target: Target) -> Option<Route> {
         let ((measure, best), sent) = (self.best()?, self.sent.as_ref().map(|sent| &sent.route));
-        let causes = self.wants.values().map(|want| &want.cause).chain(sent.map(|sent| &sent.cause));
+        let causes = self.counted().filter(|(_, want)| !want.is_spent);
+        let causes = causes.map(|(_, want)| &want.cause).chain(sent.map(|sent| &sent.cause));
         let mut attacks = sent.map(|sent| sent.attacks.clone()).unwrap_or_default();
         attacks.extend(self.wants.values().filter_map(|want| want.attack.clone()));
         attacks.sort_by(|a, b| (a.seq, a).cmp(&(b.seq, b)));
@@ -235,7 +258,27 @@ impl Entry {
             best.customer.clone().or_else(|| self.wants.values().find_map(|want| want.customer.clone()));
         let in_force = sent.filter(|sent| self.has_place() && sent.measure == measure);
         let by = in_force.map_or(&best.by, |sent| &sent.by).clone();
-        Some(Route { target, measure, cause: causes.max()?.clone(), attacks, customer, by })
+        Some(Route {
+            target,
+            measure,
+            cause: causes.max().unwrap_or(&best.cause).clone(),
+            attacks,
+            customer,
+            by,
+        })
+    }
+
+    /// Keeps the cause and the attacks of what is in force up to date.
+    pub fn follow_wants(&mut self, target: Target) {
+        let route = self.route(target).filter(|_| self.has_place() && !self.is_leaving());
+        self.sent.iter_mut().zip(route).for_each(|(sent, route)| sent.route = route);
+    }
+
+    /// Its withdrawal is done, or needs no doing. Returns what it was.
+    pub fn drop_sent(&mut self) -> Option<Sent> {
+        let mut gone = self.sent.take()?;
+        (self.sent, self.is_displaced) = (gone.beside.take().map(|beside| *beside), false);
+        Some(gone)
     }
 
     /// What must be sent for it next, and from when.
@@ -244,6 +287,7 @@ impl Entry {
             self.sent.as_ref().filter(|_| !self.is_in_flight && (self.has_place() || self.is_leaving()))?;
         let at_once = Mono::default();
         Some(match (&self.retry, &self.told) {
+            _ if self.waits_for.is_some() && !self.is_leaving() => return None,
             (Some(retry), _) => (Urgency::Retry, retry.due),
             _ if !self.has_place() => (Urgency::Sweep, at_once),
             _ if self.is_leaving() && self.best().is_some() => (Urgency::New, at_once),

@@ -46,6 +46,10 @@ pub struct Table {
     trusts_restored: bool,
     entries: BTreeMap<Target, (Entry, Filed)>,
     jobs: BTreeMap<Urgency, BTreeSet<Job>>,
+    /// Those that are wanted with another measure, at an output that can replace one.
+    outdated: BTreeSet<Target>,
+    /// Those that wait for the disk.
+    unsaved: BTreeSet<Target>,
     /// For routes, and for Flowspec rules.
     budgets: [Budget; 2],
 }
@@ -111,12 +115,24 @@ impl Table {
         });
     }
 
-    /// Whether just that has a place, or had it until an order covered it.
+    /// Whether just that has a place for a victim, or had it until an order covered it.
     pub fn has(&self, target: Target, measure: Measure) -> bool {
         self.entries.get(&target).is_some_and(|(entry, _)| {
-            let is_sent = entry.sent.as_ref().is_some_and(|sent| sent.route.measure == measure);
-            (entry.has_place() && is_sent) || (entry.covers_diversion && measure.action != Action::Blackhole)
+            entry.earned() == Some(measure) || (entry.covers_diversion && measure.action != Action::Blackhole)
         })
+    }
+
+    /// Whether that will be withdrawn in its time.
+    pub fn has_sent(&self, target: Target, action: Action) -> bool {
+        let sent = self.entries.get(&target).and_then(|(entry, _)| entry.sent.as_ref());
+        sent.is_some_and(|sent| sent.route.measure.action == action && !sent.is_refused)
+    }
+
+    pub fn on_saved(&mut self, effects: &mut Effects) {
+        let is_free = |own: &&Target| !must_wait(&self.entries[*own].0, effects);
+        for target in Vec::from_iter(self.unsaved.iter().filter(is_free).copied()) {
+            self.change(target, effects, |_| {});
+        }
     }
 
     /// The routes that have a place inside `wide`, or the rules that match what it does. Each with whether it is ordered.
@@ -137,7 +153,8 @@ impl Table {
         let is_so = |entry: &Entry| {
             let sent = entry.sent.as_ref().filter(|_| entry.has_place() && !entry.is_displaced);
             sent.is_some_and(|Sent { route, covers_diversion, .. }| {
-                (route.measure.action != Action::Blackhole || *covers_diversion) && !route.attacks.is_empty()
+                let is_earned = entry.earned().is_some_and(|own| own.action != Action::Blackhole);
+                (is_earned || *covers_diversion) && !route.attacks.is_empty()
             })
         };
         self.entries.iter().filter(|(_, (entry, _))| is_so(entry)).map(|(target, _)| *target).collect()
@@ -171,15 +188,18 @@ impl Table {
 
     /// Has `route` withdrawn unless it is wanted, since another controller may have announced it.
     pub fn sweep(&mut self, route: Route, reason: &Reason, effects: &mut Effects) {
-        let has_room = self.entries.len() < MOST_ENTRIES_TO_SWEEP;
+        let (has_room, replaces) = (self.entries.len() < MOST_ENTRIES_TO_SWEEP, self.replaces);
+        let ending = reason.ending.filter(|&ending| ending != Ending::Over);
+        let stray = Sent { ending, ..Sent::new(route.clone(), None) };
         self.change(route.target, effects, |entry| match &mut entry.sent {
+            Some(sent) if !replaces && sent.route.measure.action != route.measure.action => {
+                sent.beside = Some(stray.into());
+            }
             Some(sent) => {
                 sent.route.cause = route.cause.clone().max(sent.route.cause.clone());
                 note_cause(sent, &route.cause, reason);
             }
-            None => {
-                (entry.sent, entry.reason) = (has_room.then(|| Sent::new(route, None)), Some(reason.clone()))
-            }
+            None => (entry.sent, entry.reason) = (has_room.then_some(stray), Some(reason.clone())),
         });
     }
 
@@ -205,9 +225,11 @@ impl Table {
     }
 
     /// Gives free places to the largest of what is queued, and makes room for what outranks a route in force.
+    ///
+    /// Only this puts anything in force. One input changes the wants one by one, and nothing may come of a step between.
     pub fn admit(&mut self, effects: &mut Effects) {
         for kind in 0..self.budgets.len() {
-            while self.admit_one(kind, effects) {}
+            while self.replace_one(effects) || self.admit_one(kind, effects) {}
             let budget = &mut self.budgets[kind];
             let is_full = !budget.queued.is_empty() && budget.freeing.is_empty();
             if is_full && !budget.is_full {
@@ -219,20 +241,34 @@ impl Table {
         }
     }
 
+    fn replace_one(&mut self, effects: &mut Effects) -> bool {
+        let Some(target) = self.outdated.pop_first() else { return false };
+        self.change(target, effects, |entry| {
+            let (Some(route), Some(sent)) = (entry.route(target), &mut entry.sent) else { return };
+            (sent.route, entry.told, entry.is_new, entry.retry) = (route, None, true, None);
+            entry.note_earner(true);
+        });
+        true
+    }
+
     fn admit_one(&mut self, kind: usize, effects: &mut Effects) -> bool {
         let (budget, since_ms, neighbor) = (&self.budgets[kind], Some(effects.now.wall), self.neighbor);
         let (first, last) = (budget.queued.last().copied(), budget.placed.first().copied());
         let is_over = budget.placed.len() > budget.most;
         if let Some((_, Reverse(target))) = first.filter(|_| budget.used() < budget.most) {
-            let receiver = Some(self.receiver.clone());
+            let (receiver, replaces) = (Some(self.receiver.clone()), self.replaces);
+            // Its own fact comes next.
+            let waits_for = Some(effects.count() + 1);
             self.change(target, effects, |entry| {
-                entry.is_untouched = entry.sent.is_none();
-                entry.sent = entry.route(target).map(|route| Sent {
-                    neighbor,
-                    receiver,
-                    ..Sent::new(route, since_ms)
+                (entry.is_untouched, entry.waits_for) = (entry.sent.is_none(), waits_for);
+                entry.sent = entry.route(target).map(|route| {
+                    let mut strays = std::iter::from_fn(|| entry.drop_sent());
+                    let beside =
+                        strays.find(|own| !replaces && own.route.measure.action != route.measure.action);
+                    Sent { neighbor, receiver, beside: beside.map(Box::new), ..Sent::new(route, since_ms) }
                 });
                 (entry.is_new, entry.told, entry.retry) = (true, None, None);
+                entry.note_earner(true);
             });
         } else if let Some((rank, _, Reverse(target))) = last
             && (is_over
@@ -284,11 +320,11 @@ impl Table {
                 });
             }
             let known = entry.reason.as_ref().and_then(|reason| reason.ending).filter(|_| !is_wanted);
+            let may_ask_again = sent.unspent == Some(sent.route.cause.epoch)
+                || entry.wants.values().any(|want| !want.is_spent && want.cause == sent.route.cause);
             let ending = match (sent.since_ms, known) {
                 (None, None | Some(Ending::Over)) => Ending::Stray,
-                (Some(since), Some(Ending::Over)) if sent.unspent == Some(sent.route.cause.epoch) => {
-                    Ending::Own(since)
-                }
+                (Some(since), Some(Ending::Over)) if may_ask_again => Ending::Own(since),
                 (_, Some(known)) => known,
                 (Some(since), None) => Ending::Own(since),
             };
@@ -312,6 +348,7 @@ impl Table {
         }
         let (now, shown) =
             (effects.now, self.entries.get(&route.target).and_then(|(_, filed)| filed.shown.clone()));
+        let replaces = self.replaces;
         let is_gone = self.change(route.target, effects, |entry| {
             entry.is_in_flight = false;
             entry.retry = (!is_done).then(|| Retry::again(entry.retry, now.mono));
@@ -330,9 +367,8 @@ impl Table {
                         Some((route.cause.clone(), Told::again(before.map(|(_, told)| told), now.mono)));
                     (entry.is_new, entry.is_lost) = (false, false);
                 }
-                News::Withdraw(..) if is_done && entry.is_leaving() => {
-                    entry.is_displaced = false;
-                    return entry.sent.take().is_some_and(|sent| sent.since_ms.is_some());
+                News::Withdraw(..) if is_done && entry.is_leaving() && (is_current || replaces) => {
+                    return entry.drop_sent().is_some_and(|sent| sent.since_ms.is_some());
                 }
                 // It is in the other's budget now. The withdrawal is still tried, in case that one goes away.
                 News::Withdraw(..) if failure.is_some_and(|own| own.is_kept) && entry.is_leaving() => {
@@ -379,11 +415,14 @@ impl Table {
         self.unfile(target, &filed);
         let (before, was_leaving) = (entry.sent.clone(), entry.is_leaving());
         let outcome = change(&mut entry);
+        entry.note_earner(false);
         entry.note_cover();
-        self.follow_wants(target, &mut entry);
+        entry.follow_wants(target);
         if entry.is_leaving() && entry.sent.as_ref().is_some_and(|sent| sent.is_refused) {
-            (entry.sent, entry.is_displaced, entry.retry) = (None, false, None);
+            entry.drop_sent();
+            entry.retry = None;
         }
+        entry.waits_for = entry.waits_for.filter(|_| must_wait(&entry, effects));
         if entry.is_leaving() != was_leaving {
             entry.retry = None;
         }
@@ -405,18 +444,6 @@ impl Table {
         outcome
     }
 
-    fn follow_wants(&self, target: Target, entry: &mut Entry) {
-        let Some(route) = entry.route(target).filter(|_| entry.has_place() && !entry.is_displaced) else {
-            return;
-        };
-        let Some(sent) = &mut entry.sent else { return };
-        if sent.route.measure == route.measure {
-            sent.route = route;
-        } else if self.replaces {
-            (sent.route, entry.told, entry.is_new, entry.retry) = (route, None, true, None);
-        }
-    }
-
     fn unfile(&mut self, target: Target, filed: &Filed) {
         if let Some((urgency, job)) = &filed.job {
             self.jobs.entry(*urgency).or_default().remove(job);
@@ -424,7 +451,8 @@ impl Table {
         let budget = &mut self.budgets[usize::from(target.filter.is_some())];
         budget.placed.remove(&(filed.rank, target.prefix, Reverse(target)));
         budget.queued.remove(&(filed.rank, Reverse(target)));
-        for set in [&mut budget.leaving, &mut budget.freeing, &mut budget.displaced] {
+        self.unsaved.remove(&target);
+        for set in [&mut budget.leaving, &mut budget.freeing, &mut budget.displaced, &mut self.outdated] {
             set.remove(&target);
         }
     }
@@ -436,11 +464,14 @@ impl Table {
             budget.leaving.insert(target);
             budget.freeing.extend(entry.retry.is_none().then_some(target));
             budget.displaced.extend((entry.is_displaced && entry.best().is_some()).then_some(target));
+            self.outdated
+                .extend((self.replaces && !entry.is_displaced && entry.best().is_some()).then_some(target));
         } else if entry.has_place() {
             budget.placed.insert((rank, target.prefix, Reverse(target)));
         } else if entry.is_live() {
             budget.queued.insert((rank, Reverse(target)));
         }
+        self.unsaved.extend(entry.waits_for.map(|_| target));
         let job = entry.job(self.repeat).map(|(urgency, due)| (urgency, (due, Reverse(rank), target)));
         job.iter().for_each(|(urgency, job)| _ = self.jobs.entry(*urgency).or_default().insert(*job));
         Filed { rank, job, shown: None }
@@ -451,6 +482,7 @@ impl Table {
         let route = sent.map(|sent| sent.route.clone()).or_else(|| entry.route(target))?;
         let reason = match state {
             DiversionState::Queued => Some("the output's budget is full".into()),
+            DiversionState::Sending if entry.waits_for.is_some() => Some("it is not saved yet".into()),
             DiversionState::Withdrawing if entry.is_displaced => {
                 Some("its place in the budget was needed".into())
             }
@@ -475,6 +507,13 @@ impl Table {
             withdrawn_ms: None,
         })
     }
+}
+
+/// Whether a crash now would lose it. The ledger gives back only what an open attack or an order asks for.
+fn must_wait(entry: &Entry, effects: &Effects) -> bool {
+    let asks = |want: &Want| want.rank.class >= Class::Open && !want.only_keeps;
+    let is_in_ledger = entry.best().is_some_and(|(_, want)| asks(want)) && effects.has_saved_rules();
+    entry.has_place() && entry.waits_for > Some(effects.saved) && !is_in_ledger
 }
 
 /// A route can outlive the want whose cause it names. The plain key of that cause is kept for its last withdrawal.

@@ -32,6 +32,11 @@ impl Line {
             || self.attributes.split(' ').any(|word| word == "65535:666")
     }
 
+    /// Whether one neighbor's line counts there, rather than this announcement to all of them.
+    fn goes_before(&self, general: &Self) -> bool {
+        self.announce && self.is_blackhole() >= general.is_blackhole()
+    }
+
     /// As ExaBGP names it.
     pub fn family(&self) -> String {
         let (version, is_rule) = (if self.what.contains(':') { 6 } else { 4 }, self.what.starts_with("flow"));
@@ -96,7 +101,7 @@ const MOST_WITHDRAWN: usize = 100_000;
 /// What ExaBGP has been told of each route, and by whom.
 #[derive(Debug, Default)]
 pub struct Fence {
-    routes: BTreeMap<(Option<IpAddr>, String), Passed>,
+    routes: BTreeMap<String, BTreeMap<Option<IpAddr>, Passed>>,
     withdrawn: usize,
 }
 
@@ -111,53 +116,108 @@ struct Passed {
 impl Fence {
     /// The lines to give ExaBGP for this one.
     ///
+    /// None if the route is kept for another controller.
+    pub fn pass(&mut self, sender: Controller, line: &Line) -> Vec<Line> {
+        if self.withdrawn >= MOST_WITHDRAWN {
+            self.routes.retain(|_, scopes| scopes.values().any(|passed| passed.is_announced));
+            self.withdrawn = 0;
+        }
+        let scopes = self.routes.entry(line.what.clone()).or_default();
+        let attributes = scopes.get(&None).map_or(&line.attributes, |all| &all.attributes).clone();
+        let passed = scopes.entry(line.neighbor).or_insert(Passed { attributes, ..Passed::default() });
+        let is_repeat = passed.wanted.get(&sender).is_some_and(|own| own.attributes == line.attributes);
+        let Some(chosen) = passed.choose(sender, line) else { return Vec::new() };
+        self.withdrawn += usize::from(!chosen.announce);
+        let (all, named): (Vec<_>, Vec<_>) = scopes.iter_mut().partition(|(neighbor, _)| neighbor.is_none());
+        let (all, named) = (all.into_iter().next().map(|(_, all)| all), named.into_iter());
+        match (line.neighbor, all) {
+            (None, Some(all)) => all.send_to_all(chosen, is_repeat, named.map(|(_, own)| own).collect()),
+            (neighbor, all) => {
+                let general = all.and_then(|all| all.best()).filter(|general| !chosen.goes_before(general));
+                let chosen = general.map_or(chosen, |general| Line { neighbor, ..general.clone() });
+                scopes.entry(neighbor).or_default().send(chosen, false)
+            }
+        }
+    }
+
+    /// ExaBGP has refused it, so its sender will not withdraw it.
+    pub fn on_refused(&mut self, sender: Controller, line: &Line) {
+        let passed = self.routes.get_mut(&line.what).and_then(|scopes| scopes.get_mut(&line.neighbor));
+        passed.into_iter().for_each(|passed| _ = passed.wanted.remove(&sender));
+    }
+
+    /// Its routes stay, but nobody is left to withdraw them after its attacks.
+    pub fn on_gone(&mut self, controller: Controller) {
+        self.routes
+            .values_mut()
+            .flat_map(BTreeMap::values_mut)
+            .for_each(|passed| _ = passed.wanted.remove(&controller));
+    }
+
+    pub fn has_routes(&self) -> bool {
+        self.routes.values().flat_map(BTreeMap::values).any(|passed| passed.is_announced)
+    }
+}
+
+impl Passed {
+    /// What is to stand after this line.
+    ///
     /// None for a withdrawal while another controller is there that wants the route for a newer attack, since it was
     /// decided before its sender had read of that.
     ///
     /// A peer has one route for a prefix. Where two outputs of one controller want it, the blackhole goes first, and the
     /// one that is left takes the place of the one that is withdrawn.
-    ///
-    /// ExaBGP 4.2 files what it has yet to send by attributes, and sends the files in any order. Only a withdrawal
-    /// takes a route out of its former file, so one goes before each change of attributes.
-    pub fn pass(&mut self, sender: Controller, line: &Line) -> Vec<Line> {
-        if self.withdrawn >= MOST_WITHDRAWN {
-            self.routes.retain(|_, passed| passed.is_announced);
-            self.withdrawn = 0;
-        }
-        let fresh = || Passed { attributes: line.attributes.clone(), ..Passed::default() };
-        let passed = self.routes.entry((line.neighbor, line.what.clone())).or_insert_with(fresh);
-        let before = passed.wanted.remove(&sender).map(|own| own.epoch);
+    fn choose(&mut self, sender: Controller, line: &Line) -> Option<Line> {
+        let before = self.wanted.remove(&sender).map(|own| own.epoch);
         let is_sibling = |&(other, own): &(&Controller, &Line)| {
             other.process.is_some() && other.process == sender.process && own.attributes != line.attributes
         };
-        let sibling = passed.wanted.iter().find(is_sibling).map(|(_, own)| own);
-        let chosen = sibling
-            .filter(|own| !line.announce || (own.is_blackhole() && !line.is_blackhole()))
-            .unwrap_or(line)
-            .clone();
+        let sibling = self.wanted.iter().find(is_sibling).map(|(_, own)| own);
+        let chosen = sibling.filter(|own| !line.goes_before(own)).unwrap_or(line).clone();
         if line.announce {
-            passed
-                .wanted
-                .insert(sender, Line { epoch: line.epoch.max(before.unwrap_or(line.epoch)), ..line.clone() });
+            let epoch = line.epoch.max(before.unwrap_or(line.epoch));
+            self.wanted.insert(sender, Line { epoch, ..line.clone() });
         } else if !chosen.announce {
-            if passed.wanted.values().any(|other| other.epoch > line.epoch) {
-                return Vec::new();
+            if self.wanted.values().any(|other| other.epoch > line.epoch) {
+                return None;
             }
-            passed.wanted.clear();
-            self.withdrawn += 1;
+            self.wanted.clear();
         }
-        let is_changed = chosen.announce && passed.attributes != chosen.attributes;
-        (passed.attributes, passed.is_announced) = (chosen.attributes.clone(), chosen.announce);
-        is_changed.then(|| Line { announce: false, ..chosen.clone() }).into_iter().chain([chosen]).collect()
+        Some(chosen)
     }
 
-    /// Its routes stay, but nobody is left to withdraw them after its attacks.
-    pub fn on_gone(&mut self, controller: Controller) {
-        self.routes.values_mut().for_each(|passed| _ = passed.wanted.remove(&controller));
+    fn best(&self) -> Option<&Line> {
+        self.wanted.values().max_by_key(|own| (own.is_blackhole(), own.attributes == self.attributes))
     }
 
-    pub fn has_routes(&self) -> bool {
-        self.routes.values().any(|passed| passed.is_announced)
+    /// ExaBGP 4.2 files what it has yet to send by attributes, and sends the files in any order. Only a withdrawal
+    /// takes a route out of its former file, so one goes before each change of attributes.
+    fn send(&mut self, line: Line, differs_somewhere: bool) -> Vec<Line> {
+        let is_changed = line.announce && (differs_somewhere || self.attributes != line.attributes);
+        (self.attributes, self.is_announced) = (line.attributes.clone(), line.announce);
+        is_changed.then(|| Line { announce: false, ..line.clone() }).into_iter().chain([line]).collect()
+    }
+
+    /// ExaBGP has no word for all neighbors but some. So those that have a route of their own get it back at once,
+    /// and are spared the repeats.
+    fn send_to_all(&mut self, line: Line, is_repeat: bool, named: Vec<&mut Self>) -> Vec<Line> {
+        let own = |named: &Self| {
+            let stands =
+                |own: &&Line| !line.announce || (own.goes_before(&line) && own.attributes != line.attributes);
+            named.best().filter(stands).cloned()
+        };
+        let is_unchanged = is_repeat && line.announce && self.attributes == line.attributes;
+        let is_skipped = is_unchanged && named.iter().any(|named| own(named).is_some());
+        let differs = named.iter().any(|named| named.is_announced && named.attributes != line.attributes);
+        let mut lines = if is_skipped { Vec::new() } else { self.send(line.clone(), differs) };
+        for named in named {
+            let own = own(named);
+            if !is_skipped {
+                (named.attributes, named.is_announced) = (line.attributes.clone(), line.announce);
+            }
+            lines.extend(own.into_iter().flat_map(|own| named.send(own, false)));
+        }
+        lines
     }
 }
 
@@ -189,21 +249,6 @@ mod tests {
             let last = fence.pass(Controller { number, process: Some(1) }, &line).pop().unwrap();
             assert_eq!(last.announce.then_some(&*last.attributes), expected);
         }
-    }
-
-    #[test]
-    #[should_panic(expected = "the diversion replaces the blackhole")]
-    fn known_bug_an_output_for_all_neighbors_overwrites_the_blackhole_of_one_that_names_its_own() {
-        let mut fence = Fence::default();
-        let mut pass =
-            |number, text: &str| fence.pass(Controller { number, process: Some(1) }, &text.parse().unwrap());
-        pass(1, "v1 7 neighbor 192.0.2.1 announce route 203.0.113.0/24 next-hop 192.0.2.99 name blackhole");
-        let lines = pass(2, "v1 7 announce route 203.0.113.0/24 next-hop 192.0.2.66");
-        let reaches_it = |line: &&Line| line.neighbor.is_none_or(|own| own.to_string() == "192.0.2.1");
-        assert!(
-            lines.iter().rfind(reaches_it).is_none_or(Line::is_blackhole),
-            "the diversion replaces the blackhole"
-        );
     }
 
     #[test]
@@ -260,6 +305,30 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn outputs_for_all_neighbors_and_for_one_give_each_its_own_route_and_a_repeat_changes_none(
+            steps in prop::collection::vec((0..4_usize, any::<bool>()), 0..30),
+        ) {
+            const OUTPUTS: [(&str, &str); 4] = [
+                ("", "next-hop 192.0.2.66"),
+                ("neighbor 192.0.2.1 ", "next-hop 192.0.2.67"),
+                ("", "next-hop 192.0.2.98 name blackhole"),
+                ("neighbor 192.0.2.1 ", "next-hop 192.0.2.99 name blackhole"),
+            ];
+            let (mut fence, mut wanted, mut peers) = (Fence::default(), [false; 4], [None, None]);
+            for (output, announce) in steps {
+                let ((neighbor, attributes), verb) = (OUTPUTS[output], ["withdraw", "announce"][usize::from(announce)]);
+                let line = format!("v1 7 {neighbor}{verb} route 203.0.113.0/24 {attributes}").parse().unwrap();
+                let (is_repeat, before) = (std::mem::replace(&mut wanted[output], announce) && announce, peers.clone());
+                for line in fence.pass(Controller { number: output as u64, process: Some(1) }, &line) {
+                    peers[..if line.neighbor.is_some() { 1 } else { 2 }].fill(line.announce.then_some(line.attributes));
+                    prop_assert!(!is_repeat || peers == before);
+                }
+                let best = |outputs: &[usize]| outputs.iter().rfind(|&&own| wanted[own]).map(|&own| OUTPUTS[own].1.into());
+                prop_assert_eq!(&peers, &[best(&[0, 1, 2, 3]), best(&[0, 2])]);
+            }
+        }
+
         #[test]
         fn whatever_is_sent_exabgp_gets_one_plain_route_or_nothing(
             at in 0..VERSION_1.len(),

@@ -176,9 +176,14 @@ impl ExaBgp<'_> {
         if is_stale {
             self.announcing_since.set(Instant::now());
         }
-        let mut answer = KEPT.into();
-        for line in self.fence.pass(controller, line) {
-            answer = self.tell(&line.for_exabgp()).await?;
+        let lines = self.fence.pass(controller, line);
+        let mut answer = String::from(if lines.is_empty() { KEPT } else { DONE });
+        for own in lines {
+            let said = self.tell(&own.for_exabgp()).await?;
+            answer = if own.neighbor == line.neighbor { said } else { answer };
+        }
+        if answer == ERROR {
+            self.fence.on_refused(controller, line);
         }
         if answer == KEPT {
             let what = line.what.trim_start_matches("route ");

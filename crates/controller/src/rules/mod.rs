@@ -9,6 +9,7 @@ mod values;
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -83,6 +84,8 @@ pub struct Rules {
     pub destinations: BTreeMap<String, Destination>,
     /// Of an output with the file's own budgets.
     pub plain: Profile,
+    /// The file, without what may be secret. It gives the same routes.
+    pub text: Arc<str>,
 }
 
 impl Rules {
@@ -95,7 +98,7 @@ impl Rules {
         if let Some(prefix) = file.allow.iter().find(|prefix| prefix.prefix_len() == 0) {
             anyhow::bail!("allow holds {prefix}: list the prefixes that are yours to divert");
         }
-        file.settle()
+        Ok(Rules { text: without_secrets(text)?.into(), ..file.settle()? })
     }
 
     /// For a dry run with no file, which shows every victim.
@@ -150,8 +153,19 @@ impl RulesFile {
             profiles,
             destinations,
             plain,
+            text: Arc::default(),
         })
     }
+}
+
+fn without_secrets(text: &str) -> Result<String> {
+    let mut file: toml::Table = parse_toml(text)?;
+    let outputs = file.get_mut("output").and_then(toml::Value::as_table_mut).into_iter().flatten();
+    for output in outputs.filter_map(|(_, output)| output.as_table_mut()) {
+        output.remove("args");
+        output.get_mut("url").into_iter().for_each(|url| *url = "https://hidden.invalid".into());
+    }
+    Ok(file.to_string())
 }
 
 #[cfg(test)]
@@ -159,6 +173,17 @@ mod tests {
     use floodwatch_model::mitigation::Action;
 
     use super::*;
+
+    #[test]
+    fn the_text_that_is_saved_has_no_secret_and_gives_the_same_rules() {
+        let text = "allow = ['10.0.0.0/8']\n[[policy]]\nfrom_bps = 5e9
+            [output.a]\nkind = 'webhook'\nurl = 'https://a.test/s3cret'\ndivert.length_v4 = 22
+            [output.b]\nkind = 'command'\nprogram = 'x'\nargs = ['s3cret']";
+        let rules = Rules::parse(text).unwrap();
+        let saved = Rules::parse(&rules.text).unwrap();
+        assert!(!rules.text.contains("s3cret") && saved.text == rules.text);
+        assert_eq!(saved.profiles["a"].actions, rules.profiles["a"].actions);
+    }
 
     #[test]
     fn opens_version_1_with_every_key() {

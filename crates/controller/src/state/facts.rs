@@ -135,12 +135,18 @@ pub struct Sent {
     /// Whether it is a blackhole that an order has put in the place of a diversion.
     #[serde(default)]
     pub covers_diversion: bool,
+    /// Whether only an order has kept it in force, so that no hold may.
+    #[serde(default)]
+    pub is_only_ordered: bool,
     /// Of a cause that has stopped asking for it early, and may ask again.
     #[serde(default)]
     pub unspent: Option<Epoch>,
     /// Set when its withdrawal is first tried, so that each retry has the same key.
     #[serde(default)]
     pub ending: Option<Ending>,
+    /// Another action that may be in force on the prefix, at an output that has a word for each. It is withdrawn next.
+    #[serde(default)]
+    pub beside: Option<Box<Sent>>,
 }
 
 impl Sent {
@@ -152,8 +158,10 @@ impl Sent {
             receiver: None,
             is_refused: false,
             covers_diversion: false,
+            is_only_ordered: false,
             unspent: None,
             ending: None,
+            beside: None,
         }
     }
 
@@ -200,6 +208,8 @@ pub enum Fact {
     Customers(Customers),
     /// By how many milliseconds the cluster's time is ahead of this machine's.
     Skew(i64),
+    /// The text of the rules under which routes may have been sent, and not saved.
+    Rules(Arc<str>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -212,6 +222,7 @@ pub struct State {
     pub last_order: Option<u64>,
     pub customers: Customers,
     pub skew_ms: Option<i64>,
+    pub rules: Option<Arc<str>>,
     pub past: std::collections::VecDeque<Arc<Diversion>>,
     /// Whether facts were lost from the file that it was read from.
     pub is_damaged: bool,
@@ -245,6 +256,7 @@ impl State {
             Fact::LastOrder(id) => self.last_order = Some(id),
             Fact::Customers(customers) => self.customers = customers,
             Fact::Skew(skew_ms) => self.skew_ms = Some(skew_ms),
+            Fact::Rules(text) => self.rules = Some(text),
             Fact::Past(diversion) => {
                 let is_same = |own: &&mut Arc<Diversion>| {
                     (own.withdrawn_ms, own.prefix) == (diversion.withdrawn_ms, diversion.prefix)
@@ -274,6 +286,7 @@ impl State {
             )
             .chain([Fact::Orders(self.orders), Fact::Customers(self.customers)])
             .chain(self.skew_ms.map(Fact::Skew))
+            .chain(self.rules.map(Fact::Rules))
             .chain(self.last_order.map(Fact::LastOrder))
             .chain(self.past.into_iter().map(Fact::Past))
     }

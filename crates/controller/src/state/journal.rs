@@ -6,7 +6,7 @@
 //! its end, so that lines can still be added when others have filled the disk.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Seek, SeekFrom, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError, TrySendError};
@@ -21,12 +21,16 @@ use tokio::sync::watch;
 
 use super::facts::{Fact, State};
 
-const VERSION: u64 = 3;
-const HEADER: &str = "{\"version\":3}\n";
+const VERSION: u64 = 4;
+const HEADER: &str = "{\"version\":4}\n";
+/// It has no rules, and the same lines otherwise.
+const HEADER_3: &str = "{\"version\":3}\n";
 /// Its lines are bare facts.
 const HEADER_2: &str = "{\"version\":2}\n";
 /// Of `["0123456789abcdef",`.
 const SUM_BYTES: usize = 20;
+/// Beside the state file, with its routes once more. Nothing else could give back all that damage takes of those.
+pub const ROUTES: &str = "routes.jsonl";
 const QUEUE: usize = 4_096;
 /// About a gigabyte. Only a disk that hangs for days lets so many wait.
 const MOST_WAITING: usize = 4_000_000;
@@ -36,21 +40,26 @@ const RESERVE_BYTES: usize = 16 << 20;
 const RETRY_EVERY: Duration = Duration::from_secs(1);
 
 /// A last line without its end was cut off by a crash, and nothing was done on its word. Any other that is not sound is
-/// damage.
-pub fn read(path: &Path) -> Result<State> {
+/// damage. It also returns where lines can be added, if they can.
+pub fn read(path: &Path) -> Result<(State, Option<u64>)> {
     let (mut file, mut line) = (BufReader::new(File::open(path)?), Vec::new());
     file.read_until(b'\n', &mut line)?;
     let version = serde_json::from_slice::<Value>(&line).ok().and_then(|header| header["version"].as_u64());
     ensure!(version <= Some(VERSION), "a later release wrote it: upgrade Floodwatch");
     let has_sums = line != HEADER_2.as_bytes();
-    let (mut state, mut is_damaged) = (State::default(), has_sums && line != HEADER.as_bytes());
+    let is_known = [HEADER, HEADER_3].iter().any(|header| line == header.as_bytes());
+    let (mut state, mut is_damaged) = (State::default(), has_sums && !is_known);
+    let mut sound_bytes = line.len() as u64;
     loop {
         line.clear();
         file.read_until(b'\n', &mut line)?;
         let Some((&end, text)) = line.split_last() else { break };
         let json = checked(text).or((!has_sums).then_some(text));
         match (json.and_then(|json| serde_json::from_slice::<Vec<Fact>>(json).ok()), end) {
-            (Some(facts), b'\n') => facts.into_iter().for_each(|fact| state.apply(fact)),
+            (Some(facts), b'\n') => {
+                facts.into_iter().for_each(|fact| state.apply(fact));
+                sound_bytes += line.len() as u64;
+            }
             (None, b'\n') | (Some(_), _) => is_damaged = true,
             (None, _) => {}
         }
@@ -58,7 +67,7 @@ pub fn read(path: &Path) -> Result<State> {
     if is_damaged {
         state.note_damage();
     }
-    Ok(state)
+    Ok((state, (has_sums && !is_damaged).then_some(sound_bytes)))
 }
 
 fn checked(line: &[u8]) -> Option<&[u8]> {
@@ -74,6 +83,8 @@ fn sum(json: &[u8]) -> String {
 pub struct Progress {
     /// How many changes the writer is done with, one way or the other.
     pub changes: u64,
+    /// How many facts are on the disk.
+    pub saved: u64,
     pub error: Option<String>,
 }
 
@@ -90,8 +101,8 @@ impl Journal {
     pub fn start(path: PathBuf, state: State, on_written: impl FnOnce() + Send + 'static) -> Result<Self> {
         let ((queue, changes), (sender, progress)) =
             (mpsc::sync_channel(QUEUE), watch::channel(Progress::default()));
-        let writer = Writer { path, state, file: None, room: 0, tried: None, progress: sender };
-        thread::Builder::new().name("state".into()).spawn(move || writer.run(&changes, on_written))?;
+        let keep = move || keep(path, state, &changes, &sender, on_written);
+        thread::Builder::new().name("state".into()).spawn(keep)?;
         Ok(Self { queue, waiting: Vec::new(), changes: 0, progress })
     }
 
@@ -118,6 +129,39 @@ impl Journal {
     }
 }
 
+fn keep(
+    path: PathBuf,
+    state: State,
+    queue: &mpsc::Receiver<Vec<Fact>>,
+    progress: &watch::Sender<Progress>,
+    on_written: impl FnOnce(),
+) {
+    let routes = State { routes: state.routes.clone(), ..State::default() };
+    let (mut copy, mut writer) = (Writer::new(path.with_file_name(ROUTES), routes), Writer::new(path, state));
+    let (mut on_written, mut batch, mut facts) = (Some(on_written), Vec::<Vec<_>>::new(), 0);
+    loop {
+        let is_route = |fact: &&Fact| matches!(fact, Fact::Route(..));
+        let (count, routes) =
+            (batch.len() as u64, Vec::from_iter(batch.iter().flatten().filter(is_route).cloned()));
+        facts += batch.iter().map(Vec::len).sum::<usize>() as u64;
+        writer.write(mem::take(&mut batch));
+        if writer.file.is_some() {
+            on_written.take().into_iter().for_each(|call| call());
+        }
+        progress.send_modify(|progress| {
+            progress.changes += count;
+            progress.saved = if writer.file.is_some() { facts } else { progress.saved };
+            progress.error.clone_from(&writer.error);
+        });
+        copy.write(Vec::from_iter((!routes.is_empty()).then_some(routes)));
+        match queue.recv_timeout(RETRY_EVERY) {
+            Ok(first) => batch.extend(iter::once(first).chain(queue.try_iter().take(QUEUE))),
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return,
+        }
+    }
+}
+
 struct Writer {
     path: PathBuf,
     state: State,
@@ -126,43 +170,41 @@ struct Writer {
     /// How many bytes may be added before it is written anew.
     room: usize,
     tried: Option<Instant>,
-    progress: watch::Sender<Progress>,
+    error: Option<String>,
 }
 
 impl Writer {
-    fn run(mut self, queue: &mpsc::Receiver<Vec<Fact>>, on_written: impl FnOnce()) {
-        let (mut on_written, mut batch) = (Some(on_written), Vec::new());
-        loop {
-            let (count, lines) = (batch.len() as u64, lines(batch.iter()));
-            batch.drain(..).flatten().for_each(|fact| self.state.apply(fact));
-            let mut outcome = self.file.take().map(|file| self.append(file, &lines));
-            let is_due = self.file.is_none() || self.room == 0;
-            if is_due && self.tried.is_none_or(|tried| tried.elapsed() >= RETRY_EVERY) {
-                let rewritten = self.rewrite();
-                outcome = outcome.filter(|_| rewritten.is_err() && self.file.is_some()).or(Some(rewritten));
-            }
-            if self.file.is_some() {
-                on_written.take().into_iter().for_each(|call| call());
-            }
-            self.progress.send_modify(|progress| {
-                progress.changes += count;
-                let Some(outcome) = outcome else { return };
-                let error = outcome.err().map(|error| format!("{error:#}"));
-                match &error {
-                    Some(error) if progress.error.is_none() => {
-                        tracing::error!("{error}; carrying on without it")
-                    }
-                    None if progress.error.is_some() => tracing::info!("the state is saved again"),
-                    _ => {}
-                }
-                progress.error = error;
-            });
-            match queue.recv_timeout(RETRY_EVERY) {
-                Ok(first) => batch.extend(iter::once(first).chain(queue.try_iter().take(QUEUE))),
-                Err(RecvTimeoutError::Timeout) => {}
-                Err(RecvTimeoutError::Disconnected) => return,
-            }
+    fn new(path: PathBuf, state: State) -> Self {
+        let writer = Self { path, state, file: None, room: 0, tried: None, error: None };
+        Self { file: writer.reopened(), ..writer }
+    }
+
+    fn write(&mut self, changes: Vec<Vec<Fact>>) {
+        let lines = lines(changes.iter());
+        changes.into_iter().flatten().for_each(|fact| self.state.apply(fact));
+        let mut outcome = self.file.take().map(|file| self.append(file, &lines));
+        let is_due = self.file.is_none() || self.room == 0;
+        if is_due && self.tried.is_none_or(|tried| tried.elapsed() >= RETRY_EVERY) {
+            let rewritten = self.rewrite();
+            outcome = outcome.filter(|_| rewritten.is_err() && self.file.is_some()).or(Some(rewritten));
         }
+        let Some(outcome) = outcome else { return };
+        let error = outcome.err().map(|error| format!("{error:#}"));
+        match &error {
+            Some(error) if self.error.is_none() => tracing::error!("{error}; carrying on without it"),
+            None if self.error.is_some() => tracing::info!("{} is saved again", self.path.display()),
+            _ => {}
+        }
+        self.error = error;
+    }
+
+    /// The file as the last run left it, since a full disk may have no room but that which is set aside there.
+    fn reopened(&self) -> Option<File> {
+        let (_, sound_bytes) = read(&self.path).ok().filter(|(found, _)| *found == self.state)?;
+        let mut file = File::options().write(true).open(&self.path).ok()?;
+        // To cut a broken last line off would give that room away. What is left of it has no end either.
+        file.seek(SeekFrom::Start(sound_bytes?)).and_then(|_| file.sync_data()).ok()?;
+        Some(file)
     }
 
     fn append(&mut self, mut file: File, lines: &[u8]) -> Result<()> {
@@ -225,6 +267,19 @@ mod tests {
         std::fs::rename(&folder, &moved).unwrap();
         save(vec![Fact::LastOrder(2); SMALLEST_REWRITE_BYTES / 10]);
         save(vec![Fact::LastOrder(3)]);
-        assert_eq!(read(&moved.join("file")).unwrap().last_order, Some(3));
+        assert_eq!(read(&moved.join("file")).unwrap().0.last_order, Some(3));
+    }
+
+    #[test]
+    fn a_start_that_can_make_no_new_file_adds_to_the_old_one_over_a_broken_line() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, old) = (dir.path().join("file"), lines([[Fact::LastOrder(1)]].iter()));
+        let broken = lines([vec![Fact::LastOrder(9); 20]].iter());
+        std::fs::write(&path, [HEADER.as_bytes(), &old, &broken[..200]].concat()).unwrap();
+        let mut writer = Writer::new(path.clone(), read(&path).unwrap().0);
+        writer.path = dir.path().join("no folder/file");
+        writer.write(vec![vec![Fact::Skew(7)]]);
+        let State { last_order, skew_ms, is_damaged, .. } = read(&path).unwrap().0;
+        assert_eq!((last_order, skew_ms, is_damaged, writer.error), (Some(1), Some(7), false, None));
     }
 }

@@ -48,14 +48,18 @@ impl StateDir {
         };
         let path = self.path.join(FILE);
         if path.try_exists().with_context(|| unusable(&path))? {
-            let state = journal::read(&path).with_context(|| unusable(&path))?;
+            let (mut state, _) = journal::read(&path).with_context(|| unusable(&path))?;
             if state.is_damaged {
                 _ = fs::copy(&path, path.with_extension("jsonl.damaged"));
-                tracing::error!(
-                    "{} is damaged. What the ledger's attacks and orders may have left in force is withdrawn after a \
-                     hold, but look for routes of unconfirmed floods or of former rules at the receivers",
-                    path.display()
-                );
+                let copy = journal::read(&path.with_file_name(journal::ROUTES)).ok().map(|(copy, _)| copy);
+                let advice = match copy.as_ref().is_some_and(|copy| !copy.is_damaged) {
+                    true => "its routes are taken from their copy",
+                    false => {
+                        "so is the copy of its routes: look at the receivers for those of unconfirmed floods or of former rules"
+                    }
+                };
+                tracing::error!("{} is damaged, and {advice}", path.display());
+                state.routes.extend(copy.into_iter().flat_map(|copy| copy.routes));
             }
             return Ok(state);
         }
@@ -96,6 +100,7 @@ mod tests {
 
     const VERSION_1: &str = include_str!("../../tests/fixtures/state-v1.json");
     const VERSION_1_OWING: &str = include_str!("../../tests/fixtures/state-v1-owing.json");
+    const VERSION_4: &str = include_str!("../../tests/fixtures/state-v4.jsonl");
     const VERSION_3: &str = include_str!("../../tests/fixtures/state-v3.jsonl");
     const VERSION_2: &str = include_str!("../../tests/fixtures/state-v2.jsonl");
 
@@ -106,7 +111,7 @@ mod tests {
     }
 
     #[test]
-    fn opens_version_1_and_keeps_it_as_version_3() {
+    fn opens_version_1_and_keeps_it_as_the_latest() {
         for (text, done) in [(VERSION_1, 7), (VERSION_1_OWING, 4)] {
             let folder = tempfile::tempdir().unwrap();
             fs::write(folder.path().join("bgp.json"), text).unwrap();
@@ -153,11 +158,34 @@ mod tests {
             let mut text = VERSION_3.as_bytes().to_vec();
             text[at] ^= 1 << (at % 8);
             fs::write(dir.path().join(FILE), text).unwrap();
-            let state = journal::read(&dir.path().join(FILE)).unwrap();
+            let state = journal::read(&dir.path().join(FILE)).unwrap().0;
             assert!(state.is_damaged, "byte {at}");
             assert!(state.routes.keys().all(|key| routes.contains_key(key)), "byte {at}");
         }
-        assert!(load(FILE, VERSION_3.replacen(":3}", ":4}", 1).as_bytes()).is_err());
+        assert!(load(FILE, VERSION_3.replacen(":3}", ":5}", 1).as_bytes()).is_err());
+    }
+
+    #[test]
+    fn opens_version_4_with_its_rules() {
+        let State { rules, routes, is_damaged, .. } = load(FILE, VERSION_4.as_bytes()).unwrap();
+        assert!(Rules::parse(&rules.unwrap()).is_ok() && !is_damaged);
+        assert!(routes.values().any(|sent| sent.is_only_ordered && sent.beside.is_some()));
+    }
+
+    #[test]
+    fn no_damage_to_the_state_file_takes_a_route() {
+        let (folder, state) = (tempfile::tempdir().unwrap(), load(FILE, VERSION_3.as_bytes()).unwrap());
+        let dir = StateDir::lock(folder.path()).unwrap();
+        let mut journal = dir.keep(state.clone()).unwrap();
+        journal.write(vec![Fact::Orders(Vec::new())]).unwrap();
+        let (mut progress, runtime) =
+            (journal.progress(), tokio::runtime::Builder::new_current_thread().build().unwrap());
+        drop(journal);
+        runtime.block_on(progress.wait_for(|_| false)).unwrap_err();
+        for damaged in [String::new(), "\0".repeat(VERSION_3.len()), VERSION_3.replace("route", "rout3")] {
+            fs::write(folder.path().join(FILE), damaged).unwrap();
+            assert_eq!(dir.load(&Rules::allowing_all()).unwrap().routes, state.routes);
+        }
     }
 
     proptest! {

@@ -234,17 +234,25 @@ fn a_held_rule_takes_its_new_rate_for_the_rest_of_its_hold() {
 }
 
 #[test]
-#[should_panic(expected = "the order outlives its time")]
-fn known_bug_a_hold_takes_over_a_timed_order_for_a_route_that_it_had_lost() {
-    use floodwatch_model::mitigation::OrderKind::{Divert, Pause};
-    let mut rig = Rig::new("");
-    let attack = rig.begin("10.0.1.7");
-    rig.end(&attack);
-    for (kind, about) in [(Pause, ""), (Divert, A)] {
-        rig.give(kind, about, Some(Duration::from_secs(1)));
+fn a_hold_takes_over_no_timed_order_for_a_route_that_it_had_lost() {
+    use OrderKind::{Divert, Pause, Release};
+    let lost_before = [(Pause, "", 1), (Divert, A, 3)];
+    let lost_beneath = [(Divert, A, 5), (Release, "10.0.1.7", 1)];
+    for (orders, is_restarted) in
+        [lost_before, lost_beneath].into_iter().flat_map(|own| [(own, false), (own, true)])
+    {
+        let mut rig = Rig::new("");
+        let attack = rig.begin("10.0.1.7");
+        rig.end(&attack);
+        for (kind, about, seconds) in orders {
+            rig.give(kind, about, Some(Duration::from_secs(seconds)));
+            rig.wait(2);
+        }
+        is_restarted.then(|| rig.restart());
+        rig.has(&[A]);
         rig.wait(2);
+        rig.has(&[]);
     }
-    assert!(rig.in_force.is_empty(), "the order outlives its time");
 }
 
 #[test]
@@ -256,4 +264,25 @@ fn new_rules_judge_a_larger_attack_that_smaller_ones_have_followed() {
     }
     rig.reload("[[policy]]\nfrom_bps = 5");
     rig.has(&[A]);
+}
+
+#[test]
+fn the_last_clear_of_a_server_that_is_cut_off_ends_no_hold() {
+    let mut rig = Rig::new("");
+    let first = rig.begin("10.0.1.7");
+    rig.end(&first);
+    rig.wait_ms(9_500);
+    let stale = rig.statuses();
+    rig.is_up = false;
+    rig.begin("10.0.1.7");
+    for _ in 0..9 {
+        rig.wait_ms(100);
+        rig.plan.on_statuses(&stale, true);
+        rig.plan.on_proof(rig.plan.unproven(), &rig.statuses());
+        rig.flush();
+    }
+    rig.is_up = true;
+    rig.plan.on_verdict(rig.ledger.last().unwrap().clone(), Duration::from_millis(900));
+    rig.wait(20);
+    assert_eq!((rig.count("divert"), rig.count("release")), (1, 0));
 }

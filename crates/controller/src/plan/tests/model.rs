@@ -110,6 +110,10 @@ struct Model {
     attacks: Vec<Attack>,
     orders: u64,
     in_force: BTreeMap<IpNet, Action>,
+    /// Those of them that an attack may have earned.
+    earned: BTreeSet<Route>,
+    /// Those that one must have, since no order names them.
+    unordered: Vec<Route>,
     /// The prefixes that have been blackholed ever since an order replaced their diversion, or that a reload has
     /// just cut out of one.
     covered: BTreeSet<IpNet>,
@@ -161,7 +165,7 @@ impl Model {
                 self.policies = *Policies::ALL.choose(random).unwrap();
                 // A hold may be left a part of a diversion that new rules take away.
                 let (wide, rest) = (net("10.0.1.0/24"), net("10.0.1.128/25"));
-                if self.in_force.get(&wide) == Some(&Divert) || self.covered.contains(&wide) {
+                if self.earned.contains(&(wide, Divert)) || self.covered.contains(&wide) {
                     self.covered.insert(rest);
                 }
                 rig.reload(&self.policies.text(self.is_bgp));
@@ -252,10 +256,13 @@ impl Model {
         })
     }
 
-    /// A victim's newest attack also keeps what it had earned if somebody else has put that in force since. An older
-    /// one, or one that the controller has only just read of, may.
+    /// A victim's newest attack also keeps what it had earned if another attack has put that in force since. An older
+    /// one, or one that the controller has only just read of, may. None keeps what only an order has put there.
     fn check(&mut self) -> Result<(), String> {
-        let before = std::mem::take(&mut self.in_force);
+        let before = std::mem::take(&mut self.earned);
+        let kept = BTreeSet::from_iter(
+            self.attacks.iter().flat_map(|own| own.keeps.clone()).chain(self.unordered.drain(..)),
+        );
         self.in_force =
             self.rig.in_force.iter().map(|(target, (action, _))| (target.prefix, *action)).collect();
         if !self.is_bgp && !self.rig.in_force_by_key.iter().eq(self.rig.in_force.keys()) {
@@ -265,7 +272,7 @@ impl Model {
             ORDERED.map(net).into_iter().filter(|&own| self.ordered(own) == Some(Blackhole)),
         );
         let was_in_force = |&&(prefix, action): &&Route| {
-            before.get(&prefix) == Some(&action) || (action == Divert && self.covered.contains(&prefix))
+            before.contains(&(prefix, action)) || (action == Divert && self.covered.contains(&prefix))
         };
         let (mut must, mut may) = (Vec::new(), Vec::new());
         for place in 0..self.attacks.len() {
@@ -294,7 +301,7 @@ impl Model {
                 earned.retain(|route| {
                     attack.keeps.contains(route)
                         || is_cut_out(*route)
-                        || (is_newest && attack.is_known && before.get(&route.0) == Some(&route.1))
+                        || (is_newest && attack.is_known && before.contains(route) && kept.contains(route))
                 });
                 earned.extend(narrower.into_iter().filter(|route| attack.keeps.contains(route)));
             }
@@ -306,7 +313,10 @@ impl Model {
             });
             (attack.keeps, attack.is_known) = (earned, true);
         }
-        self.covered.extend(covering.iter().filter(|own| before.get(own) == Some(&Divert)));
+        self.covered.extend(covering.iter().filter(|&&own| before.contains(&(own, Divert))));
+        let routes = self.in_force.iter().map(|(&prefix, &action)| (prefix, action));
+        self.earned = routes.filter(|route| must.contains(route) || may.contains(route)).collect();
+        self.unordered = self.earned.iter().copied().filter(|own| self.ordered(own.0).is_none()).collect();
         self.covered.retain(|own| self.in_force.get(own) == Some(&Blackhole));
         let prefixes = must.iter().map(|&(prefix, _)| prefix).chain(self.in_force.keys().copied());
         for prefix in prefixes.chain(ORDERED.map(net)) {
@@ -325,18 +335,15 @@ impl Model {
 
 #[test]
 fn the_plan_has_in_force_what_the_model_says() {
-    let seeds = std::env::var("SEEDS").map_or(2_000, |count| count.parse().unwrap());
-    (0..seeds).filter(|&seed| seed != BLACKHOLE_NARROWED).for_each(play_seed);
+    let setting = |name, usual| std::env::var(name).map_or(usual, |text| text.parse().unwrap());
+    let seeds = (setting("FIRST_SEED", 0)..).take(setting("SEEDS", 2_000) as usize);
+    let failed = Vec::from_iter(seeds.filter(|&seed| std::panic::catch_unwind(|| play_seed(seed)).is_err()));
+    assert!(failed.is_empty(), "these seeds fail: {failed:?}");
 }
 
-/// New rules forbid a held blackhole and name a new customer. Until the prefix list is read, the diversion that an open
-/// attack had earned takes its place, and the hold then keeps a part of that.
-const BLACKHOLE_NARROWED: u64 = 12_411;
-
 #[test]
-#[should_panic(expected = "10.0.1.128/25 has Some(Divert)")]
-fn known_bug_a_reload_can_leave_a_diversion_where_a_blackhole_was_held() {
-    play_seed(BLACKHOLE_NARROWED);
+fn it_does_at_the_rare_seeds_that_have_found_faults() {
+    [8_028, 12_411, 14_551, 21_190, 31_328, 102_412, 163_957, 239_830].into_iter().for_each(play_seed);
 }
 
 fn play_seed(seed: u64) {
@@ -351,6 +358,8 @@ fn play_seed(seed: u64) {
         attacks: Vec::new(),
         orders: 0,
         in_force: BTreeMap::new(),
+        earned: BTreeSet::new(),
+        unordered: Vec::new(),
         covered: BTreeSet::new(),
     };
     let mut history = vec![format!("{policies:?}, BGP {is_bgp}")];
@@ -370,5 +379,10 @@ fn play_seed(seed: u64) {
     rig.open.clone().keys().for_each(|id| rig.end(id));
     (0..30).for_each(|_| rig.leap(Duration::from_secs(1)));
     assert!(rig.in_force.is_empty() && rig.saved.routes.is_empty(), "seed {seed}");
-    assert!(is_bgp || rig.in_force_by_key.is_empty(), "seed {seed}: {:?}", rig.in_force_by_key);
+    assert!(
+        is_bgp || rig.in_force_by_key.is_empty(),
+        "seed {seed}: {:?} is left, after\n{}",
+        rig.in_force_by_key,
+        history.join("\n")
+    );
 }

@@ -298,6 +298,11 @@ impl Rig {
         self.prefixes.iter().for_each(|prefixes| self.plan.on_prefixes(prefixes.clone()));
         loop {
             self.plan.on_statuses(&self.statuses(), true);
+            let clocks = self.plan.unproven();
+            if !clocks.is_empty() {
+                self.plan.on_proof(clocks, &self.statuses());
+                continue;
+            }
             // Each of the three may leave work for the others.
             if !(self.read_history() | self.plan.sweep_one() | self.flush()) {
                 return;
@@ -325,11 +330,15 @@ impl Rig {
         let mut has_any = false;
         loop {
             let (deliveries, facts) = (self.plan.deliveries(), self.plan.take_facts());
-            facts.into_iter().filter(|_| !self.is_disk_full).for_each(|fact| self.saved.apply(fact));
-            if deliveries.is_empty() {
+            let is_idle = deliveries.is_empty() && facts.is_empty();
+            if !self.is_disk_full {
+                facts.into_iter().for_each(|fact| self.saved.apply(fact));
+                self.plan.on_saved(self.plan.effects.taken);
+            }
+            if is_idle {
                 return has_any;
             }
-            has_any = true;
+            has_any |= !deliveries.is_empty();
             deliveries.into_iter().for_each(|delivery| self.deliver(delivery));
         }
     }
@@ -403,6 +412,12 @@ impl Rig {
         (self.is_up, self.is_disk_full) = (true, false);
         self.hung.clear();
         self.flush();
+    }
+
+    /// The controller crashes, and its rules are changed before it starts again.
+    pub fn restart_with(&mut self, more: &str) {
+        self.plan.rules = rules(more);
+        self.restart();
     }
 
     pub fn restart(&mut self) {

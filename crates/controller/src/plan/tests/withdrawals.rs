@@ -129,16 +129,84 @@ fn what_was_announced_on_a_full_disk_and_released_meanwhile_goes_at_the_next_sta
 }
 
 #[test]
-#[should_panic(expected = "a route is left behind")]
-fn known_bug_an_unconfirmed_flood_on_a_full_disk_is_forgotten_in_a_crash() {
+fn an_unconfirmed_flood_is_diverted_only_once_that_is_saved() {
     let mut rig = Rig::new("[[policy]]\nunconfirmed = true");
     rig.is_disk_full = true;
     rig.unconfirmed = vec![Unconfirmed { victim: net("10.0.1.7"), vantages: 1, bps: 1 }];
     rig.wait(1);
-    rig.unconfirmed.clear();
+    rig.begin("10.0.2.7");
+    rig.has(&[B]);
+    assert_eq!(rig.reasons(Sending), ["it is not saved yet"]);
     rig.restart();
-    rig.wait(60);
-    assert!(rig.in_force.is_empty(), "a route is left behind");
+    rig.has(&[A, B]);
+}
+
+#[test]
+fn rules_that_are_not_saved_put_nothing_in_force() {
+    let mut rig = Rig::new("");
+    rig.is_disk_full = true;
+    rig.reload("[[policy]]\naction = 'blackhole'");
+    rig.begin("10.0.1.7");
+    rig.order(Divert, B);
+    rig.has(&[]);
+    rig.is_disk_full = false;
+    rig.wait(1);
+    rig.has(&["10.0.1.7/32 blackhole", B]);
+}
+
+#[test]
+fn what_a_full_disk_lost_is_withdrawn_though_the_rules_have_changed_since() {
+    for (has_ended, is_reloaded) in [(false, false), (true, false), (true, true)] {
+        let mut rig = Rig::new("[[policy]]\naction = 'blackhole'");
+        rig.is_disk_full = true;
+        let attack = rig.begin("10.0.1.7");
+        rig.order(Divert, B);
+        rig.has(&["10.0.1.7/32 blackhole", B]);
+        rig.is_up = false;
+        has_ended.then(|| rig.end(&attack));
+        is_reloaded.then(|| rig.restart());
+        let new = "allow = ['10.0.1.0/24']";
+        if is_reloaded {
+            rig.reload(new)
+        } else {
+            rig.restart_with(new)
+        }
+        rig.plan.on_past_orders(&rig.orders);
+        rig.wait(1);
+        rig.has(if has_ended { &[] } else { &[A] });
+    }
+}
+
+#[test]
+fn a_saved_order_that_got_its_place_on_a_full_disk_is_withdrawn_after_a_crash() {
+    let mut rig = Rig::new("max_routes = 1");
+    rig.give(Divert, A, SECONDS_5);
+    rig.wait(1);
+    rig.give(Divert, B, SECONDS_5);
+    rig.wait(1);
+    let orders = rig.orders.clone();
+    rig.is_disk_full = true;
+    rig.wait_ms(3_500);
+    rig.has(&[B]);
+    rig.is_up = false;
+    rig.wait(5);
+    rig.restart();
+    rig.plan.on_past_orders(&orders);
+    rig.wait(1);
+    rig.has(&[]);
+}
+
+#[test]
+fn a_blackhole_that_replaced_a_diversion_on_a_full_disk_is_withdrawn_in_its_own_words() {
+    let mut rig = Rig::new("[[policy]]\n[[policy]]\naction = 'blackhole'\nconfirm = true");
+    let attack = rig.begin(A);
+    rig.is_disk_full = true;
+    rig.order(Confirm, &attack.to_string());
+    rig.is_up = false;
+    rig.end(&attack);
+    rig.restart();
+    rig.wait(12);
+    assert_eq!((rig.count("blackhole"), rig.count("unblackhole")), (1, 1));
 }
 
 #[test]
