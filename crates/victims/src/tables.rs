@@ -138,7 +138,9 @@ impl View<'_> {
                     if class == Udp {
                         shapes.extend(self.commonest(Udp, |entry| entry.source_port).map(Shape::OnePort));
                         shapes.extend(
-                            self.most_risen(Udp, |it| Some(it.source_port), |_| 1.0).map(Shape::OnePort),
+                            self.most_risen(Udp, |it| Some(it.source_port), |_| 1.0)
+                                .into_iter()
+                                .map(Shape::OnePort),
                         );
                     }
                     shapes.push(if class == Other { Shape::Only(Other) } else { Shape::Surge });
@@ -169,12 +171,15 @@ impl View<'_> {
 
     /// The value with the most packets above the routers' normals, of which `usual` is the most that it can be.
     /// None unless it has most of some router's samples, as a flood of one size or port does.
+    ///
+    /// A sender with part of the group may have too few of a flood's routers for any to outlast the trimming. Each
+    /// liar can then put one value ahead of the flood's, so it gives as many more.
     fn most_risen(
         &self,
         class: Class,
         value: impl Fn(&Entry) -> Option<u16>,
         usual: impl Fn(u16) -> f32,
-    ) -> Option<u16> {
+    ) -> Vec<u16> {
         let (mut rises, mut values) = (Vec::new(), Vec::new());
         for strand in self.strands.iter().filter(|strand| strand.entries.len() > 1) {
             let own = || strand.entries.iter().filter(|entry| entry.class == class);
@@ -194,11 +199,11 @@ impl View<'_> {
         let pool = self.shared(class).1 * self.thinned(class, self.weight);
         let tally = |same: &[(u16, f32)]| {
             let (each, value) = (|| same.iter().map(|rise| rise.1), same[0].0);
-            // A sender may have too few of the flood's routers for any to outlast the trimming.
             ((trimmed(each(), self.liars) - pool * usual(value)).max(0.0), each().sum::<f32>(), value)
         };
-        let best = rises.chunk_by(|a, b| a.0 == b.0).map(tally).filter(|it| it.1 > 0.0);
-        best.max_by(|a, b| a.0.total_cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|best| best.2)
+        let mut best: Vec<_> = rises.chunk_by(|a, b| a.0 == b.0).map(tally).filter(|it| it.1 > 0.0).collect();
+        best.sort_unstable_by(|a, b| b.0.total_cmp(&a.0).then(b.1.total_cmp(&a.1)));
+        best.into_iter().take(if self.part < 1.0 { 1 + self.liars } else { 1 }).map(|best| best.2).collect()
     }
 
     /// None if it cannot have `least` samples above the normal, or `unexplained` above what else explains them.

@@ -1,7 +1,9 @@
 //! A cell that is split between collectors, with more liars than their tables have rows.
 
+use floodwatch_model::sample::Sample;
+
 use crate::network::{Network, Setup, WARM, stream};
-use crate::packets::{NTP, SYN};
+use crate::packets::{FLOODS, NTP, Packet, SYN};
 
 const HOST: &str = "10.1.2.3";
 
@@ -28,5 +30,18 @@ fn liars_forge_nothing_however_they_are_placed() {
         network.run(WARM).streams.extend(liars.map(|it| stream(NTP, HOST, 1e5, it..it + 1, WARM..31.0)));
         network.run(31.5).assert_calm();
         assert!(!network.unconfirmed.is_empty());
+    }
+}
+
+#[test]
+fn a_liar_cannot_turn_its_collector_to_another_length_or_port() {
+    let pairs: [[Packet; 2]; 2] = [
+        [FLOODS[11].0, |rng| Sample { length: 1450, ..FLOODS[11].0(rng) }],
+        [FLOODS[8].0, |rng| Sample { source_port: 4500, ..FLOODS[8].0(rng) }],
+    ];
+    for [flood, lie] in pairs {
+        let streams = [stream(flood, HOST, 2e5, 2..4, WARM..36.0), stream(lie, HOST, 3e5, 0..1, 27.0..36.0)];
+        let mut network = Network::new(Setup { senders: 2, ..Setup::default() }, streams);
+        network.run(42.0).assert_one(HOST, WARM..31.5, 38.0..40.0);
     }
 }
