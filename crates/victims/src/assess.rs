@@ -45,6 +45,8 @@ pub struct Assessor<'a> {
     pub cares: &'a [Care],
     /// Whether the key may be what is left of an open attack on a prefix around it.
     pub is_inside_attack: bool,
+    /// As [`crate::intake::Intake::attacks_around`].
+    pub around: Option<Kinds>,
     pub weight: f32,
     pub doubt: f32,
     pub is_warm: bool,
@@ -271,9 +273,9 @@ impl Assessor<'_> {
                 let (least, unexplained) =
                     if is_spread { (2.0, f32::MIN) } else { (3.0, lowest.samples - 0.5) };
                 // A cold tracker must not call an open attack calm, so it weighs its kinds with no normal.
+                let mut kinds = watch.open.into_iter().chain(self.around);
                 let is_open = watch.open.is_some() || self.is_inside_attack;
-                let is_told =
-                    self.is_inside_attack || watch.open.is_some_and(|it| is_among(shape, risen, it));
+                let is_told = self.is_inside_attack || kinds.any(|it| is_among(shape, risen, it));
                 let presumed = (!is_told).then(|| tiers::presumed(shape, case.key, limits));
                 let mut is_doubted = false;
                 // Among so many keys with no normal, some always fill a short window by chance.

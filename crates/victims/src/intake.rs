@@ -11,6 +11,7 @@ use std::sync::Arc;
 use floodwatch_model::claim::{CLASSES, Class};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::Sample;
+use floodwatch_model::wire::note::Kinds;
 use rustc_hash::FxHashMap;
 
 use self::flows::Playing;
@@ -55,8 +56,8 @@ struct Step {
 pub struct Intake {
     pub routers: Vec<Router>,
     pub prefixes: Arc<Prefixes>,
-    /// Those of recent revisions, and until when each matters.
-    former_lists: Vec<(Millis, Arc<Prefixes>)>,
+    /// Those that recent revisions have added to, and when.
+    former_lists: Vec<(Millis, Option<Arc<Prefixes>>)>,
     pub cares: [Care; CLASSES],
     pub counters: Counters,
     pub watches: Vec<Watch>,
@@ -146,6 +147,23 @@ impl Intake {
     pub fn may_be_the_victim(&self, key: Key, owner: Match) -> bool {
         let mut around = key.blocks(owner.length).filter_map(|block| Some(&self.watches[self.place(block)?]));
         key.is_host() && around.any(|block| block.open.is_some() && block.flooded.is_none())
+    }
+
+    /// The blocks around the key whose open attacks have its addresses, whether or not those count for them.
+    fn attacked_blocks(&self, key: Key, owner: Match) -> impl Iterator<Item = &Watch> {
+        let owners = [owner].into_iter().chain(self.prefixes.around(owner));
+        let blocks = owners.flat_map(move |it| key.blocks(it.length)).filter_map(|block| self.place(block));
+        blocks.map(|place| &self.watches[place]).filter(move |it| it.open.is_some() && it.was_named_at(key))
+    }
+
+    pub fn is_in_attack(&self, key: Key, owner: Match) -> bool {
+        self.attacked_blocks(key, owner).next().is_some()
+    }
+
+    /// The kinds of the open attacks whose addresses a longer listed prefix has given to the key.
+    pub fn attacks_around(&self, key: Key, owner: Match) -> Option<Kinds> {
+        let wider = self.attacked_blocks(key, owner).filter(|block| block.key.length() < owner.length);
+        wider.filter_map(|block| block.open).reduce(Kinds::and)
     }
 
     pub fn is_warm(&self) -> bool {

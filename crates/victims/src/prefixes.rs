@@ -116,8 +116,8 @@ impl Prefixes {
 
     /// The longest prefix that covers all of `key`.
     pub(crate) fn owner_of(&self, key: Key) -> Option<Match> {
-        let mut around = std::iter::successors(self.find(key.first()), |&found| self.owner(found).around);
-        around.find(|owner| owner.length <= key.length())
+        let longest = self.find(key.first())?;
+        [longest].into_iter().chain(self.around(longest)).find(|owner| owner.length <= key.length())
     }
 
     #[inline]
@@ -136,6 +136,34 @@ impl Prefixes {
 
     pub(crate) fn guard_places(&self) -> FxHashMap<Group, u32> {
         self.guards.iter().map(|guard| guard.0).zip(0..).collect()
+    }
+
+    /// The listed prefixes around `owner`, longest first.
+    pub(crate) fn around(&self, owner: Match) -> impl Iterator<Item = Match> {
+        std::iter::successors(self.owner(owner).around, |&found| self.owner(found).around)
+    }
+
+    /// Whether the address's samples are counted for `key`, which contains it.
+    fn counts(&self, address: u128, key: Key) -> bool {
+        let has = |owner: Match| key.is_host() || Key::host(address).blocks(owner.length).any(|it| it == key);
+        self.find(address).is_some_and(|owner| !owner.is_exempt && has(owner))
+    }
+
+    /// Whether some address counts for `key` that did not under the `former` list.
+    pub(crate) fn has_added_to(&self, key: Key, former: &Self) -> bool {
+        let inside =
+            [self, former].map(|it| &it.firsts[it.range_of(key.first()) + 1..=it.range_of(key.last())]);
+        let mut firsts = inside.into_iter().flatten().copied().chain([key.first()]);
+        firsts.any(|first| self.counts(first, key) && !former.counts(first, key))
+    }
+
+    /// Whether it has for any key.
+    pub(crate) fn has_added(&self, former: &Self) -> bool {
+        self.firsts.iter().chain(&former.firsts).any(|&first| {
+            let (host, owner) = (Key::host(first), self.find(first));
+            let mut keys = owner.into_iter().flat_map(|owner| host.blocks(owner.length).chain([host]));
+            keys.any(|key| self.counts(first, key) && !former.counts(first, key))
+        })
     }
 
     /// The same for lists under which each key has the same addresses. It is stored.

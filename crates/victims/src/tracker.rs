@@ -398,6 +398,7 @@ impl Tracker {
             is_suspect: false.into(),
             flooded: Vec::new().into(),
             is_inside_attack: intake.may_be_the_victim(watch.key, watch.owner),
+            around: intake.attacks_around(watch.key, watch.owner),
             weight: intake.weight,
             doubt: intake.doubt,
             is_warm: intake.is_warm(),

@@ -241,6 +241,11 @@ impl Watch {
         self.named.iter().filter(move |named| now < named.1 + NAMED_MS).map(|named| named.0)
     }
 
+    /// Whether the last victims that judges named in it have any of the key's addresses.
+    pub fn was_named_at(&self, key: Key) -> bool {
+        self.named.iter().any(|named| named.0.contains(key) || key.contains(named.0))
+    }
+
     /// Whether narrower victims have taken most of some class's usual traffic with them. If that were learned, it
     /// would be a rise on their return.
     pub fn lacks_victims(&self, now: Millis) -> bool {

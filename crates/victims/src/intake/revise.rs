@@ -54,15 +54,40 @@ impl Intake {
         let guards = self.prefixes.guard_places();
         let moved = |((guard, vantage), at)| Some(((*guards.get(&before.guard(guard).0)?, vantage), at));
         self.active = mem::take(&mut self.active).into_iter().filter_map(moved).collect();
-        self.former_lists.retain(|(until, _)| now < *until);
-        self.former_lists.push((now + PICKED_MS, before));
+        if self.prefixes.has_added(&before) {
+            self.on_added(now, Some(before));
+        }
+    }
+
+    /// Some keys have addresses that they lacked under the `former` list. Any may, if that is not known.
+    pub fn on_added(&mut self, now: Millis, former: Option<Arc<Prefixes>>) {
+        for watch in self.watches.iter_mut().filter(|watch| !watch.key.is_host() && !watch.is_attacked) {
+            if former.as_ref().is_none_or(|former| self.prefixes.has_added_to(watch.key, former)) {
+                (watch.exposure_ms, watch.learned) = (0, now);
+            }
+        }
+        self.former_lists.push((now, former));
+    }
+
+    /// A router that was hardly heard since a revision has not shown what it carries for the new addresses.
+    pub(super) fn forget_former_lists(&mut self, now: Millis) {
+        for (since, _) in self.former_lists.extract_if(.., |(since, _)| now >= *since + PICKED_MS) {
+            for router in self.routers.iter_mut().filter(|it| it.heard_in(now, since..now) < PICKED_MS / 2) {
+                router.heard_ms = 0;
+            }
+        }
+    }
+
+    pub fn is_relisting(&self) -> bool {
+        !self.former_lists.is_empty()
     }
 
     /// For how long a key that is picked now is known to have stayed under the count. One that has only just
-    /// been listed may always have been busy.
-    pub(super) fn unseen_ms(&self, now: Millis, key: Key) -> u64 {
+    /// got its addresses may always have been busy.
+    pub(super) fn unseen_ms(&self, key: Key) -> u64 {
+        let mut formers = self.former_lists.iter().map(|(_, list)| list.as_ref());
         let is_new =
-            self.former_lists.iter().any(|(until, list)| now < *until && counted(list, key).is_none());
+            formers.any(|former| former.is_none_or(|former| self.prefixes.has_added_to(key, former)));
         if is_new { 0 } else { self.counters.unseen_ms() }
     }
 }

@@ -16,7 +16,7 @@ const FOLD_WORK: usize = 16_384;
 impl Intake {
     /// Follows a key that is not followed yet. It is charged to nobody so far.
     pub fn watch(&mut self, now: Millis, key: Key, owner: Match) -> usize {
-        let mut watch = Watch::new(key, owner, now, self.unseen_ms(now, key));
+        let mut watch = Watch::new(key, owner, now, self.unseen_ms(key));
         for (class, shared) in Class::ALL.into_iter().zip(&mut watch.shared) {
             shared.prior = self.counters.prior(key.digest(self.seed), class, self.usual_share(key, class));
         }
@@ -57,6 +57,7 @@ impl Intake {
             self.routers.iter().map(|router| router.weight).filter(|&weight| weight > 0.0).collect();
         weights.sort_unstable_by(f32::total_cmp);
         self.weight = weights.get(weights.len() / 2).copied().unwrap_or(0.0);
+        self.forget_former_lists(now);
         self.choose_eldest(now);
         for router in &mut self.routers {
             let is_heard = router.is_heard(now);

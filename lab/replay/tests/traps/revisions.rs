@@ -1,6 +1,6 @@
 //! What an operator changes takes effect on open attacks too.
 
-use floodwatch_model::groups::Listing;
+use floodwatch_model::groups::{Limits, Listing};
 use floodwatch_model::names::VantageId;
 
 use crate::network::{ALWAYS, Network, Setup, WARM, layouts, net, stream};
@@ -114,4 +114,66 @@ fn a_service_that_is_spread_thinly_over_the_movers_keeps_its_normal() {
     let now = home.run(90.0).now();
     home.region.trackers[0].1.adopt(now, &saved).unwrap();
     home.run(130.0).assert_calm();
+}
+
+#[test]
+fn a_carpet_whose_prefix_is_listed_in_parts_stays_an_attack() {
+    for setup in layouts() {
+        let setup = Setup { listings: listed(&["10.1.0.0/16"]), ..setup };
+        let mut network = Network::new(setup, [stream(SPRAY, "10.1.5.0/24", 8e5, 0..8, WARM..99.0)]);
+        network.run(35.0).relist(listed(&["10.1.0.0/16", "10.1.5.0/25", "10.1.5.128/25"])).run(80.0);
+        let open: Vec<_> = network.region.open().filter_map(|flood| flood.victim).collect();
+        assert_eq!(open, ["10.1.5.0/25", "10.1.5.128/25"].map(net), "{:?}", network.attacks);
+        assert!(
+            network.attacks[2].began <= network.attacks[0].ended.unwrap() + 0.05,
+            "{:?}",
+            network.attacks
+        );
+    }
+}
+
+/// Each service has always been there, and the later list is the first to count it for some key.
+fn newly_counted() -> impl Iterator<Item = (Network, Vec<Listing>)> {
+    let exempt = Listing {
+        limits: Limits { is_exempt: true, ..Limits::default() },
+        ..listed(&["10.1.4.0/22"]).remove(0)
+    };
+    let cases = [
+        (HOST, listed(&["10.2.0.0/16"])),
+        ("10.1.4.0/22", listed(&["10.1.0.0/16", "10.1.4.0/22"])),
+        ("10.1.4.64/26", listed(&["10.1.0.0/16", "10.1.4.64/26"])),
+        ("10.1.4.0/22", [listed(&["10.1.0.0/16"]), vec![exempt]].concat()),
+    ];
+    cases.into_iter().map(|(to, listings)| {
+        let streams = [stream(SPRAY, to, 6e4, 1..4, ALWAYS), stream(WEB, "10.1.0.0/16", 2e5, 0..8, ALWAYS)];
+        (Network::new(Setup { listings, ..Setup::default() }, streams), listed(&["10.1.0.0/16"]))
+    })
+}
+
+#[test]
+fn traffic_that_a_new_list_counts_for_another_key_is_no_rise() {
+    for (mut network, list) in newly_counted() {
+        network.run(45.0).relist(list).run(80.0).assert_calm();
+    }
+}
+
+#[test]
+fn nor_is_it_after_a_restart_or_a_silence_at_the_revision() {
+    for way in 0..4 {
+        for (mut network, list) in newly_counted() {
+            let before = network.run(45.0).region.trackers[0].1.save();
+            network.relist(list);
+            match way {
+                0 => {
+                    let now = network.restart(false).now();
+                    network.region.trackers[0].1.restore(now, &before).unwrap();
+                }
+                1 => network.restart(true).silent = 0..8,
+                2 => network.silent = 0..8,
+                _ => network.silent = 1..4,
+            }
+            network.run(65.0).silent = 0..0;
+            network.run(100.0).assert_calm();
+        }
+    }
 }
