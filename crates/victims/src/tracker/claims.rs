@@ -17,8 +17,11 @@ use crate::watch::Watch;
 
 impl Tracker {
     pub(super) fn claim(&mut self, place: usize, state: &mut Rising, parts: Vec<Part>, is_news: bool) {
+        let Watch { key, owner, .. } = self.intake.watches[place];
+        // No note names a flood that waits inside an open attack.
+        let is_unanswerable = !self.hearing.is_current(self.now) || self.intake.is_in_attack(key, owner);
         let (now, watch) = (self.now, &mut self.intake.watches[place]);
-        let (key, was_attacked, is_open) = (watch.key, watch.is_attacked, watch.open.is_some());
+        let (was_attacked, is_open) = (watch.is_attacked, watch.open.is_some());
         let confirmed =
             parts.iter().filter_map(|part| part.finding.as_ref()).filter(|finding| finding.is_confirmed);
         // Where the group is spread, only the judges can name a carpet. Here it must still look as wide.
@@ -73,7 +76,7 @@ impl Tracker {
             _ => {}
         }
         // Where the judges add up, only they can say that a rise is no flood.
-        if watch.is_attacked || was_attacked || adds_up(&parts) && !self.hearing.is_current(now) {
+        if watch.is_attacked || was_attacked || adds_up(&parts) && is_unanswerable {
             watch.learned = now;
         }
         let age = |at: Millis| now.saturating_sub(at).try_into().unwrap_or(u32::MAX);

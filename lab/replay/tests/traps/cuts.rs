@@ -3,8 +3,8 @@
 use floodwatch_model::attack::Vector;
 use floodwatch_model::sample::Sample;
 
-use crate::network::{ALWAYS, Network, Setup, WARM, layouts, stream};
-use crate::packets::{GAME, Packet, SPRAY, SYN};
+use crate::network::{ALWAYS, Network, Setup, WARM, layouts, net, stream};
+use crate::packets::{GAME, NTP, Packet, SPRAY, SYN};
 
 const HOST: &str = "10.1.2.3";
 /// A service that only its normal tells from a flood.
@@ -51,4 +51,15 @@ fn a_cold_collector_holds_no_attack_against_its_warm_twin() {
     let mut network = Network::new(Setup { has_twin: true, ..Setup::default() }, streams);
     network.run(35.0).restart_one(0, false);
     network.run(130.0).assert_one(HOST, WARM..30.1, 62.0..63.0);
+}
+
+#[test]
+fn nor_is_a_flood_learned_that_only_the_judges_sum_confirms_inside_a_carpet() {
+    let streams =
+        [stream(NTP, "10.1.2.0/24", 4e5, 0..3, WARM..100.0), stream(SYN, HOST, 6.4e4, 3..11, 33.0..130.0)];
+    let setup = Setup { routers: 11, senders: 11, weight: 256, ..Setup::default() };
+    let mut network = Network::new(setup, streams);
+    network.run(125.0);
+    let open: Vec<_> = network.region.open().filter_map(|flood| flood.victim).collect();
+    assert_eq!(open, [net(HOST)]);
 }
