@@ -88,7 +88,7 @@ Tried with 4.2.21 and 5.0.15 against BIRD 2.0.12, with validation on.
 |---|---|
 | Both take `announce flow route destination … discard` without braces | The relay still passes no semicolon. |
 | Both answer `show neighbor summary` with each session's age; 4.2 leaves out one that is down | The relay asks each second, and hangs up on the controllers when a session is new. `neighbor-changes` would need an edit of every ExaBGP's file, and repeating all routes would be churn. |
-| An answer does not name its line, and with `api.ack` off there is none | After 500 ms of silence the relay stops waiting, until an answer comes again. |
+| An answer does not name its line, and with `api.ack` off there is none | After 500 ms of silence the relay [asks a question](bugs/stalled-exabgp-passed-the-budget.md), and waits for that answer instead. |
 | A rule reaches BIRD in 2 to 3 ms, and 1,000 routes are acknowledged in 0.6 to 0.8 s | I had expected its reactor to cost a tick. One line in flight is enough. |
 | BIRD validates only against a table with `trie on` | The test's router has it. |
 

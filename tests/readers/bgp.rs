@@ -90,12 +90,22 @@ impl Lab {
     }
 
     fn exabgp_that_acknowledges(&self, does: bool) -> Process {
+        self.exabgp_by("env", "", does)
+    }
+
+    /// As in a container.
+    fn exabgp_apart(&self) -> Process {
+        self.exabgp_by("unshare", "--pid --fork --kill-child", true)
+    }
+
+    fn exabgp_by(&self, program: &str, args: &str, acknowledges: bool) -> Process {
         let user = finish(&mut self.bench.command("id", "-un")).out;
-        let mut command = self.bench.command(&std::env::var("EXABGP").unwrap_or("exabgp".into()), "");
+        let mut command = self.bench.command(program, args);
+        command.arg(std::env::var("EXABGP").unwrap_or("exabgp".into()));
         command
             .arg(self.bench.path("exabgp.conf"))
             .env("exabgp_daemon_user", user.trim())
-            .env("exabgp_api_ack", does.to_string())
+            .env("exabgp_api_ack", acknowledges.to_string())
             .env("exabgp_api_cli", "false");
         self.bench.spawn("exabgp", &mut command)
     }
@@ -412,7 +422,7 @@ fn a_blackhole_outlasts_a_diversion(diverting: &str, discarding: &str) {
         min_routers = 1"
     ));
     lab.edit("rules.toml", "repeat_s = 3600", "repeat_s = 1");
-    let _running = (lab.bird(), lab.exabgp(), lab.bench.controller("state"));
+    let _running = (lab.bird(), lab.exabgp_apart(), lab.bench.controller("state"));
     lab.bench.cluster.attack("r0", &[A]);
     lab.until_the_states_are(&["announced", "announced"]);
     lab.bench.until("it is blackholed", || lab.table().contains("(64500,666)"));
@@ -444,4 +454,24 @@ fn a_damaged_state_file_stops_no_start_and_strands_no_route() {
     let _controller = lab.bench.controller("state");
     lab.until_the_router_has(&[B]);
     assert_eq!(lab.bench.read("state/state.jsonl.damaged"), "nothing that can be read\n");
+}
+
+#[test]
+#[ignore = "needs exabgp and bird2"]
+fn a_withdrawal_is_not_done_while_exabgp_stalls() {
+    for acknowledges in [true, false] {
+        let lab = Lab::new("");
+        let (_others, exabgp) =
+            ((lab.bird(), lab.bench.controller("state")), lab.exabgp_that_acknowledges(acknowledges));
+        lab.bench.cluster.attack("r0", &[A, B]);
+        lab.until_the_router_has(&[A, B]);
+        lab.until_the_states_are(&["announced", "announced"]);
+        signal(&exabgp, Signal::SIGSTOP);
+        lab.bench.cluster.clear("r0");
+        std::thread::sleep(Duration::from_secs(3));
+        lab.until_the_states_are(&["withdrawing", "withdrawing"]);
+        signal(&exabgp, Signal::SIGCONT);
+        lab.until_the_router_has(&[]);
+        lab.until_the_states_are(&["withdrawn", "withdrawn"]);
+    }
 }

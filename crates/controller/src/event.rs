@@ -82,6 +82,8 @@ pub struct Event {
     pub news: News,
     /// Whether this only says again what the output has acknowledged, in case it has forgotten.
     pub repeat: bool,
+    /// Whether it is a withdrawal that says nothing of the flood, and so must not take the route from another controller.
+    pub yields: bool,
     /// For an output that tells how things stand: those of the open attacks in the verdict's region.
     pub victims: Vec<IpNet>,
 }

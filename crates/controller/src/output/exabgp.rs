@@ -8,16 +8,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail};
 use floodwatch_model::mitigation::Action;
-use floodwatch_model::time::Epoch;
 use futures_util::{SinkExt, StreamExt};
 use ipnet::IpNet;
-use tokio::net::UnixStream;
 use tokio::sync::{mpsc, oneshot};
 
 use super::{Down, Kept, Refused};
-use crate::event::{Ending, News, Route};
+use crate::event::{Event, News, Route};
 use crate::flowspec::{Match, Protocol, TcpFlags};
-use crate::relay::{Connection, DONE, DOWN, ERROR, HERE, KEPT, Line, NAMED_BLACKHOLE, connection};
+use crate::relay::{Connection, DONE, DOWN, ERROR, HERE, KEPT, Line, NAMED_BLACKHOLE, connect};
 use crate::rules::{Community, Peering};
 
 type Request = (Line, oneshot::Sender<Result<String>>);
@@ -35,14 +33,10 @@ impl ExaBgp {
         Self { peering: peering.clone(), requests }
     }
 
-    pub async fn deliver(&self, news: &News) -> Result<()> {
+    pub async fn deliver(&self, Event { news, yields, .. }: &Event) -> Result<()> {
         let (News::Announce(route) | News::Withdraw(route, _)) = news else { return Ok(()) };
         let is_announcement = matches!(news, News::Announce(_));
-        let mut line = self.line(route, is_announcement);
-        // That says nothing of the flood, so it must not take the route from a controller that knows more.
-        if let News::Withdraw(_, Ending::Stray | Ending::Own(_)) = news {
-            line.epoch = Epoch(0);
-        }
+        let line = Line { yields: *yields, ..self.line(route, is_announcement) };
         let (text, (reply, answer)) = (line.for_exabgp(), oneshot::channel());
         _ = self.requests.send((line, reply)).await;
         match answer.await??.as_str() {
@@ -81,6 +75,7 @@ impl ExaBgp {
         }
         let mut line = Line {
             epoch: cause.epoch,
+            yields: false,
             neighbor: self.peering.neighbor,
             announce,
             what,
@@ -161,11 +156,11 @@ async fn ask(socket: &Path, relay: &mut Option<Connection>, line: &Line) -> Resu
     let relay = match relay {
         Some(relay) => relay,
         None => {
-            let stream = UnixStream::connect(socket).await.map_err(|error| {
+            let stream = connect(socket).await.map_err(|error| {
                 let absent = format!("no relay at {}", socket.display());
                 anyhow!(Down(format!("is ExaBGP running?: {error}"))).context(Refused(absent))
             });
-            relay.insert(connection(stream?))
+            relay.insert(stream?)
         }
     };
     relay.send(line.to_string()).await?;

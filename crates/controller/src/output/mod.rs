@@ -77,7 +77,7 @@ impl Output {
                 Self::Command(command) => command.deliver(event).await,
                 Self::Webhook(webhook) => webhook.post(event, &event.news.key()).await,
                 Self::Alertmanager(webhook) => alertmanager::deliver(webhook, event).await,
-                Self::ExaBgp(exabgp) => exabgp.deliver(&event.news).await,
+                Self::ExaBgp(exabgp) => exabgp.deliver(event).await,
                 Self::Syslog(syslog) => syslog.deliver(&event.news).await,
                 Self::DryRun { json, name } => print(event, *json, name.as_deref()),
             }

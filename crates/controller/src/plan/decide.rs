@@ -17,7 +17,7 @@ use crate::rules::{Lengths, Policy, Profile, Rules, Zone, halves, overlaps};
 use crate::state::{Claim, Phase, Victim};
 
 /// Where a verdict's cause has its region.
-const OPERATOR: &str = "operator";
+pub const OPERATOR: &str = "operator";
 
 /// With the output's name.
 pub type Place = (SmolStr, Target, Measure);
@@ -339,7 +339,7 @@ impl Decision {
     fn overrule(&mut self, action: Action, verb: &str, order: &Order) {
         let words = format!("{verb} by {} (order {})", order.by, order.id);
         self.refuse(action, &words);
-        self.overruled = Some(Reason { words, ending: Some(Ending::Order(order.id)) });
+        self.overruled = Some(Reason { words, ending: Some(Ending::Order(order.id)), is_ordered: false });
     }
 
     fn is_within_bounds(&mut self, rules: &Rules, net: IpNet, action: Action) -> bool {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use floodwatch_model::mitigation::Diversion;
+use floodwatch_model::mitigation::{Diversion, DiversionState};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::time::Now;
 use smol_str::SmolStr;
@@ -14,6 +14,8 @@ use crate::state::{Fact, MOST_PAST};
 pub struct Effects {
     pub now: Now,
     pub controller: SmolStr,
+    /// Whether the plan has yet to find out whose the saved routes are.
+    pub is_restoring: bool,
     pub facts: Vec<Fact>,
     /// How many facts came before those, and how many of all are on the disk.
     pub taken: u64,
@@ -41,8 +43,10 @@ impl Effects {
         !self.has_other_rules && self.rules_end <= self.saved
     }
 
-    pub fn remember(&mut self, withdrawn: Diversion) {
-        let withdrawn = Arc::new(withdrawn);
+    /// It has just left the output.
+    pub fn remember(&mut self, shown: Diversion) {
+        let (state, withdrawn_ms) = (DiversionState::Withdrawn, Some(self.now.wall));
+        let withdrawn = Arc::new(Diversion { state, withdrawn_ms, ..shown });
         self.facts.push(Fact::Past(withdrawn.clone()));
         self.past.push_back(withdrawn);
         self.past.drain(..self.past.len().saturating_sub(MOST_PAST));

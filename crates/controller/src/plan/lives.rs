@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use floodwatch_model::attack::Rate;
+use floodwatch_model::mitigation::Action;
 use floodwatch_model::time::Epoch;
 
 use super::Plan;
@@ -93,15 +94,15 @@ impl Plan {
         let mut narrower = Vec::new();
         for ((output, wide, measure), want) in decision.wants.iter().filter(|(_, want)| want.only_keeps) {
             let inside = self.outlets.get(output).into_iter().flat_map(|own| own.table.placed_inside(*wide));
-            for (Sent { route, ending, .. }, is_ordered) in inside {
+            for (Sent { route, ending, covers_diversion, .. }, is_ordered) in inside {
+                let is_covered = *covers_diversion && measure.action == Action::Divert;
                 let has_asked = |(name, target, own): &Place| {
                     (name, *target, own.action) == (output, route.target, measure.action)
                 };
                 // Who asked for it is not saved.
-                let had_asked = self.is_restoring
-                    && !is_ordered
-                    && ending.is_none()
-                    && route.measure.action == measure.action
+                let had_asked = self.effects.is_restoring
+                    && (is_covered
+                        || !is_ordered && ending.is_none() && route.measure.action == measure.action)
                     && overlaps(route.target.prefix, victim.net)
                     && want.attack.as_ref().is_none_or(|id| route.attacks.contains(id));
                 if had_asked || asked.iter().any(has_asked) {

@@ -79,8 +79,8 @@ pub struct Plan {
     catches_up_until: Option<Mono>,
     /// Whether it has yet to catch up for the first time.
     is_starting: bool,
-    /// Whether it has yet to find out whose the saved routes are.
-    is_restoring: bool,
+    /// The count of facts and the revision when the ordered blackholes were last extended.
+    extended: (u64, u64),
     /// Since when the cluster has told of verdicts that the plan has not acted on.
     behind_since: Option<Mono>,
     reviewed: Option<Mono>,
@@ -147,13 +147,20 @@ impl Plan {
             sweep: Trail::new(None, if is_damaged { Start::First } else { Start::Next }),
             catches_up_until: None,
             is_starting: true,
-            is_restoring: true,
+            extended: (0, 0),
             behind_since: Some(now.mono),
             reviewed: None,
             tickets: 0,
             waits_until: None,
             // A server must not take the list of an earlier run for this one's.
-            effects: Effects { now, controller, past, revision: now.wall.0 << 10, ..Effects::default() },
+            effects: Effects {
+                now,
+                controller,
+                past,
+                revision: now.wall.0 << 10,
+                is_restoring: true,
+                ..Effects::default()
+            },
         };
         plan.save_rules();
         calms.into_iter().for_each(|(region, calm)| plan.claims.restore_calm(region, calm));
@@ -178,7 +185,9 @@ impl Plan {
         }
         // What a hold keeps depends on what is in force.
         plan.decide_all(&Reason::default());
-        plan.is_restoring = false;
+        plan.extend_blackholes();
+        plan.effects.is_restoring = false;
+        plan.outlets.values_mut().for_each(|outlet| outlet.table.change_all(&mut plan.effects, |_| {}));
         plan.note_unplaced_orders();
         plan.expire_orders();
         for ((reader, region), mark) in marks {
@@ -253,6 +262,10 @@ impl Plan {
         self.waits_until.take_if(|until| *until <= self.effects.now.mono);
         if self.waits_until.is_some() {
             return deliveries;
+        }
+        if self.extended != (self.effects.count(), self.effects.revision) {
+            self.extend_blackholes();
+            self.extended = (self.effects.count(), self.effects.revision);
         }
         for outlet in self.outlets.values_mut() {
             outlet.table.admit(&mut self.effects);
@@ -340,6 +353,7 @@ impl Plan {
             self.claims.set(&victim, Some(claim), &self.rules);
             self.decide(&victim, reason);
         }
+        self.extend_blackholes();
         for (outlet, before) in self.outlets.values_mut().zip(before) {
             outlet.table.narrow(before, &mut self.effects);
         }

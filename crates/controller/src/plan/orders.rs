@@ -1,6 +1,7 @@
 //! What the plan makes of operators' orders.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter;
 use std::time::Duration;
 
 use floodwatch_model::attack::AttackId;
@@ -36,6 +37,15 @@ impl Plan {
         }
         self.note_orders(&orders);
         orders.retain(|order| order.kind != OrderKind::Acknowledge);
+        // Once it has given way to its replacement, no later rules bring it back.
+        let ended = BTreeSet::from_iter(
+            self.orders.iter().filter(|own| own.ended_by.is_some()).map(|own| (own.id, own.given_ms)),
+        );
+        for order in &mut orders {
+            if ended.contains(&(order.id, order.given_ms)) || self.is_replaced(order) {
+                order.ended_by = order.replaced_by;
+            }
+        }
         if orders != self.orders {
             self.set_orders(orders);
         }
@@ -76,7 +86,7 @@ impl Plan {
             let words = ender.map_or("its order has ended".into(), |new| {
                 format!("ended by {} (order {})", new.by, new.id)
             });
-            self.obey(prefix, &Reason::over(words));
+            self.obey(prefix, &Reason { is_ordered: ender.is_some(), ..Reason::over(words) });
         }
         let touches = |victim: &Victim| {
             let mut changed = changed().filter(|order| ordered(order).is_none());
@@ -105,9 +115,7 @@ impl Plan {
         let (mut decision, mut by) = (Decision::default(), None);
         for order in self.orders.iter().rev() {
             let Some((_, action)) = ordered(order).filter(|&(own, _)| own == prefix) else { continue };
-            if order.replaced_by.is_some()
-                && !decide::for_order(order, Action::Divert, &self.rules).wants.is_empty()
-            {
+            if order.ended_by.is_some() || self.is_replaced(order) {
                 continue;
             }
             let Decision { mut wants, notes, .. } = decide::for_order(order, action, &self.rules);
@@ -127,6 +135,48 @@ impl Plan {
         // What one order replaces may come back, so that withdrawal is not its last.
         let reason = Reason { ending: reason.ending.filter(|_| decision.wants.is_empty()), ..reason.clone() };
         self.ask(Source::Orders(prefix), decision, &Diversion { by, ..self.blank(prefix) }, &reason);
+    }
+
+    /// Whether it is a blackhole, and the rules accept the diversion that was ordered in its place.
+    fn is_replaced(&self, order: &Order) -> bool {
+        order.replaced_by.is_some() && !decide::for_order(order, Action::Divert, &self.rules).wants.is_empty()
+    }
+
+    /// A router takes the longest prefix. So an ordered blackhole is also put on each diversion that a policy has in it.
+    pub(super) fn extend_blackholes(&mut self) {
+        let mut wanted = BTreeMap::<_, Decision>::new();
+        let ordered =
+            |prefix| self.asked.get(&Source::Orders(prefix)).into_iter().flat_map(|own| &own.places);
+        let blackholes = self.orders.iter().filter(|order| order.kind == OrderKind::Blackhole);
+        for prefix in blackholes.filter_map(|order| order.prefix) {
+            for (output, wide, measure) in ordered(prefix).filter(|place| place.2.action == Action::Blackhole)
+            {
+                let table = self.outlets.get(output).map(|own| &own.table);
+                let Some(want) =
+                    table.and_then(|own| own.want_of(*wide, &(Source::Orders(prefix), *measure)))
+                else {
+                    continue;
+                };
+                for target in self.outlets.values().flat_map(|own| own.table.diverted_inside(*wide)) {
+                    let mut around = iter::successors(Some(target.prefix), IpNet::supernet);
+                    let narrowest =
+                        around.find(|&own| ordered(own).any(|place| place.1.prefix.contains(&target.prefix)));
+                    if target != *wide && narrowest == Some(prefix) {
+                        let decision = wanted.entry(target.prefix).or_default();
+                        decision.wants.insert((output.clone(), target, *measure), want.clone());
+                    }
+                }
+            }
+        }
+        for (source, _) in self.asked.range(Source::Inside(IpNet::default())..) {
+            if let Source::Inside(prefix) = source {
+                wanted.entry(*prefix).or_default();
+            }
+        }
+        for (prefix, decision) in wanted {
+            let reason = Reason::own("the blackhole around it no longer needs it");
+            self.ask(Source::Inside(prefix), decision, &self.blank(prefix), &reason);
+        }
     }
 
     /// A saved order that had no place yet may have got one that is not saved.

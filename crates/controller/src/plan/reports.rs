@@ -80,7 +80,7 @@ impl Reports {
         let (_, verdict, _, repeat) = self.first(repeat)?;
         let verdict = verdict.clone();
         self.regions.entry(verdict.region.clone()).or_default().is_in_flight = true;
-        Some(Event { news: News::Verdict(verdict), repeat, victims: Vec::new() })
+        Some(Event { news: News::Verdict(verdict), repeat, yields: false, victims: Vec::new() })
     }
 
     pub fn on_outcome(&mut self, verdict: &Arc<Verdict>, is_done: bool, effects: &mut Effects) {

@@ -23,6 +23,8 @@ pub enum Source {
     Victim(Victim),
     /// All the orders for a prefix.
     Orders(IpNet),
+    /// An ordered blackhole around that prefix.
+    Inside(IpNet),
 }
 
 /// Who gets a place in a budget.
@@ -73,15 +75,17 @@ pub struct Reason {
     pub words: String,
     /// None if it is this controller's own doing.
     pub ending: Option<Ending>,
+    /// Whether a person has ended the order that wanted it.
+    pub is_ordered: bool,
 }
 
 impl Reason {
     pub fn over(words: impl Into<String>) -> Self {
-        Self { words: words.into(), ending: Some(Ending::Over) }
+        Self { words: words.into(), ending: Some(Ending::Over), is_ordered: false }
     }
 
     pub fn own(words: &str) -> Self {
-        Self { words: words.into(), ending: None }
+        Self { words: words.into(), ending: None, is_ordered: false }
     }
 }
 
@@ -198,12 +202,13 @@ impl Entry {
         let is_for_victim = |(source, measure): &(Source, Measure)| {
             matches!(source, Source::Victim(_)) && measure.action != Action::Blackhole
         };
+        let is_under_order = self.best().is_some_and(|(measure, want)| {
+            want.rank.class == Class::Ordered && measure.action == Action::Blackhole
+        });
+        // The blackhole may hide the flood, so an attack that begins beneath it needs its hold too.
+        self.covers_diversion |= is_under_order && self.has_place() && self.is_diverted_for_victim();
         match self.earned() {
-            Some(Measure { action: Action::Divert, .. }) => {
-                self.covers_diversion = self.best().is_some_and(|(measure, want)| {
-                    want.rank.class == Class::Ordered && measure.action == Action::Blackhole
-                });
-            }
+            Some(Measure { action: Action::Divert, .. }) => self.covers_diversion = is_under_order,
             Some(rule @ Measure { action: Action::Flowspec, .. }) => {
                 self.covers_diversion &= self.best().is_some_and(|(measure, _)| measure != rule);
             }
@@ -218,6 +223,11 @@ impl Entry {
         self.counted().max_by_key(|(measure, want)| {
             (want.rank.class == Class::Ordered, measure.action, Reverse(measure.rate_bps), want.rank)
         })
+    }
+
+    pub fn is_diverted_for_victim(&self) -> bool {
+        self.counted()
+            .any(|(measure, want)| measure.action == Action::Divert && want.rank.class != Class::Ordered)
     }
 
     pub fn rank(&self) -> Option<Rank> {

@@ -20,6 +20,7 @@ use floodwatch_model::time::Mono;
 use ipnet::IpNet;
 use smol_str::SmolStr;
 
+use super::decide::OPERATOR;
 use super::effects::Effects;
 use super::outlet::Failure;
 use super::route::{Class, Entry, Rank, Reason, Retry, Source, Told, Urgency, Want};
@@ -106,6 +107,10 @@ impl Table {
         self.change(target, effects, |entry| _ = entry.wants.insert(by, want));
     }
 
+    pub fn want_of(&self, target: Target, by: &(Source, Measure)) -> Option<&Want> {
+        self.entries.get(&target)?.0.wants.get(by)
+    }
+
     pub fn unwant(&mut self, target: Target, by: &(Source, Measure), reason: &Reason, effects: &mut Effects) {
         self.change(target, effects, |entry| {
             if let (Some(want), Some(sent)) = (entry.wants.remove(by), &mut entry.sent) {
@@ -140,6 +145,10 @@ impl Table {
         let is_ordered = |entry: &Entry| entry.rank().is_some_and(|rank| rank.class == Class::Ordered);
         let placed = self.inside(wide).filter(|(_, entry)| entry.has_place());
         placed.filter_map(move |(_, entry)| Some((entry.sent.as_ref()?, is_ordered(entry))))
+    }
+
+    pub fn diverted_inside(&self, wide: Target) -> impl Iterator<Item = Target> {
+        self.inside(wide).filter(|(_, entry)| entry.is_diverted_for_victim()).map(|(target, _)| target)
     }
 
     fn inside(&self, wide: Target) -> impl Iterator<Item = (Target, &Entry)> {
@@ -218,7 +227,7 @@ impl Table {
         });
     }
 
-    fn change_all(&mut self, effects: &mut Effects, change: impl Fn(&mut Entry)) {
+    pub fn change_all(&mut self, effects: &mut Effects, change: impl Fn(&mut Entry)) {
         for target in self.entries.keys().copied().collect::<Vec<_>>() {
             self.change(target, effects, &change);
         }
@@ -243,8 +252,13 @@ impl Table {
 
     fn replace_one(&mut self, effects: &mut Effects) -> bool {
         let Some(target) = self.outdated.pop_first() else { return false };
+        let (now, (entry, filed)) = (effects.now.wall, &self.entries[&target]);
+        if let Some(shown) = filed.shown.clone().filter(|_| !entry.is_untouched) {
+            effects.remember(Arc::unwrap_or_clone(shown));
+        }
         self.change(target, effects, |entry| {
             let (Some(route), Some(sent)) = (entry.route(target), &mut entry.sent) else { return };
+            sent.since_ms = Some(now);
             (sent.route, entry.told, entry.is_new, entry.retry) = (route, None, true, None);
             entry.note_earner(true);
         });
@@ -316,6 +330,7 @@ impl Table {
                 return Some(Event {
                     news: News::Announce(sent.route.clone()),
                     repeat: entry.told.is_some(),
+                    yields: false,
                     victims: Vec::new(),
                 });
             }
@@ -329,11 +344,19 @@ impl Table {
                 (Some(since), None) => Ending::Own(since),
             };
             let ending = *sent.ending.get_or_insert(ending);
+            let has_run_out = sent.route.cause.region.as_str() == OPERATOR
+                && !entry.reason.as_ref().is_some_and(|reason| reason.is_ordered);
+            let yields = match ending {
+                Ending::Stray | Ending::Own(_) => true,
+                Ending::Over => has_run_out,
+                Ending::Order(_) => false,
+            };
             // Whatever the outcome, the output may no longer have it.
             (entry.told, entry.is_new) = (None, true);
             Some(Event {
                 news: News::Withdraw(sent.route.clone(), ending),
                 repeat: false,
+                yields,
                 victims: Vec::new(),
             })
         })
@@ -380,8 +403,7 @@ impl Table {
             false
         });
         if let Some(shown) = shown.filter(|_| is_gone) {
-            let (state, withdrawn_ms) = (DiversionState::Withdrawn, Some(now.wall));
-            effects.remember(Diversion { state, withdrawn_ms, ..Arc::unwrap_or_clone(shown) });
+            effects.remember(Arc::unwrap_or_clone(shown));
         }
     }
 
@@ -415,8 +437,10 @@ impl Table {
         self.unfile(target, &filed);
         let (before, was_leaving) = (entry.sent.clone(), entry.is_leaving());
         let outcome = change(&mut entry);
-        entry.note_earner(false);
-        entry.note_cover();
+        if !effects.is_restoring {
+            entry.note_earner(false);
+            entry.note_cover();
+        }
         entry.follow_wants(target);
         if entry.is_leaving() && entry.sent.as_ref().is_some_and(|sent| sent.is_refused) {
             entry.drop_sent();
@@ -511,7 +535,11 @@ impl Table {
 
 /// Whether a crash now would lose it. The ledger gives back only what an open attack or an order asks for.
 fn must_wait(entry: &Entry, effects: &Effects) -> bool {
-    let asks = |want: &Want| want.rank.class >= Class::Open && !want.only_keeps;
+    let has_order = entry.wants.keys().any(|(source, _)| matches!(source, Source::Orders(_)));
+    let asks = |want: &Want| match want.rank.class {
+        Class::Open => !want.only_keeps,
+        class => class == Class::Ordered && has_order,
+    };
     let is_in_ledger = entry.best().is_some_and(|(_, want)| asks(want)) && effects.has_saved_rules();
     entry.has_place() && entry.waits_for > Some(effects.saved) && !is_in_ledger
 }

@@ -18,6 +18,9 @@ pub const NAMED_BLACKHOLE: &str = " name blackhole";
 pub struct Line {
     /// Of the newest attack on the prefix that its sender knew of.
     pub epoch: Epoch,
+    /// Whether it is a withdrawal that gives way to any controller that wants the route. Its epoch then has a leading
+    /// zero, which an older relay passes over.
+    pub yields: bool,
     pub neighbor: Option<IpAddr>,
     pub announce: bool,
     /// `route PREFIX`, or `flow route destination PREFIX` and the rest of the match.
@@ -52,7 +55,7 @@ impl Line {
 
 impl fmt::Display for Line {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "v1 {} {}", self.epoch.0, self.for_exabgp())
+        write!(f, "v1 {}{} {}", if self.yields { "0" } else { "" }, self.epoch.0, self.for_exabgp())
     }
 }
 
@@ -75,9 +78,11 @@ impl FromStr for Line {
             };
             prefix.parse::<IpNet>().ok()?;
             let end = rest.iter().position(|word| ["next-hop", "discard", "rate-limit"].contains(word))?;
+            let yields = epoch.len() > 1 && epoch.starts_with('0');
             let (epoch, announce) = (Epoch(epoch.parse().ok()?), *verb == "announce");
             Some(Self {
                 epoch,
+                yields,
                 neighbor,
                 announce,
                 what: rest[..end].join(" "),
@@ -92,7 +97,7 @@ impl FromStr for Line {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Controller {
     pub number: u64,
-    pub process: Option<i32>,
+    pub process: Option<u64>,
 }
 
 /// ExaBGP has long since sent so many withdrawals.
@@ -114,10 +119,8 @@ struct Passed {
 }
 
 impl Fence {
-    /// The lines to give ExaBGP for this one.
-    ///
-    /// None if the route is kept for another controller.
-    pub fn pass(&mut self, sender: Controller, line: &Line) -> Vec<Line> {
+    /// The lines to give ExaBGP for this one, and whether the route is kept for another controller.
+    pub fn pass(&mut self, sender: Controller, line: &Line) -> (Vec<Line>, bool) {
         if self.withdrawn >= MOST_WITHDRAWN {
             self.routes.retain(|_, scopes| scopes.values().any(|passed| passed.is_announced));
             self.withdrawn = 0;
@@ -126,18 +129,23 @@ impl Fence {
         let attributes = scopes.get(&None).map_or(&line.attributes, |all| &all.attributes).clone();
         let passed = scopes.entry(line.neighbor).or_insert(Passed { attributes, ..Passed::default() });
         let is_repeat = passed.wanted.get(&sender).is_some_and(|own| own.attributes == line.attributes);
-        let Some(chosen) = passed.choose(sender, line) else { return Vec::new() };
+        let chosen = passed.choose(sender, line);
+        let is_kept = chosen.is_none();
+        // What is kept is the other's route, and not what the sender had made of it.
+        let kept = || passed.best().filter(|own| own.attributes != passed.attributes).cloned();
+        let Some(chosen) = chosen.or_else(kept) else { return (Vec::new(), true) };
         self.withdrawn += usize::from(!chosen.announce);
         let (all, named): (Vec<_>, Vec<_>) = scopes.iter_mut().partition(|(neighbor, _)| neighbor.is_none());
         let (all, named) = (all.into_iter().next().map(|(_, all)| all), named.into_iter());
-        match (line.neighbor, all) {
+        let lines = match (line.neighbor, all) {
             (None, Some(all)) => all.send_to_all(chosen, is_repeat, named.map(|(_, own)| own).collect()),
             (neighbor, all) => {
                 let general = all.and_then(|all| all.best()).filter(|general| !chosen.goes_before(general));
                 let chosen = general.map_or(chosen, |general| Line { neighbor, ..general.clone() });
                 scopes.entry(neighbor).or_default().send(chosen, false)
             }
-        }
+        };
+        (lines, is_kept)
     }
 
     /// ExaBGP has refused it, so its sender will not withdraw it.
@@ -178,7 +186,7 @@ impl Passed {
             let epoch = line.epoch.max(before.unwrap_or(line.epoch));
             self.wanted.insert(sender, Line { epoch, ..line.clone() });
         } else if !chosen.announce {
-            if self.wanted.values().any(|other| other.epoch > line.epoch) {
+            if self.wanted.values().any(|other| line.yields || other.epoch > line.epoch) {
                 return None;
             }
             self.wanted.clear();
@@ -246,7 +254,7 @@ mod tests {
             (1, "withdraw", divert, None),
         ] {
             let line = format!("v1 7 {verb} route 203.0.113.0/24 {attributes}").parse().unwrap();
-            let last = fence.pass(Controller { number, process: Some(1) }, &line).pop().unwrap();
+            let last = fence.pass(Controller { number, process: Some(1) }, &line).0.pop().unwrap();
             assert_eq!(last.announce.then_some(&*last.attributes), expected);
         }
     }
@@ -273,7 +281,7 @@ mod tests {
             ),
         ] {
             let line: Line = text.parse().unwrap();
-            let lines = fence.pass(from(line.announce.into()), &line);
+            let lines = fence.pass(from(line.announce.into()), &line).0;
             assert_eq!((line.to_string(), !lines.is_empty()), (text, is_admitted));
         }
     }
@@ -283,9 +291,30 @@ mod tests {
         let (mut fence, newer) = (Fence::default(), VERSION_1.parse::<Line>().unwrap());
         let older = Line { announce: false, epoch: Epoch(7), ..newer.clone() };
         fence.pass(from(1), &newer);
-        assert_eq!(fence.pass(from(2), &older), []);
+        assert_eq!(fence.pass(from(2), &older).0, []);
         fence.on_gone(from(1));
-        assert_eq!(fence.pass(from(2), &older), [older]);
+        assert_eq!(fence.pass(from(2), &older).0, [older]);
+    }
+
+    #[test]
+    fn a_route_that_is_kept_gets_its_keepers_attributes_back() {
+        let line = |text: &str| format!("v1 {text}").parse::<Line>().unwrap();
+        let (mut fence, diverted) =
+            (Fence::default(), line("9 announce route 203.0.113.0/24 next-hop 192.0.2.66"));
+        fence.pass(from(1), &diverted);
+        fence.pass(from(2), &line("7 announce route 203.0.113.0/24 next-hop 192.0.2.99"));
+        let (lines, is_kept) =
+            fence.pass(from(2), &line("7 withdraw route 203.0.113.0/24 next-hop 192.0.2.99"));
+        assert_eq!((lines.last(), is_kept), (Some(&diverted), true));
+    }
+
+    #[test]
+    fn a_withdrawal_that_yields_does_so_to_any_epoch_and_names_its_own_to_an_older_relay() {
+        let (mut fence, announced) = (Fence::default(), VERSION_1.parse::<Line>().unwrap());
+        let text = Line { announce: false, yields: true, ..announced.clone() }.to_string();
+        assert_eq!(text.split(' ').nth(1).unwrap().parse(), Ok(announced.epoch.0));
+        fence.pass(from(1), &announced);
+        assert_eq!([2, 1].map(|number| fence.pass(from(number), &text.parse().unwrap()).1), [true, false]);
     }
 
     #[test]
@@ -299,7 +328,7 @@ mod tests {
             ("announce", 66, &["withdraw", "announce"]),
         ] {
             let text = |verb| format!("v1 7 {verb} route 203.0.113.0/24 next-hop 192.0.2.{hop}");
-            let lines = fence.pass(from(1), &text(verb).parse().unwrap());
+            let lines = fence.pass(from(1), &text(verb).parse().unwrap()).0;
             assert!(lines.iter().map(Line::to_string).eq(expected.iter().copied().map(text)), "{lines:?}");
         }
     }
@@ -320,7 +349,7 @@ mod tests {
                 let ((neighbor, attributes), verb) = (OUTPUTS[output], ["withdraw", "announce"][usize::from(announce)]);
                 let line = format!("v1 7 {neighbor}{verb} route 203.0.113.0/24 {attributes}").parse().unwrap();
                 let (is_repeat, before) = (std::mem::replace(&mut wanted[output], announce) && announce, peers.clone());
-                for line in fence.pass(Controller { number: output as u64, process: Some(1) }, &line) {
+                for line in fence.pass(Controller { number: output as u64, process: Some(1) }, &line).0 {
                     peers[..if line.neighbor.is_some() { 1 } else { 2 }].fill(line.announce.then_some(line.attributes));
                     prop_assert!(!is_repeat || peers == before);
                 }
@@ -352,7 +381,7 @@ mod tests {
             for (announce, epoch) in lines {
                 let line = Line { announce, epoch: Epoch(epoch), ..VERSION_1.parse().unwrap() };
                 let due = announce || announced.iter().all(|&earlier| earlier <= epoch);
-                prop_assert_eq!(!fence.pass(from(announce.into()), &line).is_empty(), due);
+                prop_assert_eq!(!fence.pass(from(announce.into()), &line).0.is_empty(), due);
                 if announce {
                     announced.push(epoch);
                 } else if due {

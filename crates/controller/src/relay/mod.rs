@@ -8,15 +8,18 @@ mod sessions;
 
 use std::cell::{Cell, RefCell};
 use std::fs::{self, Permissions};
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::os::linux::net::SocketAddrExt;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::Path;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use floodwatch_model::time::Epoch;
 use futures_util::{SinkExt, StreamExt, stream};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, stdin, stdout};
-use tokio::net::{UnixListener, UnixStream};
+use tokio::net::{UnixListener, UnixSocket, UnixStream};
 use tokio::sync::{Mutex, mpsc, watch};
 use tokio::time::{sleep, timeout};
 use tokio_util::codec::{Framed, LinesCodec};
@@ -31,6 +34,8 @@ const MAX_CONTROLLERS: usize = 64;
 const ANSWER_WITHIN: Duration = Duration::from_millis(500);
 /// A controller that takes longer to say that it is there is paused, and counts as gone.
 const HERE_WITHIN: Duration = Duration::from_secs(3);
+/// A question that gets no answer is put again after this.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
 const ASK_EVERY: Duration = Duration::from_secs(1);
 
 /// ExaBGP's own answers.
@@ -46,15 +51,32 @@ pub const HERE: &str = "here";
 /// A [`Line`] goes one way, and one of those answers comes back.
 pub type Connection = Framed<UnixStream, LinesCodec>;
 
-pub fn connection(stream: UnixStream) -> Connection {
+fn connection(stream: UnixStream) -> Connection {
     Framed::new(stream, LinesCodec::new_with_max_length(MAX_LINE_BYTES))
+}
+
+/// The socket's own name tells the relay which outputs are one controller's. A process id does not cross containers.
+pub async fn connect(relay: &Path) -> io::Result<Connection> {
+    static PROCESS: LazyLock<u64> = LazyLock::new(random);
+    let socket = UnixSocket::new_stream()?;
+    socket.bind(format!("\0floodwatch {} {}", *PROCESS, random()))?;
+    socket.connect(relay).await.map(connection)
+}
+
+fn random() -> u64 {
+    RandomState::new().hash_one(())
+}
+
+fn process_of(stream: &UnixStream) -> Option<u64> {
+    let address = std::os::unix::net::SocketAddr::from(stream.peer_addr().ok()?);
+    str::from_utf8(address.as_abstract_name()?).ok()?.split(' ').nth(1)?.parse().ok()
 }
 
 /// Runs until ExaBGP closes standard input.
 pub async fn run(socket: &Path) -> Result<()> {
     let listener = listen(socket).await.with_context(|| format!("cannot listen on {}", socket.display()))?;
     let ((answer, answers), changes) = (mpsc::channel(1), watch::Sender::new(()));
-    let roll_calls = watch::Sender::new(());
+    let (roll_calls, summaries) = (watch::Sender::new(()), watch::Sender::new(()));
     let (sessions, announcing_since) = (RefCell::default(), Cell::new(Instant::now()));
     let exabgp = Mutex::new(ExaBgp {
         answers,
@@ -63,15 +85,14 @@ pub async fn run(socket: &Path) -> Result<()> {
         sessions: &sessions,
         announcing_since: &announcing_since,
         asked: None,
+        summaries: summaries.subscribe(),
         changes: &changes,
     });
     let accepted =
         stream::unfold(listener, async |listener| Some((listener.accept().await.ok()?.0, listener)));
     let serving =
         accepted.zip(stream::iter(0..)).for_each_concurrent(MAX_CONTROLLERS, async |(stream, number)| {
-            // A process in another namespace reads as 0.
-            let process = stream.peer_cred().ok().and_then(|peer| peer.pid()).filter(|&pid| pid != 0);
-            let sender = Controller { number, process };
+            let sender = Controller { number, process: process_of(&stream) };
             if let Err(error) =
                 serve(connection(stream), sender, &exabgp, changes.subscribe(), &roll_calls).await
             {
@@ -82,7 +103,7 @@ pub async fn run(socket: &Path) -> Result<()> {
     tokio::select! {
         () = serving => anyhow::bail!("cannot accept on {}", socket.display()),
         ended = keep_asking(&exabgp) => ended,
-        ended = read_answers(answer, &sessions, &announcing_since) => ended,
+        ended = read_answers(answer, &summaries, &sessions, &announcing_since) => ended,
     }
 }
 
@@ -99,6 +120,7 @@ async fn listen(socket: &Path) -> Result<UnixListener> {
 /// Reads all the time, because ExaBGP blocks, BGP sessions and all, on a child that does not.
 async fn read_answers(
     answer: mpsc::Sender<String>,
+    summaries: &watch::Sender<()>,
     sessions: &RefCell<Sessions>,
     announcing_since: &Cell<Instant>,
 ) -> Result<()> {
@@ -106,8 +128,8 @@ async fn read_answers(
     while let Some(line) = lines.next_line().await? {
         if line == DONE || line == ERROR {
             _ = answer.try_send(line);
-        } else {
-            sessions.borrow_mut().on_line(Instant::now(), announcing_since.get(), &line);
+        } else if sessions.borrow_mut().on_line(Instant::now(), announcing_since.get(), &line) {
+            summaries.send_replace(());
         }
     }
     Ok(())
@@ -150,7 +172,7 @@ async fn serve(
         let line: Line = text.parse()?;
         let answer = exabgp.lock().await.obey(sender, &line).await?;
         // A budget or a rule yields only to a controller that is there to change its mind.
-        if answer == KEPT && line.epoch == Epoch(0) {
+        if answer == KEPT && line.yields {
             roll_calls.send_replace(());
             called.mark_unchanged();
         }
@@ -167,6 +189,8 @@ struct ExaBgp<'a> {
     announcing_since: &'a Cell<Instant>,
     /// When it was last asked about its sessions.
     asked: Option<Instant>,
+    /// Changes when it begins an answer to that.
+    summaries: watch::Receiver<()>,
     changes: &'a watch::Sender<()>,
 }
 
@@ -176,11 +200,11 @@ impl ExaBgp<'_> {
         if is_stale {
             self.announcing_since.set(Instant::now());
         }
-        let lines = self.fence.pass(controller, line);
-        let mut answer = String::from(if lines.is_empty() { KEPT } else { DONE });
+        let (lines, is_kept) = self.fence.pass(controller, line);
+        let mut answer = String::from(if is_kept { KEPT } else { DONE });
         for own in lines {
             let said = self.tell(&own.for_exabgp()).await?;
-            answer = if own.neighbor == line.neighbor { said } else { answer };
+            answer = if own.neighbor == line.neighbor && !is_kept { said } else { answer };
         }
         if answer == ERROR {
             self.fence.on_refused(controller, line);
@@ -219,21 +243,44 @@ impl ExaBgp<'_> {
         Ok(())
     }
 
-    /// A line that gets no answer counts as done: it is in ExaBGP's pipe, and only ExaBGP's end loses it.
+    /// Returns once ExaBGP has read the line. It sends a backlog in any order, which can pass a peer's limit.
     async fn tell(&mut self, text: &str) -> Result<String> {
         self.acknowledges |= self.answers.try_recv().is_ok();
-        let mut exabgp = stdout();
-        exabgp.write_all(format!("{text}\n").as_bytes()).await?;
-        exabgp.flush().await?;
+        self.summaries.mark_unchanged();
+        write(text).await?;
         if self.acknowledges {
             match timeout(ANSWER_WITHIN, self.answers.recv()).await {
                 Ok(answer) => return answer.context("ExaBGP went away"),
-                Err(_) => {
-                    tracing::warn!("ExaBGP did not acknowledge a line; not waiting until it does again")
-                }
+                Err(_) => tracing::warn!("ExaBGP did not acknowledge a line in time"),
             }
         }
-        self.acknowledges = false;
-        Ok(DONE.into())
+        // It answers questions in their turn, whether it acknowledges or not.
+        let mut is_asked = text == ABOUT_SESSIONS;
+        while self.sessions.borrow().answers {
+            if !std::mem::take(&mut is_asked) {
+                write(ABOUT_SESSIONS).await?;
+            }
+            if timeout(ASK_AGAIN_AFTER, self.summaries.changed()).await.is_ok() {
+                break;
+            }
+        }
+        let late = if self.acknowledges { self.late_answer().await } else { None };
+        self.acknowledges = late.is_some();
+        Ok(late.unwrap_or(DONE.into()))
     }
+
+    /// The first that comes. Those to the questions are dropped, lest one be taken for the next line's.
+    async fn late_answer(&mut self) -> Option<String> {
+        let mut first = None;
+        while let Ok(Some(answer)) = timeout(ANSWER_WITHIN, self.answers.recv()).await {
+            first.get_or_insert(answer);
+        }
+        first
+    }
+}
+
+async fn write(text: &str) -> Result<()> {
+    let mut exabgp = stdout();
+    exabgp.write_all(format!("{text}\n").as_bytes()).await?;
+    Ok(exabgp.flush().await?)
 }

@@ -16,7 +16,7 @@ const SLACK: Duration = Duration::from_millis(1_500);
 pub struct Sessions {
     up: BTreeMap<IpAddr, Session>,
     /// Whether ExaBGP has ever begun a summary. Until then nothing is known.
-    answers: bool,
+    pub answers: bool,
     /// The neighbor that a long answer is about.
     subject: Option<IpAddr>,
     has_changed: bool,
@@ -32,10 +32,18 @@ struct Session {
 
 impl Sessions {
     /// Takes any line of an answer. The first sight of a session is no change if that began before `announcing_since`.
-    pub fn on_line(&mut self, now: Instant, announcing_since: Instant, line: &str) {
+    ///
+    /// Returns whether it begins a summary.
+    pub fn on_line(&mut self, now: Instant, announcing_since: Instant, line: &str) -> bool {
+        let is_heading = line.split_whitespace().take(2).eq(["Peer", "AS"]);
+        self.answers |= is_heading;
+        self.take_line(now, announcing_since, line);
+        is_heading
+    }
+
+    fn take_line(&mut self, now: Instant, announcing_since: Instant, line: &str) {
         let words: Vec<_> = line.split_whitespace().collect();
         match words[..] {
-            ["Peer", "AS", ..] => self.answers = true,
             ["Neighbor", peer] => self.subject = peer.parse().ok(),
             [version @ ("ipv4" | "ipv6"), kind, local, remote, ..] => {
                 let Some(session) = self.subject.and_then(|peer| self.up.get_mut(&peer)) else { return };

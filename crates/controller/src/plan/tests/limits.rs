@@ -119,3 +119,21 @@ fn a_carpet_that_is_widened_over_other_customers_takes_one_route() {
     rig.begin_with("r0", "10.1.0.0/16", |began| began.customer = Some("acme".into()));
     rig.has(&["10.1.0.0/16"]);
 }
+
+#[test]
+fn a_replaced_blackhole_does_not_return_when_nothing_can_divert() {
+    for is_restarted in [false, true] {
+        let mut rig = Rig::new("");
+        rig.order(Blackhole, A);
+        rig.give(Divert, A, Some(std::time::Duration::from_secs(3)));
+        rig.wait(5);
+        let drained = "[output.out]\nkind = 'command'\nprogram = 'x'\nactions = ['blackhole']";
+        if is_restarted {
+            rig.restart_with(drained)
+        } else {
+            rig.reload(drained)
+        }
+        rig.wait(1);
+        rig.has(&[]);
+    }
+}

@@ -3,9 +3,10 @@
 //!
 //! - An open attack gets what it has earned by its own size, routers and confirmation.
 //! - An ended attack keeps what it had earned and has been in force since, until its victim's hold is over. A
-//!   diversion outlasts an ordered blackhole of its prefix. Where new rules would widen a route, it keeps that.
+//!   diversion beneath an ordered blackhole counts as in force. Where new rules would widen a route, it keeps that.
 //! - A release takes away what the attacks before it had earned inside it.
-//! - Of a prefix's orders the newest that the rules accept counts, and goes before any policy.
+//! - Of a prefix's orders the newest that the rules accept counts, and goes before any policy. An ordered
+//!   blackhole also takes the place of the policies' diversions inside it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -114,7 +115,7 @@ struct Model {
     earned: BTreeSet<Route>,
     /// Those that one must have, since no order names them.
     unordered: Vec<Route>,
-    /// The prefixes that have been blackholed ever since an order replaced their diversion, or that a reload has
+    /// The prefixes that have been blackholed ever since an order stood in for their diversion, or that a reload has
     /// just cut out of one.
     covered: BTreeSet<IpNet>,
 }
@@ -256,6 +257,10 @@ impl Model {
         })
     }
 
+    fn narrowest_order(&self, prefix: IpNet) -> Option<Action> {
+        std::iter::successors(Some(prefix), IpNet::supernet).find_map(|own| self.ordered(own))
+    }
+
     /// A victim's newest attack also keeps what it had earned if another attack has put that in force since. An older
     /// one, or one that the controller has only just read of, may. None keeps what only an order has put there.
     fn check(&mut self) -> Result<(), String> {
@@ -269,7 +274,11 @@ impl Model {
             return Err(format!("a key was used twice: {:?}", self.rig.keys));
         }
         let covering = BTreeSet::from_iter(
-            ORDERED.map(net).into_iter().filter(|&own| self.ordered(own) == Some(Blackhole)),
+            ORDERED
+                .iter()
+                .chain(&["10.0.1.128/25"])
+                .map(|own| net(own))
+                .filter(|&own| self.narrowest_order(own) == Some(Blackhole)),
         );
         let was_in_force = |&&(prefix, action): &&Route| {
             before.contains(&(prefix, action)) || (action == Divert && self.covered.contains(&prefix))
@@ -306,22 +315,25 @@ impl Model {
                 earned.extend(narrower.into_iter().filter(|route| attack.keeps.contains(route)));
             }
             must.extend(earned.iter().copied());
-            earned.retain(|route @ (prefix, action)| {
-                let is_covered =
-                    *action == Divert && covering.contains(prefix) && attack.keeps.contains(route);
+            earned.retain(|(prefix, action)| {
+                let is_covered = *action == Divert && covering.contains(prefix);
                 self.in_force.get(prefix) == Some(action) || is_covered
             });
             (attack.keeps, attack.is_known) = (earned, true);
         }
-        self.covered.extend(covering.iter().filter(|&&own| before.contains(&(own, Divert))));
+        self.covered.extend(
+            covering
+                .iter()
+                .filter(|&&own| must.iter().chain(&may).chain(&before).any(|route| *route == (own, Divert))),
+        );
         let routes = self.in_force.iter().map(|(&prefix, &action)| (prefix, action));
         self.earned = routes.filter(|route| must.contains(route) || may.contains(route)).collect();
         self.unordered = self.earned.iter().copied().filter(|own| self.ordered(own.0).is_none()).collect();
         self.covered.retain(|own| self.in_force.get(own) == Some(&Blackhole));
         let prefixes = must.iter().map(|&(prefix, _)| prefix).chain(self.in_force.keys().copied());
         for prefix in prefixes.chain(ORDERED.map(net)) {
-            let sternest =
-                |routes: &[Route]| routes.iter().filter(|own| own.0 == prefix).map(|own| own.1).max();
+            let action = |own: &Route| if covering.contains(&prefix) { Blackhole } else { own.1 };
+            let sternest = |routes: &[Route]| routes.iter().filter(|own| own.0 == prefix).map(action).max();
             let right = [sternest(&must), sternest(&must).max(sternest(&may))]
                 .map(|own| self.ordered(prefix).or(own));
             let got = self.in_force.get(&prefix).copied();

@@ -56,6 +56,8 @@ pub struct Rig {
     pub hangs: Vec<&'static str>,
     pub hung: Vec<Delivery>,
     pub tries: usize,
+    /// Whether the last withdrawal would have given way to another controller.
+    pub has_yielded: bool,
     /// Of the last event.
     pub victims: Vec<IpNet>,
     pub given: u64,
@@ -106,6 +108,7 @@ impl Rig {
             tries,
             given,
             is_cached: false,
+            has_yielded: false,
             prefixes: None,
             in_force_by_key: BTreeSet::new(),
             keys: BTreeSet::new(),
@@ -382,6 +385,7 @@ impl Rig {
             }
             News::Withdraw(route, _) => {
                 self.in_force.remove(&route.target);
+                self.has_yielded = delivery.event.yields;
                 self.in_force_by_key.retain(|own| !is_new || *own != route.target);
             }
             News::Verdict(_) => {}

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use floodwatch_model::attack::Unconfirmed;
+use floodwatch_model::mitigation::Action;
 use floodwatch_model::mitigation::DiversionState::{Announced, Sending};
 use floodwatch_model::mitigation::OrderKind::{Blackhole, Confirm, Divert, Pause, Release};
+use floodwatch_model::time::UnixMs;
 
 use super::rig::{COMMAND, Rig, net, rules};
 use super::{A, B};
@@ -446,4 +448,69 @@ fn after_a_restore_no_withdrawn_route_names_an_id_that_may_be_used_again() {
         assert!(rig.plan.diversions().iter().map(|own| own.attacks.len()).eq([0]));
         rig.restart();
     }
+}
+
+const BGP: &str = "[output.out]\nkind = 'exabgp'\nsocket = 's'\nnext_hop_v4 = '192.0.2.1'\nblackhole.next_hop_v4 = '192.0.2.2'";
+
+#[test]
+fn an_order_that_runs_out_gives_way_to_another_controller_and_a_release_does_not() {
+    for is_released in [false, true] {
+        let mut rig = Rig::new("");
+        rig.give(Divert, A, SECONDS_5);
+        rig.wait(1);
+        is_released.then(|| rig.order(Release, A));
+        rig.wait(5);
+        assert_eq!((rig.count("release"), rig.has_yielded), (1, !is_released));
+    }
+}
+
+#[test]
+fn an_action_that_bgp_replaces_is_listed_as_withdrawn_with_its_own_times() {
+    let mut rig = Rig::new(BGP);
+    let start = rig.now.wall;
+    rig.begin("10.0.1.7");
+    rig.wait(1);
+    rig.give(Blackhole, A, SECONDS_5);
+    rig.settle();
+    rig.wait(6);
+    let second = |time: Option<UnixMs>| time.map(|time| time.since(start).as_secs());
+    let rows = rig
+        .plan
+        .diversions()
+        .into_iter()
+        .map(|own| (own.action, second(own.since_ms), second(own.withdrawn_ms)));
+    let expected = [
+        (Action::Divert, Some(6), None),
+        (Action::Divert, Some(0), Some(1)),
+        (Action::Blackhole, Some(1), Some(6)),
+    ];
+    assert_eq!(Vec::from_iter(rows), expected);
+}
+
+#[test]
+fn an_ordered_blackhole_also_takes_the_diversions_inside_it_until_it_ends() {
+    for (output, has_ended) in [(BGP, false), (BGP, true), (COMMAND, false), (COMMAND, true)] {
+        let mut rig = Rig::new(output);
+        let attack = rig.begin("10.0.1.7");
+        has_ended.then(|| rig.end(&attack));
+        rig.give(Blackhole, "10.0.0.0/23", SECONDS_5);
+        rig.wait(1);
+        rig.restart();
+        rig.has(&["10.0.0.0/23 blackhole", "10.0.1.0/24 blackhole"]);
+        rig.wait(5);
+        rig.has(&[A]);
+    }
+}
+
+#[test]
+fn an_attack_that_comes_and_goes_beneath_an_ordered_blackhole_has_its_hold() {
+    let mut rig = Rig::new("");
+    rig.give(Blackhole, "10.0.0.0/23", SECONDS_5);
+    rig.wait(1);
+    let attack = rig.begin("10.0.1.7");
+    rig.end(&attack);
+    rig.wait(5);
+    rig.has(&[A]);
+    rig.wait(6);
+    rig.has(&[]);
 }
