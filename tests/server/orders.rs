@@ -1,8 +1,9 @@
 //! Operators' orders, from the command line through the ledger to two controllers, and back to the lists.
 
-use std::fs;
+use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
+use std::{fs, io};
 
 use floodwatch_model::attack::AttackPage;
 use floodwatch_model::mitigation::{DiversionPage, DiversionState, Order, OrderKind, OrderPage};
@@ -219,4 +220,16 @@ fn the_command_lists_a_dead_controllers_routes_that_its_first_server_has_missed(
         let listed: DiversionPage = serde_json::from_str(&order(&cluster, "diversions --json")).unwrap();
         assert!(listed.diversions.iter().map(|own| own.prefix.to_string()).eq([PREFIX]));
     }
+}
+
+#[test]
+fn an_order_does_not_wait_for_a_server_that_hangs() {
+    let mut cluster = Cluster::running();
+    cluster.kill(0);
+    let hung = eventually("its port", || TcpListener::bind(cluster.api_address(0)).ok());
+    order(&cluster, "release --all --json");
+    hung.set_nonblocking(true).unwrap();
+    let asked = hung.incoming().map_while(Result::ok).map(|stream| io::read_to_string(stream).unwrap());
+    let asked: Vec<_> = asked.collect();
+    assert!(!asked.iter().any(|request| request.starts_with("POST")), "{asked:?}");
 }

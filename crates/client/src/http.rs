@@ -262,6 +262,16 @@ impl Client {
         }
     }
 
+    /// All servers, from one that answers. Fails if none can be reached.
+    pub(crate) async fn awake_first(&self) -> Result<impl Iterator<Item = usize> + use<>, Error> {
+        let is_awake = |server| async move {
+            let answer = self.request(server, Method::GET, "/healthz").timeout(ANSWER_TIMEOUT).send().await;
+            answer.map_err(|error| Error::unavailable(&self.servers[server], error))
+        };
+        self.any(is_awake).await?;
+        Ok(self.in_turn())
+    }
+
     fn in_turn(&self) -> impl Iterator<Item = usize> + use<> {
         let (first, count) = (self.preferred.load(Ordering::Relaxed), self.servers.len());
         (first..first + count).map(move |server| server % count)

@@ -60,12 +60,12 @@ async fn post(client: &Client, server: usize, path: &str) -> Result<Response, Er
 }
 
 /// Asks one server at a time, because these requests have effects or are costly. It goes on to the next
-/// only after a failure that is the server's.
+/// only after a failure that is the server's, and begins with one that does not hang.
 pub async fn in_turn<T>(client: &Client, ask: impl AsyncFn(usize) -> Result<T>) -> Result<(&str, T)> {
     let mut errors = Vec::new();
-    for (server, url) in client.servers().iter().enumerate() {
+    for server in client.awake_first().await? {
         match ask(server).await {
-            Ok(answer) => return Ok((url, answer)),
+            Ok(answer) => return Ok((&client.servers()[server], answer)),
             Err(error) => match error.downcast::<Error>()? {
                 error if error.is_transient() => errors.push(error),
                 error => return Err(error.into()),
