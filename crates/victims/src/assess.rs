@@ -48,6 +48,7 @@ pub struct Assessor<'a> {
     /// As [`crate::intake::Intake::attacks_around`].
     pub around: Option<Kinds>,
     pub weight: f32,
+    pub finer: f32,
     pub doubt: f32,
     pub is_warm: bool,
     /// Whether only a confirmed flood would be news.
@@ -194,6 +195,7 @@ impl Assessor<'_> {
             part: team.here as f32 / team.roster as f32,
             is_pooled: team.guard.is_none(),
             weight: self.weight,
+            finer: self.finer,
             // A key that was picked as the tracker started has a shorter history than the tracker has.
             doubt: self.doubt.max(if watch.is_warm() {
                 2e3 / watch.exposure_ms.max(1600) as f32

@@ -7,7 +7,7 @@ use floodwatch_judge::victims::tiers::FLOOR;
 use floodwatch_model::claim::Class::{self, *};
 
 /// No flood needs finer samples than this: the floor is 75 of them in a quarter of a second.
-const FINEST: f32 = 64.0;
+pub const FINEST: f32 = 64.0;
 
 #[derive(Clone, Copy)]
 pub struct Care {

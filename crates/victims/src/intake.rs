@@ -81,6 +81,8 @@ pub struct Intake {
     /// The median router's sampling weight, and the router that has been heard longest.
     pub weight: f32,
     eldest: usize,
+    /// How many times more samples the same traffic gives than while it was learned.
+    pub finer: f32,
     /// How far a normal may be short, in samples a second: as if it had missed two in all the time that it covers.
     pub doubt: f32,
     liars: usize,
@@ -122,6 +124,7 @@ impl Intake {
             playing: Playing::default(),
             weight: 0.0,
             eldest: 0,
+            finer: 1.0,
             doubt: 1.0,
             liars,
             share: (ENTRIES_EACH + ENTRIES_SHARED / routers.len().max(1)) as u32,

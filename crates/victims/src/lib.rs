@@ -7,6 +7,7 @@ mod assess;
 mod blindness;
 mod classes;
 mod counters;
+mod fineness;
 mod gauges;
 mod intake;
 mod key;

@@ -8,6 +8,7 @@ use floodwatch_model::claim::{LONGEST_MS, MOST_RUNS, Run};
 use floodwatch_model::names::VantageId;
 
 use crate::blindness::{Blindness, Sight};
+use crate::fineness::Fineness;
 use crate::load::Load;
 use crate::overrun::Overrun;
 use crate::sweeps::Sweeps;
@@ -36,6 +37,7 @@ pub struct Router {
     pub vantage: VantageId,
     /// Its latest samples' usual weight.
     pub weight: f32,
+    pub fineness: Fineness,
     pub is_slow: bool,
     /// By its latest sample of TCP.
     pub lacks_flags: bool,
@@ -61,6 +63,7 @@ impl Router {
         Self {
             vantage,
             weight: 0.0,
+            fineness: Fineness::default(),
             is_slow: false,
             lacks_flags: false,
             sweeps: Sweeps::default(),

@@ -5,6 +5,7 @@ use floodwatch_model::names::VantageId;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
+use crate::fineness::Fineness;
 use crate::intake::Intake;
 use crate::key::Key;
 use crate::lengths::Lengths;
@@ -179,6 +180,7 @@ fn take_routers(intake: &mut Intake, now: Millis, routers: &[SavedRouter], troub
     for &(place, saved) in &here {
         let router = &mut intake.routers[place];
         (router.weight, router.heard_ms) = (saved.weight, saved.heard_ms.min(u32::MAX.into()));
+        router.fineness = Fineness::of(saved.weight);
     }
     for trouble in troubles {
         let Some(place) = place_of(intake, trouble.vantage) else { continue };

@@ -84,6 +84,8 @@ pub struct View<'a> {
     pub is_pooled: bool,
     /// The median router's sampling weight.
     pub weight: f32,
+    /// What a rate in samples must be multiplied by, if it was learned before the routers sampled more finely.
+    pub finer: f32,
     /// What the prior is short of, in samples a second, because little time has been watched.
     pub doubt: f32,
     /// Whether the shared normals say anything.
@@ -97,8 +99,12 @@ impl View<'_> {
 
     /// The samples that the prior and the pool expect.
     fn shared(&self, class: Class) -> (f32, f32) {
-        let shared = &self.watch.shared[class as usize];
-        (shared.prior * self.seconds(), if self.is_pooled { shared.pool * self.seconds() } else { 0.0 })
+        let (shared, seconds) = (&self.watch.shared[class as usize], self.seconds() * self.finer);
+        (shared.prior * seconds, if self.is_pooled { shared.pool * seconds } else { 0.0 })
+    }
+
+    fn share_of_length(&self, class: Class, length: u16) -> f32 {
+        (self.watch.share_of_length(class, length, self.doubt) * self.finer).min(1.0)
     }
 
     fn thinned(&self, class: Class, weight: f32) -> f32 {
@@ -112,7 +118,7 @@ impl View<'_> {
             // Usual traffic through many routers outvotes a flood through a few, so the greatest rise is tried too.
             let sizes = |is_sought: fn(&u16) -> bool| {
                 let length = |entry: &Entry| Some(entry.length).filter(is_sought);
-                let usual = |length| self.watch.share_of_length(class, length, self.doubt);
+                let usual = |length| self.share_of_length(class, length);
                 let commonest = self.commonest(class, |entry| entry.length).filter(is_sought);
                 commonest.into_iter().chain(self.most_risen(class, length, usual))
             };
@@ -294,9 +300,7 @@ impl View<'_> {
             // A resolver has a few large answers, even if none has been sampled yet.
             rare: if shape.is_amplified() { 1.0 / 32.0 } else { 0.0 },
             share: match shape {
-                Shape::OneSize(_, length) | Shape::Spray(length) => {
-                    self.watch.share_of_length(classes[0], length, self.doubt)
-                }
+                Shape::OneSize(_, length) | Shape::Spray(length) => self.share_of_length(classes[0], length),
                 _ => 1.0,
             },
             // An operator's ceiling is on all traffic, not on its rise.

@@ -186,6 +186,7 @@ impl Tracker {
         if let Some(sample) = delivery.samples.first() {
             let gain = if sender.weight == 0.0 { 1.0 } else { 1.0 / 16.0 };
             sender.weight += gain * (sample.weight as f32 - sender.weight);
+            sender.fineness.on_sample(sample.weight as f32);
             if self.intake.weight == 0.0 {
                 self.intake.weight = sender.weight;
             }
@@ -400,6 +401,7 @@ impl Tracker {
             is_inside_attack: intake.may_be_the_victim(watch.key, watch.owner),
             around: intake.attacks_around(watch.key, watch.owner),
             weight: intake.weight,
+            finer: intake.finer,
             doubt: intake.doubt,
             is_warm: intake.is_warm(),
             is_probing,

@@ -4,6 +4,7 @@ use floodwatch_model::claim::{CLASSES, Class, LONGEST_MS};
 
 use super::{BUSY_KEY, Intake};
 use crate::counters::RECENT_S;
+use crate::fineness;
 use crate::key::Key;
 use crate::prefixes::Match;
 use crate::routers::{FOLD_MS, Millis, Router};
@@ -61,6 +62,9 @@ impl Intake {
         self.choose_eldest(now);
         for router in &mut self.routers {
             let is_heard = router.is_heard(now);
+            if is_heard {
+                router.fineness.on_second(router.heard_ms);
+            }
             router.overrun.take_if(|overrun| overrun.is_over(now));
             router.overrun.iter_mut().for_each(|overrun| overrun.on_second(is_heard));
         }
@@ -82,6 +86,7 @@ impl Intake {
 
     /// Folds the keys whose turn it is, after `elapsed`. Each is looked at several times in a period.
     pub fn fold(&mut self, now: Millis, elapsed: u64) {
+        self.finer = fineness::growth(self.routers.iter().map(|router| router.fineness), self.liars);
         let count = (self.watches.len() as u64 * elapsed.min(FOLD_MS / 4)).div_ceil(FOLD_MS / 4);
         let mut work = FOLD_WORK + 2 * std::mem::take(&mut self.kept);
         for _ in 0..count {

@@ -15,6 +15,7 @@ mod network;
 mod packets;
 mod pauses;
 mod peaks;
+mod rates;
 mod restarts;
 mod revisions;
 mod services;

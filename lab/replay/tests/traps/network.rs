@@ -107,7 +107,7 @@ pub struct Network {
     pub silent_step: usize,
     pub attacks: Vec<Attack>,
     pub unconfirmed: Vec<Unconfirmed>,
-    setup: Setup,
+    pub setup: Setup,
     cell: Cell,
     list: Arc<PrefixList>,
     millis: u64,
