@@ -28,7 +28,7 @@ impl Sides {
         *samples = samples.saturating_add(count);
     }
 
-    /// What it has found stands until a window shows otherwise.
+    /// A home stands until a window shows the other.
     pub fn on_poll(&mut self, now: Micros, counts: [u32; 3]) {
         if let Some((at, before)) = self.since {
             let all = self.samples[0].saturating_add(self.samples[1]);
@@ -46,8 +46,8 @@ impl Sides {
                 [first, second] if first != second => self.home = Some(usize::from(second)),
                 _ => {}
             }
-            let is_one = matches(sampled, came) || matches(sampled, left);
-            self.are_both_sampled = !is_one && (self.are_both_sampled || matches(sampled, came + left));
+            // An agent may also give its one port as both interfaces of packets that only come or only leave.
+            self.are_both_sampled = matches(came, left) && matches(sampled, came + left);
         }
         (self.since, self.samples) = (Some((now, counts)), [0; 2]);
     }

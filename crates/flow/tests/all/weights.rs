@@ -384,8 +384,8 @@ fn a_packet_between_exactly_two_lags_counts_once_by_their_members_counters() {
 fn a_packet_counts_once_at_a_port_that_carries_only_a_hairpin_by_its_counters() {
     let twice: Telling = |_, head| vec![Head { output: head.input, ..head }; 2];
     play(polled(twice, &[(5, [400, 400])])).assert_steady(22_000..69_000, CALM_PPS);
-    // It samples only one way, or its counters stand still.
-    for counts in [[800, 800], [0, 0]] {
+    // It samples only one way, its packets do not turn round, or its counters stand still.
+    for counts in [[800, 800], [550, 250], [0, 0]] {
         play(polled(twice, &[(5, counts)])).assert_steady(22_000..69_000, 2.0 * CALM_PPS);
     }
 }
