@@ -42,7 +42,7 @@ A router so quiet that it sends a datagram every 20 s looks like a cache that is
 Over the whole mix (`unguarded.toml`, 342 floods, with two seconds laid in the past) the share caught at any delay went from 83 to 82%, all of it below 3 samples a second but for one flood, and the median from 12.1 to 11.3 s.
 There was no false alarm before or after, there or in 600 changes of services.
 
-A flow's later records are played as late as its earlier ones, or [they would add up](bugs/cached-peaks-too-high.md) as a flood ends.
+A flow's short last record is played while the one before still is. There it counts only for what it has well beyond that one, or [they would add up](bugs/cached-peaks-too-high.md).
 
 ## What is left is a limit of sampling
 
