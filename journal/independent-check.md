@@ -438,3 +438,9 @@ had every alarm within 88 ms. So a stall of the recorder is likely, and not show
 The run before, on a2b6acf, held 55 of 64 with the observer, with the same nine failures, and 69 of 69 with blackbox; both counts include a stray copy of `limits/kinds-sampled`, since removed.
 The first three rows under [by hand](#by-hand) were last played on a2b6acf, with the same results. `large/thirty-thousand` and `--peer-loss` were last
 played on f7f2869, and held.
+
+## The late alarms, on idle cores
+
+0.4.0's check had alarms up to 28 ms late for no cause that was shown. We played `full-size`, `five-full-size`, `many-regions` and `five-die-in-commit` on a machine of 32 cores that ran nothing else,
+three times each with 0.4.0 and with 0.5.0 at `1fcfd35`, in turn. All 24 runs held, with some 3,900 attacks. So the lateness did not come back with either build, and its cause is still not shown. A busy host is the likeliest.
+`root/power-full-size` was not played.

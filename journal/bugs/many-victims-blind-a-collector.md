@@ -16,7 +16,9 @@ The judge's turns did not keep the servers from stalling under the 12,000. That 
 **Cost.** A router far over its share keeps more samples than before: up to some hundreds for each key. A replay of `liars.toml` took 824 to 899 ns a sample, against 744 to 838 before, in three simultaneous pairs on a busy machine with the optimised debug build.
 Three pairs in turn gave 650 to 910 against 581 to 884.
 
-**Still open.** The servers' work in a tick grows with the floods that wait and the attacks that are open. With three servers, the collector and the generator on five cores, two of five runs were right.
-One refused a read as stalled, one named the large floods after 5 s, and one had recorded 9,480 victims after 35 s.
+**It needs its cores.** With three servers, the collector and the generator on five cores, two of five runs were right, and on three none. We took that for a fault in the servers' tick.
+A profile showed none: a server took 0.8 cores with 4,300 attacks open, and no function had over 6% of that.
+On an idle machine, with 8 or 16 cores for all of them, six runs of six recorded all 12,002 victims, and named both large floods in 0.16 to 0.57 s.
+In turn with those, 0.4.0 recorded 4,342 to 8,015, and took up to 20 s.
 
 **Test.** `more_victims_than_there_is_room_for_are_all_named_and_a_large_one_at_once`, in `lab/replay/tests/traps/bounds.rs`, and `thousands_of_unrecorded_floods_are_repeated_in_turns`, in `crates/judge/tests/ends.rs`.
