@@ -35,7 +35,7 @@ twice a second, so each notes it for itself, in memory.
 
 - A series has 256 steps at most. When it is full, neighbours merge and keep the larger, so a one-second spike survives a day-long attack. A ring would have lost the onset, which a post-mortem wants most.
 - A server keeps 20,000 series, which comes to under 60 MB (worked out, not measured). The page asks three servers and takes the fullest, so one restart loses nothing.
-- **What it costs:** a rolling upgrade of all servers loses the charts of attacks that had ended. A file beside the log would cure that, and would be one more format to keep.
+- **What it costs:** at first, a rolling upgrade of all servers lost the charts of attacks that had ended. They now have [a file](bugs/restarts-lost-the-charts.md).
 
 The same sample feeds the metrics. Their labels are the region and the vector. A customer label was left out: there may be 20,000, and a top ten would still churn through them all.
 

@@ -1,9 +1,13 @@
 //! The controller and a real Alertmanager.
 
+use std::time::{Duration, SystemTime};
+
+use axum::{Json, Router};
+use floodwatch_model::time::UnixMs;
 use serde_json::Value;
 
 use crate::harness::{A, B, Bench};
-use crate::support::private_address;
+use crate::support::{PATIENCE, private_address};
 
 #[test]
 #[ignore = "needs prometheus-alertmanager"]
@@ -53,4 +57,21 @@ fn an_alert_fires_while_the_alarm_is_open_even_across_restarts() {
     bench.cluster.world().last_epoch += 60;
     bench.cluster.clear("r0");
     until_none_fires();
+}
+
+#[test]
+#[should_panic(expected = "it fires on after the flood")]
+fn known_bug_an_alert_outlasts_its_flood_if_the_controller_dies() {
+    let (bench, (sender, posts)) = (Bench::new(), std::sync::mpsc::channel());
+    let take = async move |Json(alerts): Json<Value>| _ = sender.send(alerts[0].clone());
+    let url = bench.cluster.serve(Router::new().fallback(take));
+    bench.write("rules.toml", &format!("[output.am]\nkind = 'alertmanager'\nurl = '{url}'"));
+    let controller = bench.controller("state");
+    bench.cluster.attack("r0", &[A]);
+    let mut alerts = std::iter::from_fn(|| posts.recv_timeout(PATIENCE).ok());
+    let alert = alerts.find(|alert| alert.to_string().contains(A)).unwrap();
+    drop(controller);
+    bench.cluster.clear("r0");
+    let ends = UnixMs::from_plain(alert["endsAt"].as_str().unwrap()).unwrap();
+    assert!(ends < UnixMs::from(SystemTime::now() + Duration::from_hours(1)), "it fires on after the flood");
 }

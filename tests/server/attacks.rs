@@ -111,8 +111,7 @@ fn pages_of_attacks_join_without_a_gap() {
 }
 
 #[test]
-#[should_panic(expected = "the chart is lost")]
-fn known_bug_a_restart_of_every_server_loses_an_ended_attacks_chart() {
+fn an_ended_attacks_chart_outlasts_a_restart_of_every_server() {
     let mut cluster = Cluster::running();
     let fleet = Fleet::start(&cluster);
     cluster.wait_until_reading(Status::Clear);
@@ -124,7 +123,8 @@ fn known_bug_a_restart_of_every_server_loses_an_ended_attacks_chart() {
         id = open.find(|attack| attack.victim.is_some()).map(|attack| attack.id);
         id.is_some()
     });
-    let path = format!("/v1/attacks/{}/sizes", id.unwrap());
+    let id = id.unwrap();
+    let path = format!("/v1/attacks/{id}/sizes");
     let has_chart = |cluster: &Cluster, server| {
         let sizes = cluster.get(server, &path).send().and_then(|answer| answer.json::<serde_json::Value>());
         sizes.is_ok_and(|sizes| sizes["pps"].as_array().is_some_and(|points| !points.is_empty()))
@@ -136,6 +136,8 @@ fn known_bug_a_restart_of_every_server_loses_an_ended_attacks_chart() {
             page(&cluster, server, "?open=true").is_some_and(|page| page.attacks.is_empty())
         });
     }
+    let saved = || std::fs::read_to_string(cluster.path("data/s0/charts.jsonl")).unwrap_or_default();
+    wait_for("its chart on the disk", || saved().contains(&id.to_string()));
     for server in 0..3 {
         cluster.kill(server);
         cluster.restart(server);

@@ -233,3 +233,16 @@ fn an_order_does_not_wait_for_a_server_that_hangs() {
     let asked: Vec<_> = asked.collect();
     assert!(!asked.iter().any(|request| request.starts_with("POST")), "{asked:?}");
 }
+
+#[test]
+#[should_panic(expected = "its routes are not listed")]
+fn known_bug_one_server_does_not_list_a_controller_that_came_and_died_while_it_was_down() {
+    let mut cluster = Cluster::write("https").started();
+    cluster.kill(0);
+    let one = controller(&cluster, "one", "");
+    order(&cluster, &format!("divert {PREFIX}"));
+    until_in_force_at(&cluster, 1, &["one"]);
+    drop(one);
+    cluster.restart(0);
+    assert!(!page(&cluster, 0, "").diversions.is_empty(), "its routes are not listed");
+}

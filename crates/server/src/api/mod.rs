@@ -5,6 +5,7 @@ mod admin;
 mod apply;
 mod attacks;
 mod callers;
+mod chart_file;
 mod controllers;
 mod distant;
 mod diversions;
@@ -44,6 +45,7 @@ use tokio::time::{sleep, timeout};
 use tower_http::timeout::RequestBodyTimeoutLayer;
 
 use self::callers::Callers;
+use self::chart_file::ChartFile;
 use self::controllers::Controllers;
 use self::error::{Answer, Refusal};
 use self::sizes::Charts;
@@ -88,6 +90,7 @@ pub fn start(
     let tls = tls::api_acceptor(revisions.watch(), metrics.certificate_expiry.clone())?;
     let gate = Gate::bind(config.listen.api, serve::connection_limit()?, metrics.api_gate.clone())
         .with_context(|| format!("cannot serve the API on {}", config.listen.api))?;
+    let chart_file = ChartFile::new(&config.data_dir);
     let api = Api {
         node,
         archive,
@@ -96,11 +99,12 @@ pub fn start(
         revisions,
         peers,
         controllers: Controllers::open(&config.data_dir),
-        charts: Mutex::default(),
+        charts: Mutex::new(Charts::restored(chart_file.read())),
     };
     let api = Arc::new(api);
     runtime.spawn(controllers::keep_saving(api.clone()));
     runtime.spawn(sizes::sample(api.clone()));
+    runtime.spawn(sizes::keep_saving(api.clone(), chart_file));
     runtime.spawn(serve::serve(gate, distant::port_for_copies(config.listen.api), tls, router(api)));
     Ok(runtime)
 }

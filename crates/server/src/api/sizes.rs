@@ -1,7 +1,7 @@
 //! How each attack's size went, for its chart.
 //!
-//! This is telemetry: each server notes the sizes that it knows, in memory. It forgets the attacks that ended
-//! longest ago, and all of them when it stops. The ledger keeps every attack's times and peak for good.
+//! This is telemetry: each server notes the sizes that it knows, and saves them as well as it can. It forgets the
+//! attacks that ended longest ago. The ledger keeps every attack's times and peak for good.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
@@ -14,22 +14,26 @@ use floodwatch_model::attack::{Attack, AttackId, Entrance, MAX_ENTRANCES};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::view::VantageState::{Abstaining, Late, Silent};
-use serde::Serialize;
-use tokio::time::{MissedTickBehavior, interval};
+use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
+use tokio::time::{MissedTickBehavior, interval, sleep};
 use utoipa::ToSchema;
 
 use super::Api;
+use super::chart_file::{ChartFile, Saved};
 use super::error::{Answer, Refusal};
 
 /// Twice in a chart's first step, so that none is skipped.
 const SAMPLE_GAP: Duration = Duration::from_millis(500);
+/// The next try writes every chart.
+const PAUSE_AFTER_FAILED_SAVE: Duration = Duration::from_secs(60);
 const FIRST_STEP_MS: u64 = 1000;
 const MAX_POINTS: usize = 256;
 /// At under 3 KB each.
 const MAX_ATTACKS: usize = 20_000;
 
 /// The answer to `GET /v1/attacks/ID/sizes`.
-#[derive(Debug, Default, PartialEq, Serialize, ToSchema)]
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Sizes {
     /// When the first step starts.
     from_ms: UnixMs,
@@ -49,6 +53,8 @@ struct Series {
     points: Vec<[f32; 2]>,
     entrances: Vec<Entrance>,
     noted: UnixMs,
+    /// What `noted` was when it was last saved.
+    saved: Option<UnixMs>,
 }
 
 const GAP: [f32; 2] = [f32::NAN; 2];
@@ -59,7 +65,21 @@ fn larger(a: [f32; 2], b: [f32; 2]) -> [f32; 2] {
 
 impl Series {
     fn new(from: UnixMs) -> Self {
-        Self { from, step_ms: FIRST_STEP_MS, points: Vec::new(), entrances: Vec::new(), noted: from }
+        Self {
+            from,
+            step_ms: FIRST_STEP_MS,
+            points: Vec::new(),
+            entrances: Vec::new(),
+            noted: from,
+            saved: None,
+        }
+    }
+
+    /// An open attack is saved each time that it has lasted half as long again.
+    fn is_due(&self, now: UnixMs) -> bool {
+        self.saved.is_none_or(|saved| {
+            saved != self.noted && (self.noted != now || 2 * now.since(saved) >= saved.since(self.from))
+        })
     }
 
     fn note(&mut self, now: UnixMs, attack: &Attack, is_known: bool) {
@@ -94,9 +114,47 @@ pub struct Charts {
     /// Ids count within a ledger.
     ledger: Option<String>,
     series: HashMap<AttackId, Series>,
+    noted: UnixMs,
+}
+
+impl From<Sizes> for Series {
+    fn from(Sizes { from_ms: from, step_ms, pps, bps, entrances }: Sizes) -> Self {
+        let point =
+            |(pps, bps)| [pps, bps].map(|size: Option<u64>| size.map_or(f32::NAN, |size| size as f32));
+        let (step_ms, points) =
+            (step_ms.max(FIRST_STEP_MS), Vec::from_iter(pps.into_iter().zip(bps).map(point)));
+        let noted = UnixMs(from.0.saturating_add(step_ms.saturating_mul(points.len() as u64)));
+        Self { from, step_ms, points, entrances, noted, saved: Some(noted) }
+    }
 }
 
 impl Charts {
+    pub fn restored(saved: impl Iterator<Item = Saved>) -> Self {
+        let mut charts = Self::default();
+        for Saved { ledger, id, sizes } in saved {
+            charts.follow(ledger);
+            charts.series.insert(id, sizes.into());
+            charts.make_room(&[]);
+        }
+        charts
+    }
+
+    fn follow(&mut self, ledger: Option<String>) {
+        if ledger.is_some() && self.ledger != ledger {
+            *self = Self { ledger, ..Self::default() };
+        }
+    }
+
+    /// All of them, or those that are due. They count as saved from now on.
+    fn take_for_saving(&mut self, is_all: bool) -> Vec<Saved> {
+        let due = self.series.iter_mut().filter(|(_, series)| is_all || series.is_due(self.noted));
+        let ids = Vec::from_iter(due.map(|(id, series)| {
+            series.saved = Some(series.noted);
+            id.clone()
+        }));
+        ids.into_iter().map(|id| Saved { ledger: self.ledger.clone(), sizes: self.sizes(&id), id }).collect()
+    }
+
     fn note(
         &mut self,
         now: UnixMs,
@@ -104,16 +162,20 @@ impl Charts {
         open: &[Attack],
         is_known: impl Fn(&Attack) -> bool,
     ) {
-        if self.ledger != ledger {
-            *self = Self { ledger, ..Self::default() };
-        }
+        self.follow(ledger);
+        self.noted = now;
         if self.series.len() + open.len() > MAX_ATTACKS {
             self.make_room(open);
         }
         for attack in open.iter().filter(|attack| attack.victim.is_some()) {
             if self.series.len() < MAX_ATTACKS || self.series.contains_key(&attack.id) {
-                let series = self.series.entry(attack.id.clone());
-                series.or_insert_with(|| Series::new(attack.began_ms)).note(now, attack, is_known(attack));
+                let series =
+                    self.series.entry(attack.id.clone()).or_insert_with(|| Series::new(attack.began_ms));
+                // A restore may have given its id to another.
+                if series.from != attack.began_ms {
+                    *series = Series::new(attack.began_ms);
+                }
+                series.note(now, attack, is_known(attack));
             }
         }
     }
@@ -173,6 +235,23 @@ pub async fn sample(api: Arc<Api>) {
     }
 }
 
+/// No sample waits for the disk.
+pub async fn keep_saving(api: Arc<Api>, mut file: ChartFile) {
+    loop {
+        sleep(SAMPLE_GAP).await;
+        let api = api.clone();
+        let save = move || {
+            let changed = api.charts.lock().take_for_saving(false);
+            (changed.is_empty() || file.save(&changed, || api.charts.lock().take_for_saving(true)), file)
+        };
+        let Ok((is_saved, returned)) = spawn_blocking(save).await else { return };
+        file = returned;
+        if !is_saved {
+            sleep(PAUSE_AFTER_FAILED_SAVE).await;
+        }
+    }
+}
+
 /// The routers that cannot tell whether a flood has stopped, in the regions where one seems to have.
 async fn unheard(api: &Api, open: &[Attack]) -> Option<BTreeSet<VantageId>> {
     let unseen = open.iter().filter(|attack| attack.victim.is_some() && attack.pps == 0);
@@ -188,7 +267,7 @@ async fn unheard(api: &Api, open: &[Attack]) -> Option<BTreeSet<VantageId>> {
 
 /// How an attack's size went
 ///
-/// By this server's own notes, which do not outlast a restart. Another server may hold more.
+/// By this server's own notes. Another server may hold more.
 #[utoipa::path(get, path = "/v1/attacks/{id}/sizes", params(("id" = String, Path)), responses(
     (status = 200, description = "The series, which is empty if this server holds none", body = Sizes),
     (status = 400, description = "That is no attack's id", body = Refusal),
@@ -227,6 +306,19 @@ mod tests {
         assert_eq!((step_ms, pps.len(), entrances.len()), (512_000, 169, MAX_ENTRANCES));
         assert_eq!([pps[0], pps[1], pps[45_000 / 512], pps[168]], [Some(99), Some(9001), None, Some(99)]);
         assert_eq!(entrances[0], Entrance { vantage: VantageId(1), pps: 9001, bps: 72_008 });
+    }
+
+    #[test]
+    fn a_chart_is_saved_seldom_while_it_is_open_and_whole_once_it_has_ended() {
+        let (mut charts, mut saved) = (Charts::default(), Vec::new());
+        for s in 0..1_010 {
+            let open = Vec::from_iter((s < 1_000).then(|| attack(1, s)));
+            charts.note(UnixMs(s * 1000), Some("a".into()), &open, |_| s % 50 > 9);
+            saved.extend(charts.take_for_saving(false));
+        }
+        assert!((10..25).contains(&saved.len()), "{}", saved.len());
+        let id = attack(1, 0).id;
+        assert_eq!(Charts::restored(saved.into_iter()).sizes(&id), charts.sizes(&id));
     }
 
     #[test]

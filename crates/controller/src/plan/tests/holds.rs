@@ -286,3 +286,14 @@ fn the_last_clear_of_a_server_that_is_cut_off_ends_no_hold() {
     rig.wait(20);
     assert_eq!((rig.count("divert"), rig.count("release")), (1, 0));
 }
+
+#[test]
+#[should_panic(expected = "the flood is let through")]
+fn known_bug_a_flood_that_its_route_hides_is_let_through_when_its_hold_ends() {
+    let mut rig = Rig::new("");
+    let attack = rig.begin("10.0.1.7");
+    // It goes on, but is no longer sampled.
+    rig.end(&attack);
+    rig.wait(11);
+    assert!(!rig.in_force.is_empty(), "the flood is let through");
+}
