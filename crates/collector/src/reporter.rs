@@ -10,6 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use floodwatch_model::attack::SILENCE_HOLDS;
 use floodwatch_model::groups::Tolerance;
 use floodwatch_model::keys::SenderKey;
 use floodwatch_model::link::{Abstention, Alarm, Axis, LinkReport};
@@ -42,6 +43,8 @@ const BURST_S: f64 = 0.2;
 const BURST: Range<u32> = 8..64;
 const CLAIM_PAGE_LEN: usize = 1200;
 const SNAPSHOTS_PER_NOTE: u32 = 10;
+/// A judge without a quorum is believed only once so many questions have had no better answer.
+const NOTES_AWAITED: u32 = 4;
 /// A note that answers an older page than this is taken for a replay.
 const NOTE_LIFE: Duration = Duration::from_secs(2);
 /// An order to relearn that is given again so soon, as to a second server, counts once.
@@ -89,6 +92,8 @@ pub struct Reporter {
     /// The judges' word, and when they gave it.
     alarm: Option<(Alarm, Mono)>,
     relearned: Option<Relearn>,
+    /// When a judge with a quorum last answered, or any first did.
+    quorum_heard: Option<Mono>,
 }
 
 struct Vantage {
@@ -138,6 +143,7 @@ impl Reporter {
             next_question: Mono::default(),
             alarm: None,
             relearned: None,
+            quorum_heard: None,
         }
     }
 
@@ -305,6 +311,12 @@ impl Reporter {
             (witness @ LinkReport::Voting { anomalous: 1.., .. }, _) if now.since(latest) < LEASE => {
                 (now.since(latest), witness)
             }
+            // A flood would make such a router a witness, so judges do without its calm. This one has yet to be seen without.
+            (LinkReport::Voting { anomalous: 1.., .. }, Err(Abstention::Sparse | Abstention::Slow))
+                if now.since(latest) < SILENCE_HOLDS =>
+            {
+                (Duration::ZERO, LinkReport::Abstaining(Abstention::NoSamples))
+            }
             (_, Err(why)) => (Duration::ZERO, LinkReport::Abstaining(why)),
             _ if !proof.is_given() => (Duration::ZERO, LinkReport::Abstaining(Abstention::NoSamples)),
             // Calm links renew a clear, and may reach a judge without the claim. So their calm stops where a
@@ -346,7 +358,13 @@ impl Reporter {
             let relearn = if ordered.is_forced { Link::force_relearn } else { Link::relearn };
             self.vantages.iter_mut().for_each(|vantage| relearn(&mut vantage.link));
         }
-        self.tracker.on_note(now.mono, &note);
+        let since = self.quorum_heard.get_or_insert(now.mono);
+        if !note.is_cut_off {
+            *since = now.mono;
+        }
+        if !note.is_cut_off || now.mono.since(*since) >= self.note_period() * NOTES_AWAITED {
+            self.tracker.on_note(now.mono, &note);
+        }
         Ok(())
     }
 

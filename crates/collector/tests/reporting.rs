@@ -29,6 +29,8 @@ const STEP: Duration = Duration::from_millis(10);
 struct Rig {
     reporter: Reporter,
     judges: Judges,
+    /// Another server's, whose notes come last.
+    last_judges: Option<Judges>,
     now: Now,
     rng: SmallRng,
     /// The share of datagrams that is lost, each way.
@@ -100,6 +102,7 @@ impl Rig {
         Self {
             reporter: reporter(key.into(), tag, 0..at_collector, budget, tolerance),
             judges,
+            last_judges: None,
             now: Now { wall: UnixMs(1_800_000_000_000), mono: Mono(Duration::from_secs(1000)) },
             rng: SmallRng::seed_from_u64(1),
             loss: 0.0,
@@ -164,6 +167,9 @@ impl Rig {
                     assert!(!returns || reporter.on_note(now, note).is_ok());
                 };
                 assert!(!arrives || judges.on_datagram(now, datagram, answer).is_ok());
+                if let Some(judges) = &mut self.last_judges {
+                    judges.on_datagram(now, datagram, |note| reporter.on_note(now, note).unwrap()).unwrap();
+                }
             }
             judges.poll(now, |output| outputs.push(output));
             self.now = now;
@@ -358,6 +364,50 @@ fn flooded_links() -> Rig {
     rig.play(2, SCATTERED);
     assert_eq!(rig.rulings().last(), Some(&Ruling::Attack));
     rig
+}
+
+#[test]
+fn a_witness_whose_samples_are_held_up_does_not_leave_the_quorum() {
+    let mut rig = flooded_links();
+    let says = |rig: &Rig| rig.reporter.report(0, rig.now.mono + 3 * LEASE, Err(Abstention::Sparse)).1;
+    assert_eq!(says(&rig), LinkReport::Abstaining(Abstention::NoSamples));
+    rig.play(2, 0);
+    assert_eq!(says(&rig), LinkReport::Abstaining(Abstention::Sparse));
+}
+
+#[test]
+fn a_new_judge_hears_a_floods_victim_before_it_tells_of_the_links() {
+    let mut rig = Rig::new(8, 8, Budget::MOST);
+    rig.play(20, 0);
+    rig.play(1, 1);
+    let flood = rig.flood().unwrap();
+    rig.judges.regions()[0].on_recorded(&Recorded::Open(flood));
+    for _ in 0..5 {
+        rig.play(2, 1);
+        rig.restart_judge();
+        rig.play(1, 1);
+        let is_of_links = |it: &Output| matches!(it, Output::Finding(it) if it.ruling == Ruling::Attack);
+        let is_named = |it: &Output| matches!(it, Output::Victims(it) if !it.floods.is_empty());
+        let first = |is: fn(&Output) -> bool| rig.outputs.iter().position(is).unwrap();
+        assert!(first(is_named) < first(is_of_links));
+        let flood = rig.flood().unwrap();
+        rig.judges.regions()[0].on_recorded(&Recorded::Open(flood));
+    }
+}
+
+#[test]
+fn a_judge_without_a_quorum_is_believed_only_while_no_other_answers() {
+    for (has_others, is_named) in [(true, true), (false, false)] {
+        let mut rig = narrow_flood();
+        let mut stale = Rig::new(40, 40, Budget::MOST).judges;
+        stale.regions()[0].set_maintenance(&Arc::new((0..12).map(VantageId).collect()));
+        stale.regions()[0].set_cut_off(true);
+        rig.judges.regions()[0].set_cut_off(!has_others);
+        rig.last_judges = Some(stale);
+        rig.play(20, 0);
+        rig.play(1, 1);
+        assert_eq!(rig.flood().is_some(), is_named);
+    }
 }
 
 const SCATTERED: u32 = 1 << 23;

@@ -10,6 +10,7 @@ use floodwatch_model::finding::Finding;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{CellName, VantageId};
 use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
+use floodwatch_model::verdict::Ruling;
 use floodwatch_model::view::{CellView, VantageState, VantageView};
 use floodwatch_model::wire::budget::Budget;
 use floodwatch_model::wire::note::{IN_TURN, Kinds, MAX_OUT, MAX_VICTIMS, Maintenance, Note, Relearn};
@@ -24,6 +25,9 @@ use crate::{Assignment, Verified, links, victims};
 const MAX_CLOCK_SKEW: Duration = Duration::from_millis(100);
 /// How long notes repeat an order to relearn.
 const ORDER_LASTS: Duration = Duration::from_secs(10);
+/// Senders repeat their claims within this time. Until then a new judge would take a known victim's flood for one on
+/// whole links.
+const CLAIMS_AWAITED: Duration = Duration::from_millis(450);
 const NEWEST: usize = MAX_VICTIMS - IN_TURN;
 
 /// What a judge tells its server's node.
@@ -41,9 +45,13 @@ pub struct RegionJudge {
     victims: victims::Judge,
     /// In the order of the assignment's sources.
     sources: Vec<SourceState>,
+    /// When it, or the judge before it, has heard its senders for that long.
+    acquainted: Option<Mono>,
     /// What the ledger holds.
     alarm: Option<Alarm>,
     open: BTreeMap<IpNet, Kinds>,
+    /// Whether that may be out of date.
+    is_cut_off: bool,
     /// The last to be opened, which every note lists.
     newest: VecDeque<IpNet>,
 }
@@ -81,8 +89,10 @@ impl RegionJudge {
             victims: victims::Judge::new(region.clone(), &by_reference, *tolerance, prefixes.clone())
                 .beside(elsewhere.clone(), *division),
             sources: sources.iter().map(state).collect(),
+            acquainted: None,
             alarm: None,
             open: BTreeMap::new(),
+            is_cut_off: false,
             newest: VecDeque::new(),
             assignment,
         }
@@ -108,6 +118,7 @@ impl RegionJudge {
         }
         let state = &mut self.sources[place];
         state.window.admit(now.mono, header, state.most_per_second)?;
+        self.acquainted.get_or_insert(now.mono + CLAIMS_AWAITED);
         // A page from a clock that is a little ahead counts from its arrival.
         let stamp = header.stamp.min(now.wall);
         if header.kind == Kind::Claims {
@@ -166,8 +177,9 @@ impl RegionJudge {
         *out_from = maintenance.next().unwrap_or_default();
         let (open, is_behind) = (self.open.len() as u32, alarm.is_none() || self.victims.has_unrecorded());
         let hold_ms = self.victims.hold_ms();
+        let (is_cut_off, levels) = (self.is_cut_off || alarm.is_none(), Vec::new());
         let mut note =
-            Note { alarm, relearn, victims, open, hold_ms, is_behind, maintenance, levels: Vec::new() };
+            Note { alarm, relearn, victims, open, hold_ms, is_behind, is_cut_off, maintenance, levels };
         if alarm == Some(Alarm::Volume) {
             let (vantages, from) =
                 (&self.assignment.sources[source].vantages, &mut self.sources[source].levels_from);
@@ -182,7 +194,13 @@ impl RegionJudge {
     pub fn poll(&mut self, now: Now, mut each: impl FnMut(Output)) {
         // First, so that a flood that both tests show is recorded with its victim.
         self.victims.poll(now).map(Output::Victims).into_iter().for_each(&mut each);
-        self.links.iter_mut().filter_map(|judge| judge.poll(now)).map(Output::Finding).for_each(each);
+        let is_due = |it: &Finding| it.ruling == Ruling::Clear || self.acquainted <= Some(now.mono);
+        self.links
+            .iter_mut()
+            .filter_map(|judge| judge.poll(now))
+            .filter(is_due)
+            .map(Output::Finding)
+            .for_each(each);
     }
 
     /// When a finding about links is next due. A flood that is held back should not wait for a later call.
@@ -209,6 +227,11 @@ impl RegionJudge {
         self.alarm = Some(alarm);
     }
 
+    /// Whether its server has no quorum.
+    pub fn set_cut_off(&mut self, is_cut_off: bool) {
+        self.is_cut_off = is_cut_off;
+    }
+
     /// Takes these vantages out of service, and brings all others back.
     pub fn set_maintenance(&mut self, out: &Arc<BTreeSet<VantageId>>) {
         self.links.iter_mut().for_each(|judge| judge.set_maintenance(|vantage| out.contains(&vantage)));
@@ -232,13 +255,9 @@ impl RegionJudge {
     /// As [`victims::Judge::succeed`].
     pub fn succeed(&mut self, old: &mut Self) {
         self.victims.succeed(&mut old.victims);
-        self.recall(&old.assignment);
+        self.victims.recall(old.assignment.sources.iter().map(|source| &source.vantages[..]));
+        self.acquainted = old.acquainted;
         self.links.iter_mut().for_each(|judge| old.links.iter().for_each(|old| judge.succeed(old)));
-    }
-
-    /// As [`victims::Judge::recall`].
-    pub fn recall(&mut self, before: &Assignment) {
-        self.victims.recall(before.sources.iter().map(|source| &source.vantages[..]));
     }
 
     /// Passes an operator's order on to the cell's senders, if the cell is judged here.

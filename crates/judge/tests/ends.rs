@@ -353,6 +353,22 @@ fn a_judge_that_is_newer_than_an_attack_waits_for_every_cell_to_which_its_flood_
 }
 
 #[test]
+fn a_new_judge_believes_at_once_the_long_calm_of_a_sender_that_has_a_whole_cell() {
+    let finds_calm = |senders: &[Range<u32>]| {
+        let mut judge = judge_of_two_cells(4);
+        judge.poll(at(TICK * 600));
+        judge.on_recorded(&open(host(), 0..4, START));
+        (600..620).any(|tick| {
+            senders
+                .iter()
+                .for_each(|it| send(&mut judge, at(TICK * tick), it.clone(), it.clone(), &calm_claim()));
+            judge.poll(at(TICK * tick)).is_some_and(|news| !news.calms.is_empty())
+        })
+    };
+    assert_eq!([finds_calm(&[0..4, 4..8]), finds_calm(&[0..4, 4..6, 6..8])], [true, false]);
+}
+
+#[test]
 fn a_page_of_an_unknown_roster_is_as_silence_to_an_open_attack_but_can_begin_one() {
     for revisions in [0, 2] {
         let (_, mut judge) = judge_of(if revisions == 0 { 8 } else { 4 });

@@ -77,6 +77,7 @@ fn the_fullest_note_fits() {
         open: u32::MAX,
         hold_ms: u16::MAX,
         is_behind: true,
+        is_cut_off: true,
         levels: Vec::new(),
     };
     for victims in 0..=MAX_VICTIMS {

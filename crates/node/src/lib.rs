@@ -21,6 +21,7 @@ mod quorum;
 mod region;
 mod status;
 mod subscriber;
+mod trust;
 mod views;
 
 pub use action::Action;

@@ -211,6 +211,7 @@ impl Driver {
     fn publish(&mut self, feed: Arc<Feed>) {
         self.metrics.disk.slots_missing.set(self.node.slots_missing() as i64);
         self.disk.store().on_lost(self.node.lost_slots());
+        self.ingest.set_cut_off(!feed.is_confirmed());
         self.ingest.confirm_revision(feed.is_confirmed().then(|| feed.revision()));
         self.pulse.beat(trouble(&feed));
         let last = self.feeds.send_replace(Some(feed.clone()));

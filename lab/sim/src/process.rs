@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use floodwatch_judge::{Assignment, Judges, Output};
+use floodwatch_judge::{Judges, Output};
 use floodwatch_model::attack::Recorded;
 use floodwatch_model::link::Alarm;
 use floodwatch_model::names::{RegionName, ServerName};
@@ -48,14 +48,6 @@ impl Process {
         };
         let (feed, saved, origin, views_due, poll_due) = Default::default();
         Self { node, feed, detection, saved, origin, views_due, poll_due }
-    }
-
-    /// Real senders never take a revision here, so its judges know their rosters as after an `apply`.
-    pub fn recall(&mut self, before: &Topology, me: &ServerName) {
-        let Detection::Real(judges) = &mut self.detection else { return };
-        for assignment in Assignment::all(before, me) {
-            judges.region(&assignment.region).into_iter().for_each(|judge| judge.recall(&assignment));
-        }
     }
 
     /// None with the real judges, which cannot be copied.
@@ -111,6 +103,13 @@ impl Process {
             }
             Detection::Scripted(judges) => judges.on_recorded(region, recorded),
         }
+    }
+
+    pub fn on_feed(&mut self, feed: Arc<Feed>) {
+        if let Detection::Real(judges) = &mut self.detection {
+            judges.regions().iter_mut().for_each(|judge| judge.set_cut_off(!feed.is_confirmed()));
+        }
+        self.feed = Some(feed);
     }
 
     pub fn set_alarm(&mut self, region: &RegionName, alarm: Alarm) {

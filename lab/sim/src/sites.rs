@@ -78,6 +78,14 @@ impl Sites {
         sent
     }
 
+    /// Real senders take the second revision from the first server that runs it. They have all its routers already.
+    pub fn revise(&mut self, plan: &Plan) {
+        let last = plan.topology.cells()[0].roster.last().expect("a roster").vantage;
+        if let (Self::Real(fleet), None) = (self, plan.revisions[1].seat(last)) {
+            fleet.retire(last);
+        }
+    }
+
     pub fn on_note(&mut self, note: &[u8]) {
         if let Self::Real(fleet) = self {
             fleet.on_note(note);

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use floodwatch_model::keys::Sender;
-use floodwatch_model::names::ServerName;
+use floodwatch_model::names::{ServerName, VantageId};
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::topology::Cell;
 
@@ -70,6 +70,10 @@ impl Crew {
 
     pub fn vantage_count(&self) -> usize {
         self.stations.iter().map(Station::vantage_count).sum()
+    }
+
+    pub fn retire(&mut self, last: VantageId) {
+        self.stations.iter_mut().for_each(|station| station.retire(last));
     }
 
     /// Plays the slots that end at `time`.

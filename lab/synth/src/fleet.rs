@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use floodwatch_model::keys::FleetSecret;
+use floodwatch_model::names::VantageId;
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::topology::Topology;
 use floodwatch_model::wire::Envelope;
@@ -81,6 +82,11 @@ impl Fleet {
             }
             self.next.0 += 1;
         }
+    }
+
+    /// The senders of the first cell take a revision that lacks its `last` vantage.
+    pub fn retire(&mut self, last: VantageId) {
+        self.crews[0].retire(last);
     }
 
     /// The first millisecond not yet played.

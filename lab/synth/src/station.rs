@@ -141,6 +141,9 @@ impl Station {
 
     /// Ends the slots that are due, and sends what the reporter then has.
     pub fn play(&mut self, scene: &Scene, slot: &mut Slot, send: &mut impl FnMut(Datagram<'_>)) {
+        if self.feeds.is_empty() {
+            return;
+        }
         let was_down = std::mem::replace(&mut self.is_down, scene.plot.script.down);
         match (was_down, self.is_down) {
             (false, true) => self.restart(self.clocks(scene.plot.time)),
@@ -159,6 +162,25 @@ impl Station {
         self.reporter.restore(now.mono, &saved).expect("it has just saved them");
         self.feeds.fill(Feed::default());
         self.held_back.clear();
+    }
+
+    /// Takes a revision in which the cell lacks its last vantage, as the daemon would.
+    pub fn retire(&mut self, last: VantageId) {
+        let before = std::mem::replace(&mut self.setup, Box::new(|| unreachable!("it is replaced next")));
+        self.setup = Box::new(move || {
+            let mut setup = before();
+            setup.routers.retain(|&router| router != last);
+            Setup { roster: setup.roster - 1, ..setup }
+        });
+        let left = self.reporter.routers().iter().filter(|&&router| router != last).count();
+        if left > 0 {
+            let mut old = std::mem::replace(&mut self.reporter, Reporter::new((self.setup)()));
+            self.reporter.succeed(&mut old);
+            (0..left).for_each(|place| self.reporter.take_router(place, &mut old, place));
+        }
+        self.feeds.truncate(left);
+        self.routers.iter_mut().for_each(|routers| routers.retain(|router| router.place < left));
+        self.held_back.values_mut().for_each(|slots| slots.retain(|slot| slot.router < left));
     }
 
     fn measure(&mut self, scene: &Scene, slot: &mut Slot) {

@@ -8,11 +8,12 @@ use super::Reporter;
 
 impl Reporter {
     /// Carries on from the same cell's reporter. `old` is left with its routers' links, and nothing else of use.
-    pub(crate) fn succeed(&mut self, old: &mut Self) {
+    pub fn succeed(&mut self, old: &mut Self) {
         mem::swap(&mut self.tracker, &mut old.tracker);
         self.tracker.revise(&mut old.tracker);
         // A judge would take a lower sequence number for a replay.
         (self.sequence, self.alarm, self.relearned) = (old.sequence, old.alarm, old.relearned);
+        self.quorum_heard = old.quorum_heard;
         (self.urgent_until, self.next_snapshot) = (old.urgent_until, old.next_snapshot);
     }
 
@@ -30,7 +31,7 @@ impl Reporter {
         self.tracker.save()
     }
 
-    pub(crate) fn take_router(&mut self, place: usize, old: &mut Self, old_place: usize) {
+    pub fn take_router(&mut self, place: usize, old: &mut Self, old_place: usize) {
         mem::swap(&mut self.vantages[place], &mut old.vantages[old_place]);
         self.vantages[place].link.set_roster(self.roster);
     }

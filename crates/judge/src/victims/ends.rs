@@ -168,12 +168,15 @@ impl Trace {
         let Hearing { now, groups, owner, began } = hearing;
         let seen = *self.seen.get_or_insert(now);
         let hold = self.alone.map_or(self.hold, |alone| self.hold.max((alone.seen + alone.hold).since(seen)));
-        // A sender that saw the flood by itself would see it still, so a new judge need not watch for itself.
+        // A new judge need not watch for itself if a sender would see the flood alone: it has before, or it has
+        // every member of its groups.
         let is_judged = |word: &Word| {
-            let mut cells = groups.of(owner, word.routers.first().copied().into_iter()).into_iter();
+            let own = groups.of(owner, word.routers.first().copied().into_iter());
+            let mut shares = own.iter().map(|members| (word.among(members).count(), members));
             self.watched.is_none()
-                && remembered(word, began, self.victim).next().is_some()
-                && cells.any(|members| word.among(&members).count() > members.liars)
+                && (shares.clone().all(|(count, members)| count == 0 || count == members.vantages.len())
+                    || remembered(word, began, self.victim).next().is_some()
+                        && shares.any(|(count, members)| count > members.liars))
         };
         // A word that shows something counts only while it is among those that are added up.
         let is_calm = |word: &&Word| {

@@ -3,7 +3,7 @@
 //! A collector that has more than f members of a group is trusted to apply the rule to them, as it is trusted
 //! to count their samples. Where a group is spread over senders, their tables are merged and weighed here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -106,7 +106,7 @@ impl Sighting {
     /// `earlier` are those that these replace.
     pub fn all(case: Case, words: &[&Word], groups: &[Members], earlier: &[Self]) -> Vec<Self> {
         let (mut all, mut taken) = (Vec::<Self>::new(), Vec::new());
-        while let Some(next) = Self::of(case, words, groups, &taken, earlier) {
+        while let Some(next) = Self::next(case, words, groups, &taken, earlier) {
             let Finding { victim, is_confirmed, .. } = next.finding;
             if is_confirmed {
                 all.retain(|part| !victim.contains(&part.finding.victim));
@@ -120,16 +120,29 @@ impl Sighting {
         all
     }
 
-    /// None unless some group shows a flood, confirmed or not. No group overrules another, and each has its own f.
-    fn of(
+    /// A sender's first part may be of another carpet than the others', or of a liar's. So if those confirm nothing,
+    /// each carpet is sought by itself.
+    fn next(
         case: Case,
         words: &[&Word],
         groups: &[Members],
         taken: &[IpNet],
         earlier: &[Self],
     ) -> Option<Self> {
+        let of = |around| Self::of(case, words, groups, Search { taken, around }, earlier);
+        let is_confirmed = |sighting: &Self| sighting.finding.is_confirmed;
+        let first = of(None);
+        if first.as_ref().is_some_and(is_confirmed) {
+            return first;
+        }
+        let mut each = carpets(case, words, taken).into_iter().filter_map(|carpet| of(Some(carpet)));
+        each.find(is_confirmed).or(first)
+    }
+
+    /// None unless some group shows a flood, confirmed or not. No group overrules another, and each has its own f.
+    fn of(case: Case, words: &[&Word], groups: &[Members], search: Search, earlier: &[Self]) -> Option<Self> {
         let is_guard = |vantage| groups.iter().any(|it| it.group != Group::Cell && it.has(vantage));
-        let by = |members| Self::by(members, case, words, taken, &is_guard);
+        let by = |members| Self::by(members, case, words, search, &is_guard);
         let mut each: Vec<_> = groups.iter().filter_map(by).collect();
         each.sort_by_key(|one| (!one.finding.is_confirmed, one.basis, std::cmp::Reverse(one.routers)));
         let victim = each.first()?.finding.victim;
@@ -190,11 +203,11 @@ impl Sighting {
         members: &Members,
         case: Case,
         words: &[&Word],
-        taken: &[IpNet],
+        search: Search,
         is_guard: &dyn Fn(VantageId) -> bool,
     ) -> Option<Self> {
-        let key = case.key;
-        let mut voices: Vec<_> = words.iter().filter_map(|word| Voice::of(word, members, taken)).collect();
+        let (key, taken) = (case.key, search.taken);
+        let mut voices: Vec<_> = words.iter().filter_map(|word| Voice::of(word, members, search)).collect();
         let at = voices.iter().map(|voice| voice.word.arrived).max()?;
         let (mut found, mut shares) = (None, Vec::new());
         for voice in &voices {
@@ -345,8 +358,35 @@ pub fn stamp<'a>(
 
 /// Whether more of the group's members show something than may lie.
 pub fn outnumber_liars(words: &[&Word], members: &Members) -> bool {
-    words.iter().filter_map(|word| Voice::of(word, members, &[])).map(|voice| voice.members).sum::<usize>()
+    words
+        .iter()
+        .filter_map(|word| Voice::of(word, members, Search::default()))
+        .map(|voice| voice.members)
+        .sum::<usize>()
         > members.liars
+}
+
+/// The carpets to seek one by one, if any sender tells of several: the open ones first, then those with most routers.
+fn carpets(case: Case, words: &[&Word], taken: &[IpNet]) -> Vec<IpNet> {
+    let (mut routers, mut has_several) = (BTreeMap::<IpNet, usize>::new(), false);
+    for word in words {
+        let named = word.claim.parts.iter().filter_map(|part| Some(part.finding.as_ref()?.victim));
+        let own: BTreeSet<_> = named.filter(|it| !taken.iter().any(|victim| victim.contains(it))).collect();
+        has_several |= own.len() > 1;
+        own.into_iter().for_each(|carpet| *routers.entry(carpet).or_default() += word.routers.len());
+    }
+    let mut carpets: Vec<_> = routers.keys().copied().filter(|_| has_several).collect();
+    carpets.sort_by_key(|it| std::cmp::Reverse((case.open.contains(it), routers[it])));
+    carpets.truncate(carpet::MOST);
+    carpets
+}
+
+/// Which of the senders' parts are added up.
+#[derive(Clone, Copy, Default)]
+struct Search<'a> {
+    /// The carpets that have been found.
+    taken: &'a [IpNet],
+    around: Option<IpNet>,
 }
 
 /// What one word says for one group.
@@ -358,11 +398,14 @@ struct Voice<'a> {
 }
 
 impl<'a> Voice<'a> {
-    /// Its first part that is about none of the carpets that are `taken`.
-    fn of(word: &'a Word, members: &Members, taken: &[IpNet]) -> Option<Self> {
-        let is_taken = |finding: &Finding| taken.iter().any(|victim| victim.contains(&finding.victim));
+    /// Its first part that the search allows.
+    fn of(word: &'a Word, members: &Members, Search { taken, around }: Search) -> Option<Self> {
+        let is_sought = |finding: &Finding| {
+            !taken.iter().any(|victim| victim.contains(&finding.victim))
+                && around.is_none_or(|carpet| carpet::overlap(carpet, finding.victim))
+        };
         let mut parts = word.claim.parts.iter().filter(|part| part.group == members.group);
-        let part = parts.find(|part| !part.finding.iter().any(is_taken))?;
+        let part = parts.find(|part| part.finding.iter().all(is_sought))?;
         // A sender speaks for one cell at a time.
         let count = match members.group {
             Group::Cell => word.routers.len() * usize::from(members.has(*word.routers.first()?)),

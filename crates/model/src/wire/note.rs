@@ -32,6 +32,8 @@ pub struct Note {
     pub hold_ms: u16,
     /// Whether the judge may know of a flood that the ledger lacks. What it leaves out may then be attacked too.
     pub is_behind: bool,
+    /// Whether its server has no quorum. Its victims and its maintenance may then be long out of date.
+    pub is_cut_off: bool,
     pub maintenance: Maintenance,
     /// In a flood of the usual mix: the normals that the sender's links last had, in turn.
     pub levels: Vec<(VantageId, Level)>,

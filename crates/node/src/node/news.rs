@@ -225,6 +225,7 @@ impl Node {
         let kept = self.regions.iter().flat_map(|(name, region)| to_pending(name, region.kept(time)));
         let mut items: Vec<_> = kept.take(GREETED_WITH).collect();
         for (name, region) in &self.regions {
+            items.extend(region.kept_holds().take(GREETED_WITH).map(|hold| Item::Hold(name.clone(), hold)));
             items.extend(to_peaks(name, &region.peaks(self.state.region(name))));
         }
         if !items.is_empty() {

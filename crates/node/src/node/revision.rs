@@ -4,15 +4,16 @@ use std::cmp::Ordering;
 use std::time::Duration;
 
 use floodwatch_model::groups::{Guard, Limits};
-use floodwatch_model::names::{RegionName, ServerName};
+use floodwatch_model::names::ServerName;
 use floodwatch_model::time::{Mono, Now, UnixMs};
-use floodwatch_model::topology::{Cell, Collector, Topology};
+use floodwatch_model::topology::Topology;
 use floodwatch_record::Revision;
 use ipnet::IpNet;
 
 use super::Node;
 use crate::action::Action;
 use crate::region::Region;
+use crate::trust::Trust;
 
 /// Servers have this long from a revision's date to take it, so that a routine change costs no readiness.
 pub const REVISION_GRACE: Duration = Duration::from_secs(2);
@@ -87,13 +88,14 @@ impl Node {
         self.superseded.take_if(|_| self.state.revision().is_none_or(|it| it.number <= next.revision()));
         let Some(since) = since.filter(|_| self.lacked_revision(now).is_some()) else { return };
         self.outbox.forget_floods();
+        let trust = Trust { before: &self.topology, next };
         let is_unapplied = next.revision() < self.topology.revision();
         for (name, region) in &mut self.regions {
-            let is_distrusted = trusts_less(next, &self.topology, name);
+            let is_distrusted = trust.is_less_in(name);
             let is_listed_otherwise = |victim| listings(next, victim).ne(listings(&self.topology, victim));
             region.retain(now, |episode| {
-                let is_doubtful =
-                    is_distrusted || is_unapplied && episode.begin.victim.is_some_and(is_listed_otherwise);
+                let is_doubtful = is_distrusted && !trust.still_shows(episode)
+                    || is_unapplied && episode.begin.victim.is_some_and(is_listed_otherwise);
                 episode.begin.began < since || !is_doubtful
             });
         }
@@ -121,30 +123,4 @@ fn listings(topology: &Topology, victim: IpNet) -> impl Iterator<Item = (IpNet, 
     let place = |net| list.prefixes.binary_search_by_key(&net, |prefix| prefix.net).ok();
     let around = std::iter::successors(Some(victim), IpNet::supernet).filter_map(place);
     around.map(|place| &list.prefixes[place]).map(|it| (it.net, it.limits, list.guards_of(it).collect()))
-}
-
-/// Whether `next` tolerates more liars in the region, or lacks a key that could speak for it.
-fn trusts_less(next: &Topology, before: &Topology, region: &RegionName) -> bool {
-    let keeps = |now: &[u16], then: &[u16]| then.iter().all(|key| now.contains(key));
-    let is_trusted = |cell: &Cell| {
-        let liars = before.tolerance().liars(cell.roster.len());
-        cell.roster.iter().all(|then| {
-            next.seat(then.vantage).is_some_and(|(cell, now)| {
-                keeps(&now.keys, &then.keys) && next.tolerance().liars(cell.roster.len()) <= liars
-            })
-        })
-    };
-    let is_here = |it: &&Collector| {
-        it.vantages.iter().filter_map(|&vantage| before.seat(vantage)).any(|(cell, _)| cell.region == *region)
-    };
-    let stays = |then: &Collector| {
-        next.collectors().iter().any(|now| now.id == then.id && keeps(&now.keys, &then.keys))
-    };
-    let is_guard_alike = |guard: &Guard| {
-        next.tolerance().liars(guard.vantages.len()) <= before.tolerance().liars(guard.vantages.len())
-    };
-    let list = before.prefixes();
-    !(before.cells_of(region).all(is_trusted)
-        && before.collectors().iter().filter(is_here).all(stays)
-        && list.prefixes.iter().flat_map(|prefix| list.guards_of(prefix)).all(is_guard_alike))
 }

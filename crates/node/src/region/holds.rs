@@ -43,6 +43,10 @@ impl<K: Ord + Copy> Holds<K> {
         holds.iter().any(|(hold, _)| !vouches().any(|vouch| vouch.lifts(hold)))
     }
 
+    pub(super) fn all(&self) -> impl Iterator<Item = Hold> {
+        self.0.values().flat_map(|words| &words.holds).map(|&(hold, _)| hold)
+    }
+
     pub(super) fn expire(&mut self, now: Mono) {
         self.0.retain(|_, Words { holds, vouches }| {
             holds.retain(|(_, at)| now.since(*at) < LEASE);

@@ -400,6 +400,11 @@ impl Region {
         self.owed().chain(self.doubtful(time))
     }
 
+    /// What judges have lately said to hold the kept floods.
+    pub(crate) fn kept_holds(&self) -> impl Iterator<Item = Hold> {
+        self.pending.holds()
+    }
+
     /// All that the ledger does not hold.
     pub(crate) fn peaks(&self, state: &RegionState) -> Vec<Peak> {
         self.peaks.all(state, &self.watch)

@@ -129,6 +129,10 @@ impl Pending {
         }
     }
 
+    pub(super) fn holds(&self) -> impl Iterator<Item = Hold> {
+        self.holds.all()
+    }
+
     pub(super) fn early(&self) -> impl Iterator<Item = &Episode> {
         self.early.iter()
     }

@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
+use floodwatch_model::attack::{Basis, Entrance, Flood};
 use floodwatch_model::groups::{Listing, PrefixList};
+use floodwatch_model::names::VantageId;
 use floodwatch_model::status::Status;
-use floodwatch_model::topology::{Parts, Topology};
+use floodwatch_model::topology::{Seat, Topology};
 use floodwatch_record::Revision;
 
-use crate::cluster::{A, Cluster, NET, ms, revised, story};
-use crate::judge::{CELLS, east};
+use crate::cluster::{A, Cluster, NET, ms, revised_with, story};
+use crate::judge::{CELLS, east, flood, net};
 
 fn log(cluster: &mut Cluster, number: u64) {
     let members = cluster.topology.members().cloned().collect();
@@ -142,20 +144,11 @@ fn what_a_server_finds_after_a_revision_that_it_missed_counts_only_if_that_withd
 
 /// Revision 2, with that key for the first router, and a list of that prefix alone.
 fn second(key: u16, listed: Option<&str>) -> Arc<Topology> {
-    let plain = revised(2, 3, &CELLS);
-    let mut cells = plain.cells().to_vec();
-    cells[0].roster[0].keys = vec![key];
     let listing = listed.map(|net| Listing { net: net.parse().unwrap(), ..Listing::default() });
-    let parts = Parts {
-        cluster: plain.cluster().clone(),
-        revision: 2,
-        tolerance: plain.tolerance(),
-        servers: plain.servers().to_vec(),
-        cells,
-        collectors: Vec::new(),
-        prefixes: PrefixList::new(listing.into_iter().collect()).unwrap().into(),
-    };
-    Arc::new(parts.try_into().unwrap())
+    revised_with(2, |parts| {
+        parts.cells[0].roster[0].keys = vec![key];
+        parts.prefixes = PrefixList::new(listing.into_iter().collect()).unwrap().into();
+    })
 }
 
 #[test]
@@ -197,4 +190,36 @@ fn known_bug_a_real_flood_that_only_a_server_with_a_withdrawn_key_saw_is_lost() 
     take(&mut cluster, 0);
     cluster.run(20_000);
     assert!(!cluster.story().is_empty(), "the real flood is recorded");
+}
+
+#[test]
+fn a_flood_that_was_found_by_an_old_revision_counts_if_routers_that_are_still_trusted_show_it() {
+    let roster = |routers: std::ops::Range<u32>| routers.map(VantageId).map(Seat::new).collect::<Vec<_>>();
+    // Of eight routers two may lie. Router 10 is taken off the roster, and router 18 added.
+    for (entrances, expected) in [(10..16, true), (10..13, false)] {
+        let [first, next] = [(1, 10..18), (2, 11..19)]
+            .map(|(number, routers)| revised_with(number, |parts| parts.cells[0].roster = roster(routers)));
+        let mut cluster = Cluster::on(first, &Default::default()).calmed();
+        let take = |cluster: &mut Cluster, host: usize| {
+            let now = cluster.now(host);
+            cluster.hosts[host].node.set_topology(now, next.clone());
+        };
+        log(&mut cluster, 1);
+        cluster.cut_off(&[0]);
+        log(&mut cluster, 2);
+        (1..4).for_each(|host| take(&mut cluster, host));
+        cluster.run(5000);
+        let entrances =
+            entrances.map(|it| Entrance { vantage: VantageId(it), pps: 50_000, bps: 1 }).collect();
+        let seen = Flood { basis: Basis::Cell, entrances, ..flood(net(A), 100_000, cluster.time()) };
+        cluster.hosts[0].judge.floods.insert(net(A), seen);
+        cluster.run(1000);
+        cluster.stop(0, A);
+        cluster.run(3000);
+        cluster.cut_off(&[]);
+        cluster.run(1500);
+        take(&mut cluster, 0);
+        cluster.run(3000);
+        assert_eq!(!cluster.story().is_empty(), expected);
+    }
 }

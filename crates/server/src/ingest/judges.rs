@@ -22,6 +22,8 @@ pub enum Order {
     Relearn(CellName, Relearn),
     Recorded(RegionName, Recorded),
     Alarm(RegionName, Alarm),
+    /// Whether the server has no quorum.
+    CutOff(bool),
     /// The vantages that are out of service from now on.
     Maintenance(Arc<BTreeSet<VantageId>>),
 }
@@ -121,6 +123,7 @@ impl Judges {
                 self.all().for_each(|judge| judge.lock().set_maintenance(&out));
                 self.out = out;
             }
+            Order::CutOff(is_cut_off) => self.all().for_each(|judge| judge.lock().set_cut_off(is_cut_off)),
             Order::Alarm(region, alarm) => {
                 self.judges_of(&region).for_each(|mut judge| judge.set_alarm(alarm));
                 self.told.entry(region).or_default().alarm = Some(alarm);

@@ -80,6 +80,11 @@ impl Ingest {
         self.0.orders.lock().push(Order::Alarm(region.clone(), alarm));
     }
 
+    /// Call it with each feed, since a new revision's judges do not know it.
+    pub fn set_cut_off(&self, is_cut_off: bool) {
+        self.0.orders.lock().push(Order::CutOff(is_cut_off));
+    }
+
     pub fn set_maintenance(&self, out: BTreeSet<VantageId>) {
         self.0.orders.lock().push(Order::Maintenance(out.into()));
     }

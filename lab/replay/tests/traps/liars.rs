@@ -278,3 +278,14 @@ pub fn draw_claim(rng: &mut SmallRng, liar: u32) -> Claim {
         parts: rng.random_ratio(7, 8).then_some(part).into_iter().collect(),
     }
 }
+
+#[test]
+fn a_decoy_carpet_hides_no_other_in_its_block() {
+    for (setup, decoy) in
+        layouts().into_iter().flat_map(|it| [(it.clone(), "10.1.5.0/26"), (it, "10.1.5.192/26")])
+    {
+        let real = "10.1.5.128/26";
+        let streams = [stream(NTP, real, 1e6, 2..4, WARM..45.0), stream(NTP, decoy, 1e6, 2..3, 33.0..43.0)];
+        Network::new(setup, streams).run(55.0).assert_one(real, WARM..31.0, 47.0..52.0);
+    }
+}

@@ -42,14 +42,11 @@ impl Cluster {
             nonce: self.rng.random(),
         };
         let mut node = Node::new(machine.config.clone(), machine.name.clone(), start, machine.now(self.now));
-        // Only a newcomer is given a file before it is applied.
-        node.run_ahead();
         node.checkpoint_every(self.plan.slots_per_checkpoint);
         if let Some(Sabotage::Planted(bug)) = self.sabotage {
             node.plant(bug);
         }
-        let process = machine.process.insert(Process::new(node, &machine.name, self.plan.script.is_some()));
-        process.recall(&self.plan.revisions[0], &machine.name);
+        machine.process = Some(Process::new(node, &machine.name, self.plan.script.is_some()));
         machine.deluded = None;
         self.resume(server);
     }
@@ -143,6 +140,9 @@ impl Cluster {
             self.on_wake(server, lost);
         }
         self.start(server);
+        if harm == Harm::Upgrade && self.faults.iter().filter(|it| it.harm == harm).count() == 1 {
+            self.sites.revise(&self.plan);
+        }
         for input in mem::take(&mut self.machines[server].backlog) {
             self.deliver(server, input);
         }

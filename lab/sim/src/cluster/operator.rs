@@ -103,12 +103,12 @@ impl Cluster {
     pub(super) fn on_revised(&mut self, server: usize, now: Now, place: usize) {
         let (machine, topology) = (&mut self.machines[server], &self.plan.revisions[place]);
         let is_listed = topology.servers().iter().any(|it| it.name == machine.name);
-        if let Some(process) = machine.process.as_mut()
-            && is_listed
-            && topology.revision() >= machine.config.revision()
-        {
+        let Some(process) = machine.process.as_mut() else { return };
+        if is_listed && topology.revision() >= machine.config.revision() {
             machine.config = topology.clone();
             process.reconfigure(now, topology.clone(), &machine.name);
+        } else if !is_listed && topology.revision() < machine.config.revision() {
+            process.node.run_ahead();
         }
     }
 

@@ -219,7 +219,7 @@ impl Cluster {
         debug!("{} says {}", self.stamp(server), feed.statuses().json());
         let machine = &mut self.machines[server];
         machine.has_token &= !feed.is_confirmed();
-        machine.process.as_mut().expect("it has just acted").feed = Some(feed.clone());
+        machine.process.as_mut().expect("it has just acted").on_feed(feed.clone());
         self.show(server, &feed, self.lag(server));
     }
 

@@ -206,7 +206,7 @@ impl Plan {
         fault::add_to_truth(faults, self.fewest_members(), &mut truth);
         match &self.script {
             Some(script) => script.add_to_truth(&self.topology, &mut truth),
-            None => traffic::add_to_truth(&self.world, self.longer_calm(faults), &mut truth),
+            None => traffic::add_to_truth(&self.world, self.weather, self.longer_calm(faults), &mut truth),
         }
         match self.weather {
             Weather::Change(change) => change.add_to_truth(self, &mut truth),

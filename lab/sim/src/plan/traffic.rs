@@ -53,7 +53,7 @@ pub(super) fn draw(shape: Shape, weather: Weather, rng: &mut impl Rng) -> (Strin
 /// Short UDP packets of one length could be voice, so the real detector names their victim only above its ceiling.
 /// It tests that over a window, without the liars and the loudest. So few samples fall in one that chance can hide
 /// 1.7 times the ceiling.
-pub(super) fn add_to_truth(world: &World, longer_calm: Duration, truth: &mut Truth) {
+pub(super) fn add_to_truth(world: &World, weather: Weather, longer_calm: Duration, truth: &mut Truth) {
     world.floods().zip(&mut truth.floods).for_each(|(flood, owed)| owed.targets = flood.victims);
     let lingering = |it: Victim| Victim { linger: it.linger + longer_calm, is_plain: false, ..it };
     truth.victims.extend(truth.all_victims().into_iter().map(lingering).filter(|_| !longer_calm.is_zero()));
@@ -66,6 +66,8 @@ pub(super) fn add_to_truth(world: &World, longer_calm: Duration, truth: &mut Tru
         let cell =
             world.cells().iter().position(|cell| cell.name == flood.cells[0]).expect("a cell of this world");
         let mut rates: Vec<_> = world.normal_rates(cell).collect();
+        // No sender speaks for a router that has left the roster.
+        rates.truncate(rates.len() - usize::from(weather == Weather::Change(Change::RemoveVantage)));
         rates.sort_by(f64::total_cmp);
         let quiet: f64 = rates[..rates.len() - 2 * (rates.len() / 4)].iter().sum();
         let ceiling = f64::from(tiers::ceiling(victim, &Limits::default()).pps);

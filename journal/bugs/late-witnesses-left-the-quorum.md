@@ -1,0 +1,15 @@
+# Flooded routers whose exports came in lumps left the quorum, and the region read clear
+
+**Found by** an independent test of the core, run by a model.
+
+**How it showed** Eight of twelve routers carried a flood on whole links. Their sFlow was then delivered every 5 s, and 41% of reads were clear.
+
+**Cause** Between lumps they abstained as sparse. Judges do without the calm of such routers, so the other four were a quorum.
+
+**Fix** A router whose last samples made it a witness abstains as having no samples, which counts against the quorum. Its next calm samples end that.
+
+**What did not work** Having the judge remember its witnesses was rejected on paper: a router that is sparse once the flood is over never votes calm, and would hold the attack.
+
+**Cost** Such a router is shown with no samples, and not as sparse.
+
+**Test** `a_witness_whose_samples_are_held_up_does_not_leave_the_quorum`.
