@@ -1,6 +1,6 @@
 # The ledger's limits, and why they stay
 
-Each was looked at again for a fix that risks no verdict. The tests are in `lab/modelcheck/tests/limits.rs`. [Restored machines](restored-machines.md) has the argument for snapshots that show no sign.
+Each was looked at again for a fix that risks no verdict. The tests are in `lab/modelcheck/tests/limits.rs`, and for retired members in `tests/runbooks/members.rs`. [Restored machines](restored-machines.md) has the argument for snapshots that show no sign.
 
 | limit | why |
 |---|---|
@@ -17,3 +17,4 @@ A server now starts [on a full disk](bugs/start-on-a-full-disk.md), [while DNS i
 - A first start needs DNS and space. It has no earlier answer to go by, and a ledger that is on no disk would promise nothing.
 - `backup` waits 30 s for a frozen server before it asks the next. It cannot tell that from a slow disk or link, and each change of server starts the copy again.
 - A folder that was empty at the upgrade holds a `ledger.redb` that 0.3.0 refuses, so going back needs it emptied. That file is all that keeps 0.3.0 from starting a second ledger there, and 0.3.0 looks nowhere else, so it cannot lie in `log`.
+  I tried a symbolic link from that name to `log`. 0.3.0 then refused the folder while `log` was there, and started once it was gone. But it kept its ledger under the name `log`, where the next upgrade failed, and where the steps for going back would have deleted it.

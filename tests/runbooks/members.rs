@@ -75,6 +75,18 @@ fn members_that_never_heard_of_their_removal_are_refused_by_one_that_lost_its_di
 }
 
 #[test]
+#[should_panic(expected = "retired members serve nothing")]
+fn known_bug_retired_members_serve_an_old_history_beside_one_that_is_rebuilt_from_old_files() {
+    let (mut site, _) = with_ghosts();
+    site.kill(&[3, 4]);
+    site.wipe(&[2]);
+    _ = fs::remove_file(site.path("server-s2.applied"));
+    site.start(&TRIO);
+    wait_for("s0 to stop or serve", || site.log(0).contains("erase") || site.get(0, "/readyz").is_some());
+    assert!(site.log(0).contains("erase"), "retired members serve nothing");
+}
+
+#[test]
 fn members_that_were_replaced_stop_for_good_once_they_hear_of_it() {
     let (mut site, past) = with_ghosts();
     site.start(&[0, 1]);

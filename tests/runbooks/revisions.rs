@@ -326,6 +326,20 @@ fn known_bug_a_collector_keeps_a_file_that_differs_from_the_revision_of_its_numb
 }
 
 #[test]
+#[should_panic(expected = "they find the new servers")]
+fn known_bug_collectors_that_know_no_server_of_a_recovery_need_their_new_files() {
+    let mut network = Network::start("http");
+    network.site.wipe(&[1, 2]);
+    network.site.kill(&[0]);
+    network.site.revise(|file| file.servers = TRIO.map(|k| server(k, "http")).into());
+    network.site.ledger(0, "recover --accept-risk", 0);
+    network.site.start(&TRIO);
+    wait_for("the new ledger", || network.site.get(0, "/readyz").is_some());
+    std::thread::sleep(crate::network::SETTLE);
+    assert!(network.collector_log(0).contains("revision 3 is in force"), "they find the new servers");
+}
+
+#[test]
 fn collectors_that_restart_on_the_new_addresses_of_all_servers_are_heard_before_apply() {
     let mut network = Network::start("http");
     wait_until_parts_are_kept(&network);

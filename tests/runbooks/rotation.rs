@@ -14,7 +14,7 @@ use rcgen::{
 
 use crate::network::{Network, SETTLE};
 use crate::site::{Site, TRIO, server};
-use crate::support::{private_address, wait_for};
+use crate::support::{floodwatch, private_address, wait_for};
 
 #[test]
 fn the_fleet_secret_and_the_authority_rotate_with_no_restart() {
@@ -218,14 +218,57 @@ fn a_running_cluster_moves_to_a_companys_authority_and_renews_its_certificates()
     site.alarm_after(&past);
 }
 
-#[test]
-fn under_a_companys_authority_a_dead_member_is_replaced_on_another_host() {
+/// Three running members, with certificates for their one host.
+fn under_a_company() -> (Site, Company, String) {
     let mut site = Site::write("https");
     let (company, host) = (Company::new(&site), private_address().ip().to_string());
     site.run("init . --update --ca company.pem", 0);
     site.trust_admin_file();
     TRIO.iter().for_each(|&k| company.issue(&site, k, &[&host], 365));
     site.start(&TRIO);
+    site.wait_until_reading(Status::Clear);
+    (site, company, host)
+}
+
+/// s3 and s4 have taken the places of s0 and s1 while s2 was down. With the `cluster.toml` from before.
+fn with_one_left_behind() -> (Site, Vec<u8>) {
+    let (mut site, company, host) = under_a_company();
+    let first = fs::read(site.path("cluster.toml")).unwrap();
+    site.kill(&[2]);
+    site.revise(|file| file.servers.extend([3, 4].map(|k| server(k, "https"))));
+    [3, 4].into_iter().for_each(|k| company.issue(&site, k, &[&host], 365));
+    site.start(&[3, 4]);
+    site.apply(0);
+    for _ in 0..2 {
+        site.revise(|file| drop(file.servers.remove(0)));
+        let mut apply = floodwatch(site.path("."), "apply . --config admin.toml");
+        wait_for("the handover", || apply.status().unwrap().success());
+    }
+    site.kill(&[0, 1]);
+    (site, first)
+}
+
+#[test]
+fn under_a_companys_authority_a_member_whose_peers_were_all_replaced_rejoins_by_the_current_file() {
+    let (mut site, _) = with_one_left_behind();
+    site.start(&[2]);
+    wait_for("s2 to be ready", || site.get(2, "/readyz").is_some());
+}
+
+#[test]
+#[should_panic(expected = "it needs no file")]
+fn known_bug_under_a_companys_authority_a_member_whose_peers_were_all_replaced_needs_the_current_file() {
+    let (mut site, first) = with_one_left_behind();
+    fs::write(site.path("cluster.toml"), first).unwrap();
+    site.start(&[2]);
+    let is_ready = || site.get(2, "/readyz").is_some();
+    wait_for("its answer to them", || is_ready() || site.log(2).contains("certificate is not that of"));
+    assert!(is_ready(), "it needs no file");
+}
+
+#[test]
+fn under_a_companys_authority_a_dead_member_is_replaced_on_another_host() {
+    let (mut site, company, host) = under_a_company();
     let past = site.alarm_after(&[]);
 
     site.wipe(&[2]);

@@ -168,3 +168,21 @@ fn a_search_goes_past_a_slot_that_was_lost_after_it_was_indexed_and_says_so() {
     let pages = [4, 100].map(search).map(|found| (found.attacks.len(), found.is_incomplete));
     assert_eq!(pages, [(4, false), (56, true)]);
 }
+
+#[test]
+#[should_panic(expected = "left: Damaged")]
+fn known_bug_a_lost_slot_that_no_checkpoint_covers_stops_a_start_until_a_recovery() {
+    let dir = tempdir().unwrap();
+    stop(Server::with(dir.path(), 4));
+    lose(dir.path(), 3);
+    Server::with(dir.path(), 0);
+}
+
+#[test]
+#[should_panic(expected = "its number is not free")]
+fn known_bug_a_recovery_frees_the_number_of_a_regions_last_verdict_if_that_is_lost() {
+    let dir = tempdir().unwrap();
+    stop(Server::with(dir.path(), 4));
+    lose(dir.path(), 5);
+    assert_eq!(recover(dir.path()).seq(), 4, "its number is not free");
+}
