@@ -6,10 +6,10 @@
 
 **Cause.** Such a port's samples fit either way. It had been argued that nothing else tells, but nearly every agent also sends each port's counts of packets in and out.
 
-**Fix.** `sflow/sides.rs` holds a port's samples against both counts, over at least 15 s and 400 samples. Samples that match their sum were taken both ways. Between two LAGs, the direction whose samples match the count of packets in is the way in. A sample that is known to leave only by that is left out only if another port is known to take it on the way in.
+**Fix.** `sflow/sides.rs` holds a port's samples against both counts, over at least 15 s and 400 samples, and believes what two such windows in a row show. Samples that match their sum were taken both ways. Between two LAGs, the direction whose samples match the count of packets in is the way in. A sample that is known to leave only by that is left out only if another port is known to take it on the way in.
 
-**What did not work.** Both on paper. A LAG hashes each flow to one member, so a flow that shows at two ports could link them. But some LAGs spray by packet or by load, and their traffic would be halved. And a member whose counters do not tell must not pass for the way in, or a router that samples only what leaves would lose the other members' samples.
+**What did not work.** One window was believed at first. An independent test, run by a model, began a flood a second before a poll: the samples had it and the counters did not, so a member seemed to sample on the way out, and the attack ended. The rest is on paper. A LAG hashes each flow to one member, so a flow that shows at two ports could link them. But some LAGs spray by packet or by load, and their traffic would be halved. And a member whose counters do not tell must not pass for the way in, or a router that samples only what leaves would lose the other members' samples.
 
-**Cost.** It takes two polls, so such traffic counts twice for up to a minute after a collector's or the router's start. With no counters, or between two LAGs that carry as much each way to within a quarter, two members of one LAG send the same bytes as one on each side. Those still count twice.
+**Cost.** It takes three polls, so such traffic counts twice for up to a minute and a half after a collector's or the router's start. With no counters, or between two LAGs that carry as much each way to within a quarter, two members of one LAG send the same bytes as one on each side. Those still count twice.
 
-**Test.** The last two tests of `crates/flow/tests/all/weights.rs`, and `crates/flow/tests/all/known_bugs.rs` for what is left.
+**Test.** The last three tests of `crates/flow/tests/all/weights.rs`, and `crates/flow/tests/all/known_bugs.rs` for what is left.

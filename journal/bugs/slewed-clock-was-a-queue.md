@@ -6,9 +6,9 @@
 
 **Cause.** The time of the export was held only against the collector's monotonic clock. By that, a clock that loses time is a queue that fills. Up to 1.1 s were forgiven, for leap seconds, and no more.
 
-**Fix.** It is held against the collector's wall clock too. An exporter that now agrees with that to 250 ms is not late, unless it lost over 1.1 s faster than a slew can. Any other lag of over 250 ms stands, as an uptime's does.
+**Fix.** It is held against the collector's wall clock too. An exporter that now agrees with that to 250 ms is not late, unless it lost over 1.1 s faster than a slew can. Nor is one that lost up to 1.1 s in a single second which held that many more datagrams than both its neighbours: a queue only spaces them out. Any other lag of over 250 ms stands, as an uptime's does.
 
-**What did not work.** Both on paper. Forgiving whatever builds up as slowly as a slew would hide a queue that fills slowly, even behind a right clock. Taking every clock that is behind ours for a queue would leave routers with wrong clocks unknown for ever.
+**What did not work.** The wall clock alone was not enough. An independent test, run by a model, gave a leap second to clocks that were wrong, and they stayed late. The test of leap seconds had been changed to step the collector too, and has both cases now. The rest is on paper. Forgiving whatever builds up as slowly as a slew would hide a queue that fills slowly, even behind a right clock. Taking every clock that is behind ours for a queue would leave routers with wrong clocks unknown for ever.
 
 **Cost.** The router is late while its clock is being slewed, from when it has lost 1 s. Two cases send the same bytes at the same times as another, so no rule can get both right:
 

@@ -6,10 +6,10 @@
 
 **Cause.** A fixed list said which fields tell flows apart. But no record says which of its fields are keys: one cache keys on the TTL, and another gives the latest packet's.
 
-**Fix.** `long_flows.rs` keeps up to eight flows under one key, and goes by when their records come. Records that differ in a detail and leave the cache together are of two flows. A later total goes on from the closest one below it, whatever its details. If two flows of a size are mixed up, their sum is still right. A delta goes on from the record with its own details, if there is one.
+**Fix.** `long_flows.rs` keeps up to eight flows under one key, and goes by when their records come. Records that differ in a detail and leave the cache together are of two flows. A later total goes on from the closest one below it, whatever its details. If two flows of a size are mixed up, their sum is still right. One that follows at once, with under twice the total, is that flow's last record; if the flow then goes on, the two are told apart from there. A delta goes on from the record with its own details, if there is one.
 
-**What did not work.** All on paper. Taking the TTL off the list brings the spike back for caches that do key on it. Matching totals by their details first lets a chance match of TTLs subtract a small flow from a large one. Keeping a flow for each value, as deltas do, counts totals once for each.
+**What did not work.** At first every record beside another was a second flow. An independent test, run by a model, showed that a last record with a vendor's counter then counted its whole total again. The rest is on paper. Taking the TTL off the list brings the spike back for caches that do key on it. Matching totals by their details first lets a chance match of TTLs subtract a small flow from a large one. Keeping a flow for each value, as deltas do, counts totals once for each.
 
-**Cost.** Vendors' fields are hashed too. Totals with no start still take the ToS, tags and labels for keys, since such flows leave at any time. A last record that comes within 1.5 s of the one before, with other details, counts as a second flow for one timeout.
+**Cost.** Vendors' fields are hashed too. Totals with no start still take the ToS, tags and labels for keys, since such flows leave at any time. Two flows of a size that leave together count as one for their first timeout.
 
-**Test.** In `crates/flow/tests/all/long_flows.rs`: `running_totals_count_once_whatever_changes_within_their_flow`, the two after it, and `flows_that_differ_in_any_likely_key_are_told_apart_however_they_come`.
+**Test.** In `crates/flow/tests/all/long_flows.rs`: `running_totals_count_once_whatever_changes_within_their_flow`, the three after it, and `flows_that_differ_in_any_likely_key_are_told_apart_however_they_come`.

@@ -54,6 +54,8 @@ struct Followed {
     /// A digest of its latest record's.
     details: u64,
     sweep: Sweep,
+    /// Whether a record beside one of its own has been taken for its last. If it goes on, that was another flow's.
+    has_ended: bool,
 }
 
 /// The records with one key that left a cache together.
@@ -118,8 +120,15 @@ impl LongFlows {
                 alike.iter().rposition(is_free).filter(|_| !is_loose || beside.is_none())
             }),
         });
+        // A flow's last record can follow the one before at once.
+        let is_last = place.is_none() && flow.counting == Counting::Total;
+        let is_ending = |it: &Followed| !it.has_ended && closeness(it.counted, counted) >= Some(0.5);
+        let place = place.or_else(|| {
+            alike.iter().rposition(|it| is_last && it.is_beside(now_ms, details) && is_ending(it))
+        });
         let before = place.map(|place| alike[place]);
-        let mut sweep = before.filter(is_repeat).map(|it| it.sweep);
+        let is_soon = |it: &Followed| is_last && now_ms < it.sweep.came_ms + i64::from(LEAST_TIMEOUT_MS);
+        let mut sweep = before.filter(|it| is_repeat(it) || is_soon(it)).map(|it| it.sweep);
         let span_ms = match (before, beside) {
             (Some(Followed { counted: before, .. }), _) => {
                 let interval_ms = (ended_ms - sweep.map_or(before.ended_ms, |it| it.from_ms)).max(0) as u32;
@@ -155,7 +164,12 @@ impl LongFlows {
         if let Some(spent) = spent.or((alike.len() == MOST_ALIKE).then_some(0)) {
             alike.remove(spent);
         }
-        alike.push(Followed { counted, details, sweep });
+        alike.push(Followed {
+            counted,
+            details,
+            sweep,
+            has_ended: before.is_some_and(|it| is_last || it.has_ended),
+        });
         self.flows.insert(key, alike);
     }
 
@@ -227,13 +241,17 @@ fn total_before(
     own: Counted,
     has_start: bool,
 ) -> Option<usize> {
-    let share = |part: u64, whole: u64| if part == whole { 1.0 } else { part as f64 / whole as f64 };
     let fit = |(place, it): (usize, &Followed)| {
-        let (packets, bytes) = (share(it.counted.packets, own.packets), share(it.counted.bytes, own.bytes));
-        let (is_below, is_same) = (packets.max(bytes) <= 1.0, it.details == details);
-        let closeness = if is_below { packets.min(bytes).to_bits() } else { 0 };
-        (!it.is_beside(now_ms, details) && (is_below || is_same || has_start))
-            .then_some((is_below, closeness, is_same, place))
+        let (closeness, is_same) = (closeness(it.counted, own).map(f64::to_bits), it.details == details);
+        (!it.is_beside(now_ms, details) && (closeness.is_some() || is_same || has_start))
+            .then_some((closeness, is_same, place))
     };
     alike.iter().enumerate().filter_map(fit).max().map(|(.., place)| place)
+}
+
+/// The part of `own` that is `before`, unless that is larger.
+fn closeness(before: Counted, own: Counted) -> Option<f64> {
+    let share = |part: u64, whole: u64| if part == whole { 1.0 } else { part as f64 / whole as f64 };
+    let (packets, bytes) = (share(before.packets, own.packets), share(before.bytes, own.bytes));
+    (packets.max(bytes) <= 1.0).then_some(packets.min(bytes))
 }

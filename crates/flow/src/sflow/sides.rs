@@ -15,6 +15,8 @@ pub struct Sides {
     since: Option<(Micros, [u32; 3])>,
     /// Its samples since: those that came by the first of its two interfaces, and the others.
     samples: [u32; 2],
+    /// What the window before showed of the next two.
+    shown: (Option<usize>, bool),
     /// Which of the two is its own.
     pub home: Option<usize>,
     /// Whether it takes each packet that turns round twice.
@@ -28,7 +30,7 @@ impl Sides {
         *samples = samples.saturating_add(count);
     }
 
-    /// A home stands until a window shows the other.
+    /// It takes two windows in a row to believe anything, since a flood's first second is in the samples alone.
     pub fn on_poll(&mut self, now: Micros, counts: [u32; 3]) {
         if let Some((at, before)) = self.since {
             let all = self.samples[0].saturating_add(self.samples[1]);
@@ -42,12 +44,13 @@ impl Sides {
                 let share = self.samples[way] as f32 / all as f32;
                 share < 0.25 || matches(share * sampled, counted)
             };
-            match [0, 1].map(|home| fits(home, came) && fits(1 - home, left)) {
-                [first, second] if first != second => self.home = Some(usize::from(second)),
-                _ => {}
-            }
+            let [first, second] = [0, 1].map(|home| fits(home, came) && fits(1 - home, left));
+            let home = (first != second).then_some(usize::from(second));
             // An agent may also give its one port as both interfaces of packets that only come or only leave.
-            self.are_both_sampled = matches(came, left) && matches(sampled, came + left);
+            let are_both = matches(came, left) && matches(sampled, came + left);
+            let before = std::mem::replace(&mut self.shown, (home, are_both));
+            self.home = home.filter(|_| home == before.0).or(self.home);
+            self.are_both_sampled = if are_both == before.1 { are_both } else { self.are_both_sampled };
         }
         (self.since, self.samples) = (Some((now, counts)), [0; 2]);
     }

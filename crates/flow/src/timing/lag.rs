@@ -2,7 +2,8 @@
 //!
 //! A standing queue looks just like a clock that has lost as much time at once. It is taken for the queue, which
 //! costs that router's calm, where the other guess would vouch for traffic that nobody has seen yet. Only a wall
-//! clock that now shows the right time is taken to have been corrected.
+//! clock that now shows the right time is taken to have been corrected, or one whose long second held more
+//! datagrams than those around it. A queue only spaces them out.
 
 use super::{MILLISECOND, Micros, SECOND};
 
@@ -33,6 +34,9 @@ pub struct Lag {
     behind: f64,
     /// The part of that which came faster than a slew.
     sudden: f64,
+    /// The datagrams of each of the last three times, and what the clock lost in the middle one if that was sudden.
+    datagrams: [u32; 3],
+    leap: f64,
     /// How long before the datagram that showed it the latest step may have come.
     unsure: Micros,
     /// The uptime over which the drift was measured, and how much more time we counted.
@@ -56,6 +60,8 @@ impl Lag {
             stepped,
             behind,
             sudden,
+            datagrams: [0; 3],
+            leap: 0.0,
             unsure,
             kept,
             slip,
@@ -87,6 +93,7 @@ impl Lag {
             // Its next second is overdue.
             self.lag = self.lag.max((now - stepped).saturating_sub(SECOND));
         }
+        self.datagrams[2] = self.datagrams[2].saturating_add(1);
         // Datagrams overtake each other by less than a clock is set back.
         if step_ms < -((SPARE / MILLISECOND) as i32) || self.lag > LONGEST {
             *self = Self { is_wall_clock: self.is_wall_clock, ..Self::new(now, uptime_ms) };
@@ -113,6 +120,8 @@ impl Lag {
         while rest > 0 {
             (self.grain_ms, rest) = (rest, self.grain_ms % rest);
         }
+        let [before, during, after] = self.datagrams;
+        self.datagrams = [during, after, 0];
         let Some(stepped) = self.stepped.replace(now) else { return };
         let (step, elapsed) = (f64::from(step_ms) * MILLISECOND as f64, (now - stepped) as f64);
         let unsure = gap.min(Micros::from(self.grain_ms) * MILLISECOND);
@@ -124,7 +133,14 @@ impl Lag {
         self.behind = (self.behind + elapsed - step * (1.0 + fading)).max(0.0);
         let noise = unsure.max(std::mem::replace(&mut self.unsure, unsure)) as f64;
         let is_sudden = (elapsed - step).abs() > SLEW * step + noise;
-        self.sudden = (self.sudden + f64::from(is_sudden) * (elapsed - step)).clamp(0.0, self.behind);
+        let leap = std::mem::replace(&mut self.leap, f64::from(is_sudden) * (elapsed - step));
+        let was_repeated = self.is_wall_clock
+            && !is_sudden
+            && (0.0..LEAP as f64 + noise).contains(&leap)
+            && f64::from(during) >= (1.0 + leap / 2.0 / SECOND as f64) * f64::from(before.max(after));
+        let leap = f64::from(was_repeated) * leap;
+        self.behind = (self.behind - leap).max(0.0);
+        self.sudden = (self.sudden + self.leap - leap).clamp(0.0, self.behind);
         let lag = if self.is_believed { (self.behind as Micros).saturating_sub(unsure) } else { 0 };
         if lag.max(std::mem::replace(&mut self.lag, lag)) < IN_STEP {
             (self.kept, self.slip) = (self.kept + step, self.slip + elapsed - step);

@@ -47,6 +47,27 @@ fn running_totals_count_once_whatever_changes_within_their_flow() {
 }
 
 #[test]
+fn a_last_total_that_soon_follows_the_one_before_counts_once_beside_a_vendors_counter() {
+    for (has_start, lasted_ms) in [true, false].into_iter().flat_map(|it| [5000, 40_000].map(|ms| (it, ms))) {
+        for after_ms in [0, 250, 1000, 1400] {
+            let mut exporter = Exporter::new(Ipfix);
+            let export = |(turn, ms): (u64, u64)| {
+                let own = [number(34, 2, 1), number(86, 8, 16 * (ms - BEGAN_MS)), number(0x8001, 4, turn)];
+                let times = &[time(153, ms), time(152, BEGAN_MS)][..1 + usize::from(has_start)];
+                let record = [&flow(9, 0, &[])[..5], &own, times].concat();
+                (
+                    ms * 1000,
+                    exporter.message(ms, 1, &[&exporter.template(300, &record), &data(300, &[record])]),
+                )
+            };
+            let sweeps = (BEGAN_MS + TIMEOUT_MS..=BEGAN_MS + lasted_ms).step_by(TIMEOUT_MS as usize);
+            let sent = (0..).zip(sweeps.chain([BEGAN_MS + lasted_ms + after_ms])).map(export).collect();
+            assert_eq!(sum(sent), 16.0 * (lasted_ms + after_ms) as f64, "{has_start}, {after_ms} ms");
+        }
+    }
+}
+
+#[test]
 fn deltas_are_spread_over_their_time_beside_a_vendors_counter() {
     for start in [vec![], vec![time(152, BEGAN_MS)]] {
         let more = |ms| [&[number(2, 8, 80_000), number(0x8001, 4, ms)], &start[..]].concat();

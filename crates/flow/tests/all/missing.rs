@@ -235,6 +235,14 @@ fn ipfix_that_stays_a_second_late_supports_no_clear() {
     for ahead_ms in [0, 5000, -5000] {
         let arrivals = delayed(ipfix_at_once(|_| 0), |ms| if ms < 6000 { 0 } else { 1050 });
         play_ahead(arrivals, |_| ahead_ms).assert_status(8000..40_000, Err(NoSamples));
+        // The queue fills within one of the exporter's seconds, as a flood makes four times the datagrams.
+        let mut arrivals = ipfix_at_once(|_| 0);
+        let mut place = 0;
+        arrivals.retain(|it| (place += 1, it.0 >= 5_630_000 || place % 4 == 0).1);
+        let arrivals = delayed(arrivals, |ms| (2 * ms.saturating_sub(5700)).min(1050));
+        let trace = play_ahead(arrivals, |_| ahead_ms);
+        trace.assert_status(8000..9000, Err(NoSamples));
+        assert_eq!(trace.swaps(8000..40_000), 0);
     }
 }
 
@@ -246,10 +254,16 @@ fn play_ahead(arrivals: Vec<Arrival>, ahead_ms: impl Fn(u64) -> i64) -> Trace {
 
 #[test]
 fn an_ipfix_clock_that_is_set_back_is_no_queue() {
-    for (at_ms, by_ms) in [(10_000, 5000), (10_300, 500)] {
-        play(ipfix_at_once(|ms| if ms < at_ms { 0 } else { by_ms })).assert_status(1000..40_000, Ok(()));
+    // The second is a leap second, which repeats its time.
+    for (at_ms, by_ms, known_ms) in
+        [(10_000, 5000, 1000), (10_630, 1000, 14_000), (10_300, 500, 1000), (10_600, 950, 14_000)]
+    {
+        for ahead_ms in [0, 500, 3000, -3000] {
+            let arrivals = ipfix_at_once(|ms| if ms < at_ms { 0 } else { by_ms });
+            play_ahead(arrivals, |_| ahead_ms).assert_status(known_ms..40_000, Ok(()));
+        }
     }
-    // A leap second repeats its time, on the collector too.
+    // The collector's own clock may leap with it.
     let leap = |ms| if ms < 10_630 { 0 } else { 1000 };
     play_ahead(ipfix_at_once(leap), |ms| leap(ms) as i64).assert_status(12_000..40_000, Ok(()));
 }

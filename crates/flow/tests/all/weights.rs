@@ -344,11 +344,14 @@ fn a_packet_on_a_hairpin_counts_once_at_a_port_that_samples_both_ways() {
 
 /// Each 20 s, these ports give their counters. They grow by so many packets a millisecond, in and out.
 fn polled(tell: Telling, ports: &[(u32, [u32; 2])]) -> Vec<Arrival> {
-    let mut arrivals = Agent { tell, pool_ms: None, ..Agent::default() }.run(0..70_000);
+    let counts =
+        |ms| ports.iter().map(|&(port, each)| two_way_sample(port, each.map(|it| it * ms))).collect();
+    with_polls(Agent { tell, pool_ms: None, ..Agent::default() }.run(0..70_000), counts)
+}
+
+fn with_polls(mut arrivals: Vec<Arrival>, counts: impl Fn(u32) -> Vec<Vec<u8>>) -> Vec<Arrival> {
     for ms in (1000..70_000).step_by(20_000) {
-        let counts: Vec<_> =
-            ports.iter().map(|&(port, each)| two_way_sample(port, each.map(|it| it * ms))).collect();
-        arrivals.push((u64::from(ms) * 1000, datagram(0, 0, ms, &counts)));
+        arrivals.push((u64::from(ms) * 1000, datagram(0, 0, ms, &counts(ms))));
     }
     arrivals.sort_by_key(|arrival| arrival.0);
     renumbered(arrivals, |_, place| place)
@@ -376,16 +379,31 @@ fn a_packet_between_exactly_two_lags_counts_once_by_their_members_counters() {
         (both_ways, [267, 133], [267, 133], 2.0),
     ] {
         println!("{first:?} and {second:?}");
-        play(polled(tell, &[(5, first), (20, second)])).assert_steady(22_000..69_000, times * CALM_PPS);
+        play(polled(tell, &[(5, first), (20, second)])).assert_steady(42_000..69_000, times * CALM_PPS);
     }
 }
 
 #[test]
 fn a_packet_counts_once_at_a_port_that_carries_only_a_hairpin_by_its_counters() {
     let twice: Telling = |_, head| vec![Head { output: head.input, ..head }; 2];
-    play(polled(twice, &[(5, [400, 400])])).assert_steady(22_000..69_000, CALM_PPS);
+    play(polled(twice, &[(5, [400, 400])])).assert_steady(42_000..69_000, CALM_PPS);
     // It samples only one way, its packets do not turn round, or its counters stand still.
     for counts in [[800, 800], [550, 250], [0, 0]] {
-        play(polled(twice, &[(5, counts)])).assert_steady(22_000..69_000, 2.0 * CALM_PPS);
+        play(polled(twice, &[(5, counts)])).assert_steady(42_000..69_000, 2.0 * CALM_PPS);
+    }
+}
+
+#[test]
+fn a_flood_that_the_counters_have_yet_to_show_turns_no_port_round() {
+    let tell: Telling = |_, head| vec![Head { input: 1_000_001, output: 1_000_002, ..head }];
+    // Two members sample what comes in, and each sends twice that. Their counters are a second old.
+    for poll_ms in [21_000, 41_000, 61_000] {
+        let flood = (u64::from(poll_ms) - 1100..70_000, 10.0 * CALM_PPS);
+        let agent = Agent { tell, pool_ms: None, ports: 2, flood, ..Agent::default() };
+        let counts = |ms: u32| {
+            let (calm, flood) = (200 * (ms - 1000), 4000 * (ms + 100).saturating_sub(poll_ms));
+            vec![two_way_sample(5, [calm + flood, 2 * calm]), two_way_sample(6, [calm, 2 * calm])]
+        };
+        play(with_polls(agent.run(0..70_000), counts)).assert_steady(poll_ms.into()..69_000, 11.0 * CALM_PPS);
     }
 }
