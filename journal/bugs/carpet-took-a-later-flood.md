@@ -8,8 +8,10 @@
 
 **Fix** A flood is added only if it began before the carpet had been gone for 2 s, or while silent witnesses hold the carpet. A doubtful flood with no attack of its own explains the links.
 
-**What did not work** Adding it whenever there is a quorum was rejected on paper: the quorum returns before the calm is told again.
+**What did not work** Adding it whenever there is a quorum was rejected on paper: the quorum returns before the calm is told again. At first any hold counted, but a judge that has just started holds every attack, so the tester's script still failed.
+
+The same path added a host that had its own attack to the carpet, whenever a server was cut off. Once carpets took in their hosts' sizes, that made a peak five times too large. Only a flood with no attack is added now.
 
 **Cost** None measured.
 
-**Test** `a_carpet_that_awaits_its_end_in_an_outage_takes_nothing_from_a_later_flood_inside_it`.
+**Test** `a_carpet_that_awaits_its_end_in_an_outage_takes_nothing_from_a_later_flood_inside_it` and `a_carpet_takes_nothing_from_a_host_that_has_its_own_attack`.

@@ -6,10 +6,10 @@
 
 **Cause** Between lumps they abstained as sparse. Judges do without the calm of such routers, so the other four were a quorum.
 
-**Fix** A router whose last samples made it a witness abstains as having no samples, which counts against the quorum. Its next calm samples end that.
+**Fix** A router whose last samples were over a limit by more than chance abstains as having no samples, which counts against the quorum. Its next calm samples end that.
 
-**What did not work** Having the judge remember its witnesses was rejected on paper: a router that is sparse once the flood is over never votes calm, and would hold the attack.
+**What did not work** Having the judge remember its witnesses was rejected on paper: a router that is sparse once the flood is over never votes calm, and would hold the attack. Asking whether the link was a witness left 22% clear: a lump that passes in a few milliseconds looks like one burst, and confirms nothing.
 
 **Cost** Such a router is shown with no samples, and not as sparse.
 
-**Test** `a_witness_whose_samples_are_held_up_does_not_leave_the_quorum`.
+**Test** `a_witness_whose_samples_are_held_up_does_not_leave_the_quorum` and `a_flood_that_comes_in_one_lump_is_suspected_until_calm_samples_follow`.

@@ -6,10 +6,10 @@
 
 **Cause** The ledger lists the routers of a flood's start, and a new judge waited only for their cells.
 
-**Fix** A judge that started after an attack began, and has not seen its flood, waits for every cell. A revision does not count as a start. One that does see the flood keeps the ledger's witnesses until it hears them: it used to drop them at its first sighting. A flood whose listed entrances reach another cell gets a verdict, and such a judge takes those routers from it too.
+**Fix** A judge that started after an attack began, and has not seen its flood, waits for every cell. A revision does not count as a start. One that does see the flood keeps the ledger's witnesses until it hears them: it used to drop them at its first sighting. An attack's entrances keep every cell that its flood has reached. A new cell gets a verdict, and such a judge takes those routers from it too.
 
-**What did not work** Waiting for every cell whenever a judge has not seen the flood was rejected on paper: with five servers, the judges of one dead cell would hold every attack in the region.
+**What did not work** Waiting for every cell whenever a judge has not seen the flood was rejected on paper: with five servers, the judges of one dead cell would hold every attack in the region. Listing only the entrances of the time with most routers missed a flood that narrowed before it moved, as a tester showed.
 
-**Cost** If a server restarts in an attack that it then never sees, a silent cell can hold that for ten minutes. An attack has a verdict more for each cell that it reaches later. The ledger lists the 32 loudest routers of the time when the flood had the most. So a new judge that still sees the flood does not learn of a silent cell which never was among those.
+**Cost** If a server restarts in an attack that it then never sees, a silent cell can hold that for ten minutes. An attack has a verdict more for each cell that it reaches later. A cell is not listed if none of its routers ever was among a judge's 32 loudest.
 
 **Test** `a_judge_that_is_newer_than_an_attack_waits_for_every_cell_to_which_its_flood_may_have_moved` and `a_new_judge_that_sees_the_flood_in_one_cell_still_waits_for_its_recorded_witnesses_in_another`, and `a_verdict_tells_of_a_flood_that_reaches_another_cell`.

@@ -311,9 +311,9 @@ impl Reporter {
             (witness @ LinkReport::Voting { anomalous: 1.., .. }, _) if now.since(latest) < LEASE => {
                 (now.since(latest), witness)
             }
-            // A flood would make such a router a witness, so judges do without its calm. This one has yet to be seen without.
-            (LinkReport::Voting { anomalous: 1.., .. }, Err(Abstention::Sparse | Abstention::Slow))
-                if now.since(latest) < SILENCE_HOLDS =>
+            // Judges do without the calm of such a router, since a flood would make it a witness.
+            (_, Err(Abstention::Sparse | Abstention::Slow))
+                if link.may_be_flooded() && now.since(latest) < SILENCE_HOLDS =>
             {
                 (Duration::ZERO, LinkReport::Abstaining(Abstention::NoSamples))
             }

@@ -25,7 +25,7 @@ pub(crate) const LONGEST_HOLD: Duration = Duration::from_millis((1000.0 * DEPTH 
 pub(crate) struct Confirmation {
     first: f32x8,
     /// Axes whose first bucket has filled, and has not run dry since.
-    armed: u8,
+    pub armed: u8,
     /// Those whose second has filled too.
     pub confirmed: u8,
     second: f32x8,

@@ -183,6 +183,11 @@ impl Link {
         }
     }
 
+    /// Whether its newest traffic was over a limit by more than chance. Exports that come in lumps may never confirm that.
+    pub fn may_be_flooded(&self) -> bool {
+        self.confirmation.armed != 0
+    }
+
     /// The judges' word, about once a second. A link with no baseline abstains until it has had one.
     pub fn set_alarm(&mut self, now: Mono, alarm: Alarm) {
         self.learner.on_word(now, alarm);

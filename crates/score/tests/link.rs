@@ -159,6 +159,18 @@ fn a_backlog_never_scores_as_a_flood_and_a_flood_after_a_stall_soon_does() {
     }
 }
 
+#[test]
+fn a_flood_that_comes_in_one_lump_is_suspected_until_calm_samples_follow() {
+    let mut player = Player::warm(2048.0, 10);
+    assert!(!player.link.may_be_flooded());
+    let counts = player.counts(5000.0, MIMIC);
+    player.ms += 5000;
+    player.link.on_counts(at(player.ms - 1), at(player.ms), &counts);
+    assert!(player.link.may_be_flooded());
+    player.play(500, CALM);
+    assert!(!player.link.may_be_flooded());
+}
+
 /// Whether a flood of 2 s scores in full, if it comes so long after a silence.
 fn is_flagged_after(sampling: f64, silence_ms: u64, calm_ms: u64) -> bool {
     let mut player = Player::warm(sampling, 10);

@@ -43,6 +43,12 @@ impl<K: Ord + Copy> Holds<K> {
         holds.iter().any(|(hold, _)| !vouches().any(|vouch| vouch.lifts(hold)))
     }
 
+    /// Whether a judge that saw the flood holds it.
+    pub(super) fn has_silent_witnesses(&self, key: K) -> bool {
+        let is_seen = |words: &Words| words.holds.iter().any(|(hold, _)| hold.carried.is_some());
+        self.0.get(&key).is_some_and(is_seen) && self.is_held(key)
+    }
+
     pub(super) fn all(&self) -> impl Iterator<Item = Hold> {
         self.0.values().flat_map(|words| &words.holds).map(|&(hold, _)| hold)
     }

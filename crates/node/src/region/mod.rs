@@ -6,6 +6,7 @@
 mod cover;
 mod draft;
 mod early;
+mod entrances;
 mod episode;
 mod holds;
 mod links;
@@ -176,19 +177,28 @@ impl Region {
             }
             // A judge that takes the attack for open may date a new flood by the old.
             episode.begin.began = if flood.since > before { flood.since } else { flood.seen };
-        } else if !flood.cells.is_empty() {
-            self.sizes.entry(flood.victim).or_default().complete(flood, &mut episode);
+        } else {
+            if !flood.cells.is_empty() {
+                self.sizes.entry(flood.victim).or_default().complete(flood, &mut episode);
+            }
+            self.tell_carpets(state, flood, episode.said);
         }
+        self.on_episode(state, time, episode)
+    }
+
+    /// Of a flood inside them that has no attack of its own.
+    fn tell_carpets(&mut self, state: &RegionState, flood: &Flood, said: UnixMs) {
         let around = flood.victim.into_iter().flat_map(|victim| self.watch.cover().open(state, victim));
         let is_wider =
             |key: &Key| state.open()[key].victim != flood.victim && flood.seen >= state.open()[key].began;
         for key in around.filter(is_wider).collect::<Vec<_>>() {
             // Without a quorum a carpet stays open long after its flood.
-            if flood.since <= self.watch.reach(key, &state.open()[&key]) || self.holds.is_held(key) {
-                self.watch.on_part(key, &state.open()[&key], flood, episode.said);
+            if flood.since <= self.watch.reach(key, &state.open()[&key])
+                || self.holds.has_silent_witnesses(key)
+            {
+                self.watch.on_part(key, &state.open()[&key], flood, said);
             }
         }
-        self.on_episode(state, time, episode)
     }
 
     /// Takes a flood that another server keeps. If it is recorded, it may still tell when that was last seen.

@@ -11,6 +11,7 @@ use floodwatch_record::{Begin, Change, End, Key, Profile, RegionState};
 use ipnet::IpNet;
 
 use super::cover::Cover;
+use super::entrances;
 use super::episode::{Episode, GAP};
 use super::size::Size;
 use crate::attacks::Open;
@@ -115,10 +116,8 @@ impl Watch {
     /// restarts knows only from the ledger whose silence holds it.
     fn compare(&mut self, key: Key, recorded: &Profile) -> bool {
         let profile = &self.attacks[&key].profile;
-        let cell = |&vantage| Some(self.topology.place_of(vantage)?.0);
-        let is_new = |new| !recorded.entrances.iter().any(|it| cell(it) == Some(new));
-        let mut added = profile.entrances.iter().filter(|it| !recorded.entrances.contains(it));
-        let is_changed = profile.outgrows(recorded) || added.any(|it| cell(it).is_some_and(is_new));
+        let mut added = entrances::elsewhere(&self.topology, &profile.entrances, &recorded.entrances);
+        let is_changed = profile.outgrows(recorded) || added.next().is_some();
         if is_changed {
             self.changed.insert(key);
         }
@@ -137,9 +136,10 @@ impl Watch {
     }
 
     fn update(&mut self, key: Key, begin: &Begin, time: Time, news: &Episode) {
+        let topology = self.topology.clone();
         let (watched, seen) = (self.entry(key, begin), news.seen);
         let peak = watched.profile.peak;
-        Arc::make_mut(&mut watched.profile).merge(&news.begin.profile);
+        entrances::merge(&topology, Arc::make_mut(&mut watched.profile), &news.begin.profile);
         watched.note_return(news.begin.began, seen);
         if seen >= watched.resumed {
             let recent = watched.recent.get_or_insert_with(|| news.clone());
@@ -251,7 +251,7 @@ impl Watch {
     pub(super) fn on_changed(&mut self, key: Key, recorded: &Profile) {
         let Some(watched) = self.attacks.get_mut(&key) else { return };
         let mut profile = recorded.clone();
-        profile.merge(&watched.profile);
+        entrances::merge(&self.topology, &mut profile, &watched.profile);
         watched.profile = Arc::new(profile);
         if !self.compare(key, recorded) {
             self.changed.remove(&key);

@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use floodwatch_model::attack::{Basis, Entrance, Flood, Vector};
+use floodwatch_model::attack::{Basis, Entrance, Flood, Hold, Vector, VictimNews};
 use floodwatch_model::groups::{Listing, PrefixList};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::time::UnixMs;
 use floodwatch_model::verdict::Ruling::{Attack, Clear};
+use floodwatch_model::wire::CellTag;
 
 use crate::cluster::{A, B, Cluster, NET, ms, revised_with, story};
-use crate::judge::{CELLS, Judge, flood, net};
+use crate::judge::{CELLS, Judge, east, flood, net};
 use crate::kept::in_outage;
 use crate::orders::take_out;
 use crate::time::set_site;
@@ -415,6 +416,13 @@ fn a_carpet_that_awaits_its_end_in_an_outage_takes_nothing_from_a_later_flood_in
     cluster.hosts[0].judge.floods.insert(net(A), inside);
     cluster.find(0, "e1", Some(Attack));
     cluster.run(4000);
+    // A judge that has just started holds every attack.
+    let (now, began) = (cluster.now(0), cluster.history()[0].began[0].began_ms);
+    let holds =
+        vec![Hold { victim: net(NET), began, cell: CellTag::of(&"e1".parse().unwrap()), carried: None }];
+    let (floods, calms, unconfirmed) = Default::default();
+    cluster.hosts[0].node.on_victims(now, VictimNews { region: east(), floods, calms, holds, unconfirmed });
+    cluster.run(100);
     cluster.cut_off(&[]);
     cluster.run(3000);
     assert_eq!(cluster.story(), story(&["+NET", "+A -NET"]));

@@ -198,7 +198,7 @@ fn judges_that_were_cut_off_from_each_other_add_the_parts_of_a_kept_flood_that_c
 #[test]
 fn a_verdict_tells_of_a_flood_that_reaches_another_cell() {
     let mut cluster = Cluster::calm();
-    for (routers, verdicts) in [(&[0, 7][..], 1), (&[0, 7, 8], 1), (&[0, 7, 8, 1], 2)] {
+    for (routers, verdicts) in [(&[0, 7][..], 1), (&[0, 7, 8], 1), (&[0, 1], 2), (&[0, 6, 7, 8], 2)] {
         let entrances =
             routers.iter().map(|&it| Entrance { vantage: VantageId(it), pps: 1, bps: 1 }).collect();
         let seen = flood(net(A), 100_000, cluster.time());
@@ -210,6 +210,21 @@ fn a_verdict_tells_of_a_flood_that_reaches_another_cell() {
         assert_eq!(cluster.history().len(), verdicts);
     }
     assert!(cluster.history()[1].changed[0].entrances.contains(&VantageId(1)));
+    assert!(open_on(&cluster, 1).entrances.contains(&VantageId(1)));
+}
+
+#[test]
+fn a_carpet_takes_nothing_from_a_host_that_has_its_own_attack() {
+    let mut cluster = Cluster::calm();
+    flood_through(&mut cluster, 0, A, 1, 900_000);
+    cluster.run(1000);
+    flood_through(&mut cluster, 0, NET, 0, 300_000);
+    cluster.run(1000);
+    for hosts in [&[0][..], &[]] {
+        cluster.cut_off(hosts);
+        cluster.run(3000);
+    }
+    assert_eq!(open_on(&cluster, 1).peak_pps, 300_000);
 }
 
 #[test]
