@@ -201,12 +201,17 @@ impl Plan {
             }
             // The servers' clocks say which have expired, and ours may be wrong.
             let has_expired = order.expires_ms.is_some() && self.orders.iter().all(|own| own.id != order.id);
-            if order.ended_by.or(order.replaced_by).is_none() && !has_expired {
+            let stands = order.ended_by.or(order.replaced_by).is_none() && !has_expired;
+            if stands {
                 decision.wants.retain(|(_, target, _), _| {
                     order.released.iter().any(|net| net.contains(&target.prefix))
                 });
             }
             self.withdraw_unless_wanted(decision, &Reason::over("its order has ended"));
+            // It may wait for a place, or lie beneath a later one, until it ends.
+            if stands {
+                self.sweep_difference(decide::for_order(order, action, &self.rules), &Decision::default());
+            }
         }
         self.note_orders(orders);
     }

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use floodwatch_model::attack::AttackId;
 use floodwatch_model::mitigation::Action::{self, Blackhole, Divert};
-use floodwatch_model::mitigation::OrderKind;
+use floodwatch_model::mitigation::{Order, OrderKind};
 use ipnet::IpNet;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -347,9 +347,13 @@ impl Model {
 
 #[test]
 fn the_plan_has_in_force_what_the_model_says() {
+    sweep(play_seed);
+}
+
+fn sweep(play: fn(u64)) {
     let setting = |name, usual| std::env::var(name).map_or(usual, |text| text.parse().unwrap());
     let seeds = (setting("FIRST_SEED", 0)..).take(setting("SEEDS", 2_000) as usize);
-    let failed = Vec::from_iter(seeds.filter(|&seed| std::panic::catch_unwind(|| play_seed(seed)).is_err()));
+    let failed = Vec::from_iter(seeds.filter(|&seed| std::panic::catch_unwind(|| play(seed)).is_err()));
     assert!(failed.is_empty(), "these seeds fail: {failed:?}");
 }
 
@@ -358,12 +362,12 @@ fn it_does_at_the_rare_seeds_that_have_found_faults() {
     [8_028, 12_411, 14_551, 21_190, 31_328, 102_412, 163_957, 239_830].into_iter().for_each(play_seed);
 }
 
-fn play_seed(seed: u64) {
+fn start(seed: u64) -> (Model, StdRng) {
     let mut random = StdRng::seed_from_u64(seed);
     let (policies, is_bgp) = (*Policies::ALL.choose(&mut random).unwrap(), random.random());
     let mut rig = Rig::with(rules(&policies.text(is_bgp)));
     rig.list(&[(BANK, "bank"), ("10.0.0.0/16", "others")]);
-    let mut model = Model {
+    let model = Model {
         rig,
         policies,
         is_bgp,
@@ -374,6 +378,12 @@ fn play_seed(seed: u64) {
         unordered: Vec::new(),
         covered: BTreeSet::new(),
     };
+    (model, random)
+}
+
+fn play_seed(seed: u64) {
+    let (mut model, mut random) = start(seed);
+    let Model { policies, is_bgp, .. } = model;
     let mut history = vec![format!("{policies:?}, BGP {is_bgp}")];
     for _ in 0..80 {
         // No two things happen in one tick, so their order is plain from their dates.
@@ -397,4 +407,50 @@ fn play_seed(seed: u64) {
         rig.in_force_by_key,
         history.join("\n")
     );
+}
+
+#[test]
+fn no_crash_on_a_full_disk_leaves_a_route_behind() {
+    [8_383, 21_972].into_iter().for_each(play_with_full_disks);
+    sweep(play_with_full_disks);
+}
+
+/// The same histories, with a disk that fills, and with other rules at a start. Only their end is judged.
+fn play_with_full_disks(seed: u64) {
+    let (mut model, mut random) = start(seed);
+    let (mut history, mut given) =
+        (vec![format!("{:?}, BGP {}", model.policies, model.is_bgp)], BTreeMap::new());
+    model.rig.stays_full = true;
+    for step in 0..=80 {
+        model.rig.now.wall.0 += 100;
+        model.rig.plan.set_time(model.rig.now);
+        let words = match if step < 80 { random.random_range(0..12) } else { 1 } {
+            0 => {
+                model.rig.is_disk_full ^= model.rig.is_up;
+                format!("full: {}", model.rig.is_disk_full)
+            }
+            1 => {
+                model.policies = *Policies::ALL.choose(&mut random).unwrap();
+                model.rig.stays_full = step < 80;
+                model.rig.restart_with(&model.policies.text(model.is_bgp));
+                format!("restart with {:?}", model.policies)
+            }
+            _ => model.play(&mut random),
+        };
+        let rig = &mut model.rig;
+        given.values_mut().for_each(|order: &mut Order| order.ended_by = Some(0));
+        given.extend(rig.orders.iter().map(|order| (order.id, order.clone())));
+        if words.starts_with("restart") {
+            rig.plan.on_past_orders(&Vec::from_iter(given.values().cloned()));
+        }
+        rig.is_up.then(|| rig.settle());
+        history.push(words);
+    }
+    let Model { mut rig, is_bgp, .. } = model;
+    rig.unknown.clear();
+    rig.open.clone().keys().for_each(|id| rig.end(id));
+    (0..30).for_each(|_| rig.leap(Duration::from_secs(1)));
+    let left = rig.in_force_by_word.iter().filter(|(target, _)| !is_bgp || rig.in_force.contains_key(target));
+    let left = Vec::from_iter(left.map(|(target, action)| (target.prefix, action)));
+    assert!(left.is_empty(), "seed {seed}: {left:?} is left, after\n{}", history.join("\n"));
 }

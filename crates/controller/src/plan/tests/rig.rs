@@ -16,7 +16,7 @@ use ipnet::IpNet;
 use crate::event::{News, Target, rule};
 use crate::plan::{Delivery, Failure, Plan};
 use crate::rules::Rules;
-use crate::state::State;
+use crate::state::{Fact, State};
 
 pub const COMMAND: &str = "[output.out]\nkind = 'command'\nprogram = 'x'\n";
 pub const STEP: Duration = Duration::from_millis(100);
@@ -26,6 +26,9 @@ pub struct Rig {
     pub now: Now,
     pub saved: State,
     pub is_disk_full: bool,
+    /// Whether it still is after a restart.
+    pub stays_full: bool,
+    unsaved: Vec<Fact>,
     /// Whether the plan hears of verdicts.
     pub is_up: bool,
     /// How long verdicts wait for a quorum.
@@ -44,6 +47,8 @@ pub struct Rig {
     pub told: Vec<String>,
     /// What an output would have that skips a withdrawal whose key it knows.
     pub in_force_by_key: BTreeSet<Target>,
+    /// What one would have that keeps each action apart.
+    pub in_force_by_word: BTreeSet<(Target, Action)>,
     pub keys: BTreeSet<String>,
     /// The output fails, or never answers, each event that says one of these.
     pub fails: Vec<&'static str>,
@@ -108,6 +113,9 @@ impl Rig {
             tries,
             given,
             is_cached: false,
+            stays_full: false,
+            unsaved: Vec::new(),
+            in_force_by_word: BTreeSet::new(),
             has_yielded: false,
             prefixes: None,
             in_force_by_key: BTreeSet::new(),
@@ -334,8 +342,9 @@ impl Rig {
         loop {
             let (deliveries, facts) = (self.plan.deliveries(), self.plan.take_facts());
             let is_idle = deliveries.is_empty() && facts.is_empty();
+            self.unsaved.extend(facts);
             if !self.is_disk_full {
-                facts.into_iter().for_each(|fact| self.saved.apply(fact));
+                self.unsaved.drain(..).for_each(|fact| self.saved.apply(fact));
                 self.plan.on_saved(self.plan.effects.taken);
             }
             if is_idle {
@@ -379,12 +388,14 @@ impl Rig {
         match &delivery.event.news {
             News::Announce(route) => {
                 self.in_force_by_key.insert(route.target);
+                self.in_force_by_word.insert((route.target, route.measure.action));
                 _ = self
                     .in_force
                     .insert(route.target, (route.measure.action, rule(route.target, route.measure)))
             }
             News::Withdraw(route, _) => {
                 self.in_force.remove(&route.target);
+                self.in_force_by_word.remove(&(route.target, route.measure.action));
                 self.has_yielded = delivery.event.yields;
                 self.in_force_by_key.retain(|own| !is_new || *own != route.target);
             }
@@ -413,7 +424,8 @@ impl Rig {
     pub fn restart_without_cluster(&mut self) {
         self.plan =
             Plan::new(self.now, "test".into(), self.plan.rules().clone(), self.saved.clone()).unwrap();
-        (self.is_up, self.is_disk_full) = (true, false);
+        (self.is_up, self.is_disk_full) = (true, self.is_disk_full && self.stays_full);
+        self.unsaved.clear();
         self.hung.clear();
         self.flush();
     }
