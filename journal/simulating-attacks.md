@@ -130,7 +130,7 @@ through any unbroken run of its peers' faults. So that nothing hides there, ever
 
 | the check said | why it changed |
 |---|---|
-| A screen showed a lease that had run out. | With all clocks wrong, the reader's too, nothing can tell the time, and only the limit of one lease after the last event holds. An alarm is shown on its server's word alone, by design, so after a pause of that machine it can outlast its lease by under a second. A clear cannot. |
+| A screen showed a lease that had run out. | With all clocks wrong, the reader's too, nothing can tell the time, and only the limit of one lease after the last event holds. [A new reader](bugs/alarm-outlasted-a-pause.md) shows an alarm on its server's word alone, so after a pause of that machine it can outlast its lease by under a second. A clear cannot. |
 | An attack was misdated, or ended in mid-flood. | Most clocks were wrong together. Two of three that jump ahead can still record a live flood as over, and then again. |
 | A region was clear while blind. | Reports came 1,001 ms late from a clock that was 10 ms ahead, and the lease was 5 ms long. |
 | No alarm named a target. | Short UDP packets of one length could be voice, so the detector names their victim only above its ceiling, and the check then asked that from four times the ceiling. At twice, 7 floods in 12,000 seeds were too short to show it. They still raise an attack on whole links in time. I first took this for a fault in naming carpets. |

@@ -200,7 +200,7 @@ impl Board {
             region.said.get(&server).filter(|s| s.status != Status::Unknown && s.seq == region.seq())?;
         let clock = &self.streams[&server].clock;
         let until = said.valid_until_ms.filter(|&until| clock.time(now) < until)?;
-        Some(if said.status == Status::Attack || clock.corroborates(now, self.vouched, until) {
+        Some(if clock.corroborates(now, self.vouched, said.status, until) {
             Ok(said)
         } else {
             Err(CLOCKS_DISAGREE)

@@ -13,7 +13,7 @@
 
 use std::time::Duration;
 
-use floodwatch_model::status::Statuses;
+use floodwatch_model::status::{Status, Statuses};
 use floodwatch_model::time::{LEASE, Mono, Now, UnixMs};
 
 /// The band's least width. It covers a server whose clock is a little behind.
@@ -111,10 +111,15 @@ impl StreamClock {
     /// The reader's clock shows it by agreeing, unless the server has gone back since its last stream: then both
     /// may be behind. Reports that are newer than this stream show it too, unless the reader's clock is past the
     /// lease and was `vouched` for: then it is the servers that have fallen behind.
-    pub fn corroborates(&self, now: Now, vouched: Floor, valid_until: UnixMs) -> bool {
+    ///
+    /// A new reader must show an alarm at once. So that is doubted only on old reports, by a clock that was vouched for.
+    pub fn corroborates(&self, now: Now, vouched: Floor, status: Status, valid_until: UnixMs) -> bool {
         let agrees = (self.floor.at(now.mono) - LEASE..valid_until).contains(&now.wall);
         let is_newer = self.first_stamp.is_some_and(|first| first + BACKLOG + LEASE <= valid_until);
-        (agrees && self.earlier.at(now.mono) < valid_until)
-            || (is_newer && now.wall.min(vouched.at(now.mono)) < valid_until)
+        let may_last = now.wall.min(vouched.at(now.mono)) < valid_until;
+        match status {
+            Status::Attack => is_newer || may_last,
+            _ => (agrees && self.earlier.at(now.mono) < valid_until) || (is_newer && may_last),
+        }
     }
 }

@@ -143,7 +143,7 @@ export class Board {
   #judge(now, region, server) {
     const [said, { clock }] = [region.said.get(server), this.#stream(server)];
     if (!said?.valid_until_ms || (said.seq ?? 0) !== region.seq || clock.time(now) >= said.valid_until_ms) return "unknown";
-    return said.status === "clear" && !clock.corroborates(now, this.#vouched, said.valid_until_ms) ? "doubted" : said.status;
+    return said.status !== "unknown" && !clock.corroborates(now, this.#vouched, said.status, said.valid_until_ms) ? "doubted" : said.status;
   }
 
   #listed() {

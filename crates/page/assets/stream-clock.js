@@ -93,11 +93,13 @@ export class StreamClock {
    * Whether the page's own clock agrees with a lease, or its reports are newer than this stream.
    * @param {Now} now
    * @param {Floor} vouched
+   * @param {"attack" | "clear"} status
    * @param {number} until
    */
-  corroborates({ mono, wall }, vouched, until) {
+  corroborates({ mono, wall }, vouched, status, until) {
     const agrees = this.#floor.at(mono) - LEASE_MS <= wall && wall < until;
     const isNewer = this.#firstStamp + BACKLOG_MS + LEASE_MS <= until;
-    return (agrees && this.#earlier.at(mono) < until) || (isNewer && Math.min(wall, vouched.at(mono)) < until);
+    const mayLast = Math.min(wall, vouched.at(mono)) < until;
+    return status === "attack" ? isNewer || mayLast : (agrees && this.#earlier.at(mono) < until) || (isNewer && mayLast);
   }
 }
