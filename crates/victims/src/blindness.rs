@@ -1,6 +1,6 @@
 //! Whether a router that is heard could be missing the flood of an open attack. Its calm then ends none.
 //!
-//! Records that cannot be read, or datagrams that are mostly lost, hide nothing if the flood has been seen through
+//! Records that cannot be read, or datagrams that are late or mostly lost, hide nothing if the flood has been seen through
 //! them. So only a fault that is newer than the samples which last showed it counts. Nor does a loss that leaves
 //! enough samples of a flood as heavy as that was.
 
@@ -12,6 +12,8 @@ use crate::routers::Millis;
 const SAME_MS: u64 = 5000;
 /// The longest timeout of a cache that we support, and its sweep.
 const TIMEOUT_MS: u64 = 62_000;
+/// Well under the age up to which a flood is recent.
+const TIMELY_MS: u64 = 1500;
 /// By then the judges have added up a flood that has just shown again.
 const ADDED_UP_MS: u64 = 1000;
 /// As long as silence holds an attack. The judges hear this router, so their own limit never runs out.
@@ -35,7 +37,11 @@ impl Sight {
 pub enum Cause {
     Unread,
     Loss,
+    Lateness,
 }
+
+/// A new decoder places late samples anew.
+const SAVED: [Cause; 2] = [Cause::Unread, Cause::Loss];
 
 #[derive(Clone, Copy)]
 struct Fault {
@@ -48,7 +54,9 @@ struct Fault {
 #[derive(Default)]
 pub struct Blindness {
     /// The latest of each cause.
-    faults: [Option<Fault>; 2],
+    faults: [Option<Fault>; 3],
+    /// Where the span of its latest blurred samples began.
+    blurred_from: Option<Millis>,
     /// When its first cached flow came, and how long its flows have lasted at most.
     first_flow: Option<Millis>,
     flow_ms: u64,
@@ -59,6 +67,15 @@ impl Blindness {
         let fault = &mut self.faults[cause as usize];
         let same = fault.filter(|it| at <= it.until + SAME_MS + self.flow_ms && kept >= it.kept / 2.0);
         *fault = Some(Fault { until: at, ..same.unwrap_or(Fault { since: at, until: at, kept }) });
+    }
+
+    /// Samples that come late show no flood that is recent. Nor can a lump that is blurred over seconds be told from
+    /// one burst. A single datagram that took so long to fill only shows a quiet link.
+    #[inline]
+    pub fn on_samples(&mut self, now: Millis, from: Millis, to: Millis) {
+        if now > to + TIMELY_MS || to > from + TIMELY_MS && self.blurred_from.replace(from) == Some(from) {
+            self.on_fault(now, Cause::Lateness, 0.0);
+        }
     }
 
     #[inline]
@@ -90,12 +107,14 @@ impl Blindness {
         let is_harmless = |it: &Fault| {
             now <= it.until + SAME_MS + self.flow_ms && (it.since == 0 || from >= it.since + self.flow_ms)
         };
-        self.faults.map(|fault| Some(fault.filter(is_harmless)?.kept))
+        SAVED.map(|cause| Some(self.faults[cause as usize].filter(is_harmless)?.kept))
     }
 
     /// Those faults are older than any sight.
     pub fn inherit(&mut self, now: Millis, harmless: [Option<f32>; 2]) {
-        self.faults = harmless.map(|kept| Some(Fault { since: 0, until: now, kept: kept? }));
+        for (cause, kept) in SAVED.into_iter().zip(harmless) {
+            self.faults[cause as usize] = kept.map(|kept| Fault { since: 0, until: now, kept });
+        }
     }
 }
 

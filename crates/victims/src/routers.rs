@@ -169,7 +169,7 @@ impl<'a> Unheard<'a> {
         Self { routers, now, hold_ms, doubtful: OnceCell::new() }
     }
 
-    fn may_miss(&self, router: &Router, sight: Sight) -> bool {
+    pub fn may_miss(&self, router: &Router, sight: Sight) -> bool {
         router.blindness.may_miss(self.now, router.is_slow, sight, self.hold_ms)
     }
 

@@ -199,6 +199,7 @@ impl Tracker {
         }
         sender.on_heard(from, to);
         if let Some(sample) = delivery.samples.first() {
+            sender.blindness.on_samples(self.now, from, to);
             sender.load.add(to, sample.weight as f32 * delivery.samples.len() as f32);
             self.intake.on_samples(router as u32, from, to, delivery.samples);
         }

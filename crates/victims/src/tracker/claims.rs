@@ -12,7 +12,7 @@ use super::{REFRESH_MS, Rising, Tracker, millis};
 use crate::blindness::Sight;
 use crate::key::Key;
 use crate::outbox::{Answer, adds_up};
-use crate::routers::Millis;
+use crate::routers::{Millis, Unheard};
 use crate::watch::Watch;
 
 impl Tracker {
@@ -75,8 +75,13 @@ impl Tracker {
             }
             _ => {}
         }
+        let unheard = Unheard::new(&self.intake.routers, now, self.hearing.hold_ms());
+        let is_hidden = |sight| {
+            watch.log.iter().any(|it| unheard.may_miss(&self.intake.routers[it.router as usize], sight))
+        };
+        let is_hidden = is_open && !watch.is_attacked && state.sight.is_some_and(is_hidden);
         // Where the judges add up, only they can say that a rise is no flood.
-        if watch.is_attacked || was_attacked || adds_up(&parts) && is_unanswerable {
+        if watch.is_attacked || was_attacked || is_hidden || adds_up(&parts) && is_unanswerable {
             watch.learned = now;
         }
         let age = |at: Millis| now.saturating_sub(at).try_into().unwrap_or(u32::MAX);

@@ -1,6 +1,12 @@
 //! Only the silence of a flood's own routers holds its attack, and it always does.
 
-use crate::network::{Attack, Cache, Network, Setup, WARM, layouts, stream};
+use std::time::Duration;
+
+use floodwatch_model::sample::{Delivery, Sample};
+use floodwatch_model::time::Mono;
+use rand::SeedableRng;
+
+use crate::network::{Attack, Cache, Network, Setup, WARM, layouts, net, stream};
 use crate::packets::{NTP, SYN};
 
 const HOST: &str = "10.1.2.3";
@@ -72,5 +78,38 @@ fn witnesses_that_fall_silent_are_not_forgotten_while_others_go_on() {
         network.run(35.0).silent = 0..3;
         network.run(70.0).silent = 0..0;
         network.run(90.0).assert_one(HOST, WARM..30.2, 82.0..83.0);
+    }
+}
+
+/// Routers 0 to 2 deliver an NTP flood from `from_s` to `until_s`, as one span.
+fn deliver_flood(network: &mut Network, from_s: f64, until_s: f64) {
+    let (mut rng, destination) = (SeedableRng::seed_from_u64(1), Sample::destination_of(net(HOST).addr()));
+    let sample = |_| Sample { destination, weight: 1024, ..NTP(&mut rng) };
+    let samples: Vec<_> = (0..((until_s - from_s) * 200.0) as usize).map(sample).collect();
+    let [from, to] = [from_s, until_s].map(|at| Mono(Duration::from_secs_f64(at)));
+    for router in 0..3 {
+        network.region.on_delivery(0, router, &Delivery { from, to, samples: &samples, is_slow: false });
+    }
+}
+
+#[test]
+fn witnesses_whose_samples_come_late_or_blurred_neither_end_an_attack_nor_learn_its_flood() {
+    for is_blurred in [false, true] {
+        let streams = [WARM..33.0, 93.0..100.0].map(|when| stream(NTP, HOST, 6e5, 0..3, when));
+        let mut network = Network::new(Setup::default(), streams);
+        network.run(33.0).silent = 0..3;
+        if is_blurred {
+            for at in (38..=93).step_by(5).map(f64::from) {
+                (0..2).for_each(|_| deliver_flood(network.run(at), at - 3.0, at));
+            }
+        } else {
+            for at in (356..930).map(|tenths| f64::from(tenths) / 10.0) {
+                deliver_flood(network.run(at), at - 2.6, at - 2.5);
+            }
+            // The decoder takes the delay for the new usual.
+            deliver_flood(network.run(93.0), 90.4, 93.0);
+        }
+        network.silent = 0..0;
+        network.run(110.0).assert_one(HOST, WARM..30.2, 102.0..103.0);
     }
 }
