@@ -59,8 +59,8 @@ pub struct Assessor<'a> {
     pub unripe_ms: Cell<Option<u16>>,
     /// Set if only the lack of a normal keeps a flood from being confirmed: the shortest such window, in ms.
     pub doubted_ms: Cell<Option<u32>>,
-    /// The shortest window that shows a flood which is going on, as far as this tracker can, in ms.
-    pub shown_ms: Cell<Option<u32>>,
+    /// The routers in each window that shows a flood which is going on, as far as this tracker can. With its length.
+    pub shown: RefCell<Vec<(VantageId, u32)>>,
     /// Set if a flood lacks only more samples like those that have come.
     pub is_suspect: Cell<bool>,
     /// The routers whose samples are an unconfirmed flood all by themselves.
@@ -324,9 +324,9 @@ impl Assessor<'_> {
                             && table.rows.iter().any(|row| row.samples > 0 && is_recent(row.latest_ms))
                     }
                 };
-                if is_shown && self.shown_ms.get().is_none_or(|ms| ms > WINDOWS_MS[window]) {
-                    self.shown_ms.set(Some(WINDOWS_MS[window]));
-                }
+                let witnesses =
+                    table.rows.iter().filter(|row| is_shown && row.samples as f32 > 2.0 * row.normal);
+                self.shown.borrow_mut().extend(witnesses.map(|row| (row.vantage, WINDOWS_MS[window])));
                 if let Some(mut found) = found.clone() {
                     // Whichever shape shows a reflection first, it has one name.
                     if let Some(port) =

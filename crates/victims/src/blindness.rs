@@ -4,7 +4,10 @@
 //! them. So only a fault that is newer than the samples which last showed it counts. Nor does a loss that leaves
 //! enough samples of a flood as heavy as that was.
 
+use std::collections::BTreeMap;
+
 use floodwatch_model::claim::LONGEST_MS;
+use floodwatch_model::names::VantageId;
 
 use crate::routers::Millis;
 
@@ -30,6 +33,31 @@ impl Sight {
     /// It rests on no samples from before this.
     pub fn from(self) -> Millis {
         self.at.saturating_sub(self.window_ms.into())
+    }
+}
+
+/// When a flood was last seen, as that bears on each router.
+#[derive(Clone, Default)]
+pub struct Sights {
+    pub latest: Sight,
+    /// The routers that have lately shown it, or may be missing it since they did. What the others show says nothing
+    /// of their faults.
+    pub own: BTreeMap<VantageId, Sight>,
+}
+
+impl Sights {
+    pub fn of(&self, vantage: VantageId) -> Sight {
+        self.own.get(&vantage).copied().unwrap_or(self.latest)
+    }
+
+    pub fn add(&mut self, vantage: VantageId, sight: Sight) {
+        for held in [&mut self.latest, self.own.entry(vantage).or_insert(sight)] {
+            *held = std::cmp::max_by_key(*held, sight, |it| it.from());
+        }
+    }
+
+    pub fn oldest(&self) -> Millis {
+        self.own.values().map(|sight| sight.from()).fold(self.latest.from(), u64::min)
     }
 }
 

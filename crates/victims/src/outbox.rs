@@ -8,7 +8,7 @@ use floodwatch_model::claim::{Claim, Finding, Group, Part, RosterTag, Table, WIN
 use floodwatch_model::names::VantageId;
 use rustc_hash::FxHashMap;
 
-use crate::blindness::Sight;
+use crate::blindness::Sights;
 use crate::key::Key;
 use crate::routers::{Millis, Unheard};
 
@@ -32,7 +32,7 @@ pub enum Answer {
 
 struct Item {
     claim: Claim,
-    sight: Sight,
+    sights: Sights,
     /// The claim's ages count back from here.
     assessed: Millis,
     /// As the claims before it dated an unanswered flood. A refresh looks at a short window alone.
@@ -100,14 +100,22 @@ impl Outbox {
         }
     }
 
-    pub fn put(&mut self, now: Millis, key: Key, claim: Claim, sight: Sight, is_news: bool, answer: Answer) {
+    pub fn put(
+        &mut self,
+        now: Millis,
+        key: Key,
+        claim: Claim,
+        sights: Sights,
+        is_news: bool,
+        answer: Answer,
+    ) {
         let held = self.items.remove(&key);
         let began = held.as_ref().and_then(Item::unanswered_since);
         let (news_until, was_news, sent) =
             held.map_or((0, false, None), |it| (it.news_until, it.is_unsent_news, it.sent));
         let news_until = if is_news { now + NEWS_MS } else { news_until };
         let is_unsent_news = is_news || was_news;
-        let item = Item { claim, sight, assessed: now, began, news_until, answer, is_unsent_news, sent };
+        let item = Item { claim, sights, assessed: now, began, news_until, answer, is_unsent_news, sent };
         self.unanswered_since = self.unanswered_since.into_iter().chain(item.unanswered_since()).min();
         self.items.insert(key, item);
         if is_news {
@@ -131,18 +139,19 @@ impl Outbox {
         if now >= self.next_draw {
             self.draw(now);
         }
-        let Some(sight) = self.queue.iter().rev().find_map(|key| Some(self.items.get(key)?.sight)) else {
+        let Some(sights) = self.queue.iter().rev().find_map(|key| Some(self.items.get(key)?.sights.clone()))
+        else {
             self.has_news = false;
             return 0;
         };
-        let Some(mut writer) = Writer::new(page, roster, &unheard.runs(sight)) else { return 0 };
+        let Some(mut writer) = Writer::new(page, roster, &unheard.runs(&sights)) else { return 0 };
         let (empty, mut passed) = (writer.written(), Vec::new());
         'page: while passed.len() < MOST_PASSED
             && let Some(key) = self.queue.pop()
         {
             let Some(item) = self.items.get_mut(&key) else { continue };
             // A host's confirmed flood is nobody's calm, so it can go on any page.
-            if !(key.is_host() && item.is_confirmed() || unheard.are_the_same(sight, item.sight)) {
+            if !(key.is_host() && item.is_confirmed() || unheard.are_the_same(&sights, &item.sights)) {
                 passed.push(key);
                 continue;
             }
@@ -279,7 +288,7 @@ mod tests {
                 carpets: Vec::new(),
                 parts: vec![part],
             },
-            Sight::default(),
+            Sights::default(),
             true,
             Answer::NotDue,
         );

@@ -7,7 +7,7 @@ use branches::prefetch_read_data;
 use floodwatch_model::claim::{LONGEST_MS, MOST_RUNS, Run};
 use floodwatch_model::names::VantageId;
 
-use crate::blindness::{Blindness, Sight};
+use crate::blindness::{Blindness, Sights};
 use crate::fineness::Fineness;
 use crate::load::Load;
 use crate::overrun::Overrun;
@@ -169,20 +169,31 @@ impl<'a> Unheard<'a> {
         Self { routers, now, hold_ms, doubtful: OnceCell::new() }
     }
 
-    pub fn may_miss(&self, router: &Router, sight: Sight) -> bool {
-        router.blindness.may_miss(self.now, router.is_slow, sight, self.hold_ms)
+    pub fn may_miss(&self, router: &Router, sights: &Sights) -> bool {
+        router.blindness.may_miss(self.now, router.is_slow, sights.of(router.vantage), self.hold_ms)
     }
 
-    pub fn are_the_same(&self, one: Sight, other: Sight) -> bool {
-        let is_doubtful = |it: &&Router| it.is_heard(self.now) && self.may_miss(it, Sight::default());
+    /// Forgets the routers that could have shown the flood again by now, and have not.
+    pub fn forget_former(&self, sights: &mut Sights) {
+        sights.own.retain(|vantage, &mut sight| {
+            let Ok(place) = self.routers.binary_search_by_key(vantage, |it| it.vantage) else { return false };
+            let router = &self.routers[place];
+            sights.latest.from() < sight.at + self.hold_ms.max(RETURN_MS)
+                || !router.is_heard(self.now)
+                || router.blindness.may_miss(self.now, router.is_slow, sight, self.hold_ms)
+        });
+    }
+
+    pub fn are_the_same(&self, one: &Sights, other: &Sights) -> bool {
+        let is_doubtful = |it: &&Router| it.is_heard(self.now) && self.may_miss(it, &Sights::default());
         let doubtful = self.doubtful.get_or_init(|| self.routers.iter().filter(is_doubtful).collect());
         doubtful.iter().all(|router| self.may_miss(router, one) == self.may_miss(router, other))
     }
 
     /// If they are too scattered to list, pages take turns: each is exact in one stretch of the roster, and leaves out
     /// all before and after it. Judges add up whom they have heard.
-    pub fn runs(&self, sight: Sight) -> Vec<Run> {
-        let vouches = |it: &Router| it.is_heard(self.now) && !self.may_miss(it, sight);
+    pub fn runs(&self, sights: &Sights) -> Vec<Run> {
+        let vouches = |it: &Router| it.is_heard(self.now) && !self.may_miss(it, sights);
         let runs = self.routers.chunk_by(|a, b| vouches(a) == vouches(b)).filter(|run| !vouches(&run[0]));
         let mut runs: Vec<Run> = runs.map(|run| (run[0].vantage, run[run.len() - 1].vantage)).collect();
         if runs.len() > MOST_RUNS {

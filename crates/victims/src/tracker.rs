@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 
 use self::hearing::{Heard, Hearing};
 use crate::assess::{Assessor, strength};
-use crate::blindness::{Cause, Sight};
+use crate::blindness::{Cause, Sight, Sights};
 use crate::intake::Intake;
 use crate::key::Key;
 use crate::outbox::Outbox;
@@ -65,8 +65,8 @@ struct Rising {
     named: Heard,
     /// When its attack was first known to be open. Its flood was there at least then.
     opened: Sight,
-    /// The latest in which this tracker saw the flood itself.
-    sight: Option<Sight>,
+    /// Set once this tracker has seen the flood itself.
+    sights: Option<Sights>,
     /// When a gauge was last full.
     risen: Millis,
     /// The classes that have risen, and when the last of them did.
@@ -396,7 +396,7 @@ impl Tracker {
             cares: &intake.cares,
             unripe_ms: None.into(),
             doubted_ms: None.into(),
-            shown_ms: None.into(),
+            shown: Vec::new().into(),
             is_suspect: false.into(),
             flooded: Vec::new().into(),
             is_inside_attack: intake.may_be_the_victim(watch.key, watch.owner),
@@ -416,8 +416,9 @@ impl Tracker {
         if doubted_until > 0 && !(intake.is_warm() && watch.is_warm() && is_known()) {
             state.doubted_until = state.doubted_until.max(doubted_until);
         }
-        let sight = assessor.shown_ms.get().map(|window_ms| Sight { at: self.now, window_ms });
-        state.sight = state.sight.into_iter().chain(sight).max_by_key(|sight| sight.from());
+        for (vantage, window_ms) in assessor.shown.take() {
+            state.sights.get_or_insert_default().add(vantage, Sight { at: self.now, window_ms });
+        }
         if assessor.is_suspect.get()
             && !std::mem::replace(&mut state.was_suspect, true)
             && self.suspicions.back() != Some(&self.now)
@@ -467,7 +468,7 @@ impl Tracker {
         let is_open =
             |key: Key| self.intake.place(key).is_some_and(|it| self.intake.watches[it].open.is_some());
         let open = self.rising.iter().filter(|(key, _)| is_open(**key));
-        let sights = open.map(|(_, state)| state.sight.unwrap_or(state.opened).from());
+        let sights = open.map(|(_, state)| state.sights.as_ref().map_or(state.opened.from(), Sights::oldest));
         saved::save(&self.intake, self.now, sights.fold(self.news().from(), u64::min))
     }
 

@@ -9,11 +9,11 @@ use floodwatch_model::wire::note::{Kinds, Note};
 use ipnet::IpNet;
 
 use super::{REFRESH_MS, Rising, Tracker, millis};
-use crate::blindness::Sight;
+use crate::blindness::{Sight, Sights};
 use crate::key::Key;
 use crate::outbox::{Answer, adds_up};
 use crate::routers::{Millis, Unheard};
-use crate::watch::Watch;
+use crate::watch::{Entry, Watch};
 
 impl Tracker {
     pub(super) fn claim(&mut self, place: usize, state: &mut Rising, parts: Vec<Part>, is_news: bool) {
@@ -76,10 +76,10 @@ impl Tracker {
             _ => {}
         }
         let unheard = Unheard::new(&self.intake.routers, now, self.hearing.hold_ms());
-        let is_hidden = |sight| {
-            watch.log.iter().any(|it| unheard.may_miss(&self.intake.routers[it.router as usize], sight))
-        };
-        let is_hidden = is_open && !watch.is_attacked && state.sight.is_some_and(is_hidden);
+        state.sights.iter_mut().for_each(|sights| unheard.forget_former(sights));
+        let from = |entry: &Entry| &self.intake.routers[entry.router as usize];
+        let is_hidden = |sights| watch.log.iter().any(|entry| unheard.may_miss(from(entry), sights));
+        let is_hidden = is_open && !watch.is_attacked && state.sights.as_ref().is_some_and(is_hidden);
         // Where the judges add up, only they can say that a rise is no flood.
         if watch.is_attacked || was_attacked || is_hidden || adds_up(&parts) && is_unanswerable {
             watch.learned = now;
@@ -102,8 +102,9 @@ impl Tracker {
             };
             let is_cold = !(self.intake.is_warm() && self.intake.watches[place].is_warm());
             let claim = Claim { key: key.net(), calm_ms, flooded_ms, carpets, is_cold, parts };
-            let sight = state.sight.unwrap_or(if is_open { state.opened } else { self.news() });
-            self.outbox.put(now, key, claim, sight, is_news, answer);
+            let latest = if is_open { state.opened } else { self.news() };
+            let sights = state.sights.clone().unwrap_or(Sights { latest, ..Sights::default() });
+            self.outbox.put(now, key, claim, sights, is_news, answer);
         } else {
             self.outbox.remove(key);
         }

@@ -107,6 +107,27 @@ fn a_loss_that_begins_as_a_flood_ends_holds_its_attack_only_if_it_could_hide_tha
 }
 
 #[test]
+fn only_the_routers_that_show_a_flood_through_their_fault_vouch_for_its_end() {
+    // Three routers' part of it stops with their fault, or well before.
+    for (stopped, ended) in [(40.0, 61.0..62.0), (33.0, 47.0..48.0)] {
+        for setup in layouts() {
+            let floods =
+                [stream(NTP, HOST, 1e6, 0..3, WARM..stopped), stream(NTP, HOST, 4e5, 3..8, WARM..45.0)];
+            let mut network = Network::new(setup.clone(), floods);
+            for second in 40..60 {
+                let now = network.run(second.into()).now();
+                for router in 0..3 {
+                    network.region.trackers[router % setup.senders]
+                        .1
+                        .on_impaired(router / setup.senders, now);
+                }
+            }
+            network.run(70.0).assert_one(HOST, WARM..30.1, ended.clone());
+        }
+    }
+}
+
+#[test]
 fn an_attack_that_a_fault_holds_holds_no_later_one() {
     for setup in layouts() {
         let floods =
