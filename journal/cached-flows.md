@@ -53,4 +53,4 @@ A cache has exported about a flood's first 1.25 s by its timeout and 2 s. So we 
 | cached IPFIX, within 12 s | 48% | 67% | 87% | 98% | 84% |
 | sFlow, floods of 1.25 s | 40% | 69% | 90% | 100% | 85% |
 
-With four times the samples the caches reach 95%. Naming more at the old rate would take fewer samples as proof, for every format.
+With four times the samples the caches reach 95%. Naming more at the old rate would take fewer samples as proof, for every format. `known_bug_a_thin_flood_of_cached_flows_is_named_within_2_s_of_the_timeout` shows one such flood.

@@ -21,6 +21,8 @@ const SAMPLE_BYTES: usize = 200;
 const LEAST_BURST: u32 = 48_000;
 /// A cached flow that is dropped may be all that tells of a flood until its next record, a timeout later.
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(62);
+/// How often a cache that passed for none is swept, at the least.
+const SWEEP: Duration = Duration::from_secs(1);
 /// A router's state is fetched from memory while this many datagrams before its own are read.
 const AHEAD: usize = 4;
 
@@ -120,7 +122,13 @@ impl Cell {
             return false;
         }
         let (mut at_once, mut cached) = (0, 0);
+        let mut was_prompt = exporter.router.is_prompt(arrived, port);
         let deliver = |delivery: Delivery| {
+            if delivery.is_slow && std::mem::take(&mut was_prompt) {
+                // Its sweep before held nothing. The last that seemed one may be minutes old.
+                let swept = Mono(arrived.0.saturating_sub(SWEEP));
+                self.reporter.on_flows(router, &Delivery { from: swept, to: swept, samples: &[], is_slow: true }, swept);
+            }
             *if delivery.is_slow { &mut cached } else { &mut at_once } += delivery.samples.len();
             match delivery.is_slow {
                 true if must_wait => self.deferred.add(router, arrived..now, &delivery),

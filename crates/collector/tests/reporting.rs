@@ -679,6 +679,48 @@ fn a_flood_at_the_end_of_a_long_sweep_is_claimed_by_a_collector_that_is_behind()
     assert!(claimed);
 }
 
+/// So many reflectors' flows to 10.9.9.`host` that have just ended, sampled 1 in 1,000.
+fn timed(sequence: u32, host: u16, flows: u16, packets: u16, lasted_ms: u16) -> Vec<u8> {
+    let template = words(&[2, 44, 259, 9, 12, 4, 8, 4, 4, 2, 7, 2, 2, 2, 1, 2, 34, 2, 158, 4, 159, 2]);
+    let micros = 1000 * u32::from(lasted_ms);
+    let flow = |source| {
+        let counts = [packets, packets * 468, 1000, (micros >> 16) as u16, micros as u16, 0];
+        words(&[&[0x0a09, 0x0900 + host, 0xc612, source, 17, if host == 9 { 123 } else { 443 }], &counts[..]].concat())
+    };
+    message(sequence, template, [words(&[259, 4 + 24 * flows]), (0..flows).flat_map(flow).collect()].concat())
+}
+
+#[test]
+fn a_cache_that_first_shows_itself_in_a_flood_gives_that_its_size_at_once() {
+    let (mut cell, mut scratch) = (two_routers(7000), Default::default());
+    let mut now = Now { wall: UnixMs(1_800_000_000_000), mono: Mono(Duration::from_secs(1000)) };
+    let (mut sequence, mut sizes) = (0, Vec::new());
+    for ms in (0..60_000).step_by(10) {
+        now = now + STEP;
+        // Until the flood, each flow is one packet.
+        let is_flooded = ms >= 40_000 && ms % 2000 == 0;
+        let (host, packets, lasted_ms) = if is_flooded { (9, 10, 2000) } else { (1, 1, 0) };
+        if ms % 250 == 0 {
+            let bytes = &timed(sequence, host, 40, packets, lasted_ms);
+            for router in 0..2 {
+                let arrival = floodwatch_collector::Arrival { router, at: now.mono, port: 1, bytes };
+                cell.on_datagram(now.mono, arrival, &mut scratch);
+            }
+            sequence += 40;
+        }
+        cell.poll(now, |datagram| {
+            let (envelope, key) = (Envelope::parse(datagram).unwrap(), SECRET.collector_key(CollectorId(1), 0));
+            if envelope.header.kind == Kind::Claims && ms >= 43_000 {
+                let page = Page::decode(envelope.open(&key.into()).unwrap()).unwrap();
+                let own = page.claims.iter().filter(|it| it.key == "10.9.9.9/32".parse().unwrap());
+                sizes.extend(own.flat_map(|it| &it.parts).map(|it| it.size.pps / 4e5));
+            }
+        });
+    }
+    let peak = |sizes: &[f32]| sizes.iter().copied().fold(0.0, f32::max);
+    assert!(peak(&sizes[..sizes.len() / 8]) > 0.9 && peak(&sizes) < 1.1, "{sizes:.2?}");
+}
+
 #[test]
 fn stray_packets_on_a_dead_mirror_vouch_for_nothing() {
     // The packets of each two seconds, and where they go.

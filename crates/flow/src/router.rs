@@ -190,6 +190,13 @@ impl Router {
             .chain(self.netflow.iter().flat_map(|it| it.paces()))
     }
 
+    /// Whether the flow records from this UDP port have been coming at once. A cache that shows itself now then holds
+    /// no backlog.
+    #[inline]
+    pub fn is_prompt(&self, now: Mono, port: u16) -> bool {
+        self.netflow.as_ref().is_some_and(|feed| feed.is_prompt(micros(now), port))
+    }
+
     /// Whether much of its traffic has lately been missing from its deliveries, for want of a template or a rate.
     /// What was learned from them would then make a flood of the whole.
     #[inline]

@@ -93,6 +93,7 @@ impl Feed {
                 self.streams.len() - 1
             });
         let stream = &mut self.streams[place];
+        stream.port = port;
         let (mut cached, mut at_once, mut rate) = (Window::default(), 0, 0);
         let decoded = self.decoder.decode(
             now,
@@ -178,6 +179,11 @@ impl Feed {
         }
         (cache.format, cache.heard, cache.follows_loss) = (format, now, follows_loss);
         cache.windows[0] = cache.windows[0].and(more);
+    }
+
+    pub fn is_prompt(&self, now: Micros, port: u16) -> bool {
+        let has_port = |it: &Stream| it.port == port;
+        self.streams.iter().any(has_port) && self.streams.iter().all(|it| !has_port(it) || it.is_prompt(now))
     }
 
     /// Whether its cache's records are being lost, so that they may not show a flood.

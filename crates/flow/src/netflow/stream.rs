@@ -23,6 +23,8 @@ pub struct Stream {
     pub session: u32,
     pub format: Format,
     pub heard: Micros,
+    /// The UDP port that it was last heard from.
+    pub port: u16,
     /// Of the samples that it sends at once.
     pub pace: Pace,
     /// Whether datagrams have been lost since its latest records of traffic.
@@ -36,7 +38,7 @@ pub struct Stream {
 impl Stream {
     pub fn new(now: Micros, session: u32, format: Format) -> Self {
         let (pace, has_skipped, lag, singles, cached_until, exact) = Default::default();
-        Self { session, format, heard: now, pace, has_skipped, lag, singles, cached_until, exact }
+        Self { session, format, heard: now, port: 0, pace, has_skipped, lag, singles, cached_until, exact }
     }
 
     /// Whether the record has waited in a cache, or may have.
@@ -55,6 +57,11 @@ impl Stream {
 
     pub fn has_cache(&self, now: Micros) -> bool {
         now < self.cached_until || (1..=SINGLES).contains(&self.singles)
+    }
+
+    /// Whether it has just been heard, and sends a flow record for each packet as that passes.
+    pub fn is_prompt(&self, now: Micros) -> bool {
+        self.singles > SINGLES && !self.has_cache(now) && now <= self.heard + MAX_GAP
     }
 
     /// How late the datagram is. IPFIX has no uptime, so the time of its export serves. `clock` is ours.

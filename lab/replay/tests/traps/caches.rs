@@ -4,7 +4,7 @@ use floodwatch_model::sample::{Delivery, Sample};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-use crate::network::{ALWAYS, Cache, Network, Setup, stream};
+use crate::network::{ALWAYS, Cache, Network, Setup, net, stream};
 use crate::packets::{GAME, NTP};
 
 const HOST: &str = "10.1.2.3";
@@ -62,4 +62,17 @@ fn nor_are_the_first_records_of_a_router_that_turns_out_to_have_no_cache() {
         );
     }
     network.run(120.0).assert_one(HOST, 40.0..40.2, 43.0..50.0);
+}
+
+/// 1 Gbit/s gives four samples a second.
+#[test]
+#[should_panic(expected = "over 2 s after the timeout")]
+fn known_bug_a_thin_flood_of_cached_flows_is_named_within_2_s_of_the_timeout() {
+    let is_in_time = |&seed: &u64| {
+        let streams = [stream(GAME, "10.9.9.9", 1e5, 0..8, ALWAYS), stream(NTP, HOST, 2.7e5, 0..8, 120.0..140.0)];
+        let mut network = Network::new(Setup { weight: 65_536, seed, ..cached(1000, false) }, streams);
+        network.run(123.0).victims() == [net(HOST)]
+    };
+    let late = 40 - (0..40).filter(is_in_time).count();
+    assert!(late <= 2, "{late} of 40 took over 2 s after the timeout");
 }
