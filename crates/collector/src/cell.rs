@@ -127,7 +127,11 @@ impl Cell {
             if delivery.is_slow && std::mem::take(&mut was_prompt) {
                 // Its sweep before held nothing. The last that seemed one may be minutes old.
                 let swept = Mono(arrived.0.saturating_sub(SWEEP));
-                self.reporter.on_flows(router, &Delivery { from: swept, to: swept, samples: &[], is_slow: true }, swept);
+                self.reporter.on_flows(
+                    router,
+                    &Delivery { from: swept, to: swept, samples: &[], is_slow: true },
+                    swept,
+                );
             }
             *if delivery.is_slow { &mut cached } else { &mut at_once } += delivery.samples.len();
             match delivery.is_slow {

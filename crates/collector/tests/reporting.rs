@@ -685,7 +685,10 @@ fn timed(sequence: u32, host: u16, flows: u16, packets: u16, lasted_ms: u16) -> 
     let micros = 1000 * u32::from(lasted_ms);
     let flow = |source| {
         let counts = [packets, packets * 468, 1000, (micros >> 16) as u16, micros as u16, 0];
-        words(&[&[0x0a09, 0x0900 + host, 0xc612, source, 17, if host == 9 { 123 } else { 443 }], &counts[..]].concat())
+        words(
+            &[&[0x0a09, 0x0900 + host, 0xc612, source, 17, if host == 9 { 123 } else { 443 }], &counts[..]]
+                .concat(),
+        )
     };
     message(sequence, template, [words(&[259, 4 + 24 * flows]), (0..flows).flat_map(flow).collect()].concat())
 }
@@ -709,7 +712,8 @@ fn a_cache_that_first_shows_itself_in_a_flood_gives_that_its_size_at_once() {
             sequence += 40;
         }
         cell.poll(now, |datagram| {
-            let (envelope, key) = (Envelope::parse(datagram).unwrap(), SECRET.collector_key(CollectorId(1), 0));
+            let (envelope, key) =
+                (Envelope::parse(datagram).unwrap(), SECRET.collector_key(CollectorId(1), 0));
             if envelope.header.kind == Kind::Claims && ms >= 43_000 {
                 let page = Page::decode(envelope.open(&key.into()).unwrap()).unwrap();
                 let own = page.claims.iter().filter(|it| it.key == "10.9.9.9/32".parse().unwrap());

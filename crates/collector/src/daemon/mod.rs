@@ -62,7 +62,8 @@ pub(crate) fn run(config: &Path, local: Local) -> Result<()> {
     let most = if matches!(local.role, Role::Collector { .. }) { MOST_THREADS } else { 1 };
     let threads = thread::available_parallelism()?.get().min(most);
     let revision = Revision::new(plan.clone(), threads, Prefixes::new(&plan.prefixes).into(), &[]);
-    if let Some(saved) = Saved::load(&local.state, plan.key.sender)? {
+    let lock = state::lock(&local.state);
+    if let Some(saved) = Saved::load(&local.state, plan.key.sender, lock.as_ref())? {
         saved.restore(&revision, clock::read().now);
     }
     let shared = Arc::new(Shared::new(revision, local.forwarding.start()?));

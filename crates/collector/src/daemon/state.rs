@@ -32,6 +32,11 @@ pub(super) struct Saved {
     templates: Vec<(VantageId, Vec<u8>)>,
 }
 
+/// To be held while the process runs. None if another has it.
+pub(super) fn lock(state: &Path) -> Option<File> {
+    File::create(state.with_added_extension("lock")).ok().filter(|file| file.try_lock().is_ok())
+}
+
 impl Saved {
     pub(super) fn of(revision: &Revision, at: UnixMs) -> Self {
         let sender = revision.plan.key.sender;
@@ -67,7 +72,8 @@ impl Saved {
     }
 
     /// None if the file is missing or damaged. Refuses a file that is not this sender's to overwrite.
-    pub(super) fn load(path: &Path, sender: Sender) -> Result<Option<Self>> {
+    /// With the [`lock`], another collector's is taken over: one that is added again has a new number.
+    pub(super) fn load(path: &Path, sender: Sender, lock: Option<&File>) -> Result<Option<Self>> {
         let (name, mut bytes) = (path.display(), Vec::new());
         match File::open(path).and_then(|file| file.take(MAX_FILE_BYTES).read_to_end(&mut bytes)) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
@@ -84,7 +90,13 @@ impl Saved {
             error!("the baseline is damaged or of a later version; moved it to {}", aside.display());
             return Ok(None);
         };
-        ensure!(saved.sender == sender, "{name} belongs to {}: give --state another path", saved.sender);
+        let is_heir =
+            lock.is_some() && matches!((saved.sender, sender), (Sender::Collector(_), Sender::Collector(_)));
+        ensure!(
+            saved.sender == sender || is_heir,
+            "{name} belongs to {}: give --state another path",
+            saved.sender
+        );
         Ok(Some(saved))
     }
 
@@ -160,12 +172,23 @@ mod tests {
     }
 
     #[test]
+    fn the_file_of_a_collector_that_has_stopped_is_taken_over() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, heir) = (dir.path().join("state"), Sender::Collector(CollectorId(4)));
+        saved().save(&path).unwrap();
+        let running = lock(&path).unwrap();
+        assert!(Saved::load(&path, heir, lock(&path).as_ref()).is_err());
+        drop(running);
+        assert_eq!(Saved::load(&path, heir, lock(&path).as_ref()).unwrap(), Some(saved()));
+    }
+
+    #[test]
     fn damage_is_set_aside_and_a_strangers_file_is_refused() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("state");
         saved().save(&path).unwrap();
-        assert_eq!(Saved::load(&path, SENDER).unwrap(), Some(saved()));
-        let refusal = Saved::load(&path, Sender::Vantage(VantageId(3))).unwrap_err();
+        assert_eq!(Saved::load(&path, SENDER, None).unwrap(), Some(saved()));
+        let refusal = Saved::load(&path, Sender::Vantage(VantageId(3)), lock(&path).as_ref()).unwrap_err();
         assert!(refusal.to_string().contains("belongs to collector 3"), "{refusal}");
 
         let whole = fs::read(&path).unwrap();
@@ -173,10 +196,10 @@ mod tests {
             let mut damaged = whole.clone();
             damaged[place] ^= 4;
             fs::write(&path, &damaged).unwrap();
-            assert_eq!(Saved::load(&path, SENDER).unwrap(), None);
+            assert_eq!(Saved::load(&path, SENDER, None).unwrap(), None);
             assert_eq!(fs::read(dir.path().join("state.unreadable")).unwrap(), damaged);
         }
         fs::write(&path, "notes").unwrap();
-        assert!(Saved::load(&path, SENDER).is_err() && path.exists());
+        assert!(Saved::load(&path, SENDER, None).is_err() && path.exists());
     }
 }

@@ -69,7 +69,8 @@ fn nor_are_the_first_records_of_a_router_that_turns_out_to_have_no_cache() {
 #[should_panic(expected = "over 2 s after the timeout")]
 fn known_bug_a_thin_flood_of_cached_flows_is_named_within_2_s_of_the_timeout() {
     let is_in_time = |&seed: &u64| {
-        let streams = [stream(GAME, "10.9.9.9", 1e5, 0..8, ALWAYS), stream(NTP, HOST, 2.7e5, 0..8, 120.0..140.0)];
+        let streams =
+            [stream(GAME, "10.9.9.9", 1e5, 0..8, ALWAYS), stream(NTP, HOST, 2.7e5, 0..8, 120.0..140.0)];
         let mut network = Network::new(Setup { weight: 65_536, seed, ..cached(1000, false) }, streams);
         network.run(123.0).victims() == [net(HOST)]
     };
