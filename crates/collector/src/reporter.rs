@@ -13,7 +13,7 @@ use std::time::Duration;
 use floodwatch_model::attack::SILENCE_HOLDS;
 use floodwatch_model::groups::Tolerance;
 use floodwatch_model::keys::SenderKey;
-use floodwatch_model::link::{Abstention, Alarm, Axis, LinkReport};
+use floodwatch_model::link::{Abstention, Alarm, Axis, Level, LinkReport};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::sample::{Delivery, Sample};
 use floodwatch_model::time::{LEASE, Mono, Now, TICK};
@@ -383,6 +383,15 @@ impl Reporter {
             }
         }
         normals.destinations.iter().try_for_each(|saved| self.tracker.restore(now, saved))
+    }
+
+    /// For normals that are too old to restore. They can still show that a flood has ended meanwhile.
+    pub fn recall(&mut self, normals: &Normals) {
+        for (id, baseline) in &normals.links {
+            if let Ok(place) = self.routers.binary_search(id) {
+                self.vantages[place].link.recall(Level::of(baseline.pps(Axis::Packets)));
+            }
+        }
     }
 
     fn is_new(&self, order: &Relearn) -> bool {

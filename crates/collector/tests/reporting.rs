@@ -438,6 +438,24 @@ fn links_that_lose_their_baselines_and_miss_a_floods_end_read_clear_again() {
 }
 
 #[test]
+fn after_an_outage_of_hours_old_baselines_show_whether_a_flood_has_ended() {
+    for (flood, is_recalled, ruling) in
+        [(0, true, Some(&Ruling::Clear)), (SCATTERED, true, None), (0, false, None)]
+    {
+        let mut rig = flooded_links();
+        let saved = rig.reporter.save();
+        rig.restart_judge();
+        rig.judges.regions()[0].set_alarm(Alarm::Volume);
+        rig.restart_collector(false);
+        if is_recalled {
+            rig.reporter.recall(&saved);
+        }
+        rig.play(10, flood);
+        assert_eq!(rig.rulings().last(), ruling);
+    }
+}
+
+#[test]
 fn a_stall_is_not_made_up_for() {
     let mut rig = Rig::new(300, 300, Budget::MOST);
     rig.play(1, 0);

@@ -54,6 +54,9 @@ impl Saved {
     /// Before any traffic.
     pub(super) fn restore(self, revision: &Revision, now: Now) {
         if now.wall.since(self.at) > Baseline::SHELF_LIFE {
+            for cell in &revision.cells {
+                self.normals.iter().for_each(|(_, normals)| cell.state.lock().reporter.recall(normals));
+            }
             return warn!("what was saved as normal is hours old, so it is learned afresh");
         }
         let templates: HashMap<_, _> = self.templates.into_iter().collect();
