@@ -148,3 +148,8 @@ an operator's word to go on. A server that is wanted as a member now finishes it
 
 **Seed 8862947 found a slot on too few disks, wrongly.** A machine was restored to the middle of a recovery. The simulator took "not ready" to mean that it had noticed, and so counted its disk as made good 5 ms before it heard a peer and began again.
 It had cast no vote. The disk now counts as old until the log's nonce has changed, as in the model check.
+
+## Holds in the stand-in
+
+In seed 40078074 one carpet came through two cells, and was ended 1.6 s after it had stopped in the second. The real judges of that cell would have held it, but the stand-in
+gave no holds. It does now. The check is the same.

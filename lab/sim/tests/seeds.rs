@@ -93,4 +93,7 @@ once_failed! {
     a_flood_that_is_told_of_last_has_time_to_be_recorded: 9305957;
     a_later_carpet_stands_for_no_kept_flood: 2849;
     a_kept_flood_from_the_future_is_neither_lost_nor_dated_anew: 31007707, 33011825;
+    a_flood_that_was_stamped_ahead_and_has_stopped_waits_for_the_time: 40146365;
+    a_misdated_attack_stands_for_the_start_of_its_flood: 40043025;
+    the_cell_that_carried_a_flood_last_holds_its_attack: 40078074;
 }

@@ -12,7 +12,7 @@ use ipnet::IpNet;
 
 use super::episode::{Episode, Standing};
 use super::links::{self, Links};
-use super::pending::Pending;
+use super::pending::{ASK_AFTER, Pending};
 use super::watch::Watch;
 use crate::clock::Time;
 
@@ -91,7 +91,11 @@ impl<'a> Draft<'a> {
         };
         // Others may yet tell of calm between two floods, or that a flood goes on. And no end is dated by doubtful clocks.
         let is_due = |own: &&Episode| {
-            is_named(own) && !(time.is_known() && (own.ahead.is_some() || pending.follows_silence(own)))
+            // Stamps that may be wrong are recorded only if the time is not known, and the flood cannot wait for it.
+            let waits = |told| time.is_known() || time.mono.since(told) >= ASK_AFTER;
+            is_named(own)
+                && !own.ahead.is_some_and(waits)
+                && !(time.is_known() && pending.follows_silence(own))
         };
         let is_sure = has_heard_all && time.is_known();
         let goes_on = |own: &&Episode| {

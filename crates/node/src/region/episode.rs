@@ -286,7 +286,9 @@ impl Episode {
         }
         self.checked = self.checked.max(Some(state.ends()));
         let own = state.key_of(self.begin.victim).map(|key| state.open()[&key].began);
-        let is_own = own.is_some_and(|began| self.is_live(time) || self.may_be_from(began));
+        // Nothing tells when an attack that a wrong clock dated began, so only calm parts a flood from it.
+        let may_be_own = |began| self.may_be_from(began) || time.is_future(began) && !self.is_calm();
+        let is_own = own.is_some_and(|began| self.is_live(time) || may_be_own(began));
         let Some(standing) = (match self.begin.victim {
             Some(victim) => self.beside_others(victim, outlook),
             None => self.beside_victims(outlook),
@@ -294,7 +296,7 @@ impl Episode {
             return Standing::Covered;
         };
         // A later attack on its victim leaves it nothing but to have been over.
-        if own.is_some() && !is_own {
+        if own.is_some_and(|began| time.allows(began)) && !is_own {
             self.calm = self.seen + GAP;
         }
         match if is_own { Standing::Covered } else { standing } {

@@ -25,7 +25,7 @@ pub(super) const MAX_VICTIMS: usize = 16_384;
 const MAX_PER_VICTIM: usize = 16;
 /// Judges are asked about a flood only after this long without it. While it goes on unanswered, they repeat it
 /// in each tick, and collectors remember its start.
-const ASK_AFTER: Duration = Duration::from_millis(500);
+pub(super) const ASK_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Pending {

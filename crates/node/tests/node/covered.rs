@@ -428,3 +428,50 @@ fn a_carpet_that_awaits_its_end_in_an_outage_takes_nothing_from_a_later_flood_in
     assert_eq!(cluster.story(), story(&["+NET", "+A -NET"]));
     assert_eq!(cluster.records().last().unwrap().ended[0].last.profile.vectors, [Vector::Syn]);
 }
+
+#[test]
+fn a_flood_that_was_stamped_ahead_and_has_stopped_waits_for_the_time() {
+    let mut cluster = Cluster::calm();
+    cluster.hosts[1].clock_error_ms = -60_000;
+    cluster.restart(1);
+    cluster.run(2000);
+    cluster.cut_off(&[0]);
+    cluster.run(1500);
+    let onset = cluster.time();
+    set_site(&mut cluster, 0, 5000);
+    cluster.flood(0, A, 100_000);
+    cluster.run(100);
+    cluster.stop(0, A);
+    cluster.run(800);
+    // A quorum of two, whose clocks disagree.
+    cluster.cut_off(&[2, 3]);
+    cluster.run(1000);
+    set_site(&mut cluster, 0, 0);
+    cluster.hosts[1].clock_error_ms = 0;
+    cluster.cut_off(&[]);
+    cluster.run(20_000);
+    assert!(
+        matches!(dates(&cluster, A)[..], [(began, _)] if began <= onset + ms(100)),
+        "{:?}",
+        dates(&cluster, A)
+    );
+}
+
+#[test]
+fn an_attack_that_a_wrong_clock_dated_stands_for_a_kept_flood_that_was_never_calm() {
+    let mut cluster = Cluster::calm();
+    cluster.cut_off(&[3]);
+    cluster.flood(3, A, 100_000);
+    cluster.run(500);
+    cluster.stop(3, A);
+    cluster.hosts[3].judge.is_deaf = true;
+    (0..3).for_each(|host| set_site(&mut cluster, host, 3_600_000));
+    cluster.run(1500);
+    cluster.flood(0, A, 100_000);
+    cluster.run(500);
+    (0..3).for_each(|host| set_site(&mut cluster, host, 0));
+    cluster.run(1500);
+    cluster.cut_off(&[]);
+    cluster.run(3000);
+    assert_eq!(cluster.story(), story(&["+A"]));
+}

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use floodwatch_judge::Output;
 use floodwatch_judge::links::{self, MAX_CLOCK_SKEW};
-use floodwatch_model::attack::{Basis, Calm, CellSize, Entrance, Flood, Rate, Recorded, VictimNews};
+use floodwatch_model::attack::{Basis, Calm, CellSize, Entrance, Flood, Hold, Rate, Recorded, VictimNews};
 use floodwatch_model::link::{AXES, FULL_SCORE, LinkReport, pack_scores};
 use floodwatch_model::names::{RegionName, ServerName};
 use floodwatch_model::time::{CALM_BEFORE_CLEAR, LEASE, Mono, Now, TICK, UnixMs};
 use floodwatch_model::topology::{Cell, Topology};
 use floodwatch_model::view::CellView;
+use floodwatch_model::wire::CellTag;
 use ipnet::IpNet;
 
 use super::site::{Claim, Report};
@@ -78,13 +79,20 @@ impl Judges {
         }
         for ((_, victim), dossier) in &mut self.dossiers {
             let enters_here = |flood: &Flood| flood.entrances[0].vantage == cell.roster[0].vantage;
-            if dossier.open.as_ref().is_some_and(enters_here) {
-                let claims = report.claims.iter().filter(|claim| claim.victim == *victim);
-                let latest = claims.map(|claim| claim.latest).min();
+            let latest = report.claims.iter().filter(|it| it.victim == *victim).map(|it| it.latest).min();
+            let Some(open) = &dossier.open else { continue };
+            if enters_here(open) {
                 news.calms.extend(dossier.calm(now.mono, stamp, *victim, latest));
+            } else if latest.is_some_and(|latest| latest + LEASE < CALM_BEFORE_CLEAR) {
+                // Another cell that carried it holds the attack. That lapses as its own calm is complete.
+                let (began, cell) = (open.since, CellTag::of(&cell.name));
+                news.holds.push(Hold { victim: *victim, began, cell, carried: latest.map(|it| stamp - it) });
             }
         }
-        self.news.extend(Some(news).filter(|news| !news.floods.is_empty() || !news.calms.is_empty()));
+        self.news.extend(
+            Some(news)
+                .filter(|news| !news.floods.is_empty() || !news.calms.is_empty() || !news.holds.is_empty()),
+        );
     }
 
     /// What a judge must never say: that it is calm wherever it has heard of no flood.
