@@ -64,7 +64,12 @@ vectors, peak and confirmation, which [earned blackholes that nobody had allowed
 - **Order two controllers' events at a receiver that does not.** A release can be delayed after it has left. Only the receiver can drop it, which the relay does by its epoch, and Alertmanager cannot.
 - **End an alert at the right time after its own death.** Alertmanager hears the same silence whether the flood goes on or has ended. Any end that is set ahead is either early, which reads as the
   flood's end, or late. It is set late, and the next controller to start corrects it.
-- **Share a peer's budget with a twin that it cannot hear.** Each must be able to use its whole budget when the other is dead, and cannot tell dead from cut off. Only a shared relay could count for both.
+- **Share a peer's budget with a twin that it cannot hear.** Each must be able to use its whole budget when the other is dead, and cannot tell dead from cut off.
+  A shared relay could count for both. Three ways were worked through, and none was built, since each gives another wrong answer once the twins disagree. If the relay refuses a route beyond the budget, a twin that is
+  cut off from the cluster blocks every new flood, because its holds stand still. That was [reported as a bug](bugs/paused-twin-blocked-a-route.md) when a paused twin did it. If the relay drops the other's route, a flood is let through
+  while its controller lists it as announced, and the two take turns at each repeat. If the refused controller takes the other's choice, both go back to the old route at each displacement.
+- **List, at one server, the reports that it has missed.** A controller may reach only one server, and both may die. Only a report that waits for a quorum would always be known, and reports must go on without one. Readers
+  [take the newest of all the servers'](bugs/missed-reports-listed-as-whole.md). Passing reports between servers would narrow the gap, and was not built.
 
 ## The reference model
 
