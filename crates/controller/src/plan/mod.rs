@@ -238,7 +238,8 @@ impl Plan {
     pub fn on_prefixes(&mut self, prefixes: Vec<Listed>) {
         let customers = self.rules.policies.select(prefixes);
         if customers != self.customers {
-            let former = self.rules.policies.is_list_known().then(|| self.rules.clone());
+            // Only an earlier run can have left what this one does not know of.
+            let former = self.former_rules.is_some().then(|| self.rules.clone());
             self.effects.change_rules(Fact::Customers(customers.clone()));
             self.rules.policies.set_list(&customers);
             self.customers = customers;

@@ -411,7 +411,7 @@ fn play_seed(seed: u64) {
 
 #[test]
 fn no_crash_on_a_full_disk_leaves_a_route_behind() {
-    [8_383, 21_972].into_iter().for_each(play_with_full_disks);
+    [8_383, 21_972, 47_414, 85_668].into_iter().for_each(play_with_full_disks);
     sweep(play_with_full_disks);
 }
 
