@@ -6,7 +6,7 @@ from ipaddress import ip_network
 from math import inf
 
 from .attacks import target_of
-from .facts import LAG_S, STOPPERS, Breaches, Facts, check, inside, overlapping, where
+from .facts import LAG_S, Breaches, Facts, check, inside, overlapping, where
 from .record import ALLOW, HOLD_S, Entry, Record
 
 
@@ -86,19 +86,6 @@ def attacks_and_orders_are_diverted(facts: Facts) -> Breaches:
                     yield f"{prefix}: not diverted at {due:.3f}"
 
 
-def uninformed_until(record: Record, shown: float) -> float:
-    """How long a controller may act on an old clear: to the end of its lease, if both of its servers are cut off."""
-    # It follows the first two servers until they fail. A standby starts up to 2 s before it takes over.
-    started = max((life.asked for life in record.of("exit", "controller") if life.asked <= shown), default=shown) - 2
-    troubled = {server for span in record.faults(started, shown) for server in record.victims(span)}
-    since: dict[int, float] = {}
-    for span in overlapping(record.spans("fault"), shown, shown + record.network_s):
-        for server in record.victims(span) if span.table["action"] in (*STOPPERS, "split", "cut") else ():
-            since[server] = min(span.start, since.get(server, span.start))
-    stranded = record.servers > 3 and len(since) > 1 and {0, 1} <= troubled
-    return max(shown, max(since.values()) + 1) if stranded else shown
-
-
 @check
 def releases_wait_for_the_hold(facts: Facts) -> Breaches:
     """A route is not released during its attack, within the hold that follows, or while its order stands."""
@@ -114,7 +101,7 @@ def releases_wait_for_the_hold(facts: Facts) -> Breaches:
             elif prefix in diverted:
                 diverted.remove(prefix)
                 for opened, until in (span[1:] for span in spans if span[0] == prefix):
-                    if uninformed_until(record, opened) + lag + record.network_s < entry.got < until:
+                    if opened + lag + record.network_s < entry.got < until:
                         yield f"{where(entry)}: {prefix}, wanted from {opened:.3f} to {until:.3f}"
 
 
