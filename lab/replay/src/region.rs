@@ -46,6 +46,8 @@ pub struct Region {
     pub explained: Option<IpNet>,
     /// Whether the trackers' pages are lost, and so no note comes back.
     pub is_cut_off: bool,
+    /// Whether the ledger records nothing.
+    pub lacks_quorum: bool,
     /// The last flood that the judge told of.
     pub latest: Option<Flood>,
     /// The routers that the notes say are in maintenance.
@@ -74,8 +76,20 @@ impl Region {
         }
         let rosters: Vec<_> = cells.iter().map(|layout| &layout.cell).collect();
         let judge = Judge::new(rosters[0].region.clone(), &rosters, tolerance, list.clone());
-        let (traffic, explained, is_cut_off, latest, maintenance, open, next_note) = Default::default();
-        Self { judge, trackers, traffic, explained, is_cut_off, latest, maintenance, open, next_note }
+        let (traffic, explained, is_cut_off, lacks_quorum, latest, maintenance, open, next_note) =
+            Default::default();
+        Self {
+            judge,
+            trackers,
+            traffic,
+            explained,
+            is_cut_off,
+            lacks_quorum,
+            latest,
+            maintenance,
+            open,
+            next_note,
+        }
     }
 
     /// `router` is a place among that tracker's routers.
@@ -109,7 +123,7 @@ impl Region {
                 }
             }
         }
-        let Some(news) = self.judge.poll(now) else { return };
+        let Some(news) = self.judge.poll(now).filter(|_| !self.lacks_quorum) else { return };
         for calm in news.calms {
             if let Some(flood) = self.open.remove(&calm.victim) {
                 self.judge.on_recorded(&Recorded::Ended { victim: calm.victim, at: calm.seen });

@@ -18,6 +18,8 @@ pub struct Heard(u64);
 pub struct Hearing {
     passed: Heard,
     latest: Option<Millis>,
+    /// When a judge last knew of a flood that the ledger lacks.
+    behind: Option<Millis>,
     /// The longest calm that an open attack needs, and when a judge said so.
     hold: (u64, Millis),
 }
@@ -27,7 +29,9 @@ impl Hearing {
         if u64::from(note.hold_ms) >= self.hold.0 || now > self.hold.1 + u64::from(LONGEST_MS) / 2 {
             self.hold = (note.hold_ms.into(), now);
         }
-        if !note.is_behind {
+        if note.is_behind {
+            self.behind = Some(now);
+        } else {
             let notes = TURNS * u64::from(note.open).div_ceil(IN_TURN as u64).max(1);
             let since = self.latest.replace(now).map_or(0, |latest| now - latest);
             self.passed.0 += since.min(OPEN_MS.div_ceil(notes));
@@ -51,8 +55,10 @@ impl Hearing {
         self.passed.0 >= named.0 + OPEN_MS
     }
 
-    /// Whether they would have named a flood by the time that its samples are learned.
+    /// Whether they would have named a flood by the time that its samples are learned. One near its limit is
+    /// confirmed only now and then.
     pub fn is_current(&self, now: Millis) -> bool {
         self.latest.is_some_and(|latest| now < latest + u64::from(LONGEST_MS) / 2)
+            && self.behind.is_none_or(|behind| now >= behind + u64::from(LONGEST_MS))
     }
 }

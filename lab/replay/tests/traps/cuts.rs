@@ -63,3 +63,16 @@ fn nor_is_a_flood_learned_that_only_the_judges_sum_confirms_inside_a_carpet() {
     let open: Vec<_> = network.region.open().filter_map(|flood| flood.victim).collect();
     assert_eq!(open, [net(HOST)]);
 }
+
+#[test]
+fn nor_while_the_ledger_has_no_quorum() {
+    for (senders, pps) in [(2, 7e5), (2, 6.2e5), (8, 1.6e6), (8, 7e5), (8, 6.2e5)] {
+        for seed in 0..2 {
+            let setup = Setup { senders, weight: 4096, seed, ..Setup::default() };
+            let mut network = Network::new(setup, [stream(GAME, HOST, pps, 0..8, WARM..240.0)]);
+            network.run(WARM - 1.0).region.lacks_quorum = true;
+            network.run(200.0).region.lacks_quorum = false;
+            network.run(260.0).assert_one(HOST, 200.0..205.0, 239.0..256.0);
+        }
+    }
+}
