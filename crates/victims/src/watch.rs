@@ -411,7 +411,8 @@ impl Watch {
                     rank >= OWN_NORMALS && !(learning.is_guard)(router) || rate < 250.0 / MEMORY_MS as f32;
                 if is_small && (is_spare || router.normals >= learning.most_normals) {
                     (shared.pool, shared.drain) = (shared.pool + rate, shared.drain + rate);
-                } else if router.normals < 2 * learning.most_normals {
+                } else {
+                    // One that was dropped would make a flood of its service. The room for keys bounds these.
                     let is_largest = rank < learning.liars && rate >= SELDOM;
                     shared.drain += if is_largest { 0.0 } else { rate };
                     router.normals += 1;
