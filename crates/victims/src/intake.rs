@@ -29,8 +29,9 @@ const ENTRIES_EACH: usize = 8192;
 const ENTRIES_SHARED: usize = 1 << 17;
 /// A key with fewer is thinned only when a router has four times its share.
 const BUSY_KEY: usize = 512;
-/// A key's samples are halved once at most for each so many that it has kept in this time.
-const SPARED: usize = 4;
+/// A key's samples are halved once at most for each so many of their class that it has kept in this time:
+/// for a host, and for a block, whose carpets need more.
+const SPARED: [usize; 2] = [4, 16];
 const SPARED_MS: u32 = 250;
 
 /// An overrun router's trials go this many times as readily to the keys that it does not know to be busy.
@@ -310,9 +311,12 @@ impl Intake {
             self.share
         });
         if over > 0 {
-            // But no key is left blind, or the largest floods would be the first to pass for over.
-            let recent =
-                watch.log.iter().rev().step_by(SPARED).skip(1).take_while(|it| it.age(now) < SPARED_MS);
+            // But no class of a key is left blind, or the largest floods would be the first to pass for over.
+            let recent = watch.log.iter().rev().take(BUSY_KEY).take_while(|it| it.age(now) < SPARED_MS);
+            let recent = recent
+                .filter(|it| it.class == entry.class)
+                .step_by(SPARED[usize::from(!key.is_host())])
+                .skip(1);
             let halvings = recent.take((1 + 4 * over / self.share).min(24) as usize).count();
             let factor = (1u64 << halvings) as f32;
             if self.dice.roll() * factor >= 1.0 {

@@ -12,12 +12,12 @@ use rand::{Rng, SeedableRng};
 use crate::network::{ALWAYS, Network, Setup, Stream, WARM, layouts, net, stream};
 use crate::packets::{GRE_HUB, ICMP, NTP, Packet, SYN, WEB};
 
-fn seeds() -> std::ops::Range<u64> {
+pub fn seeds() -> std::ops::Range<u64> {
     0..std::env::var("CARPET_SEEDS").map_or(40, |count| count.parse().unwrap())
 }
 
 /// How much of `prefix` the attacks that are open at `time` cover.
-fn covered(network: &Network, prefix: IpNet, time: f64) -> f64 {
+pub fn covered(network: &Network, prefix: IpNet, time: f64) -> f64 {
     let open = network.attacks.iter().filter(|it| it.began <= time && it.ended.is_none_or(|end| end >= time));
     let victims = IpNet::aggregate(&open.filter_map(|attack| attack.flood.victim).collect());
     let share = |victim: &IpNet| match victim.contains(&prefix) {
@@ -29,11 +29,11 @@ fn covered(network: &Network, prefix: IpNet, time: f64) -> f64 {
 }
 
 /// Every tenth of a second.
-fn times(from_s: u32, until_s: u32) -> impl Iterator<Item = f64> {
+pub fn times(from_s: u32, until_s: u32) -> impl Iterator<Item = f64> {
     (10 * from_s..10 * until_s).map(|tenths| f64::from(tenths) / 10.0)
 }
 
-fn draw_inside(rng: &mut SmallRng, block: IpNet, bits: u8) -> IpNet {
+pub fn draw_inside(rng: &mut SmallRng, block: IpNet, bits: u8) -> IpNet {
     block.subnets(block.prefix_len() + bits).unwrap().nth(rng.random_range(0..1 << bits)).unwrap()
 }
 

@@ -22,3 +22,4 @@ mod services;
 mod silence;
 mod sizes;
 mod split;
+mod visibility;
