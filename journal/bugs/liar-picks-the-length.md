@@ -10,6 +10,6 @@
 
 **What did not work.** Counting each shape's table as news of its own did not make the alarm earlier, and was taken out.
 
-**Cost.** Up to f more tables in such a claim. If they overflow its page, the flood's can still be among those that are left out.
+**Cost.** Up to f more tables in such a claim.
 
 **Test.** `a_liar_cannot_turn_its_collector_to_another_length_or_port`, in `lab/replay/tests/traps/split.rs`.

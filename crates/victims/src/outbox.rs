@@ -20,6 +20,8 @@ const UNANSWERED_EVERY_MS: u64 = 50;
 const REFRESH_EVERY_MS: u64 = 400;
 /// The claims that one page leaves for the next, because other routers could be missing their floods.
 const MOST_PASSED: usize = 64;
+/// Fewer unexplained samples than this can be chance.
+const STRAYS: f32 = 3.0;
 
 /// The judges' word that a claim's attack is open.
 #[derive(Clone, Copy, PartialEq)]
@@ -233,7 +235,8 @@ fn aged(item: &Item, now: Millis) -> Claim {
     claim
 }
 
-/// Leaves something out of a claim that is longer than a page: first the weakest table.
+/// Leaves something out of a claim that is longer than a page: first the weakest table. Routers take turns with those,
+/// so that liars' tables crowd out no flood's.
 fn shorten(claim: &mut Claim) -> bool {
     // All senders must keep the same windows. The two in the middle serve most floods.
     const KEPT: [u8; WINDOWS_MS.len()] = [0, 2, 3, 1];
@@ -243,9 +246,20 @@ fn shorten(claim: &mut Claim) -> bool {
             (is_hostile(table), part.group != Group::Cell, KEPT[usize::from(table.window)], place, at)
         })
     });
-    if tables.clone().count() > 1
-        && let Some((.., place, at)) = tables.min()
-    {
+    let mut tables: Vec<_> = tables.collect();
+    tables.sort_unstable_by(|a, b| b.cmp(a));
+    let mut turns = FxHashMap::<Option<VantageId>, usize>::default();
+    let mut turn = |table: &Table| {
+        // A stray sample must not cost its router a turn.
+        let least = table.rows.iter().map(unexplained).fold(f32::MIN, f32::max).min(STRAYS);
+        let routers = table.rows.iter().filter(|row| unexplained(row) >= least).map(|row| Some(row.vantage));
+        let payer = routers.min_by_key(|router| turns.get(router)).flatten();
+        *turns.entry(payer).and_modify(|turn| *turn += 1).or_default()
+    };
+    let last = tables
+        .iter()
+        .max_by_key(|&&(is_hostile, .., place, at)| (!is_hostile, turn(&claim.parts[place].tables[at])));
+    if let Some(&(.., place, at)) = last.filter(|_| tables.len() > 1) {
         claim.parts[place].tables.remove(at);
         return true;
     }

@@ -350,7 +350,22 @@ impl Tracker {
         let was = (state.strength.0 > 0, state.strength.1 > 0);
         let is_short =
             is_stale && was != (false, false) && enough < WINDOWS && !(was.0 && is_due(&(WINDOWS - 1)));
-        let is_as_before = |parts: &[Part]| strength(parts).0 > 0 || !was.0 && strength(parts).1 > 0;
+        // Judges add up only the same windows, and a collector's liars can swell its short ones.
+        let is_shared = self.intake.routers.len() > 1;
+        let is_as_before = |parts: &[Part]| match strength(parts) {
+            (0, unconfirmed, _) => {
+                !was.0 && unconfirmed > 0 && !(is_shared && parts.iter().any(|part| !part.tables.is_empty()))
+            }
+            _ => true,
+        };
+        // A thin carpet beside it needs its own windows.
+        let named: Vec<_> = watch.lately_named(now).map(Key::net).collect();
+        let has = |parts: &[Part], victim| {
+            let findings = parts.iter().filter_map(|part| part.finding.as_ref());
+            findings.filter(|it| it.is_confirmed || !was.0).any(|it| it.victim.contains(victim))
+        };
+        let is_as_before =
+            |parts: &[Part]| is_as_before(parts) && named.iter().all(|victim| has(parts, victim));
         let short =
             is_short.then(|| self.assess(place, state, enough, false)).filter(|short| is_as_before(&short.0));
         // Between refreshes, an unconfirmed flood is only asked whether it has become confirmed.

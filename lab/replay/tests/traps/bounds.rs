@@ -1,10 +1,14 @@
 //! Twice as many keys as a tracker has room for, from liars and from honest routers.
 
+use floodwatch_model::claim::Class;
 use floodwatch_model::groups::Listing;
 use floodwatch_model::names::VantageId;
+use floodwatch_model::sample::Sample;
+use rand::SeedableRng;
 
-use crate::network::{ALWAYS, Network, Setup, Stream, net, stream};
-use crate::packets::{GRE_HUB, NTP, Packet, SYN};
+use crate::carpets::{covered, times};
+use crate::network::{ALWAYS, Cache, Network, Setup, Stream, WARM, layouts, net, stream};
+use crate::packets::{ACK, FLOODS, GAME, GRE_HUB, ICMP, NTP, Packet, SPRAY, SYN};
 
 const HOST: &str = "10.1.2.3";
 const OTHER: &str = "10.1.3.4";
@@ -125,4 +129,70 @@ fn an_overrun_router_names_floods_that_are_smaller_than_its_services_and_is_calm
 fn services_that_had_no_room_are_no_attacks_after_a_restart() {
     let busy = Stream { stride: 1024, ..stream(GRE_HUB, "10.1.0.0/16", 64.0 * 1e5, 1..5, 6.0..99.0) };
     Network::new(Setup::default(), [services(), busy]).run(30.0).restart(true).run(40.0).assert_calm();
+}
+
+#[test]
+fn a_router_with_four_times_its_share_of_normals_raises_no_attack() {
+    // 9,216 hosts with four classes each. A router's share is 9,216 normals.
+    let service = |packet, to| {
+        let hosts = f64::from(1 << (32 - net(to).prefix_len()) >> 8);
+        Stream { weight: Some(32_768), stride: 256, ..stream(packet, to, hosts * 9e4, 1..4, ALWAYS) }
+    };
+    let packets = [GRE_HUB, ICMP, GAME, ACK];
+    let streams =
+        packets.into_iter().flat_map(|packet| ["10.64.0.0/11", "10.96.0.0/14"].map(|to| service(packet, to)));
+    Network::new(Setup { routers: 128, ..Setup::default() }, streams).run(22.0).assert_calm();
+}
+
+#[test]
+fn a_liar_with_twice_its_room_for_samples_and_flows_thins_no_flood() {
+    for cache in [None, Some(Cache { sweep_ms: 10_000, has_long_flows: true })] {
+        let decoys = Stream { stride: 256, ..stream(SYN, "10.1.0.0/16", 2e7, 0..1, 95.0..130.0) };
+        let mut network = Network::new(
+            Setup { cache, ..Setup::default() },
+            [decoys, stream(SYN, "10.1.2.0", 6e4, 1..4, 110.0..130.0)],
+        );
+        let flood = network.run(160.0).assert_one(
+            "10.1.2.0",
+            110.0..if cache.is_some() { 120.0 } else { 111.0 },
+            130.0..156.0,
+        );
+        assert!(flood.rate.pps < 400_000, "{flood:?}");
+    }
+}
+
+#[test]
+fn twice_the_carpets_that_a_block_tells_apart_are_all_named() {
+    for setup in layouts() {
+        let carpets: Vec<_> = (0..16).map(|at| format!("10.1.{}.0/23", 16 * at)).collect();
+        let floods = carpets.iter().map(|carpet| stream(SYN, carpet, 3e5, 0..8, WARM..ALWAYS.end));
+        let mut network = Network::new(setup.clone(), floods);
+        network.run(40.0);
+        let is_named =
+            |carpet: &String| times(34, 40).all(|time| covered(&network, net(carpet), time) == 1.0);
+        assert!(carpets.iter().all(is_named), "{setup:?}: {:?}", network.victims());
+    }
+}
+
+#[test]
+fn liars_whose_tables_fill_a_page_twice_hide_no_flood_in_a_split_cell() {
+    // Routers 0, 2, 4 and so on are at one collector. Four of them lie, and the flood needs one of the others.
+    let lies: [Packet; 4] = [
+        |rng| Sample { length: 1300, ..SPRAY(rng) },
+        |rng| Sample { length: 1320, ..SPRAY(rng) },
+        |rng| Sample { length: 1420, ..SPRAY(rng) },
+        |rng| Sample { length: 1440, ..SPRAY(rng) },
+    ];
+    let mut streams = Vec::new();
+    for (liar, lie) in (0..).step_by(2).zip(lies) {
+        let packets = FLOODS
+            .iter()
+            .map(|flood| flood.0)
+            .filter(|packet| Class::of(&packet(&mut SeedableRng::seed_from_u64(1))) != Class::Udp);
+        streams
+            .extend(packets.chain([lie]).map(|packet| stream(packet, HOST, 3e5, liar..liar + 1, 27.0..40.0)));
+    }
+    streams.push(stream(SPRAY, HOST, 1e6, 8..14, WARM..40.0));
+    let mut network = Network::new(Setup { routers: 16, liars: 4, senders: 2, ..Setup::default() }, streams);
+    network.run(46.0).assert_one(HOST, WARM..31.0, 42.0..44.0);
 }
