@@ -43,7 +43,7 @@ withheld. The test caught that. Such a flood now counts as being of any age.
 
 ## What is left
 
-- Where only the judge's sum confirms a flood, as with lone vantages, no sender knows to withhold its calm. Only the server's rule helps there.
+- Where only the judge's sum confirms a flood, as with lone vantages, no sender knows to withhold its calm. [The judge does](bugs/missed-claims-renewed-clear.md), if it hears no claims at all of more than f routers.
 - A flood that is there in a cold tracker's first seconds, and is too small to be named then, still becomes normal. The region reads unknown
   until then, and clear after. With no history it cannot be told from a standing service.
 

@@ -49,7 +49,15 @@ impl Vantages {
                 let Some(orders) = orders.upgrade().map(|orders| *orders.lock().unwrap()) else { return };
                 let (anomalous, scores) = if orders.flooded { (Axis::Syn.bit(), 0xf0) } else { (0, 0) };
                 let (kind, cell, stamp) = (Kind::Links, Default::default(), SystemTime::now().into());
-                let header = Header { kind, cell, stamp, sequence, is_urgent: false, asks_for_note: false };
+                let header = Header {
+                    kind,
+                    cell,
+                    stamp,
+                    sequence,
+                    is_urgent: false,
+                    asks_for_note: false,
+                    is_claiming: false,
+                };
                 for vantage in (1..=20).map(VantageId) {
                     let key: SenderKey = secret.key(vantage, orders.generation).into();
                     let report = |_| (Duration::ZERO, LinkReport::Voting { anomalous, scores });

@@ -43,7 +43,15 @@ pub fn key(cluster: &Cluster, vantage: u32) -> SenderKey {
 
 pub fn header_now(sequence: u32) -> Header {
     let (cell, stamp) = (CellTag::default(), SystemTime::now().into());
-    Header { kind: Kind::Links, cell, stamp, sequence, is_urgent: false, asks_for_note: true }
+    Header {
+        kind: Kind::Links,
+        cell,
+        stamp,
+        sequence,
+        is_urgent: false,
+        asks_for_note: true,
+        is_claiming: false,
+    }
 }
 
 /// A page in which one vantage is calm.

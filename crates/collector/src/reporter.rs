@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_model::attack::SILENCE_HOLDS;
+use floodwatch_model::claim;
 use floodwatch_model::groups::Tolerance;
 use floodwatch_model::keys::SenderKey;
 use floodwatch_model::link::{Abstention, Alarm, Axis, Level, LinkReport};
@@ -21,7 +22,7 @@ use floodwatch_model::wire::budget::Budget;
 use floodwatch_model::wire::note::{Note, Relearn};
 use floodwatch_model::wire::{self, CellTag, DropReason, Envelope, Header, Kind, links};
 use floodwatch_score::{Baseline, Counts, Link};
-use floodwatch_victims::{Prefixes, Tracker, Unreadable};
+use floodwatch_victims::{Prefixes, Tracker, Unreadable, adds_up};
 use serde::{Deserialize, Serialize};
 
 use crate::bucket::Bucket;
@@ -42,6 +43,8 @@ const OPEN_WORD_LIFE: Duration = Duration::from_millis(500);
 const BURST_S: f64 = 0.2;
 const BURST: Range<u32> = 8..64;
 const CLAIM_PAGE_LEN: usize = 1200;
+/// A claim that still holds is repeated within this time.
+const CLAIM_STANDS: Duration = Duration::from_millis(500);
 const SNAPSHOTS_PER_NOTE: u32 = 10;
 /// A judge without a quorum is believed only once so many questions have had no better answer.
 const NOTES_AWAITED: u32 = 4;
@@ -88,6 +91,7 @@ pub struct Reporter {
     spare: Bucket,
     sequence: u32,
     urgent_until: Mono,
+    claiming_until: Mono,
     next_question: Mono,
     /// The judges' word, and when they gave it.
     alarm: Option<(Alarm, Mono)>,
@@ -111,6 +115,10 @@ struct Page {
     next_news: Option<Mono>,
     /// The witnesses that are new since it last went as news.
     unsent: usize,
+}
+
+fn needs_a_judge(page: &[u8]) -> bool {
+    claim::Page::decode(page).is_ok_and(|page| page.claims.iter().any(|claim| adds_up(&claim.parts)))
 }
 
 impl Reporter {
@@ -140,6 +148,7 @@ impl Reporter {
             spare: Bucket::new(spare, ((spare * BURST_S) as u32).clamp(BURST.start, BURST.end)),
             sequence: 0,
             urgent_until: Mono::default(),
+            claiming_until: Mono::default(),
             next_question: Mono::default(),
             alarm: None,
             relearned: None,
@@ -234,6 +243,9 @@ impl Reporter {
                 break;
             }
             self.spare.spend(now.mono);
+            if self.routers.len() < self.roster && needs_a_judge(&buffer[wire::HEADER_LEN..][..len]) {
+                self.claiming_until = now.mono + CLAIM_STANDS;
+            }
             // The tracker repeats a claim until it hears that the attack is recorded.
             self.urgent_until = if is_urgent { now.mono + LEASE } else { self.urgent_until };
             let asks_for_note = (self.next_question..self.urgent_until).contains(&now.mono);
@@ -275,7 +287,15 @@ impl Reporter {
     fn header(&mut self, kind: Kind, now: Now) -> Header {
         self.sequence = self.sequence.wrapping_add(1);
         let (cell, sequence) = (self.cell, self.sequence);
-        Header { kind, cell, stamp: now.wall, sequence, is_urgent: false, asks_for_note: false }
+        Header {
+            kind,
+            cell,
+            stamp: now.wall,
+            sequence,
+            is_urgent: false,
+            asks_for_note: false,
+            is_claiming: now.mono < self.claiming_until,
+        }
     }
 
     fn write_links<'a>(

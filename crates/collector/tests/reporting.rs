@@ -261,6 +261,28 @@ fn a_judge_that_misses_the_claims_finds_no_clear_in_their_flood() {
 }
 
 #[test]
+fn a_judge_that_misses_the_claims_of_a_split_cell_finds_no_clear_either() {
+    for loses_claims in [false, true] {
+        // The four routers of another collector could make it a flood.
+        let mut rig = Rig { loses_claims, entrances: 10, ..Rig::new(36, 40, Budget::MOST) };
+        let (key, cell) =
+            (SECRET.collector_key(CollectorId(1), 0).into(), CellTag::of(&"edge".parse().unwrap()));
+        let (routers, prefixes) =
+            (rig.reporter.routers().to_vec(), Arc::new(Prefixes::new(&PrefixList::default())));
+        let (tolerance, budget) = (TOLERANCE, Budget::MOST);
+        rig.reporter =
+            Reporter::new(Setup { key, cell, routers, roster: 40, tolerance, prefixes, budget, seed: 1 });
+        rig.flood_weight = 200;
+        rig.play(20, 0);
+        let onset = rig.now.wall;
+        rig.play(4, 1);
+        assert_eq!(rig.clear_until().unwrap() <= onset + 2 * LEASE, loses_claims);
+        rig.play(15, 0);
+        assert!(rig.clear_until() > Some(rig.now.wall));
+    }
+}
+
+#[test]
 fn maintenance_lets_a_flood_read_clear_only_if_judges_would_not_confirm_it() {
     // A quarter of 160 may lie, and more are out than one note lists.
     for (out, is_clear) in [(159..160, false), (43..90, false), (5..45, true)] {

@@ -19,6 +19,7 @@ use ipnet::IpNet;
 
 use crate::assignment::{Source, Span};
 use crate::replays::Window;
+use crate::unheard::Unheard;
 use crate::{Assignment, Verified, links, victims};
 
 /// How far ahead of a judge's clock a page may be stamped.
@@ -42,6 +43,7 @@ pub struct RegionJudge {
     /// In the order of the assignment's cells.
     links: Vec<links::Judge>,
     orders: Vec<Option<(Relearn, Mono)>>,
+    unheard: Vec<Unheard>,
     victims: victims::Judge,
     /// In the order of the assignment's sources.
     sources: Vec<SourceState>,
@@ -86,6 +88,7 @@ impl RegionJudge {
         Self {
             links: cells.iter().map(|cell| links::Judge::new(cell, *tolerance)).collect(),
             orders: vec![None; cells.len()],
+            unheard: cells.iter().map(|_| Unheard::default()).collect(),
             victims: victims::Judge::new(region.clone(), &by_reference, *tolerance, prefixes.clone())
                 .beside(elsewhere.clone(), *division),
             sources: sources.iter().map(state).collect(),
@@ -121,8 +124,12 @@ impl RegionJudge {
         self.acquainted.get_or_insert(now.mono + CLAIMS_AWAITED);
         // A page from a clock that is a little ahead counts from its arrival.
         let stamp = header.stamp.min(now.wall);
+        let Source { vantages, cell, .. } = &self.assignment.sources[place];
+        if header.is_claiming {
+            self.unheard[*cell].on_claiming(now.mono, vantages);
+        }
         if header.kind == Kind::Claims {
-            let vantages = &self.assignment.sources[place].vantages;
+            self.unheard[*cell].on_claims(now.mono, vantages);
             let taken = self.victims.on_page(now, place as u64, vantages, stamp, page.body);
             taken.map_err(|_| DropReason::Malformed)?;
         } else {
@@ -194,13 +201,16 @@ impl RegionJudge {
     pub fn poll(&mut self, now: Now, mut each: impl FnMut(Output)) {
         // First, so that a flood that both tests show is recorded with its victim.
         self.victims.poll(now).map(Output::Victims).into_iter().for_each(&mut each);
-        let is_due = |it: &Finding| it.ruling == Ruling::Clear || self.acquainted <= Some(now.mono);
-        self.links
-            .iter_mut()
-            .filter_map(|judge| judge.poll(now))
-            .filter(is_due)
-            .map(Output::Finding)
-            .for_each(each);
+        let cells = self.links.iter_mut().zip(&mut self.unheard).zip(&self.assignment.cells);
+        for ((judge, unheard), cell) in cells {
+            let liars = self.assignment.tolerance.liars(cell.roster.len());
+            let is_due = |finding: &Finding| match finding.ruling {
+                Ruling::Attack => self.acquainted <= Some(now.mono),
+                // With an attack open, calm renews no clear.
+                Ruling::Clear => !self.open.is_empty() || unheard.count(now.mono) <= liars,
+            };
+            judge.poll(now).filter(is_due).map(Output::Finding).into_iter().for_each(&mut each);
+        }
     }
 
     /// When a finding about links is next due. A flood that is held back should not wait for a later call.

@@ -19,7 +19,15 @@ fn key() -> SenderKey {
 
 fn header() -> Header {
     let (cell, stamp) = (CellTag::of(&"edge".parse().unwrap()), UnixMs(1_800_000_000_123));
-    Header { kind: Kind::Links, cell, stamp, sequence: 77, is_urgent: true, asks_for_note: false }
+    Header {
+        kind: Kind::Links,
+        cell,
+        stamp,
+        sequence: 77,
+        is_urgent: true,
+        asks_for_note: false,
+        is_claiming: false,
+    }
 }
 
 fn sealed() -> Vec<u8> {

@@ -23,6 +23,7 @@ mod tables;
 mod tracker;
 mod watch;
 
+pub use outbox::adds_up;
 pub use prefixes::Prefixes;
 pub use saved::Unreadable;
 pub use tracker::Tracker;

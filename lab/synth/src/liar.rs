@@ -191,7 +191,15 @@ impl Mouth {
         let mut body = [0; 16];
         let len = links::write(&mut body, &[self.vantage], |_| (Duration::ZERO, report));
         let (kind, cell) = (Page::Links, CellTag::default());
-        let header = Header { kind, cell, stamp: end, sequence: 0, is_urgent: true, asks_for_note: false };
+        let header = Header {
+            kind,
+            cell,
+            stamp: end,
+            sequence: 0,
+            is_urgent: true,
+            asks_for_note: false,
+            is_claiming: false,
+        };
         self.seal(header, &body[..len], judges, send);
     }
 

@@ -32,7 +32,8 @@ use self::dossier::Dossier;
 use self::ends::Trace;
 use self::groups::{Groups, Owner};
 use self::room::{Sender, shortlist};
-use self::words::{FRESH, Sighting, Word};
+pub(crate) use self::words::FRESH;
+use self::words::{Sighting, Word};
 
 const UNCONFIRMED_EVERY: Duration = Duration::from_millis(240);
 
