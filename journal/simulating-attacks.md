@@ -153,3 +153,6 @@ It had cast no vote. The disk now counts as old until the log's nonce has change
 
 In seed 40078074 one carpet came through two cells, and was ended 1.6 s after it had stopped in the second. The real judges of that cell would have held it, but the stand-in
 gave no holds. It does now. The check is the same.
+
+In seed 50099089 the stand-in panicked on a kept flood with no entrances. A server has such a flood if it hears only from a peer that one has returned. The real judge then takes any cell's calm,
+and the stand-in does too. If no other server keeps that flood, it is recorded with no size.

@@ -7,9 +7,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use floodwatch_ledger::ReadId;
-use floodwatch_model::time::Mono;
+use floodwatch_model::time::{Mono, UnixMs};
 
-use crate::clock::Moment;
+use crate::clock::{Moment, Time};
 
 /// Short of a second by more than the vantages' clocks may be ahead.
 const QUORUM_LEASE: Duration = Duration::from_millis(900);
@@ -47,6 +47,8 @@ pub(crate) struct Quorum {
     pub done: Option<Done>,
     last_ticket: Ticket,
     lease_ends: Mono,
+    /// The latest that the time can be then. A machine that stood still learns of that by a leap of the time.
+    lease_ends_by: UnixMs,
     last_done: Mono,
 }
 
@@ -61,9 +63,10 @@ impl Quorum {
         self.last_ticket
     }
 
-    pub(crate) fn on_done(&mut self, id: ReadId, now: Mono) {
+    pub(crate) fn on_done(&mut self, id: ReadId, time: Time) {
         while let Some(read) = self.reads.pop_front_if(|read| read.id <= id) {
-            (self.lease_ends, self.last_done) = (read.began + QUORUM_LEASE, now);
+            (self.lease_ends, self.last_done) = (read.began + QUORUM_LEASE, time.mono);
+            self.lease_ends_by = time.latest + self.lease_ends.since(time.mono);
             if let Some((up_to, began)) = read.ticket {
                 let due = self.done.map_or(read.began + READ_TIMEOUT, |done| done.due);
                 self.done = Some(Done { up_to, began, due });
@@ -93,7 +96,12 @@ impl Quorum {
         now < self.lease_ends && now.since(self.last_done) < IN_TOUCH_FOR
     }
 
-    /// What is left of the lease.
+    /// What is left of the lease, by both clocks.
+    pub(crate) fn vouches_for(&self, time: Time) -> Option<Duration> {
+        Some(self.confirmed_for(time.mono)?.min(self.lease_ends_by.since(time.earliest)))
+    }
+
+    /// What is left of it by the monotonic clock.
     pub(crate) fn confirmed_for(&self, now: Mono) -> Option<Duration> {
         (now < self.lease_ends).then(|| self.lease_ends.since(now))
     }

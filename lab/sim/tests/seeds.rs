@@ -95,5 +95,8 @@ once_failed! {
     a_kept_flood_from_the_future_is_neither_lost_nor_dated_anew: 31007707, 33011825;
     a_flood_that_was_stamped_ahead_and_has_stopped_waits_for_the_time: 40146365;
     a_misdated_attack_stands_for_the_start_of_its_flood: 40043025;
+    a_lease_on_the_ledger_ends_when_the_time_leaps_past_it: 50016240;
+    a_restart_records_no_kept_flood_from_the_future: 50193189;
+    a_kept_flood_may_list_no_entrances: 50099089;
     the_cell_that_carried_a_flood_last_holds_its_attack: 40078074;
 }

@@ -102,7 +102,8 @@ impl Node {
             (self.proposal_due, self.is_feed_due) = (Some(now.mono), true);
             self.unreviewed.extend(self.regions.keys().cloned());
         }
-        self.quorum.on_done(id, now.mono);
+        let time = self.time(now);
+        self.quorum.on_done(id, time);
         self.answer_done(now);
     }
 
@@ -171,7 +172,7 @@ impl Node {
 
     fn status(&self, time: Time, name: &RegionName) -> RegionStatus {
         let state = self.state.region(name);
-        let status = match self.quorum.confirmed_for(time.mono) {
+        let status = match self.quorum.vouches_for(time) {
             Some(_) if let Some(number) = self.lacked_revision(time.mono) => {
                 status::unconfirmed(name, state.is_alarm_open(), &Reason::Revision(number))
             }

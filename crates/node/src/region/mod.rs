@@ -301,7 +301,7 @@ impl Region {
         self.in_touch_since = is_in_touch.then(|| self.in_touch_since.unwrap_or(time.mono));
         self.peaks.review(state, &mut self.watch);
         let outlook = outlook(state, &self.watch, time, self.in_touch_since);
-        self.orphans.drain(..).for_each(|episode| _ = self.pending.add(episode, outlook));
+        self.orphans.drain(..).for_each(|episode| _ = self.pending.add_kept(episode, outlook));
         self.pending.review(outlook).iter().for_each(|covered| self.watch.on_episode(state, time, covered));
         self.note_debt(time.mono);
     }

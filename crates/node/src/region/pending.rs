@@ -44,7 +44,7 @@ impl Pending {
         self.insert(Episode { ahead, ..episode }, outlook)
     }
 
-    /// The same for one from a disk or a peer, whose arrival says nothing of its date.
+    /// The same for one from a disk, a peer or an attack that has ended, whose arrival says nothing of its date.
     pub(super) fn add_kept(&mut self, episode: Episode, outlook: Outlook) -> bool {
         if outlook.time.is_ahead_of_carried(episode.seen) {
             self.early.add(episode, outlook.time);
@@ -211,7 +211,8 @@ fn settle(floods: &mut Vec<(Episode, Standing)>, outlook: Outlook, holds: &Holds
             own.check_arrival(outlook);
             own.mend(time);
         }
-        let future = floods.extract_if(.., |(own, _)| own.ahead.is_none() && time.is_future(own.seen));
+        let is_early = |seen| time.is_future(seen) || time.is_ahead_of_carried(seen);
+        let future = floods.extract_if(.., |(own, _)| own.ahead.is_none() && is_early(own.seen));
         future.for_each(|(own, _)| early.add(own, time));
     }
     floods.sort_by_key(|(own, _)| own.begin.began);

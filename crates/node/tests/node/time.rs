@@ -330,3 +330,17 @@ fn a_server_whose_ticks_take_longer_than_their_period_gets_back_to_its_inputs() 
     }
     panic!("it never runs out of actions");
 }
+
+#[test]
+fn a_lease_on_the_ledger_ends_when_the_time_leaps_past_it() {
+    let mut cluster = Cluster::calm();
+    cluster.hosts[1].clock_error_ms = 3_600_000;
+    cluster.run(500);
+    // Its machine stands still, and its wall clock is then put right. With the fast one that makes a majority.
+    cluster.cut_off(&[0]);
+    cluster.hosts[0].is_paused = true;
+    cluster.run(5000);
+    (cluster.hosts[0].is_paused, cluster.hosts[0].clock_error_ms) = (false, 5000);
+    cluster.run(300);
+    assert_eq!(cluster.east_on(0).valid_until_ms, None);
+}

@@ -78,7 +78,8 @@ impl Judges {
             news.floods.extend(dossier.on_claim(now.mono, stamp, cell, claim));
         }
         for ((_, victim), dossier) in &mut self.dossiers {
-            let enters_here = |flood: &Flood| flood.entrances[0].vantage == cell.roster[0].vantage;
+            let enters_here =
+                |flood: &Flood| flood.entrances.first().is_none_or(|it| it.vantage == cell.roster[0].vantage);
             let latest = report.claims.iter().filter(|it| it.victim == *victim).map(|it| it.latest).min();
             let Some(open) = &dossier.open else { continue };
             if enters_here(open) {
