@@ -61,8 +61,8 @@ impl Flood {
         records
     }
 
-    /// As a share of the truth, at a collector that is paused for that time.
-    fn peak(self, pause_ms: Range<u64>) -> f64 {
+    /// At a collector that is paused for that time.
+    fn play(self, pause_ms: Range<u64>) -> Network {
         let (mut network, packet) = (calm(), packet());
         let (mono, seconds) = (|ms| Mono(Duration::from_millis(ms)), |ms| ms as f64 / 1e3);
         let mut records = self.records().into_iter().peekable();
@@ -80,6 +80,13 @@ impl Flood {
                 network.region.trackers[0].1.on_waited(router, &delivery, mono(ms));
             }
         }
+        network
+    }
+
+    /// As a share of the truth.
+    fn peak(self, pause_ms: Range<u64>) -> f64 {
+        let (network, ended_ms, seconds) =
+            (self.play(pause_ms), BEGAN_MS + self.lasts_ms, |ms| ms as f64 / 1e3);
         let began = seconds(BEGAN_MS)..seconds(BEGAN_MS + self.active_ms + 2000);
         let ended = seconds(ended_ms)..seconds(ended_ms + self.active_ms + self.inactive_ms + 16_000);
         network.assert_one(HOST, began, ended).rate.pps as f64 / PPS
@@ -141,5 +148,17 @@ fn a_flow_that_floods_again_or_harder_is_named_as_its_record_arrives() {
         }
         let attacks = &network.run(again_s as f64 + 0.5).attacks;
         assert!(attacks.last().is_some_and(|it| it.began >= again_s as f64), "{again_s} s: {attacks:?}");
+    }
+}
+
+/// Until the active timeout, only the few flows that fall idle for a moment are exported.
+#[test]
+#[should_panic(expected = "began again")]
+fn known_bug_an_attack_stays_open_until_its_long_flows_are_first_exported() {
+    for flows in 10..=30 {
+        let attacks =
+            Flood { flows, active_ms: 60_000, inactive_ms: 1000, lasts_ms: 90_000 }.play(0..0).attacks;
+        let spans: Vec<_> = attacks.iter().map(|it| (it.began, it.ended)).collect();
+        assert!(spans.len() <= 1, "that of {flows} flows began again: {spans:?}");
     }
 }
