@@ -23,8 +23,10 @@ const NAMED_MS: u64 = 3000;
 const FEWEST_MISSED: f32 = 8.0;
 /// Beyond this many routers in a class, those that seldom see it share one normal.
 const OWN_NORMALS: usize = 4;
-/// In samples a second. It bounds what a liar can add to the shared normal.
+/// In samples a second.
 pub const SELDOM: f32 = 0.3;
+/// The most that one router can keep up in the shared normal.
+const POOLED: f32 = 3.0 * SELDOM;
 
 /// A sample, as a key keeps it.
 #[derive(Clone, Copy, Debug)]
@@ -377,7 +379,7 @@ impl Watch {
             own.pps += f32::from(is_trusted) * (each * packets - gain * own.pps);
             normals.push((own, run.len()));
         }
-        self.keep(normals, learning);
+        self.keep(normals, learning, gain);
     }
 
     /// Takes normals that were learned elsewhere, for routers that have none here.
@@ -385,11 +387,12 @@ impl Watch {
         self.normals.iter().for_each(|own| learning.routers[own.router as usize].normals -= 1);
         let mut normals: Vec<_> = self.normals.drain(..).chain(more).map(|own| (own, 0)).collect();
         normals.sort_unstable_by_key(|(own, _)| (own.router, own.class));
-        self.keep(normals, learning);
+        self.keep(normals, learning, 1.0);
     }
 
     /// Keeps the normals that matter, pools the small ones, and sets the gauges' drains. `normals` are sorted as its own are.
-    fn keep(&mut self, normals: Vec<(Normal, usize)>, learning: &mut Learning) {
+    /// The pool has just faded by `gain`.
+    fn keep(&mut self, mut normals: Vec<(Normal, usize)>, learning: &mut Learning, gain: f32) {
         // By class, and the largest rate first.
         let order = |(place, (own, _)): (usize, &(Normal, usize))| {
             let rate = own.pps / (learning.weight)(&learning.routers[own.router as usize], own.class);
@@ -409,9 +412,13 @@ impl Watch {
                 let is_small = rate < SELDOM && fresh <= 2;
                 let is_spare =
                     rank >= OWN_NORMALS && !(learning.is_guard)(router) || rate < 250.0 / MEMORY_MS as f32;
-                if is_small && (is_spare || router.normals >= learning.most_normals) {
-                    (shared.pool, shared.drain) = (shared.pool + rate, shared.drain + rate);
-                } else {
+                // Each router refills the pool no faster than a few samples would, however heavy it says they are.
+                let is_pooled = is_small && (is_spare || router.normals >= learning.most_normals);
+                let pooled = if is_pooled { rate.min(POOLED * gain) } else { 0.0 };
+                (shared.pool, shared.drain) = (shared.pool + pooled, shared.drain + pooled);
+                if !is_pooled || pooled < rate {
+                    normals[place].0.pps -= pooled * (learning.weight)(router, own.class);
+                    let rate = rate - pooled;
                     // One that was dropped would make a flood of its service. The room for keys bounds these.
                     let is_largest = rank < learning.liars && rate >= SELDOM;
                     shared.drain += if is_largest { 0.0 } else { rate };

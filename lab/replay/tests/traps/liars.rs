@@ -10,7 +10,7 @@ use floodwatch_model::claim::{
 };
 use floodwatch_model::groups::Listing;
 use floodwatch_model::names::VantageId;
-use floodwatch_model::sample::Sample;
+use floodwatch_model::sample::{Delivery, Sample};
 use floodwatch_model::time::{Now, UnixMs};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -288,4 +288,23 @@ fn a_decoy_carpet_hides_no_other_in_its_block() {
         let streams = [stream(NTP, real, 1e6, 2..4, WARM..45.0), stream(NTP, decoy, 1e6, 2..3, 33.0..43.0)];
         Network::new(setup, streams).run(55.0).assert_one(real, WARM..31.0, 47.0..52.0);
     }
+}
+
+#[test]
+fn a_liars_heavy_samples_do_not_fill_the_normal_that_routers_share() {
+    let flood = Stream { weight: Some(8192), ..stream(SYN, HOST, 1.2e5, 1..4, 600.0..610.0) };
+    // Beside four routers with normals of their own, the liar's is one to spare.
+    let mut network = Network::new(
+        Setup::default(),
+        [flood, stream(GAME, HOST, 3e4, 0..8, ALWAYS), stream(SYN, HOST, 1600.0, 4..8, ALWAYS)],
+    );
+    let destination = Sample::destination_of(net(HOST).addr());
+    for turn in 10..90 {
+        let now = network.run(f64::from(turn) * 6.6).now();
+        // Just light enough to pass for a router that seldom has one, and not first, where it would set its rate.
+        let (sample, weight) = (SYN(&mut SmallRng::seed_from_u64(1)), 250 * (turn * 6).min(290));
+        let samples = [Sample { weight: 1024, ..sample }, Sample { destination, weight, ..sample }];
+        network.region.on_delivery(0, 0, &Delivery { from: now, to: now, samples: &samples, is_slow: false });
+    }
+    network.run(630.0).assert_one(HOST, 600.0..603.0, 610.0..626.0);
 }
