@@ -28,6 +28,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [thin-floods](thin-floods.md) | What each demand of the rule costs in floods caught | |
 | [floods-that-are-over](floods-that-are-over.md) | Five ways in which a flood that is over looked recent | |
 | [split-cells](split-cells.md) | Collectors of one cell confirm a flood together | |
+| [bounds](bounds.md) | Every bound between the socket and the ledger, and whom it is charged to | |
 | [victims-cost](victims-cost.md) | What following victims costs | |
 | [whole-links](whole-links.md) | One rule for whole links, and what each mechanism earns | |
 | [late-exports](late-exports.md) | Why a backlog is no flood, and why a crowd of 2.9 times still is | |

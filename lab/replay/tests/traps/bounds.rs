@@ -94,7 +94,7 @@ fn a_liar_that_fills_the_common_room_hides_no_flood_from_routers_beyond_their_sh
 }
 
 /// 32,768 services of 16 kpps each.
-fn services() -> Stream {
+pub fn services() -> Stream {
     Stream { weight: Some(8192), pps: 32_768.0 * 2.0 * 8192.0, ..crowd(GRE_HUB, 0.0, 1..5, ALWAYS) }
 }
 

@@ -12,6 +12,7 @@ mod learning;
 mod liars;
 mod moves;
 mod network;
+mod open;
 mod packets;
 mod pauses;
 mod peaks;

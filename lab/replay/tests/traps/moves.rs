@@ -14,7 +14,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::liars::{draw_claim, seeds};
 use crate::network::{Network, Setup, Stream, WARM, net, stream};
-use crate::packets::{FLOODS, NTP, SERVICES, SYN};
+use crate::packets::{FLOODS, GRE_HUB, NTP, SERVICES, SYN};
 
 const ROUTERS: usize = 16;
 /// Every fourth router lies.
@@ -100,5 +100,25 @@ fn decoys_forged_services_silence_rates_and_pages_change_nothing() {
         } else {
             network.assert_calm();
         }
+    }
+}
+
+/// The room is full from the start, so the flood and a standing service have only their own routers' shares.
+#[test]
+fn nor_do_they_beside_twice_as_many_decoys_as_there_is_room_for() {
+    for seed in 0..seeds().end / 12 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let (victim, senders) = (*VICTIMS.choose(rng).unwrap(), *[1, 2].choose(rng).unwrap());
+        let packet = FLOODS.choose(rng).unwrap().0;
+        let mut streams: Vec<_> = (27..42).flat_map(|second| draw_move(rng, victim, second.into())).collect();
+        for liar in liars() {
+            let decoys = stream(NTP, "10.128.0.0/9", 3e3 * 131_072.0, liar..liar + 1, 0.0..42.0);
+            streams.push(Stream { weight: Some(131_072), stride: 256, ..decoys });
+            streams.push(stream(GRE_HUB, "10.7.0.1", 1e5, liar + 1..liar + APART, 5.0..42.0));
+            streams.push(stream(packet, victim, 4e6, liar + 1..liar + APART, WARM..35.0));
+        }
+        let mut network =
+            Network::new(Setup { routers: ROUTERS, liars: 4, senders, seed, ..Setup::default() }, streams);
+        network.run(42.0).assert_one(victim, WARM..31.0, 37.0..41.0);
     }
 }

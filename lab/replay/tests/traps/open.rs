@@ -1,0 +1,120 @@
+//! Bugs that are still open. `journal/bugs/open-faults-of-victims.md` says why.
+
+use std::time::Duration;
+
+use floodwatch_model::sample::{Delivery, Sample};
+use floodwatch_model::time::Mono;
+use rand::SeedableRng;
+
+use crate::bounds::services;
+use crate::network::{ALWAYS, Network, Setup, WARM, net, stream};
+use crate::packets::{ACK, GRE_HUB, NTP, Packet, SPRAY, SYN, WEB};
+
+const HOST: &str = "10.1.2.3";
+const FOREVER: f64 = ALWAYS.end;
+
+#[test]
+#[should_panic(expected = "it was learned")]
+fn known_bug_a_small_flood_at_a_cold_start_is_learned() {
+    let mut network = Network::new(Setup::default(), [stream(SPRAY, HOST, 1e5, 0..8, ALWAYS)]);
+    assert!(!network.run(40.0).attacks.is_empty(), "it was learned");
+}
+
+#[test]
+#[should_panic(expected = "it was learned")]
+fn known_bug_so_is_one_through_routers_that_are_new_to_their_collector() {
+    let mut network = Network::new(Setup::default(), [stream(SPRAY, HOST, 1e5, 0..4, 42.0..FOREVER)]);
+    network.silent = 0..4;
+    network.run(40.0).silent = 0..0;
+    assert!(!network.run(80.0).attacks.is_empty(), "it was learned");
+}
+
+#[test]
+#[should_panic(expected = "it has no name")]
+fn known_bug_a_flood_that_begins_as_its_routers_run_out_of_room_has_no_name() {
+    let streams = [services(), stream(GRE_HUB, HOST, 6e4, 1..5, 29.0..FOREVER)];
+    let mut network = Network::new(Setup::default(), streams);
+    assert!(network.run(30.0).restart(true).run(45.0).victims() == [net(HOST)], "it has no name");
+}
+
+#[test]
+#[should_panic(expected = "there was no attack")]
+fn known_bug_a_thin_flood_on_a_host_is_named_after_its_carpet_has_ended() {
+    let streams = [
+        stream(SYN, "10.1.0.0/22", 2e6, 0..8, WARM..40.0),
+        stream(ACK, "10.1.0.9", 7e4, 0..8, 31.0..FOREVER),
+    ];
+    let mut network = Network::new(Setup::default(), streams);
+    assert_eq!(network.run(55.0).victims(), ["10.1.0.0/22", "10.1.0.9"].map(net));
+    let gap = network.attacks[1].began - network.attacks[0].ended.unwrap();
+    assert!(gap < 0.05, "there was no attack for {gap} s");
+}
+
+#[test]
+#[should_panic(expected = "bystanders are named")]
+fn known_bug_three_carpets_in_a_block_are_named_by_the_prefix_around_them() {
+    let carpets = ["10.1.0.0/19", "10.1.96.0/19", "10.1.192.0/19"];
+    let floods = carpets.map(|carpet| stream(SYN, carpet, 5e5, 0..8, WARM..40.0));
+    let victims = Network::new(Setup::default(), floods).run(40.0).victims();
+    assert!(victims.iter().all(|victim| victim.prefix_len() >= 19), "bystanders are named: {victims:?}");
+}
+
+#[test]
+#[should_panic(expected = "it was over")]
+fn known_bug_a_thin_flood_can_be_named_after_its_last_samples() {
+    for until in (320..400).map(|tenths| f64::from(tenths) / 10.0) {
+        let mut network = Network::new(Setup::default(), [stream(ACK, HOST, 1.1e5, 0..8, WARM..until)]);
+        assert!(network.run(42.0).attacks.iter().all(|attack| attack.began < until + 0.15), "it was over");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the service was named")]
+fn known_bug_a_new_service_with_a_hostile_shape_is_named() {
+    let mut network = Network::new(Setup::default(), [stream(GRE_HUB, HOST, 1e5, 0..8, WARM..FOREVER)]);
+    assert!(network.run(40.0).attacks.is_empty(), "the service was named");
+}
+
+#[test]
+#[should_panic(expected = "it has no name")]
+fn known_bug_a_flood_of_the_usual_mix_that_fills_no_links_has_no_name() {
+    let streams =
+        [stream(WEB, "10.9.0.0/16", 4e6, 0..8, ALWAYS), stream(WEB, HOST, 4e6, 0..8, WARM..FOREVER)];
+    let mut network = Network::new(Setup { weight: 8192, ..Setup::default() }, streams);
+    assert!(!network.run(40.0).attacks.is_empty(), "it has no name");
+}
+
+#[test]
+#[should_panic(expected = "it was late")]
+fn known_bug_a_flood_of_full_segments_takes_long_to_name() {
+    let segments: Packet = |rng| Sample { length: 1518, ..ACK(rng) };
+    let setup = Setup { weight: 4096, ..Setup::default() };
+    let mut network = Network::new(setup, [stream(segments, HOST, 1.6e6, 0..8, WARM..FOREVER)]);
+    assert!(network.run(35.0).attacks[0].began < WARM + 0.15, "it was late");
+}
+
+#[test]
+#[should_panic(expected = "all vouch for calm")]
+fn known_bug_no_sender_withholds_calm_from_a_flood_that_only_the_judges_sum_confirms() {
+    let setup = Setup { senders: 8, ..Setup::default() };
+    let mut network = Network::new(setup, [stream(SYN, HOST, 1e6, 0..8, WARM..FOREVER)]);
+    network.run(WARM).region.is_cut_off = true;
+    let trackers = &network.run(35.0).region.trackers;
+    assert!(trackers.iter().any(|(_, tracker)| tracker.suspects_since().is_some()), "all vouch for calm");
+}
+
+#[test]
+#[should_panic(expected = "it has no name")]
+fn known_bug_a_flood_whose_samples_are_all_seconds_late_has_no_name() {
+    let (mut network, mut rng) = (Network::new(Setup::default(), []), SeedableRng::seed_from_u64(1));
+    let destination = Sample::destination_of(net(HOST).addr());
+    network.run(WARM).silent = 0..3;
+    for tenths in 300..380 {
+        network.run(f64::from(tenths) / 10.0 + 2.6);
+        let [from, to] = [tenths, tenths + 1].map(|at| Mono(Duration::from_millis(100) * at));
+        let samples = [(); 20].map(|()| Sample { destination, weight: 1024, ..NTP(&mut rng) });
+        let delivery = Delivery { from, to, samples: &samples, is_slow: false };
+        (0..3).for_each(|router| network.region.on_delivery(0, router, &delivery));
+    }
+    assert!(!network.attacks.is_empty(), "it has no name");
+}
