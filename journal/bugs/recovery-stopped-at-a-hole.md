@@ -10,7 +10,10 @@
 Where no checkpoint covers a hole, the state goes on without it. A later clear, or a later attack on the same victim, ends an attack whose end was lost, and the judges end any other.
 
 **What did not work** Any readable slot after a hole would have been simpler, but the archive keeps slots of histories that were given up, with good checksums. And a hole at the very end is not kept: it would stay a gap for good, with nothing behind it to gain.
-If the hole held a region's last verdict, nothing says so, and its number is used again. My first version let an old backup fill that hole later, which would have put two verdicts under one number. `restore` now leaves such a slot out.
+If the hole held a region's last verdict, and no later order names it, its number is used again. My first version let an old backup fill that hole later, which would have put two verdicts under one number. `restore` now leaves such a slot out.
+
+A test of this fix, run by a model, broke it twice. An alarm whose only open attack began in the hole looked like one of 0.3.0, and became a made-up attack on a /24. And a `confirm` after the hole passed to the next attack, which got the lost one's id, and was blackholed.
+So a recovery now adds a verdict where needed: it closes such an alarm, and takes a number past any that a later order names.
 
 **Cost** A new file, `log/restored`. A backup of format 4 may have holes after its checkpoint. A restore to an empty folder reads its slots twice. An order in an uncovered hole is lost, and `recover` says so.
 

@@ -292,6 +292,21 @@ fn a_collector_whose_later_file_has_another_key_runs_that_only_once_it_is_applie
 }
 
 #[test]
+fn a_collector_whose_key_was_replaced_is_heard_by_a_server_that_has_no_revision_to_offer() {
+    let mut network = Network::start("http");
+    wait_until_parts_are_kept(&network);
+    network.stop_collectors();
+    network.site.revise(|file| file.collectors.iter_mut().for_each(|it| it.generations = Some(vec![1])));
+    network.site.apply(0);
+    let saved = || RevisionFile::in_force(&network.site.data(0));
+    wait_for("s0 to save it", || saved().is_some_and(|it| it.cluster.contains("revision = 3")));
+    restart_collectors_alone_on_new_files(&mut network);
+    network.site.revise(|file| file.tolerated_liars = 0.2);
+    network.site.start(&[0]);
+    wait_for("a note for its reports", || network.collector_log(0).contains(" answers\n"));
+}
+
+#[test]
 fn a_collector_whose_key_a_restore_has_lost_goes_back_to_the_key_in_its_file() {
     let mut network = Network::start("http");
     network.site.run("backup --config admin.toml early.backup", 0);

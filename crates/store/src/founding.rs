@@ -10,7 +10,7 @@ use floodwatch_record::{Entry, Record, State};
 use crate::archive::Reading;
 use crate::error::{Result, StoreError};
 use crate::packer::Packer;
-use crate::remains::{Restored, lost_ends};
+use crate::remains::{Restored, Traces};
 use crate::{Store, format1};
 
 const SLOTS_PER_WRITE: usize = 64;
@@ -23,6 +23,7 @@ pub struct Founding {
     missing: Vec<Gap>,
     /// The holes that no checkpoint covers, so that the state lacks what they held.
     skipped: Vec<Gap>,
+    traces: Traces,
     restored: Restored,
     slots: Vec<Slot>,
     voters: BTreeSet<ServerName>,
@@ -80,6 +81,7 @@ impl Founding {
             packer,
             missing: Vec::new(),
             skipped: Vec::new(),
+            traces: Traces::default(),
             restored: Restored::default(),
             slots: Vec::new(),
             voters: BTreeSet::new(),
@@ -101,10 +103,8 @@ impl Founding {
         let follows = slot.prev() == self.packer.base && !self.restored.contradicts(slot);
         if follows {
             for mut entry in slot.entries().iter().flat_map(|entry| Entry::decode(entry)) {
-                if let Entry::Verdict(record) = &mut entry
-                    && !self.skipped.is_empty()
-                {
-                    record.ended.extend(lost_ends(self.state.region(&record.region), record));
+                if !self.skipped.is_empty() {
+                    self.traces.follow(&self.state, &mut entry);
                 }
                 self.state.apply(&entry);
             }
@@ -170,6 +170,10 @@ impl Founding {
                 return Err(StoreError::Misfit { region: region.clone(), seq: *seq });
             }
         }
+        self.add(entry)
+    }
+
+    fn add(&mut self, entry: &Entry) -> Result<()> {
         self.state.apply(entry);
         self.packer.push(entry).map_or(Ok(()), |slot| self.write(slot))
     }
@@ -232,6 +236,9 @@ impl Founding {
         ledger: LedgerId,
         voters: impl IntoIterator<Item = ServerName>,
     ) -> Result<Stored> {
+        for record in mem::take(&mut self.traces).into_verdicts(&self.state) {
+            self.add(&Entry::Verdict(record))?;
+        }
         self.flush()?;
         self.store.0.archive.sync()?;
         let index = &self.store.0.index;

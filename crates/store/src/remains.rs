@@ -1,10 +1,12 @@
 //! What a recovery keeps of a damaged history: every slot that is known to belong to it, on both sides of each hole.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use floodwatch_ledger::{Gap, LedgerId, Link, Slot};
+use floodwatch_model::names::RegionName;
+use floodwatch_model::time::Epoch;
 use floodwatch_model::verdict::Ruling;
-use floodwatch_record::{Change, End, Key, Record, RegionState};
+use floodwatch_record::{Change, End, Entry, Key, Record, RegionState, State};
 use serde::{Deserialize, Serialize};
 
 use crate::Store;
@@ -57,9 +59,57 @@ impl Restored {
     }
 }
 
+/// What the entries after a hole show of the verdicts in it, where no checkpoint covers that.
+#[derive(Default)]
+pub(crate) struct Traces {
+    /// The latest verdict of each region that they hold or name, and when.
+    latest: BTreeMap<RegionName, (u64, Epoch)>,
+}
+
+impl Traces {
+    /// Call it before the entry is applied.
+    pub fn follow(&mut self, state: &State, entry: &mut Entry) {
+        let mut note = |region: &RegionName, seq, epoch| {
+            let latest = self.latest.entry(region.clone()).or_insert((seq, epoch));
+            *latest = (seq, epoch).max(*latest);
+        };
+        match entry {
+            Entry::Verdict(record) => {
+                record.ended.extend(lost_ends(state.region(&record.region), record));
+                note(&record.region, record.seq, record.epoch);
+            }
+            Entry::Order(given) => {
+                let named = given.attack.iter().map(|id| (&id.region, &id.seq)).chain(&given.up_to);
+                named.for_each(|(region, seq)| note(region, *seq, given.at.epoch()));
+            }
+            _ => {}
+        }
+    }
+
+    /// The verdicts without which the state would mislead. One goes past each number that an order names, or the order
+    /// would pass to the next attack. One closes each alarm whose attacks all began in a hole, which would else be
+    /// taken for an alarm of format 1. The judges begin again whatever still goes on.
+    pub fn into_verdicts(self, state: &State) -> Vec<Record> {
+        let verdict = |(name, (seq, epoch)): (RegionName, (u64, Epoch))| {
+            let region = state.region(&name);
+            let own = region.head().map_or((0, epoch), |head| (head.seq, head.epoch));
+            let (status, summary) = match region.head().filter(|_| !region.open().is_empty()) {
+                Some(head) => (Ruling::Attack, head.summary.clone()),
+                None => (Ruling::Clear, Default::default()),
+            };
+            let (began, changed, ended) = Default::default();
+            (seq > own.0 || region.migrated_alarm().is_some()).then(|| {
+                let (seq, epoch) = (seq.max(own.0) + 1, Epoch(epoch.max(own.1).0 + 1));
+                Record { region: name, seq, epoch, status, began, changed, ended, summary }
+            })
+        };
+        self.latest.into_iter().filter_map(verdict).collect()
+    }
+}
+
 /// The ends that a verdict shows to have been in a hole: of every attack if it is a clear, and else of those whose
 /// victim it opens again. The judges end any other that is over.
-pub(crate) fn lost_ends(region: &RegionState, record: &Record) -> Vec<End> {
+fn lost_ends(region: &RegionState, record: &Record) -> Vec<End> {
     let ending: BTreeSet<_> = record.ended.iter().map(|end| end.last.key).collect();
     let opening = record.keyed_begins().filter(|(key, _)| !ending.contains(key));
     let over: BTreeSet<Key> = match record.status {

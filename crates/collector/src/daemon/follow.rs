@@ -41,7 +41,7 @@ pub(super) struct Follower {
     uplinks: Vec<(Arc<Uplink>, AbortHandle)>,
     /// Earlier judges. If a revision names only judges that are out of reach, the next is learned from these.
     former: Vec<Address>,
-    /// The sender's own file.
+    /// The sender's own file, or what it kept, once that file has had to take its place.
     issued: Arc<Plan>,
     /// The text of the list in use, once it has been needed.
     prefixes: Option<Arc<str>>,
@@ -106,6 +106,9 @@ impl Follower {
                 && let Ok(offer) = fetcher.offer(plan.revision).await
             {
                 silent = 0;
+                if offer.is_none() && asker.revision > plan.revision && self.is_refused(server, &plan).await {
+                    self.run_file().await?;
+                }
                 if let Some(offer) = offer.filter(|offer| self.taken != Some(*offer))
                     && (offer.revision >= plan.revision || may_go_back)
                     && (offer.revision <= plan.revision
@@ -120,6 +123,26 @@ impl Follower {
             }
             pace.await;
         }
+        Ok(())
+    }
+
+    /// By a server that is known to be up.
+    async fn is_refused(&self, server: SocketAddr, plan: &Plan) -> bool {
+        let Ok(fetcher) = Fetcher::new(server, plan) else { return false };
+        fetcher.offer(plan.revision).await.is_err() && !self.uplinks.iter().any(|(uplink, _)| uplink.is_up())
+    }
+
+    /// A server without a quorum may have no revision to offer, and takes only the file's key.
+    async fn run_file(&mut self) -> Result<()> {
+        let (old, known) = {
+            let revision = self.shared.revision.read();
+            (revision.plan.clone(), revision.uplinks.clone())
+        };
+        let (file, threads) = (mem::replace(&mut self.issued, old), self.threads);
+        let build =
+            move || Revision::new(file.clone(), threads, Prefixes::new(&file.prefixes).into(), &known);
+        self.swap_in(spawn_blocking(build).await?).await;
+        (self.prefixes, self.running, self.taken) = (None, None, None);
         Ok(())
     }
 

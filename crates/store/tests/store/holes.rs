@@ -4,8 +4,9 @@ use std::fs;
 use std::path::Path;
 
 use floodwatch_ledger::{Gap, Slot};
+use floodwatch_model::mitigation::OrderKind;
 use floodwatch_model::verdict::Ruling;
-use floodwatch_record::Record;
+use floodwatch_record::{Entry, Given, Record};
 use floodwatch_store::{Backup, Founding, Store};
 use tempfile::{NamedTempFile, TempDir, tempdir};
 
@@ -92,6 +93,42 @@ fn an_attack_whose_end_is_lost_is_not_open_beside_a_later_one_on_its_victim() {
     assert!(state.region(&region("r1")).is_alarm_open());
 }
 
+#[test]
+fn an_alarm_whose_attacks_all_began_in_a_hole_is_closed() {
+    let dir = tempdir().unwrap();
+    let mut server = Server::with(dir.path(), 3);
+    server.commit_these([Record { status: Ruling::Attack, ended: Vec::new(), ..record("r0", 4) }]);
+    stop(server);
+    lose(dir.path(), 4);
+    let server = recover(dir.path());
+    assert!(server.seq() == 5 && !server.state.region(&region("r0")).is_alarm_open());
+    assert_eq!(server.store.verdicts(&region("r0"), 3, 9).unwrap().len(), 2);
+}
+
+#[test]
+fn no_later_attack_takes_the_id_of_a_lost_one_that_an_order_names() {
+    let dir = tempdir().unwrap();
+    let mut server = Server::with(dir.path(), 3);
+    server.propose_entries([Entry::Order(Given {
+        nonce: [1; 16],
+        kind: OrderKind::Confirm,
+        prefix: None,
+        attack: "r0-3-1".parse().ok(),
+        by: "alice".into(),
+        note: None,
+        at: record("r0", 3).epoch.start(),
+        expires: None,
+        up_to: Default::default(),
+    })]);
+    server.tick().and_then(|()| server.tick()).unwrap();
+    stop(server);
+    lose(dir.path(), 4);
+    let server = recover(dir.path());
+    assert_eq!(server.seq(), 4);
+    assert!(server.store.verdicts(&region("r0"), 2, 1).is_err());
+    assert_eq!(server.store.verdicts(&region("r0"), 3, 1).unwrap()[0].status, Ruling::Clear);
+}
+
 /// A copy after 5 verdicts, and the server after 30, which has lost the slot of verdict 10.
 fn behind_and_ahead() -> (TempDir, TempDir, Server) {
     let dir = tempdir().unwrap();
@@ -128,7 +165,7 @@ fn a_vote_fills_the_hole_of_a_backup_only_if_it_won() {
         let number = server.ledger.head().number + 1;
         assert_eq!((number, server.ledger.head()), (11, slot(&ahead.store, 10).link()));
         if !has_won {
-            server.state.apply(&floodwatch_record::Entry::Verdict(record("r0", 11)));
+            server.state.apply(&Entry::Verdict(record("r0", 11)));
         }
         server.show_and_die();
         backup_of(&ahead.store).mend(&open(behind.path()).0).unwrap();

@@ -160,7 +160,11 @@ impl Server {
     }
 
     fn propose_these(&mut self, records: impl IntoIterator<Item = Record>) {
-        let entries = records.into_iter().map(|record| Entry::Verdict(record).encode().into()).collect();
+        self.propose_entries(records.into_iter().map(Entry::Verdict));
+    }
+
+    pub fn propose_entries(&mut self, entries: impl IntoIterator<Item = Entry>) {
+        let entries = entries.into_iter().map(|entry| entry.encode().into()).collect();
         self.ledger.propose(Proposal { after: self.ledger.head(), rank: 0, entries });
     }
 
