@@ -29,4 +29,4 @@ A bound that all routers share is a way for f liars to hide a flood, or to raise
 | | 60 victims and 32 routers in a note | notes take turns | | Yes |
 | node, ledger | 16,384 kept victims, 30 new ones in a tick, 4,096 spans | only confirmed floods, which liars cannot cause | [The promises](../docs/promises.md) say | No |
 
-The searching liar of `lab/replay/tests/traps/moves.rs` forges decoys, ordinary traffic to the victim, silences, sampling rates and pages. A second search there fills the room twice over first. It did not make the moves that found the four bugs above: those came from reading this list.
+The searching liar of `lab/replay/tests/traps/moves.rs` forges decoys, ordinary traffic to the victim, silences, sampling rates and pages. A second search there fills the room twice over first. It found none of the bugs above. Three came from reading this list, one from a search with no liar, and one from an independent test.
