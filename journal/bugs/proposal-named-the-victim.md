@@ -8,7 +8,7 @@
 
 **Fix.** A proposal carries the prefix of its route. That is worked out as if it were confirmed, because a confirmation also lets a route widen over neighbours whose policies ask for one.
 
-**What did not work.** Nothing else was tried. Reading the widening showed that the prefix before the confirmation would have been too narrow in that case.
+**What did not work.** The first fix widened only the steps that their policy doubts. A second test found a /23 that was in doubt by its width alone, and became a /22.
 
 **Cost.** An attack can have several proposals, one for each route.
 

@@ -2,6 +2,7 @@
 //!
 //! Each attack earns its own actions, and each address gets only what its own policies allow.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use floodwatch_client::words;
@@ -119,16 +120,23 @@ pub fn for_attack(victim: &Victim, claim: &Claim, rules: &Rules, orders: &[Order
                 continue;
             }
             // Widening may close the gaps between the parts, so they are joined again after it.
-            let widened =
-                IpNet::aggregate(&nets).into_iter().flat_map(|net| case.prefixes(net, &step, profile));
-            for prefix in IpNet::aggregate(&widened.collect()) {
+            let widened = |is_confirmed| {
+                let parts = IpNet::aggregate(&nets).into_iter();
+                IpNet::aggregate(
+                    &parts.flat_map(|net| case.prefixes(net, &step, profile, is_confirmed)).collect(),
+                )
+            };
+            // A confirmation also lets a route widen over neighbours whose policies ask for one.
+            let once_confirmed = LazyCell::new(|| widened(true));
+            for prefix in widened(claim.confirmed.is_some()) {
                 let covers = |net: IpNet| net.contains(&victim.net) || net.contains(&prefix);
                 let doubt = step.doubt.clone().or_else(|| case.doubt_of_width(action, prefix));
                 if let Some(order) = releases.iter().find(|order| order.prefix.is_none_or(covers)) {
                     let verb = if order.kind == OrderKind::Pause { "paused" } else { "released" };
                     decision.overrule(action, verb, order);
                 } else if let Some(doubt) = doubt.clone().filter(|_| claim.confirmed.is_none()) {
-                    decision.notes.insert((action, DiversionState::Proposed, doubt, Some(prefix)));
+                    let route = once_confirmed.iter().copied().find(|route| route.contains(&prefix));
+                    decision.notes.insert((action, DiversionState::Proposed, doubt, route));
                 } else {
                     let by = doubt.and(claim.confirmed.as_ref()).map(|(_, by)| by.clone());
                     let is_one_customers =
@@ -281,10 +289,8 @@ impl<'a> Case<'a> {
     }
 
     /// What to announce for a part of the victim. It is widened only over addresses whose policies bear that.
-    fn prefixes(&self, net: IpNet, step: &Step, profile: &Profile) -> Vec<IpNet> {
+    fn prefixes(&self, net: IpNet, step: &Step, profile: &Profile, is_confirmed: bool) -> Vec<IpNet> {
         let action = step.measure.action;
-        // A step in doubt is only ever sent once it is confirmed.
-        let is_confirmed = self.claim.confirmed.is_some() || step.doubt.is_some();
         let bears = |zone: &Zone| match action {
             // A diversion drops nothing, and few networks take a narrower route. So only a wish to be left alone stops it.
             Action::Divert => {

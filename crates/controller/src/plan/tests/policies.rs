@@ -200,10 +200,16 @@ fn a_pause_withdraws_everything_until_it_ends() {
 #[test]
 fn a_proposal_names_the_route_that_confirming_it_sends() {
     let wide = format!("{BLACKHOLE}[output.out]\nkind = 'command'\nprogram = 'x'\nblackhole.length_v4 = 22");
+    let neighbor =
+        format!("[[policy]]\nprefixes = ['10.0.2.0/23']\naction = 'blackhole'\nconfirm = true\n{wide}");
     let asking = "[[policy]]\nconfirm = true\n";
     let beside = format!("{asking}[[policy]]\nprefixes = ['10.0.1.128/25']\nconfirm = true");
-    for (rules, prefix) in [(wide.as_str(), "10.0.0.0/22"), (asking, "10.0.1.0/24"), (&beside, "10.0.1.0/24")]
-    {
+    for (rules, prefix) in [
+        (wide.as_str(), "10.0.0.0/22"),
+        (&neighbor, "10.0.0.0/22"),
+        (asking, "10.0.1.0/24"),
+        (&beside, "10.0.1.0/24"),
+    ] {
         let mut rig = Rig::new(rules);
         let attack = rig.begin("10.0.1.7");
         let listed =
