@@ -9,7 +9,7 @@
 **Fix.** Servers tell each other of peaks that the ledger lacks: in the tick in which one rises, with their word on an end, when a peer returns, and 16 a tick in turn. They also keep
 them on disk, with the kept floods. No verdict is added.
 
-**What did not work.** Nothing else was tried.
+**What did not work.** Nothing else was tried. Any server can die between hearing of a size and syncing it, so the rest can be closed only by showing no size before it is on disk. That was not built: every size would then lag, and a full disk would freeze it at down to half.
 
 **Cost.** While some peak rises, a server rewrites the kept file up to four times a second, off the path of verdicts. A peak that rose in the last quarter of a second before every
 server died is still lost.

@@ -450,3 +450,14 @@ fn a_new_judge_that_sees_the_flood_in_one_cell_still_waits_for_its_recorded_witn
     };
     assert_eq!([(8, false), (4, false), (8, true), (4, true)].map(finds_calm), [false, false, true, true]);
 }
+
+#[test]
+#[should_panic(expected = "it stays open")]
+fn known_bug_a_new_judge_asks_the_longest_calm_of_a_small_flood_that_was_well_sampled() {
+    let (own, mut judge) = judge_of_four();
+    let Recorded::Open(flood) = open(host(), 0..4, START) else { unreachable!() };
+    judge.on_recorded(&Recorded::Open(Flood { rate: Rate { pps: 100_000, bps: 1 << 26 }, ..flood }));
+    let calm = Claim { calm_ms: 5000, flooded_ms: Some(5000), ..calm_claim() };
+    let news = (600..620).filter_map(|tick| hear(&mut judge, at(TICK * tick), &own, &calm));
+    assert!(news.flat_map(|news| news.calms).count() > 0, "it stays open");
+}

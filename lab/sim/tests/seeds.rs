@@ -98,5 +98,6 @@ once_failed! {
     a_lease_on_the_ledger_ends_when_the_time_leaps_past_it: 50016240;
     a_restart_records_no_kept_flood_from_the_future: 50193189;
     a_kept_flood_may_list_no_entrances: 50099089;
+    a_restored_machine_takes_no_later_attack_for_its_kept_flood: 50202002;
     the_cell_that_carried_a_flood_last_holds_its_attack: 40078074;
 }

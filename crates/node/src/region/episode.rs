@@ -302,6 +302,8 @@ impl Episode {
         match if is_own { Standing::Covered } else { standing } {
             Standing::Owed => Standing::Owed,
             _ if !outlook.is_in_touch => Standing::Doubtful,
+            // To a machine that stood still, an old flood seems to go on.
+            _ if !time.is_known() && own.is_some_and(|began| !self.may_be_from(began)) => Standing::Doubtful,
             standing => standing,
         }
     }

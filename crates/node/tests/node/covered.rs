@@ -475,3 +475,33 @@ fn an_attack_that_a_wrong_clock_dated_stands_for_a_kept_flood_that_was_never_cal
     cluster.run(3000);
     assert_eq!(cluster.story(), story(&["+A"]));
 }
+
+#[test]
+#[should_panic(expected = "its start is lost")]
+fn known_bug_a_carpet_stands_for_a_kept_flood_that_began_up_to_two_seconds_before_it() {
+    let mut cluster = in_outage();
+    cluster.flood(0, A, 100_000);
+    cluster.run(1000);
+    cluster.flood(0, NET, 200_000);
+    cluster.run(1000);
+    cluster.cut_off(&[]);
+    cluster.run(500);
+    [A, NET].into_iter().for_each(|victim| cluster.stop(0, victim));
+    cluster.run(20_000);
+    assert!(!dates(&cluster, A).is_empty(), "its start is lost");
+}
+
+#[test]
+#[should_panic(expected = "it has the wrong date")]
+fn known_bug_a_flood_that_goes_on_while_the_clocks_disagree_is_recorded_under_its_wrong_stamps() {
+    let mut cluster = Cluster::calm();
+    cluster.hosts[1].clock_error_ms = -60_000;
+    cluster.restart(1);
+    cluster.run(2000);
+    cluster.cut_off(&[2, 3]);
+    cluster.run(1500);
+    set_site(&mut cluster, 0, 5000);
+    cluster.flood(0, A, 100_000);
+    cluster.run(1000);
+    assert!(dates(&cluster, A)[0].0 <= cluster.time(), "it has the wrong date");
+}

@@ -256,3 +256,23 @@ fn a_server_that_was_cut_off_records_no_flood_that_a_victims_attack_has_explaine
         assert_eq!(cluster.story().join(" "), story(&["+links +A -links -A clear"])[0], "{named_after_ms}");
     }
 }
+
+#[test]
+#[should_panic(expected = "it was explained")]
+fn known_bug_a_server_that_was_cut_off_records_a_flood_that_an_earlier_large_attack_explained() {
+    let mut cluster = Cluster::calm();
+    cluster.cut_off(&[0]);
+    cluster.find(3, "e2", Some(Clear));
+    cluster.run(1500);
+    let wide = Flood { routers: 90, ..flood(net(A), 100_000, cluster.time()) };
+    cluster.hosts[3].judge.floods.insert(net(A), wide);
+    for ruling in [Clear, Attack, Clear] {
+        [0, 3].into_iter().for_each(|host| cluster.find(host, "e1", Some(ruling)));
+        cluster.run(8000);
+    }
+    cluster.stop(3, A);
+    cluster.run(4000);
+    cluster.cut_off(&[]);
+    cluster.run(4000);
+    assert_eq!(cluster.story(), story(&["+A", "-A clear"]), "it was explained");
+}

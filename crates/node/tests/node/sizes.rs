@@ -259,3 +259,21 @@ fn known_bug_a_peak_that_rose_just_before_every_server_died_is_lost() {
     cluster.run(1000);
     assert_eq!(open_on(&cluster, 0).peak_pps, 170_000, "the peak has fallen");
 }
+
+#[test]
+#[should_panic(expected = "a part is left out")]
+fn known_bug_judges_that_were_cut_off_from_each_other_add_no_parts_that_peaked_apart() {
+    let mut cluster = Cluster::calm();
+    cluster.cut_off(&[0, 1, 2]);
+    cluster.run(1500);
+    for (first, second) in [(300_000, 100_000), (100_000, 300_000)] {
+        flood_through(&mut cluster, 0, A, 0, first);
+        flood_through(&mut cluster, 3, A, 1, second);
+        cluster.run(2000);
+    }
+    [0, 3].into_iter().for_each(|host| cluster.stop(host, A));
+    cluster.run(3000);
+    cluster.cut_off(&[]);
+    cluster.run(3000);
+    assert_eq!(cluster.history()[0].ended[0].peak_pps, 400_000, "a part is left out");
+}
