@@ -8,7 +8,7 @@
 
 **Fix** Both kinds are set aside, on disk too. One is taken up again if the time leaps past it, as when clocks are put right. The time that it has waited does not count, so a wrong stamp cannot come true. It is dropped after ten minutes.
 
-A sweep of 200,000 seeds then showed two more second records. In seed 40146365 a flood that was stamped ahead had long stopped, and was recorded in a moment when the time was not known. Only one that goes on is recorded so now. In seed 40043025 an attack was dated a year ahead, and the first part of its flood was kept under the right date. Such an attack now stands for a kept flood on its victim that was never calm. In seed 50193189 the last word on an ended attack was taken for a judge's new one; it is set aside too.
+A larger sweep then showed two more second records. In seed 40146365 a flood that was stamped ahead had long stopped, and was recorded in a moment when the time was not known. Only one that goes on is recorded so now. In seed 40043025 an attack was dated a year ahead, and the first part of its flood was kept under the right date. Such an attack now stands for a kept flood on its victim that was never calm. In seed 50193189 the last word on an ended attack was taken for a judge's new one; it is set aside too.
 
 **What did not work** A stored mark on floods whose dates were once checked was rejected on paper: a server that has just restarted alone can check nothing.
 

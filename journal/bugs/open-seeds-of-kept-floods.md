@@ -1,6 +1,6 @@
 # What a sweep of the simulator still shows of kept floods
 
-**Found by** the simulator, in half a million fresh seeds. Each of these also fails at 1fcfd35.
+**Found by** the simulator, in over 350,000 fresh seeds. Each of these also fails at 1fcfd35.
 
 | seeds | how it showed | cause | state |
 |---|---|---|---|
