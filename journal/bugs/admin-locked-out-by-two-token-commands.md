@@ -10,6 +10,8 @@
 
 **What did not work.** Refusing it for the first token too would stop an operator from replacing that before the cluster is founded. So I let it pass always, since it stays in `secrets.toml`. The next tester showed that no command puts it back. Now it passes only until the first `apply` has spent the folder's founding token.
 
+**What is left.** A folder cannot tell that its servers run until something is applied from it. So a cluster whose last deployment step was skipped can still be locked out, until `initial = true` is put back in `cluster.toml`. A `known_bug` test in `tests/runbooks/access.rs` shows it.
+
 **Cost.** None.
 
 **Test.** `the_last_admin_token_in_force_is_kept_until_another_is_applied`, in `tests/setup.rs`, and `the_first_admin_token_is_kept_until_another_is_applied`.
