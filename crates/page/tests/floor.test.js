@@ -134,8 +134,8 @@ test("a flood is acknowledged, confirmed, released and looked up afterwards", { 
   await shows(phone, "#view tr", /ams-1.*down for/);
   await assertFitsAPhone(phone);
 
-  // The server that both pages came from forgets the chart, and the others do not.
-  await site.restartServer(0);
+  // The server that both pages came from loses the chart, and the others do not.
+  await site.restartServer(0, "charts.jsonl");
   for (const page of [desk, phone]) await page.evaluate((link) => (location.hash = link), link);
   await desk.getByRole("img", { name: /Bits a second/ }).waitFor();
   await shows(phone, "#view", /Peak.*No server in reach holds this attack's chart/);

@@ -45,9 +45,10 @@ export async function startSite(after, { regions, size, customers, rules, bgp = 
   run(BINARY, "token add site noor --role operator");
   const startServer = (k) => start(BINARY, `server --config site/server-s${k}.toml`);
   const servers = [0, 1, 2].map(startServer);
-  async function restartServer(k) {
+  async function restartServer(k, ...lost) {
     servers[k].kill("SIGKILL");
     await once(servers[k], "exit");
+    for (const file of lost) rmSync(join(dir, `site/data/s${k}`, file), { force: true });
     servers[k] = startServer(k);
   }
   const collector = start(BINARY, `collector --config site/collectors/${readdirSync(join(dir, "site/collectors")).find((name) => name.endsWith(".toml"))}`);
