@@ -475,3 +475,26 @@ fn a_withdrawal_is_not_done_while_exabgp_stalls() {
         lab.until_the_states_are(&["withdrawn", "withdrawn"]);
     }
 }
+
+#[test]
+#[ignore = "needs exabgp and bird2"]
+fn a_hung_exabgp_has_no_route_announced_and_gets_no_line_that_was_given_up() {
+    let lab = Lab::new("blackhole = {next_hop_v4 = '192.0.2.99', next_hop_v6 = '100::1'}");
+    lab.edit("rules.toml", "repeat_s", "timeout_s = 1\nrepeat_s");
+    let (_others, exabgp) = ((lab.bird(), lab.bench.controller("state")), lab.exabgp());
+    lab.bench.cluster.attack("r0", &[A]);
+    lab.until_the_states_are(&["announced"]);
+    signal(&exabgp, Signal::SIGSTOP);
+    lab.until_the_states_are(&["sending"]);
+    let order = serde_json::json!({"id": 1, "kind": "blackhole", "prefix": A, "by": "noc", "given_ms": 1, "up_to": {}});
+    lab.bench.cluster.world().orders = vec![order];
+    std::thread::sleep(Duration::from_secs(4));
+    lab.bench.cluster.world().orders.clear();
+    lab.bench.cluster.clear("r0");
+    std::thread::sleep(Duration::from_secs(4));
+    signal(&exabgp, Signal::SIGCONT);
+    let is_withdrawn = |row: &serde_json::Value| row["state"] == "withdrawn";
+    lab.bench.until("all is withdrawn", || lab.bench.cluster.world().diversions.iter().all(is_withdrawn));
+    std::thread::sleep(Duration::from_secs(1));
+    lab.until_the_router_has(&[]);
+}

@@ -259,6 +259,7 @@ impl Plan {
             }
             self.former_rules.clone().iter().for_each(|former| self.sweep_former(former));
             self.save_rules();
+            self.give_up_unclaimed();
         }
     }
 

@@ -162,6 +162,10 @@ impl Plan {
                 ..Effects::default()
             },
         };
+        // An earlier release did not note which blackholes had given way.
+        if plan.saved_rules.is_none() {
+            plan.orders = plan.with_replaced_ended(plan.orders.clone(), &[]);
+        }
         plan.save_rules();
         calms.into_iter().for_each(|(region, calm)| plan.claims.restore_calm(region, calm));
         for (victim, claim) in claims {
@@ -187,7 +191,11 @@ impl Plan {
         plan.decide_all(&Reason::default());
         plan.extend_blackholes();
         plan.effects.is_restoring = false;
-        plan.outlets.values_mut().for_each(|outlet| outlet.table.change_all(&mut plan.effects, |_| {}));
+        for outlet in plan.outlets.values_mut() {
+            outlet.table.change_all(&mut plan.effects, |entry| {
+                entry.is_unclaimed = is_damaged && entry.wants.is_empty()
+            });
+        }
         plan.note_unplaced_orders();
         plan.expire_orders();
         for ((reader, region), mark) in marks {
@@ -231,7 +239,14 @@ impl Plan {
         self.save_rules();
         self.decide_all(&Reason::own("the rules have changed"));
         self.sweep_former(&former);
+        self.give_up_unclaimed();
         Ok(())
+    }
+
+    fn give_up_unclaimed(&mut self) {
+        for outlet in self.outlets.values_mut() {
+            outlet.table.change_all(&mut self.effects, |entry| entry.is_unclaimed = false);
+        }
     }
 
     /// The cluster's prefix list.

@@ -12,7 +12,7 @@ use smol_str::SmolStr;
 
 use super::Plan;
 use super::decide::{self, Decision};
-use super::route::{Reason, Source};
+use super::route::{Reason, Source, Want};
 use crate::event::Ending;
 use crate::rules::overlaps;
 use crate::state::{Claim, Fact, Victim};
@@ -37,15 +37,7 @@ impl Plan {
         }
         self.note_orders(&orders);
         orders.retain(|order| order.kind != OrderKind::Acknowledge);
-        // Once it has given way to its replacement, no later rules bring it back.
-        let ended = BTreeSet::from_iter(
-            self.orders.iter().filter(|own| own.ended_by.is_some()).map(|own| (own.id, own.given_ms)),
-        );
-        for order in &mut orders {
-            if ended.contains(&(order.id, order.given_ms)) || self.is_replaced(order) {
-                order.ended_by = order.replaced_by;
-            }
-        }
+        let orders = self.with_replaced_ended(orders, &self.orders);
         if orders != self.orders {
             self.set_orders(orders);
         }
@@ -115,7 +107,7 @@ impl Plan {
         let (mut decision, mut by) = (Decision::default(), None);
         for order in self.orders.iter().rev() {
             let Some((_, action)) = ordered(order).filter(|&(own, _)| own == prefix) else { continue };
-            if order.ended_by.is_some() || self.is_replaced(order) {
+            if order.ended_by.is_some() || self.gives_way(order, &self.orders) {
                 continue;
             }
             let Decision { mut wants, notes, .. } = decide::for_order(order, action, &self.rules);
@@ -137,9 +129,33 @@ impl Plan {
         self.ask(Source::Orders(prefix), decision, &Diversion { by, ..self.blank(prefix) }, &reason);
     }
 
-    /// Whether it is a blackhole, and the rules accept the diversion that was ordered in its place.
-    fn is_replaced(&self, order: &Order) -> bool {
-        order.replaced_by.is_some() && !decide::for_order(order, Action::Divert, &self.rules).wants.is_empty()
+    /// Ends each blackhole that gives way to its replacement. Once that is gone, what was decided stays, whatever
+    /// later rules say.
+    pub(super) fn with_replaced_ended(&self, mut orders: Vec<Order>, known: &[Order]) -> Vec<Order> {
+        let replaced = known.iter().filter(|own| own.replaced_by.is_some());
+        let decided = BTreeMap::from_iter(replaced.map(|own| ((own.id, own.given_ms), own.ended_by)));
+        for place in 0..orders.len() {
+            let order = &orders[place];
+            let is_ended = match decided.get(&(order.id, order.given_ms)) {
+                Some(ended_by) => ended_by.is_some() || self.gives_way(order, &orders),
+                None => order.replaced_by.is_some() && self.can_divert(order),
+            };
+            if is_ended {
+                orders[place].ended_by = orders[place].replaced_by;
+            }
+        }
+        orders
+    }
+
+    /// Whether it is a blackhole, and a diversion that the rules accept stands in its place.
+    fn gives_way(&self, order: &Order, orders: &[Order]) -> bool {
+        let replaces =
+            |own: &Order| own.kind == OrderKind::Divert && own.prefix == order.prefix && own.id > order.id;
+        order.replaced_by.is_some() && orders.iter().any(replaces) && self.can_divert(order)
+    }
+
+    fn can_divert(&self, order: &Order) -> bool {
+        !decide::for_order(order, Action::Divert, &self.rules).wants.is_empty()
     }
 
     /// A router takes the longest prefix. So an ordered blackhole is also put on each diversion that a policy has in it.
@@ -157,13 +173,19 @@ impl Plan {
                 else {
                     continue;
                 };
-                for target in self.outlets.values().flat_map(|own| own.table.diverted_inside(*wide)) {
+                let beside = self.outlets.iter().filter(|(name, own)| {
+                    *name == output || own.profile.may_share_peer(&self.outlets[output].profile)
+                });
+                for target in beside.map(|(_, own)| own).flat_map(|own| own.table.diverted_inside(*wide)) {
                     let mut around = iter::successors(Some(target.prefix), IpNet::supernet);
                     let narrowest =
                         around.find(|&own| ordered(own).any(|place| place.1.prefix.contains(&target.prefix)));
                     if target != *wide && narrowest == Some(prefix) {
                         let decision = wanted.entry(target.prefix).or_default();
-                        decision.wants.insert((output.clone(), target, *measure), want.clone());
+                        decision.wants.insert(
+                            (output.clone(), target, *measure),
+                            Want { is_extension: true, ..want.clone() },
+                        );
                     }
                 }
             }

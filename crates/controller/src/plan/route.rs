@@ -61,6 +61,8 @@ pub struct Want {
     pub is_over: bool,
     /// Whether it counts only while just that is in force.
     pub only_keeps: bool,
+    /// Whether an order only reaches it from a wider prefix. That takes no place from another attack.
+    pub is_extension: bool,
     pub cause: Cause,
     /// Whether its hold is over, so that the key of its cause may have been used.
     pub is_spent: bool,
@@ -155,6 +157,8 @@ pub struct Entry {
     pub is_displaced: bool,
     /// It is not announced until so many facts are saved.
     pub waits_for: Option<u64>,
+    /// Whether damage to the state may have taken who wants it. It stays until the plan has caught up.
+    pub is_unclaimed: bool,
     pub is_in_flight: bool,
     /// Whether the output was reset or replaced after the last event had left.
     pub is_overtaken: bool,
@@ -231,12 +235,17 @@ impl Entry {
     }
 
     pub fn rank(&self) -> Option<Rank> {
-        self.counted().map(|(_, want)| want.rank).max()
+        let least = Rank { class: Class::Held, bps: 0 };
+        self.counted().map(|(_, want)| if want.is_extension { least } else { want.rank }).max()
     }
 
     /// Whether it is to be announced if it is not in force.
     pub fn is_live(&self) -> bool {
         self.wants.iter().any(|(&(_, measure), want)| self.asks(measure, want))
+    }
+
+    fn is_spared(&self) -> bool {
+        self.is_unclaimed && self.reason.is_none() && self.best().is_none()
     }
 
     /// Whether what was sent must be withdrawn.
@@ -299,6 +308,7 @@ impl Entry {
         Some(match (&self.retry, &self.told) {
             _ if self.waits_for.is_some() && !self.is_leaving() => return None,
             (Some(retry), _) => (Urgency::Retry, retry.due),
+            _ if self.is_spared() => return None,
             _ if !self.has_place() => (Urgency::Sweep, at_once),
             _ if self.is_leaving() && self.best().is_some() => (Urgency::New, at_once),
             _ if self.is_leaving() => (Urgency::Withdraw, at_once),
@@ -311,6 +321,7 @@ impl Entry {
     /// None if there is nothing to show.
     pub fn state(&self) -> Option<DiversionState> {
         Some(match self.has_place() {
+            true if self.is_spared() => DiversionState::Held,
             true if self.is_leaving() => DiversionState::Withdrawing,
             true if self.told.is_none() && (self.is_new || self.is_lost || self.retry.is_some()) => {
                 DiversionState::Sending

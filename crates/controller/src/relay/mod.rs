@@ -13,6 +13,7 @@ use std::io;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::Path;
+use std::pin::pin;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
@@ -34,6 +35,8 @@ const MAX_CONTROLLERS: usize = 64;
 const ANSWER_WITHIN: Duration = Duration::from_millis(500);
 /// A controller that takes longer to say that it is there is paused, and counts as gone.
 const HERE_WITHIN: Duration = Duration::from_secs(3);
+/// Its sessions may then end unseen, so no route counts as announced.
+const STALLED_AFTER: Duration = Duration::from_secs(1);
 /// A question that gets no answer is put again after this.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(10);
 const ASK_EVERY: Duration = Duration::from_secs(1);
@@ -78,9 +81,11 @@ pub async fn run(socket: &Path) -> Result<()> {
     let ((answer, answers), changes) = (mpsc::channel(1), watch::Sender::new(()));
     let (roll_calls, summaries) = (watch::Sender::new(()), watch::Sender::new(()));
     let (sessions, announcing_since) = (RefCell::default(), Cell::new(Instant::now()));
+    let (fence, stalls) = (RefCell::default(), watch::Sender::new(()));
     let exabgp = Mutex::new(ExaBgp {
         answers,
-        fence: Fence::default(),
+        fence: &fence,
+        stalls: &stalls,
         acknowledges: true,
         sessions: &sessions,
         announcing_since: &announcing_since,
@@ -93,12 +98,19 @@ pub async fn run(socket: &Path) -> Result<()> {
     let serving =
         accepted.zip(stream::iter(0..)).for_each_concurrent(MAX_CONTROLLERS, async |(stream, number)| {
             let sender = Controller { number, process: process_of(&stream) };
-            if let Err(error) =
-                serve(connection(stream), sender, &exabgp, changes.subscribe(), &roll_calls).await
+            if let Err(error) = serve(
+                connection(stream),
+                sender,
+                &exabgp,
+                &fence,
+                [&changes, &stalls].map(watch::Sender::subscribe),
+                &roll_calls,
+            )
+            .await
             {
                 tracing::warn!("dropped a controller: {error:#}");
             }
-            exabgp.lock().await.fence.on_gone(sender);
+            fence.borrow_mut().on_gone(sender);
         });
     tokio::select! {
         () = serving => anyhow::bail!("cannot accept on {}", socket.display()),
@@ -139,7 +151,7 @@ async fn keep_asking(exabgp: &Mutex<ExaBgp<'_>>) -> Result<()> {
     loop {
         sleep(ASK_EVERY).await;
         let mut exabgp = exabgp.lock().await;
-        if exabgp.fence.has_routes() {
+        if exabgp.fence.borrow().has_routes() {
             exabgp.ask_about_sessions().await?;
         }
     }
@@ -150,7 +162,8 @@ async fn serve(
     mut controller: Connection,
     sender: Controller,
     exabgp: &Mutex<ExaBgp<'_>>,
-    mut changes: watch::Receiver<()>,
+    fence: &RefCell<Fence>,
+    [mut changes, mut stalls]: [watch::Receiver<()>; 2],
     roll_calls: &watch::Sender<()>,
 ) -> Result<()> {
     let mut called = roll_calls.subscribe();
@@ -158,6 +171,7 @@ async fn serve(
         let text = tokio::select! {
             biased;
             _ = changes.changed() => None,
+            _ = stalls.changed() => None,
             text = controller.next() => text.transpose()?,
             _ = called.changed() => {
                 controller.send(HERE).await?;
@@ -170,7 +184,25 @@ async fn serve(
         }
         // Answers do not say what they answer, so one line is in flight at a time.
         let line: Line = text.parse()?;
-        let answer = exabgp.lock().await.obey(sender, &line).await?;
+        // Behind a stall, a line whose sender has given up must neither be sent nor count as a wish.
+        let mut exabgp = tokio::select! {
+            biased;
+            () = until_given_up(&mut controller, &mut stalls) => return Ok(()),
+            exabgp = exabgp.lock() => exabgp,
+        };
+        let answer = {
+            let mut obeying = pin!(exabgp.obey(sender, &line));
+            tokio::select! {
+                biased;
+                answer = &mut obeying => answer?,
+                () = until_given_up(&mut controller, &mut stalls) => {
+                    fence.borrow_mut().on_gone(sender);
+                    drop(controller);
+                    return obeying.await.map(drop);
+                }
+            }
+        };
+        drop(exabgp);
         // A budget or a rule yields only to a controller that is there to change its mind.
         if answer == KEPT && line.yields {
             roll_calls.send_replace(());
@@ -180,9 +212,19 @@ async fn serve(
     }
 }
 
+/// While its line is in flight, a controller says nothing else that matters.
+async fn until_given_up(controller: &mut Connection, stalls: &mut watch::Receiver<()>) {
+    tokio::select! {
+        _ = stalls.changed() => {}
+        () = async { while let Some(Ok(_)) = controller.next().await {} } => {}
+    }
+}
+
 struct ExaBgp<'a> {
     answers: mpsc::Receiver<String>,
-    fence: Fence,
+    fence: &'a RefCell<Fence>,
+    /// Told when it has not answered for a while.
+    stalls: &'a watch::Sender<()>,
     /// False from a missing answer until the next that comes. With `api.ack` off there is none.
     acknowledges: bool,
     sessions: &'a RefCell<Sessions>,
@@ -200,14 +242,14 @@ impl ExaBgp<'_> {
         if is_stale {
             self.announcing_since.set(Instant::now());
         }
-        let (lines, is_kept) = self.fence.pass(controller, line);
+        let (lines, is_kept) = self.fence.borrow_mut().pass(controller, line);
         let mut answer = String::from(if is_kept { KEPT } else { DONE });
         for own in lines {
             let said = self.tell(&own.for_exabgp()).await?;
             answer = if own.neighbor == line.neighbor && !is_kept { said } else { answer };
         }
         if answer == ERROR {
-            self.fence.on_refused(controller, line);
+            self.fence.borrow_mut().on_refused(controller, line);
         }
         if answer == KEPT {
             let what = line.what.trim_start_matches("route ");
@@ -260,6 +302,11 @@ impl ExaBgp<'_> {
             if !std::mem::take(&mut is_asked) {
                 write(ABOUT_SESSIONS).await?;
             }
+            if timeout(STALLED_AFTER, self.summaries.changed()).await.is_ok() {
+                break;
+            }
+            tracing::warn!("ExaBGP does not answer, so the controllers will announce their routes again");
+            self.stalls.send_replace(());
             if timeout(ASK_AGAIN_AFTER, self.summaries.changed()).await.is_ok() {
                 break;
             }

@@ -172,6 +172,13 @@ impl Profile {
         }
     }
 
+    /// Whether one BGP table may get the routes of both.
+    pub fn may_share_peer(&self, other: &Self) -> bool {
+        self.replaces
+            && other.replaces
+            && self.neighbor.zip(other.neighbor).is_none_or(|(own, other)| own == other)
+    }
+
     /// What it does when a policy asks for `action`.
     pub fn does(&self, action: Action) -> Option<(Action, Lengths)> {
         let action =

@@ -514,3 +514,52 @@ fn an_attack_that_comes_and_goes_beneath_an_ordered_blackhole_has_its_hold() {
     rig.wait(6);
     rig.has(&[]);
 }
+
+#[test]
+fn a_route_whose_claim_was_lost_to_damage_stays_while_the_cluster_is_out_of_reach() {
+    let mut rig = Rig::new("");
+    let attack = rig.begin("10.0.1.7");
+    rig.saved.claims.clear();
+    rig.saved.note_damage();
+    rig.restart_without_cluster();
+    rig.is_up = false;
+    rig.wait(60);
+    rig.plan.on_statuses(&[], false);
+    rig.flush();
+    rig.has(&[A]);
+    rig.end(&attack);
+    rig.plan.on_open_attacks(rig.open.values());
+    rig.is_up = true;
+    rig.wait(9);
+    rig.has(&[A]);
+    rig.wait(3);
+    rig.has(&[]);
+}
+
+#[test]
+fn a_diversion_that_was_refused_and_has_run_out_ends_no_blackhole_under_later_rules() {
+    let mut rig = Rig::new(&format!("{COMMAND}actions = ['blackhole']"));
+    rig.order(Blackhole, A);
+    rig.give(Divert, A, SECONDS_5);
+    rig.wait(7);
+    rig.reload("");
+    rig.restart();
+    rig.has(&["10.0.1.0/24 blackhole"]);
+}
+
+#[test]
+fn a_wide_blackhole_takes_no_more_places_at_another_peer_and_none_from_an_attack() {
+    for (neighbor, expected) in [("192.0.2.30", 2), ("192.0.2.20", 3)] {
+        let mut rig = Rig::new(&format!(
+            "[[policy]]\n[[policy]]\nprefixes = ['10.9.0.0/16']\naction = 'blackhole'
+            [output.core]\nkind = 'exabgp'\nsocket = 's'\nneighbor = '192.0.2.20'\nnext_hop_v4 = '192.0.2.1'
+            [output.out]\nkind = 'exabgp'\nsocket = 's'\nneighbor = '{neighbor}'\nmax_routes = 3
+            blackhole.next_hop_v4 = '192.0.2.2'"
+        ));
+        ["10.9.0.7", "10.0.1.7", "10.0.2.7", "10.0.3.7"].into_iter().for_each(|victim| _ = rig.begin(victim));
+        rig.order(Blackhole, "10.0.0.0/22");
+        let placed = Vec::from_iter(rig.saved.routes.keys().filter(|(output, _)| output == "out"));
+        assert_eq!(placed.len(), expected);
+        assert!(placed.iter().any(|(_, target)| target.prefix == net("10.9.0.7")));
+    }
+}
