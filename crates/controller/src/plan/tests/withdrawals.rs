@@ -563,3 +563,41 @@ fn a_wide_blackhole_takes_no_more_places_at_another_peer_and_none_from_an_attack
         assert!(placed.iter().any(|(_, target)| target.prefix == net("10.9.0.7")));
     }
 }
+
+#[test]
+#[should_panic(expected = "it is withdrawn in mid-flood")]
+fn known_bug_a_second_start_after_damage_withdraws_a_route_while_the_cluster_is_out_of_reach() {
+    let mut rig = Rig::new("");
+    rig.begin("10.0.1.7");
+    // The first start has written the file anew, so it reads as sound.
+    rig.saved.claims.clear();
+    rig.restart_without_cluster();
+    rig.is_up = false;
+    rig.wait(5);
+    rig.flush();
+    assert!(!rig.in_force.is_empty(), "it is withdrawn in mid-flood");
+}
+
+#[test]
+#[should_panic(expected = "its route is left behind")]
+fn known_bug_an_output_that_has_an_unsaved_route_can_be_replaced_after_a_crash() {
+    let mut rig = Rig::new("");
+    rig.is_disk_full = true;
+    rig.begin("10.0.1.7");
+    rig.has(&[A]);
+    let started = Plan::new(rig.now, "test".into(), rules(ELSEWHERE), rig.saved.clone());
+    assert!(started.is_err(), "its route is left behind");
+}
+
+#[test]
+#[should_panic(expected = "the diversion wins by its length")]
+fn known_bug_a_wide_blackhole_leaves_a_diversion_that_another_command_has_inside_it() {
+    let other = "[output.other]\nkind = 'command'\nprogram = 'y'\nactions = ['divert']";
+    let mut rig = Rig::new(&format!("{COMMAND}actions = ['blackhole']\n{other}"));
+    rig.begin("10.0.1.7");
+    rig.order(Blackhole, "10.0.0.0/23");
+    assert!(
+        rig.in_force.values().all(|(own, _)| *own == Action::Blackhole),
+        "the diversion wins by its length"
+    );
+}
