@@ -113,6 +113,7 @@ Where 0.4 replaced an entry's mechanism, the last column names its successor. Th
 | [independent-check](independent-check.md) | Every promise, checked from outside | 0.1 to 0.4 |
 | [assumptions](assumptions.md) | The code against the specifications that it relies on | 0.1 to 0.3 |
 | [second-review](second-review.md) | A review of the code, the defaults and the checks that were changed | 0.1 to 0.3 |
+| [looser-checks](looser-checks.md) | A review of the checks that were eased after they failed | 0.5 |
 | [first-use](first-use.md) | A deployment from the docs alone | 0.1 to 0.3 |
 | [baseline-commit](baseline-commit.md) | The commit that speed is measured against | 0.1 to 0.3 |
 | [speed](speed.md) | That comparison, and the profiles behind each miss | 0.1 to 0.3 |

@@ -267,15 +267,18 @@ fn a_pause_too_short_to_notice_makes_no_answer_early() {
 
 #[test]
 fn a_clock_that_was_fast_from_its_start_costs_no_read_though_it_answers_first() {
-    let mut cluster = Cluster::calm();
-    cluster.hosts[0].clock_error_ms = 5000;
-    cluster.restart(0);
-    CELLS.iter().for_each(|cell| cluster.find(3, cell, Some(Ruling::Clear)));
-    cluster.run(2010);
-    for host in 0..4 {
-        let feed = cluster.read(host);
-        assert_eq!(feed.statuses().regions[0].status, Clear);
-        assert!(is_right(feed.statuses().now_ms, cluster.time()));
+    // On a tick, and at each step between two.
+    for wait_ms in (2000..2050).step_by(10) {
+        let mut cluster = Cluster::calm();
+        cluster.hosts[0].clock_error_ms = 5000;
+        cluster.restart(0);
+        CELLS.iter().for_each(|cell| cluster.find(3, cell, Some(Ruling::Clear)));
+        cluster.run(wait_ms);
+        for host in 0..4 {
+            let feed = cluster.read(host);
+            assert_eq!(feed.statuses().regions[0].status, Clear);
+            assert!(is_right(feed.statuses().now_ms, cluster.time()));
+        }
     }
 }
 

@@ -282,6 +282,17 @@ fn traffic_of_the_usual_mix_is_a_flood_on_the_host_that_fills_most_links() {
     }
 }
 
+/// The host has 75% of seven links' packets from the onset, but its share is a mean that fades over 0.6 s.
+#[test]
+#[should_panic(expected = "is named late")]
+fn known_bug_a_host_that_fills_most_links_with_the_usual_mix_is_named_late() {
+    let mix: Packet = |rng| if rng.random_ratio(1, 3) { WEB(rng) } else { DOWNLOADS(rng) };
+    let streams =
+        [stream(mix, "10.2.0.0/16", 8e6, 0..8, 0.0..38.0), stream(mix, HOST, 2.1e7, 1..8, WARM..33.0)];
+    let mut network = Network::new(Setup { weight: 4096, ..Setup::default() }, streams);
+    assert!(!network.run(30.5).attacks.is_empty(), "the host is named late");
+}
+
 #[test]
 fn an_ntp_flood_is_also_udp_only_if_much_of_it_is_short() {
     const SHORT: Packet = |rng| Sample { length: rng.random_range(126..300), ..NTP(rng) };
