@@ -82,7 +82,7 @@ fn check_names_the_key_and_the_fix() {
         ("cluster.toml", "tolerated_liars", "tolerated_lies", "line 4"),
         ("cluster.toml", "= 0.25", "= 0.5", "tolerated_liars is 0.5: set it between"),
         ("cluster.toml", "= 0.25", "= nan", "tolerated_liars is NaN"),
-        ("cluster.toml", "version = 1", "version = 2", "upgrade Floodwatch"),
+        ("cluster.toml", "version = 1", "version = 3", "upgrade Floodwatch"),
         ("cluster.toml", "[[cell]]", &more_members, "6 servers have member = true"),
         ("cluster.toml", "1-6", "1-7", "vantage 7 is listed twice"),
         ("cluster.toml", "1-6", "1,000", "\"000\" is not a vantage's number"),
@@ -173,6 +173,20 @@ fn a_version_1_deployment_opens_with_the_same_keys_and_judges() {
     assert_eq!((file.key, file.judges), (issued.key, issued.judges));
     assert_eq!(deployment.reader_file(), ClientFile::load(&dir.join("reader.toml")).unwrap());
     assert_eq!(&ServerConfig::load(&dir.join("server-s0.toml")).unwrap().topology, deployment.topology());
+}
+
+#[test]
+fn a_rotation_writes_version_2_and_a_file_of_that_version_opens() {
+    let version = |dir: &Path| {
+        fs::read_to_string(dir.join("cluster.toml")).unwrap().lines().any(|it| it == "version = 2")
+    };
+    let dir = deployment("--regions 2");
+    assert!(!version(dir.path()));
+    run(dir.path(), "rotate start .").unwrap();
+    assert!(version(dir.path()));
+    let stored = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/cluster-v2.toml");
+    let cluster: floodwatch_config::ClusterFile = floodwatch_config::read_toml(&stored).unwrap();
+    assert_eq!((cluster.secret_generations, cluster.secret_mark.is_some()), (vec![0, 1], true));
 }
 
 #[test]

@@ -6,7 +6,7 @@
 
 **Cause** Each `rotate start` drew new secrets, and a revision named them only by their number.
 
-**Fix** `rotate start` also writes `secret_mark`, a one-way function of the new secret. A server takes no revision whose mark its file does not fit, so `apply` is refused. The folder's commands check `secrets.toml` against it.
+**Fix** `rotate start` also writes `secret_mark`, a one-way function of the new secret, and makes the file version 2. A server takes no revision whose mark its file does not fit, so `apply` is refused. The folder's commands check `secrets.toml` against it.
 
 **What did not work** The first fix took up the secrets of the rotation that was called off. A file that had leaked from then outlasted the next whole rotation, and the command said that it had written new secrets. A server's own `cluster.toml` is not checked, since it may be the one that was called off.
 

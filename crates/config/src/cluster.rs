@@ -18,13 +18,13 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use url::Url;
 
-use crate::{Address, Dscp, SecretMark, TokenEntry, VantageIds, Version, prefixes, tokens};
+use crate::{Address, ClusterVersion, Dscp, SecretMark, TokenEntry, VantageIds, prefixes, tokens};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterFile {
     #[serde(default)]
-    pub version: Version,
+    pub version: ClusterVersion,
     pub name: ClusterName,
     /// Raised by one with each change.
     pub revision: u64,
@@ -197,7 +197,7 @@ impl ClusterFile {
     /// A first revision, with lone vantages and no prefix list.
     pub fn new(name: ClusterName, servers: Vec<ServerEntry>, cells: Vec<CellEntry>) -> Self {
         Self {
-            version: Version,
+            version: ClusterVersion::First,
             name,
             revision: 1,
             tolerated_liars: DEFAULT_TOLERATED_LIARS,

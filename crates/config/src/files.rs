@@ -23,9 +23,39 @@ impl TryFrom<u32> for Version {
     fn try_from(version: u32) -> Result<Self, String> {
         match version {
             1 => Ok(Self),
-            _ => Err(format!("this Floodwatch reads version 1, not {version}: upgrade Floodwatch")),
+            _ => Err(too_new(version)),
         }
     }
+}
+
+/// That of `cluster.toml`. A file stays version 1 until it needs the next, so that earlier releases can read it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "u32", into = "u32")]
+pub enum ClusterVersion {
+    #[default]
+    First = 1,
+    WithSecretMark = 2,
+}
+
+impl TryFrom<u32> for ClusterVersion {
+    type Error = String;
+
+    fn try_from(version: u32) -> Result<Self, String> {
+        [Self::First, Self::WithSecretMark]
+            .into_iter()
+            .find(|&own| own as u32 == version)
+            .ok_or_else(|| too_new(version))
+    }
+}
+
+impl From<ClusterVersion> for u32 {
+    fn from(version: ClusterVersion) -> Self {
+        version as u32
+    }
+}
+
+fn too_new(version: u32) -> String {
+    format!("this Floodwatch does not read version {version}: upgrade Floodwatch")
 }
 
 impl From<Version> for u32 {

@@ -28,7 +28,7 @@ pub use collector::{CollectorCell, CollectorFile};
 pub use credentials::SecretMark;
 pub use dscp::Dscp;
 pub use durable::{Draft, folder_of, make_private_folder, replace, replace_durably};
-pub use files::{Version, parse_toml, read_text, read_toml, write_toml};
+pub use files::{ClusterVersion, Version, parse_toml, read_text, read_toml, write_toml};
 pub use ids::VantageIds;
 pub use in_force::{note_in_force, noted_in_force};
 pub use prefixes::prefixes_to_toml;

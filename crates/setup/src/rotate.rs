@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use floodwatch_config::{read_toml, replace_durably};
+use floodwatch_config::{ClusterVersion, read_toml, replace_durably};
 
 use crate::Deployment;
 use crate::deployment::SECRETS;
@@ -47,6 +47,7 @@ pub fn run(command: Command) -> Result<()> {
         );
         let mut secrets: Secrets = read_toml(&dir.join(SECRETS))?;
         cluster.secret_mark = Some(secrets.add_generation(cluster)?);
+        cluster.version = ClusterVersion::WithSecretMark;
         cluster.secret_generations.push(newest + 1);
         replace_durably(&dir.join(SECRETS), toml::to_string(&secrets)?.as_bytes())
     });
