@@ -106,6 +106,8 @@ struct Vantage {
     /// It learns without that too, or it would take a flood that is its first traffic for normal.
     proof: Proof,
     link: Link,
+    /// Whether its newest traffic came from a cache. That never reaches the link, so it cannot end a doubt there.
+    is_cached: bool,
 }
 
 struct Page {
@@ -126,8 +128,12 @@ impl Reporter {
         let Setup { key, cell, routers, roster, tolerance, prefixes, budget, seed } = setup;
         let page = |routers| Page { routers, news_until: Mono::default(), next_news: None, unsent: 0 };
         let pages: Vec<_> = links::pages(&routers).into_iter().map(page).collect();
-        let vantage =
-            |_| Vantage { latest: Mono::default(), proof: Proof::default(), link: Link::new(None, roster) };
+        let vantage = |_| Vantage {
+            latest: Mono::default(),
+            proof: Proof::default(),
+            link: Link::new(None, roster),
+            is_cached: false,
+        };
         let budget = f64::from(budget.per_second());
         let snapshots = SNAPSHOTS_PER_S.min(budget * SNAPSHOT_SHARE);
         let spare = (budget - snapshots) * pages.len() as f64;
@@ -171,6 +177,7 @@ impl Reporter {
 
     pub fn on_delivery(&mut self, router: usize, delivery: &Delivery) {
         self.tracker.on_delivery(router, delivery);
+        self.vantages[router].is_cached = delivery.is_slow;
         if !delivery.is_slow {
             self.vantages[router].proof.add(delivery.to, || proof::routed(delivery.samples));
             self.count(router, delivery.from, delivery.to, &Counts::of(delivery.samples), delivery.samples);
@@ -180,6 +187,7 @@ impl Reporter {
     /// For cached flows whose datagram `arrived` earlier.
     pub(crate) fn on_flows(&mut self, router: usize, delivery: &Delivery, arrived: Mono) {
         self.tracker.on_waited(router, delivery, arrived);
+        self.vantages[router].is_cached = true;
     }
 
     pub(crate) fn on_impaired(&mut self, router: usize, at: Mono) {
@@ -324,7 +332,7 @@ impl Reporter {
         now: Mono,
         known: Result<Mono, Abstention>,
     ) -> (Duration, LinkReport) {
-        let Vantage { latest, ref proof, ref link } = self.vantages[router];
+        let Vantage { latest, ref proof, ref link, is_cached } = self.vantages[router];
         let until = known.unwrap_or(latest);
         match (link.report(until), known) {
             // Whatever is wrong with a feed spoils only its calm.
@@ -333,7 +341,7 @@ impl Reporter {
             }
             // Judges do without the calm of such a router, since a flood would make it a witness.
             (_, Err(Abstention::Sparse | Abstention::Slow))
-                if link.may_be_flooded() && now.since(latest) < SILENCE_HOLDS =>
+                if link.may_be_flooded() && !is_cached && now.since(latest) < SILENCE_HOLDS =>
             {
                 (Duration::ZERO, LinkReport::Abstaining(Abstention::NoSamples))
             }

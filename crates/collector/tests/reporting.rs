@@ -398,6 +398,15 @@ fn a_witness_whose_samples_are_held_up_does_not_leave_the_quorum() {
 }
 
 #[test]
+fn a_witness_that_turns_out_to_have_a_cache_leaves_it() {
+    let mut rig = flooded_links();
+    let now = rig.now.mono;
+    rig.reporter.on_delivery(0, &Delivery { from: now, to: now, samples: &[], is_slow: true });
+    let (_, says) = rig.reporter.report(0, now + 3 * LEASE, Err(Abstention::Slow));
+    assert_eq!(says, LinkReport::Abstaining(Abstention::Slow));
+}
+
+#[test]
 fn a_new_judge_hears_a_floods_victim_before_it_tells_of_the_links() {
     let mut rig = Rig::new(8, 8, Budget::MOST);
     rig.play(20, 0);
