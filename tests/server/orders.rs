@@ -188,8 +188,9 @@ fn the_routes_of_a_dead_controller_are_listed_after_every_server_has_restarted()
     drop(one);
     for server in SERVERS {
         let file = cluster.path(&format!("data/s{server}/controllers.json"));
+        // An earlier report has the prefix too, while it is being sent.
         wait_for("the reports to be saved", || {
-            fs::read_to_string(&file).is_ok_and(|saved| saved.contains(PREFIX))
+            fs::read_to_string(&file).is_ok_and(|saved| saved.contains("\"announced\""))
         });
         cluster.kill(server);
     }
