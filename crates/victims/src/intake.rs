@@ -58,7 +58,7 @@ pub struct Intake {
     pub routers: Vec<Router>,
     pub prefixes: Arc<Prefixes>,
     /// Those that recent revisions have added to, and when.
-    former_lists: Vec<(Millis, Option<Arc<Prefixes>>)>,
+    former_lists: Vec<(Millis, Arc<Prefixes>)>,
     pub cares: [Care; CLASSES],
     pub counters: Counters,
     pub watches: Vec<Watch>,
@@ -164,10 +164,10 @@ impl Intake {
         self.attacked_blocks(key, owner).next().is_some()
     }
 
-    /// The kinds of the open attacks whose addresses a longer listed prefix has given to the key.
+    /// The kinds of the open attacks whose addresses a newly listed prefix has given to the key.
     pub fn attacks_around(&self, key: Key, owner: Match) -> Option<Kinds> {
         let wider = self.attacked_blocks(key, owner).filter(|block| block.key.length() < owner.length);
-        wider.filter_map(|block| block.open).reduce(Kinds::and)
+        wider.filter(|block| self.has_left(key, block.key)).filter_map(|block| block.open).reduce(Kinds::and)
     }
 
     pub fn is_warm(&self) -> bool {

@@ -31,9 +31,9 @@ struct Normals {
     unseen_ms: u64,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Circumstances {
-    /// The digest of the prefix list, unless its busy keys were still being picked.
+    /// The digest of the prefix list.
     list: Option<u64>,
     troubles: Vec<Trouble>,
 }
@@ -87,13 +87,12 @@ pub fn save(intake: &Intake, now: Millis, from: Millis) -> Vec<u8> {
     });
     let normals =
         Normals { routers: routers.collect(), keys: keys.collect(), unseen_ms: intake.counters.unseen_ms() };
-    let list = (!intake.is_relisting()).then(|| intake.prefixes.digest());
-    let circumstances = Circumstances { list, troubles };
+    let circumstances = Circumstances { list: Some(intake.prefixes.digest()), troubles };
     postcard::to_stdvec(&Saved::Second(normals, circumstances)).expect("all of it can be encoded")
 }
 
 pub fn restore(intake: &mut Intake, now: Millis, saved: &[u8]) -> Result<(), Unreadable> {
-    let (Normals { routers, keys, unseen_ms }, Circumstances { list, troubles }) = read(intake, saved)?;
+    let (Normals { routers, keys, unseen_ms }, Circumstances { troubles, .. }) = read(saved)?;
     intake.counters.inherit(unseen_ms.min(MEMORY_MS));
     take_routers(intake, now, &routers, &troubles);
     for saved in keys {
@@ -112,16 +111,13 @@ pub fn restore(intake: &mut Intake, now: Millis, saved: &[u8]) -> Result<(), Unr
         });
         intake.on_restored(place);
     }
-    if list != Some(intake.prefixes.digest()) {
-        intake.on_added(now, None);
-    }
     Ok(())
 }
 
 /// Adds to what the other routers have learned. Those that move bring as much of a pool as can be theirs,
 /// and an even part of a prior.
 pub fn adopt(intake: &mut Intake, now: Millis, saved: &[u8]) -> Result<(), Unreadable> {
-    let (Normals { routers, keys, .. }, Circumstances { troubles, .. }) = read(intake, saved)?;
+    let (Normals { routers, keys, .. }, Circumstances { troubles, .. }) = read(saved)?;
     let movers = take_routers(intake, now, &routers, &troubles) as f32;
     let part = movers / routers.len().max(1) as f32;
     for saved in keys {
@@ -154,11 +150,9 @@ pub fn adopt(intake: &mut Intake, now: Millis, saved: &[u8]) -> Result<(), Unrea
     Ok(())
 }
 
-fn read(intake: &Intake, bytes: &[u8]) -> Result<(Normals, Circumstances), Unreadable> {
+fn read(bytes: &[u8]) -> Result<(Normals, Circumstances), Unreadable> {
     let saved = match postcard::from_bytes(bytes).map_err(|_| Unreadable)? {
-        Saved::First(normals) => {
-            (normals, Circumstances { list: Some(intake.prefixes.digest()), troubles: Vec::new() })
-        }
+        Saved::First(normals) => (normals, Circumstances::default()),
         Saved::Second(normals, circumstances) => (normals, circumstances),
     };
     let (Normals { routers, keys, .. }, Circumstances { troubles, .. }) = &saved;

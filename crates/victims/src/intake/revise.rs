@@ -55,14 +55,14 @@ impl Intake {
         let moved = |((guard, vantage), at)| Some(((*guards.get(&before.guard(guard).0)?, vantage), at));
         self.active = mem::take(&mut self.active).into_iter().filter_map(moved).collect();
         if self.prefixes.has_added(&before) {
-            self.on_added(now, Some(before));
+            self.on_added(now, before);
         }
     }
 
-    /// Some keys have addresses that they lacked under the `former` list. Any may, if that is not known.
-    pub fn on_added(&mut self, now: Millis, former: Option<Arc<Prefixes>>) {
+    /// Some keys have addresses that they lacked under the `former` list.
+    fn on_added(&mut self, now: Millis, former: Arc<Prefixes>) {
         for watch in self.watches.iter_mut().filter(|watch| !watch.key.is_host() && !watch.is_attacked) {
-            if former.as_ref().is_none_or(|former| self.prefixes.has_added_to(watch.key, former)) {
+            if self.prefixes.has_added_to(watch.key, &former) {
                 (watch.exposure_ms, watch.learned) = (0, now);
             }
         }
@@ -78,16 +78,16 @@ impl Intake {
         }
     }
 
-    pub fn is_relisting(&self) -> bool {
-        !self.former_lists.is_empty()
+    /// Whether the key's addresses counted for the wider `block` until a recent revision.
+    pub(super) fn has_left(&self, key: Key, block: Key) -> bool {
+        let mut owners = self.former_lists.iter().filter_map(|(_, former)| former.owner_of(key));
+        owners.any(|owner| !owner.is_exempt && owner.length <= block.length())
     }
 
     /// For how long a key that is picked now is known to have stayed under the count. One that has only just
     /// got its addresses may always have been busy.
     pub(super) fn unseen_ms(&self, key: Key) -> u64 {
-        let mut formers = self.former_lists.iter().map(|(_, list)| list.as_ref());
-        let is_new =
-            formers.any(|former| former.is_none_or(|former| self.prefixes.has_added_to(key, former)));
+        let is_new = self.former_lists.iter().any(|(_, former)| self.prefixes.has_added_to(key, former));
         if is_new { 0 } else { self.counters.unseen_ms() }
     }
 }

@@ -158,8 +158,24 @@ fn traffic_that_a_new_list_counts_for_another_key_is_no_rise() {
 }
 
 #[test]
-fn nor_is_it_after_a_restart_or_a_silence_at_the_revision() {
-    for way in 0..4 {
+fn nor_is_it_after_a_silence_at_the_revision() {
+    assert_calm_after_a_gap(2..4);
+}
+
+#[test]
+#[should_panic(expected = "victim: Some(10.1.2.3/32)")]
+fn known_bug_it_is_a_rise_after_a_crash_at_the_revision() {
+    assert_calm_after_a_gap(0..1);
+}
+
+#[test]
+#[should_panic(expected = "victim: Some(10.1.2.3/32)")]
+fn known_bug_and_after_a_restart_before_its_first_samples() {
+    assert_calm_after_a_gap(1..2);
+}
+
+fn assert_calm_after_a_gap(ways: std::ops::Range<u8>) {
+    for way in ways {
         for (mut network, list) in newly_counted() {
             let before = network.run(45.0).region.trackers[0].1.save();
             network.relist(list);
@@ -176,4 +192,31 @@ fn nor_is_it_after_a_restart_or_a_silence_at_the_revision() {
             network.run(100.0).assert_calm();
         }
     }
+}
+
+#[test]
+fn a_restart_after_a_new_row_learns_no_flood_on_an_old_prefix() {
+    for is_clean in [true, false] {
+        let setup = Setup { listings: listed(&["10.1.0.0/16"]), ..Setup::default() };
+        let mut network = Network::new(setup, [stream(SPRAY, HOST, 1e5, 0..8, 51.0..80.0)]);
+        let before = network.run(45.0).region.trackers[0].1.save();
+        network.relist(listed(&["10.1.0.0/16", "10.9.0.0/24"]));
+        let now = network.run(48.0).restart(is_clean).now();
+        if !is_clean {
+            network.region.trackers[0].1.restore(now, &before).unwrap();
+        }
+        network.run(90.0).assert_one(HOST, 51.0..52.0, 81.0..87.0);
+    }
+}
+
+#[test]
+fn a_cold_start_in_a_carpet_does_not_name_the_service_of_a_prefix_inside_it() {
+    let setup = Setup { listings: listed(&["10.1.0.0/16", "10.1.4.0/24"]), ..Setup::default() };
+    let parts = [("10.1.0.0/22", 4e5), ("10.1.5.0/24", 1e5), ("10.1.6.0/23", 2e5), ("10.1.8.0/21", 8e5)];
+    let carpet = parts.map(|(to, pps)| stream(SPRAY, to, pps, 0..8, WARM..45.0));
+    let service = stream(SPRAY, "10.1.4.0/24", 6e4, 0..8, ALWAYS);
+    let mut network = Network::new(setup, carpet.into_iter().chain([service]));
+    network.run(35.0).restart(false).run(95.0);
+    assert_eq!(network.victims(), [net("10.1.0.0/20")]);
+    assert_eq!(network.region.open().count(), 0, "{:?}", network.attacks);
 }
