@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use floodwatch_judge::victims::carpet::{self, block_lengths};
 use floodwatch_judge::victims::rule::join;
-use floodwatch_model::claim::{CLASSES, Part};
+use floodwatch_model::claim::Part;
 use ipnet::IpNet;
 
 use super::{Assessor, Team};
@@ -76,13 +76,9 @@ impl Assessor<'_> {
         }
 
         // Other traffic in the block can explain a flood that it has nothing to do with. So the carpets that were
-        // there lately are sought among their own addresses, and a first one on each side of where the samples part.
+        // there lately are sought among their own addresses.
         let lately = watch.lately_named(self.now).map(Key::net).filter(|it| *it != key && key.contains(it));
-        let mut apart: Vec<_> = lately.map(|victim| carpet::hosts(key, victim)).collect();
-        if found.is_empty() && self.is_warm(watch) && candidates.len() > 1 {
-            apart.extend(sides(entries).into_iter().flatten());
-        }
-        for hosts in apart {
+        for hosts in lately.map(|victim| carpet::hosts(key, victim)) {
             let overlaps = |it: &(IpNet, Part)| {
                 let taken = carpet::hosts(key, it.0);
                 taken.start() <= hosts.end() && hosts.start() <= taken.end()
@@ -141,23 +137,6 @@ fn refined(mut part: Part, mut own: Part, is_alone: bool, has_loud_hosts: bool) 
         own.tables.append(&mut part.tables);
     }
     Part { finding: part.finding, ..own }
-}
-
-/// The halves of the narrowest prefix that has nearly all of the samples, unless they are as alike as one flood's are.
-fn sides(entries: &[Entry]) -> Option<[Hosts; 2]> {
-    let mut hosts: Vec<_> = entries.iter().map(|entry| entry.host).collect();
-    hosts.sort_unstable();
-    let (first, last) = (*hosts.get(hosts.len() / 32)?, hosts[hosts.len() - 1 - hosts.len() / 32]);
-    let bit = 1u16 << (first ^ last).checked_ilog2()?;
-    let sides = [first, last].map(|host| host & !(bit - 1)..=host | (bit - 1));
-    // By class, and by a digest of the length.
-    let mut counts = [[[0.0f32; 2]; 7]; CLASSES];
-    for entry in entries {
-        let kind = &mut counts[entry.class as usize][usize::from(entry.length) % 7];
-        sides.iter().zip(kind).for_each(|(side, count)| *count += f32::from(side.contains(&entry.host)));
-    }
-    let is_lopsided = |&[one, other]: &[f32; 2]| one.max(other) >= LOUD as f32 * (one.min(other) + 1.0);
-    counts.iter().flatten().any(is_lopsided).then_some(sides)
 }
 
 /// The hosts of the block `key`, or its narrower blocks, that are far louder than the others.
