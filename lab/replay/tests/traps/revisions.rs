@@ -220,3 +220,13 @@ fn a_cold_start_in_a_carpet_does_not_name_the_service_of_a_prefix_inside_it() {
     assert_eq!(network.victims(), [net("10.1.0.0/20")]);
     assert_eq!(network.region.open().count(), 0, "{:?}", network.attacks);
 }
+
+#[test]
+#[should_panic(expected = "its service is named")]
+fn known_bug_a_part_that_is_listed_in_a_carpet_stays_an_attack_after_it() {
+    let setup = Setup { listings: listed(&["10.1.0.0/16"]), ..Setup::default() };
+    let spray = |pps, when| stream(SPRAY, "10.1.4.0/24", pps, 0..8, when);
+    let mut network = Network::new(setup, [spray(8e4, ALWAYS), spray(8e5, WARM..40.0)]);
+    network.run(35.0).relist(listed(&["10.1.0.0/16", "10.1.4.0/25"])).run(90.0);
+    assert_eq!(network.region.open().count(), 0, "its service is named: {:?}", network.attacks);
+}
