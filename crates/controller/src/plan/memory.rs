@@ -3,6 +3,8 @@
 //! That start finds what the state file holds. It also finds all that the saved rules give for the ledger's later
 //! attacks and orders, so only those routes may go before they are saved.
 
+use floodwatch_model::mitigation::Action;
+
 use super::Plan;
 use super::decide::{self, Decision};
 use super::lives::unseen;
@@ -45,8 +47,16 @@ impl Plan {
         self.withdraw_unless_wanted(then, &Reason { ending, ..Reason::own("the rules have changed") });
     }
 
+    /// Whether it needs no sweep. A blackhole at the same peer has replaced it, and would go with its withdrawal.
     pub(super) fn is_known(&self, (output, target, measure): &decide::Place) -> bool {
-        self.outlets.get(output).is_some_and(|outlet| outlet.table.has_sent(*target, measure.action))
+        let profile = |name: &str| self.rules.profiles.get(name);
+        self.outlets.iter().any(|(name, outlet)| {
+            let is_beside = profile(name).zip(profile(output)).is_some_and(|(a, b)| a.may_share_peer(b));
+            match name == output {
+                true => outlet.table.has_sent(*target, measure.action),
+                false => is_beside && outlet.table.has_sent(*target, Action::Blackhole),
+            }
+        })
     }
 }
 

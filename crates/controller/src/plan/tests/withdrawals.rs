@@ -601,3 +601,19 @@ fn known_bug_a_wide_blackhole_leaves_a_diversion_that_another_command_has_inside
         "the diversion wins by its length"
     );
 }
+
+#[test]
+fn a_restart_withdraws_no_diversion_that_lies_beneath_a_blackhole_at_the_same_peer() {
+    let mut rig = Rig::new(
+        "[output.core]\nkind = 'exabgp'\nsocket = 's'\nneighbor = '192.0.2.20'\nnext_hop_v4 = '192.0.2.1'
+        [output.out]\nkind = 'exabgp'\nsocket = 's'\nneighbor = '192.0.2.20'\nblackhole.next_hop_v4 = '192.0.2.2'",
+    );
+    rig.order(Divert, A);
+    rig.order(Blackhole, A);
+    rig.wait(1);
+    rig.told.clear();
+    rig.restart();
+    rig.plan.on_past_orders(&rig.orders.clone());
+    rig.wait(5);
+    assert!(rig.told.iter().all(|line| line.starts_with("blackhole")), "{:?}", rig.told);
+}
