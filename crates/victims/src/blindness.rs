@@ -123,11 +123,7 @@ impl Blindness {
             let would_show = !is_slow
                 && (1.0..=LONGEST_MS as f32).contains(&thinned_ms)
                 && now >= since.max(sight.at) + ADDED_UP_MS + thinned_ms as u64;
-            // One fault may follow another, so the limit runs from the last sight.
-            let held_from = if sight.at == 0 { since } else { since.min(sight.at) };
-            !is_seen_through
-                && !would_show
-                && now < (until + hold_ms + flow_ms).min(held_from + LONGEST_HOLD_MS)
+            !is_seen_through && !would_show && now < (until + hold_ms + flow_ms).min(since + LONGEST_HOLD_MS)
         };
         // The long flows that were being played went with its last tracker, and their next records may be far off.
         let awaits_flows = |first: Millis| is_slow && sight.at <= first && now < first + TIMEOUT_MS;
@@ -163,21 +159,11 @@ mod tests {
         }
     }
 
-    fn is_held_by_stalls(at: Millis, sight: Sight) -> bool {
-        let mut blindness = Blindness::default();
-        (0..=at).step_by(10_000).skip(1).for_each(|stall| blindness.on_fault(stall, Cause::Lateness, 0.0));
-        blindness.may_miss(at, false, sight, 15_000)
-    }
-
-    #[test]
-    fn nor_does_one_that_comes_back_again_and_again() {
-        let sight = Sight { at: 48_000, window_ms: 9600 };
-        assert_eq!([640_000, 650_000].map(|at| is_held_by_stalls(at, sight)), [true, false]);
-    }
-
     #[test]
     #[should_panic(expected = "still held")]
     fn known_bug_stalls_that_a_thin_flood_was_seen_through_hold_its_attack() {
-        assert!(!is_held_by_stalls(108_000, Sight { at: 48_000, window_ms: 9600 }), "still held");
+        let (mut blindness, sight) = (Blindness::default(), Sight { at: 48_000, window_ms: 9600 });
+        (10_000..108_000).step_by(10_000).for_each(|stall| blindness.on_fault(stall, Cause::Lateness, 0.0));
+        assert!(!blindness.may_miss(108_000, false, sight, 15_000), "still held");
     }
 }
