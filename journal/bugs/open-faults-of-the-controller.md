@@ -9,5 +9,6 @@
 | A power cut takes the controller, ExaBGP and the quorum, and damages `state.jsonl` | Nothing is announced until the quorum is back | `Entry::job` gives a route that was spared no job, so it is not restored either |
 | A blackhole, a refused diversion, new rules, and a second diversion that runs out while the controller is down | The blackhole stays | `with_replaced_ended` counts only a diversion that it sees standing |
 
-The same test saw two floods 7 s apart joined in an outage, once. Another saw an end on whole links dated 8.5 s late as collectors lost their state. Neither was traced.
+The same test saw two floods 7 s apart joined in an outage, once. Another saw an end on whole links dated 8.5 s late as collectors lost their state. That one repeats with its seed. Neither was traced.
+A last check of clients' records saw a carpet gain `ntp` from a host's flood that began 1.7 s after it stopped.
 A split cell whose collectors start cold in a carpet named a standing service inside it in half of the runs, once the carpet ended.
