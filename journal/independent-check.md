@@ -444,3 +444,8 @@ played on f7f2869, and held.
 0.4.0's check had alarms up to 28 ms late for no cause that was shown. We played `full-size`, `five-full-size`, `many-regions` and `five-die-in-commit` on a machine of 32 cores that ran nothing else,
 three times each with 0.4.0 and with 0.5.0 at `1fcfd35`, in turn. All 24 runs held, with some 3,900 attacks. So the lateness did not come back with either build, and its cause is still not shown. A busy host is the likeliest.
 `root/power-full-size` was not played.
+
+## What 0.5.0's fixes cost
+
+[Performance](../docs/performance.md#what-the-fixes-of-050-cost) has the table. Over all five workloads, a run's CPU time rose from a median of 1,549 s (1,509 to 1,559) to 1,644 s (1,611 to 1,723), generators included.
+Cores in calm rose in 14 of 15 pairs, mostly in the collectors. One seed's median over the mix rose from 1,258 to 1,315 ms. No fix was timed by itself, and the loss in sizing was not traced.
