@@ -8,9 +8,10 @@ use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 use std::thread::{self, sleep};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use floodwatch_model::status::{Status, Statuses};
+use floodwatch_model::time::{LEASE, UnixMs};
 use serde_json::Value;
 
 use crate::site::{Site, TRIO};
@@ -95,7 +96,10 @@ impl Network {
                 let answer = http.get(&url).bearer_auth(&token).send().and_then(|it| it.json::<Statuses>());
                 match answer.map(|mut statuses| statuses.regions.remove(0)) {
                     Ok(region) if region.status != Status::Unknown => {}
-                    other => unknowns.lock().unwrap().push(format!("{other:?}")),
+                    other => unknowns
+                        .lock()
+                        .unwrap()
+                        .push(format!("at {}: {other:?}", UnixMs::from(SystemTime::now()).0)),
                 }
                 sleep(PAUSE);
             }
@@ -104,7 +108,14 @@ impl Network {
 
     #[track_caller]
     pub fn assert_never_unknown(&self) {
-        assert_eq!(self.unknowns.lock().unwrap().first(), None);
+        let unknowns = self.unknowns.lock().unwrap().clone();
+        assert!(
+            unknowns.is_empty(),
+            "{} readings, from {:?} to {:?}",
+            unknowns.len(),
+            unknowns[0],
+            unknowns.last()
+        );
     }
 
     /// Makes the next revision with these options of `init`, applies it, and waits for both collectors.
@@ -185,5 +196,9 @@ fn export(collectors: [SocketAddr; 2], traffic: impl Fn() -> Option<Traffic>) {
             collectors.iter().for_each(|collector| _ = socket.send_to(&datagram, collector));
         }
         sleep((ROUND * round).saturating_sub(began.elapsed()));
+        let late = began.elapsed().saturating_sub(ROUND * round);
+        if late > LEASE / 2 {
+            eprintln!("the made-up routers are {late:?} behind");
+        }
     }
 }

@@ -70,8 +70,8 @@ pub struct Node {
     applied: Link,
     /// An operator's order, until the log holds it.
     wanted_revision: Option<Revision>,
-    /// The revision before the one in force, and until when it may still be run.
-    grace: Option<(Option<u64>, Mono)>,
+    /// The revisions that were replaced lately, and until when each may still be run.
+    grace: Vec<(Option<u64>, Mono)>,
     /// The date of the first revision that this server has yet to take.
     superseded: Option<UnixMs>,
     is_newcomer: bool,
@@ -116,7 +116,7 @@ impl Node {
             state: State::default(),
             applied: Link::default(),
             wanted_revision: None,
-            grace: None,
+            grace: Vec::new(),
             superseded: None,
             is_newcomer: false,
             wanted_orders: Vec::new(),

@@ -70,7 +70,7 @@ impl Node {
     pub(super) fn is_current(&self, now: Mono, running: u64, may_be_ahead: bool) -> bool {
         match self.revision().map_or(Ordering::Equal, |logged| running.cmp(&logged.number)) {
             Ordering::Less => {
-                self.grace.is_some_and(|(last, until)| last.is_none_or(|last| running == last) && now < until)
+                self.grace.iter().any(|&(last, until)| last.is_none_or(|last| running == last) && now < until)
             }
             Ordering::Equal => true,
             Ordering::Greater => may_be_ahead,
@@ -105,7 +105,8 @@ impl Node {
         let (Some(revision), revised) = (self.revision().cloned(), self.state.revised()) else { return };
         let time = self.time(now).best;
         let left = |at| REVISION_GRACE.saturating_sub(time.since(at));
-        self.grace = revised.map(|revised| (revised.from, now.mono + left(revised.at)));
+        self.grace.retain(|&(_, until)| now.mono < until);
+        self.grace.extend(revised.map(|revised| (revised.from, now.mono + left(revised.at))));
         if self.topology.revision() < revision.number {
             self.superseded = self.superseded.or(revised.map(|revised| revised.at));
         }

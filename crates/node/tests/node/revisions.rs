@@ -49,6 +49,22 @@ fn a_server_that_does_not_take_a_revision_in_time_is_not_ready_but_still_votes()
 }
 
 #[test]
+fn a_second_revision_neither_shortens_nor_lengthens_the_time_to_take_the_first() {
+    let mut cluster = at_revision_1();
+    log(&mut cluster, 2);
+    cluster.run(800);
+    log(&mut cluster, 3);
+    for _ in 0..25 {
+        assert_eq!(reads(&cluster), [Status::Clear; 4]);
+        cluster.run(20);
+    }
+    cluster.revise(&[0, 1], 3, &CELLS);
+    cluster.revise(&[3], 2, &CELLS);
+    cluster.run(700);
+    assert_eq!(reads(&cluster), [Status::Clear, Status::Clear, Status::Unknown, Status::Clear]);
+}
+
+#[test]
 fn a_server_that_missed_a_revision_gets_no_time_to_take_it() {
     let mut cluster = at_revision_1();
     cluster.cut_off(&[2]);
