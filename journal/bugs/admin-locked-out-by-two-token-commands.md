@@ -8,10 +8,8 @@
 
 **Fix.** A token command is refused if no admin token that is in force would stay. `apply` refuses such a revision anyway.
 
-**What did not work.** Refusing it for the first token too would stop an operator from replacing that before the cluster is founded. So I let it pass always, since it stays in `secrets.toml`. The next tester showed that no command puts it back. Now it passes only until the first `apply` has spent the folder's founding token.
+**What did not work.** I first let it pass for the token that `init` wrote, so that an operator could replace that before the cluster is founded. The next tester showed that no command puts it back. Then it passed only until an `apply` had spent the folder's founding token, and the tester after that locked out a running cluster whose first `apply` had been skipped. A folder cannot tell whether its servers run, so now there is no exception.
 
-**What is left.** A folder cannot tell that its servers run until something is applied from it. So a cluster whose last deployment step was skipped can still be locked out, until `initial = true` is put back in `cluster.toml`. A `known_bug` test in `tests/runbooks/access.rs` shows it.
+**Cost.** The first admin token can be revoked only once the servers run and another has been applied.
 
-**Cost.** None.
-
-**Test.** `the_last_admin_token_in_force_is_kept_until_another_is_applied`, in `tests/setup.rs`, and `the_first_admin_token_is_kept_until_another_is_applied`.
+**Test.** `the_last_admin_token_in_force_is_kept_until_another_is_applied`, in `tests/setup.rs`, and the two tests named `the_first_admin_token_is_kept_...` in `tests/runbooks/access.rs`.

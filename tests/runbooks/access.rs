@@ -185,8 +185,7 @@ fn the_first_admin_token_is_kept_until_another_is_applied() {
 }
 
 #[test]
-#[should_panic(expected = "an admin token is left")]
-fn known_bug_before_the_first_apply_two_token_commands_lock_the_admin_out() {
+fn the_first_admin_token_is_kept_in_a_folder_that_has_applied_nothing() {
     let mut site = Site::write("http");
     let path = site.path("server-s0.toml");
     let unspent = std::fs::read(&path).unwrap();
@@ -195,7 +194,11 @@ fn known_bug_before_the_first_apply_two_token_commands_lock_the_admin_out() {
     // On a machine of its own, a server spends only its copy of the token.
     std::fs::write(&path, unspent).unwrap();
     site.run("token add . admin", 0);
-    let run = |arguments| crate::support::floodwatch(site.path("."), arguments).status().unwrap();
-    run("token revoke . admin --old");
-    assert!(run("apply . --config admin.toml").success(), "an admin token is left");
+    site.run("token add . bob --role admin", 0);
+    for command in ["token revoke . admin --old", "token revoke . admin"] {
+        assert!(site.run(command, 2).contains("lock you out"));
+    }
+    site.apply(0);
+    site.run("token revoke . admin --old", 0);
+    site.apply(0);
 }

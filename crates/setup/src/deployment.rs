@@ -314,7 +314,7 @@ impl Deployment {
 }
 
 /// The first `apply` from this folder spends it.
-pub(crate) fn founding_token(dir: &Path, server: &ServerEntry) -> Option<FoundingToken> {
+fn founding_token(dir: &Path, server: &ServerEntry) -> Option<FoundingToken> {
     ServerFile::load(&server_path(dir, &server.name)).ok()?.founding_token
 }
 

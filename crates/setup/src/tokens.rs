@@ -11,7 +11,6 @@ use floodwatch_config::{
 };
 
 use crate::Deployment;
-use crate::deployment::founding_token;
 use crate::secrets::random_token;
 use crate::turn::take_turn;
 
@@ -102,11 +101,10 @@ fn change(
         cluster.tokens.retain(|other| other.name != *name);
         cluster.tokens.push(entry);
         cluster.tokens.sort_by(|a, b| a.name.cmp(&b.name));
-        // Until the servers have run, the first revision is in force nowhere.
-        let is_unfounded = in_force.servers.iter().any(|server| founding_token(dir, server).is_some());
+        // A folder that has applied nothing cannot tell whether its servers run, so its first revision counts.
         let (before, after) = (admin_tokens(in_force), admin_tokens(cluster));
         ensure!(
-            before.is_empty() || before.iter().any(|it| after.contains(it) || it.is_none() && is_unfounded),
+            before.is_empty() || before.iter().any(|it| after.contains(it)),
             "that would lock you out, since no other admin token is in force: add one, apply, and then do this"
         );
         Ok(())
