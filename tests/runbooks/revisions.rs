@@ -3,14 +3,14 @@
 use std::fs;
 use std::path::PathBuf;
 
-use floodwatch_config::{ClusterFile, KeyEntry, read_toml};
+use floodwatch_config::{ClusterFile, CollectorFile, KeyEntry, read_toml, write_toml};
 use floodwatch_model::names::VantageId;
 use floodwatch_model::status::Status;
 use floodwatch_record::Entry;
 use floodwatch_store::{Folder, Founding, RevisionFile, Store};
 use nix::sched::{CloneFlags, unshare};
 
-use crate::network::Network;
+use crate::network::{Network, SETTLE};
 use crate::site::{Site, TRIO, server};
 use crate::support::{run, wait_for};
 
@@ -350,7 +350,7 @@ fn known_bug_collectors_that_know_no_server_of_a_recovery_need_their_new_files()
     network.site.ledger(0, "recover --accept-risk", 0);
     network.site.start(&TRIO);
     wait_for("the new ledger", || network.site.get(0, "/readyz").is_some());
-    std::thread::sleep(crate::network::SETTLE);
+    std::thread::sleep(SETTLE);
     assert!(network.collector_log(0).contains("revision 3 is in force"), "they find the new servers");
 }
 
@@ -377,4 +377,30 @@ fn known_bug_a_server_with_an_empty_disk_runs_its_file_until_it_reaches_a_quorum
     site.start(&[0]);
     let running = crate::support::eventually("its start", || site.metric(0, "config_revision"));
     assert!(running < 2.0, "it judges by no file that was never applied");
+}
+
+#[test]
+fn judges_that_move_are_reported_to_while_the_prefix_list_of_that_revision_is_on_its_way() {
+    let mut network = Network::start("http");
+    network.site.edit(|file| file.cells[0].judges = vec!["s0".parse().unwrap()]);
+    network.change("");
+    network.stop_collectors();
+    // With the budget of a large fleet, 600 KB take 7 s.
+    for issued in fs::read_dir(network.site.path("collectors")).unwrap().map(Result::unwrap) {
+        let file = CollectorFile { budget: 64.into(), ..read_toml(&issued.path()).unwrap() };
+        write_toml(&network.site.path("far").join(issued.file_name()), &file).unwrap();
+    }
+    network.restart_collectors();
+    std::thread::sleep(SETTLE);
+    network.site.wait_until_reading(Status::Clear);
+    network.watch(2);
+
+    let row = |n: u32| format!("{}/32,{n:0>100}\n", std::net::Ipv4Addr::from(n + (11 << 24)));
+    let rows = String::from_iter((0..4000).map(row));
+    fs::write(network.site.path("prefixes.csv"), format!("prefix,customer\n{rows}")).unwrap();
+    network.site.edit(|file| file.cells[0].judges = vec!["s1".parse().unwrap()]);
+    network.change("--prefixes prefixes.csv");
+    std::thread::sleep(SETTLE);
+    network.assert_never_unknown();
+    network.flood("11.0.0.7", 101..=106);
 }

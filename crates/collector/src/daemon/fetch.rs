@@ -37,13 +37,22 @@ impl<'a> Fetcher<'a> {
         }
     }
 
+    /// Whether one round of questions fetches that text.
+    pub(super) fn is_one_round(&self, summary: Summary) -> bool {
+        summary.len as usize <= self.window() * PIECE_LEN
+    }
+
+    fn window(&self) -> usize {
+        WINDOW.min(self.plan.budget.per_second() as usize)
+    }
+
     /// It asks no faster than the sender's budget, and again for what is lost.
     pub(super) async fn text(&self, revision: u64, section: Section, summary: Summary) -> Result<String> {
         let (per_second, count) = (self.plan.budget.per_second(), summary.len.div_ceil(PIECE_LEN as u32));
         let (mut pieces, mut silent_rounds) = (vec![Vec::new(); count as usize], 0);
         let mut missing: Vec<_> = (0..count).collect();
         while !missing.is_empty() {
-            let numbers = missing.split_off(missing.len().saturating_sub(WINDOW.min(per_second as usize)));
+            let numbers = missing.split_off(missing.len().saturating_sub(self.window()));
             let next_round = Instant::now() + Duration::from_secs(numbers.len() as u64) / per_second;
             let questions: Vec<_> =
                 numbers.iter().map(|&number| Question::Piece { revision, section, number }).collect();

@@ -134,10 +134,7 @@ impl Follower {
 
     /// A server without a quorum may have no revision to offer, and takes only the file's key.
     async fn run_file(&mut self) -> Result<()> {
-        let (old, known) = {
-            let revision = self.shared.revision.read();
-            (revision.plan.clone(), revision.uplinks.clone())
-        };
+        let (old, _, known) = self.in_use();
         let (file, threads) = (mem::replace(&mut self.issued, old), self.threads);
         let build =
             move || Revision::new(file.clone(), threads, Prefixes::new(&file.prefixes).into(), &known);
@@ -155,11 +152,11 @@ impl Follower {
     }
 
     async fn take(&mut self, fetcher: &Fetcher<'_>, offer: Offer) -> Result<()> {
-        let (old, mut prefixes, known) = {
-            let revision = self.shared.revision.read();
-            (revision.plan.clone(), revision.prefixes.clone(), revision.uplinks.clone())
-        };
         let own = fetcher.text(offer.revision, Section::Own, offer.own).await?;
+        if offer.revision != self.in_use().0.revision && !fetcher.is_one_round(offer.prefixes) {
+            self.take_all_but_the_list(&own).await?;
+        }
+        let (old, mut prefixes, known) = self.in_use();
         let list = match self.prefixes.clone() {
             Some(list) => list,
             None => {
@@ -197,8 +194,41 @@ impl Follower {
         Ok(())
     }
 
-    async fn swap_in(&mut self, mut next: Revision) {
-        let number = next.plan.revision;
+    /// A long list takes longer to fetch and read than replaced judges work on. So routers and judges change first,
+    /// under the old number, and the list follows as if it were a revision of its own.
+    async fn take_all_but_the_list(&mut self, own: &str) -> Result<()> {
+        let (old, prefixes, known) = self.in_use();
+        let (local, threads, text) = (self.local.clone(), self.threads, Arc::<str>::from(own));
+        let part = text.clone();
+        let build = move || {
+            let (source, metrics, list) = (old.source.clone(), old.metrics, old.prefixes.clone());
+            let plan =
+                Plan { revision: old.revision, source, metrics, prefixes: list, ..local.role.plan(&part)? };
+            let has_the_judges =
+                plan.cells.iter().map(|it| &it.judges).eq(old.cells.iter().map(|it| &it.judges));
+            let is_news = !(has_the_judges && plan.does_the_work_of(&old));
+            anyhow::Ok(is_news.then(|| Revision::new(plan.into(), threads, prefixes, &known)))
+        };
+        if let Some(next) = spawn_blocking(build).await?? {
+            self.exchange(next).await;
+            // This is no revision's part, so whichever is offered next replaces it.
+            (self.running, self.taken) = (Some((text, Instant::now())), None);
+        }
+        Ok(())
+    }
+
+    fn in_use(&self) -> (Arc<Plan>, Arc<Prefixes>, Vec<Arc<Uplink>>) {
+        let revision = self.shared.revision.read();
+        (revision.plan.clone(), revision.prefixes.clone(), revision.uplinks.clone())
+    }
+
+    async fn swap_in(&mut self, next: Revision) {
+        let (number, pause) = (next.plan.revision, self.exchange(next).await);
+        info!(?pause, "revision {number} is in force");
+    }
+
+    /// Returns for how long traffic waited.
+    async fn exchange(&mut self, mut next: Revision) -> Duration {
         self.maintain(&next.uplinks);
         let give_up = Instant::now() + ROUTE_WAIT;
         while next.uplinks.iter().any(|uplink| uplink.is_starting()) && Instant::now() < give_up {
@@ -208,7 +238,7 @@ impl Follower {
         next.take_over(&mut current);
         mem::swap(&mut next, &mut current);
         drop(current);
-        info!(pause = ?began.elapsed(), "revision {number} is in force");
+        began.elapsed()
     }
 
     /// Keeps the way open to these judges, and to no others.
