@@ -10,6 +10,6 @@
 
 **What did not work** I weighed holding back every delivery until then, which would delay new floods by up to a minute.
 
-**Cost** A second start before the cluster is back no longer knows of the damage, and withdraws them.
+**Cost** They were [not sent again, and a second start withdrew them](spared-routes-were-not-sent.md).
 
 **Test** `a_route_whose_claim_was_lost_to_damage_stays_while_the_cluster_is_out_of_reach`.

@@ -330,28 +330,58 @@ fn a_route_reads_announced_only_while_a_session_carries_its_family() {
 #[test]
 #[ignore = "needs exabgp and bird2"]
 fn a_mistyped_neighbor_is_corrected_at_once_or_after_a_drain() {
-    for is_drained in [false, true] {
-        let lab = Lab::new("neighbor = '127.0.0.9'");
+    const SESSIONLESS: &str = "neighbor 127.0.0.21 {
+        router-id 192.0.2.2;
+        local-address 127.0.0.2;
+        local-as 64500;
+        peer-as 64500;
+        passive;
+        family { ipv4 unicast; }
+        api { processes [ floodwatch ]; }
+    }\n";
+    for (wrong, answer, is_drained) in [
+        ("127.0.0.9", "ExaBGP refused", false),
+        ("127.0.0.9", "ExaBGP refused", true),
+        ("127.0.0.21", "no BGP session", true),
+    ] {
+        let lab = Lab::new(&format!("neighbor = '{wrong}'"));
+        lab.bench.write("exabgp.conf", &(lab.bench.read("exabgp.conf") + SESSIONLESS));
         let (_running, controller) = ((lab.bird(), lab.exabgp()), lab.bench.controller("state"));
+        let count = |words| lab.bench.read("state.err").matches(words).count();
+        let reload = || {
+            let before = count("the new rules are in force");
+            signal(&controller, Signal::SIGHUP);
+            lab.bench.until("it has read its rules", || {
+                count("the new rules are in force") + count("keeps its old rules") > before
+            });
+            assert_eq!(count("keeps its old rules"), 0, "{}", lab.bench.read("state.err"));
+        };
+        let sessions = || finish(&mut lab.bench.command("birdc", "-s bird.sock show protocols")).out;
+        lab.bench.until("the session is up", || sessions().contains("Established"));
         lab.bench.cluster.attack("r0", &[A]);
-        // A try that is under way may yet be taken, so a reload can be refused for a moment.
-        lab.bench.until("ExaBGP refuses it", || lab.bench.read("state.err").contains("ExaBGP refused"));
+        let order = serde_json::json!({"id": 1, "kind": "divert", "prefix": B, "by": "noc", "given_ms": 1, "up_to": {}});
+        lab.bench.cluster.world().orders = vec![order];
+        lab.until_the_states_are(&["sending", "sending"]);
+        // A try that is under way may yet be taken. After so many they are 2 s apart.
+        lab.bench.until("ExaBGP has answered both, many times", || count(answer) >= 12);
         if is_drained {
             lab.edit("rules.toml", "neighbor", "actions = []\nneighbor");
-            signal(&controller, Signal::SIGHUP);
-            lab.until_the_states_are(&[]);
+            reload();
+            let is_gone = |row: &serde_json::Value| row["state"] == "withdrawn" || row["state"] == "refused";
+            lab.bench.until("it is drained", || lab.bench.cluster.world().diversions.iter().all(is_gone));
         }
         lab.edit("rules.toml", "actions = []", "");
-        lab.edit("rules.toml", "127.0.0.9", "127.0.0.1");
-        lab.bench.until("it takes the new rules", || {
-            signal(&controller, Signal::SIGHUP);
-            std::thread::sleep(Duration::from_millis(300));
-            lab.table().contains(A)
+        lab.edit("rules.toml", wrong, "127.0.0.1");
+        reload();
+        lab.until_the_router_has(&[A, B]);
+        lab.bench.until("both read announced", || {
+            lab.bench.cluster.world().diversions.iter().filter(|row| row["state"] == "announced").count() == 2
         });
-        lab.until_the_states_are(&["announced"]);
         drop(controller);
         let _controller = lab.bench.controller("state");
         lab.bench.cluster.clear("r0");
+        lab.until_the_router_has(&[B]);
+        lab.bench.cluster.world().orders.clear();
         lab.until_the_router_has(&[]);
     }
 }
@@ -436,6 +466,47 @@ fn a_blackhole_outlasts_a_diversion(diverting: &str, discarding: &str) {
         std::thread::sleep(Duration::from_millis(100));
         assert_eq!(updates(), (withdrawn.clone(), true));
     }
+    lab.bench.cluster.clear("r0");
+    lab.until_the_router_has(&[]);
+}
+
+#[test]
+#[ignore = "needs exabgp and bird2"]
+fn neither_a_stall_of_exabgp_nor_a_restart_puts_a_diversion_in_a_blackholes_place() {
+    // At its pace, `discard` comes to the diverted prefix a second or two after `bgp`.
+    let lab = Lab::new(&format!(
+        "[output.discard]
+        kind = 'exabgp'
+        socket = 'relay.sock'
+        pace = 1
+        blackhole = {{next_hop_v4 = '192.0.2.99', next_hop_v6 = '100::1'}}
+        [[policy]]
+        action = 'blackhole'
+        min_routers = 1
+        [[policy]]
+        prefixes = ['{A}']
+        [[policy]]
+        prefixes = ['{A}']
+        action = 'blackhole'
+        min_routers = 1"
+    ));
+    let (_bird, exabgp, controller) = (lab.bird(), lab.exabgp(), lab.bench.controller("state"));
+    lab.bench.cluster.attack("r0", &[A, B]);
+    lab.until_the_states_are(&["announced"; 3]);
+    lab.bench.until("both are blackholed", || lab.table().matches("(65535,666)").count() == 2);
+    let stays = || {
+        for _ in 0..50 {
+            assert_eq!(lab.table().matches("(65535,666)").count(), 2);
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    };
+    signal(&exabgp, Signal::SIGSTOP);
+    lab.until_the_states_are(&["sending"; 3]);
+    signal(&exabgp, Signal::SIGCONT);
+    stays();
+    drop(controller);
+    let _controller = lab.bench.controller("state");
+    stays();
     lab.bench.cluster.clear("r0");
     lab.until_the_router_has(&[]);
 }

@@ -45,6 +45,8 @@ pub enum Mode {
 #[derive(Default)]
 pub struct World {
     pub ledger: Vec<Verdict>,
+    /// The place in it of a verdict that no server has any more.
+    pub lost: Option<usize>,
     pub modes: [Mode; 3],
     /// Whether regions read unknown, though their verdicts are confirmed.
     pub drowning: bool,
@@ -300,7 +302,11 @@ async fn history(
 ) -> Body {
     let wanted = |verdict: &&Verdict| verdict.region.as_str() == region && verdict.seq > query["after"];
     let world = world.lock().unwrap();
-    let page = VerdictPage { verdicts: world.ledger.iter().filter(wanted).take(7).cloned().collect() };
+    let is_lost = |verdict: &&Verdict| world.lost.is_some_and(|lost| world.ledger[lost] == **verdict);
+    let mut later = world.ledger.iter().filter(wanted).peekable();
+    let lost = later.next_if(is_lost).map(|_| 1);
+    let page =
+        VerdictPage { verdicts: later.take_while(|own| !is_lost(own)).take(7).cloned().collect(), lost };
     in_halves(json!(page).to_string(), world.answers_break[index])
 }
 
@@ -312,6 +318,9 @@ async fn events(State((index, world)): State<Server>, headers: HeaderMap) -> Res
     let Some(start) = start.filter(|&start| start <= end) else {
         return StatusCode::CONFLICT.into_response();
     };
+    if world.lock().unwrap().lost >= Some(start) {
+        return StatusCode::BAD_REQUEST.into_response();
+    }
     let batches = stream::unfold((world, start), move |(shared, mut sent)| async move {
         sleep(Duration::from_millis(10)).await;
         let mut batch = Vec::new();

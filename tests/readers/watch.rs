@@ -52,6 +52,23 @@ fn moves_on_from_dead_stalled_and_cut_off_servers_and_misses_nothing() {
 }
 
 #[test]
+fn warns_of_a_verdict_that_every_server_has_lost_and_goes_on() {
+    let bench = Bench::new();
+    let _watch = bench.spawn("watch", &mut bench.command(FLOODWATCH, "watch --json"));
+    let seqs =
+        || Vec::from_iter(lines_of_r0(&bench, "verdict").iter().filter_map(|line| line["seq"].as_u64()));
+    bench.until("the first verdict is printed", || seqs() == [1]);
+    bench.cluster.world().modes = [Mode::Down; 3];
+    until_r0_reads(&bench, "unknown", 1);
+    bench.cluster.attack("r0", &[A]);
+    bench.cluster.clear("r0");
+    bench.cluster.world().lost = Some(2);
+    bench.cluster.world().modes = [Mode::Up; 3];
+    bench.until("the next is printed", || seqs() == [1, 3]);
+    assert!(bench.read("watch.err").contains("lost 1 of the verdicts of r0, after number 1"));
+}
+
+#[test]
 fn finds_the_one_server_that_does_not_say_unknown() {
     let bench = Bench::new();
     bench.cluster.world().modes = [Mode::Unsure, Mode::Unsure, Mode::Up];

@@ -1,8 +1,10 @@
 //! Damaged files, and files that this release must not touch.
 
 use std::fs;
+use std::time::Duration;
 
-use floodwatch_model::status::{Status, VerdictPage};
+use floodwatch_client::{Client, Error, Follower};
+use floodwatch_model::status::{Status, Statuses, VerdictPage};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -99,6 +101,22 @@ fn a_slot_that_every_server_loses_stops_no_start_no_backup_and_no_paging() {
     site.wait_until_reading(Status::Clear);
     assert_eq!(eventually("the other attacks", || page_through_attacks(&site)), all[..all.len() - 1]);
     assert!(site.run("attacks --all --config admin.toml", 0).contains("may lack attacks"));
+    let path = format!("/v1/regions/r0/verdicts?after={}&limit=1", past[end].seq - 1);
+    for k in TRIO {
+        let page: VerdictPage = eventually("the next verdict", || site.get(k, &path)?.json().ok());
+        assert_eq!(page, VerdictPage { verdicts: past[end + 1..][..1].into(), lost: Some(1) });
+    }
+    let history = site.run("history --json --config admin.toml", 2);
+    assert!(history.contains("every server has lost 1 of the verdicts of r0"), "{history}");
+    assert!(history.contains(&format!(r#""seq":{}"#, past[end + 1].seq)), "{history}");
+    // From its first slot, a stream comes as far as the hole, and then its reader is told to start afresh.
+    let statuses: Statuses = site.get(0, "/v1/regions").unwrap().json().unwrap();
+    let client = Client::new(&[site.api(0).into()], Some(&site.token), None).unwrap();
+    let mut follower =
+        Follower::new(client, 0).resuming(Some(&format!("v2~{}~1~0~", statuses.ledger.unwrap())));
+    let refusal = async { while !matches!(follower.next().await, Err(Error::Refused { .. })) {} };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async { tokio::time::timeout(Duration::from_secs(30), refusal).await }).unwrap();
 
     site.wipe(&TRIO);
     assert!(site.ledger(0, "restore holed.backup", 0).contains("HOLE"));

@@ -1,5 +1,7 @@
 //! Why a request or a stream failed.
 
+use floodwatch_model::names::RegionName;
+use floodwatch_model::status::VerdictPage;
 use reqwest::StatusCode;
 
 #[derive(Debug, thiserror::Error)]
@@ -15,6 +17,9 @@ pub enum Error {
     Unavailable { server: String, why: String },
     #[error("no server could answer:{}", .0.iter().map(|error| format!("\n  {error}")).collect::<String>())]
     AllFailed(Vec<Error>),
+    /// The history goes on after them.
+    #[error("every server has lost {count} of the verdicts of {region}, after number {after}")]
+    Lost { region: RegionName, after: u64, count: u64 },
 }
 
 impl Error {
@@ -23,10 +28,15 @@ impl Error {
         Self::Unavailable { server: server.to_owned(), why: why.into().root_cause().to_string() }
     }
 
+    /// What the page that follows `after` leaves out.
+    pub fn lost(region: &RegionName, after: u64, page: &VerdictPage) -> Option<Self> {
+        page.lost.map(|count| Self::Lost { region: region.clone(), after, count })
+    }
+
     /// Whether the same request may succeed later.
     pub fn is_transient(&self) -> bool {
         match self {
-            Self::Settings(_) | Self::Refused { .. } => false,
+            Self::Settings(_) | Self::Refused { .. } | Self::Lost { .. } => false,
             Self::Unavailable { .. } => true,
             Self::AllFailed(errors) => errors.iter().all(Self::is_transient),
         }

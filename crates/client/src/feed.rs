@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use floodwatch_model::names::RegionName;
+use floodwatch_model::status::VerdictPage;
 use floodwatch_model::verdict::Verdict;
 use tokio::task::JoinSet;
 
@@ -25,7 +26,7 @@ pub enum Update {
     Verdict(Verdict),
     /// The board may read differently.
     Statuses,
-    /// A stream or a read of the history failed, and will be tried again.
+    /// A stream or a read of the history failed, and will be tried again. Or verdicts are [lost](Error::Lost).
     Trouble(Error),
     /// The ledger was restored or replaced, and has lost these verdicts. Their regions start over with
     /// their latest verdicts, on the board too. Nothing else ever takes a region back.
@@ -43,9 +44,12 @@ pub struct Feed {
     /// waits, or a flood that is long over would look like the present.
     replaying_since: Option<Instant>,
     reading: BTreeSet<RegionName>,
-    reads: JoinSet<(RegionName, Result<Vec<Verdict>, Error>)>,
+    reads: JoinSet<Read>,
     told: Told,
 }
+
+/// With the `seq` that the page follows.
+type Read = (RegionName, u64, Result<VerdictPage, Error>);
 
 struct Progress {
     /// The last `seq` that went into `ready`.
@@ -136,16 +140,20 @@ impl Feed {
         }
     }
 
-    fn on_read(&mut self, (region, page): (RegionName, Result<Vec<Verdict>, Error>)) -> Option<Update> {
+    fn on_read(&mut self, (region, after, page): Read) -> Option<Update> {
         self.reading.remove(&region);
         match page {
             Err(error) => self.trouble(error),
             Ok(page) => {
-                for verdict in page {
+                let lost = Error::lost(&region, after, &page);
+                if let Some((progress, count)) = self.regions.get_mut(&region).zip(page.lost) {
+                    progress.queued = progress.queued.max(after.saturating_add(count));
+                }
+                for verdict in page.verdicts {
                     self.subscription.board_mut().on_verdict(&verdict);
                     self.offer(verdict);
                 }
-                None
+                self.trouble(lost?)
             }
         }
     }
@@ -180,10 +188,10 @@ impl Feed {
                 let (client, region) = (self.client.clone(), region.clone());
                 self.reads.spawn(async move {
                     let page = client.verdicts(&region, queued).await;
-                    if !page.as_ref().is_ok_and(|page| !page.is_empty()) {
+                    if !page.as_ref().is_ok_and(|page| page.end(queued) > queued) {
                         tokio::time::sleep(PAUSE_AFTER_FAILED_READ).await;
                     }
-                    (region, page)
+                    (region, queued, page)
                 });
             }
         }

@@ -208,8 +208,8 @@ impl Client {
         }
     }
 
-    /// The page of a region's history that follows `after`, from any server. Only the end is empty.
-    pub async fn verdicts(&self, region: &RegionName, after: u64) -> Result<Vec<Verdict>, Error> {
+    /// The page of a region's history that follows `after`, from any server. Only the last ends at `after`.
+    pub async fn verdicts(&self, region: &RegionName, after: u64) -> Result<VerdictPage, Error> {
         self.page(region, after, PAGE_LEN).await
     }
 
@@ -218,15 +218,16 @@ impl Client {
         region: &RegionName,
         after: u64,
         limit: usize,
-    ) -> Result<Vec<Verdict>, Error> {
-        let follows = |(verdict, k): (&Verdict, u64)| {
-            verdict.region == *region && Some(verdict.seq) == after.checked_add(k)
-        };
+    ) -> Result<VerdictPage, Error> {
         let check = |page: &VerdictPage| {
+            let after = after.saturating_add(page.lost.unwrap_or(0));
+            let follows = |(verdict, k): (&Verdict, u64)| {
+                verdict.region == *region && Some(verdict.seq) == after.checked_add(k)
+            };
             page.verdicts.iter().zip(1..).all(follows).then_some(()).context("its history has a gap")
         };
         let path = format!("/v1/regions/{region}/verdicts?after={after}&limit={limit}");
-        Ok(self.fetch_checked(&path, check).await?.verdicts)
+        self.fetch_checked(&path, check).await
     }
 
     async fn any<T, F: Future<Output = Result<T, Error>>>(

@@ -4,6 +4,7 @@
 //! later read that lacks the verdict proves a restore, where a lagging stream proves nothing.
 
 use floodwatch_model::status::{RegionStatus, Statuses};
+use floodwatch_model::verdict::Verdict;
 
 use crate::board::is_confirmed;
 use crate::{Client, Seen};
@@ -29,7 +30,8 @@ pub(crate) async fn gone(client: &Client, ledger: Option<String>, seen: Vec<Seen
         // Even a higher `seq` may belong to a restored ledger that has grown past ours.
         let is_outgrown = async || {
             let page = client.page(&seen.region, seen.seq.saturating_sub(1), 1).await;
-            page.is_ok_and(|page| page.first().is_some_and(|verdict| verdict.epoch != seen.epoch))
+            let differs = |verdict: &Verdict| verdict.seq == seen.seq && verdict.epoch != seen.epoch;
+            page.is_ok_and(|page| page.verdicts.first().is_some_and(differs))
         };
         let has_grown = seen.status(&answer).is_some_and(|status| status.seq > Some(seen.seq));
         if seen.is_disproved_by(&answer) || (has_grown && is_outgrown().await) {

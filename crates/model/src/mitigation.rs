@@ -102,7 +102,7 @@ pub struct Order {
     pub expires_ms: Option<UnixMs>,
     /// The later order that ended it.
     pub ended_by: Option<u64>,
-    /// The diversion that has replaced this blackhole for good, wherever diversions of its prefix are accepted.
+    /// The last diversion that has replaced this blackhole for good, wherever diversions of its prefix are accepted.
     #[serde(default)]
     pub replaced_by: Option<u64>,
     /// The parts of this diversion or blackhole that have been released since.

@@ -52,9 +52,19 @@ pub struct Statuses {
 }
 
 /// A page of a region's history, oldest first.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct VerdictPage {
     pub verdicts: Vec<Verdict>,
+    /// Present if every server has lost the next verdicts: how many. The page goes on after them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost: Option<u64>,
+}
+
+impl VerdictPage {
+    /// The `seq` up to which a page that follows `after` goes.
+    pub fn end(&self, after: u64) -> u64 {
+        after.saturating_add(self.lost.unwrap_or(0)).saturating_add(self.verdicts.len() as u64)
+    }
 }
 
 /// The answer to `GET /v1/history`.

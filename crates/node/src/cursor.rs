@@ -25,6 +25,13 @@ pub struct Cursor {
     pub(crate) place: Place,
 }
 
+impl Cursor {
+    /// The slot with which a stream goes on.
+    pub fn slot(&self) -> u64 {
+        self.place.slot
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CursorError {
     #[error("the cursor is not the id of an event of this stream: resend one exactly, or send none")]

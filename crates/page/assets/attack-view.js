@@ -102,7 +102,7 @@ export class AttackView {
   #actions(attack, { diversions, waiting, orders }) {
     const isOpen = attack.ended_ms === null;
     const acknowledged = orders.findLast(({ kind }) => kind === "acknowledge");
-    // A release reaches only what is inside its prefix. A host may be diverted as its /24, and a carpet in pieces.
+    // A release of the victim leaves a wider route that others want too. A host may be diverted as its /24, and a carpet in pieces.
     const routes = [...diversions, ...waiting.filter(({ state }) => state !== "refused")].map(({ prefix }) => prefix);
     const [widest] = routes.concat((routes.length > 0 && attack.victim) || []).sort((a, b) => words.length(a) - words.length(b));
     const isProposed = waiting.some(({ state, attacks }) => state === "proposed" && attacks.includes(attack.id));

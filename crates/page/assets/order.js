@@ -15,7 +15,7 @@ const KINDS = {
     verb: "Release",
     needs: "prefix",
     lasts: "1 hour",
-    effect: "Withdraws every route and rule inside this prefix, also for attacks that go on. Later attacks are mitigated as usual.",
+    effect: "Withdraws every route and rule inside this prefix, and a wider one that only attacks inside it have earned, also for attacks that go on. Later attacks are mitigated as usual.",
   },
   pause: { verb: "Withdraw everything", lasts: "1 hour", effect: "Withdraws every route and rule of every customer, and lets no policy act." },
   resume: { verb: "Resume", effect: "The policies act again." },

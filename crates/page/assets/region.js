@@ -19,6 +19,8 @@ export class RegionPanel {
   #samples = [];
   /** @type {Verdict[]} oldest first */
   #history = [];
+  /** The numbers that it covers. Those that it lacks are lost. */
+  #range = { first: 1, last: 0 };
   /** @type {number | undefined} the last seq of the history's page; unset to follow the newest */
   #until;
   #historyFails = false;
@@ -54,12 +56,20 @@ export class RegionPanel {
    */
   async pollHistory(cluster, newest) {
     const last = this.#until ?? newest;
-    if (last === (this.#history.at(-1)?.seq ?? 0)) return;
-    const after = Math.max(0, last - PAGE);
-    /** @type {{verdicts: Verdict[]} | undefined} */
-    const page = await cluster.get(`/v1/regions/${this.region}/verdicts?after=${after}&limit=${last - after}`);
-    this.#historyFails = !page;
-    this.#history = page?.verdicts ?? this.#history;
+    if (last === this.#range.last) return;
+    const first = Math.max(0, last - PAGE) + 1;
+    /** @type {Verdict[]} */
+    const history = [];
+    for (let after = first - 1; after < last; ) {
+      /** @type {{verdicts: Verdict[], lost?: number} | undefined} */
+      const page = await cluster.get(`/v1/regions/${this.region}/verdicts?after=${after}&limit=${last - after}`);
+      const count = (page?.lost ?? 0) + (page?.verdicts.length ?? 0);
+      this.#historyFails = !count;
+      if (!page || !count) return;
+      history.push(...page.verdicts.filter(({ seq }) => seq <= last));
+      after += count;
+    }
+    [this.#history, this.#range] = [history, { first, last }];
   }
 
   /**
@@ -86,9 +96,11 @@ export class RegionPanel {
     const rows = this.#history.toReversed().map(verdictRow);
     const failure = this.#historyFails && el("p", { class: "advisory" }, "The latest verdicts cannot be fetched. Trying again.");
     const isEmpty = reading.seq === 0 && reading.status !== "unknown";
-    const none = !failure && (isEmpty ? "None yet." : "Waiting for a server to confirm the history.");
-    show(byId("history"), failure, rows.length ? table(["seq", "time (UTC)", "verdict", ""], rows) : none);
-    byId("older").hidden = (this.#history[0]?.seq ?? 1) === 1;
+    const lost = this.#range.last + 1 - this.#range.first - rows.length;
+    const loss = lost > 0 && el("p", { class: "advisory" }, `Every server has lost ${lost} of these verdicts.`);
+    const none = !failure && !loss && (isEmpty ? "None yet." : "Waiting for a server to confirm the history.");
+    show(byId("history"), failure, loss, rows.length ? table(["seq", "time (UTC)", "verdict", ""], rows) : none);
+    byId("older").hidden = this.#range.first === 1;
     byId("newer").hidden = this.#until === undefined;
   }
 

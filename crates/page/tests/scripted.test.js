@@ -137,6 +137,18 @@ test("does not call a history empty that it cannot fetch", limit, async (t) => {
   assert.doesNotMatch(await page.innerText("#history"), /None yet/);
 });
 
+test("shows the verdicts on both sides of those that every server has lost", limit, async (t) => {
+  const { page, world, say, until, connected } = await open(t);
+  await connected();
+  const verdicts = (...seqs) => seqs.map((seq) => ({ seq, epoch: seq, status: "clear", evidence: { targets: [] } }));
+  const pages = { 1: { verdicts: verdicts(2, 3) }, 3: { lost: 2, verdicts: verdicts(6, 7, 8, 9) } };
+  world.answer = (url) => (url.pathname.endsWith("/verdicts") ? pages[url.searchParams.get("after")] : undefined);
+  await say(0, "clear", 9);
+  await tile(page, "eu").click();
+  await until(async () => (await page.innerText("#history")).includes("Every server has lost 2"));
+  assert.deepEqual(await page.locator("#history tr > td:first-child").allInnerTexts(), ["9", "8", "7", "6", "3", "2"]);
+});
+
 test("with 600 attacks open, the keyboard stays on its attack, and a route that was ordered counts", limit, async (t) => {
   const { page, world, say, until, connected } = await open(t);
   await connected();

@@ -86,7 +86,7 @@ impl Orders {
         for kept in self.kept.iter_mut().filter(|kept| kept.stands(given.at) && Some(kept.id) != beneath) {
             match (given.kind, kept.given.kind) {
                 (Divert, Blackhole) if given.prefix == kept.given.prefix => {
-                    kept.marks.replaced_by.get_or_insert(self.count);
+                    kept.marks.replaced_by = Some(self.count);
                 }
                 _ if given.ends(&kept.given) => kept.ended_by = Some(self.count),
                 _ => given.piece_of(&kept.given).into_iter().for_each(|piece| kept.marks.release(piece)),

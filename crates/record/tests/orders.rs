@@ -146,6 +146,8 @@ fn a_blackhole_that_a_diversion_replaced_never_comes_back_on_top() {
     log.give(Divert, NET, Some(2_000));
     assert_eq!([log.standing(1_999), log.standing(2_000)], [[vec![2], vec![1]], [vec![], vec![1]]]);
     assert_eq!(log.orders(2_000)[1][0].replaced_by, Some(2));
+    log.give(Divert, NET, Some(3_000));
+    assert_eq!(log.orders(3_000)[1][0].replaced_by, Some(3));
 }
 
 #[test]

@@ -24,7 +24,7 @@ use crate::table::Table;
 
 pub const MARK: &str = "index";
 /// The row of a verdict in a hole. No slot has its number.
-const LOST: [u64; 3] = [0; 3];
+pub const LOST: [u64; 3] = [0; 3];
 const LOST_ROWS_AT_ONCE: u64 = 1 << 16;
 
 /// Attacks are numbered from 0 in the order of the log. An entry is found by its slot and its place there.
@@ -61,6 +61,12 @@ pub struct Hole {
     pub last: u64,
     /// How many attacks come before it.
     pub begun: u64,
+}
+
+impl Hole {
+    pub fn lies_in(&self, gaps: &[Gap]) -> bool {
+        gaps.iter().any(|gap| gap.first <= self.first && self.last <= gap.last.number)
+    }
 }
 
 impl Mark {

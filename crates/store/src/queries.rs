@@ -8,7 +8,7 @@ use floodwatch_record::{Entry, Key, Record};
 
 use crate::Store;
 use crate::error::{Result, StoreError};
-use crate::index::Mark;
+use crate::index::{LOST, Mark};
 use crate::table::Row;
 
 const MOST_VERDICTS: usize = 4096;
@@ -63,6 +63,22 @@ impl Store {
             }
         }
         Ok(page)
+    }
+
+    /// How many of the verdicts right after `after` no server has. `head` was the region's newest as of slot `slot`.
+    pub fn lost_verdicts(&self, region: &RegionName, after: u64, (head, slot): (u64, u64)) -> Result<u64> {
+        let lost = self.lost();
+        if lost.is_empty() || !self.is_indexed() {
+            return Ok(0);
+        }
+        let mark = self.0.index.mark.lock();
+        if mark.link.number < slot || !mark.holes.iter().all(|hole| hole.lies_in(&lost)) {
+            return Ok(0);
+        }
+        let (table, indexed) = (self.0.index.verdicts(region)?, mark.seqs.get(region).copied().unwrap_or(0));
+        // Only a later verdict leaves rows for those before it.
+        let is_lost = |before: &u64| *before >= indexed || table.row(before + 1).whole() == Some(LOST);
+        Ok((after..head).take(MOST_VERDICTS).take_while(is_lost).count() as u64)
     }
 
     /// As it was recorded: one that is open has the sizes of its begin.

@@ -86,8 +86,7 @@ impl Store {
         // A page ends at a hole that another server may fill, and the next is refused, since it would lack whatever
         // began there.
         let lost = self.lost();
-        let may_be_filled =
-            |hole: &&Hole| !lost.iter().any(|gap| gap.first <= hole.first && hole.last <= gap.last.number);
+        let may_be_filled = |hole: &&Hole| !hole.lies_in(&lost);
         let hole =
             holes.iter().filter(may_be_filled).map(|hole| hole.begun).filter(|begun| *begun <= end).max();
         if hole == Some(end) {

@@ -214,10 +214,10 @@ async fn read_histories(
         let (asked, mut verdicts) = (clock::now(), Vec::new());
         let history = loop {
             match client.verdicts(region, after).await {
-                Ok(page) if page.is_empty() => break Some(verdicts),
+                Ok(page) if page.end(after) == after => break Some(verdicts),
                 Ok(page) => {
-                    after += page.len() as u64;
-                    verdicts.extend(page);
+                    after = page.end(after);
+                    verdicts.extend(page.verdicts);
                 }
                 Err(_) if clock::now() < give_up => sleep(RETRY).await,
                 Err(_) => break None,

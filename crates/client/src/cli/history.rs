@@ -2,7 +2,7 @@
 
 use std::io::{self, BufWriter, Write};
 
-use anyhow::Context;
+use anyhow::ensure;
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::Heads;
 use floodwatch_model::time::UnixMs;
@@ -10,7 +10,7 @@ use floodwatch_model::time::UnixMs;
 use super::status::chosen;
 use super::times::{self, Dated};
 use super::{ClusterArgs, csv, write_json_line};
-use crate::{Client, table};
+use crate::{Client, Error, table};
 
 #[derive(clap::Args)]
 #[group(id = "history")]
@@ -44,12 +44,15 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if args.csv {
         writeln!(out, "{}", csv::VERDICT_HEADING)?;
     }
+    let mut lost = Vec::new();
     for (region, head) in heads {
         let mut after = args.start(&client, &region, head).await?;
         while after < head {
             let page = client.verdicts(&region, after).await?;
-            after = page.last().with_context(|| format!("the history of {region} has become shorter"))?.seq;
-            for verdict in page.iter().take_while(|verdict| verdict.seq <= head) {
+            ensure!(page.end(after) > after, "the history of {region} has become shorter");
+            lost.extend(Error::lost(&region, after, &page).map(|error| error.to_string()));
+            after = page.end(after);
+            for verdict in page.verdicts.iter().take_while(|verdict| verdict.seq <= head) {
                 match args.json {
                     true => write_json_line(&mut out, &Dated::from(verdict))?,
                     false if args.csv => csv::verdict(&mut out, verdict)?,
@@ -58,7 +61,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             }
         }
     }
-    Ok(out.flush()?)
+    out.flush()?;
+    ensure!(lost.is_empty(), lost.join("\n"));
+    Ok(())
 }
 
 impl Args {
@@ -72,7 +77,7 @@ impl Args {
         // Epochs rise with `seq`, so halving finds it.
         while older < newest {
             let middle = older.midpoint(newest);
-            match client.page(region, middle, 1).await?.first() {
+            match client.page(region, middle, 1).await?.verdicts.first() {
                 Some(verdict) if verdict.epoch < since.epoch() => older = middle + 1,
                 _ => newest = middle,
             }

@@ -1,6 +1,6 @@
 //! Keeps the plan up with the cluster, whatever the outputs are doing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,8 +11,7 @@ use floodwatch_model::attack::Attack;
 use floodwatch_model::listed::PrefixPage;
 use floodwatch_model::mitigation::OrderPage;
 use floodwatch_model::names::RegionName;
-use floodwatch_model::status::Statuses;
-use floodwatch_model::verdict::Verdict;
+use floodwatch_model::status::{Statuses, VerdictPage};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -36,7 +35,7 @@ pub enum Input {
     Sizes(Vec<Attack>),
     Proof(Clocks, Option<Statuses>),
     Prefixes(Result<PrefixPage, Error>),
-    History((RegionName, u64), Vec<Verdict>),
+    History((RegionName, u64), Result<VerdictPage, Error>),
     /// A client with a new token, or None if the old one works after all.
     Access(Result<Option<Client>>),
     /// A client from files that have changed, if the cluster answers it.
@@ -53,6 +52,8 @@ pub struct Intake {
     in_touch: Instant,
     tasks: JoinSet<Input>,
     reading: BTreeSet<(RegionName, u64)>,
+    /// Since when those reads have failed.
+    unread: BTreeMap<(RegionName, u64), Instant>,
     is_sizing: bool,
     is_proving: bool,
     is_refused: bool,
@@ -83,6 +84,7 @@ impl Intake {
             reading,
             is_sizing,
             is_refused,
+            unread: BTreeMap::new(),
             is_proving: false,
             is_listing: false,
             is_rereading: false,
@@ -177,7 +179,19 @@ impl Intake {
             }
             Input::History(asked, page) => {
                 self.reading.remove(&asked);
-                plan.on_history(&asked.0, page);
+                match &page {
+                    Ok(page) => {
+                        self.unread.remove(&asked);
+                        Error::lost(&asked.0, asked.1, page)
+                            .iter()
+                            .for_each(|lost| tracing::error!("{lost}"));
+                    }
+                    Err(error) if error.is_transient() => {
+                        self.unread.entry(asked.clone()).or_insert_with(Instant::now);
+                    }
+                    Err(_) => {}
+                }
+                plan.on_history(&asked.0, asked.1, page.unwrap_or_default());
             }
             Input::Files(None) => self.is_rereading = false,
             Input::Files(Some(client)) => {
@@ -224,7 +238,12 @@ impl Intake {
                 Some("its token is refused".into())
             }
             true => Some("it is out of touch with the cluster, or every region reads unknown".into()),
-            false => None,
+            false => {
+                let mut unread =
+                    self.unread.iter().filter(|(_, since)| since.elapsed() >= OUT_OF_TOUCH_AFTER);
+                let ((region, after), _) = unread.next()?;
+                Some(format!("no server gives it the verdicts of {region} after number {after}"))
+            }
         }
     }
 
@@ -249,11 +268,13 @@ impl Intake {
     }
 
     fn read_what_is_missing(&mut self, plan: &Plan) {
-        for asked in plan.missing().into_iter().filter(|asked| self.reading.insert(asked.clone())) {
+        let missing = plan.missing();
+        self.unread.retain(|asked, _| missing.contains(asked));
+        for asked in missing.into_iter().filter(|asked| self.reading.insert(asked.clone())) {
             let client = self.client.clone();
             self.tasks.spawn(async move {
-                let page = client.verdicts(&asked.0, asked.1).await.unwrap_or_default();
-                if page.is_empty() {
+                let page = client.verdicts(&asked.0, asked.1).await;
+                if !page.as_ref().is_ok_and(|page| page.end(asked.1) > asked.1) {
                     sleep(PAUSE_AFTER_FAILED_READ).await;
                 }
                 Input::History(asked, page)
@@ -308,7 +329,7 @@ pub fn is_refused_with(error: &Error, statuses: &[u16]) -> bool {
     match error {
         Error::Refused { status, .. } => statuses.contains(&status.as_u16()),
         Error::AllFailed(errors) => errors.iter().any(|error| is_refused_with(error, statuses)),
-        Error::Settings(_) | Error::Unavailable { .. } => false,
+        Error::Settings(_) | Error::Unavailable { .. } | Error::Lost { .. } => false,
     }
 }
 

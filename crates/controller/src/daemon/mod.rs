@@ -110,6 +110,7 @@ pub async fn run(settings: Settings) -> Result<()> {
         dir = start => dir?,
         () = async { while signals.next().await != Signal::Stop {} } => return Ok(()),
     };
+    outputs.place = dir.as_ref().map(StateDir::place).transpose()?.unwrap_or_default();
     // A standby may have waited for months.
     let ((rules, built), client) = (settings.load(&outputs)?, settings.cluster.client()?);
     outputs.install(built);

@@ -13,6 +13,7 @@ use tokio::task::JoinSet;
 use crate::event::News;
 use crate::output::Output;
 use crate::plan::{Delivery, Failure};
+use crate::relay::Identity;
 use crate::rules::{Destination, Rules};
 
 /// Lines for syslog that may be on their way. It is told of what other outputs did, as well as it can be.
@@ -30,6 +31,8 @@ pub type Built = BTreeMap<SmolStr, (Option<Destination>, Arc<Output>)>;
 pub struct Outputs {
     /// Where relative paths start.
     folder: PathBuf,
+    /// That of the state folder.
+    pub place: [u64; 2],
     /// In a dry run, whether to print JSON.
     prints: Option<bool>,
     built: Built,
@@ -43,7 +46,16 @@ pub struct Outputs {
 impl Outputs {
     pub fn new(folder: PathBuf, prints: Option<bool>) -> Self {
         let (built, flights, mentions, counts) = Default::default();
-        Self { folder, prints, built, flights, mentions, resets: mpsc::unbounded_channel(), counts }
+        Self {
+            folder,
+            place: [0; 2],
+            prints,
+            built,
+            flights,
+            mentions,
+            resets: mpsc::unbounded_channel(),
+            counts,
+        }
     }
 
     /// Checks every output, even in a dry run. Nothing changes until `install`.
@@ -55,7 +67,10 @@ impl Outputs {
                 // Its connection tells when ExaBGP has lost its routes, so that must not lapse.
                 Some((Some(old @ Destination::ExaBgp(_)), output)) if old == destination => output.clone(),
                 _ => {
-                    let output = Output::new(destination, &self.folder, move || _ = resets.send(own.clone()));
+                    let identity = Identity::new(self.place, name);
+                    let output = Output::new(destination, &self.folder, identity, move || {
+                        _ = resets.send(own.clone())
+                    });
                     Arc::new(output.with_context(|| format!("in output.{name}"))?)
                 }
             };

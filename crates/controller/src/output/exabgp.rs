@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::{Down, Kept, Refused};
 use crate::event::{Event, News, Route};
 use crate::flowspec::{Match, Protocol, TcpFlags};
-use crate::relay::{Connection, DONE, DOWN, ERROR, HERE, KEPT, Line, NAMED_BLACKHOLE, connect};
+use crate::relay::{Connection, DONE, DOWN, ERROR, HERE, Identity, KEPT, Line, NAMED_BLACKHOLE, connect};
 use crate::rules::{Community, Peering};
 
 type Request = (Line, oneshot::Sender<Result<String>>);
@@ -27,9 +27,14 @@ pub struct ExaBgp {
 
 impl ExaBgp {
     /// Needs a Tokio runtime.
-    pub fn new(peering: &Peering, folder: &Path, on_reset: impl Fn() + Send + 'static) -> Self {
+    pub fn new(
+        peering: &Peering,
+        folder: &Path,
+        identity: Identity,
+        on_reset: impl Fn() + Send + 'static,
+    ) -> Self {
         let (requests, queue) = mpsc::channel(1);
-        tokio::spawn(converse(folder.join(&peering.socket), queue, on_reset));
+        tokio::spawn(converse(folder.join(&peering.socket), identity, queue, on_reset));
         Self { peering: peering.clone(), requests }
     }
 
@@ -118,7 +123,12 @@ fn flow(prefix: IpNet, filter: Match) -> String {
 }
 
 /// Keeps the connection, and watches it between requests. It ends with the output.
-async fn converse(socket: PathBuf, mut requests: mpsc::Receiver<Request>, on_reset: impl Fn()) {
+async fn converse(
+    socket: PathBuf,
+    identity: Identity,
+    mut requests: mpsc::Receiver<Request>,
+    on_reset: impl Fn(),
+) {
     let mut relay: Option<Connection> = None;
     loop {
         let unprompted = async {
@@ -136,7 +146,7 @@ async fn converse(socket: PathBuf, mut requests: mpsc::Receiver<Request>, on_res
                 let Some((line, mut reply)) = request else { return };
                 let was_connected = relay.is_some();
                 let answer = tokio::select! {
-                    answer = ask(&socket, &mut relay, &line) => answer,
+                    answer = ask(&socket, identity, &mut relay, &line) => answer,
                     () = reply.closed() => Err(anyhow!("it took too long")),
                 };
                 let has_failed = answer.is_err();
@@ -152,11 +162,16 @@ async fn converse(socket: PathBuf, mut requests: mpsc::Receiver<Request>, on_res
     }
 }
 
-async fn ask(socket: &Path, relay: &mut Option<Connection>, line: &Line) -> Result<String> {
+async fn ask(
+    socket: &Path,
+    identity: Identity,
+    relay: &mut Option<Connection>,
+    line: &Line,
+) -> Result<String> {
     let relay = match relay {
         Some(relay) => relay,
         None => {
-            let stream = connect(socket).await.map_err(|error| {
+            let stream = connect(socket, identity).await.map_err(|error| {
                 let absent = format!("no relay at {}", socket.display());
                 anyhow!(Down(format!("is ExaBGP running?: {error}"))).context(Refused(absent))
             });

@@ -20,6 +20,7 @@ pub use self::syslog::host_name;
 use self::webhook::{Busy, Webhook};
 use crate::event::{Event, News};
 use crate::plan::Failure;
+use crate::relay::Identity;
 use crate::rules::Destination;
 
 /// Marks an error after which the far end is certain not to have acted.
@@ -55,6 +56,7 @@ impl Output {
     pub fn new(
         destination: &Destination,
         folder: &Path,
+        identity: Identity,
         on_reset: impl Fn() + Send + 'static,
     ) -> Result<Self> {
         Ok(match destination {
@@ -63,7 +65,7 @@ impl Output {
             }
             Destination::Webhook(hook) => Self::Webhook(Webhook::new(hook, folder)?),
             Destination::Alertmanager(hook) => Self::Alertmanager(alertmanager::new(hook, folder)?),
-            Destination::ExaBgp(peering) => Self::ExaBgp(ExaBgp::new(peering, folder, on_reset)),
+            Destination::ExaBgp(peering) => Self::ExaBgp(ExaBgp::new(peering, folder, identity, on_reset)),
             Destination::SyslogSocket(socket) => {
                 Self::Syslog(Syslog::Local(folder.join(socket), Default::default()))
             }

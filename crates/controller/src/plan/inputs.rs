@@ -7,7 +7,7 @@ use std::time::Duration;
 use floodwatch_client::{begun, is_confirmed};
 use floodwatch_model::attack::{Attack, AttackId, Rate};
 use floodwatch_model::names::RegionName;
-use floodwatch_model::status::RegionStatus;
+use floodwatch_model::status::{RegionStatus, VerdictPage};
 use floodwatch_model::time::{Epoch, LEASE, UnixMs};
 use floodwatch_model::verdict::{Began, FloodKind, Verdict};
 use ipnet::IpNet;
@@ -138,11 +138,23 @@ impl Plan {
     }
 
     /// A page that `missing` asked for.
-    pub fn on_history(&mut self, region: &RegionName, page: Vec<Verdict>) {
+    pub fn on_history(&mut self, region: &RegionName, after: u64, page: VerdictPage) {
         if let Some(looked) = self.removed.get_mut(region) {
             *looked = Told::again(Some(*looked), self.effects.now.mono);
         }
-        for verdict in &page {
+        let lost = after.saturating_add(1)..=after.saturating_add(page.lost.unwrap_or(0));
+        if !lost.is_empty() {
+            let began_there = |claim: &Claim| {
+                claim.attack.as_ref().is_some_and(|id| id.region == *region && lost.contains(&id.seq))
+            };
+            // Every controller is left with the same date for them.
+            for (victim, claim) in self.claims.to_vec().into_iter().filter(|(_, own)| began_there(own)) {
+                self.set_claim(&victim, Some(Claim { is_undated: false, ..claim }), &Reason::default());
+                self.act_on(&victim);
+            }
+            self.each_trail(|trail, effects| trail.skip(region, &lost, effects));
+        }
+        for verdict in &page.verdicts {
             for began in &verdict.began {
                 let undated = self.claim_by_id(&began.id, began.victim).filter(|(_, claim)| claim.is_undated);
                 let (Some((victim, claim)), Some((_, Claim { cause, .. }))) =
@@ -156,8 +168,8 @@ impl Plan {
             }
         }
         if self.follows_history() {
-            for verdict in page.into_iter().map(Arc::new) {
-                self.each_trail(|trail, effects| trail.offer(&verdict, effects));
+            for verdict in page.verdicts.into_iter().map(Arc::new) {
+                self.each_trail(|trail, effects| trail.offer_old(&verdict, effects));
             }
         }
     }
@@ -320,6 +332,12 @@ impl Plan {
             && !self.rules.policies.written().iter().any(|policy| policy.unconfirmed)
         {
             return;
+        }
+        let is_unlisted = |victim: &&Victim| {
+            statuses.iter().any(is_watched) && statuses.iter().all(|status| status.region != victim.region)
+        };
+        for victim in Vec::from_iter(self.unconfirmed.iter().filter(is_unlisted).cloned()) {
+            self.end(&victim, None);
         }
         for status in statuses {
             let lists = |victim: &Victim| status.unconfirmed.iter().any(|flood| flood.victim == victim.net);

@@ -38,7 +38,7 @@ pub use self::outlet::{Delivery, Failure};
 use self::route::{Reason, Source, Told};
 use self::trail::{Start, Trail};
 use crate::event::{Ending, News};
-use crate::rules::{Rules, Verdicts};
+use crate::rules::{Lengths, Rules, Verdicts};
 use crate::state::{Claim, Customers, Fact, Phase, Sent, State, Victim};
 
 /// A victim may be under attack again. But rules that forbid a route must withdraw it even with no cluster to ask.
@@ -79,6 +79,8 @@ pub struct Plan {
     catches_up_until: Option<Mono>,
     /// Whether it has yet to catch up for the first time.
     is_starting: bool,
+    /// As in the state.
+    is_incomplete: bool,
     /// The count of facts and the revision when the ordered blackholes were last extended.
     extended: (u64, u64),
     /// Since when the cluster has told of verdicts that the plan has not acted on.
@@ -118,7 +120,8 @@ impl Plan {
             skew_ms,
             rules: saved_rules,
             past,
-            is_damaged,
+            is_damaged: _,
+            is_incomplete,
         } = state;
         check_no_orphans(&rules, routes.iter().map(|((output, _), sent)| (output, sent)))?;
         rules.policies.set_list(&customers);
@@ -144,9 +147,10 @@ impl Plan {
             removed: BTreeMap::new(),
             unconfirmed: BTreeSet::new(),
             held_up: BTreeMap::new(),
-            sweep: Trail::new(None, if is_damaged { Start::First } else { Start::Next }),
+            sweep: Trail::new(None, if is_incomplete { Start::First } else { Start::Next }),
             catches_up_until: None,
             is_starting: true,
+            is_incomplete,
             extended: (0, 0),
             behind_since: Some(now.mono),
             reviewed: None,
@@ -192,8 +196,14 @@ impl Plan {
         plan.extend_blackholes();
         plan.effects.is_restoring = false;
         for outlet in plan.outlets.values_mut() {
+            let is_allowed = |Sent { route, .. }: &Sent| {
+                let pieces = plan.rules.bounds.prefixes(route.target.prefix, Lengths::HOST);
+                pieces.is_ok_and(|pieces| pieces == [route.target.prefix])
+                    && outlet.profile.actions.contains_key(&route.measure.action)
+            };
             outlet.table.change_all(&mut plan.effects, |entry| {
-                entry.is_unclaimed = is_damaged && entry.wants.is_empty()
+                entry.is_unclaimed =
+                    is_incomplete && entry.wants.is_empty() && entry.sent.iter().all(is_allowed)
             });
         }
         plan.note_unplaced_orders();
@@ -244,6 +254,7 @@ impl Plan {
     }
 
     fn give_up_unclaimed(&mut self) {
+        self.effects.facts.extend(std::mem::take(&mut self.is_incomplete).then_some(Fact::Incomplete(false)));
         for outlet in self.outlets.values_mut() {
             outlet.table.change_all(&mut self.effects, |entry| entry.is_unclaimed = false);
         }

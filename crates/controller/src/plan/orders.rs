@@ -133,12 +133,13 @@ impl Plan {
     /// later rules say.
     pub(super) fn with_replaced_ended(&self, mut orders: Vec<Order>, known: &[Order]) -> Vec<Order> {
         let replaced = known.iter().filter(|own| own.replaced_by.is_some());
-        let decided = BTreeMap::from_iter(replaced.map(|own| ((own.id, own.given_ms), own.ended_by)));
+        let decided = BTreeMap::from_iter(replaced.map(|own| ((own.id, own.given_ms), own)));
         for place in 0..orders.len() {
             let order = &orders[place];
             let is_ended = match decided.get(&(order.id, order.given_ms)) {
-                Some(ended_by) => ended_by.is_some() || self.gives_way(order, &orders),
-                None => order.replaced_by.is_some() && self.can_divert(order),
+                Some(own) if own.ended_by.is_some() => true,
+                Some(own) if own.replaced_by == order.replaced_by => self.gives_way(order, &orders),
+                _ => order.replaced_by.is_some() && self.can_divert(order),
             };
             if is_ended {
                 orders[place].ended_by = orders[place].replaced_by;

@@ -83,6 +83,8 @@ pub struct Outlet {
     pub table: Table,
     pub reports: Option<Reports>,
     flights: BTreeMap<u64, Flight>,
+    /// Whether the last delivery was. The next then goes last, since verdicts may come faster than they are taken.
+    was_verdict: bool,
     /// Until when retries must wait, until when all that is not new must, and until when everything must.
     retries_from: Mono,
     paused_until: Mono,
@@ -103,6 +105,7 @@ impl Outlet {
             table,
             reports,
             flights,
+            was_verdict: false,
             retries_from: paused_until,
             paused_until,
             closed_until,
@@ -129,11 +132,13 @@ impl Outlet {
     /// `ticket` must be new.
     pub fn next(&mut self, ticket: u64, effects: &mut Effects) -> Option<Delivery> {
         let now = effects.now.mono;
-        let (turn, Due { is_retry, .. }) = TURNS.into_iter().find_map(|rank| {
-            let ready =
-                rank.iter().filter_map(|&turn| Some((turn, self.due(turn).filter(|due| due.at <= now)?)));
-            ready.min_by_key(|(_, due)| due.since)
-        })?;
+        let ready = |turn| Some((turn, self.due(turn).filter(|due| due.at <= now)?));
+        let first = TURNS.into_iter().find_map(|rank| {
+            let turns = rank.iter().filter(|&&turn| turn != Turn::Verdict || !self.was_verdict);
+            turns.filter_map(|&turn| ready(turn)).min_by_key(|(_, due)| due.since)
+        });
+        let (turn, Due { is_retry, .. }) = first.or_else(|| ready(Turn::Verdict))?;
+        self.was_verdict = turn == Turn::Verdict;
         let event = match turn {
             Turn::Verdict => self.reports.as_mut()?.start(self.repeat)?,
             Turn::Route(urgency) => {

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use floodwatch_model::names::RegionName;
-use floodwatch_model::status::{RegionStatus, Status};
+use floodwatch_model::status::RegionStatus;
 use floodwatch_model::time::Mono;
 use floodwatch_model::verdict::{Ruling, Verdict};
 use smol_str::SmolStr;
 
+use super::claims::is_watched;
 use super::effects::Effects;
 use super::route::{Retry, Told};
 use super::trail::{Start, Trail};
@@ -49,9 +50,7 @@ impl Reports {
                 Ruling::Clear if verdict.seq == 0 => {
                     status.is_some_and(|own| own.seq.is_none() && own.alarm_open == Some(false))
                 }
-                Ruling::Clear => {
-                    status.is_some_and(|own| own.status == Status::Clear && own.seq == Some(verdict.seq))
-                }
+                Ruling::Clear => status.is_some_and(|own| is_watched(own) && own.seq == Some(verdict.seq)),
             };
         }
     }

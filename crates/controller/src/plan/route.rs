@@ -245,7 +245,7 @@ impl Entry {
     }
 
     fn is_spared(&self) -> bool {
-        self.is_unclaimed && self.reason.is_none() && self.best().is_none()
+        self.is_unclaimed && !self.is_displaced && self.reason.is_none() && self.best().is_none()
     }
 
     /// Whether what was sent must be withdrawn.
@@ -253,7 +253,9 @@ impl Entry {
         let Some(sent) = &self.sent else { return false };
         match self.best() {
             Some((measure, _)) => self.has_place() && (self.is_displaced || measure != sent.route.measure),
-            None => true,
+            None => {
+                !(self.is_spared() && self.has_place() && sent.may_be_in_force() && sent.ending.is_none())
+            }
         }
     }
 
@@ -308,7 +310,7 @@ impl Entry {
         Some(match (&self.retry, &self.told) {
             _ if self.waits_for.is_some() && !self.is_leaving() => return None,
             (Some(retry), _) => (Urgency::Retry, retry.due),
-            _ if self.is_spared() => return None,
+            _ if self.is_spared() && self.is_leaving() => return None,
             _ if !self.has_place() => (Urgency::Sweep, at_once),
             _ if self.is_leaving() && self.best().is_some() => (Urgency::New, at_once),
             _ if self.is_leaving() => (Urgency::Withdraw, at_once),
@@ -321,7 +323,7 @@ impl Entry {
     /// None if there is nothing to show.
     pub fn state(&self) -> Option<DiversionState> {
         Some(match self.has_place() {
-            true if self.is_spared() => DiversionState::Held,
+            true if self.is_spared() && self.is_leaving() => DiversionState::Held,
             true if self.is_leaving() => DiversionState::Withdrawing,
             true if self.told.is_none() && (self.is_new || self.is_lost || self.retry.is_some()) => {
                 DiversionState::Sending

@@ -1,8 +1,9 @@
-//! One reader's way through the regions' histories, with no gap.
+//! One reader's way through the regions' histories, with no gap but what every server has lost.
 //!
 //! Only its place is stored. The next verdicts are kept here as they come, and the ledger has the rest.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use floodwatch_model::names::RegionName;
@@ -92,7 +93,14 @@ impl Trail {
         }
     }
 
-    /// A verdict from a stream or from the history.
+    /// A verdict from the history. It may have been read for another, so it does not say where this one starts.
+    pub fn offer_old(&mut self, verdict: &Arc<Verdict>, effects: &mut Effects) {
+        let has_place = self.regions.get(&verdict.region).is_some_and(|lane| !lane.mark.waits);
+        if has_place || self.start == Start::AlwaysLatest {
+            self.offer(verdict, effects);
+        }
+    }
+
     pub fn offer(&mut self, verdict: &Arc<Verdict>, effects: &mut Effects) {
         self.on_head(&verdict.region, Some((verdict.seq, verdict.epoch)), effects);
         let lane = self.regions.get_mut(&verdict.region).expect("it was just met");
@@ -128,6 +136,16 @@ impl Trail {
         if lane.kept.pop_front_if(|next| Arc::ptr_eq(next, verdict)).is_some() {
             lane.mark.done = verdict.seq;
             self.save(&verdict.region, effects);
+        }
+    }
+
+    /// Moves past verdicts that no server has, if its next is among them.
+    pub fn skip(&mut self, region: &RegionName, lost: &RangeInclusive<u64>, effects: &mut Effects) {
+        let is_stuck =
+            |lane: &&mut Lane| lane.kept.is_empty() && lost.contains(&lane.mark.done.saturating_add(1));
+        if let Some(lane) = self.regions.get_mut(region).filter(is_stuck) {
+            lane.mark.done = *lost.end();
+            self.save(region, effects);
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::IpAddr;
 use std::str::FromStr;
 
@@ -97,7 +98,29 @@ impl FromStr for Line {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Controller {
     pub number: u64,
-    pub process: Option<u64>,
+    pub identity: Option<Identity>,
+}
+
+/// An output, through all its connections and its controller's restarts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Identity {
+    pub controller: u64,
+    pub output: u64,
+}
+
+impl Identity {
+    /// A controller is known by the `place` of its state folder, which no other on the machine has.
+    pub fn new(place: [u64; 2], output: &str) -> Self {
+        let hasher = BuildHasherDefault::<DefaultHasher>::default();
+        Self { controller: hasher.hash_one(place), output: hasher.hash_one(output) }
+    }
+}
+
+impl Controller {
+    /// Whether both are connections of one controller.
+    fn is_kin(self, other: Self) -> bool {
+        self.identity.zip(other.identity).is_some_and(|(a, b)| a.controller == b.controller)
+    }
 }
 
 /// ExaBGP has long since sent so many withdrawals.
@@ -116,6 +139,9 @@ struct Passed {
     is_announced: bool,
     /// What each has announced, with the epoch of its newest attack.
     wanted: BTreeMap<Controller, Line>,
+    /// The same of connections that have ended. Their outputs will repeat or withdraw it, and until then it counts
+    /// for the other outputs of their own controller.
+    left: BTreeMap<Controller, Line>,
 }
 
 impl Fence {
@@ -125,6 +151,16 @@ impl Fence {
             self.routes.retain(|_, scopes| scopes.values().any(|passed| passed.is_announced));
             self.withdrawn = 0;
         }
+        let scopes = self.routes.entry(line.what.clone()).or_default();
+        let recalled = Vec::from_iter(scopes.values_mut().flat_map(|passed| passed.recall(sender, line)));
+        let outcome = self.route(sender, line);
+        for passed in self.routes.entry(line.what.clone()).or_default().values_mut() {
+            recalled.iter().for_each(|&gone| passed.on_gone(gone));
+        }
+        outcome
+    }
+
+    fn route(&mut self, sender: Controller, line: &Line) -> (Vec<Line>, bool) {
         let scopes = self.routes.entry(line.what.clone()).or_default();
         let attributes = scopes.get(&None).map_or(&line.attributes, |all| &all.attributes).clone();
         let passed = scopes.entry(line.neighbor).or_insert(Passed { attributes, ..Passed::default() });
@@ -154,12 +190,9 @@ impl Fence {
         passed.into_iter().for_each(|passed| _ = passed.wanted.remove(&sender));
     }
 
-    /// Its routes stay, but nobody is left to withdraw them after its attacks.
+    /// Its routes stay, but nobody may be left to withdraw them, so they keep no other controller from that.
     pub fn on_gone(&mut self, controller: Controller) {
-        self.routes
-            .values_mut()
-            .flat_map(BTreeMap::values_mut)
-            .for_each(|passed| _ = passed.wanted.remove(&controller));
+        self.routes.values_mut().flat_map(BTreeMap::values_mut).for_each(|passed| passed.on_gone(controller));
     }
 
     pub fn has_routes(&self) -> bool {
@@ -168,6 +201,23 @@ impl Fence {
 }
 
 impl Passed {
+    fn on_gone(&mut self, gone: Controller) {
+        let line = self.wanted.remove(&gone).filter(|_| gone.identity.is_some());
+        self.left.extend(line.map(|line| (gone, line)));
+    }
+
+    /// Has what the sender's other outputs have left count as wanted, and returns whose that is. This line takes the
+    /// place of what its own output has left, under any name.
+    fn recall(&mut self, sender: Controller, line: &Line) -> Vec<Controller> {
+        let is_like = |own: &Line| (own.neighbor, &own.attributes) == (line.neighbor, &line.attributes);
+        self.wanted.retain(|own, _| *own == sender || !own.is_kin(sender) || own.identity != sender.identity);
+        let mut kin = Vec::from_iter(self.left.extract_if(.., |gone, _| gone.is_kin(sender)));
+        kin.retain(|(gone, own)| gone.identity != sender.identity && !is_like(own));
+        let recalled = kin.iter().map(|(gone, _)| *gone).collect();
+        self.wanted.extend(kin);
+        recalled
+    }
+
     /// What is to stand after this line.
     ///
     /// None for a withdrawal while another controller is there that wants the route for a newer attack, since it was
@@ -177,9 +227,8 @@ impl Passed {
     /// one that is left takes the place of the one that is withdrawn.
     fn choose(&mut self, sender: Controller, line: &Line) -> Option<Line> {
         let before = self.wanted.remove(&sender).map(|own| own.epoch);
-        let is_sibling = |&(other, own): &(&Controller, &Line)| {
-            other.process.is_some() && other.process == sender.process && own.attributes != line.attributes
-        };
+        let is_sibling =
+            |&(other, own): &(&Controller, &Line)| other.is_kin(sender) && own.attributes != line.attributes;
         let sibling = self.wanted.iter().find(is_sibling).map(|(_, own)| own);
         let chosen = sibling.filter(|own| !line.goes_before(own)).unwrap_or(line).clone();
         if line.announce {
@@ -189,7 +238,7 @@ impl Passed {
             if self.wanted.values().any(|other| line.yields || other.epoch > line.epoch) {
                 return None;
             }
-            self.wanted.clear();
+            (self.wanted, self.left) = Default::default();
         }
         Some(chosen)
     }
@@ -239,7 +288,42 @@ mod tests {
         "v1 35982912004 announce route 2001:db8:7::/48 next-hop 2001:db8::66 community [ 1:2 ]";
 
     fn from(number: u64) -> Controller {
-        Controller { number, process: None }
+        Controller { number, identity: None }
+    }
+
+    /// Of one controller.
+    fn output(output: u64, number: u64) -> Controller {
+        Controller { number, identity: Some(Identity { controller: 1, output }) }
+    }
+
+    #[test]
+    fn a_blackhole_outlasts_its_connection_for_its_own_controller_alone_until_its_output_has_spoken() {
+        let (divert, blackhole) = ("next-hop 192.0.2.66", "next-hop 192.0.2.99 community [ 65535:666 ]");
+        let twin = Controller { number: 9, identity: Some(Identity { controller: 2, output: 1 }) };
+        let (repeat, release) = ((output(1, 3), "announce", divert), (output(1, 3), "withdraw", divert));
+        for (steps, expected) in [
+            (vec![repeat, repeat], Some(blackhole)),
+            (vec![release], Some(blackhole)),
+            (vec![(output(2, 4), "withdraw", blackhole)], Some(divert)),
+            (vec![repeat, (output(2, 4), "withdraw", blackhole), repeat], Some(divert)),
+            (vec![repeat, (output(7, 4), "withdraw", blackhole), repeat], Some(divert)),
+            (vec![release, (output(2, 4), "withdraw", blackhole)], None),
+            (vec![(output(2, 4), "announce", divert), repeat], Some(divert)),
+            (vec![repeat, release, (twin, "withdraw", divert)], None),
+            (vec![(twin, "withdraw", divert), repeat], Some(divert)),
+            (vec![(twin, "announce", divert)], Some(divert)),
+        ] {
+            let mut fence = Fence::default();
+            let pass = |fence: &mut Fence, (sender, verb, attributes)| {
+                let line = format!("v1 7 {verb} route 203.0.113.0/24 {attributes}").parse().unwrap();
+                fence.pass(sender, &line).0.pop()
+            };
+            pass(&mut fence, (output(1, 1), "announce", divert));
+            pass(&mut fence, (output(2, 2), "announce", blackhole));
+            [1, 2].into_iter().for_each(|own| fence.on_gone(output(own, own)));
+            let last = steps.iter().filter_map(|&step| pass(&mut fence, step)).last().unwrap();
+            assert_eq!(last.announce.then_some(&*last.attributes), expected, "{steps:?}");
+        }
     }
 
     #[test]
@@ -254,7 +338,7 @@ mod tests {
             (1, "withdraw", divert, None),
         ] {
             let line = format!("v1 7 {verb} route 203.0.113.0/24 {attributes}").parse().unwrap();
-            let last = fence.pass(Controller { number, process: Some(1) }, &line).0.pop().unwrap();
+            let last = fence.pass(output(number, number), &line).0.pop().unwrap();
             assert_eq!(last.announce.then_some(&*last.attributes), expected);
         }
     }
@@ -349,7 +433,7 @@ mod tests {
                 let ((neighbor, attributes), verb) = (OUTPUTS[output], ["withdraw", "announce"][usize::from(announce)]);
                 let line = format!("v1 7 {neighbor}{verb} route 203.0.113.0/24 {attributes}").parse().unwrap();
                 let (is_repeat, before) = (std::mem::replace(&mut wanted[output], announce) && announce, peers.clone());
-                for line in fence.pass(Controller { number: output as u64, process: Some(1) }, &line).0 {
+                for line in fence.pass(self::output(output as u64, output as u64), &line).0 {
                     peers[..if line.neighbor.is_some() { 1 } else { 2 }].fill(line.announce.then_some(line.attributes));
                     prop_assert!(!is_repeat || peers == before);
                 }

@@ -14,7 +14,6 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::Path;
 use std::pin::pin;
-use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -26,7 +25,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::codec::{Framed, LinesCodec};
 
 use self::line::{Controller, Fence};
-pub use self::line::{Line, NAMED_BLACKHOLE};
+pub use self::line::{Identity, Line, NAMED_BLACKHOLE};
 use self::sessions::{ABOUT_FAMILIES, ABOUT_SESSIONS, Sessions};
 
 const MAX_LINE_BYTES: usize = 4_096;
@@ -58,21 +57,18 @@ fn connection(stream: UnixStream) -> Connection {
     Framed::new(stream, LinesCodec::new_with_max_length(MAX_LINE_BYTES))
 }
 
-/// The socket's own name tells the relay which outputs are one controller's. A process id does not cross containers.
-pub async fn connect(relay: &Path) -> io::Result<Connection> {
-    static PROCESS: LazyLock<u64> = LazyLock::new(random);
+/// The socket's own name tells the relay who it is. A process id does not cross containers, nor outlast a restart.
+pub async fn connect(relay: &Path, Identity { controller, output }: Identity) -> io::Result<Connection> {
     let socket = UnixSocket::new_stream()?;
-    socket.bind(format!("\0floodwatch {} {}", *PROCESS, random()))?;
+    socket.bind(format!("\0floodwatch {controller} {} {output}", RandomState::new().hash_one(())))?;
     socket.connect(relay).await.map(connection)
 }
 
-fn random() -> u64 {
-    RandomState::new().hash_one(())
-}
-
-fn process_of(stream: &UnixStream) -> Option<u64> {
+fn identity_of(stream: &UnixStream) -> Option<Identity> {
     let address = std::os::unix::net::SocketAddr::from(stream.peer_addr().ok()?);
-    str::from_utf8(address.as_abstract_name()?).ok()?.split(' ').nth(1)?.parse().ok()
+    let words = Vec::from_iter(str::from_utf8(address.as_abstract_name()?).ok()?.split(' '));
+    let ["floodwatch", controller, _, output] = words[..] else { return None };
+    Some(Identity { controller: controller.parse().ok()?, output: output.parse().ok()? })
 }
 
 /// Runs until ExaBGP closes standard input.
@@ -97,7 +93,7 @@ pub async fn run(socket: &Path) -> Result<()> {
         stream::unfold(listener, async |listener| Some((listener.accept().await.ok()?.0, listener)));
     let serving =
         accepted.zip(stream::iter(0..)).for_each_concurrent(MAX_CONTROLLERS, async |(stream, number)| {
-            let sender = Controller { number, process: process_of(&stream) };
+            let sender = Controller { number, identity: identity_of(&stream) };
             if let Err(error) = serve(
                 connection(stream),
                 sender,

@@ -210,6 +210,8 @@ pub enum Fact {
     Skew(i64),
     /// The text of the rules under which routes may have been sent, and not saved.
     Rules(Arc<str>),
+    /// Only after damage, which is also what a release without this fact takes it for.
+    Incomplete(bool),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -226,12 +228,14 @@ pub struct State {
     pub past: std::collections::VecDeque<Arc<Diversion>>,
     /// Whether facts were lost from the file that it was read from.
     pub is_damaged: bool,
+    /// Whether they were lost from that or an earlier file, and the ledger has not been read since.
+    pub is_incomplete: bool,
 }
 
 impl State {
     /// Any route may have been lost with them, so all that the ledger holds counts as done unseen.
     pub fn note_damage(&mut self) {
-        (self.is_damaged, self.last_order) = (true, Some(0));
+        (self.is_damaged, self.is_incomplete, self.last_order) = (true, true, Some(0));
         for claim in self.claims.values_mut() {
             claim.is_unseen = true;
             claim.earlier.iter_mut().for_each(|earlier| earlier.is_unseen = true);
@@ -257,6 +261,7 @@ impl State {
             Fact::Customers(customers) => self.customers = customers,
             Fact::Skew(skew_ms) => self.skew_ms = Some(skew_ms),
             Fact::Rules(text) => self.rules = Some(text),
+            Fact::Incomplete(is_so) => self.is_incomplete = is_so,
             Fact::Past(diversion) => {
                 let is_same = |own: &&mut Arc<Diversion>| {
                     (own.withdrawn_ms, own.prefix) == (diversion.withdrawn_ms, diversion.prefix)
@@ -275,19 +280,20 @@ impl State {
     /// The fewest that add up to it.
     pub fn into_facts(self) -> impl Iterator<Item = Fact> {
         let claims = self.claims.into_iter().map(|(victim, claim)| Fact::Claim(victim, Some(claim)));
-        (claims.chain(self.calms.into_iter().map(|(region, calm)| Fact::Calm(region, calm))))
-            .chain(
-                self.routes
-                    .into_iter()
-                    .map(|((output, target), sent)| Fact::Route(output, target, Some(sent))),
-            )
-            .chain(
-                self.marks.into_iter().map(|((reader, region), mark)| Fact::Mark(reader, region, Some(mark))),
-            )
-            .chain([Fact::Orders(self.orders), Fact::Customers(self.customers)])
-            .chain(self.skew_ms.map(Fact::Skew))
-            .chain(self.rules.map(Fact::Rules))
-            .chain(self.last_order.map(Fact::LastOrder))
-            .chain(self.past.into_iter().map(Fact::Past))
+        (self
+            .is_incomplete
+            .then_some(Fact::Incomplete(true))
+            .into_iter()
+            .chain(claims)
+            .chain(self.calms.into_iter().map(|(region, calm)| Fact::Calm(region, calm))))
+        .chain(
+            self.routes.into_iter().map(|((output, target), sent)| Fact::Route(output, target, Some(sent))),
+        )
+        .chain(self.marks.into_iter().map(|((reader, region), mark)| Fact::Mark(reader, region, Some(mark))))
+        .chain([Fact::Orders(self.orders), Fact::Customers(self.customers)])
+        .chain(self.skew_ms.map(Fact::Skew))
+        .chain(self.rules.map(Fact::Rules))
+        .chain(self.last_order.map(Fact::LastOrder))
+        .chain(self.past.into_iter().map(Fact::Past))
     }
 }

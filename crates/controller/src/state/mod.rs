@@ -5,6 +5,7 @@ mod journal;
 mod v1;
 
 use std::fs::{self, File, TryLockError};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -13,6 +14,7 @@ use floodwatch_model::mitigation::Action;
 
 pub use self::facts::{Calm, Claim, Customers, Fact, MOST_PAST, Mark, Phase, Sent, State, Victim};
 pub use self::journal::{Journal, Progress};
+use crate::event::Ending;
 use crate::rules::Rules;
 
 const FILE: &str = "state.jsonl";
@@ -41,6 +43,13 @@ impl StateDir {
         Ok(Self { path: path.to_owned(), _lock: lock })
     }
 
+    /// Its device and inode.
+    pub fn place(&self) -> Result<[u64; 2]> {
+        let found =
+            fs::metadata(&self.path).with_context(|| format!("cannot use {}", self.path.display()))?;
+        Ok([found.dev(), found.ino()])
+    }
+
     /// No file is a first start. Of a damaged one the sound lines count, and a copy is kept.
     pub fn load(&self, rules: &Rules) -> Result<State> {
         let unusable = |path: &Path| {
@@ -59,6 +68,10 @@ impl StateDir {
                     }
                 };
                 tracing::error!("{} is damaged, and {advice}", path.display());
+                // The line that was lost may have been its withdrawal.
+                if copy.as_ref().is_some_and(|copy| !copy.is_damaged) {
+                    state.routes.values_mut().for_each(|sent| _ = sent.ending.get_or_insert(Ending::Stray));
+                }
                 state.routes.extend(copy.into_iter().flat_map(|copy| copy.routes));
             }
             return Ok(state);

@@ -65,7 +65,7 @@ pub struct Range {
 
 /// A page of a region's verdicts, oldest first
 ///
-/// A page may be shorter than `limit`. Only the end of the history gives an empty one.
+/// A page may be shorter than `limit`. Only the end of the history gives one with no verdicts and no `lost`.
 #[utoipa::path(get, path = "/v1/regions/{region}/verdicts", params(("region" = String, Path), Range), responses(
     (status = 200, description = "The page", body = VerdictPage),
     (status = 400, description = "A bad parameter", body = Refusal),
@@ -81,14 +81,18 @@ pub async fn verdicts(
     let (after, limit) = (range.after.unwrap_or(0), range.limit.map_or(MAX_PAGE, |n| n.get().min(MAX_PAGE)));
     let feed = api.confirmed_read().await?;
     super::check_region(&feed, &region)?;
-    let verdicts = match feed.verdicts_after(&region, after) {
-        Some(recent) => recent.iter().take(limit).map(|verdict| Verdict::clone(verdict)).collect(),
-        None => {
-            let stored = api.stored(move |store| store.verdicts(&region, after, limit)).await?;
-            let is_behind =
-                || Refusal::unavailable("this server has not stored those verdicts yet: ask another");
-            Some(stored).filter(|page| !page.is_empty()).ok_or_else(is_behind)?
+    if let Some(recent) = feed.verdicts_after(&region, after) {
+        let verdicts = recent.iter().take(limit).map(|verdict| Verdict::clone(verdict)).collect();
+        return Ok(Json(VerdictPage { verdicts, lost: None }));
+    }
+    let head = (feed.head(&region), feed.last_slot());
+    let page = api.stored(move |store| match store.lost_verdicts(&region, after, head)? {
+        0 => Ok(VerdictPage { verdicts: store.verdicts(&region, after, limit)?, lost: None }),
+        lost => {
+            let verdicts = store.verdicts(&region, after + lost, limit).unwrap_or_default();
+            Ok(VerdictPage { verdicts, lost: Some(lost) })
         }
-    };
-    Ok(Json(VerdictPage { verdicts }))
+    });
+    let is_behind = || Refusal::unavailable("this server has not stored those verdicts yet: ask another");
+    Some(page.await?).filter(|page| page.end(after) > after).map(Json).ok_or_else(is_behind)
 }

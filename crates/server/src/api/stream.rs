@@ -9,7 +9,7 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use axum::http::{HeaderMap, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::IntoResponse;
 use floodwatch_model::names::RegionName;
 use floodwatch_node::{Cursor, Feed, Step, Subscriber};
@@ -54,7 +54,7 @@ enum Described {
     params(Selection, ("Last-Event-ID" = Option<String>, Header, description = "Resume after this event, on any server")),
     responses(
         (status = 200, description = "The events", content_type = "text/event-stream", body = Described),
-        (status = 400, description = "A bad parameter, or not an event's id", body = Refusal),
+        (status = 400, description = "A bad parameter, or an id from which no server can go on", body = Refusal),
         (status = 404, description = "No such region", body = Refusal),
         (status = 409, description = "The id is of another ledger, or ahead of this one", body = Refusal),
     ))]
@@ -70,6 +70,10 @@ pub async fn stream(
     let (feeds, answer) = (api.node.feeds.clone(), api.read().await?);
     only.iter().flatten().try_for_each(|region| super::check_region(&answer, region))?;
     let mut subscriber = Subscriber::new(cursor, answer)?;
+    if cursor.is_some_and(|cursor| api.archive.is_lost(cursor.slot())) {
+        let why = "every server has lost what follows the cursor: start again without it";
+        return Err(Refusal::new(StatusCode::BAD_REQUEST, why).with_code("bad-cursor"));
+    }
     only.into_iter().for_each(|regions| subscriber.only(regions));
     api.metrics.subscribers.inc();
     let chunks = futures_util::stream::unfold(Follower { api, feeds, subscriber }, async |mut follower| {

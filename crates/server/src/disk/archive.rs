@@ -33,6 +33,11 @@ impl Archive {
         self.store.head().number
     }
 
+    /// Whether every server lacks that slot.
+    pub fn is_lost(&self, slot: u64) -> bool {
+        self.store.lost().iter().any(|gap| (gap.first..=gap.last.number).contains(&slot))
+    }
+
     /// Runs one of the store's queries. Any error means that another server should be asked.
     pub async fn read<T: Send + 'static>(
         &self,

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use floodwatch_model::verdict::Ruling;
 
-use super::rig::Rig;
+use super::rig::{COMMAND, Rig};
 use super::{A, B};
 use crate::event::News;
 use crate::plan::Failure;
@@ -248,4 +248,65 @@ fn routes_that_no_session_carries_hold_up_no_other() {
     }
     rig.begin("10.0.1.7");
     rig.has(&[A]);
+}
+
+#[test]
+fn verdicts_that_every_server_has_lost_hold_up_no_later_one_and_no_hold() {
+    for lost in [vec![2], vec![2, 3], vec![4], vec![2, 4]] {
+        let mut rig = Rig::new("");
+        let first = rig.begin("10.0.1.7");
+        rig.is_up = false;
+        rig.begin("10.0.2.7");
+        rig.end(&first);
+        rig.record(first.region.clone(), |_| {});
+        rig.lost.clone_from(&lost);
+        rig.restart();
+        rig.wait(12);
+        rig.has(&[B]);
+        rig.record(first.region, |_| {});
+        let expected = (1..=5).filter(|seq| !lost.contains(seq)).map(|seq| format!("verdict r0 {seq}"));
+        assert!(rig.told.iter().filter(|line| line.starts_with("verdict")).cloned().eq(expected));
+        assert!(rig.plan.missing().is_empty());
+    }
+}
+
+#[test]
+fn a_route_is_tried_again_while_verdicts_come_faster_than_the_output_takes_them() {
+    let mut rig = Rig::new("");
+    (rig.fails, rig.hangs) = (vec!["divert"], vec!["verdict"]);
+    let region = rig.begin("10.0.1.7").region;
+    rig.fails.clear();
+    (0..20).for_each(|_| rig.record(region.clone(), |_| {}));
+    for _ in 0..5 {
+        rig.wait_ms(100);
+        for verdict in std::mem::take(&mut rig.hung) {
+            rig.plan.on_outcome(&verdict, Ok(()));
+        }
+        rig.settle();
+    }
+    rig.has(&[A]);
+}
+
+#[test]
+fn a_clear_is_repeated_where_cached_flows_are_the_only_reason_for_unknown() {
+    let mut rig = Rig::new("[output.out]\nkind = 'alertmanager'\nurl = 'http://localhost'");
+    rig.unknown.insert("r0");
+    rig.is_cached = true;
+    let attack = rig.begin("10.0.1.7");
+    rig.end(&attack);
+    rig.wait(5);
+    assert_eq!((rig.count("verdict"), rig.tries), (2, 5));
+}
+
+#[test]
+fn a_new_output_gets_nothing_of_a_region_that_was_removed_before() {
+    let mut rig = Rig::new("");
+    let attack = rig.begin("10.0.1.7");
+    rig.end(&attack);
+    rig.unlisted.insert("r0");
+    rig.wait(20);
+    rig.told.clear();
+    rig.reload(&format!("{COMMAND}[output.new]\nkind = 'command'\nprogram = 'y'\nactions = []"));
+    rig.wait(60);
+    assert_eq!(rig.count("verdict"), 0);
 }

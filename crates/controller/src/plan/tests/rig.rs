@@ -8,7 +8,7 @@ use floodwatch_model::attack::{Attack, AttackId, Basis, Unconfirmed, Vector};
 use floodwatch_model::listed::Listed;
 use floodwatch_model::mitigation::{Action, DiversionState, Order, OrderKind};
 use floodwatch_model::names::RegionName;
-use floodwatch_model::status::{RegionStatus, Status};
+use floodwatch_model::status::{RegionStatus, Status, VerdictPage};
 use floodwatch_model::time::{Epoch, Now, UnixMs};
 use floodwatch_model::verdict::{Began, Ended, Evidence, Ruling, Verdict};
 use ipnet::IpNet;
@@ -34,6 +34,8 @@ pub struct Rig {
     /// How long verdicts wait for a quorum.
     pub lateness: Duration,
     pub ledger: Vec<Verdict>,
+    /// The numbers of the verdicts that no server has any more.
+    pub lost: Vec<u64>,
     pub open: BTreeMap<AttackId, Attack>,
     pub orders: Vec<Order>,
     pub unknown: BTreeSet<&'static str>,
@@ -112,6 +114,7 @@ impl Rig {
             hung,
             tries,
             given,
+            lost: Vec::new(),
             is_cached: false,
             stays_full: false,
             unsaved: Vec::new(),
@@ -331,7 +334,11 @@ impl Rig {
         let missing = self.plan.missing();
         for (region, after) in &missing {
             let page = self.ledger.iter().filter(|verdict| verdict.region == *region && verdict.seq > *after);
-            self.plan.on_history(region, page.take(50).cloned().collect());
+            let is_lost = |verdict: &&Verdict| self.lost.contains(&verdict.seq);
+            let lost = Some(page.clone().take_while(is_lost).count() as u64).filter(|count| *count > 0);
+            let verdicts =
+                page.skip_while(is_lost).take_while(|own| !is_lost(own)).take(50).cloned().collect();
+            self.plan.on_history(region, *after, VerdictPage { verdicts, lost });
         }
         missing != self.plan.missing()
     }

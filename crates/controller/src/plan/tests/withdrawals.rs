@@ -565,17 +565,74 @@ fn a_wide_blackhole_takes_no_more_places_at_another_peer_and_none_from_an_attack
 }
 
 #[test]
-#[should_panic(expected = "it is withdrawn in mid-flood")]
-fn known_bug_a_second_start_after_damage_withdraws_a_route_while_the_cluster_is_out_of_reach() {
+fn every_start_after_damage_sends_the_routes_again_until_the_ledger_has_been_read() {
     let mut rig = Rig::new("");
-    rig.begin("10.0.1.7");
-    // The first start has written the file anew, so it reads as sound.
-    rig.saved.claims.clear();
+    let attack = rig.begin("10.0.1.7");
+    rig.order(Blackhole, B);
+    (rig.saved.claims, rig.saved.orders, rig.saved.marks) = Default::default();
+    rig.saved.note_damage();
+    for _ in 0..3 {
+        let facts = std::mem::take(&mut rig.saved).into_facts();
+        facts.for_each(|fact| rig.saved.apply(fact));
+        rig.in_force.clear();
+        rig.restart_without_cluster();
+        rig.is_up = false;
+        rig.wait(5);
+        rig.flush();
+        rig.has(&[A, "10.0.2.0/24 blackhole"]);
+    }
+    rig.end(&attack);
+    rig.orders.clear();
+    rig.restart();
+    rig.wait(9);
+    rig.has(&[A]);
+    rig.wait(3);
+    rig.has(&[]);
+    assert!(!rig.saved.is_incomplete);
+}
+
+#[test]
+fn after_damage_a_route_that_the_rules_forbid_goes_without_the_cluster() {
+    for forbidding in ["allow = []", "never = ['10.0.1.1/32']", &format!("{COMMAND}actions = []")] {
+        let mut rig = Rig::new("");
+        rig.begin("10.0.1.7");
+        rig.saved.claims.clear();
+        rig.saved.note_damage();
+        rig.plan.rules = rules(forbidding);
+        rig.restart_without_cluster();
+        rig.is_up = false;
+        rig.wait(5);
+        rig.flush();
+        rig.has(&[]);
+    }
+}
+
+#[test]
+fn after_damage_a_route_that_was_being_withdrawn_is_not_sent_again() {
+    let mut rig = Rig::new("");
+    rig.order(Blackhole, A);
+    rig.hangs = vec!["unblackhole"];
+    rig.order(Release, A);
+    rig.saved.note_damage();
     rig.restart_without_cluster();
     rig.is_up = false;
     rig.wait(5);
     rig.flush();
-    assert!(!rig.in_force.is_empty(), "it is withdrawn in mid-flood");
+    assert_eq!(rig.count("blackhole"), 1);
+}
+
+#[test]
+fn a_diversion_that_was_missed_ends_a_blackhole_that_a_refused_one_had_left() {
+    let mut rig = Rig::new(&format!("{COMMAND}actions = ['blackhole']"));
+    rig.order(Blackhole, A);
+    rig.give(Divert, A, SECONDS_5);
+    rig.wait(7);
+    rig.reload("");
+    rig.is_up = false;
+    rig.give(Divert, A, SECONDS_5);
+    rig.wait(7);
+    rig.restart();
+    rig.has(&[]);
 }
 
 #[test]
@@ -616,4 +673,16 @@ fn a_restart_withdraws_no_diversion_that_lies_beneath_a_blackhole_at_the_same_pe
     rig.plan.on_past_orders(&rig.orders.clone());
     rig.wait(5);
     assert!(rig.told.iter().all(|line| line.starts_with("blackhole")), "{:?}", rig.told);
+}
+
+#[test]
+fn an_unconfirmed_flood_ends_with_its_region() {
+    let mut rig = Rig::new("[[policy]]\nunconfirmed = true");
+    rig.unconfirmed.push(Unconfirmed { victim: net("10.0.1.7"), vantages: 1, bps: 1 });
+    rig.wait(1);
+    rig.unlisted.insert("r0");
+    rig.wait(20);
+    rig.has(&[A]);
+    (0..3_600).for_each(|_| rig.leap(Duration::from_secs(1)));
+    rig.has(&[]);
 }
