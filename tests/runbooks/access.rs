@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 
 use floodwatch_config::{ClientFile, Role};
+use floodwatch_model::listed::PrefixPage;
 use floodwatch_model::status::Status;
 use reqwest::Method;
 use reqwest::blocking::RequestBuilder;
@@ -201,4 +202,20 @@ fn the_first_admin_token_is_kept_in_a_folder_that_has_applied_nothing() {
     site.apply(0);
     site.run("token revoke . admin --old", 0);
     site.apply(0);
+}
+
+#[test]
+fn a_prefix_list_reaches_a_reader_though_its_answer_is_larger_than_any_file() {
+    const COUNT: u32 = 240_000;
+    let mut site = Site::write("http");
+    // The file names the customer once. The answer does so for each prefix, and escapes each character.
+    let row = |n: u32| format!("{}/32,{}\n", std::net::Ipv4Addr::from(n + (11 << 24)), "\\".repeat(128));
+    let rows = String::from_iter((0..COUNT).map(row));
+    std::fs::write(site.path("prefixes.csv"), format!("prefix,customer\n{rows}")).unwrap();
+    site.run("init . --update --prefixes prefixes.csv", 0);
+    site.start(&[0]);
+    wait_for("its start", || site.get(0, "/healthz").is_some());
+    let client = floodwatch_client::Client::new(&[site.api(0).into()], Some(&site.token), None).unwrap();
+    let page = tokio::runtime::Runtime::new().unwrap().block_on(client.fetch::<PrefixPage>("/v1/prefixes"));
+    assert_eq!(page.unwrap().prefixes.unwrap().len(), COUNT as usize);
 }

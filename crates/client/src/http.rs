@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
+use floodwatch_config::ClusterFile;
 use floodwatch_model::attack::{Attack, AttackPage};
 use floodwatch_model::names::RegionName;
 use floodwatch_model::status::{Status, Statuses, VerdictPage};
@@ -21,8 +22,9 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use crate::board::{CLOCKS_DISAGREE, is_confirmed};
 use crate::{Board, Error, clock, connector};
 
-/// The largest answer that a reader takes.
-const MAX_BODY_BYTES: usize = 64 << 20;
+/// The largest answer that a reader takes. A prefix has some 13 bytes in `cluster.toml`, and with its customer's name up
+/// to 300 in an answer.
+const MAX_BODY_BYTES: usize = 32 * ClusterFile::MAX_BYTES;
 /// Servers answer within a second. This also covers a name lookup behind a dead first name server.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(8);
 /// An answer may take any time on a slow link, but must not stand still for this long.
